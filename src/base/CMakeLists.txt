@@ -1,0 +1,1 @@
+seqsplit_add_module(base DEPENDS fmt::fmt OpenSSL::Crypto Threads::Threads)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+struct evp_md_ctx_st;
+
+namespace seqsplit {
+
+// Incremental SHA-256. Not thread-safe.
+class Sha256 {
+ public:
+  Sha256();
+
+  Sha256& Update(std::string_view bytes);
+
+  // Returns the 32-byte digest and resets the state.
+  std::string Finish();
+
+ private:
+  std::unique_ptr<evp_md_ctx_st, void (*)(evp_md_ctx_st*)> context_;
+};
+
+// Returns the 32-byte SHA-256 digest of `bytes`.
+std::string ComputeSha256(std::string_view bytes);
+
+// Returns cryptographically secure random bytes. Aborts if the system has no entropy source.
+std::string GenerateRandomBytes(size_t byte_count);
+
+}  // namespace seqsplit

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+
+namespace seqsplit {
+
+// Returns the whole file. Fails with kNotFound or kIoFailure; the message names `path`.
+Result<std::string> ReadFile(const std::filesystem::path& path);
+
+// Replaces `path` with `contents`, readable only by its owner. After a crash or a failure, `path`
+// has either its old or its new contents.
+Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents);
+
+}  // namespace seqsplit

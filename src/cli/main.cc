@@ -1,0 +1,24 @@
+#include <algorithm>
+#include <cstdio>
+#include <map>
+
+#include "cli/command.h"
+
+int main(int argument_count, char** arguments) {
+  CLI::App parser("One private language model, run across an office's own CPU machines",
+                  "seqsplit");
+  parser.set_version_flag("--version", SEQSPLIT_VERSION);
+  parser.require_subcommand(1);
+
+  std::ranges::sort(seqsplit::GetCommands(), {}, &seqsplit::Command::name);
+  std::map<const CLI::App*, seqsplit::CommandAction> actions;
+  for (const seqsplit::Command& command : seqsplit::GetCommands()) {
+    CLI::App* command_parser = parser.add_subcommand(command.name, command.description);
+    actions[command_parser] = command.define(*command_parser);
+  }
+  CLI11_PARSE(parser, argument_count, arguments);
+
+  const seqsplit::Status status = actions.at(parser.get_subcommands().front())();
+  if (!status) fmt::print(stderr, "seqsplit: {}\n", status.error().message);
+  return status ? 0 : 1;
+}

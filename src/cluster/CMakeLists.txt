@@ -1,0 +1,2 @@
+seqsplit_add_module(cluster DEPENDS seqsplit_base seqsplit_plan nlohmann_json::nlohmann_json
+                                    PkgConfig::xxhash)

@@ -1,0 +1,148 @@
+#pragma once
+
+// The calls that a node's HTTP API makes to its cluster core, and the events that answer them.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/types.h"
+#include "plan/record.h"
+
+namespace seqsplit {
+
+// Unique within a process.
+using CallId = uint64_t;
+
+// Generates a response. Events: StreamOpened, any number of TokensCommitted, StreamEnded.
+// CallFailed can replace any of them and is then the last. StreamOpened comes together with the
+// first token, except for a background call.
+struct GenerateCall {
+  // Has prompt_tokens, sampling, principal, idempotency_key, created_unix_ms, api_metadata, nonce.
+  wire::ResponseHeader header;
+  std::optional<Duration> deadline;  // From now to the first token. Default: the cluster's.
+  Duration elapsed{0};               // Since the request's last byte; counts against the deadline.
+  bool is_background = false;        // Generation continues after the call is closed.
+};
+
+// Streams a stored response from token 0, and continues its generation if it is unfinished. Events:
+// as for GenerateCall. StreamOpened comes as soon as the record is found.
+struct ResumeCall {
+  std::string response_id;
+  std::string principal;
+};
+
+// Computes and caches the context of a prompt prefix, behind all other work. Event:
+// PrefillCompleted.
+struct PrefillCall {
+  std::vector<TokenId> prompt_tokens;
+  std::string principal;
+};
+
+// Event: RecordRead.
+struct ReadRecordCall {
+  std::string response_id;
+  std::string principal;
+};
+
+// Stops generation and keeps every stored token. Event: RecordRead.
+struct CancelCall {
+  std::string response_id;
+  std::string principal;
+};
+
+// Deletes the record and the context cached for it. Event: ChangeApplied.
+struct DeleteCall {
+  std::string response_id;
+  std::string principal;
+};
+
+// Event: RecordsListed.
+struct ListRecordsCall {
+  std::string principal;
+};
+
+// The registry is a small map that every node holds: API keys, removed nodes, cluster settings. The
+// latest write to a key wins, except that a deleted key can never be written again.
+// Event: ChangeApplied.
+struct WriteRegistryCall {
+  std::string key;
+  std::optional<std::string> value;  // Nothing deletes the key.
+};
+
+// Fails with kUnavailable unless this node has caught up and holds its lease. Event: RegistryRead.
+struct ReadRegistryCall {
+  std::string key_prefix;
+};
+
+// Event: StatusRead.
+struct ReadStatusCall {};
+
+using ClientCall =
+    std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall, DeleteCall,
+                 ListRecordsCall, WriteRegistryCall, ReadRegistryCall, ReadStatusCall>;
+
+enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
+
+struct StreamOpened {
+  SharedHeader header;
+  Duration predicted_first_token_time{0};  // 0 on a resume.
+};
+
+// The next tokens, in order from index 0. Each is synced on two machines.
+struct TokensCommitted {
+  std::vector<wire::Token> tokens;
+};
+
+struct StreamEnded {
+  RecordState state = RecordState::kCompleted;
+};
+
+struct PrefillCompleted {
+  int cached_token_count = 0;
+};
+
+// `tokens` are those synced on two machines.
+struct RecordRead {
+  SharedHeader header;
+  std::vector<wire::Token> tokens;
+  RecordState state = RecordState::kInProgress;
+};
+
+struct RecordListEntry {
+  std::string response_id;
+  int64_t created_unix_ms = 0;
+  std::string api_metadata;
+};
+
+struct RecordsListed {
+  std::vector<RecordListEntry> records;  // Newest first.
+};
+
+struct ChangeApplied {
+  std::vector<NodeId> unreached_nodes;
+};
+
+struct RegistryRead {
+  std::vector<std::pair<std::string, std::string>> entries;  // Sorted by key.
+};
+
+struct StatusRead {
+  bool is_ready = false;  // A GenerateCall could be admitted if the cluster were idle.
+  std::string json;       // The body of `GET /v1/cluster`.
+};
+
+// Another principal's record is kNotFound.
+struct CallFailed {
+  Error error;
+  Duration retry_after{0};  // Set with kBusy and kUnavailable.
+};
+
+using ClientEvent =
+    std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillCompleted, RecordRead,
+                 RecordsListed, ChangeApplied, RegistryRead, StatusRead, CallFailed>;
+
+}  // namespace seqsplit

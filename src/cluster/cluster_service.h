@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/client_call.h"
+
+namespace seqsplit {
+
+// The cluster as the HTTP API sees it. The node shell implements it. Thread-safe.
+class ClusterService {
+ public:
+  // Runs on the shell's thread and must not block.
+  using EventHandler = std::function<void(ClientEvent)>;
+
+  virtual ~ClusterService() = default;
+
+  // Starts `call`. `handler` receives its events in order, and is released after the last one.
+  virtual CallId StartCall(ClientCall call, EventHandler handler) = 0;
+
+  // Reports that the client left, and releases the handler. An event in flight can still arrive.
+  virtual void CloseCall(CallId call_id) = 0;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "cluster/membership.h"
+#include "cluster/outbox.h"
+#include "cluster/planner.h"
+
+namespace seqsplit {
+
+struct Tick {};
+
+struct MessageReceived {
+  NodeId sender;
+  wire::Envelope envelope;
+  SharedBytes attachment;
+};
+
+// A connection with `peer` was replaced or its queue overflowed, so messages in either direction
+// may have been lost. Both ends get this input.
+struct ConnectionReset {
+  NodeId peer;
+};
+
+struct CallStarted {
+  CallId call_id = 0;
+  ClientCall call;
+};
+
+struct CallClosed {
+  CallId call_id = 0;
+};
+
+// MembershipInput carries what the shell measures and learns: link rates, CPU share, a drain
+// request.
+using CoreInput = std::variant<Tick, MessageReceived, ConnectionReset, CallStarted, CallClosed,
+                               ExecutorEvent, StoreEvent, MembershipInput>;
+
+struct CoreSettings {
+  MembershipSettings membership;
+  PlannerSettings planner;
+  Duration default_deadline = std::chrono::seconds(4);
+  Duration retention_period = std::chrono::days(30);
+  uint64_t random_seed = 0;  // Differs between starts.
+};
+
+// One node's state machines: membership, replication, scheduler, gateway and worker. It has no I/O,
+// no clock and no threads. Not thread-safe.
+class NodeCore {
+ public:
+  NodeCore(CoreSettings settings, StoreSnapshot snapshot, Instant now);
+  ~NodeCore();
+
+  // Applies one input and returns the actions that result.
+  [[nodiscard]] Outbox HandleInput(CoreInput input, Instant now, int64_t unix_ms);
+
+  const Membership& GetMembership() const;
+
+  // Returns the registry's value for `key` as this node last learned it, with or without a lease.
+  std::optional<std::string> FindRegistryValue(const std::string& key) const;
+
+  // True if this node runs no task and serves no stream, so a draining node can exit.
+  bool IsIdle() const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "cluster/client_call.h"
+#include "cluster/envelope.pb.h"
+#include "cluster/store_command.h"
+#include "cluster/types.h"
+#include "engine/task.h"
+
+namespace seqsplit {
+
+// A message to the node itself is delivered like any other, as a later input.
+struct OutgoingMessage {
+  NodeId destination;
+  Lane lane = Lane::kControl;
+  wire::Envelope envelope;
+  SharedBytes attachment;    // Optional. Sent after the envelope without being copied.
+  uint64_t transfer_id = 0;  // Optional. Lets Outbox::cancelled_transfers drop the message.
+};
+
+struct LogEntry {
+  enum class Level : uint8_t { kDebug, kInfo, kWarning, kError };
+  Level level = Level::kInfo;
+  std::string text;  // Never document text.
+};
+
+// The actions that the core asks of its shell. Each list is carried out in order.
+struct Outbox {
+  std::vector<OutgoingMessage> messages;
+  std::vector<uint64_t> cancelled_transfers;  // Their messages that are still queued are dropped.
+  std::vector<ExecutorCommand> executor_commands;
+  std::vector<StoreCommand> store_commands;
+  std::vector<std::pair<CallId, ClientEvent>> client_events;
+  std::vector<LogEntry> log_entries;
+};
+
+// What every component of one node's core shares. NodeCore owns it and sets the times before each
+// input. Components keep a reference to it.
+struct CoreContext {
+  Instant now;
+  int64_t unix_ms = 0;  // Can jump. Only retention and display use it.
+  Outbox outbox;
+};
+
+}  // namespace seqsplit

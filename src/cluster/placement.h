@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/types.h"
+#include "plan/context.h"
+
+namespace seqsplit {
+
+// A node that holds a span, or runs the task that produces it.
+struct Holding {
+  NodeId node;
+  ContextSpan span;
+  // The span's blocks before this position match the request's tokens; the rest must not be used.
+  int usable_end = 0;
+  bool is_complete = true;  // False while its producer is running.
+};
+
+// Where a task gets a span. The span is exactly one that some holding or placed task has. `source`
+// is the task's own node, a holder, the producer, or another consumer that relays it.
+struct TaskInput {
+  ContextSpan span;
+  NodeId source;
+  int usable_end = 0;
+};
+
+struct PlacedTask {
+  NodeId node;
+  TokenRange range;  // Inside one slice.
+  // Their usable parts cover ListRequiredContext(plan, range.begin), without overlap where
+  // possible.
+  std::vector<TaskInput> inputs;
+  // From the decision to the task's end, or to its first token; and the part of that spent
+  // computing.
+  Duration predicted_finish_time{0};
+  Duration predicted_compute_time{0};
+  int64_t memory_bytes = 0;
+};
+
+// Which node computes what. Tasks are ordered by position; the last one generates, on the owner.
+struct Placement {
+  std::vector<PlacedTask> tasks;
+  NodeId standby;  // Empty if there is no other node.
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/placement.h"
+#include "cluster/view.h"
+#include "plan/calibration.h"
+#include "plan/model_shape.h"
+#include "plan/plan.h"
+
+namespace seqsplit {
+
+struct PlannerSettings {
+  ModelShape model;
+  CalibrationTable calibration;  // Without entries, only lossless plans are proposed.
+  double accuracy_floor = 0.95;
+};
+
+// Cached context whose tokens equal the start of a new request's.
+struct ReusableContext {
+  Plan plan;  // The plan that it was computed under.
+  std::vector<Holding> holdings;
+};
+
+struct NewRequest {
+  int prompt_token_count = 0;
+  int max_answer_token_count = 0;
+  Duration deadline{0};  // From now.
+  std::vector<ReusableContext> reusable;
+  std::set<NodeId> excluded_nodes;
+};
+
+struct Proposal {
+  Plan plan;
+  Placement placement;
+  double calibrated_accuracy = 1;
+  int cached_token_count = 0;
+  Duration predicted_first_token_time{0};
+};
+
+struct Refusal {
+  Error error;  // kBusy, kDeadlineUnreachable (the message has the predicted time) or kUnavailable.
+  Duration retry_after{0};
+};
+
+// A response whose plan is fixed and that needs a new placement: after a crash, for a hedge, on a
+// resume, or to move its session.
+struct PlacementRequest {
+  Plan plan;
+  int token_count = 0;  // The prompt and the known answer tokens.
+  int max_token_count = 0;
+  std::vector<Holding> holdings;
+  std::set<NodeId> excluded_nodes;  // They get no task, but can still be sources.
+  std::optional<NodeId> required_owner;
+};
+
+// The cost model and the search over plans and placements. Pure: no state changes between calls.
+class Planner {
+ public:
+  explicit Planner(PlannerSettings settings);
+
+  // Returns the plan at or above the accuracy floor with the best predicted first-token time, given
+  // the reservations in `view`. New work queues behind them, so it makes no admitted request late.
+  std::expected<Proposal, Refusal> ProposePlan(const ClusterView& view,
+                                               const NewRequest& request) const;
+
+  // Places the generating task, and tasks for only those spans that it needs and no holding has.
+  // A missing slice is shared among several nodes where that is faster. Fails with kUnavailable or,
+  // for lack of memory, kBusy.
+  Result<Placement> PlaceResponse(const ClusterView& view, const PlacementRequest& request) const;
+
+  // Returns the int8 operations, weighted by kernel efficiency, of the prefill of `range`. This is
+  // the unit of NodeView::operations_per_second.
+  double CountOperations(const Plan& plan, TokenRange range) const;
+
+  // Returns the size of all layers of `span`.
+  int64_t CountSpanBytes(const Plan& plan, const ContextSpan& span) const;
+
+  // Returns the time of one decode step on `node` with these totals over its sessions.
+  Duration PredictDecodeStepTime(const NodeView& node, int session_count,
+                                 int64_t context_token_count) const;
+
+  const PlannerSettings& GetSettings() const { return settings_; }
+
+ private:
+  PlannerSettings settings_;
+};
+
+}  // namespace seqsplit

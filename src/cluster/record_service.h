@@ -1,0 +1,92 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/client_call.h"
+#include "plan/record.h"
+
+namespace seqsplit {
+
+// The outcome of OpenRecord. `tokens` is the longest sequence that a reachable replica holds. None
+// of it may be delivered before a RecordCommitted covers it.
+struct RecordOpened {
+  std::string response_id;
+  SharedHeader header;
+  std::vector<wire::Token> tokens;
+  bool is_cancelled = false;
+};
+
+// The header and the first `token_count` tokens are now synced on two machines. Emitted once the
+// header is, and whenever the count grows.
+struct RecordCommitted {
+  std::string response_id;
+  int token_count = 0;
+};
+
+// A client cancelled the open record. `tokens` is its final content, which can be longer or shorter
+// than what was appended here, and is never shorter than what was committed. All of it is
+// committed.
+struct RecordCancelled {
+  std::string response_id;
+  std::vector<wire::Token> tokens;
+};
+
+// The record is no longer open here. kNotFound: it does not exist or was deleted. kUnavailable: too
+// few nodes answered OpenRecord. kConflict: a replica holds a different token at an appended index.
+struct RecordFailed {
+  std::string response_id;
+  Error error;
+};
+
+// This node learned of a deletion or expiry, whether or not it holds a copy or has the record open.
+struct RecordDeleted {
+  std::string response_id;
+};
+
+// The outcome of FindIdempotentResponse.
+struct IdempotentResponseFound {
+  CallId call_id = 0;
+  std::optional<std::string> response_id;
+};
+
+using RecordEvent = std::variant<RecordOpened, RecordCommitted, RecordCancelled, RecordFailed,
+                                 RecordDeleted, IdempotentResponseFound>;
+
+// Replicated records as a gateway sees them. The gateway writes the tokens that the owner sends it.
+// Several gateways can have one record open, because they all append the same tokens. Writes are
+// retried, on other replicas if necessary, until the record is closed.
+class RecordService {
+ public:
+  virtual ~RecordService() = default;
+
+  // True if this node has caught up, holds its lease and reaches storage on two machines.
+  virtual bool CanCommit() const = 0;
+
+  // Opens a new record. `compute_nodes` (owner and standby) are avoided as replicas where possible.
+  virtual void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) = 0;
+
+  // Opens a stored record. The outcome is RecordOpened or RecordFailed.
+  virtual void OpenRecord(const std::string& response_id) = 0;
+
+  // Appends to an open record. token.index() equals the count of tokens opened or appended so far.
+  virtual void AppendToken(const std::string& response_id, const wire::Token& token) = 0;
+
+  // Ends the record's events. Its stored tokens are kept and are restored to three replicas.
+  virtual void CloseRecord(const std::string& response_id) = 0;
+
+  // Closes and erases a record that was created here and whose ID no client has seen.
+  virtual void DiscardRecord(const std::string& response_id) = 0;
+
+  // Looks for a record with this idempotency key on the reachable replicas.
+  virtual void FindIdempotentResponse(CallId call_id, const std::string& principal,
+                                      const std::string& idempotency_key) = 0;
+
+  // Returns and clears the pending events.
+  virtual std::vector<RecordEvent> TakeEvents() = 0;
+};
+
+}  // namespace seqsplit

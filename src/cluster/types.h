@@ -1,0 +1,27 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+namespace seqsplit {
+
+// A node's name. It is unique in the cluster and survives restarts and an emptied disk.
+using NodeId = std::string;
+
+// Monotonic time since an arbitrary origin that differs between nodes. Messages carry durations.
+using Duration = std::chrono::microseconds;
+using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+// The interval between Tick inputs, which drive every timeout in the core.
+inline constexpr Duration kTickInterval = std::chrono::milliseconds(20);
+
+// The class of a message. Each lane to a peer is first in, first out, and loses messages only
+// together with a ConnectionReset input. Nothing waits behind a lane that is later in this list.
+enum class Lane : uint8_t {
+  kControl,     // Heartbeats, plans, tokens and acknowledgements.
+  kBulk,        // Context that a computation waits for.
+  kBackground,  // Standby copies, catch-up and model files.
+};
+
+}  // namespace seqsplit

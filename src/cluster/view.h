@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "cluster/types.h"
+
+namespace seqsplit {
+
+// What one node knows about a member, from its heartbeats. Soft state.
+struct NodeView {
+  std::string machine_id;    // Two copies are safe only if their machine IDs differ.
+  uint64_t incarnation = 0;  // Changes when the process restarts.
+  // True if messages flow in both directions between this node and the member. True for itself.
+  bool is_reachable = false;
+  bool is_draining = false;    // Takes no new work, and its sessions move away.
+  bool stores_records = true;  // False for a node that only lends compute.
+  bool can_compute = false;    // It has loaded this node's model, with the same numerics version.
+  std::string url;             // Its HTTP API.
+
+  int thread_count = 1;
+  // The rate of int8 operations of its prefills now, after other programs take their share.
+  double operations_per_second = 0;
+  double memory_bytes_per_second = 0;
+  // The rates of its link to the network, and its round-trip time from this node.
+  double send_bits_per_second = 0;
+  double receive_bits_per_second = 0;
+  Duration round_trip_time{0};
+
+  // Its reservations.
+  Duration prefill_backlog{0};  // Until its granted prefills that have a deadline are complete.
+  int generating_session_count = 0;
+  int64_t generating_context_token_count = 0;  // Summed over those sessions.
+  int64_t memory_budget_bytes = 0;
+  int64_t memory_reserved_bytes = 0;  // By tasks and pinned context; evictable cache is excluded.
+};
+
+struct ClusterView {
+  NodeId self;
+  NodeId scheduler;                  // The first eligible node that its peers can reach.
+  std::map<NodeId, NodeView> nodes;  // Every member that was not removed, reachable or not.
+
+  bool IsReachable(const NodeId& node) const {
+    const auto found = nodes.find(node);
+    return found != nodes.end() && found->second.is_reachable;
+  }
+};
+
+// What a node's worker reports about itself in heartbeats.
+struct WorkerLoad {
+  double operations_per_second = 0;  // Measured on recent prefills; 0 before the first.
+  Duration prefill_backlog{0};
+  int generating_session_count = 0;
+  int64_t generating_context_token_count = 0;
+  int64_t memory_reserved_bytes = 0;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,98 @@
+#pragma once
+
+// The commands that a node sends to its executor, and the events that come back. Header-only, so
+// that the cluster core and its simulator use it without linking the engine.
+
+#include <cstdint>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "plan/context.h"
+#include "plan/record.h"
+
+namespace seqsplit {
+
+// Unique within a process. Commands for an unknown or ended task are ignored.
+using TaskId = uint64_t;
+
+// Runs `range` through every layer. A layer's attention completes once that layer's chunks cover
+// ListRequiredContext(plan, range.begin); a task that waits for chunks leaves the CPU to others.
+//
+// The tokens at the positions are the header's prompt followed by `known_tokens`. A generating task
+// has range.end = prompt length + known token count and range.begin < range.end. It checks the
+// logits hash of each known token whose logits it computes, then decodes until a token has a
+// finish reason, and emits a kRows span for each further whole block.
+struct StartTask {
+  TaskId task_id = 0;
+  SharedHeader header;
+  TokenRange range;
+  std::vector<ContextSpan> outputs;  // A subset of ListProducibleContext(plan, range).
+  bool generates = false;
+  std::vector<wire::Token> known_tokens;
+  // The runnable prefill with the lowest (priority, range.begin) runs. Preemption is between
+  // layers.
+  int64_t priority = 0;
+};
+
+// Provides one layer of a span. Chunks arrive in any order. Blocks that the task does not require
+// or already has are ignored, so a span may extend past range.begin and may be imported twice.
+struct ImportChunk {
+  TaskId task_id = 0;
+  ContextSpan span;
+  int layer = 0;
+  SharedBytes bytes;
+};
+
+struct SetTaskPriority {
+  TaskId task_id = 0;
+  int64_t priority = 0;
+};
+
+// Ends the task and frees its memory. Events that were already queued can still arrive.
+struct StopTask {
+  TaskId task_id = 0;
+};
+
+using ExecutorCommand = std::variant<StartTask, ImportChunk, SetTaskPriority, StopTask>;
+
+// One layer of an output span. Each span's layers are emitted in ascending order.
+struct ChunkProduced {
+  TaskId task_id = 0;
+  ContextSpan span;
+  int layer = 0;
+  SharedBytes bytes;
+};
+
+// The task's range has passed `layer`. The times cover the interval since the previous such event.
+struct LayerCompleted {
+  TaskId task_id = 0;
+  int layer = 0;
+  int64_t compute_us = 0;  // Time that the thread pool spent on this task.
+  int64_t wait_us = 0;     // Time blocked on chunks or behind other tasks.
+};
+
+// A new token. Known tokens are not emitted again.
+struct TokenProduced {
+  TaskId task_id = 0;
+  wire::Token token;
+};
+
+// The task's last event; its memory is freed. kDataCorrupt reports a malformed chunk or a logits
+// hash that differs from a known token's.
+struct TaskEnded {
+  TaskId task_id = 0;
+  Status status;
+};
+
+// One batched decode step.
+struct DecodeStepCompleted {
+  int session_count = 0;
+  int64_t compute_us = 0;
+};
+
+using ExecutorEvent =
+    std::variant<ChunkProduced, LayerCompleted, TokenProduced, TaskEnded, DecodeStepCompleted>;
+
+}  // namespace seqsplit

@@ -1,0 +1,1 @@
+seqsplit_add_module(plan DEPENDS seqsplit_base nlohmann_json::nlohmann_json)

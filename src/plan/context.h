@@ -1,0 +1,37 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "plan/plan.h"
+
+namespace seqsplit {
+
+enum class ContextKind : uint8_t {
+  kSummary,  // What every later slice sees: means, retrieval rows and prefix rows.
+  kHalo,     // What only the next slice sees as well: summary heads' rows at the end of a slice.
+  kRows,     // Every row at cache precision, for later positions of the same slice.
+};
+
+// Keys and values of a token range inside one slice, in one encoding. It is stored and sent as one
+// chunk a layer. Each block of kBlockTokenCount tokens is encoded independently, so spans can be
+// cut at any block boundary and different nodes can produce the parts of one slice.
+struct ContextSpan {
+  ContextKind kind = ContextKind::kSummary;
+  TokenRange range;
+
+  auto operator<=>(const ContextSpan&) const = default;
+};
+
+// Returns what the computation of positions from `begin` on attends to, apart from its own rows:
+// a kSummary span for each earlier slice, the kHalo span of the previous slice if the plan has a
+// halo, and the kRows span from the start of its slice to `begin` if that is not empty.
+std::vector<ContextSpan> ListRequiredContext(const Plan& plan, int begin);
+
+// Returns the spans that the computation of `range`, which is inside one slice, can provide: its
+// kRows span and, unless the slice is the last, its kSummary span and its part of the kHalo span.
+// Ranges are rounded down to whole blocks, and empty ones are omitted.
+std::vector<ContextSpan> ListProducibleContext(const Plan& plan, TokenRange range);
+
+}  // namespace seqsplit

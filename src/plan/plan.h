@@ -1,0 +1,75 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+
+namespace seqsplit {
+
+using TokenId = int32_t;
+
+// Slice boundaries, and the boundaries of work inside a slice, are multiples of this many tokens.
+inline constexpr int kBlockTokenCount = 64;
+
+// Identifies the arithmetic. Any change to an output bit raises it.
+inline constexpr int kNumericsVersion = 1;
+
+// The token positions [begin, end).
+struct TokenRange {
+  int begin = 0;
+  int end = 0;
+
+  int GetLength() const { return end - begin; }
+  bool Contains(const TokenRange& other) const { return begin <= other.begin && other.end <= end; }
+  auto operator<=>(const TokenRange&) const = default;
+};
+
+// How later slices see one (layer, KV head) pair.
+struct HeadCompression {
+  // 0: a summary head, which sends segment means. 2 to 7: a retrieval head, which sends every row
+  // at this many bits a value. 8: every row at cache precision.
+  int row_bit_count = 8;
+  // Tokens per segment mean. Divides kBlockTokenCount.
+  int segment_token_count = 16;
+
+  bool operator==(const HeadCompression&) const = default;
+};
+
+struct CompressionSettings {
+  // Indexed by layer * kv_head_count + kv_head. Empty means that every head is lossless.
+  std::vector<HeadCompression> heads;
+  // Summary heads see these many rows at the start of the prompt and just before their slice. Both
+  // are multiples of kBlockTokenCount.
+  int prefix_token_count = 0;
+  int halo_token_count = 0;
+  // Bits a value of those rows.
+  int window_bit_count = 8;
+
+  bool operator==(const CompressionSettings&) const = default;
+};
+
+// Everything that determines the numbers, apart from the tokens.
+struct Plan {
+  std::string model_hash;  // Hexadecimal.
+  int numerics_version = kNumericsVersion;
+  // Contiguous from position 0 to the end of the prompt. The answer extends the last one. Every
+  // other one is at least as long as the prefix and as the halo.
+  std::vector<TokenRange> slices;
+  CompressionSettings compression;
+
+  bool operator==(const Plan&) const = default;
+};
+
+// Returns the hash of the plan's canonical encoding, as 32 hexadecimal digits.
+std::string ComputePlanId(const Plan& plan);
+
+// Checks every constraint that the comments above state. Fails with kInvalidArgument.
+Status ValidatePlan(const Plan& plan, int prompt_token_count, int total_kv_head_count);
+
+// Returns the index of the slice that holds `position`; the last slice for answer positions.
+int FindSliceIndex(const Plan& plan, int position);
+
+}  // namespace seqsplit

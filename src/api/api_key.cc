@@ -1,0 +1,35 @@
+#include "api/api_key.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+
+namespace seqsplit {
+
+std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(24)); }
+
+std::string HashApiKey(std::string_view api_key) { return EncodeHex(ComputeSha256(api_key)); }
+
+std::string GetApiKeyRegistryKey(std::string_view api_key_hash) {
+  return fmt::format("{}{}", kApiKeyRegistryPrefix, api_key_hash);
+}
+
+WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, std::string_view name,
+                                   bool is_admin) {
+  const nlohmann::json value = {{"id", fmt::format("key_{}", api_key_hash.substr(0, 16))},
+                                {"name", name},
+                                {"admin", is_admin}};
+  return {.key = GetApiKeyRegistryKey(api_key_hash), .value = value.dump()};
+}
+
+std::optional<Principal> ParseApiKeyEntry(std::string_view value) {
+  try {
+    const nlohmann::json json = nlohmann::json::parse(value);
+    return Principal{.id = json.at("id"), .name = json.at("name"), .is_admin = json.at("admin")};
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace seqsplit

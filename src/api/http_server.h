@@ -1,0 +1,83 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/cluster_service.h"
+
+namespace prometheus {
+class Registry;
+}  // namespace prometheus
+
+namespace seqsplit {
+
+class Tokenizer;
+
+// Each limit applies to one node. docs/api.md lists the refusal for each.
+struct HttpLimits {
+  size_t max_json_body_bytes = size_t{4} << 20;
+  int max_json_depth = 32;
+  int max_connection_count = 2048;
+  // A token bucket for each API key.
+  double requests_per_second_per_key = 50;
+  int request_burst_per_key = 500;
+  int max_open_requests_per_key = 256;
+  // For a TLS handshake, a request header, a request body and an idle connection.
+  std::chrono::milliseconds read_timeout = std::chrono::seconds(60);
+  // A client that accepts no bytes for this long is disconnected, and can resume.
+  std::chrono::milliseconds write_timeout = std::chrono::seconds(30);
+};
+
+// A route that needs an admin key and writes one registry entry. Its reply is
+// {"unreached_nodes": [...]}.
+struct AdminRoute {
+  std::string method;        // Such as "POST".
+  std::string path_pattern;  // Such as "/v1/admin/nodes/{id}/drain", with at most one "{id}".
+  // Runs on any of the server's threads and must not block. `body` is the raw request body.
+  std::function<Result<WriteRegistryCall>(const std::string& id, const std::string& body)>
+      build_call;
+};
+
+struct HttpServerSettings {
+  std::string listen_address = "127.0.0.1";  // An IPv4 or IPv6 address.
+  uint16_t port = 0;                         // 0 selects a free port.
+  // PEM files. The server speaks HTTPS if they are set, and else HTTP.
+  std::filesystem::path certificate_chain_file;
+  std::filesystem::path private_key_file;
+
+  std::string model_name;
+  int context_token_limit = 0;  // For the prompt and the answer together.
+  std::chrono::milliseconds default_deadline = std::chrono::seconds(4);
+
+  // HashApiKey of the cluster's first admin key, or empty. The server writes its registry entry
+  // unless that exists or was revoked, and /health is not ready before then.
+  std::string initial_api_key_hash;
+
+  std::shared_ptr<prometheus::Registry> metrics_registry;  // Served at /metrics. Not null.
+  std::vector<AdminRoute> admin_routes;
+  HttpLimits limits;
+  int thread_count = 4;
+};
+
+// The HTTP API and the web page of one node, on threads of its own. Thread-safe.
+class HttpServer {
+ public:
+  // Listens and serves until the result is destroyed, which closes every connection and call.
+  // `cluster` and `tokenizer` must outlive the result. Fails with kIoFailure if the port or the
+  // certificate cannot be used.
+  static Result<std::unique_ptr<HttpServer>> Start(HttpServerSettings settings,
+                                                   ClusterService& cluster,
+                                                   const Tokenizer& tokenizer);
+
+  virtual ~HttpServer() = default;
+
+  virtual uint16_t GetPort() const = 0;
+};
+
+}  // namespace seqsplit

@@ -6,10 +6,9 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/token_id.h"
 
 namespace seqsplit {
-
-using TokenId = int32_t;
 
 // Slice boundaries, and the boundaries of work inside a slice, are multiples of this many tokens.
 inline constexpr int kBlockTokenCount = 64;

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "tokenizer/tokenizer.h"
+
+namespace seqsplit {
+
+struct StopConditions {
+  std::vector<std::string> stop_strings;  // Valid UTF-8. Empty strings are ignored.
+  // An end-of-sequence token or a stop string ends the response only at a token index (from 0) of
+  // at least `min_tokens`.
+  int min_tokens = 0;
+  int max_tokens = std::numeric_limits<int>::max();
+};
+
+// Converts a wire::SamplingSettings, which this module does not depend on.
+template <typename SamplingSettings>
+StopConditions GetStopConditions(const SamplingSettings& sampling) {
+  return {.stop_strings = {sampling.stop_strings().begin(), sampling.stop_strings().end()},
+          .min_tokens = sampling.min_tokens(),
+          .max_tokens = sampling.max_tokens()};
+}
+
+// kStop is an end-of-sequence token or a stop string. The values are those of wire::FinishReason.
+enum class FinishReason : uint8_t { kNone = 0, kStop = 1, kLength = 2 };
+
+struct TokenText {
+  std::string text;  // Valid UTF-8; may be empty.
+  FinishReason finish_reason = FinishReason::kNone;
+};
+
+// Converts a response's tokens to event text and decides where the response ends. Each result is a
+// pure function of the tokens so far, so a resume replays them from index 0. Not thread-safe.
+//
+// Part of a character or of a stop string is held back until later tokens decide it, and the last
+// token flushes it. A matched stop string and the text after it are dropped. Control tokens,
+// end-of-sequence tokens and IDs outside the vocabulary have no text. Invalid byte sequences become
+// U+FFFD.
+class ResponseText {
+ public:
+  ResponseText(Tokenizer tokenizer, StopConditions conditions);
+
+  // After a finish reason, further calls return empty text and the same reason.
+  TokenText AppendToken(TokenId token_id);
+
+ private:
+  // Returns the offset of the first stop string in `pending_text_` that ends after
+  // `previous_size`, or npos.
+  size_t FindStopString(size_t previous_size) const;
+
+  // Returns the size of the longest suffix of `pending_text_` that could begin a stop string.
+  size_t MeasurePartialStopString() const;
+
+  Tokenizer tokenizer_;
+  StopConditions conditions_;
+  int token_count_ = 0;
+  FinishReason finish_reason_ = FinishReason::kNone;
+  std::string partial_character_;
+  std::string pending_text_;
+};
+
+}  // namespace seqsplit

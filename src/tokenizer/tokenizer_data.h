@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "base/token_id.h"
+
+namespace seqsplit {
+
+// A token that is matched literally, before pre-tokenization.
+struct AddedToken {
+  TokenId token_id = 0;
+  std::string text;
+  bool is_control = false;  // "special" in tokenizer.json. Only a chat template can produce it.
+};
+
+// The steps between added-token matching and the BPE merges.
+struct PreTokenizer {
+  bool normalizes_to_nfc = false;
+  // Regular expressions, applied in order. Each match and each gap between matches is a piece.
+  std::vector<std::string> split_patterns;
+  bool ignores_merges = false;  // A piece that is in the vocabulary is one token.
+};
+
+// A byte-level BPE tokenizer as plain data, independent of the file format.
+struct TokenizerData {
+  // Indexed by token ID, in GPT-2's byte-level alphabet ("Ġ" is a space), as tokenizer.json and
+  // GGUF store it. The entry of an added token is ignored and may be absent. Unused IDs are empty.
+  std::vector<std::string> vocabulary;
+  std::vector<std::pair<std::string, std::string>> merges;  // Highest priority first.
+  std::vector<AddedToken> added_tokens;
+  PreTokenizer pre_tokenizer;
+  std::string chat_template;  // Jinja source. Empty if the model has none.
+  std::string bos_token;      // The values of the template variables with these names.
+  std::string eos_token;
+  // The tokens that end a response, in addition to `eos_token`.
+  std::vector<TokenId> end_of_sequence_tokens;
+};
+
+// Reads tokenizer.json from a Hugging Face model directory and, where present,
+// tokenizer_config.json, chat_template.jinja, generation_config.json and config.json. Fails with
+// kNotFound, kDataCorrupt, or kUnsupported; the message names the file and the missing feature.
+Result<TokenizerData> ReadTokenizerData(const std::filesystem::path& model_directory);
+
+// Returns the pre-tokenizer for a value of GGUF's `tokenizer.ggml.pre`, or kUnsupported.
+Result<PreTokenizer> GetNamedPreTokenizer(std::string_view name);
+
+// Returns the data of a tokenizer for random-weight models and tests, with a ChatML template. IDs 0
+// to 255 are the bytes, 256 is <|im_start|>, and 257 is <|im_end|>, which ends a response.
+TokenizerData BuildByteTokenizerData();
+
+}  // namespace seqsplit

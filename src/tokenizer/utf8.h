@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace seqsplit {
+
+bool IsValidUtf8(std::string_view bytes);
+
+// Returns the size of the suffix of `bytes` that further bytes could complete to a character.
+size_t MeasurePartialCharacter(std::string_view bytes);
+
+// Replaces each maximal invalid subsequence with U+FFFD, as Python's errors="replace" does.
+std::string ReplaceInvalidUtf8(std::string_view bytes);
+
+// Returns Normalization Form C of `text`, which must be valid UTF-8.
+std::string NormalizeToNfc(std::string_view text);
+
+}  // namespace seqsplit

@@ -1,0 +1,60 @@
+#pragma once
+
+// Int8 attention. A query's output depends only on that query and on the sequence of blocks that it
+// folds: never on the other queries, on how the sequence is split into calls, on the thread count
+// or on the instruction set.
+//
+// Apply RotateHadamard to queries and keys (after RoPE) and to values. That leaves the logits
+// unchanged and spreads outliers, and the output is then rotated too (QuantizeOptions::is_rotated).
+// A vector that is subtracted from every key of a head does not change the softmax either.
+
+#include <cstddef>
+#include <span>
+
+#include "kernels/aligned_buffer.h"
+#include "kernels/kv_block.h"
+#include "kernels/matrix_view.h"
+#include "kernels/thread_pool.h"
+
+namespace seqsplit {
+
+// The running softmax of the query heads that share one KV head, for consecutive tokens of one
+// block. It takes about 6 * head_size bytes for each token and query head. Reuse one to reuse its
+// memory. Not synchronised; its methods run on the calling thread.
+class AttentionState {
+ public:
+  // Starts again with new queries, which it copies. `queries` has one row for each of 1 to
+  // kKvBlockRowCount tokens, with the consecutive query heads of the group. `logit_scale`
+  // multiplies each dot product.
+  void Start(MatrixView<const float> queries, int head_size, float logit_scale);
+
+  // Folds the block that holds the tokens themselves: token t sees rows [0, first_token_row + t].
+  void FoldCausal(const KvBlock& block, int first_token_row);
+
+  // Folds every used row of `blocks`, in the order given. Pass the newest block first: a block is
+  // skipped for a query if it is negligible beside those that the query has folded.
+  void Fold(std::span<const KvBlock> blocks);
+
+  // Writes the attention output, in the shape of `queries`. At least one row has been folded. The
+  // state is unchanged, so more blocks may follow.
+  void Finish(MatrixView<float> output) const;
+
+ private:
+  friend struct AttentionAccess;
+
+  int token_count_ = 0;
+  int group_size_ = 0;
+  int head_size_ = 0;
+  AlignedBuffer<std::byte> storage_;
+};
+
+struct AttentionFold {
+  AttentionState* state = nullptr;
+  std::span<const KvBlock> blocks;
+};
+
+// Has the effect of state->Fold(blocks) for each element, and can use more threads than there are
+// elements. For decoding: pass one element for each session and KV head. The states are distinct.
+void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds);
+
+}  // namespace seqsplit

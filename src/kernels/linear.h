@@ -1,0 +1,60 @@
+#pragma once
+
+// Linear layers in int8. An output row depends only on its input row, never on the batch, the
+// thread count or the instruction set. Called inside a task of `pool`, these functions use only the
+// calling thread, so a caller may split rows between threads itself. Shapes must agree.
+
+#include <cstdint>
+#include <span>
+
+#include "kernels/aligned_buffer.h"
+#include "kernels/matrix_view.h"
+#include "kernels/packed_matrix.h"
+#include "kernels/thread_pool.h"
+
+namespace seqsplit {
+
+struct QuantizeOptions {
+  // If not empty, NormalizeRms is applied first, with these weights.
+  std::span<const float> norm_weights;
+  float norm_epsilon = 0;
+  // True if the input is already in the basis of RotateHadamard, as attention over rotated values.
+  bool is_rotated = false;
+};
+
+// The input of a linear layer: rotated int8 rows with one scale each. Reuse one to reuse its
+// memory. Any number of threads may read it.
+class QuantizedActivations {
+ public:
+  // Replaces the contents. input.column_count is a multiple of 64.
+  void Quantize(ThreadPool& pool, MatrixView<const float> input,
+                const QuantizeOptions& options = {});
+
+  // The codes are in the form that the current instruction set multiplies.
+  MatrixView<const int8_t> GetCodes() const { return codes_view_; }
+  std::span<const float> GetScales() const { return scales_; }
+
+ private:
+  AlignedBuffer<int8_t> codes_;
+  AlignedBuffer<float> scales_;
+  MatrixView<int8_t> codes_view_;
+};
+
+struct LinearOptions {
+  // Empty, or one value for each output.
+  std::span<const float> bias;
+  float multiplier = 1;
+  // True adds the result to `output`, as for a residual connection. False overwrites it.
+  bool accumulate = false;
+};
+
+// output = (or +=) multiplier * (input x weights^T + bias).
+void MultiplyLinear(ThreadPool& pool, const QuantizedActivations& input,
+                    const PackedMatrix& weights, MatrixView<float> output,
+                    const LinearOptions& options = {});
+
+// output = SiLU(input x gate^T) * (input x up^T). `gate` and `up` have the same shape.
+void MultiplySwiGlu(ThreadPool& pool, const QuantizedActivations& input, const PackedMatrix& gate,
+                    const PackedMatrix& up, MatrixView<float> output);
+
+}  // namespace seqsplit

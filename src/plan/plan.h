@@ -13,6 +13,10 @@ namespace seqsplit {
 // Slice boundaries, and the boundaries of work inside a slice, are multiples of this many tokens.
 inline constexpr int kBlockTokenCount = 64;
 
+// The range of bits a value at which rows are sent. kCacheBitCount is lossless.
+inline constexpr int kMinRowBitCount = 2;
+inline constexpr int kCacheBitCount = 8;
+
 // Identifies the arithmetic. Any change to an output bit raises it.
 inline constexpr int kNumericsVersion = 1;
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "engine/task.h"
+
+namespace seqsplit {
+
+class Model;
+class Tokenizer;
+
+// Runs a node's prefill and decode tasks on `thread_count` threads, one of which is the executor's
+// own. See engine/task.h for the commands and events.
+class Executor {
+ public:
+  // Runs on the executor's thread, in event order. It must not block; it may call Submit.
+  using EventCallback = std::function<void(ExecutorEvent)>;
+
+  // `model` and `tokenizer` must outlive the executor.
+  Executor(const Model& model, const Tokenizer& tokenizer, int thread_count,
+           EventCallback on_event);
+
+  // Abandons the running tasks and joins the threads. No callback runs afterwards.
+  ~Executor();
+
+  // Thread-safe, and never waits for a computation. Commands take effect in submission order. An
+  // invalid StartTask ends with TaskEnded and kInvalidArgument. The caller bounds the queue: it
+  // submits only tasks that it has reserved memory for, and their chunks.
+  void Submit(ExecutorCommand command);
+
+ private:
+  class Loop;
+  std::unique_ptr<Loop> loop_;
+};
+
+}  // namespace seqsplit

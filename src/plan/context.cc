@@ -1,0 +1,43 @@
+#include "plan/context.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+void AppendUnlessEmpty(std::vector<ContextSpan>& spans, ContextKind kind, TokenRange range) {
+  if (range.begin < range.end) spans.push_back({kind, range});
+}
+
+}  // namespace
+
+std::vector<ContextSpan> ListRequiredContext(const Plan& plan, int begin) {
+  const int slice_index = FindSliceIndex(plan, begin);
+  const int slice_begin = plan.slices[slice_index].begin;
+  std::vector<ContextSpan> spans;
+  spans.reserve(slice_index + 2);
+  for (int index = 0; index < slice_index; ++index) {
+    spans.push_back({ContextKind::kSummary, plan.slices[index]});
+  }
+  if (slice_index > 0) {
+    AppendUnlessEmpty(spans, ContextKind::kHalo,
+                      {slice_begin - plan.compression.halo_token_count, slice_begin});
+  }
+  AppendUnlessEmpty(spans, ContextKind::kRows, {slice_begin, begin});
+  return spans;
+}
+
+std::vector<ContextSpan> ListProducibleContext(const Plan& plan, TokenRange range) {
+  const TokenRange blocks = {range.begin, range.end - range.end % kBlockTokenCount};
+  const TokenRange& slice = plan.slices[FindSliceIndex(plan, range.begin)];
+  std::vector<ContextSpan> spans;
+  if (&slice != &plan.slices.back()) {
+    AppendUnlessEmpty(spans, ContextKind::kSummary, blocks);
+    const int halo_begin = slice.end - plan.compression.halo_token_count;
+    AppendUnlessEmpty(spans, ContextKind::kHalo, {std::max(blocks.begin, halo_begin), blocks.end});
+  }
+  AppendUnlessEmpty(spans, ContextKind::kRows, blocks);
+  return spans;
+}
+
+}  // namespace seqsplit

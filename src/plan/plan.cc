@@ -1,0 +1,110 @@
+#include "plan/plan.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kPlanIdByteCount = 16;
+
+bool IsRowBitCount(int bit_count) {
+  return bit_count >= kMinRowBitCount && bit_count <= kCacheBitCount;
+}
+
+bool IsWholeBlockCount(int token_count) {
+  return token_count >= 0 && token_count % kBlockTokenCount == 0;
+}
+
+Status ValidateCompression(const CompressionSettings& compression, int total_kv_head_count) {
+  if (!compression.heads.empty() && std::ssize(compression.heads) != total_kv_head_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the plan has settings for {} KV heads, but the model has {}",
+                     compression.heads.size(), total_kv_head_count);
+  }
+  for (const HeadCompression& head : compression.heads) {
+    if (head.row_bit_count != 0 && !IsRowBitCount(head.row_bit_count)) {
+      return MakeError(ErrorCode::kInvalidArgument, "row_bit_count is {}; expected 0 or {} to {}",
+                       head.row_bit_count, kMinRowBitCount, kCacheBitCount);
+    }
+    if (head.segment_token_count <= 0 || kBlockTokenCount % head.segment_token_count != 0) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "segment_token_count is {}; expected a divisor of {}",
+                       head.segment_token_count, kBlockTokenCount);
+    }
+  }
+  if (!IsWholeBlockCount(compression.prefix_token_count) ||
+      !IsWholeBlockCount(compression.halo_token_count)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "prefix_token_count is {} and halo_token_count is {}; expected multiples of {}",
+        compression.prefix_token_count, compression.halo_token_count, kBlockTokenCount);
+  }
+  if (!IsRowBitCount(compression.window_bit_count)) {
+    return MakeError(ErrorCode::kInvalidArgument, "window_bit_count is {}; expected {} to {}",
+                     compression.window_bit_count, kMinRowBitCount, kCacheBitCount);
+  }
+  return {};
+}
+
+Status ValidateSlices(const Plan& plan, int prompt_token_count) {
+  if (plan.slices.empty()) return MakeError(ErrorCode::kInvalidArgument, "the plan has no slices");
+  const int min_length =
+      std::max(plan.compression.prefix_token_count, plan.compression.halo_token_count);
+  int expected_begin = 0;
+  for (const TokenRange& slice : plan.slices) {
+    if (slice.begin != expected_begin || slice.end <= slice.begin ||
+        !IsWholeBlockCount(slice.begin)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "slice [{}, {}) must be non-empty and begin at position {}, on a multiple "
+                       "of {}",
+                       slice.begin, slice.end, expected_begin, kBlockTokenCount);
+    }
+    if (&slice != &plan.slices.back() && slice.GetLength() < min_length) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "slice [{}, {}) is shorter than the prefix or halo of {} tokens",
+                       slice.begin, slice.end, min_length);
+    }
+    expected_begin = slice.end;
+  }
+  if (expected_begin != prompt_token_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the slices end at position {}, but the prompt has {} tokens", expected_begin,
+                     prompt_token_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string ComputePlanId(const Plan& plan) {
+  const CompressionSettings& compression = plan.compression;
+  std::vector<int32_t> fields = {plan.numerics_version,
+                                 compression.prefix_token_count,
+                                 compression.halo_token_count,
+                                 compression.window_bit_count,
+                                 static_cast<int32_t>(plan.slices.size()),
+                                 static_cast<int32_t>(compression.heads.size())};
+  for (const TokenRange& slice : plan.slices) fields.insert(fields.end(), {slice.begin, slice.end});
+  for (const HeadCompression& head : compression.heads) {
+    fields.insert(fields.end(), {head.row_bit_count, head.segment_token_count});
+  }
+  const std::string digest =
+      Sha256().Update(ViewAsBytes(std::span(fields))).Update(plan.model_hash).Finish();
+  return EncodeHex(digest.substr(0, kPlanIdByteCount));
+}
+
+Status ValidatePlan(const Plan& plan, int prompt_token_count, int total_kv_head_count) {
+  SEQSPLIT_RETURN_IF_ERROR(ValidateCompression(plan.compression, total_kv_head_count));
+  return ValidateSlices(plan, prompt_token_count);
+}
+
+int FindSliceIndex(const Plan& plan, int position) {
+  const auto next_slice = std::ranges::upper_bound(plan.slices, position, {}, &TokenRange::begin);
+  return static_cast<int>(next_slice - plan.slices.begin()) - 1;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,75 @@
+#include "plan/plan.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <set>
+
+namespace seqsplit {
+namespace {
+
+using PlanEdit = std::function<void(Plan&)>;
+
+Plan BuildValidPlan() {
+  return {.model_hash = "ab",
+          .slices = {{0, 128}, {128, 320}, {320, 330}},
+          .compression = {
+              .heads = {{0, 16}, {5, 16}}, .prefix_token_count = 64, .halo_token_count = 128}};
+}
+
+TEST(PlanTest, IdDependsOnEveryField) {
+  const std::vector<PlanEdit> edits = {
+      [](Plan&) {},
+      [](Plan& plan) { plan.model_hash = "ac"; },
+      [](Plan& plan) { ++plan.numerics_version; },
+      [](Plan& plan) { ++plan.slices.back().end; },
+      [](Plan& plan) { plan.compression.heads[0].row_bit_count = 4; },
+      [](Plan& plan) { plan.compression.heads[1].segment_token_count = 8; },
+      [](Plan& plan) { plan.compression.prefix_token_count = 0; },
+      [](Plan& plan) { plan.compression.halo_token_count = 0; },
+      [](Plan& plan) { plan.compression.window_bit_count = 6; }};
+  std::set<std::string> plan_ids;
+  for (const PlanEdit& edit : edits) {
+    Plan plan = BuildValidPlan();
+    edit(plan);
+    plan_ids.insert(ComputePlanId(plan));
+  }
+  EXPECT_EQ(plan_ids.size(), edits.size());
+  EXPECT_TRUE(plan_ids.contains(ComputePlanId(BuildValidPlan())));
+  EXPECT_EQ(plan_ids.begin()->size(), 32);
+}
+
+TEST(PlanTest, ValidationRejectsEachViolatedConstraint) {
+  ASSERT_TRUE(ValidatePlan(BuildValidPlan(), 330, 2));
+  const std::vector<PlanEdit> edits = {
+      [](Plan& plan) { plan.slices.clear(); },
+      [](Plan& plan) { plan.slices = {{64, 330}}; },
+      [](Plan& plan) { plan.slices = {{0, 128}, {192, 330}}; },
+      [](Plan& plan) { plan.slices = {{0, 130}, {130, 330}}; },
+      [](Plan& plan) { plan.slices = {{0, 64}, {64, 330}}; },
+      [](Plan& plan) { plan.slices = {{0, 329}}; },
+      [](Plan& plan) { plan.compression.heads.pop_back(); },
+      [](Plan& plan) { plan.compression.heads[0].row_bit_count = 1; },
+      [](Plan& plan) { plan.compression.heads[0].row_bit_count = 9; },
+      [](Plan& plan) { plan.compression.heads[0].segment_token_count = 0; },
+      [](Plan& plan) { plan.compression.heads[0].segment_token_count = 24; },
+      [](Plan& plan) { plan.compression.prefix_token_count = -64; },
+      [](Plan& plan) { plan.compression.halo_token_count = 100; },
+      [](Plan& plan) { plan.compression.window_bit_count = 0; }};
+  for (size_t index = 0; index < edits.size(); ++index) {
+    Plan plan = BuildValidPlan();
+    edits[index](plan);
+    EXPECT_FALSE(ValidatePlan(plan, 330, 2)) << "edit " << index;
+  }
+}
+
+TEST(PlanTest, AnswerPositionsBelongToTheLastSlice) {
+  const Plan plan = BuildValidPlan();
+  EXPECT_EQ(FindSliceIndex(plan, 0), 0);
+  EXPECT_EQ(FindSliceIndex(plan, 127), 0);
+  EXPECT_EQ(FindSliceIndex(plan, 128), 1);
+  EXPECT_EQ(FindSliceIndex(plan, 5000), 2);
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,336 @@
+#include "cluster/membership.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/overloaded.h"
+#include "plan/plan.h"
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A longer gap between ticks means that this node was paused and could not have heard its peers.
+constexpr Duration kPauseThreshold = 3 * kTickInterval;
+constexpr size_t kRoundTripSampleCount = 15;
+constexpr size_t kMaxMemberCount = 1024;
+// A link is compared with the cluster's median, and all links from this rate up count as equal.
+constexpr double kAmpleBitsPerSecond = 1e9;
+constexpr double kDemotionRatio = 0.4;
+constexpr double kPromotionRatio = 0.7;
+constexpr Duration kDemotionDelay = milliseconds(2000);
+constexpr Duration kPromotionDelay = milliseconds(10000);
+
+Duration GetHeartbeatInterval(size_t member_count) {
+  return member_count <= 12 ? milliseconds(100) : milliseconds(160);
+}
+
+uint64_t HashBytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+template <typename Value>
+Value FindMedian(std::vector<Value> values) {
+  const auto middle = values.begin() + values.size() / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+double GetLinkRate(const NodeView& node) {
+  return std::min({node.send_bits_per_second, node.receive_bits_per_second, kAmpleBitsPerSecond});
+}
+
+void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeView& view) {
+  view.incarnation = report.incarnation();
+  view.is_draining = report.is_draining();
+  view.can_compute = report.engine_hash() == own_engine_hash;
+  view.thread_count = report.thread_count();
+  view.operations_per_second = report.operations_per_second();
+  view.memory_bytes_per_second = report.memory_bytes_per_second();
+  view.send_bits_per_second = report.send_bits_per_second();
+  view.receive_bits_per_second = report.receive_bits_per_second();
+  view.prefill_backlog = Duration(report.prefill_backlog_us());
+  view.generating_session_count = report.generating_session_count();
+  view.generating_context_token_count = report.generating_context_token_count();
+  view.memory_budget_bytes = report.memory_budget_bytes();
+  view.memory_reserved_bytes = report.memory_reserved_bytes();
+}
+
+}  // namespace
+
+Membership::Membership(CoreContext& context, MembershipSettings settings)
+    : context_(context), unshared_operations_per_second_(settings.operations_per_second) {
+  view_.self = settings.node_id;
+  view_.scheduler = settings.node_id;
+
+  wire::Member self;
+  self.set_node_id(settings.node_id);
+  self.set_version(1);
+  self.set_machine_id(settings.machine_id);
+  self.set_peer_address(settings.peer_address);
+  self.set_url(settings.url);
+  self.set_stores_records(settings.stores_records);
+  self.set_key_fingerprint(settings.key_fingerprint);
+  StoreMember(self);
+  for (const wire::Member& member : settings.known_members) MergeMember(member);
+
+  report_.set_incarnation(settings.incarnation);
+  report_.set_engine_hash(HashBytes(fmt::format("{}/{}", settings.model_hash, kNumericsVersion)));
+  report_.set_is_well_connected(true);
+  report_.set_thread_count(settings.thread_count);
+  report_.set_memory_bytes_per_second(settings.memory_bytes_per_second);
+  report_.set_send_bits_per_second(settings.send_bits_per_second);
+  report_.set_receive_bits_per_second(settings.receive_bits_per_second);
+  report_.set_memory_budget_bytes(settings.memory_budget_bytes);
+  view_.nodes[view_.self].is_reachable = true;
+  UpdateOwnView();
+}
+
+void Membership::HandleTick() {
+  const Duration tick_gap = context_.now - last_tick_time_.value_or(context_.now);
+  for (auto& [node, peer] : peers_) {
+    if (tick_gap > kPauseThreshold && peer.last_activity_time) {
+      peer.last_activity_time = std::min(context_.now, *peer.last_activity_time + tick_gap);
+    }
+    UpdateReachability(node, peer);
+  }
+  last_tick_time_ = context_.now;
+  UpdateConnectivity();
+  SelectScheduler();
+  for (auto& [node, peer] : peers_) {
+    if (context_.now >= peer.next_heartbeat_time ||
+        (has_unreported_load_ && node == view_.scheduler)) {
+      SendHeartbeat(node, peer);
+    }
+  }
+  has_unreported_load_ = false;
+}
+
+void Membership::HandleMessage(const NodeId& sender, const wire::MembershipMessage& message) {
+  if (sender == view_.self || removed_nodes_.contains(sender)) return;
+  for (const wire::Member& member : message.members()) MergeMember(member);
+  const auto found = peers_.find(sender);
+  if (found == peers_.end()) {
+    // The reply carries a different list hash, so the sender's next heartbeat has its list.
+    HandleInput(PeerConnected{sender});
+    return;
+  }
+  Peer& peer = found->second;
+  const bool is_new_process = peer.report.incarnation() != message.report().incarnation();
+  const bool needs_reply = is_new_process || !IsAudible(peer);
+  if (is_new_process) peer = Peer();
+  peer.last_activity_time = context_.now;
+  peer.report = message.report();
+  peer.member_list_hash = message.member_list_hash();
+  peer.hears_this_node = message.hears_receiver();
+  peer.has_merged_member_list |=
+      !message.members().empty() || message.member_list_hash() == member_list_hash_;
+  RecordRoundTrip(sender, peer, message);
+  CopyReport(peer.report, report_.engine_hash(), view_.nodes[sender]);
+  UpdateReachability(sender, peer);
+  if (needs_reply) SendHeartbeat(sender, peer);
+}
+
+void Membership::HandleInput(MembershipInput input) {
+  std::visit(Overloaded{
+                 [&](const LinkRatesMeasured& rates) {
+                   report_.set_send_bits_per_second(rates.send_bits_per_second);
+                   report_.set_receive_bits_per_second(rates.receive_bits_per_second);
+                 },
+                 [&](const CpuShareMeasured& measured) {
+                   cpu_share_ = std::clamp(measured.cpu_share, 0.01, 1.0);
+                 },
+                 [&](const PeerConnected& connected) {
+                   if (connected.peer == view_.self || removed_nodes_.contains(connected.peer)) {
+                     return;
+                   }
+                   Peer stranger;
+                   const auto found = peers_.find(connected.peer);
+                   SendHeartbeat(connected.peer, found == peers_.end() ? stranger : found->second);
+                 },
+                 [&](const PeerActive& active) { NoteActivity(active.peer); },
+                 [&](const PeerRefused& refused) {
+                   const auto found = peers_.find(refused.peer);
+                   if (found == peers_.end()) return;
+                   found->second.last_activity_time.reset();
+                   found->second.hears_this_node = false;
+                   UpdateReachability(refused.peer, found->second);
+                 },
+                 [&](const DrainRequested& request) {
+                   report_.set_is_draining(request.is_draining);
+                   for (auto& [node, peer] : peers_) peer.next_heartbeat_time = context_.now;
+                 },
+             },
+             input);
+  UpdateOwnView();
+}
+
+void Membership::NoteActivity(const NodeId& peer) {
+  // Only a heartbeat ends a silence, because it says whether the peer hears this node.
+  const auto found = peers_.find(peer);
+  if (found != peers_.end() && IsAudible(found->second)) {
+    found->second.last_activity_time = context_.now;
+  }
+}
+
+void Membership::SetWorkerLoad(const WorkerLoad& load) {
+  if (load.operations_per_second > 0 &&
+      load.operations_per_second != worker_operations_per_second_) {
+    worker_operations_per_second_ = load.operations_per_second;
+    unshared_operations_per_second_ = load.operations_per_second / cpu_share_;
+  }
+  has_unreported_load_ |= load.generating_session_count != report_.generating_session_count() ||
+                          load.memory_reserved_bytes != report_.memory_reserved_bytes() ||
+                          load.prefill_backlog.count() > report_.prefill_backlog_us();
+  report_.set_prefill_backlog_us(load.prefill_backlog.count());
+  report_.set_generating_session_count(load.generating_session_count);
+  report_.set_generating_context_token_count(load.generating_context_token_count);
+  report_.set_memory_reserved_bytes(load.memory_reserved_bytes);
+  UpdateOwnView();
+}
+
+void Membership::RemoveMember(const NodeId& node) {
+  if (!removed_nodes_.insert(node).second) return;
+  if (node == view_.self) {
+    HandleInput(DrainRequested{});
+    return;
+  }
+  members_.erase(node);
+  peers_.erase(node);
+  view_.nodes.erase(node);
+  StoreMember(members_.at(view_.self));
+  SelectScheduler();
+}
+
+std::vector<wire::Member> Membership::ListMembers() const {
+  std::vector<wire::Member> members;
+  members.reserve(members_.size());
+  for (const auto& [node, member] : members_) members.push_back(member);
+  return members;
+}
+
+void Membership::MergeMember(const wire::Member& member) {
+  if (member.node_id().empty() || removed_nodes_.contains(member.node_id())) return;
+  const auto found = members_.find(member.node_id());
+  if (found == members_.end()) {
+    if (members_.size() < kMaxMemberCount) StoreMember(member);
+  } else if (member.node_id() != view_.self) {
+    if (member.version() > found->second.version()) StoreMember(member);
+  } else if (member.version() >= found->second.version()) {
+    // An entry from an earlier start of this node is adopted if it is equal, and else superseded.
+    wire::Member self = found->second;
+    self.set_version(member.version());
+    if (self.SerializeAsString() != member.SerializeAsString()) {
+      self.set_version(member.version() + 1);
+    }
+    StoreMember(self);
+  }
+}
+
+void Membership::StoreMember(const wire::Member& member) {
+  const NodeId& node = member.node_id();
+  members_[node] = member;
+  if (node != view_.self) peers_.try_emplace(node);
+  NodeView& view = view_.nodes[node];
+  view.machine_id = member.machine_id();
+  view.url = member.url();
+  view.stores_records = member.stores_records();
+  std::string encoded_list;
+  for (const auto& [id, entry] : members_) entry.AppendToString(&encoded_list);
+  member_list_hash_ = HashBytes(encoded_list);
+}
+
+void Membership::RecordRoundTrip(const NodeId& node, Peer& peer,
+                                 const wire::MembershipMessage& message) {
+  peer.sent_us = message.sent_us();
+  peer.heartbeat_arrival_time = context_.now;
+  if (message.echoed_incarnation() != report_.incarnation()) return;
+  const double round_trip_us = static_cast<double>(context_.now.time_since_epoch().count()) -
+                               message.echoed_sent_us() - message.echo_delay_us();
+  if (round_trip_us < 0 || round_trip_us > kSilenceTimeout.count()) return;
+  peer.round_trip_times.emplace_back(static_cast<int64_t>(round_trip_us));
+  if (peer.round_trip_times.size() > kRoundTripSampleCount) peer.round_trip_times.pop_front();
+  view_.nodes[node].round_trip_time =
+      FindMedian<Duration>({peer.round_trip_times.begin(), peer.round_trip_times.end()});
+}
+
+bool Membership::IsAudible(const Peer& peer) const {
+  // Silence is judged as of the latest tick, which has accounted for this node's own pauses.
+  return peer.last_activity_time &&
+         last_tick_time_.value_or(context_.now) - *peer.last_activity_time < kSilenceTimeout;
+}
+
+void Membership::UpdateReachability(const NodeId& node, const Peer& peer) {
+  const bool is_reachable = IsAudible(peer) && peer.hears_this_node && peer.has_merged_member_list;
+  if (std::exchange(view_.nodes[node].is_reachable, is_reachable) == is_reachable) return;
+  context_.outbox.log_entries.push_back(
+      {is_reachable ? LogEntry::Level::kInfo : LogEntry::Level::kWarning,
+       fmt::format("node {} is {}", node,
+                   is_reachable      ? "reachable"
+                   : IsAudible(peer) ? "unreachable: it does not receive this node's messages"
+                                     : "unreachable: no message arrives from it")});
+  if (!is_reachable && node == view_.scheduler) SelectScheduler();
+}
+
+void Membership::UpdateConnectivity() {
+  std::vector<double> link_rates;
+  for (const auto& [node, view] : view_.nodes) {
+    if (view.is_reachable) link_rates.push_back(GetLinkRate(view));
+  }
+  report_.set_reaches_majority(2 * link_rates.size() > view_.nodes.size());
+
+  const double own_rate = GetLinkRate(view_.nodes[view_.self]);
+  const double median_rate = FindMedian(std::move(link_rates));
+  const bool is_well_connected = report_.is_well_connected();
+  if (is_well_connected ? own_rate >= kDemotionRatio * median_rate
+                        : own_rate < kPromotionRatio * median_rate) {
+    connectivity_change_time_.reset();
+  } else if (!connectivity_change_time_) {
+    connectivity_change_time_ =
+        context_.now + (is_well_connected ? kDemotionDelay : kPromotionDelay);
+  } else if (context_.now >= *connectivity_change_time_) {
+    report_.set_is_well_connected(!is_well_connected);
+    connectivity_change_time_.reset();
+  }
+}
+
+void Membership::UpdateOwnView() {
+  report_.set_operations_per_second(unshared_operations_per_second_ * cpu_share_);
+  CopyReport(report_, report_.engine_hash(), view_.nodes[view_.self]);
+}
+
+void Membership::SelectScheduler() {
+  // Each node ranks itself, so that all nodes that reach the same set make the same choice.
+  const auto get_rank = [&](const NodeId& node) {
+    const NodeView& view = view_.nodes.at(node);
+    const wire::NodeReport& report = node == view_.self ? report_ : peers_.at(node).report;
+    return std::tuple(!view.is_reachable, !view.can_compute, view.is_draining,
+                      !report.reaches_majority(), !report.is_well_connected(),
+                      !view.stores_records);
+  };
+  view_.scheduler = std::ranges::min_element(view_.nodes, {}, [&](const auto& entry) {
+                      return get_rank(entry.first);
+                    })->first;
+}
+
+void Membership::SendHeartbeat(const NodeId& node, Peer& peer) {
+  peer.next_heartbeat_time =
+      context_.now + GetHeartbeatInterval(members_.size()) - kTickInterval / 2;
+  OutgoingMessage& outgoing = context_.outbox.messages.emplace_back();
+  outgoing.destination = node;
+  wire::MembershipMessage& message = *outgoing.envelope.mutable_membership();
+  *message.mutable_report() = report_;
+  message.set_hears_receiver(IsAudible(peer));
+  message.set_member_list_hash(member_list_hash_);
+  if (peer.member_list_hash != member_list_hash_ && (IsAudible(peer) || !peers_.contains(node))) {
+    for (const auto& [id, member] : members_) *message.add_members() = member;
+  }
+  message.set_sent_us(context_.now.time_since_epoch().count());
+  message.set_echoed_sent_us(peer.sent_us);
+  message.set_echoed_incarnation(peer.report.incarnation());
+  message.set_echo_delay_us((context_.now - peer.heartbeat_arrival_time).count());
+}
+
+}  // namespace seqsplit

@@ -1,14 +1,78 @@
 #pragma once
 
+// The commands that the cluster core sends to its durable store, and the events that answer them.
+// Commands run in order. Each has exactly one event, which is emitted after its writes are synced.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/replication.pb.h"
+
 namespace seqsplit {
 
-// An operation on the node's durable store.
-struct StoreCommand {};
+// Stores the header if the request has one, compares the tokens at stored indexes, and appends the
+// others. Appending clears the summary's locations. Sets StoreEvent::outcome and `summary`.
+struct WriteStoredRecord {
+  wire::WriteRequest request;
+};
 
-// The outcome of a StoreCommand.
-struct StoreEvent {};
+// Sets StoreEvent::copy if the record exists.
+struct ReadStoredRecord {
+  std::string response_id;
+};
+
+// Overwrites the record's bytes in the store's files.
+struct EraseStoredRecord {
+  std::string response_id;
+};
+
+// Has no effect if the store holds more than update.token_count() tokens.
+struct SaveLocations {
+  wire::LocationUpdate update;
+};
+
+struct SaveCatalogEntries {
+  std::vector<wire::CatalogEntry> entries;
+};
+
+struct EraseCatalogEntries {
+  std::vector<wire::CatalogEntry> entries;
+};
+
+struct SaveStoreState {
+  wire::StoreState state;
+};
+
+// Succeeds if the store has space for several records.
+struct ProbeStore {};
+
+using StoreOperation =
+    std::variant<WriteStoredRecord, ReadStoredRecord, EraseStoredRecord, SaveLocations,
+                 SaveCatalogEntries, EraseCatalogEntries, SaveStoreState, ProbeStore>;
+
+struct StoreCommand {
+  uint64_t command_id = 0;
+  StoreOperation operation;
+};
+
+struct StoreEvent {
+  uint64_t command_id = 0;
+  Status status;  // kIoFailure (a full disk, for example) or kDataCorrupt.
+  wire::WriteReply::Outcome outcome = wire::WriteReply::REJECTED;
+  std::optional<wire::RecordSummary> summary;
+  std::optional<wire::RecordCopy> copy;
+};
 
 // What the store holds when the node starts.
-struct StoreSnapshot {};
+struct StoreSnapshot {
+  wire::StoreState state;  // Its disk_id is 0 in a new store.
+  std::vector<wire::CatalogEntry> catalog;
+  std::vector<wire::RecordSummary> records;
+  std::optional<Error> failure;  // Set if the store is unusable. The node then holds no copies.
+};
 
 }  // namespace seqsplit

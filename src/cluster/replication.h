@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/outbox.h"
+#include "cluster/record_service.h"
+#include "cluster/view.h"
+
+namespace seqsplit {
+
+struct ReplicationSettings {
+  Duration retention_period = std::chrono::days(30);  // 0 keeps records until they are deleted.
+  uint64_t random_seed = 0;                           // Differs between starts.
+};
+
+// One node's part in the replication of records and of the registry; docs/guarantees.md describes
+// the protocol. Actions go to `context.outbox`. `context` and `view` must outlive the object, and
+// `view` must have an entry for this node. Not thread-safe.
+class Replication : public RecordService {
+ public:
+  Replication(CoreContext& context, const ClusterView& view, ReplicationSettings settings,
+              StoreSnapshot snapshot);
+  ~Replication() override;
+
+  void HandleTick();
+  void HandleMessage(const NodeId& sender, const wire::ReplicationMessage& message);
+  void HandleStoreEvent(StoreEvent event);
+  void HandleConnectionReset(const NodeId& peer);
+
+  // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall, WriteRegistryCall and
+  // ReadRegistryCall, and ignores other calls. Each gets exactly one event unless it is closed.
+  void HandleCall(CallId call_id, const ClientCall& call);
+  void CloseCall(CallId call_id);
+
+  // These two return the registry as this node last learned it, with or without a lease.
+  std::optional<std::string> FindRegistryValue(const std::string& key) const;
+  std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
+      const std::string& key_prefix) const;
+
+  // True if this node has caught up and may answer clients.
+  bool HasLease() const;
+
+  // True if no record that was written here is still being copied to its replicas.
+  bool IsIdle() const;
+
+  // Returns {"storage_duty", "storage_failure", "has_lease", "is_restored", "record_count",
+  // "under_replicated_record_count"}.
+  nlohmann::json DescribeStatus() const;
+
+  bool CanCommit() const override;
+  void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) override;
+  void OpenRecord(const std::string& response_id) override;
+  void AppendToken(const std::string& response_id, const wire::Token& token) override;
+  void CloseRecord(const std::string& response_id) override;
+  void DiscardRecord(const std::string& response_id) override;
+  void FindIdempotentResponse(CallId call_id, const std::string& principal,
+                              const std::string& idempotency_key) override;
+  std::vector<RecordEvent> TakeEvents() override;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace seqsplit

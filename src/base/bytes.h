@@ -1,6 +1,8 @@
 #pragma once
 
+#include <charconv>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -30,6 +32,18 @@ inline std::string EncodeHex(std::string_view bytes) {
     text += kDigits[byte & 15];
   }
   return text;
+}
+
+// The inverse of EncodeHex. Returns nothing unless `text` is pairs of hexadecimal digits.
+inline std::optional<std::string> DecodeHex(std::string_view text) {
+  if (text.size() % 2 != 0) return std::nullopt;
+  std::string bytes;
+  for (const char* digits = text.data(); digits != text.data() + text.size(); digits += 2) {
+    unsigned char byte = 0;
+    if (std::from_chars(digits, digits + 2, byte, 16).ptr != digits + 2) return std::nullopt;
+    bytes += static_cast<char>(byte);
+  }
+  return bytes;
 }
 
 }  // namespace seqsplit

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/token_id.h"
+#include "kernels/aligned_buffer.h"
+#include "kernels/packed_matrix.h"
+#include "model/model_config.h"
+#include "model/tensor.h"
+#include "tokenizer/tokenizer.h"
+
+namespace seqsplit {
+
+// Views of a Model's memory. A bias or head norm that the model lacks is empty.
+struct LayerWeights {
+  std::span<const float> attention_norm;
+  // The outputs are the query heads, then the key heads, then the value heads. Value i of a query
+  // or key head pairs with value i + head_size / 2 in RoPE.
+  PackedMatrix qkv;
+  std::span<const float> qkv_bias;
+  // head_size weights that normalise each head, before RoPE.
+  std::span<const float> query_norm;
+  std::span<const float> key_norm;
+  PackedMatrix attention_output;
+  std::span<const float> attention_output_bias;
+
+  std::span<const float> feed_forward_norm;
+  PackedMatrix gate;
+  PackedMatrix up;
+  PackedMatrix down;
+};
+
+// No multiplier of ModelConfig is folded into these weights.
+struct ModelWeights {
+  Tensor embedding;
+  std::vector<LayerWeights> layers;
+  std::span<const float> output_norm;
+  PackedMatrix output_head;
+  AlignedBuffer<std::byte> memory;  // Owns every view above.
+
+  // Writes the hidden_size values of a token in [0, vocabulary_size).
+  void ReadEmbedding(TokenId token_id, std::span<float> row) const {
+    embedding.ReadRow(token_id, row);
+  }
+};
+
+// One of the files that a model was loaded from. A directory with copies of them all loads with the
+// same model hash.
+struct ModelFile {
+  std::filesystem::path path;
+  uint64_t byte_count = 0;
+  std::string sha256;  // Hexadecimal.
+};
+
+// Immutable once loaded, so thread-safe. It holds no file open.
+struct Model {
+  std::string name;  // As passed to LoadModel.
+  // config.shape.model_hash covers the weights, the configuration, the tokenizer and the weight
+  // precision. It does not depend on the name, the machine or the packed layout.
+  ModelConfig config;
+  Tokenizer tokenizer;
+  ModelWeights weights;
+  std::vector<ModelFile> files;  // Empty for a random-weight model.
+};
+
+inline constexpr std::string_view kDefaultModelName = "ibm-granite/granite-4.0-350m";
+
+struct LoadOptions {
+  int weight_bit_count = 8;  // 8 or 4.
+  int thread_count = 1;      // For the conversion. It does not change the result.
+  // Holds downloads and converted weights. Empty selects $SEQSPLIT_CACHE_DIR or ~/.cache/seqsplit.
+  std::filesystem::path cache_directory;
+};
+
+// Loads one of:
+//   - a directory in the Hugging Face layout, or a GGUF file;
+//   - a Hugging Face name, OWNER/NAME, which is downloaded unless it is in the cache;
+//   - "random:SPECIFICATION", seeded random weights (see random_checkpoint.h), such as
+//   "random:tiny".
+// Any number of processes may load a model at once. Fails with kNotFound, kUnsupported,
+// kInvalidArgument, kDataCorrupt or kIoFailure; the message names the file or the missing feature.
+Result<std::shared_ptr<const Model>> LoadModel(const std::string& name_or_path,
+                                               const LoadOptions& options = {});
+
+// Returns the config.shape that LoadModel would, without converting or holding the weights. It
+// downloads the model as LoadModel does.
+Result<ModelShape> ReadModelShape(const std::string& name_or_path, const LoadOptions& options = {});
+
+}  // namespace seqsplit

@@ -1,0 +1,48 @@
+#include "model/model_config.h"
+
+#include <cmath>
+#include <initializer_list>
+#include <string_view>
+
+namespace seqsplit {
+
+Status ValidateModelShape(const ModelShape& shape) {
+  struct Dimension {
+    std::string_view name;
+    int value;
+    int limit;
+    int multiple = 1;
+  };
+  // The limits keep every size within its integer type, int32 dot products included.
+  for (const Dimension& dimension :
+       std::initializer_list<Dimension>{{"layer count", shape.layer_count, 1024},
+                                        {"hidden size", shape.hidden_size, 1 << 16, 64},
+                                        {"feed-forward size", shape.feed_forward_size, 1 << 16, 64},
+                                        {"query head count", shape.query_head_count, 512},
+                                        {"KV head count", shape.kv_head_count, 512},
+                                        {"head size", shape.head_size, 128, 64},
+                                        {"vocabulary size", shape.vocabulary_size, 1 << 21},
+                                        {"position count", shape.max_position_count, 1 << 24}}) {
+    if (dimension.value < 1 || dimension.value > dimension.limit) {
+      return MakeError(ErrorCode::kUnsupported, "{} {} is not supported: it must be 1 to {}",
+                       dimension.name, dimension.value, dimension.limit);
+    }
+    if (dimension.value % dimension.multiple != 0) {
+      return MakeError(ErrorCode::kUnsupported,
+                       "{} {} is not supported: it must be a multiple of {}", dimension.name,
+                       dimension.value, dimension.multiple);
+    }
+  }
+  if (shape.query_head_count % shape.kv_head_count != 0) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "query head count {} is not a multiple of KV head count {}",
+                     shape.query_head_count, shape.kv_head_count);
+  }
+  return {};
+}
+
+float ComputeDefaultAttentionMultiplier(int head_size) {
+  return static_cast<float>(1 / std::sqrt(static_cast<double>(head_size)));
+}
+
+}  // namespace seqsplit

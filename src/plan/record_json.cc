@@ -1,0 +1,198 @@
+// The JSON form of a record. Floats are written as the shortest decimal that identifies their
+// double value, and 64-bit integers as JSON integers, so both round-trip exactly.
+
+#include <charconv>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+#include "base/json_fields.h"
+#include "plan/record.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+json FormatPlan(const Plan& plan) {
+  json slices = json::array();
+  for (const TokenRange slice : plan.slices) {
+    slices.push_back({{"begin", slice.begin}, {"end", slice.end}});
+  }
+  std::vector<int> row_bit_counts;
+  std::vector<int> segment_token_counts;
+  for (const HeadCompression& head : plan.compression.heads) {
+    row_bit_counts.push_back(head.row_bit_count);
+    segment_token_counts.push_back(head.segment_token_count);
+  }
+  return {{"model_hash", plan.model_hash},
+          {"numerics_version", plan.numerics_version},
+          {"slices", std::move(slices)},
+          {"compression",
+           {{"row_bit_counts", row_bit_counts},
+            {"segment_token_counts", segment_token_counts},
+            {"prefix_token_count", plan.compression.prefix_token_count},
+            {"halo_token_count", plan.compression.halo_token_count},
+            {"window_bit_count", plan.compression.window_bit_count}}}};
+}
+
+Plan ParsePlan(const JsonFields& fields) {
+  const JsonFields compression = fields.GetObject("compression");
+  Plan plan{.model_hash = fields.Get<std::string>("model_hash"),
+            .numerics_version = fields.Get<int>("numerics_version"),
+            .compression = {.prefix_token_count = compression.Get<int>("prefix_token_count"),
+                            .halo_token_count = compression.Get<int>("halo_token_count"),
+                            .window_bit_count = compression.Get<int>("window_bit_count")}};
+  for (const JsonFields& slice : fields.GetObjects("slices")) {
+    plan.slices.push_back({slice.Get<int>("begin"), slice.Get<int>("end")});
+  }
+  const auto row_bit_counts = compression.Get<std::vector<int>>("row_bit_counts");
+  const auto segment_token_counts = compression.Get<std::vector<int>>("segment_token_counts");
+  if (row_bit_counts.size() != segment_token_counts.size()) {
+    compression.Reject("segment_token_counts", "must be as long as row_bit_counts");
+    return plan;
+  }
+  for (size_t index = 0; index < row_bit_counts.size(); ++index) {
+    plan.compression.heads.push_back({row_bit_counts[index], segment_token_counts[index]});
+  }
+  return plan;
+}
+
+json FormatSampling(const wire::SamplingSettings& sampling) {
+  return {{"temperature", sampling.temperature()},
+          {"top_p", sampling.top_p()},
+          {"seed", sampling.seed()},
+          {"min_tokens", sampling.min_tokens()},
+          {"max_tokens", sampling.max_tokens()},
+          {"stop_strings", sampling.stop_strings()},
+          {"logprobs", sampling.logprobs()},
+          {"top_logprob_count", sampling.top_logprob_count()}};
+}
+
+wire::SamplingSettings ParseSampling(const JsonFields& fields) {
+  wire::SamplingSettings sampling;
+  sampling.set_temperature(fields.Get<float>("temperature"));
+  sampling.set_top_p(fields.Get<float>("top_p"));
+  sampling.set_seed(fields.Get<uint64_t>("seed"));
+  sampling.set_min_tokens(fields.Get("min_tokens", 0));
+  sampling.set_max_tokens(fields.Get<int>("max_tokens"));
+  for (const std::string& text : fields.Get<std::vector<std::string>>("stop_strings", {})) {
+    sampling.add_stop_strings(text);
+  }
+  sampling.set_logprobs(fields.Get("logprobs", false));
+  sampling.set_top_logprob_count(fields.Get("top_logprob_count", 0));
+  return sampling;
+}
+
+json FormatStoredToken(const std::string& plan_id, const wire::Token& token, bool has_logprobs) {
+  json object = FormatTokenJson(plan_id, token);
+  if (token.finish_reason() != wire::FINISH_REASON_NONE) {
+    object["finish_reason"] = token.finish_reason() == wire::FINISH_REASON_STOP ? "stop" : "length";
+  }
+  if (!has_logprobs) return object;
+  object["logprob"] = token.logprob();
+  json& top_logprobs = object["top_logprobs"] = json::array();
+  for (const wire::TokenLogprob& entry : token.top_logprobs()) {
+    top_logprobs.push_back({{"token_id", entry.token_id()}, {"logprob", entry.logprob()}});
+  }
+  return object;
+}
+
+wire::Token ParseStoredToken(const JsonFields& fields) {
+  wire::Token token;
+  token.set_index(fields.Get<int>("index"));
+  token.set_token_id(fields.Get<int>("token_id"));
+
+  const auto digits = fields.Get<std::string>("logits_hash");
+  const char* digits_end = digits.data() + digits.size();
+  uint64_t logits_hash = 0;
+  if (digits.size() != 16 ||
+      std::from_chars(digits.data(), digits_end, logits_hash, 16).ptr != digits_end) {
+    fields.Reject("logits_hash", "must be 16 hexadecimal digits");
+  }
+  token.set_logits_hash(logits_hash);
+
+  const auto finish_reason = fields.Get<std::string>("finish_reason", "");
+  if (finish_reason == "stop") {
+    token.set_finish_reason(wire::FINISH_REASON_STOP);
+  } else if (finish_reason == "length") {
+    token.set_finish_reason(wire::FINISH_REASON_LENGTH);
+  } else if (!finish_reason.empty()) {
+    fields.Reject("finish_reason", R"(must be "stop" or "length")");
+  }
+
+  token.set_logprob(fields.Get("logprob", 0.0F));
+  if (!fields.Contains("top_logprobs")) return token;
+  for (const JsonFields& entry : fields.GetObjects("top_logprobs")) {
+    wire::TokenLogprob& logprob = *token.add_top_logprobs();
+    logprob.set_token_id(entry.Get<int>("token_id"));
+    // JSON writes the logprob of an excluded token, negative infinity, as null.
+    logprob.set_logprob(entry.Get("logprob", -std::numeric_limits<float>::infinity()));
+  }
+  return token;
+}
+
+}  // namespace
+
+json FormatTokenJson(const std::string& plan_id, const wire::Token& token) {
+  return {{"plan_id", plan_id},
+          {"index", token.index()},
+          {"token_id", token.token_id()},
+          {"logits_hash", fmt::format("{:016x}", token.logits_hash())}};
+}
+
+json FormatRecordJson(const wire::ResponseHeader& header, std::span<const wire::Token> tokens) {
+  const Plan plan = DecodePlan(header.plan());
+  const std::string plan_id = ComputePlanId(plan);
+  json token_objects = json::array();
+  for (const wire::Token& token : tokens) {
+    token_objects.push_back(FormatStoredToken(plan_id, token, header.sampling().logprobs()));
+  }
+  return {{"id", header.response_id()},
+          {"plan_id", plan_id},
+          {"plan", FormatPlan(plan)},
+          {"prompt_tokens", header.prompt_tokens()},
+          {"sampling", FormatSampling(header.sampling())},
+          {"calibrated_accuracy", header.calibrated_accuracy()},
+          {"cached_token_count", header.cached_token_count()},
+          {"created_unix_ms", header.created_unix_ms()},
+          {"nonce", EncodeHex(header.nonce())},
+          {"principal", header.principal()},
+          {"idempotency_key", header.idempotency_key()},
+          {"api_metadata", header.api_metadata()},
+          {"tokens", std::move(token_objects)}};
+}
+
+Result<Record> ParseRecordJson(const json& json) {
+  const JsonFields fields(json, "the record");
+  Record record;
+  wire::ResponseHeader& header = record.header;
+  header.set_response_id(fields.Get<std::string>("id", ""));
+  const Plan plan = ParsePlan(fields.GetObject("plan"));
+  *header.mutable_plan() = EncodePlan(plan);
+  if (fields.Contains("plan_id") && fields.Get<std::string>("plan_id") != ComputePlanId(plan)) {
+    fields.Reject("plan_id", "is not the hash of \"plan\"");
+  }
+  for (const int token_id : fields.Get<std::vector<int>>("prompt_tokens")) {
+    header.add_prompt_tokens(token_id);
+  }
+  *header.mutable_sampling() = ParseSampling(fields.GetObject("sampling"));
+  header.set_calibrated_accuracy(fields.Get("calibrated_accuracy", 0.0));
+  header.set_cached_token_count(fields.Get("cached_token_count", 0));
+  header.set_created_unix_ms(fields.Get<int64_t>("created_unix_ms", 0));
+  const std::optional<std::string> nonce = DecodeHex(fields.Get<std::string>("nonce", ""));
+  if (!nonce) fields.Reject("nonce", "must be pairs of hexadecimal digits");
+  header.set_nonce(nonce.value_or(""));
+  header.set_principal(fields.Get<std::string>("principal", ""));
+  header.set_idempotency_key(fields.Get<std::string>("idempotency_key", ""));
+  header.set_api_metadata(fields.Get<std::string>("api_metadata", ""));
+  if (fields.Contains("tokens")) {
+    for (const JsonFields& token : fields.GetObjects("tokens")) {
+      record.tokens.push_back(ParseStoredToken(token));
+    }
+  }
+  SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  return record;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "plan/record.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+Record BuildRecord() {
+  Record record;
+  wire::ResponseHeader& header = record.header;
+  *header.mutable_plan() = EncodePlan({.model_hash = "ab12",
+                                       .slices = {{0, 64}, {64, 70}},
+                                       .compression = {{{0, 16}, {5, 32}}, 64, 64, 6}});
+  for (int index = 0; index < 70; ++index) header.add_prompt_tokens(index * 7);
+  wire::SamplingSettings& sampling = *header.mutable_sampling();
+  sampling.set_temperature(0.7F);
+  sampling.set_top_p(std::nextafter(1.0F, 0.0F));
+  sampling.set_seed(std::numeric_limits<uint64_t>::max() - 1);
+  sampling.set_min_tokens(1);
+  sampling.set_max_tokens(2);
+  sampling.add_stop_strings("歪\n");
+  sampling.set_logprobs(true);
+  sampling.set_top_logprob_count(1);
+  header.set_nonce(std::string("\0\xff\x10", 3));
+  header.set_principal("key1");
+  header.set_idempotency_key("retry");
+  header.set_created_unix_ms(1'800'000'000'123);
+  header.set_calibrated_accuracy(0.1 + 0.2);
+  header.set_cached_token_count(64);
+  header.set_api_metadata("{}");
+  header.set_response_id(ComputeResponseId(header));
+  for (int index = 0; index < 2; ++index) {
+    wire::Token& token = record.tokens.emplace_back();
+    token.set_index(index);
+    token.set_token_id(100 + index);
+    token.set_logits_hash(index == 0 ? 0xab : 0xfedcba9876543210);
+    token.set_logprob(-1e-7F);
+    token.add_top_logprobs()->set_logprob(-std::numeric_limits<float>::infinity());
+  }
+  record.tokens.back().set_finish_reason(wire::FINISH_REASON_LENGTH);
+  return record;
+}
+
+json FormatExampleRecord() {
+  const Record record = BuildRecord();
+  return json::parse(FormatRecordJson(record.header, record.tokens).dump());
+}
+
+TEST(RecordJsonTest, RoundTripsEveryFieldThroughText) {
+  const Record expected = BuildRecord();
+  const Result<Record> parsed = ParseRecordJson(FormatExampleRecord());
+  ASSERT_TRUE(parsed) << parsed.error().message;
+  EXPECT_EQ(parsed->header.SerializeAsString(), expected.header.SerializeAsString());
+  ASSERT_EQ(parsed->tokens.size(), 2);
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(parsed->tokens[index].SerializeAsString(),
+              expected.tokens[index].SerializeAsString());
+  }
+}
+
+TEST(RecordJsonTest, UsesThePublicFieldNames) {
+  const json record = FormatExampleRecord();
+  EXPECT_EQ(record["plan"]["slices"][1], json({{"begin", 64}, {"end", 70}}));
+  EXPECT_EQ(record["tokens"][0]["plan_id"], record["plan_id"]);
+  EXPECT_EQ(FormatTokenJson("id", BuildRecord().tokens[0]),
+            json({{"plan_id", "id"},
+                  {"index", 0},
+                  {"token_id", 100},
+                  {"logits_hash", "00000000000000ab"}}));
+}
+
+TEST(RecordJsonTest, AcceptsAHeaderWithoutTokens) {
+  json record = FormatExampleRecord();
+  record.erase("tokens");
+  EXPECT_TRUE(ParseRecordJson(record).value().tokens.empty());
+}
+
+TEST(RecordJsonTest, NamesTheInvalidField) {
+  const auto parse_with = [](const char* pointer, const json& value) {
+    json record = FormatExampleRecord();
+    record[json::json_pointer(pointer)] = value;
+    const Result<Record> parsed = ParseRecordJson(record);
+    return parsed ? "" : parsed.error().message;
+  };
+  EXPECT_THAT(parse_with("/sampling/seed", 1.5), HasSubstr("sampling.seed"));
+  EXPECT_THAT(parse_with("/sampling/seed", -1), HasSubstr("sampling.seed"));
+  EXPECT_THAT(parse_with("/prompt_tokens/0", int64_t{1} << 32), HasSubstr("prompt_tokens"));
+  EXPECT_THAT(parse_with("/plan/slices/1", 3), HasSubstr("plan.slices[1].begin"));
+  EXPECT_THAT(parse_with("/plan/slices/1/end", 71), HasSubstr("plan_id"));
+  EXPECT_THAT(parse_with("/tokens/1/logits_hash", "xyz"), HasSubstr("tokens[1].logits_hash"));
+  EXPECT_THAT(parse_with("/nonce", "0g"), HasSubstr("nonce"));
+  EXPECT_THAT(parse_with("", json::array()), HasSubstr("not a JSON object"));
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,1 +1,15 @@
 seqsplit_add_module(plan DEPENDS seqsplit_base nlohmann_json::nlohmann_json)
+
+# The built-in calibration tables, joined into one JSON array.
+file(GLOB table_paths CONFIGURE_DEPENDS calibration_tables/*.json)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${table_paths})
+set(tables "")
+set(separator "")
+foreach(table_path IN LISTS table_paths)
+  file(READ ${table_path} table)
+  string(APPEND tables "${separator}${table}")
+  set(separator ",")
+endforeach()
+set(tables_path ${CMAKE_CURRENT_BINARY_DIR}/calibration_tables.json)
+file(CONFIGURE OUTPUT ${tables_path} @ONLY CONTENT "[@tables@]")
+seqsplit_embed_file(seqsplit_plan GetBuiltInCalibrationTablesJson ${tables_path})

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,12 +35,34 @@ struct CalibrationTable {
   std::vector<CalibratedSettings> ladder;
 };
 
-// Returns the accuracy of `settings` for a plan of this size, or nothing outside the measured
-// range.
+// The defaults are the starting plan.
+struct CompressionParameters {
+  double retrieval_head_share = 0.35;
+  int row_bit_count = 5;
+  int segment_token_count = 16;
+  int prefix_token_count = 256;
+  int halo_token_count = 256;
+  int window_bit_count = 8;
+};
+
+// Makes the heads with the highest `head_scores` retrieval heads and the others summary heads. The
+// count is rounded to the nearest integer, and ties break by index.
+CompressionSettings BuildCompressionSettings(std::span<const double> head_scores,
+                                             const CompressionParameters& parameters);
+
+// Returns true if every head sends every row at cache precision.
+bool IsLossless(const CompressionSettings& compression);
+
+// Returns the accuracy of `settings` for a plan of this size: 1 for one slice or lossless settings,
+// otherwise the lowest accuracy among the nearest measurements on each side of `slice_count` and of
+// `prompt_token_count`. Returns nothing outside the measured range.
 std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
                                      int prompt_token_count);
 
+// Returns versioned JSON.
 std::string FormatCalibrationTable(const CalibrationTable& table);
+
+// Fails with kInvalidArgument, or with kUnsupported for a later format version.
 Result<CalibrationTable> ParseCalibrationTable(std::string_view json_text);
 
 // Returns the table that ships with the program for this model and kNumericsVersion, if any.

@@ -1,0 +1,75 @@
+#include "plan/calibration.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace seqsplit {
+namespace {
+
+// Returns the lower accuracy of the two measurements at `prompt_token_count` whose slice counts
+// enclose `slice_count`. One slice is exact, so it is the implicit lower end of every row.
+std::optional<double> LookUpInRow(std::span<const AccuracyMeasurement> measurements,
+                                  int slice_count, int prompt_token_count) {
+  AccuracyMeasurement lower{.slice_count = 1, .accuracy = 1};
+  const AccuracyMeasurement* upper = nullptr;
+  for (const AccuracyMeasurement& measurement : measurements) {
+    if (measurement.prompt_token_count != prompt_token_count) continue;
+    if (measurement.slice_count <= slice_count && measurement.slice_count > lower.slice_count) {
+      lower = measurement;
+    }
+    if (measurement.slice_count >= slice_count &&
+        (upper == nullptr || measurement.slice_count < upper->slice_count)) {
+      upper = &measurement;
+    }
+  }
+  if (upper == nullptr) return std::nullopt;
+  return std::min(lower.accuracy, upper->accuracy);
+}
+
+}  // namespace
+
+CompressionSettings BuildCompressionSettings(std::span<const double> head_scores,
+                                             const CompressionParameters& parameters) {
+  std::vector<size_t> ranking(head_scores.size());
+  std::iota(ranking.begin(), ranking.end(), 0);
+  std::ranges::stable_sort(ranking, std::greater{}, [&](size_t head) { return head_scores[head]; });
+  const double share = std::clamp(parameters.retrieval_head_share, 0.0, 1.0);
+  ranking.resize(std::lround(share * static_cast<double>(head_scores.size())));
+
+  CompressionSettings settings{.prefix_token_count = parameters.prefix_token_count,
+                               .halo_token_count = parameters.halo_token_count,
+                               .window_bit_count = parameters.window_bit_count};
+  settings.heads.assign(
+      head_scores.size(),
+      {.row_bit_count = 0, .segment_token_count = parameters.segment_token_count});
+  for (const size_t head : ranking) settings.heads[head].row_bit_count = parameters.row_bit_count;
+  return settings;
+}
+
+bool IsLossless(const CompressionSettings& compression) {
+  return std::ranges::all_of(compression.heads, [](const HeadCompression& head) {
+    return head.row_bit_count == kCacheBitCount;
+  });
+}
+
+std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
+                                     int prompt_token_count) {
+  if (slice_count <= 1 || IsLossless(settings.compression)) return 1.0;
+  std::optional<int> shorter_length;
+  std::optional<int> longer_length;
+  for (const AccuracyMeasurement& measurement : settings.measurements) {
+    const int length = measurement.prompt_token_count;
+    if (length <= prompt_token_count) shorter_length = std::max(shorter_length.value_or(0), length);
+    if (length >= prompt_token_count) {
+      longer_length = std::min(longer_length.value_or(length), length);
+    }
+  }
+  if (!shorter_length || !longer_length) return std::nullopt;
+  const auto shorter_accuracy = LookUpInRow(settings.measurements, slice_count, *shorter_length);
+  const auto longer_accuracy = LookUpInRow(settings.measurements, slice_count, *longer_length);
+  if (!shorter_accuracy || !longer_accuracy) return std::nullopt;
+  return std::min(*shorter_accuracy, *longer_accuracy);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,92 @@
+#include "plan/calibration.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+namespace seqsplit {
+
+std::string_view GetBuiltInCalibrationTablesJson();
+
+namespace {
+
+using ::testing::HasSubstr;
+
+CalibrationTable MakeTable() {
+  CalibrationTable table{.model_hash = "ab12", .head_scores = {0.1, 0.7, 0.1, 0.3}};
+  table.ladder.push_back(
+      {.name = "half",
+       .compression = BuildCompressionSettings(table.head_scores, {.retrieval_head_share = 0.5}),
+       .measurements = {{4, 4000, 0.97, 0.96, 0.98, 0.01},
+                        {8, 4000, 0.95},
+                        {4, 12000, 0.96},
+                        {8, 12000, 0.965},
+                        {16, 12000, 0.93}}});
+  return table;
+}
+
+TEST(CalibrationTest, HighestScoresBecomeRetrievalHeadsAndTiesBreakByIndex) {
+  const auto settings = BuildCompressionSettings(
+      MakeTable().head_scores, {.retrieval_head_share = 0.75, .row_bit_count = 4});
+  EXPECT_EQ(settings.heads, (std::vector<HeadCompression>{{4, 16}, {4, 16}, {0, 16}, {4, 16}}));
+}
+
+TEST(CalibrationTest, LookupReturnsTheLowestEnclosingMeasurement) {
+  const CalibratedSettings step = MakeTable().ladder[0];
+  EXPECT_EQ(LookUpAccuracy(step, 4, 4000), 0.97);
+  EXPECT_EQ(LookUpAccuracy(step, 2, 4000), 0.97);
+  EXPECT_EQ(LookUpAccuracy(step, 6, 12000), 0.96);
+  EXPECT_EQ(LookUpAccuracy(step, 6, 8000), 0.95);
+  EXPECT_EQ(LookUpAccuracy(step, 9, 12000), 0.93);
+}
+
+TEST(CalibrationTest, LookupNeverExtrapolates) {
+  const CalibratedSettings step = MakeTable().ladder[0];
+  EXPECT_EQ(LookUpAccuracy(step, 4, 3999), std::nullopt);
+  EXPECT_EQ(LookUpAccuracy(step, 4, 12001), std::nullopt);
+  EXPECT_EQ(LookUpAccuracy(step, 17, 12000), std::nullopt);
+  EXPECT_EQ(LookUpAccuracy(step, 9, 11999), std::nullopt);
+}
+
+TEST(CalibrationTest, OneSliceAndLosslessSettingsAreExact) {
+  EXPECT_EQ(LookUpAccuracy(MakeTable().ladder[0], 1, 100000), 1.0);
+  EXPECT_EQ(LookUpAccuracy({}, 50, 100000), 1.0);
+  EXPECT_EQ(LookUpAccuracy({.compression = {.heads = {{8, 16}, {8, 16}}}}, 50, 100000), 1.0);
+}
+
+TEST(CalibrationTest, JsonRoundTripPreservesTheTable) {
+  const std::string text = FormatCalibrationTable(MakeTable());
+  const auto parsed = ParseCalibrationTable(text);
+  ASSERT_TRUE(parsed) << parsed.error().message;
+  EXPECT_EQ(parsed->ladder.at(0).compression, MakeTable().ladder[0].compression);
+  EXPECT_EQ(parsed->ladder[0].measurements.at(0).accuracy_upper_bound, 0.98);
+  EXPECT_EQ(FormatCalibrationTable(*parsed), text);
+}
+
+TEST(CalibrationTest, ParserNamesTheInvalidField) {
+  const auto parse_with = [](const std::string& pointer, const nlohmann::json& value) {
+    auto json = nlohmann::json::parse(FormatCalibrationTable(MakeTable()));
+    json[nlohmann::json::json_pointer(pointer)] = value;
+    const auto result = ParseCalibrationTable(json.dump());
+    return result ? "" : result.error().message;
+  };
+  EXPECT_THAT(parse_with("/format_version", 2), HasSubstr("format_version 2"));
+  EXPECT_THAT(parse_with("/ladder/0/measurements/0/accuracy", 1.5), HasSubstr("[0, 1]"));
+  EXPECT_THAT(parse_with("/ladder/0/row_bit_counts", {5}), HasSubstr("1 row_bit_counts"));
+  EXPECT_THAT(parse_with("/ladder/0/segment_token_counts/0", 0), HasSubstr("step \"half\""));
+  EXPECT_THAT(parse_with("/model_hash", 3), HasSubstr("malformed"));
+  EXPECT_FALSE(ParseCalibrationTable("{"));
+}
+
+TEST(CalibrationTest, BuiltInTablesParseAndAreFoundByModelHash) {
+  for (const auto& json : nlohmann::json::parse(GetBuiltInCalibrationTablesJson())) {
+    const auto table = ParseCalibrationTable(json.dump());
+    ASSERT_TRUE(table) << table.error().message;
+    EXPECT_TRUE(FindBuiltInCalibrationTable(table->model_hash)) << "stale numerics_version";
+  }
+  EXPECT_FALSE(FindBuiltInCalibrationTable("unknown"));
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -11,6 +11,8 @@
 
 namespace seqsplit {
 
+inline constexpr int kMaxVocabularySize = 1 << 21;
+
 // A token that is matched literally, before pre-tokenization.
 struct AddedToken {
   TokenId token_id = 0;

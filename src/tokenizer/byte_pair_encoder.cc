@@ -1,0 +1,103 @@
+#include "tokenizer/byte_pair_encoder.h"
+
+#include <functional>
+#include <queue>
+
+#include "tokenizer/byte_alphabet.h"
+
+namespace seqsplit {
+namespace {
+
+uint64_t PackPair(uint32_t high, uint32_t low) { return uint64_t{high} << 32 | low; }
+
+// An element of a doubly linked list over the bytes of a piece.
+struct Symbol {
+  TokenId token_id = 0;
+  int32_t previous_index = 0;
+  int32_t next_index = 0;
+  bool is_removed = false;
+};
+
+}  // namespace
+
+Result<BytePairEncoder> BytePairEncoder::Create(const TokenizerData& data) {
+  BytePairEncoder encoder;
+  boost::unordered_flat_map<std::string_view, TokenId> token_ids(data.vocabulary.size());
+  for (TokenId token_id = 0; token_id < std::ssize(data.vocabulary); ++token_id) {
+    if (!data.vocabulary[token_id].empty()) token_ids[data.vocabulary[token_id]] = token_id;
+  }
+  encoder.merges_.reserve(data.merges.size());
+  for (int32_t rank = 0; rank < std::ssize(data.merges); ++rank) {
+    const auto& [left_text, right_text] = data.merges[rank];
+    const auto left = token_ids.find(left_text);
+    const auto right = token_ids.find(right_text);
+    const auto merged = token_ids.find(left_text + right_text);
+    if (left == token_ids.end() || right == token_ids.end() || merged == token_ids.end()) {
+      return MakeError(ErrorCode::kDataCorrupt,
+                       "tokenizer merge {} names a token that is not in the vocabulary", rank);
+    }
+    encoder.merges_[PackPair(left->second, right->second)] = {rank, merged->second};
+  }
+
+  // GGUF lists added tokens in the vocabulary too. Plain text must never produce one.
+  for (const AddedToken& token : data.added_tokens) token_ids.erase(token.text);
+  for (const auto& [text, token_id] : token_ids) {
+    std::optional<std::string> bytes = DecodeByteAlphabet(text);
+    if (!bytes) continue;
+    if (bytes->size() == 1) encoder.byte_tokens_[static_cast<uint8_t>(bytes->front())] = token_id;
+    if (data.pre_tokenizer.ignores_merges) encoder.whole_pieces_[*std::move(bytes)] = token_id;
+  }
+  return encoder;
+}
+
+const BytePairEncoder::Merge* BytePairEncoder::FindMerge(TokenId left, TokenId right) const {
+  const auto merge = merges_.find(PackPair(left, right));
+  return merge == merges_.end() ? nullptr : &merge->second;
+}
+
+void BytePairEncoder::EncodePiece(std::string_view piece, std::vector<TokenId>& token_ids) const {
+  if (const auto whole = whole_pieces_.find(std::string(piece)); whole != whole_pieces_.end()) {
+    token_ids.push_back(whole->second);
+    return;
+  }
+  std::vector<Symbol> symbols;
+  symbols.reserve(piece.size());
+  for (const uint8_t byte : piece) {
+    const auto index = static_cast<int32_t>(symbols.size());
+    if (byte_tokens_[byte]) symbols.push_back({*byte_tokens_[byte], index - 1, index + 1});
+  }
+  const auto symbol_count = static_cast<int32_t>(symbols.size());
+  const auto find_merge_at = [&](int32_t index) -> const Merge* {
+    if (index < 0 || symbols[index].is_removed || symbols[index].next_index == symbol_count) {
+      return nullptr;
+    }
+    return FindMerge(symbols[index].token_id, symbols[symbols[index].next_index].token_id);
+  };
+
+  // Holds (rank, index of the left symbol). An entry is stale once either symbol has changed.
+  std::priority_queue<uint64_t, std::vector<uint64_t>, std::greater<>> candidates;
+  const auto add_candidate = [&](int32_t index) {
+    if (const Merge* merge = find_merge_at(index)) candidates.push(PackPair(merge->rank, index));
+  };
+  for (int32_t index = 0; index < symbol_count; ++index) add_candidate(index);
+  while (!candidates.empty()) {
+    const uint64_t candidate = candidates.top();
+    candidates.pop();
+    const auto index = static_cast<int32_t>(candidate);
+    const Merge* merge = find_merge_at(index);
+    if (merge == nullptr || PackPair(merge->rank, index) != candidate) continue;
+    Symbol& left = symbols[index];
+    Symbol& right = symbols[left.next_index];
+    left.token_id = merge->token_id;
+    left.next_index = right.next_index;
+    right.is_removed = true;
+    if (left.next_index < symbol_count) symbols[left.next_index].previous_index = index;
+    add_candidate(left.previous_index);
+    add_candidate(index);
+  }
+  for (int32_t index = 0; index < symbol_count; index = symbols[index].next_index) {
+    token_ids.push_back(symbols[index].token_id);
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,291 @@
+#include "tokenizer/jinja_syntax.h"
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <optional>
+
+#include "tokenizer/jinja_lexer.h"
+
+namespace seqsplit {
+namespace {
+
+using Kind = JinjaExpressionKind;
+
+constexpr int kMaxDepth = 100;
+
+// The binary operators from lowest to highest precedence. Prefix `not` binds above `and`.
+const std::vector<std::vector<std::string_view>>& GetOperatorLevels() {
+  static const std::vector<std::vector<std::string_view>> kLevels = {
+      {"or"},     {"and"}, {"==", "!=", "<", "<=", ">", ">=", "in", "not"},
+      {"+", "-"}, {"~"},   {"*", "/", "//", "%"}};
+  return kLevels;
+}
+constexpr size_t kComparisonLevel = 2;
+
+JinjaExpression MakeLiteral(JinjaValue value) { return {.literal = std::move(value)}; }
+
+void AddOperand(JinjaExpression& expression, JinjaExpression operand) {
+  expression.depth = std::max(expression.depth, operand.depth + 1);
+  if (expression.depth > kMaxDepth) ThrowUnsupportedJinja("an expression this deep");
+  expression.operands.push_back(std::move(operand));
+}
+
+template <typename... Operands>
+JinjaExpression MakeExpression(Kind kind, std::string name, Operands... operands) {
+  JinjaExpression expression{.kind = kind, .name = std::move(name)};
+  (AddOperand(expression, std::move(operands)), ...);
+  return expression;
+}
+
+// A recursive-descent parser with the grammar and precedence of Jinja 3.
+class Parser {
+ public:
+  explicit Parser(std::vector<JinjaToken> tokens) : tokens_(std::move(tokens)) {}
+
+  std::vector<JinjaStatement> ParseTemplate() {
+    std::vector<JinjaStatement> statements = ParseBody();
+    if (Peek().kind != JinjaTokenKind::kEnd) ThrowUnexpectedToken();
+    return statements;
+  }
+
+ private:
+  const JinjaToken& Peek(size_t distance = 0) const {
+    return tokens_[std::min(index_ + distance, tokens_.size() - 1)];
+  }
+  bool IsNext(std::string_view symbol, size_t distance = 0) const {
+    return Peek(distance).kind == JinjaTokenKind::kSymbol && Peek(distance).text == symbol;
+  }
+  bool IsNameNext() const {
+    return Peek().kind == JinjaTokenKind::kSymbol &&
+           (std::isalpha(static_cast<uint8_t>(Peek().text[0])) || Peek().text[0] == '_');
+  }
+  std::string TakeText() { return tokens_[index_++].text; }
+  bool Skip(std::string_view symbol) { return IsNext(symbol) && !TakeText().empty(); }
+  void Expect(std::string_view symbol) {
+    if (!Skip(symbol)) ThrowUnexpectedToken();
+  }
+  std::string ExpectName() {
+    if (!IsNameNext()) ThrowUnexpectedToken();
+    return TakeText();
+  }
+  [[noreturn]] void ThrowUnexpectedToken() const {
+    ThrowUnsupportedJinja(Peek().kind == JinjaTokenKind::kEnd
+                              ? "an unterminated block"
+                              : fmt::format("the syntax at \"{}\"", Peek().text));
+  }
+
+  // Calls `parse`, which may recurse, under the depth limit.
+  template <typename Parse>
+  auto ParseNested(Parse parse) {
+    if (++depth_ > kMaxDepth) ThrowUnsupportedJinja("nesting this deep");
+    auto result = parse();
+    --depth_;
+    return result;
+  }
+
+  // Stops at the end of the template, or at the keyword of a tag that starts no statement.
+  std::vector<JinjaStatement> ParseBody() {
+    std::vector<JinjaStatement> statements;
+    while (Peek().kind != JinjaTokenKind::kEnd) {
+      if (Peek().kind == JinjaTokenKind::kText) {
+        statements.push_back({.expression = MakeLiteral(MakeJinjaText(TakeText()))});
+      } else if (Skip("{{")) {
+        statements.push_back({.expression = ParseExpression()});
+        Expect("}}");
+      } else {
+        Expect("{%");
+        std::optional<JinjaStatement> statement = ParseNested([&] { return ParseStatement(); });
+        if (!statement) break;
+        statements.push_back(*std::move(statement));
+        Expect("%}");
+      }
+    }
+    return statements;
+  }
+
+  std::optional<JinjaStatement> ParseStatement() {
+    if (Skip("if")) return ParseIf();
+    if (Skip("break")) return JinjaStatement{.kind = JinjaStatementKind::kBreak};
+    if (Skip("continue")) return JinjaStatement{.kind = JinjaStatementKind::kContinue};
+    if (Skip("set")) {
+      JinjaStatement statement{.kind = JinjaStatementKind::kSet, .targets = {ExpectName()}};
+      if (Skip(".")) statement.attribute = ExpectName();
+      Expect("=");
+      statement.expression = ParseExpression();
+      return statement;
+    }
+    if (!Skip("for")) return std::nullopt;
+    JinjaStatement statement{.kind = JinjaStatementKind::kFor, .targets = {ExpectName()}};
+    while (Skip(",")) statement.targets.push_back(ExpectName());
+    Expect("in");
+    statement.expression = ParseBinary(0);
+    Expect("%}");
+    statement.body = ParseBody();
+    Expect("endfor");
+    return statement;
+  }
+
+  JinjaStatement ParseIf() {
+    JinjaStatement statement{.kind = JinjaStatementKind::kIf, .expression = ParseBinary(0)};
+    Expect("%}");
+    statement.body = ParseBody();
+    if (Skip("elif")) {
+      statement.else_body.push_back(ParseNested([&] { return ParseIf(); }));
+      return statement;
+    }
+    if (Skip("else")) {
+      Expect("%}");
+      statement.else_body = ParseBody();
+    }
+    Expect("endif");
+    return statement;
+  }
+
+  JinjaExpression ParseExpression() {
+    return ParseNested([&] {
+      JinjaExpression expression = ParseBinary(0);
+      while (Skip("if")) {
+        expression = MakeExpression(Kind::kConditional, "", std::move(expression), ParseBinary(0));
+        AddOperand(expression, Skip("else") ? ParseExpression() : JinjaExpression{});
+      }
+      return expression;
+    });
+  }
+
+  JinjaExpression ParseBinary(size_t level) {
+    if (level == GetOperatorLevels().size()) return ParseFilters(ParseUnary());
+    if (level == kComparisonLevel && Skip("not")) {
+      return MakeExpression(Kind::kOperator, "not",
+                            ParseNested([&] { return ParseBinary(level); }));
+    }
+    JinjaExpression left = ParseBinary(level + 1);
+    while (std::ranges::any_of(GetOperatorLevels()[level],
+                               [&](std::string_view symbol) { return IsNext(symbol); })) {
+      const bool is_negated = Skip("not");
+      if (is_negated && !IsNext("in")) ThrowUnexpectedToken();
+      std::string name = TakeText();
+      left =
+          MakeExpression(Kind::kOperator, std::move(name), std::move(left), ParseBinary(level + 1));
+      if (is_negated) left = MakeExpression(Kind::kOperator, "not", std::move(left));
+      if (level == kComparisonLevel) break;  // A chain, a < b < c, is a syntax error here.
+    }
+    return left;
+  }
+
+  JinjaExpression ParseUnary() {
+    if (Skip("-")) {
+      return MakeExpression(Kind::kOperator, "-", MakeLiteral(int64_t{0}),
+                            ParseNested([&] { return ParseUnary(); }));
+    }
+    JinjaExpression expression = ParsePrimary();
+    while (IsNext(".") || IsNext("[")) {
+      if (Skip("[")) {
+        expression = ParseSubscript(std::move(expression));
+        continue;
+      }
+      Expect(".");
+      const std::string name = ExpectName();
+      expression = IsNext("(")
+                       ? ParseArguments(MakeExpression(Kind::kMethod, name, std::move(expression)))
+                       : MakeExpression(Kind::kOperator, ".", std::move(expression),
+                                        MakeLiteral(MakeJinjaText(name)));
+    }
+    return expression;
+  }
+
+  JinjaExpression ParseSubscript(JinjaExpression subject) {
+    JinjaExpression expression = MakeExpression(Kind::kOperator, "[]", std::move(subject));
+    do {
+      AddOperand(expression,
+                 IsNext(":") || IsNext("]") ? MakeLiteral(JinjaNone{}) : ParseExpression());
+    } while (expression.operands.size() < 4 && Skip(":"));
+    Expect("]");
+    if (expression.operands.size() > 2) {
+      expression.name = "[:]";
+      expression.operands.resize(4, MakeLiteral(JinjaNone{}));
+    }
+    return expression;
+  }
+
+  JinjaExpression ParseFilters(JinjaExpression expression) {
+    while (IsNext("|") || IsNext("is")) {
+      const Kind kind = TakeText() == "|" ? Kind::kFilter : Kind::kTest;
+      const bool is_negated = kind == Kind::kTest && Skip("not");
+      expression = MakeExpression(kind, ExpectName(), std::move(expression));
+      if (IsNext("(")) expression = ParseArguments(std::move(expression));
+      if (is_negated) expression = MakeExpression(Kind::kOperator, "not", std::move(expression));
+    }
+    return expression;
+  }
+
+  JinjaExpression ParseArguments(JinjaExpression call) {
+    Expect("(");
+    while (!Skip(")")) {
+      const std::string keyword = IsNext("=", 1) ? ExpectName() : "";
+      if (!keyword.empty()) Expect("=");
+      AddOperand(call, ParseExpression());
+      call.operands.back().keyword = keyword;
+      if (!IsNext(")")) Expect(",");
+    }
+    return call;
+  }
+
+  JinjaExpression ParseCollection(Kind kind, std::string_view closing) {
+    JinjaExpression collection{.kind = kind};
+    while (!Skip(closing)) {
+      AddOperand(collection, ParseExpression());
+      if (kind == Kind::kMap) {
+        Expect(":");
+        AddOperand(collection, ParseExpression());
+      }
+      if (!IsNext(closing)) Expect(",");
+    }
+    return collection;
+  }
+
+  JinjaExpression ParsePrimary() {
+    if (Peek().kind == JinjaTokenKind::kString) {
+      std::string text;
+      while (Peek().kind == JinjaTokenKind::kString) text += TakeText();
+      return MakeLiteral(MakeJinjaText(text));
+    }
+    if (Peek().kind == JinjaTokenKind::kInteger) {
+      const std::string_view digits = Peek().text;
+      int32_t integer = 0;
+      const auto [end, error] = std::from_chars(digits.begin(), digits.end(), integer);
+      if (error != std::errc() || end != digits.end()) ThrowUnexpectedToken();
+      ++index_;
+      return MakeLiteral(int64_t{integer});
+    }
+    if (Skip("[")) return ParseCollection(Kind::kList, "]");
+    if (Skip("{")) return ParseCollection(Kind::kMap, "}");
+    if (Skip("(")) {
+      JinjaExpression expression = ParseExpression();
+      Expect(")");
+      return expression;
+    }
+    if (Skip("true") || Skip("True")) return MakeLiteral(true);
+    if (Skip("false") || Skip("False")) return MakeLiteral(false);
+    if (Skip("none") || Skip("None")) return MakeLiteral(JinjaNone{});
+    const std::string name = ExpectName();
+    return IsNext("(") ? ParseArguments(MakeExpression(Kind::kFunction, name))
+                       : MakeExpression(Kind::kVariable, name);
+  }
+
+  std::vector<JinjaToken> tokens_;
+  size_t index_ = 0;
+  int depth_ = 0;
+};
+
+}  // namespace
+
+Result<std::vector<JinjaStatement>> ParseJinja(std::string_view source) {
+  try {
+    return Parser(TokenizeJinja(source)).ParseTemplate();
+  } catch (const JinjaException& exception) {
+    return std::unexpected(exception.error);
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,67 @@
+#include "tokenizer/response_text.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+
+ResponseText::ResponseText(Tokenizer tokenizer, StopConditions conditions)
+    : tokenizer_(std::move(tokenizer)), conditions_(std::move(conditions)) {
+  std::erase(conditions_.stop_strings, "");
+}
+
+TokenText ResponseText::AppendToken(TokenId token_id) {
+  if (finish_reason_ != FinishReason::kNone) return {"", finish_reason_};
+  const bool can_stop = token_count_ >= conditions_.min_tokens;
+  ++token_count_;
+  const bool is_end_of_sequence = tokenizer_.IsEndOfSequence(token_id);
+  if (is_end_of_sequence && can_stop) {
+    finish_reason_ = FinishReason::kStop;
+  } else if (token_count_ >= conditions_.max_tokens) {
+    finish_reason_ = FinishReason::kLength;
+  }
+  const bool is_last = finish_reason_ != FinishReason::kNone;
+
+  if (!is_end_of_sequence && !tokenizer_.IsControlToken(token_id)) {
+    partial_character_ += tokenizer_.GetTokenBytes(token_id);
+  }
+  const size_t decided_size =
+      partial_character_.size() - (is_last ? 0 : MeasurePartialCharacter(partial_character_));
+  const size_t previous_size = pending_text_.size();
+  pending_text_ += ReplaceInvalidUtf8(std::string_view(partial_character_).substr(0, decided_size));
+  partial_character_.erase(0, decided_size);
+
+  size_t text_size = can_stop ? FindStopString(previous_size) : std::string::npos;
+  if (text_size != std::string::npos) {
+    finish_reason_ = FinishReason::kStop;
+  } else {
+    text_size = pending_text_.size() - (is_last ? 0 : MeasurePartialStopString());
+  }
+  TokenText result{pending_text_.substr(0, text_size), finish_reason_};
+  pending_text_.erase(0, text_size);
+  return result;
+}
+
+size_t ResponseText::FindStopString(size_t previous_size) const {
+  size_t offset = std::string::npos;
+  for (const std::string& stop_string : conditions_.stop_strings) {
+    const size_t search_begin = previous_size - std::min(previous_size, stop_string.size() - 1);
+    offset = std::min(offset, pending_text_.find(stop_string, search_begin));
+  }
+  return offset;
+}
+
+size_t ResponseText::MeasurePartialStopString() const {
+  for (std::string_view suffix = pending_text_; !suffix.empty(); suffix.remove_prefix(1)) {
+    for (const std::string& stop_string : conditions_.stop_strings) {
+      if (stop_string.size() > suffix.size() && stop_string.starts_with(suffix)) {
+        return suffix.size();
+      }
+    }
+  }
+  return 0;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,205 @@
+#include "tokenizer/tokenizer.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "tokenizer/added_token_matcher.h"
+#include "tokenizer/byte_alphabet.h"
+#include "tokenizer/byte_pair_encoder.h"
+#include "tokenizer/chat_template.h"
+#include "tokenizer/split_pattern.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+// Appended text can change the last word, a contraction or white space before it, and, through NFC,
+// the letter before trailing combining marks.
+constexpr size_t kUnstablePieceCount = 3;
+
+struct Encoding {
+  std::vector<TokenId> token_ids;
+  std::vector<size_t> piece_offsets;  // The index of each piece's first token.
+};
+
+}  // namespace
+
+struct Tokenizer::State {
+  BytePairEncoder encoder;
+  AddedTokenMatcher added_tokens;
+  Result<ChatTemplate> chat_template;
+  bool normalizes_to_nfc = false;
+  std::vector<SplitPattern> split_patterns;
+  std::vector<std::string> token_bytes;
+  std::vector<bool> is_control_token;
+  std::vector<TokenId> end_of_sequence_tokens;
+
+  Status BuildTokenTables(const TokenizerData& data);
+  Result<PromptText> RenderChat(std::span<const ChatMessage> messages,
+                                const ChatOptions& options) const;
+  Result<Encoding> Encode(const PromptText& text) const;
+
+  // Encodes text that lies between added tokens.
+  Status EncodeSegment(std::string_view segment, Encoding& encoding) const;
+};
+
+Status Tokenizer::State::BuildTokenTables(const TokenizerData& data) {
+  for (const std::string& text : data.vocabulary) {
+    token_bytes.push_back(DecodeByteAlphabet(text).value_or(text));
+  }
+  end_of_sequence_tokens = data.end_of_sequence_tokens;
+  for (const AddedToken& token : data.added_tokens) {
+    if (token.token_id < 0 || token.token_id >= kMaxVocabularySize || !IsValidUtf8(token.text)) {
+      return MakeError(ErrorCode::kDataCorrupt, "added token {} has an invalid ID or invalid UTF-8",
+                       token.token_id);
+    }
+    if (token.token_id >= std::ssize(token_bytes)) token_bytes.resize(token.token_id + 1);
+    token_bytes[token.token_id] = token.text;
+    if (token.text == data.eos_token) end_of_sequence_tokens.push_back(token.token_id);
+  }
+  is_control_token.resize(token_bytes.size());
+  for (const AddedToken& token : data.added_tokens) {
+    is_control_token[token.token_id] = token.is_control;
+  }
+  std::erase_if(end_of_sequence_tokens, [&](TokenId token_id) {
+    return token_id < 0 || token_id >= std::ssize(token_bytes);
+  });
+  std::ranges::sort(end_of_sequence_tokens);
+  end_of_sequence_tokens.erase(std::ranges::unique(end_of_sequence_tokens).begin(),
+                               end_of_sequence_tokens.end());
+  return {};
+}
+
+Result<PromptText> Tokenizer::State::RenderChat(std::span<const ChatMessage> messages,
+                                                const ChatOptions& options) const {
+  if (!chat_template) return std::unexpected(chat_template.error());
+  return chat_template->Render(messages, options);
+}
+
+Result<Encoding> Tokenizer::State::Encode(const PromptText& text) const {
+  const std::string_view bytes = text.GetBytes();
+  if (!IsValidUtf8(bytes)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the text is not valid UTF-8");
+  }
+  Encoding encoding;
+  size_t offset = 0;
+  while (const auto match = added_tokens.FindNext(text, offset)) {
+    SEQSPLIT_RETURN_IF_ERROR(EncodeSegment(bytes.substr(offset, match->begin - offset), encoding));
+    encoding.piece_offsets.push_back(encoding.token_ids.size());
+    encoding.token_ids.push_back(match->token_id);
+    offset = match->end;
+  }
+  SEQSPLIT_RETURN_IF_ERROR(EncodeSegment(bytes.substr(offset), encoding));
+  return encoding;
+}
+
+Status Tokenizer::State::EncodeSegment(std::string_view segment, Encoding& encoding) const {
+  if (segment.empty()) return {};
+  const std::string normalized = normalizes_to_nfc ? NormalizeToNfc(segment) : "";
+  std::vector<std::string_view> pieces{normalizes_to_nfc ? normalized : segment};
+  for (const SplitPattern& pattern : split_patterns) {
+    SEQSPLIT_ASSIGN_OR_RETURN(pieces, pattern.Split(pieces));
+  }
+  // Most pieces of a document repeat, so each maps to the token range of its first occurrence.
+  boost::unordered_flat_map<std::string_view, std::pair<size_t, size_t>> token_ranges;
+  std::vector<TokenId>& token_ids = encoding.token_ids;
+  for (const std::string_view piece : pieces) {
+    encoding.piece_offsets.push_back(token_ids.size());
+    const auto [entry, is_new] = token_ranges.try_emplace(piece);
+    auto& [begin, end] = entry->second;
+    if (is_new) {
+      begin = token_ids.size();
+      encoder.EncodePiece(piece, token_ids);
+      end = token_ids.size();
+    } else {
+      for (size_t index = begin; index < end; ++index) token_ids.push_back(token_ids[index]);
+    }
+  }
+  return {};
+}
+
+Result<Tokenizer> Tokenizer::Load(const std::filesystem::path& model_directory) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const TokenizerData data, ReadTokenizerData(model_directory));
+  return Create(data);
+}
+
+Result<Tokenizer> Tokenizer::Create(const TokenizerData& data) {
+  SEQSPLIT_ASSIGN_OR_RETURN(BytePairEncoder encoder, BytePairEncoder::Create(data));
+  State state{.encoder = std::move(encoder),
+              .added_tokens = AddedTokenMatcher(data.added_tokens),
+              .chat_template = ChatTemplate::Compile(data),
+              .normalizes_to_nfc = data.pre_tokenizer.normalizes_to_nfc};
+  for (const std::string& source : data.pre_tokenizer.split_patterns) {
+    SEQSPLIT_ASSIGN_OR_RETURN(SplitPattern pattern, SplitPattern::Compile(source));
+    state.split_patterns.push_back(std::move(pattern));
+  }
+  SEQSPLIT_RETURN_IF_ERROR(state.BuildTokenTables(data));
+  return Tokenizer(std::make_shared<const State>(std::move(state)));
+}
+
+Tokenizer Tokenizer::CreateByteTokenizer() { return Create(BuildByteTokenizerData()).value(); }
+
+Result<std::vector<TokenId>> Tokenizer::EncodeText(std::string_view text) const {
+  SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(PromptText::FromMessage(text)));
+  return std::move(encoding.token_ids);
+}
+
+Result<std::vector<TokenId>> Tokenizer::EncodeChat(std::span<const ChatMessage> messages,
+                                                   const ChatOptions& options) const {
+  SEQSPLIT_ASSIGN_OR_RETURN(const PromptText prompt, state_->RenderChat(messages, options));
+  SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(prompt));
+  return std::move(encoding.token_ids);
+}
+
+Result<std::vector<TokenId>> Tokenizer::EncodeChatPrefix(std::span<const ChatMessage> messages,
+                                                         const ChatOptions& options) const {
+  SEQSPLIT_ASSIGN_OR_RETURN(const PromptText prompt, state_->RenderChat(messages, options));
+  std::vector<ChatMessage> extended_messages(messages.begin(), messages.end());
+  extended_messages.back().content += '\x01';
+  SEQSPLIT_ASSIGN_OR_RETURN(const PromptText extended_prompt,
+                            state_->RenderChat(extended_messages, options));
+  const std::string_view bytes = prompt.GetBytes();
+  size_t size = std::ranges::mismatch(bytes, extended_prompt.GetBytes()).in1 - bytes.begin();
+
+  // Appended text can complete an added token. The cut must not fall inside an existing one either.
+  size -= std::min(size, state_->added_tokens.GetMaxTokenSize());
+  for (auto match = state_->added_tokens.FindNext(prompt, 0); match && match->begin < size;
+       match = state_->added_tokens.FindNext(prompt, match->end)) {
+    if (match->end > size) size = match->begin;
+  }
+  size -= MeasurePartialCharacter(bytes.substr(0, size));
+
+  SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(prompt.GetSubstring(0, size)));
+  const size_t piece_count = encoding.piece_offsets.size();
+  encoding.token_ids.resize(piece_count > kUnstablePieceCount
+                                ? encoding.piece_offsets[piece_count - kUnstablePieceCount]
+                                : 0);
+  return std::move(encoding.token_ids);
+}
+
+std::string_view Tokenizer::GetTokenBytes(TokenId token_id) const {
+  if (token_id < 0 || token_id >= GetVocabularySize()) return {};
+  return state_->token_bytes[token_id];
+}
+
+std::string Tokenizer::DecodeTokens(std::span<const TokenId> token_ids) const {
+  std::string bytes;
+  for (const TokenId token_id : token_ids) bytes += GetTokenBytes(token_id);
+  return ReplaceInvalidUtf8(bytes);
+}
+
+bool Tokenizer::IsControlToken(TokenId token_id) const {
+  return token_id >= 0 && token_id < GetVocabularySize() && state_->is_control_token[token_id];
+}
+
+bool Tokenizer::IsEndOfSequence(TokenId token_id) const {
+  return std::ranges::binary_search(state_->end_of_sequence_tokens, token_id);
+}
+
+std::span<const TokenId> Tokenizer::GetEndOfSequenceTokens() const {
+  return state_->end_of_sequence_tokens;
+}
+
+int Tokenizer::GetVocabularySize() const { return static_cast<int>(state_->token_bytes.size()); }
+
+}  // namespace seqsplit

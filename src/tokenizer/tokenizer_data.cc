@@ -1,0 +1,240 @@
+#include "tokenizer/tokenizer_data.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <span>
+
+#include "base/file.h"
+#include "tokenizer/byte_alphabet.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr char kGpt2Pattern[] =
+    R"('s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+)";
+constexpr char kLlama3Pattern[] =
+    R"((?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3})"
+    R"(| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+)";
+constexpr char kQwen2Pattern[] = R"((?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N})"
+                                 R"(| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+)";
+constexpr char kDigitPattern[] = R"(\p{N})";
+
+// Returns null if `object` has no such field.
+const json& GetField(const json& object, std::string_view name) {
+  static const json kNull;
+  const auto field = object.find(name);
+  return field == object.end() ? kNull : *field;
+}
+
+std::string GetString(const json& object, std::string_view name) {
+  const json& field = GetField(object, name);
+  return field.is_null() ? "" : field.get<std::string>();
+}
+
+std::unexpected<Error> MakeUnsupportedError(std::string_view feature) {
+  return MakeError(ErrorCode::kUnsupported, "{} is not supported", feature);
+}
+
+Result<TokenId> ParseTokenId(const json& value) {
+  if (!value.is_number_unsigned() || value >= kMaxVocabularySize) {
+    return MakeError(ErrorCode::kDataCorrupt, "a token ID is not an integer in [0, {})",
+                     kMaxVocabularySize);
+  }
+  return value.get<TokenId>();
+}
+
+Status ParseModel(const json& model, TokenizerData& data) {
+  const std::string type = GetString(model, "type");
+  if (type != "BPE") return MakeUnsupportedError(fmt::format("model type \"{}\"", type));
+  if (GetField(model, "byte_fallback") == true) {
+    return MakeUnsupportedError("SentencePiece BPE (byte_fallback)");
+  }
+  for (const char* name : {"continuing_subword_prefix", "end_of_word_suffix"}) {
+    if (!GetString(model, name).empty()) return MakeUnsupportedError(name);
+  }
+  data.pre_tokenizer.ignores_merges = GetField(model, "ignore_merges") == true;
+  for (const auto& [text, value] : model.at("vocab").get_ref<const json::object_t&>()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const TokenId token_id, ParseTokenId(value));
+    if (token_id >= std::ssize(data.vocabulary)) data.vocabulary.resize(token_id + 1);
+    data.vocabulary[token_id] = text;
+  }
+  for (const json& merge : model.at("merges")) {
+    if (merge.is_array()) {
+      data.merges.emplace_back(merge.at(0).get<std::string>(), merge.at(1).get<std::string>());
+    } else {
+      const auto& text = merge.get_ref<const std::string&>();
+      const size_t separator = text.find(' ');
+      data.merges.emplace_back(text.substr(0, separator), text.substr(separator + 1));
+    }
+  }
+  return {};
+}
+
+Status ParsePreTokenizerStep(const json& step, std::vector<std::string>& patterns) {
+  const std::string type = GetString(step, "type");
+  if (type == "ByteLevel") {
+    if (step.at("add_prefix_space") == true) return MakeUnsupportedError("add_prefix_space");
+    if (GetField(step, "use_regex") != false) patterns.emplace_back(kGpt2Pattern);
+  } else if (type == "Digits") {
+    patterns.push_back(std::string(kDigitPattern) +
+                       (step.at("individual_digits") == true ? "" : "+"));
+  } else if (type == "Split") {
+    const auto pattern = step.at("pattern").at("Regex").get<std::string>();
+    const std::string behavior = GetString(step, "behavior");
+    // Removing the gaps between matches changes nothing if the pattern matches every character.
+    const bool removes_nothing = behavior == "Removed" && step.at("invert") == true &&
+                                 (pattern == kLlama3Pattern || pattern == kQwen2Pattern);
+    if (behavior != "Isolated" && !removes_nothing) {
+      return MakeUnsupportedError(fmt::format("Split behavior \"{}\"", behavior));
+    }
+    patterns.push_back(pattern);
+  } else {
+    return MakeUnsupportedError(fmt::format("pre-tokenizer \"{}\"", type));
+  }
+  return {};
+}
+
+Status ParsePreTokenizer(const json& file, PreTokenizer& pre_tokenizer) {
+  const json& normalizer = GetField(file, "normalizer");
+  const std::string normalizer_type = GetString(normalizer, "type");
+  pre_tokenizer.normalizes_to_nfc = normalizer_type == "NFC";
+  const bool is_identity = normalizer.is_null() ||
+                           (normalizer_type == "Sequence" && normalizer.at("normalizers").empty());
+  if (!is_identity && !pre_tokenizer.normalizes_to_nfc) {
+    return MakeUnsupportedError(fmt::format("normalizer \"{}\"", normalizer_type));
+  }
+  const json& root = GetField(file, "pre_tokenizer");
+  const std::span<const json> steps =
+      GetString(root, "type") == "Sequence"
+          ? std::span(root.at("pretokenizers").get_ref<const json::array_t&>())
+          : std::span(&root, 1);
+  const auto byte_level_step = std::ranges::find_if(
+      steps, [](const json& step) { return GetField(step, "type") == "ByteLevel"; });
+  if (steps.end() - byte_level_step != 1) {
+    return MakeUnsupportedError("a pre-tokenizer that does not end with its only ByteLevel step");
+  }
+  for (const json& step : steps) {
+    SEQSPLIT_RETURN_IF_ERROR(ParsePreTokenizerStep(step, pre_tokenizer.split_patterns));
+  }
+  return {};
+}
+
+Status ParseAddedToken(const json& token_id_value, const json& token, TokenizerData& data) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const TokenId token_id, ParseTokenId(token_id_value));
+  for (const char* name : {"lstrip", "rstrip", "single_word"}) {
+    if (GetField(token, name) == true) {
+      return MakeUnsupportedError(fmt::format("{} of added token {}", name, token_id));
+    }
+  }
+  data.added_tokens.push_back(
+      {token_id, GetString(token, "content"), GetField(token, "special") == true});
+  return {};
+}
+
+Status ParseTokenizerFile(const json& file, TokenizerData& data) {
+  SEQSPLIT_RETURN_IF_ERROR(ParseModel(file.at("model"), data));
+  SEQSPLIT_RETURN_IF_ERROR(ParsePreTokenizer(file, data.pre_tokenizer));
+  for (const json& token : GetField(file, "added_tokens")) {
+    SEQSPLIT_RETURN_IF_ERROR(ParseAddedToken(token.at("id"), token, data));
+  }
+  return {};
+}
+
+Status ParseTokenizerConfig(const json& config, TokenizerData& data) {
+  const auto get_token_text = [&](std::string_view name) {
+    const json& token = GetField(config, name);
+    return token.is_object() ? GetString(token, "content") : GetString(config, name);
+  };
+  data.bos_token = get_token_text("bos_token");
+  data.eos_token = get_token_text("eos_token");
+  for (const auto& [key, token] : GetField(config, "added_tokens_decoder").items()) {
+    SEQSPLIT_RETURN_IF_ERROR(ParseAddedToken(json::parse(key), token, data));
+  }
+  const json& templates = GetField(config, "chat_template");
+  if (!templates.is_array()) {
+    data.chat_template = GetString(config, "chat_template");
+    return {};
+  }
+  for (const json& entry : templates) {
+    if (GetString(entry, "name") == "default") data.chat_template = GetString(entry, "template");
+  }
+  return {};
+}
+
+Status ParseEndOfSequenceTokens(const json& config, TokenizerData& data) {
+  // Iteration visits nothing for null, and the value itself for a number.
+  for (const json& value : GetField(config, "eos_token_id")) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const TokenId token_id, ParseTokenId(value));
+    data.end_of_sequence_tokens.push_back(token_id);
+  }
+  return {};
+}
+
+Status ReadJsonFile(const std::filesystem::path& path, Status (*parse)(const json&, TokenizerData&),
+                    TokenizerData& data) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
+  Status status;
+  try {
+    status = parse(json::parse(contents), data);
+  } catch (const json::exception& exception) {
+    status = MakeError(ErrorCode::kDataCorrupt, "{}", exception.what());
+  }
+  if (status) return {};
+  return MakeError(status.error().code, "{}: {}", path.string(), status.error().message);
+}
+
+}  // namespace
+
+Result<TokenizerData> ReadTokenizerData(const std::filesystem::path& model_directory) {
+  TokenizerData data;
+  SEQSPLIT_RETURN_IF_ERROR(
+      ReadJsonFile(model_directory / "tokenizer.json", ParseTokenizerFile, data));
+  for (const auto& [name, parse] : {std::pair{"tokenizer_config.json", &ParseTokenizerConfig},
+                                    {"generation_config.json", &ParseEndOfSequenceTokens},
+                                    {"config.json", &ParseEndOfSequenceTokens}}) {
+    const Status status = ReadJsonFile(model_directory / name, parse, data);
+    if (!status && status.error().code != ErrorCode::kNotFound) {
+      return std::unexpected(status.error());
+    }
+  }
+  Result<std::string> chat_template = ReadFile(model_directory / "chat_template.jinja");
+  if (chat_template) {
+    data.chat_template = *std::move(chat_template);
+  } else if (chat_template.error().code != ErrorCode::kNotFound) {
+    return std::unexpected(chat_template.error());
+  }
+  return data;
+}
+
+Result<PreTokenizer> GetNamedPreTokenizer(std::string_view name) {
+  if (name == "llama3" || name == "llama-v3" || name == "llama-bpe") {
+    return PreTokenizer{.split_patterns = {kLlama3Pattern}, .ignores_merges = true};
+  }
+  if (name == "dbrx") return PreTokenizer{.split_patterns = {kLlama3Pattern}};  // Granite 4.
+  if (name == "qwen2" || name == "deepseek-r1-qwen") {
+    return PreTokenizer{.normalizes_to_nfc = true, .split_patterns = {kQwen2Pattern}};
+  }
+  if (name == "smollm" || name == "starcoder" || name == "refact") {  // "refact" is Granite 3.
+    return PreTokenizer{.split_patterns = {kDigitPattern, kGpt2Pattern}};
+  }
+  if (name == "gpt-2") return PreTokenizer{.split_patterns = {kGpt2Pattern}};
+  return MakeUnsupportedError(fmt::format("pre-tokenizer \"{}\"", name));
+}
+
+TokenizerData BuildByteTokenizerData() {
+  TokenizerData data{.added_tokens = {{256, "<|im_start|>", true}, {257, "<|im_end|>", true}},
+                     .pre_tokenizer = {.split_patterns = {"(?s:.)"}},
+                     .chat_template =
+                         "{% for message in messages %}"
+                         "<|im_start|>{{ message.role }}\n{{ message.content }}<|im_end|>\n"
+                         "{% endfor %}{{ '<|im_start|>assistant\\n' }}",
+                     .eos_token = "<|im_end|>"};
+  for (int byte = 0; byte < 256; ++byte) {
+    data.vocabulary.push_back(EncodeByteAlphabet(std::string(1, static_cast<char>(byte))));
+  }
+  return data;
+}
+
+}  // namespace seqsplit

@@ -7,8 +7,7 @@
 
 namespace seqsplit {
 
-class Model;
-class Tokenizer;
+struct Model;
 
 // Runs a node's prefill and decode tasks on `thread_count` threads, one of which is the executor's
 // own. See engine/task.h for the commands and events.
@@ -17,9 +16,8 @@ class Executor {
   // Runs on the executor's thread, in event order. It must not block; it may call Submit.
   using EventCallback = std::function<void(ExecutorEvent)>;
 
-  // `model` and `tokenizer` must outlive the executor.
-  Executor(const Model& model, const Tokenizer& tokenizer, int thread_count,
-           EventCallback on_event);
+  // `model` must outlive the executor.
+  Executor(const Model& model, int thread_count, EventCallback on_event);
 
   // Abandons the running tasks and joins the threads. No callback runs afterwards.
   ~Executor();

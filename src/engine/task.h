@@ -31,8 +31,8 @@ struct StartTask {
   std::vector<ContextSpan> outputs;  // A subset of ListProducibleContext(plan, range).
   bool generates = false;
   std::vector<wire::Token> known_tokens;
-  // The runnable prefill with the lowest (priority, range.begin) runs. Preemption is between
-  // layers.
+  // The runnable prefill with the lowest (priority, range.begin) runs. Preemption takes a few
+  // milliseconds.
   int64_t priority = 0;
 };
 
@@ -55,7 +55,41 @@ struct StopTask {
   TaskId task_id = 0;
 };
 
-using ExecutorCommand = std::variant<StartTask, ImportChunk, SetTaskPriority, StopTask>;
+// Computes the attention of `heads` for a task on another node, the home task. It takes the chunks
+// of ListRequiredContext(plan, begin) by ImportChunk, ignoring layers that have none of `heads`,
+// and answers each of the home task's messages with one message. It runs until StopTask or an
+// error.
+struct StartHeadServer {
+  TaskId task_id = 0;
+  SharedHeader header;
+  std::vector<int> heads;  // Ascending, and indexed as CompressionSettings::heads.
+  // A block boundary in the home task's slice. Rows from here on arrive in the home task's
+  // messages. For a prefill it is range.begin; for a decode, any boundary that the decode has
+  // passed.
+  int begin = 0;
+  int64_t priority = 0;  // Ordered with the prefills.
+};
+
+// From its next layer on, the task sends the attention of `heads` to a new head server with the
+// same `heads` and `begin`. No output bit changes. It replaces the previous delegation; empty
+// `heads` only ends it. The task keeps its own rows: if a reply is malformed or takes more than
+// `timeout_us`, it computes those heads itself from then on and emits HeadsReturned.
+struct DelegateHeads {
+  TaskId task_id = 0;
+  std::vector<int> heads;
+  int begin = 0;
+  int64_t timeout_us = 0;
+};
+
+// Delivers the bytes of a HeadMessageProduced to the other task of the pair, in order. The bytes
+// identify their response, heads, layer and positions, which the receiver checks.
+struct ImportHeadMessage {
+  TaskId task_id = 0;
+  SharedBytes bytes;
+};
+
+using ExecutorCommand = std::variant<StartTask, ImportChunk, SetTaskPriority, StopTask,
+                                     StartHeadServer, DelegateHeads, ImportHeadMessage>;
 
 // One layer of an output span. Each span's layers are emitted in ascending order.
 struct ChunkProduced {
@@ -92,7 +126,24 @@ struct DecodeStepCompleted {
   int64_t compute_us = 0;
 };
 
+// A head server has all its context, so it can answer without waiting for chunks.
+struct HeadServerReady {
+  TaskId task_id = 0;
+};
+
+// A home task's query, key and value rows of one layer, or a head server's outputs for them.
+struct HeadMessageProduced {
+  TaskId task_id = 0;
+  SharedBytes bytes;
+};
+
+// The home task has ended its delegation by itself. The head server can be stopped.
+struct HeadsReturned {
+  TaskId task_id = 0;
+};
+
 using ExecutorEvent =
-    std::variant<ChunkProduced, LayerCompleted, TokenProduced, TaskEnded, DecodeStepCompleted>;
+    std::variant<ChunkProduced, LayerCompleted, TokenProduced, TaskEnded, DecodeStepCompleted,
+                 HeadServerReady, HeadMessageProduced, HeadsReturned>;
 
 }  // namespace seqsplit

@@ -1,0 +1,33 @@
+#pragma once
+
+// The wire encoding of one KV head of one block: a function of its 64 cache rows alone. All
+// functions are thread-safe and give the same bits on every machine.
+//
+// At cache precision, the encoding is the 64 rows. Otherwise it is, for each segment, its mean as a
+// cache row and then, unless only means are sent, each row's difference from that mean. Cache rows
+// are in the Hadamard basis, so differences are close to normally distributed.
+
+#include <cstddef>
+
+#include "kernels/kv_block.h"
+#include "plan/chunk_layout.h"
+
+namespace seqsplit {
+
+// Writes ComputeEncodedBlockSize(encoding, head_size) bytes to `output`.
+void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, int head_size, char* output);
+
+// Reads that many bytes and writes the rows that they represent to `block`, from `first_row` on:
+// 64 rows, or one for each mean, with its count bias. Returns false if the bytes are malformed.
+[[nodiscard]] bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,
+                               const KvBlock& block, int first_row);
+
+// Returns the size of one key and one value at cache precision.
+inline constexpr int GetCacheRowByteCount(int head_size) { return 2 * (head_size + sizeof(float)); }
+
+// Write and read one row at cache precision, and advance the pointer. Reading returns false if the
+// bytes are malformed.
+void EncodeCacheRow(const QuantizedKvRow& row, int head_size, char*& output);
+[[nodiscard]] bool DecodeCacheRow(const char*& input, int head_size, QuantizedKvRow& row);
+
+}  // namespace seqsplit

@@ -1,0 +1,137 @@
+#include "engine/sampling.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <iterator>
+#include <limits>
+
+#include "kernels/portable_math.h"
+#include "kernels/row_operations.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr float kMinusInfinity = -std::numeric_limits<float>::infinity();
+
+// Probability mass is summed as integers, so the order of summation does not matter.
+constexpr float kMassPerUnitWeight = 0x1p40F;
+
+// Weights in [0, 1] fall into buckets by their exponent and four leading mantissa bits.
+constexpr int kBucketShift = 19;
+constexpr int kBucketCount = (std::bit_cast<uint32_t>(1.0F) >> kBucketShift) + 1;
+
+int64_t ConvertToMass(float weight) { return static_cast<int64_t>(weight * kMassPerUnitWeight); }
+
+int GetBucketIndex(float weight) { return std::bit_cast<uint32_t>(weight) >> kBucketShift; }
+
+TokenId FindLargestLogit(std::span<const float> logits, std::span<const TokenId> excluded_tokens) {
+  TokenId best_token = 0;
+  float best_logit = kMinusInfinity;
+  for (TokenId token = 0; token < std::ssize(logits); ++token) {
+    if (logits[token] > best_logit &&
+        std::ranges::find(excluded_tokens, token) == excluded_tokens.end()) {
+      best_token = token;
+      best_logit = logits[token];
+    }
+  }
+  return best_token;
+}
+
+// Returns e^((logit - max_logit) / temperature) for each logit, clamped to [0, 1].
+std::vector<float> ComputeWeights(std::span<const float> logits, float max_logit,
+                                  float temperature) {
+  constexpr float kMinExponent = -100;
+  std::vector<float> weights(logits.size());
+  std::ranges::transform(logits, weights.begin(), [=](float logit) {
+    // The argument order maps a NaN to kMinExponent.
+    return std::min(std::max(kMinExponent, (logit - max_logit) / temperature), 0.0F);
+  });
+  ExponentiateRow(weights);
+  for (float& weight : weights) weight = std::min(weight, 1.0F);
+  return weights;
+}
+
+int64_t SumMass(std::span<const float> weights) {
+  int64_t mass = 0;
+  for (const float weight : weights) mass += ConvertToMass(weight);
+  return mass;
+}
+
+// Zeroes every weight outside the smallest set of largest weights that holds `top_p` of the mass.
+// Only the bucket in which that set ends is sorted.
+void KeepNucleus(std::span<float> weights, float top_p) {
+  std::array<int64_t, kBucketCount> bucket_masses{};
+  for (const float weight : weights) bucket_masses[GetBucketIndex(weight)] += ConvertToMass(weight);
+  int64_t missing_mass =
+      std::max<int64_t>(1, static_cast<double>(top_p) * static_cast<double>(SumMass(weights)));
+  int last_bucket = kBucketCount - 1;
+  for (; last_bucket > 0 && bucket_masses[last_bucket] < missing_mass; --last_bucket) {
+    missing_mass -= bucket_masses[last_bucket];
+  }
+
+  std::vector<TokenId> candidates;
+  for (TokenId token = 0; token < std::ssize(weights); ++token) {
+    const int bucket = GetBucketIndex(weights[token]);
+    if (bucket == last_bucket) candidates.push_back(token);
+    weights[token] = bucket < last_bucket ? 0 : weights[token];
+  }
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [&](TokenId token) { return weights[token]; });
+  for (const TokenId token : candidates) {
+    if (missing_mass <= 0) weights[token] = 0;
+    missing_mass -= ConvertToMass(weights[token]);
+  }
+}
+
+}  // namespace
+
+TokenId SampleToken(std::span<const float> logits, const SamplingRequest& request) {
+  const TokenId best_token = FindLargestLogit(logits, request.excluded_tokens);
+  if (request.temperature <= 0) return best_token;
+
+  std::vector<float> weights = ComputeWeights(logits, logits[best_token], request.temperature);
+  for (const TokenId token : request.excluded_tokens) {
+    if (token < std::ssize(weights)) weights[token] = 0;
+  }
+  if (request.top_p < 1) KeepNucleus(weights, request.top_p);
+
+  const uint64_t random_bits =
+      XXH3_64bits_withSeed(&request.position, sizeof(request.position), request.seed);
+  auto remaining_mass =
+      static_cast<int64_t>(static_cast<__uint128_t>(random_bits) * SumMass(weights) >> 64);
+  for (TokenId token = 0; token < std::ssize(weights); ++token) {
+    remaining_mass -= ConvertToMass(weights[token]);
+    if (remaining_mass < 0) return token;
+  }
+  return best_token;
+}
+
+uint64_t HashLogits(std::span<const float> logits) {
+  return XXH3_64bits(logits.data(), logits.size_bytes());
+}
+
+float ComputeLogSumExp(std::span<const float> logits) {
+  const float max_logit = logits[FindLargestLogit(logits, {})];
+  const int64_t mass = std::max<int64_t>(1, SumMass(ComputeWeights(logits, max_logit, 1)));
+  return static_cast<float>(max_logit + ComputeLog(static_cast<double>(mass) / kMassPerUnitWeight));
+}
+
+std::vector<TokenId> FindTopTokens(std::span<const float> logits, int count) {
+  std::vector<TokenId> top_tokens;
+  if (count <= 0) return top_tokens;
+  for (TokenId token = 0; token < std::ssize(logits); ++token) {
+    if (std::ssize(top_tokens) == count) {
+      if (logits[token] <= logits[top_tokens.back()]) continue;
+      top_tokens.pop_back();
+    }
+    const auto is_smaller = [&](TokenId other) { return logits[other] < logits[token]; };
+    top_tokens.insert(std::ranges::find_if(top_tokens, is_smaller), token);
+  }
+  return top_tokens;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,182 @@
+#include "net/certificate.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <cstring>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "base/file.h"
+#include "net/address.h"
+
+namespace seqsplit {
+namespace {
+
+template <typename Object>
+using Owned = std::unique_ptr<Object, void (*)(Object*)>;
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+template <typename Object, typename Reader>
+Result<Owned<Object>> ParsePem(const std::string& text, Reader read, void (*release)(Object*),
+                               std::string_view description) {
+  const Owned<BIO> input(BIO_new_mem_buf(text.data(), text.size()), BIO_vfree);
+  char no_passphrase[] = "";
+  Owned<Object> object(read(input.get(), nullptr, nullptr, no_passphrase), release);
+  if (!object) return MakeError(ErrorCode::kInvalidArgument, "expected {} in PEM", description);
+  return object;
+}
+
+Result<Owned<EVP_PKEY>> ParsePrivateKey(const std::string& text) {
+  return ParsePem(text, PEM_read_bio_PrivateKey, EVP_PKEY_free, "an unencrypted private key");
+}
+
+Result<Owned<X509>> ParseCertificate(const std::string& text) {
+  return ParsePem(text, PEM_read_bio_X509, X509_free, "a certificate");
+}
+
+template <typename Writer>
+std::string FormatPem(Writer write) {
+  const Owned<BIO> output(BIO_new(BIO_s_mem()), BIO_vfree);
+  write(output.get());
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(output.get(), &text);
+  return {text, size};
+}
+
+struct CertificateContents {
+  std::string common_name;
+  EVP_PKEY* public_key = nullptr;
+  int valid_day_count = 0;
+  Extensions extensions;
+};
+
+// Without `issuer`, the certificate is self-signed.
+Result<std::string> SignCertificate(const CertificateContents& contents, X509* issuer,
+                                    EVP_PKEY* issuer_key) {
+  const Owned<X509> owned(X509_new(), X509_free);
+  X509* certificate = owned.get();
+  if (issuer == nullptr) issuer = certificate;
+  uint64_t serial_number = 0;
+  std::memcpy(&serial_number, GenerateRandomBytes(8).data(), sizeof(serial_number));
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number | 1);
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), contents.valid_day_count - 1, 0, nullptr);
+  X509_set_pubkey(certificate, contents.public_key);
+  const std::string name = contents.common_name.substr(0, ub_common_name);
+  X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
+                             reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0);
+  X509_set_issuer_name(certificate, X509_get_subject_name(issuer));
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  Extensions extensions = contents.extensions;
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  extensions.emplace_back(NID_authority_key_identifier, "keyid");
+  for (const auto& [id, value] : extensions) {
+    const Owned<X509_EXTENSION> extension(X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()),
+                                          X509_EXTENSION_free);
+    if (!extension || X509_add_ext(certificate, extension.get(), -1) != 1) {
+      return MakeError(ErrorCode::kInvalidArgument, "invalid certificate extension {}", value);
+    }
+  }
+  if (X509_sign(certificate, issuer_key, EVP_sha256()) == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "the authority's key cannot sign with SHA-256");
+  }
+  return FormatPem([&](BIO* output) { PEM_write_bio_X509(output, certificate); });
+}
+
+}  // namespace
+
+std::string GeneratePrivateKey() {
+  const Owned<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+  return FormatPem([&](BIO* output) {
+    PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+Result<std::string> LoadOrGeneratePrivateKey(const std::filesystem::path& path) {
+  Result<std::string> stored = ReadFile(path);
+  if (stored && !ParsePrivateKey(*stored)) {
+    return MakeError(ErrorCode::kDataCorrupt, "{} is not a private key; delete it to get a new one",
+                     path.string());
+  }
+  if (stored || stored.error().code != ErrorCode::kNotFound) return stored;
+  std::string key = GeneratePrivateKey();
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, key));
+  return key;
+}
+
+Result<std::string> ExtractPublicKey(const std::string& private_key) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto key, ParsePrivateKey(private_key));
+  return FormatPem([&](BIO* output) { PEM_write_bio_PUBKEY(output, key.get()); });
+}
+
+std::string ComputeKeyFingerprint(const evp_pkey_st& key) {
+  std::string encoding(std::max(0, i2d_PUBKEY(&key, nullptr)), '\0');
+  auto* output = reinterpret_cast<unsigned char*>(encoding.data());
+  i2d_PUBKEY(&key, &output);
+  return ComputeSha256(encoding);
+}
+
+Result<std::string> ComputeKeyFingerprint(const std::string& private_key) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto key, ParsePrivateKey(private_key));
+  return ComputeKeyFingerprint(*key);
+}
+
+Result<std::string> CreateAuthorityCertificate(const std::string& private_key,
+                                               const std::string& name) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto key, ParsePrivateKey(private_key));
+  return SignCertificate({.common_name = name,
+                          .public_key = key.get(),
+                          .valid_day_count = 20 * 365,
+                          .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                         {NID_key_usage, "critical,keyCertSign,cRLSign"}}},
+                         nullptr, key.get());
+}
+
+Result<std::string> IssueServerCertificate(const KeyedCertificate& authority,
+                                           const std::string& public_key,
+                                           const std::vector<std::string>& hosts) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto issuer, ParseCertificate(authority.certificate));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto issuer_key, ParsePrivateKey(authority.private_key));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const auto key, ParsePem(public_key, PEM_read_bio_PUBKEY, EVP_PKEY_free, "a public key"));
+  std::string names;
+  for (const std::string& host : hosts) {
+    const bool is_name = !host.empty() && std::ranges::all_of(host, [](unsigned char character) {
+      return std::isalnum(character) || std::string_view("-._").contains(character);
+    });
+    if (!is_name && !IsIpAddress(host)) {
+      return MakeError(ErrorCode::kInvalidArgument, "\"{}\" is not a host name", host);
+    }
+    names += fmt::format("{}{}:{}", names.empty() ? "" : ",", IsIpAddress(host) ? "IP" : "DNS", host);
+  }
+  return SignCertificate({.common_name = "seqsplit node",
+                          .public_key = key.get(),
+                          .valid_day_count = 397,
+                          .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                         {NID_key_usage, "critical,digitalSignature"},
+                                         {NID_ext_key_usage, "serverAuth"},
+                                         {NID_subject_alt_name, names}}},
+                         issuer.get(), issuer_key.get());
+}
+
+bool IsCertificateUsable(const KeyedCertificate& server, const std::vector<std::string>& hosts,
+                         std::chrono::days period) {
+  const auto certificate = ParseCertificate(server.certificate);
+  const auto key = ParsePrivateKey(server.private_key);
+  time_t end = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + period);
+  return certificate && key && X509_check_private_key(certificate->get(), key->get()) == 1 &&
+         X509_cmp_time(X509_get0_notAfter(certificate->get()), &end) > 0 &&
+         std::ranges::all_of(hosts, [&](const std::string& host) {
+           return (IsIpAddress(host)
+                       ? X509_check_ip_asc(certificate->get(), host.c_str(), 0)
+                       : X509_check_host(certificate->get(), host.c_str(), 0, 0, nullptr)) == 1;
+         });
+}
+
+}  // namespace seqsplit

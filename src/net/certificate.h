@@ -1,0 +1,46 @@
+#pragma once
+
+// P-256 keys and X.509 certificates, all as PEM text. Malformed input fails with kInvalidArgument.
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+
+struct evp_pkey_st;
+
+namespace seqsplit {
+
+struct KeyedCertificate {
+  std::string certificate;
+  std::string private_key;
+};
+
+std::string GeneratePrivateKey();
+
+// Returns the key in `path`, after generating it if the file does not exist.
+Result<std::string> LoadOrGeneratePrivateKey(const std::filesystem::path& path);
+
+Result<std::string> ExtractPublicKey(const std::string& private_key);
+
+// Returns the SHA-256 digest of the DER encoding of the public key.
+std::string ComputeKeyFingerprint(const evp_pkey_st& key);
+Result<std::string> ComputeKeyFingerprint(const std::string& private_key);
+
+// Returns a self-signed certificate that can sign server certificates, valid for 20 years.
+Result<std::string> CreateAuthorityCertificate(const std::string& private_key,
+                                               const std::string& name);
+
+// Returns a TLS server certificate for `hosts`, which are DNS names or IP addresses. It is valid
+// for 397 days, which every browser accepts.
+Result<std::string> IssueServerCertificate(const KeyedCertificate& authority,
+                                           const std::string& public_key,
+                                           const std::vector<std::string>& hosts);
+
+// True if the certificate belongs to its key, names every host and is valid for `period` more.
+bool IsCertificateUsable(const KeyedCertificate& server, const std::vector<std::string>& hosts,
+                         std::chrono::days period);
+
+}  // namespace seqsplit

@@ -1,0 +1,206 @@
+#include "net/channel_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/write.hpp>
+
+#include "net/socket_options.h"
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::steady_clock;
+
+constexpr size_t kMaxQueuedFrameCount = 65536;
+constexpr size_t kMaxQueuedControlBytes = size_t{64} << 20;
+// Attachments are shared with the context cache, so this bounds delay more than memory.
+constexpr size_t kMaxQueuedDataBytes = size_t{4} << 30;
+constexpr milliseconds kMinRetryDelay(20);
+constexpr milliseconds kMaxRetryDelay(300);
+constexpr milliseconds kRejectedRetryDelay(2000);
+// After this long without traffic, the congestion control's estimate of the link is outdated.
+constexpr milliseconds kIdlePeriod(500);
+
+size_t CountFrameBytes(const Frame& frame) {
+  return frame.header.size() + (frame.attachment ? frame.attachment->size() : 0);
+}
+
+void AppendFrameStart(const Frame& frame, std::string& buffer) {
+  FramePrefix prefix{.header_size = static_cast<uint32_t>(frame.header.size())};
+  if (frame.attachment) prefix.attachment_size = frame.attachment->size();
+  buffer += ViewAsBytes(std::span(&prefix, 1));
+  buffer += frame.header;
+}
+
+}  // namespace
+
+ChannelSender::ChannelSender(TransportState& state, std::string peer, Channel channel)
+    : state_(state),
+      peer_(std::move(peer)),
+      channel_(channel),
+      sent_bytes_(state.traffic[peer_].sent_bytes[std::to_underlying(channel)]),
+      wake_timer_(state.executor) {}
+
+void ChannelSender::Start(std::function<void()> on_state_change) {
+  on_state_change_ = std::move(on_state_change);
+  SpawnCoroutine(state_.executor, MaintainConnection(), shared_from_this());
+}
+
+void ChannelSender::Stop() {
+  is_stopped_ = true;
+  Reconnect();
+}
+
+void ChannelSender::SetEnabled(bool is_enabled) {
+  is_enabled_ = is_enabled;
+  is_enabled ? RetryNow() : Reconnect();
+}
+
+void ChannelSender::Reconnect() {
+  if (connection_) connection_->Close();
+  DropQueue();
+  wake_timer_.cancel();
+}
+
+void ChannelSender::Enqueue(Frame frame) {
+  if (frame.header.size() > kMaxFrameHeaderBytes ||
+      (frame.attachment && frame.attachment->size() > kMaxFrameAttachmentBytes)) {
+    spdlog::error("dropped a message of {} bytes to node {}: it exceeds the frame size limit",
+                  CountFrameBytes(frame), peer_);
+    Reconnect();
+    return;
+  }
+  queued_bytes_ += CountFrameBytes(frame);
+  queue_.push_back(std::move(frame));
+  if (queue_.size() > kMaxQueuedFrameCount ||
+      queued_bytes_ > (channel_ == Channel::kControl ? kMaxQueuedControlBytes : kMaxQueuedDataBytes)) {
+    spdlog::warn("the send queue to node {} overflowed at {} bytes", peer_, queued_bytes_);
+    Reconnect();
+  } else if (is_connected_ && queue_.size() == 1) {
+    wake_timer_.cancel();
+  }
+}
+
+void ChannelSender::CancelTransfer(uint64_t transfer_id) {
+  std::erase_if(queue_, [&](const Frame& frame) {
+    if (frame.transfer_id == transfer_id) queued_bytes_ -= CountFrameBytes(frame);
+    return frame.transfer_id == transfer_id;
+  });
+}
+
+int64_t ChannelSender::TakeDeliveredByteCount() {
+  if (std::cmp_greater_equal(delivered_bytes_, sent_bytes_)) return 0;
+  if (!is_connected_ || !connection_->IsOpen()) return 0;
+  const int64_t total = sent_bytes_ - CountUnacknowledgedBytes(connection_->GetDescriptor());
+  return total - std::exchange(delivered_bytes_, total);
+}
+
+void ChannelSender::CheckTrust() {
+  if (is_connected_ && !connection_->FindRejection().empty()) Reconnect();
+}
+
+asio::awaitable<void> ChannelSender::MaintainConnection() {
+  milliseconds retry_delay = kMinRetryDelay;
+  while (!is_stopped_) {
+    if (is_enabled_) {
+      try {
+        co_await Connect();
+        retry_delay = kMinRetryDelay;
+        co_await WriteFrames();
+      } catch (const RejectionError& rejection) {
+        state_.last_dial_rejection = rejection.what();
+        state_.LogRejection(rejection.what());
+        retry_delay = kRejectedRetryDelay;
+      } catch (const boost::system::system_error& failure) {
+        spdlog::trace("channel {} to node {}: {}", std::to_underlying(channel_), peer_, failure.what());
+        if (failure.code() == asio::error::connection_refused && channel_ == Channel::kControl) {
+          ReportEvent(PeerEvent::kRefused);
+        }
+      } catch (const std::runtime_error& failure) {
+        spdlog::debug("connection to node {}: {}", peer_, failure.what());
+      }
+      connection_->Close();
+    }
+    DropQueue();
+    if (std::exchange(is_connected_, false) && !is_stopped_) {
+      has_unreported_loss_ = true;
+      on_state_change_();
+      ReportEvent(PeerEvent::kReset);
+    }
+    co_await WaitOnTimer(wake_timer_, retry_delay);
+    retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+  }
+}
+
+asio::awaitable<void> ChannelSender::Connect() {
+  connection_ =
+      std::make_shared<Connection>(asio::ip::tcp::socket(state_.executor), state_.credentials);
+  wire::Hello hello;
+  hello.set_channel(std::to_underlying(channel_));
+  hello.set_follows_loss(has_unreported_loss_);
+  co_await connection_->Dial(address_, peer_, hello);
+  if (!connection_->IsOpen()) throw std::runtime_error("closed during the handshake");
+  ConfigureSendingSocket(connection_->GetDescriptor(), channel_);
+  // The receiver sends nothing more, so the socket becomes readable only when it fails.
+  connection_->GetStream().next_layer().async_wait(
+      asio::socket_base::wait_read,
+      [self = shared_from_this(), connection = connection_](boost::system::error_code error) {
+        if (error != asio::error::operation_aborted && connection == self->connection_) {
+          self->Reconnect();
+        }
+      });
+  is_connected_ = true;
+  delivered_bytes_ = sent_bytes_;
+  on_state_change_();
+  if (std::exchange(has_unreported_loss_, false)) ReportEvent(PeerEvent::kReset);
+  if (channel_ == Channel::kControl) ReportEvent(PeerEvent::kConnected);
+}
+
+asio::awaitable<void> ChannelSender::WriteFrames() {
+  auto last_write_time = steady_clock::now();
+  while (connection_->IsOpen()) {
+    if (queue_.empty()) {
+      co_await WaitOnTimer(wake_timer_, std::chrono::hours(1));
+      continue;
+    }
+    if (channel_ != Channel::kControl && steady_clock::now() - last_write_time > kIdlePeriod) {
+      RestartCongestionControl(connection_->GetDescriptor());
+    }
+    // Small frames share a TLS record. An attachment is encrypted straight from its buffer.
+    std::string buffer;
+    SharedBytes attachment;
+    while (!queue_.empty() && !attachment && buffer.size() < kPieceBytes) {
+      AppendFrameStart(queue_.front(), buffer);
+      queued_bytes_ -= CountFrameBytes(queue_.front());
+      attachment = std::move(queue_.front().attachment);
+      queue_.pop_front();
+    }
+    co_await WriteBytes(buffer);
+    if (attachment) co_await WriteBytes(*attachment);
+    last_write_time = steady_clock::now();
+  }
+}
+
+asio::awaitable<void> ChannelSender::WriteBytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (channel_ == Channel::kBackground) co_await state_.send_gate.WaitForTurn();
+    const size_t byte_count = co_await asio::async_write(
+        connection_->GetStream(), asio::buffer(bytes.substr(0, kPieceBytes)), asio::use_awaitable);
+    if (channel_ == Channel::kBulk) state_.send_gate.NoteBulkBytes(byte_count);
+    sent_bytes_ += byte_count;
+    bytes.remove_prefix(byte_count);
+  }
+}
+
+void ChannelSender::DropQueue() {
+  has_unreported_loss_ |= !queue_.empty();
+  queue_.clear();
+  queued_bytes_ = 0;
+}
+
+void ChannelSender::ReportEvent(PeerEvent event) {
+  if (channel_ != Channel::kProbe && !is_stopped_) state_.handlers.on_peer_event(peer_, event);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/transport_state.h"
+
+namespace seqsplit {
+
+// The queue and the connection of one channel to one peer. Internal to the transport, and always
+// owned by a shared_ptr.
+class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
+ public:
+  ChannelSender(TransportState& state, std::string peer, Channel channel);
+
+  // Keeps a connection open until Stop. `on_state_change` runs when one opens or fails.
+  void Start(std::function<void()> on_state_change);
+  void Stop();
+
+  // While it is disabled, the channel opens no connection and drops what was queued.
+  void SetEnabled(bool is_enabled);
+  void SetAddress(std::string address) { address_ = std::move(address); }
+
+  // Ends the wait before the next attempt to connect.
+  void RetryNow() { wake_timer_.cancel(); }
+
+  // Fails the current connection, which drops the queue.
+  void Reconnect();
+
+  void Enqueue(Frame frame);
+  void CancelTransfer(uint64_t transfer_id);
+  bool IsConnected() const { return is_connected_; }
+
+  // Returns the bytes that the peer has acknowledged since the previous call.
+  int64_t TakeDeliveredByteCount();
+
+  // Fails the current connection if the trust no longer accepts it.
+  void CheckTrust();
+
+ private:
+  asio::awaitable<void> MaintainConnection();
+  asio::awaitable<void> Connect();
+  asio::awaitable<void> WriteFrames();
+  asio::awaitable<void> WriteBytes(std::string_view bytes);
+  void DropQueue();
+  void ReportEvent(PeerEvent event);
+
+  TransportState& state_;
+  const std::string peer_;
+  const Channel channel_;
+  uint64_t& sent_bytes_;
+  std::string address_;
+  std::function<void()> on_state_change_;
+  asio::steady_timer wake_timer_;
+  std::shared_ptr<Connection> connection_;
+  std::deque<Frame> queue_;
+  size_t queued_bytes_ = 0;
+  int64_t delivered_bytes_ = 0;
+  bool is_enabled_ = false;
+  bool is_connected_ = false;
+  bool is_stopped_ = false;
+  bool has_unreported_loss_ = false;
+};
+
+}  // namespace seqsplit

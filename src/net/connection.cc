@@ -1,0 +1,188 @@
+#include "net/connection.h"
+
+#include <fmt/format.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "net/certificate.h"
+
+namespace seqsplit {
+namespace {
+
+using asio::use_awaitable;
+using asio::ip::tcp;
+
+// Raised by any change to the frames or messages that an earlier release would misread.
+constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kMaxHelloBytes = 64 << 10;
+// Below TCP's first retransmission of a SYN, so that a healed link is used sooner.
+constexpr std::chrono::milliseconds kConnectTimeout(700);
+constexpr std::chrono::milliseconds kHandshakeTimeout(3000);
+
+}  // namespace
+
+Status ConfigureTls(asio::ssl::context& tls, const std::string& private_key) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string certificate,
+                            CreateAuthorityCertificate(private_key, "seqsplit peer"));
+  tls.use_certificate(asio::buffer(certificate), asio::ssl::context::pem);
+  tls.use_private_key(asio::buffer(private_key), asio::ssl::context::pem);
+  SSL_CTX* context = tls.native_handle();
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(context, 0);
+  return {};
+}
+
+Connection::Connection(tcp::socket socket, Credentials& credentials)
+    : credentials_(credentials),
+      stream_(std::move(socket), credentials.tls),
+      timeout_timer_(stream_.get_executor()) {
+  SSL_clear_mode(stream_.native_handle(), SSL_MODE_RELEASE_BUFFERS);
+}
+
+asio::awaitable<void> Connection::Dial(std::string address, std::string expected_peer,
+                                       wire::Hello hello) {
+  is_server_ = false;
+  const Result<HostPort> target = ParseHostPort(address);
+  if (!target) throw RejectionError(target.error().message);
+  tcp::endpoint endpoint;
+  if (IsIpAddress(target->host)) {
+    endpoint = tcp::endpoint(asio::ip::make_address(target->host), target->port);
+  } else {
+    tcp::resolver resolver(stream_.get_executor());
+    const std::string port = std::to_string(target->port);
+    const auto entries =
+        co_await resolver.async_resolve(tcp::v4(), target->host, port, use_awaitable);
+    endpoint = *entries.begin();
+  }
+  if (is_closed_) throw std::runtime_error("the connection was closed");
+  CloseAfter(kConnectTimeout);
+  co_await stream_.next_layer().async_connect(endpoint, use_awaitable);
+  co_await ShakeHands();
+  AddIdentity(hello);
+  co_await WriteHello(hello);
+  co_await ReadHello();
+  timeout_timer_.cancel();
+
+  if (!peer_hello_.rejection().empty()) {
+    throw RejectionError(fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection()));
+  }
+  if (const std::string rejection = FindRejection(); !rejection.empty()) {
+    throw RejectionError(fmt::format("{} is not accepted: {}", address, rejection));
+  }
+  if (!expected_peer.empty() && peer_hello_.node_id() != expected_peer) {
+    throw RejectionError(fmt::format("{} is node {}, but node {} was expected", address,
+                                     peer_hello_.node_id(), expected_peer));
+  }
+}
+
+asio::awaitable<void> Connection::Accept() {
+  co_await ShakeHands();
+  co_await ReadHello();
+  wire::Hello hello;
+  hello.set_rejection(FindRejection());
+  if (hello.rejection().empty()) AddIdentity(hello);
+  co_await WriteHello(hello);
+  timeout_timer_.cancel();
+  if (!hello.rejection().empty()) throw RejectionError(hello.rejection());
+}
+
+void Connection::Close() {
+  is_closed_ = true;
+  boost::system::error_code ignored;
+  std::ignore = stream_.next_layer().set_option(asio::socket_base::linger(true, 0), ignored);
+  std::ignore = stream_.next_layer().close(ignored);
+}
+
+std::string Connection::FindRejection() const {
+  const PeerTrust& trust = credentials_.trust;
+  const std::string& peer = peer_hello_.node_id();
+  const std::string expected_proof = ComputeProof(trust.secrets.back(), !is_server_);
+  const bool knows_secret =
+      std::ranges::any_of(peer_hello_.secret_proofs(), [&](const std::string& proof) {
+        return proof.size() == expected_proof.size() &&
+               CRYPTO_memcmp(proof.data(), expected_proof.data(), proof.size()) == 0;
+      });
+  const auto trusted = trust.trusted_keys.find(peer);
+  if (trust.removed_nodes.contains(peer)) return fmt::format("node {} was removed", peer);
+  if (!knows_secret &&
+      (trusted == trust.trusted_keys.end() || trusted->second != peer_key_fingerprint_)) {
+    return "the cluster secret is wrong or has been replaced";
+  }
+  if (peer_hello_.protocol_version() != kProtocolVersion) {
+    return fmt::format("protocol versions {} and {} differ", peer_hello_.protocol_version(),
+                       kProtocolVersion);
+  }
+  if (peer.empty() ||
+      (peer == credentials_.node_id && peer_hello_.peer_address() != credentials_.advertised_address)) {
+    return fmt::format("node ID \"{}\" is empty or in use", peer);
+  }
+  return "";
+}
+
+void Connection::CloseAfter(std::chrono::milliseconds timeout) {
+  timeout_timer_.expires_after(timeout);
+  timeout_timer_.async_wait([weak = weak_from_this()](boost::system::error_code error) {
+    if (const auto connection = weak.lock(); connection && !error) connection->Close();
+  });
+}
+
+std::string Connection::ComputeProof(const std::string& secret, bool is_from_server) const {
+  const std::string message = (is_from_server ? "server" : "client") + channel_binding_;
+  std::string proof(SHA256_DIGEST_LENGTH, '\0');
+  if (HMAC(EVP_sha256(), secret.data(), secret.size(),
+           reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+           reinterpret_cast<unsigned char*>(proof.data()), nullptr) == nullptr) {
+    throw std::runtime_error("HMAC-SHA-256 failed");
+  }
+  return proof;
+}
+
+void Connection::AddIdentity(wire::Hello& hello) const {
+  hello.set_protocol_version(kProtocolVersion);
+  hello.set_node_id(credentials_.node_id);
+  hello.set_peer_address(credentials_.advertised_address);
+  for (const std::string& secret : credentials_.trust.secrets) {
+    hello.add_secret_proofs(ComputeProof(secret, is_server_));
+  }
+}
+
+asio::awaitable<void> Connection::ShakeHands() {
+  CloseAfter(kHandshakeTimeout);
+  stream_.next_layer().set_option(tcp::no_delay(true));
+  co_await stream_.async_handshake(
+      is_server_ ? asio::ssl::stream_base::server : asio::ssl::stream_base::client, use_awaitable);
+  // The tls-exporter channel binding of RFC 9266: a proof is worthless on any other connection.
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
+  channel_binding_.resize(32);
+  const X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
+  if (certificate == nullptr ||
+      SSL_export_keying_material(
+          stream_.native_handle(), reinterpret_cast<unsigned char*>(channel_binding_.data()),
+          channel_binding_.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0) != 1) {
+    throw std::runtime_error("the TLS session has no peer certificate or channel binding");
+  }
+  peer_key_fingerprint_ = ComputeKeyFingerprint(*X509_get0_pubkey(certificate));
+}
+
+asio::awaitable<void> Connection::WriteHello(const wire::Hello& hello) {
+  const uint32_t size = hello.ByteSizeLong();
+  std::string bytes(ViewAsBytes(std::span(&size, 1)));
+  hello.AppendToString(&bytes);
+  co_await asio::async_write(stream_, asio::buffer(bytes), use_awaitable);
+}
+
+asio::awaitable<void> Connection::ReadHello() {
+  uint32_t size = 0;
+  co_await asio::async_read(stream_, asio::buffer(&size, sizeof(size)), use_awaitable);
+  if (size > kMaxHelloBytes) throw std::runtime_error("the hello message is too large");
+  std::string bytes(size, '\0');
+  co_await asio::async_read(stream_, asio::buffer(bytes), use_awaitable);
+  if (!peer_hello_.ParseFromString(bytes)) throw std::runtime_error("malformed hello message");
+}
+
+}  // namespace seqsplit

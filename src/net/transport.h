@@ -1,0 +1,126 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "net/address.h"
+
+namespace boost::asio {
+class io_context;
+}  // namespace boost::asio
+
+namespace seqsplit {
+
+// Each channel to a peer is a TCP connection of its own, which the sender opens.
+enum class Channel : uint8_t {
+  kControl,
+  kBulk,
+  kBackground,  // Yields to kBulk, on the sender's link and on the receiver's.
+  kProbe,       // For link measurements. Its losses are not reported.
+};
+inline constexpr size_t kChannelCount = 4;
+
+inline constexpr size_t kMaxFrameHeaderBytes = size_t{32} << 20;
+inline constexpr size_t kMaxFrameAttachmentBytes = size_t{256} << 20;
+
+struct Frame {
+  std::string header;
+  SharedBytes attachment;    // Optional. Null and empty are distinct at the receiver too.
+  uint64_t transfer_id = 0;  // Optional, for CancelTransfer. Not sent.
+};
+
+// Decides which peers are accepted, in both directions: one that is not removed, and that proves
+// knowledge of the newest secret or has the key that `trusted_keys` lists for its node ID.
+struct PeerTrust {
+  std::vector<std::string> secrets;                 // Oldest first. Not empty.
+  std::map<std::string, std::string> trusted_keys;  // See ComputeKeyFingerprint.
+  std::set<std::string> removed_nodes;
+
+  bool operator==(const PeerTrust&) const = default;
+};
+
+struct TransportSettings {
+  std::string node_id;
+  HostPort listen_address;
+  HostPort advertised_address;  // Port 0 stands for the port that is listened on.
+  std::string private_key;      // PEM.
+  PeerTrust trust;
+};
+
+enum class PeerEvent : uint8_t {
+  kConnected,  // The control channel to the peer is up.
+  kReset,      // Frames to or from the peer may have been lost. Precedes every later frame.
+  kRefused,    // The peer's host has no listener on the peer's port.
+  kActive,     // A large frame from the peer is still arriving.
+};
+
+// Called on the event loop, never from inside a Transport method. They may call any method.
+struct TransportHandlers {
+  std::function<void(const std::string& peer, Frame frame)> on_frame;
+  std::function<void(const std::string& peer, PeerEvent event)> on_peer_event;
+};
+
+// Payload bytes since the start, by channel.
+struct PeerTraffic {
+  std::array<uint64_t, kChannelCount> sent_bytes{};
+  std::array<uint64_t, kChannelCount> received_bytes{};
+};
+
+// Frames between nodes over TLS 1.3. Each channel is first in, first out, and drops frames only
+// together with a kReset at both ends: when its connection fails or its queue is full. Connections
+// are reopened for as long as the peer is not removed.
+//
+// Not thread-safe: every call is made on the thread that runs the event loop, or while no thread
+// runs it. Once the transport is destroyed, the event loop must not run again.
+class Transport {
+ public:
+  // Fails with kIoFailure if the address cannot be listened on.
+  static Result<std::unique_ptr<Transport>> Listen(boost::asio::io_context& event_loop,
+                                                   TransportSettings settings,
+                                                   TransportHandlers handlers);
+  virtual ~Transport() = default;
+
+  virtual std::string GetAdvertisedAddress() const = 0;
+
+  // Connects to `peer` at `address`, unless it is connected.
+  virtual void AddPeer(const std::string& peer, const std::string& address) = 0;
+
+  // Adds whichever node listens on `address`, and retries until one has answered.
+  virtual void AddSeed(const std::string& address) = 0;
+
+  // Queues `frame`. It is dropped if `peer` is unknown or removed.
+  virtual void Send(const std::string& peer, Channel channel, Frame frame) = 0;
+
+  // Drops the queued frames that have this ID. A frame that is being written is completed.
+  virtual void CancelTransfer(uint64_t transfer_id) = 0;
+
+  // Discards the probe frames to and from `peer`, including one that is being written.
+  virtual void AbortProbes(const std::string& peer) = 0;
+
+  // Applies to open connections too.
+  virtual void SetTrust(PeerTrust trust) = 0;
+
+  // Tells the background channel how much bulk traffic makes this node's link busy.
+  virtual void SetLinkRates(double send_bits_per_second, double receive_bits_per_second) = 0;
+
+  virtual std::vector<std::string> ListConnectedPeers() const = 0;
+  virtual std::map<std::string, PeerTraffic> GetTraffic() const = 0;
+
+  // Return totals over all peers and channels but kControl. Delivered bytes are those that the
+  // peers' kernels have acknowledged.
+  virtual int64_t CountDeliveredBytes() = 0;
+  virtual int64_t CountReceivedBytes() const = 0;
+
+  // Returns the latest reason why a peer rejected this node or was not accepted when dialled.
+  virtual std::string GetLastRejection() const = 0;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,169 @@
+#include "net/transport.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <list>
+
+#include "net/certificate.h"
+
+namespace seqsplit {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct TestNode {
+  bool IsConnected() const { return !transport->ListConnectedPeers().empty(); }
+  bool IsRejected() const { return !transport->GetLastRejection().empty(); }
+
+  std::vector<std::string> ListHeaders() const {
+    std::vector<std::string> headers;
+    for (const Frame& frame : frames) headers.push_back(frame.header);
+    return headers;
+  }
+
+  std::string private_key = GeneratePrivateKey();
+  std::unique_ptr<Transport> transport;
+  std::vector<Frame> frames;
+  std::vector<PeerEvent> events;
+};
+
+// All nodes run on one event loop and listen on loopback.
+class TransportTest : public testing::Test {
+ protected:
+  TestNode& StartNode(const std::string& node_id, PeerTrust trust = {{"first secret"}}) {
+    TestNode& node = nodes_.emplace_back();
+    node.transport =
+        Transport::Listen(
+            event_loop_,
+            {node_id, {"127.0.0.1", 0}, {"127.0.0.1", 0}, node.private_key, std::move(trust)},
+            {[&node](const std::string&, Frame frame) { node.frames.push_back(std::move(frame)); },
+             [&node](const std::string&, PeerEvent event) { node.events.push_back(event); }})
+            .value();
+    return node;
+  }
+
+  [[nodiscard]] bool RunUntil(const std::function<bool()>& condition) {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+    while (!condition() && event_loop_.run_one_until(deadline) > 0 &&
+           std::chrono::steady_clock::now() < deadline) {
+    }
+    return condition();
+  }
+
+  // Returns whether `client` and `server` accept each other.
+  bool Connect(TestNode& client, TestNode& server) {
+    client.transport->AddSeed(server.transport->GetAdvertisedAddress());
+    EXPECT_TRUE(RunUntil(
+        [&] { return client.IsRejected() || (client.IsConnected() && server.IsConnected()); }));
+    return client.IsConnected();
+  }
+
+ private:
+  boost::asio::io_context event_loop_;
+  std::list<TestNode> nodes_;
+};
+
+TEST_F(TransportTest, DeliversFramesInOrderWithTheirAttachments) {
+  TestNode& first = StartNode("first");
+  TestNode& second = StartNode("second");
+  ASSERT_TRUE(Connect(first, second));
+  std::string large(3'000'001, '\0');
+  std::ranges::generate(large, [value = 0]() mutable { return ++value % 251; });
+  first.transport->Send("second", Channel::kBulk, {"large", ShareBytes(large)});
+  first.transport->Send("second", Channel::kBulk, {"none"});
+  first.transport->Send("second", Channel::kBulk, {"", ShareBytes("")});
+  ASSERT_TRUE(RunUntil([&] { return second.frames.size() == 3; }));
+  EXPECT_THAT(second.ListHeaders(), ElementsAre("large", "none", ""));
+  EXPECT_TRUE(*second.frames[0].attachment == large);
+  EXPECT_EQ(second.frames[1].attachment, nullptr);
+  EXPECT_THAT(second.frames[2].attachment, testing::Pointee(IsEmpty()));
+  EXPECT_THAT(second.events, ElementsAre(PeerEvent::kConnected));
+}
+
+TEST_F(TransportTest, ControlOvertakesBulkAndBulkOvertakesBackground) {
+  TestNode& first = StartNode("first");
+  TestNode& second = StartNode("second");
+  ASSERT_TRUE(Connect(first, second));
+  first.transport->Send("second", Channel::kBackground,
+                        {"background", ShareBytes(std::string(16 << 20, 'x'))});
+  first.transport->Send("second", Channel::kBulk, {"bulk", ShareBytes(std::string(32 << 20, 'x'))});
+  first.transport->Send("second", Channel::kControl, {"control"});
+  ASSERT_TRUE(RunUntil([&] { return second.frames.size() == 3; }));
+  EXPECT_THAT(second.ListHeaders(), ElementsAre("control", "bulk", "background"));
+}
+
+TEST_F(TransportTest, CancellationDropsOnlyThatTransfer) {
+  TestNode& first = StartNode("first");
+  TestNode& second = StartNode("second");
+  ASSERT_TRUE(Connect(first, second));
+  first.transport->Send("second", Channel::kBulk, {"cancelled", nullptr, 7});
+  first.transport->Send("second", Channel::kBulk, {"kept", nullptr, 8});
+  first.transport->CancelTransfer(7);
+  ASSERT_TRUE(RunUntil([&] { return !second.frames.empty(); }));
+  EXPECT_THAT(second.ListHeaders(), ElementsAre("kept"));
+}
+
+TEST_F(TransportTest, QueueOverflowResetsBothEndsAndTheChannelRecovers) {
+  TestNode& first = StartNode("first");
+  TestNode& second = StartNode("second");
+  ASSERT_TRUE(Connect(first, second));
+  const SharedBytes attachment = ShareBytes(std::string(40 << 20, 'x'));
+  first.transport->Send("second", Channel::kControl, {"lost", attachment});
+  first.transport->Send("second", Channel::kControl, {"lost", attachment});
+  ASSERT_TRUE(RunUntil([&] { return std::ranges::count(first.events, PeerEvent::kConnected) == 2; }));
+  first.transport->Send("second", Channel::kControl, {"later"});
+  ASSERT_TRUE(RunUntil([&] { return !second.frames.empty(); }));
+  EXPECT_THAT(second.ListHeaders(), ElementsAre("later"));
+  EXPECT_THAT(first.events, Contains(PeerEvent::kReset));
+  EXPECT_THAT(second.events, Contains(PeerEvent::kReset));
+}
+
+TEST_F(TransportTest, RejectsAnotherSecret) {
+  TestNode& member = StartNode("member");
+  TestNode& stranger = StartNode("stranger", {{"another secret"}});
+  EXPECT_FALSE(Connect(stranger, member));
+  EXPECT_THAT(stranger.transport->GetLastRejection(), HasSubstr("secret is wrong"));
+  EXPECT_THAT(member.events, IsEmpty());
+}
+
+TEST_F(TransportTest, RejectsADuplicateOfItsOwnNodeId) {
+  TestNode& member = StartNode("member");
+  TestNode& duplicate = StartNode("member");
+  EXPECT_FALSE(Connect(duplicate, member));
+  EXPECT_THAT(duplicate.transport->GetLastRejection(), HasSubstr("in use"));
+}
+
+TEST_F(TransportTest, AfterRotationTheOldSecretWorksOnlyWithATrustedKey) {
+  TestNode& stale = StartNode("stale");
+  TestNode& member = StartNode("member", {{"first secret", "second secret"},
+                                          {{"stale", *ComputeKeyFingerprint(stale.private_key)}},
+                                          {"removed"}});
+  EXPECT_FALSE(Connect(StartNode("renamed"), member));
+  EXPECT_FALSE(Connect(StartNode("stale"), member));
+  EXPECT_FALSE(Connect(StartNode("removed", {{"second secret"}}), member));
+  EXPECT_TRUE(Connect(stale, member));
+  EXPECT_TRUE(Connect(StartNode("joiner", {{"second secret"}}), member));
+}
+
+TEST_F(TransportTest, RemovalClosesOpenConnections) {
+  TestNode& member = StartNode("member");
+  TestNode& removed = StartNode("removed");
+  ASSERT_TRUE(Connect(removed, member));
+  member.transport->Send("removed", Channel::kControl, {"queued before"});
+  member.transport->SetTrust({{"first secret", "second secret"}, {}, {"removed"}});
+  member.transport->Send("removed", Channel::kControl, {"second secret"});
+  removed.transport->Send("member", Channel::kControl, {"ignored"});
+  ASSERT_TRUE(RunUntil([&] { return removed.IsRejected(); }));
+  EXPECT_THAT(removed.transport->GetLastRejection(), HasSubstr("was removed"));
+  EXPECT_THAT(removed.frames, IsEmpty());
+  EXPECT_THAT(member.frames, IsEmpty());
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -7,6 +7,7 @@
 
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -18,14 +19,16 @@ namespace seqsplit {
 
 namespace asio = boost::asio;
 
-// Starts `coroutine` and keeps `owner` alive until it ends. An exception that escapes from it is a
-// bug, and leaves the event loop.
+// Starts `coroutine` from the event loop, never inside this call, and keeps `owner` alive until it
+// ends. An exception that escapes from it is a bug, and leaves the event loop.
 inline void SpawnCoroutine(const asio::any_io_executor& executor, asio::awaitable<void> coroutine,
                            std::shared_ptr<void> owner = nullptr) {
-  asio::co_spawn(executor, std::move(coroutine),
-                 [owner = std::move(owner)](const std::exception_ptr& failure) {
-                   if (failure) std::rethrow_exception(failure);
-                 });
+  auto on_end = [owner = std::move(owner)](const std::exception_ptr& failure) {
+    if (failure) std::rethrow_exception(failure);
+  };
+  asio::post(executor, [executor, coroutine = std::move(coroutine), on_end]() mutable {
+    asio::co_spawn(executor, std::move(coroutine), on_end);
+  });
 }
 
 // Returns after `timeout`, or as soon as `timer` is cancelled.

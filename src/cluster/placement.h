@@ -7,13 +7,12 @@
 
 namespace seqsplit {
 
-// A node that holds a span, or runs the task that produces it.
+// A node that holds every layer of a span.
 struct Holding {
   NodeId node;
   ContextSpan span;
   // The span's blocks before this position match the request's tokens; the rest must not be used.
   int usable_end = 0;
-  bool is_complete = true;  // False while its producer is running.
 };
 
 // Where a task gets a span. The span is exactly one that some holding or placed task has. `source`
@@ -31,7 +30,7 @@ struct PlacedTask {
   // possible.
   std::vector<TaskInput> inputs;
   // From the decision to the task's end, or to its first token; and the part of that spent
-  // computing.
+  // computing, with the share that the node's decode steps take meanwhile.
   Duration predicted_finish_time{0};
   Duration predicted_compute_time{0};
   int64_t memory_bytes = 0;

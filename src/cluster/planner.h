@@ -16,7 +16,9 @@ namespace seqsplit {
 
 struct PlannerSettings {
   ModelShape model;
-  CalibrationTable calibration;  // Without entries, only lossless plans are proposed.
+  // Without entries, or with another model_hash or numerics_version, only lossless plans are
+  // proposed.
+  CalibrationTable calibration;
   double accuracy_floor = 0.95;
 };
 
@@ -43,7 +45,9 @@ struct Proposal {
 };
 
 struct Refusal {
-  Error error;  // kBusy, kDeadlineUnreachable (the message has the predicted time) or kUnavailable.
+  // kBusy, kDeadlineUnreachable (the message has the predicted time), kUnavailable, or
+  // kLimitExceeded if the request exceeds the memory budgets of the idle cluster.
+  Error error;
   Duration retry_after{0};
 };
 
@@ -58,7 +62,10 @@ struct PlacementRequest {
   std::optional<NodeId> required_owner;
 };
 
-// The cost model and the search over plans and placements. Pure: no state changes between calls.
+struct PlannerModels;
+
+// The cost model and the search over plans and placements. Pure and thread-safe. A rate of 0 in a
+// NodeView stands for a low default, and a memory budget of 0 for no limit.
 class Planner {
  public:
   explicit Planner(PlannerSettings settings);
@@ -88,6 +95,7 @@ class Planner {
 
  private:
   PlannerSettings settings_;
+  std::shared_ptr<const PlannerModels> models_;
 };
 
 }  // namespace seqsplit

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "plan/context.h"
+#include "plan/model_shape.h"
+#include "plan/plan.h"
+
+namespace seqsplit {
+
+// The positions that a task computes, and the start of the slice that holds them.
+struct TaskExtent {
+  TokenRange range;
+  int slice_begin = 0;
+};
+
+// One layer's operations, in the order in which a task runs them.
+struct LayerOperations {
+  double before_send = 0;     // The projection, and the encoding of the task's chunks.
+  double before_receive = 0;  // Attention to the task's own rows.
+  double after_receive = 0;   // Attention to its inputs, and the feed-forward network.
+};
+
+// The operations, bytes and memory of tasks under one model and one compression. Operations are
+// weighted by kernel efficiency: one is the time of an int8 operation in a linear layer. Immutable.
+class CostModel {
+ public:
+  CostModel(const ModelShape& shape, const CompressionSettings& compression);
+
+  LayerOperations CountLayerOperations(const TaskExtent& task, int layer) const;
+
+  // Returns the sum of CountLayerOperations over all layers, in constant time.
+  double CountOperations(const TaskExtent& task) const;
+
+  // Returns the operations of one token's logits.
+  double CountLogitOperations() const { return logit_operations_; }
+
+  // These estimates take constant time. They differ from plan/chunk_layout.h only for a span that
+  // starts inside the prefix.
+  double EstimateChunkBytes(const ContextSpan& span, int layer) const;
+  double EstimateSpanBytes(const ContextSpan& span) const;
+
+  // Returns the size of ListRequiredContext for `task`.
+  double EstimateInputBytes(const TaskExtent& task) const;
+
+  // Returns the peak memory of a task with its inputs and outputs. `answer_token_count` is 0 unless
+  // the task generates.
+  double EstimateMemoryBytes(const TaskExtent& task, int answer_token_count) const;
+
+  // Returns the share of an earlier slice's rows that a token attends to; a mean counts as one row.
+  double GetAttendedShare() const { return total_.attended_share / GetLayerCount(); }
+  double GetSummaryBytesPerToken() const { return GetBytesPerToken(ContextKind::kSummary); }
+  double GetRowBytesPerToken() const { return GetBytesPerToken(ContextKind::kRows); }
+  int GetLayerCount() const { return static_cast<int>(layers_.size()); }
+
+  // Returns the length below which a slice other than the last is invalid.
+  int GetMinSliceTokenCount() const;
+
+ private:
+  // Means over the layer's KV heads, or sums of those over layers.
+  struct LayerProfile {
+    double attended_share = 0;
+    double window_share = 0;                  // Of the prefix and halo rows, beyond attended_share.
+    std::array<double, 3> bytes_per_token{};  // Indexed by ContextKind.
+    double prefix_extra_bytes = 0;
+
+    LayerProfile& operator+=(const LayerProfile& other);
+  };
+
+  static LayerProfile BuildLayerProfile(const ModelShape& shape,
+                                        const CompressionSettings& compression, int layer);
+  static double EstimateBytes(const LayerProfile& profile, const ContextSpan& span);
+  double GetBytesPerToken(ContextKind kind) const;
+  double CountInputRows(const TaskExtent& task, const LayerProfile& profile, int layer_count) const;
+  // Returns the operations of `layer_count` whole layers whose profiles sum to `profile`.
+  LayerOperations CountWholeLayers(const TaskExtent& task, const LayerProfile& profile,
+                                   int layer_count) const;
+
+  std::vector<LayerProfile> layers_;
+  LayerProfile total_;
+  LayerProfile total_without_last_;
+  int prefix_token_count_;
+  int halo_token_count_;
+  // For one token in one layer.
+  double projection_operations_;
+  double feed_forward_operations_;
+  double attention_operations_per_row_;
+  double conversion_operations_per_row_;
+  double logit_operations_;
+  double activation_bytes_per_token_;
+};
+
+// Returns the bytes of weights that one decode step reads.
+double CountDecodeWeightBytes(const ModelShape& shape);
+
+}  // namespace seqsplit

@@ -1,0 +1,195 @@
+#include "cluster/placement_graph.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <tuple>
+#include <utility>
+
+namespace seqsplit {
+namespace {
+
+// A relay adds latency and a node that can fail, so it must save this share of the request's time.
+constexpr double kHopPenaltyShare = 0.05;
+
+// The commit of the first token on two machines, and its delivery.
+constexpr double kDeliverySeconds = 0.01;
+
+}  // namespace
+
+PlacementGraph::PlacementGraph(const Plan& plan, const CostModel& cost_model,
+                               std::span<const NodeCapacity> nodes,
+                               std::span<const HeldSpan> held_spans, Layout layout)
+    : cost_model_(&cost_model),
+      nodes_(nodes),
+      layout_(std::move(layout)),
+      estimated_seconds_(layout_.back().finish_seconds -
+                         nodes[layout_.back().node_index].start_seconds) {
+  for (const HeldSpan& held : held_spans) {
+    Span& span = spans_.emplace_back(
+        Span{held.span, held.usable_end, cost_model.EstimateSpanBytes(held.span)});
+    for (const int holder : held.holders) span.copies.push_back({.node_index = holder});
+  }
+  std::vector<int> latest_rounds(nodes.size(), -1);
+  int round = 0;
+  for (int task_index = 0; task_index < std::ssize(layout_); ++task_index) {
+    const LayoutTask& task = layout_[task_index];
+    if (latest_rounds[task.node_index] == round) ++round;
+    task_rounds_.push_back(latest_rounds[task.node_index] = round);
+    SelectInputs(plan, task_index);
+    for (const ContextSpan& output : ListProducibleContext(plan, task.extent.range)) {
+      spans_.push_back({output,
+                        output.range.end,
+                        cost_model.EstimateSpanBytes(output),
+                        task_index,
+                        {{.node_index = task.node_index}}});
+    }
+  }
+  link_loads_.resize((round + 1) * nodes.size());
+  RouteSpans();
+
+  std::vector<double> free_seconds(nodes.size());
+  for (int task_index = 0; task_index < std::ssize(layout_); ++task_index) {
+    const int node_index = layout_[task_index].node_index;
+    SimulateTask(task_index, std::max(free_seconds[node_index], nodes[node_index].start_seconds));
+    free_seconds[node_index] = layout_[task_index].finish_seconds;
+  }
+  const NodeCapacity& owner = nodes[layout_.back().node_index];
+  layout_.back().finish_seconds += cost_model.CountLogitOperations() / owner.operations_per_second +
+                                   owner.latency_seconds + kDeliverySeconds;
+}
+
+const PlacementGraph::Copy* PlacementGraph::FindCopy(std::span<const Copy> copies, int node_index) {
+  const auto found = std::ranges::find(copies, node_index, &Copy::node_index);
+  return found == copies.end() ? nullptr : &*found;
+}
+
+// Covers each required span from its start, with the local span or else the one that ends last.
+void PlacementGraph::SelectInputs(const Plan& plan, int task_index) {
+  const LayoutTask& task = layout_[task_index];
+  std::vector<int>& inputs = task_inputs_.emplace_back();
+  for (const ContextSpan& required : ListRequiredContext(plan, task.extent.range.begin)) {
+    for (int position = required.range.begin; position < required.range.end;) {
+      std::tuple best{false, 0, -1};  // Whether it is local, its usable end, and its index.
+      for (int index = 0; index < std::ssize(spans_); ++index) {
+        const Span& span = spans_[index];
+        if (span.span.kind != required.kind || span.span.range.begin > position ||
+            span.usable_end <= position) {
+          continue;
+        }
+        const bool is_local = FindCopy(span.copies, task.node_index) != nullptr ||
+                              FindCopy(span.unrouted_copies, task.node_index) != nullptr;
+        best = std::max(best, {is_local, span.usable_end, index});
+      }
+      const auto [is_local, usable_end, span_index] = best;
+      Span& span = spans_.at(span_index);
+      if (!is_local) {
+        span.unrouted_copies.push_back(
+            {.node_index = task.node_index, .round = task_rounds_[task_index]});
+      }
+      inputs.push_back(span_index);
+      position = usable_end;
+    }
+  }
+}
+
+void PlacementGraph::RouteSpans() {
+  // Well-connected consumers get a span first, so that they can relay it. Among them the earliest
+  // task is first, because every later task waits for it. Every span's first transfer is routed
+  // before any other, because only those have no choice of source.
+  const auto get_rate = [&](const Copy& copy) {
+    return nodes_[copy.node_index].send_bytes_per_second;
+  };
+  for (Span& span : spans_) {
+    if (span.unrouted_copies.empty()) continue;
+    const double best_rate = get_rate(std::ranges::max(span.unrouted_copies, {}, get_rate));
+    std::ranges::stable_sort(span.unrouted_copies, {}, [&](const Copy& copy) {
+      return std::pair(copy.round, 2 * get_rate(copy) < best_rate);
+    });
+    std::ranges::reverse(span.unrouted_copies);
+    RouteNextCopy(span);
+  }
+  for (Span& span : spans_) {
+    while (!span.unrouted_copies.empty()) RouteNextCopy(span);
+  }
+}
+
+// A copy's source is an earlier copy, so the routes of a span form a forest.
+void PlacementGraph::RouteNextCopy(Span& span) {
+  Copy copy = span.unrouted_copies.back();
+  span.unrouted_copies.pop_back();
+  double best_seconds = std::numeric_limits<double>::infinity();
+  for (int index = 0; index < std::ssize(span.copies); ++index) {
+    const Copy& source = span.copies[index];
+    const NodeCapacity& node = nodes_[source.node_index];
+    const double seconds = (GetLinkLoad(copy, source.node_index).sent_bytes + span.byte_count) /
+                               node.send_bytes_per_second +
+                           node.latency_seconds +
+                           source.hop_count * kHopPenaltyShare * estimated_seconds_;
+    if (seconds < best_seconds) {
+      best_seconds = seconds;
+      copy.source_copy = index;
+    }
+  }
+  Copy& source = span.copies[copy.source_copy];
+  ++source.consumer_count;
+  copy.hop_count = source.hop_count + 1;
+  GetLinkLoad(copy, source.node_index).sent_bytes += span.byte_count;
+  GetLinkLoad(copy, copy.node_index).received_bytes += span.byte_count;
+  span.copies.push_back(copy);
+}
+
+PlacementGraph::LinkLoad& PlacementGraph::GetLinkLoad(const Copy& copy, int node_index) {
+  return link_loads_[copy.round * nodes_.size() + node_index];
+}
+
+// Prefers another machine, then free memory, then the shortest copy of the owner's context.
+NodeId PlacementGraph::SelectStandby() const {
+  const LayoutTask& generating_task = layout_.back();
+  const NodeCapacity& owner = nodes_[generating_task.node_index];
+  std::vector<double> missing_bytes(
+      nodes_.size(), cost_model_->GetRowBytesPerToken() * generating_task.extent.range.GetLength());
+  for (const int span_index : task_inputs_.back()) {
+    const Span& span = spans_[span_index];
+    for (int index = 0; index < std::ssize(nodes_); ++index) {
+      if (FindCopy(span.copies, index) == nullptr) missing_bytes[index] += span.byte_count;
+    }
+  }
+  std::optional<std::tuple<bool, bool, double, int>> best;
+  for (int index = 0; index < std::ssize(nodes_); ++index) {
+    const NodeCapacity& node = nodes_[index];
+    if (!node.accepts_tasks || &node == &owner) continue;
+    const std::tuple key{
+        node.view->machine_id == owner.view->machine_id,
+        node.free_memory_bytes < cost_model_->EstimateMemoryBytes(generating_task.extent, 1),
+        missing_bytes[index] / node.receive_bytes_per_second + node.session_penalty_seconds, index};
+    if (!best || key < *best) best = key;
+  }
+  return best ? *nodes_[std::get<int>(*best)].id : NodeId{};
+}
+
+Placement PlacementGraph::BuildPlacement(int answer_token_count) const {
+  Placement placement{.standby = SelectStandby()};
+  for (size_t task_index = 0; task_index < layout_.size(); ++task_index) {
+    const LayoutTask& task = layout_[task_index];
+    const NodeCapacity& node = nodes_[task.node_index];
+    const bool generates = task_index + 1 == layout_.size();
+    PlacedTask& placed = placement.tasks.emplace_back(PlacedTask{
+        .node = *node.id,
+        .range = task.extent.range,
+        .predicted_finish_time = ConvertToDuration(task.finish_seconds),
+        .predicted_compute_time = ConvertToDuration(cost_model_->CountOperations(task.extent) /
+                                                    node.operations_per_second),
+        .memory_bytes = static_cast<int64_t>(
+            cost_model_->EstimateMemoryBytes(task.extent, generates ? answer_token_count : 0))});
+    for (const int span_index : task_inputs_[task_index]) {
+      const Span& span = spans_[span_index];
+      const Copy& copy = *FindCopy(span.copies, task.node_index);
+      const Copy& source = copy.source_copy < 0 ? copy : span.copies[copy.source_copy];
+      placed.inputs.push_back({span.span, *nodes_[source.node_index].id, span.usable_end});
+    }
+  }
+  return placement;
+}
+
+}  // namespace seqsplit

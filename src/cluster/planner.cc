@@ -1,0 +1,178 @@
+#include "cluster/planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "cluster/planner_nodes.h"
+#include "cluster/planner_search.h"
+#include "plan/chunk_layout.h"
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A request that waits behind others is admitted only if its prediction leaves this share of the
+// deadline unused; see journal/cost-model.md.
+constexpr double kDeadlineMarginShare = 0.12;
+// A prediction within this factor of the idle cluster's has no waiting that a retry could avoid.
+constexpr double kIdleTimeFactor = 1.02;
+constexpr Duration kMinRetryAfter = milliseconds(500);
+// Memory and decode capacity become free when a session ends, which cannot be predicted.
+constexpr Duration kSessionRetryAfter = milliseconds(5000);
+// The share of a typical session's context that is in its open slice.
+constexpr double kOpenSliceShare = 0.2;
+
+std::shared_ptr<const PlannerModels> BuildModels(const PlannerSettings& settings) {
+  const ModelShape& shape = settings.model;
+  std::vector<CompressionOption> options = {{{.name = "lossless"}, CostModel(shape, {})}};
+  double attended_share = 1;
+  const CalibrationTable& table = settings.calibration;
+  const bool is_calibrated =
+      table.model_hash == shape.model_hash && table.numerics_version == kNumericsVersion;
+  for (const CalibratedSettings& step : table.ladder) {
+    if (!is_calibrated || IsLossless(step.compression) ||
+        std::ssize(step.compression.heads) != shape.layer_count * shape.kv_head_count ||
+        std::ranges::none_of(step.measurements, [&](const AccuracyMeasurement& measurement) {
+          return measurement.slice_count > 1 && measurement.accuracy >= settings.accuracy_floor;
+        })) {
+      continue;
+    }
+    options.push_back({step, CostModel(shape, step.compression)});
+    attended_share = std::min(attended_share, options.back().cost_model.GetAttendedShare());
+  }
+  return std::make_shared<PlannerModels>(PlannerModels{
+      std::move(options), DecodeModel(shape, std::lerp(attended_share, 1.0, kOpenSliceShare))});
+}
+
+ClusterView RemoveReservations(ClusterView view) {
+  for (auto& [id, node] : view.nodes) {
+    node.prefill_backlog = {};
+    node.generating_session_count = 0;
+    node.generating_context_token_count = 0;
+    node.memory_reserved_bytes = 0;
+  }
+  return view;
+}
+
+Status CheckComputeNodes(std::span<const NodeCapacity> nodes) {
+  if (std::ranges::any_of(nodes, &NodeCapacity::accepts_tasks)) return {};
+  return MakeError(ErrorCode::kUnavailable, "none of the {} reachable nodes can run the model",
+                   nodes.size());
+}
+
+template <typename... Arguments>
+std::unexpected<Refusal> MakeRefusal(ErrorCode code, Duration retry_after,
+                                     fmt::format_string<Arguments...> format,
+                                     Arguments&&... arguments) {
+  return std::unexpected(
+      Refusal{MakeError(code, format, std::forward<Arguments>(arguments)...).error(), retry_after});
+}
+
+}  // namespace
+
+Planner::Planner(PlannerSettings settings)
+    : settings_(std::move(settings)), models_(BuildModels(settings_)) {}
+
+std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
+                                                      const NewRequest& request) const {
+  const int token_count = request.prompt_token_count;
+  if (token_count < 1) {
+    return MakeRefusal(ErrorCode::kInvalidArgument, {}, "the prompt has no tokens");
+  }
+  const auto list_nodes = [&](const ClusterView& source) {
+    return ListNodeCapacities(source, request.excluded_nodes, models_->decode_model, token_count);
+  };
+  const std::vector<NodeCapacity> nodes = list_nodes(view);
+  if (const Status status = CheckComputeNodes(nodes); !status) {
+    return std::unexpected(Refusal{status.error(), kMinRetryAfter});
+  }
+  const double deadline_seconds = ConvertToSeconds(request.deadline);
+  const auto time_limit =
+      request.deadline - ConvertToDuration(kDeadlineMarginShare * deadline_seconds);
+  std::optional<Proposal> proposal = SearchPlans(settings_, *models_, nodes, request, time_limit);
+  if (proposal && proposal->predicted_first_token_time <= time_limit) return *std::move(proposal);
+
+  const ClusterView idle_view = RemoveReservations(view);
+  const std::optional<Proposal> idle_proposal =
+      SearchPlans(settings_, *models_, list_nodes(idle_view), request, Duration{0});
+  if (!proposal && !idle_proposal) {
+    return MakeRefusal(ErrorCode::kLimitExceeded, {},
+                       "no node's memory budget holds a prompt of {} tokens with an answer of {}",
+                       token_count, request.max_answer_token_count);
+  }
+  const double idle_seconds =
+      ConvertToSeconds((idle_proposal ? idle_proposal : proposal)->predicted_first_token_time);
+  const double seconds = proposal ? ConvertToSeconds(proposal->predicted_first_token_time) : 0;
+  if (proposal && seconds <= std::min(deadline_seconds, kIdleTimeFactor * idle_seconds)) {
+    return *std::move(proposal);
+  }
+  if (idle_seconds > deadline_seconds) {
+    return MakeRefusal(ErrorCode::kDeadlineUnreachable, {},
+                       "the first token of a prompt of {} tokens is predicted after {:.2f} s on "
+                       "the idle cluster, but the deadline is {:.2f} s",
+                       token_count, idle_seconds, deadline_seconds);
+  }
+  if (!proposal) {
+    return MakeRefusal(ErrorCode::kBusy, kSessionRetryAfter,
+                       "the cluster is busy: no node has the memory and decode capacity for "
+                       "another session of {} tokens",
+                       token_count);
+  }
+  const Duration excess =
+      proposal->predicted_first_token_time - std::max(time_limit, ConvertToDuration(idle_seconds));
+  return MakeRefusal(ErrorCode::kBusy, std::max(excess, kMinRetryAfter),
+                     "the cluster is busy: the first token is predicted after {:.2f} s, too late "
+                     "for the deadline of {:.2f} s",
+                     seconds, deadline_seconds);
+}
+
+Result<Placement> Planner::PlaceResponse(const ClusterView& view,
+                                         const PlacementRequest& request) const {
+  const ModelShape& shape = settings_.model;
+  const int prompt_token_count = request.plan.slices.empty() ? 0 : request.plan.slices.back().end;
+  SEQSPLIT_RETURN_IF_ERROR(
+      ValidatePlan(request.plan, prompt_token_count, shape.layer_count * shape.kv_head_count));
+  if (request.token_count < prompt_token_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "token_count is {}, but the plan has {} tokens",
+                     request.token_count, prompt_token_count);
+  }
+  std::vector<NodeCapacity> nodes =
+      ListNodeCapacities(view, request.excluded_nodes, models_->decode_model, request.token_count);
+  SEQSPLIT_RETURN_IF_ERROR(CheckComputeNodes(nodes));
+  // An admitted response continues even if its stream will be slow.
+  for (NodeCapacity& node : nodes) node.accepts_session = true;
+  std::optional<int> owner;
+  if (request.required_owner) {
+    owner = FindNodeIndex(nodes, *request.required_owner);
+    if (!owner || !nodes[*owner].accepts_tasks) {
+      return MakeError(ErrorCode::kUnavailable, "the required owner {} cannot run tasks",
+                       *request.required_owner);
+    }
+  }
+  std::optional<Placement> placement = SearchPlacements(CostModel(shape, request.plan.compression),
+                                                        std::move(nodes), request, owner);
+  if (!placement) {
+    return MakeError(ErrorCode::kBusy, "no node has the free memory for a session of {} tokens",
+                     request.max_token_count);
+  }
+  return *std::move(placement);
+}
+
+double Planner::CountOperations(const Plan& plan, TokenRange range) const {
+  return CostModel(settings_.model, plan.compression)
+      .CountOperations({range, plan.slices[FindSliceIndex(plan, range.begin)].begin});
+}
+
+int64_t Planner::CountSpanBytes(const Plan& plan, const ContextSpan& span) const {
+  return ComputeSpanSize(settings_.model, plan.compression, span).GetTotalBytes();
+}
+
+Duration Planner::PredictDecodeStepTime(const NodeView& node, int session_count,
+                                        int64_t context_token_count) const {
+  return ConvertToDuration(
+      models_->decode_model.PredictStepSeconds(node, session_count, context_token_count));
+}
+
+}  // namespace seqsplit

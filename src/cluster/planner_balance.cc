@@ -1,0 +1,222 @@
+#include "cluster/planner_balance.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace seqsplit {
+namespace {
+
+// The finish time is bisected on a logarithmic scale, to 0.1%.
+constexpr double kMinFinishSeconds = 1e-4;
+constexpr double kMaxFinishSeconds = 1e6;
+constexpr int kBisectionStepCount = 15;
+
+// Each further task is a further node that can be late.
+constexpr double kRelativePenaltyPerTask = 0.005;
+constexpr double kPenaltySecondsPerTask = 0.004;
+
+// The number of later requests that wait for a layout's work, on an idle and on a busy cluster.
+constexpr double kIdleWaitingRequestCount = 1;
+constexpr double kBusyWaitingRequestCount = 24;
+constexpr double kMinBusyBacklogSeconds = 0.05;
+
+// Assigns tokens from the last position to the first. Each node takes as many as it can finish in
+// time, which only reduces what the nodes before it compute and receive.
+class Balancer {
+ public:
+  Balancer(const Workload& workload, std::span<const NodeCapacity> nodes,
+           std::span<const int> order)
+      : workload_(workload), cost_model_(*workload.cost_model), nodes_(nodes), order_(order) {
+    // A task cannot pass its first layer before every earlier task has started.
+    for (const int node_index : order) {
+      start_seconds_.push_back(std::max(start_seconds_.empty() ? 0 : start_seconds_.back(),
+                                        nodes[node_index].start_seconds));
+    }
+    if (!CreatesSlices()) return;
+    // Tasks beyond the slice limit share the earliest slices, whose nodes receive the least.
+    const int earlier_task_count = static_cast<int>(order.size()) - 1;
+    const int earlier_slice_count = std::min(earlier_task_count, workload.max_slice_count - 1);
+    indices_in_slice_.push_back(0);
+    for (int slice = 0; slice < earlier_slice_count; ++slice) {
+      for (int index = (earlier_task_count + slice) / earlier_slice_count; index > 0; --index) {
+        indices_in_slice_.push_back(index - 1);
+      }
+    }
+  }
+
+  // Returns true if all tokens are assigned to tasks that finish within `limit_seconds`.
+  bool AssignTokens(double limit_seconds) {
+    reversed_layout_.clear();
+    auto extent = workload_.extents.rbegin();
+    int end = extent->range.end;
+    for (int position = static_cast<int>(order_.size()) - 1; position >= 0; --position) {
+      const std::optional<LayoutTask> task = FindLongestTask(*extent, end, position, limit_seconds);
+      if (!task) {
+        if (reversed_layout_.empty()) return false;
+        continue;
+      }
+      reversed_layout_.push_back(*task);
+      end = task->extent.range.begin;
+      if (end > extent->range.begin) continue;
+      if (++extent == workload_.extents.rend()) return true;
+      end = extent->range.end;
+    }
+    return false;
+  }
+
+  // Returns the layout of the latest successful AssignTokens, unless a shared slice turns out too
+  // long for a node's memory.
+  std::optional<Layout> BuildLayout() const {
+    Layout layout(reversed_layout_.rbegin(), reversed_layout_.rend());
+    for (size_t index = 1; index < layout.size(); ++index) {
+      LayoutTask& task = layout[index];
+      task.finish_seconds = std::max(task.finish_seconds, layout[index - 1].finish_seconds);
+      if (CreatesSlices() && indices_in_slice_[layout.size() - 1 - index] > 0) {
+        task.extent.slice_begin = layout[index - 1].extent.slice_begin;
+        if (cost_model_.EstimateMemoryBytes(task.extent, 0) >
+            nodes_[task.node_index].free_memory_bytes) {
+          return std::nullopt;
+        }
+      }
+    }
+    return layout;
+  }
+
+ private:
+  bool CreatesSlices() const { return workload_.max_slice_count > 1; }
+
+  std::optional<LayoutTask> FindLongestTask(const TaskExtent& extent, int end, int position,
+                                            double limit_seconds) const {
+    const int min_length = CreatesSlices() ? cost_model_.GetMinSliceTokenCount() : 1;
+    // Accuracy is calibrated on equal slices, and a short last slice lowers it.
+    const int min_own_length =
+        CreatesSlices() && reversed_layout_.empty()
+            ? std::max(min_length, extent.range.GetLength() / static_cast<int>(2 * order_.size()))
+            : min_length;
+    if (auto task = FitTask(extent, {extent.range.begin, end}, position, limit_seconds))
+      return task;
+    int low_block = (extent.range.begin + min_length + kBlockTokenCount - 1) / kBlockTokenCount;
+    int high_block = std::max(end - min_own_length, 0) / kBlockTokenCount;
+    std::optional<LayoutTask> longest;
+    while (low_block <= high_block) {
+      const int block = (low_block + high_block) / 2;
+      const TokenRange range{block * kBlockTokenCount, end};
+      if (ComputeAndSendFit(DescribeTask(extent, range), extent, position, limit_seconds)) {
+        longest = LayoutTask{.extent = {.range = range}};
+        high_block = block - 1;
+      } else {
+        low_block = block + 1;
+      }
+    }
+    return longest ? FitTask(extent, longest->extent.range, position, limit_seconds) : std::nullopt;
+  }
+
+  TaskExtent DescribeTask(const TaskExtent& extent, TokenRange range) const {
+    if (!CreatesSlices()) return {range, extent.slice_begin};
+    // The earlier tasks of a shared slice are not assigned yet; assume that they are as long.
+    const int index_in_slice = indices_in_slice_[reversed_layout_.size()];
+    return {range, std::max(extent.range.begin, range.begin - index_in_slice * range.GetLength())};
+  }
+
+  // Returns when the task has computed its range and sent each output once.
+  double PredictOutputSeconds(const TaskExtent& task, const TaskExtent& extent,
+                              int position) const {
+    const NodeCapacity& node = nodes_[order_[position]];
+    const size_t later_task_count = reversed_layout_.size();
+    const bool is_in_open_slice =
+        workload_.answer_token_count > 0 &&
+        (CreatesSlices() ? later_task_count == 0 : &extent == &workload_.extents.back());
+    const bool sends_rows =
+        CreatesSlices() ? later_task_count > 0 && indices_in_slice_[later_task_count - 1] > 0
+                        : task.range.end < extent.range.end;
+    const double sent_bytes =
+        (is_in_open_slice ? 0
+                          : cost_model_.EstimateSpanBytes({ContextKind::kSummary, task.range})) +
+        (sends_rows ? cost_model_.GetRowBytesPerToken() * task.range.GetLength() : 0);
+    return start_seconds_[position] +
+           std::max(cost_model_.CountOperations(task) / node.operations_per_second,
+                    workload_.transfer_time_factor * sent_bytes / node.send_bytes_per_second);
+  }
+
+  bool ComputeAndSendFit(const TaskExtent& task, const TaskExtent& extent, int position,
+                         double limit_seconds) const {
+    if (PredictOutputSeconds(task, extent, position) > limit_seconds) return false;
+    const int answer_token_count = reversed_layout_.empty() ? workload_.answer_token_count : 0;
+    return cost_model_.EstimateMemoryBytes(task, answer_token_count) <=
+           nodes_[order_[position]].free_memory_bytes;
+  }
+
+  std::optional<LayoutTask> FitTask(const TaskExtent& extent, TokenRange range, int position,
+                                    double limit_seconds) const {
+    const NodeCapacity& node = nodes_[order_[position]];
+    const TaskExtent task = DescribeTask(extent, range);
+    if (!ComputeAndSendFit(task, extent, position, limit_seconds)) return std::nullopt;
+    const double missing_bytes =
+        std::max(0.0, cost_model_.EstimateInputBytes(task) - node.held_bytes);
+    const double input_seconds = start_seconds_[position / 2] + workload_.transfer_time_factor *
+                                                                    missing_bytes /
+                                                                    node.receive_bytes_per_second;
+    if (input_seconds > limit_seconds) return std::nullopt;
+    return LayoutTask{order_[position], task,
+                      std::max(input_seconds, PredictOutputSeconds(task, extent, position))};
+  }
+
+  const Workload& workload_;
+  const CostModel& cost_model_;
+  std::span<const NodeCapacity> nodes_;
+  std::span<const int> order_;
+  std::vector<double> start_seconds_;  // Indexed as order_.
+  // The number of earlier tasks in the same slice, for the last task first.
+  std::vector<int> indices_in_slice_;
+  Layout reversed_layout_;
+};
+
+}  // namespace
+
+int Workload::CountTokens() const {
+  int token_count = 0;
+  for (const TaskExtent& extent : extents) token_count += extent.range.GetLength();
+  return token_count;
+}
+
+std::optional<Layout> BalanceWorkload(const Workload& workload, std::span<const NodeCapacity> nodes,
+                                      std::span<const int> order) {
+  Balancer balancer(workload, nodes, order);
+  double infeasible_seconds = kMinFinishSeconds;
+  double feasible_seconds = kMaxFinishSeconds;
+  for (int step = 0; step < (order.size() > 1 ? kBisectionStepCount : 0); ++step) {
+    const double seconds = std::sqrt(infeasible_seconds * feasible_seconds);
+    (balancer.AssignTokens(seconds) ? feasible_seconds : infeasible_seconds) = seconds;
+  }
+  if (!balancer.AssignTokens(feasible_seconds)) return std::nullopt;
+  return balancer.BuildLayout();
+}
+
+double ScoreLayout(const Layout& layout, std::span<const NodeCapacity> nodes, double load_weight) {
+  const double finish_seconds = layout.back().finish_seconds;
+  double score = finish_seconds + nodes[layout.back().node_index].session_penalty_seconds;
+  for (const LayoutTask& task : layout) {
+    const NodeCapacity& node = nodes[task.node_index];
+    const double occupied_seconds = task.finish_seconds - node.start_seconds;
+    score += kPenaltySecondsPerTask + kRelativePenaltyPerTask * occupied_seconds +
+             load_weight * occupied_seconds * node.operations_per_second;
+  }
+  return score;
+}
+
+double ComputeLoadWeight(std::span<const NodeCapacity> nodes) {
+  double total_rate = 0;
+  double busy_rate = 0;
+  for (const NodeCapacity& node : nodes) {
+    if (!node.accepts_tasks) continue;
+    total_rate += node.operations_per_second;
+    if (ConvertToSeconds(node.view->prefill_backlog) > kMinBusyBacklogSeconds) {
+      busy_rate += node.operations_per_second;
+    }
+  }
+  const double utilization = busy_rate / total_rate;
+  return std::lerp(kIdleWaitingRequestCount, kBusyWaitingRequestCount, utilization * utilization) /
+         total_rate;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,110 @@
+#include "cluster/planner_nodes.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace seqsplit {
+namespace {
+
+// Assumed until a rate is measured.
+constexpr double kDefaultOperationsPerThreadSecond = 1e11;
+constexpr double kDefaultMemoryBytesPerSecond = 2e10;
+constexpr double kDefaultBitsPerSecond = 1e8;
+
+constexpr double kDecodeMemoryEfficiency = 0.8;
+constexpr double kDecodeSecondsPerLayer = 30e-6;
+
+// While a prefill runs, decode gets what this step time takes, up to kMaxDecodeShare.
+constexpr double kTargetStepSeconds = 0.1;
+constexpr double kMaxDecodeShare = 1.0 / 3;
+// A node takes no session that makes its step this many times the target.
+constexpr double kMaxStepFactor = 3;
+// The first-token delay that is equivalent to one second more per step, below and above the target.
+constexpr double kStepPenaltyWeight = 4;
+constexpr double kSlowStepPenaltyWeight = 40;
+
+// A task starts after the grant's round trip and the delivery of the header.
+constexpr double kStartRoundTripCount = 2;
+
+double GetOrDefault(double rate, double default_rate) { return rate > 0 ? rate : default_rate; }
+
+double GetOperationRate(const NodeView& node) {
+  return GetOrDefault(node.operations_per_second,
+                      kDefaultOperationsPerThreadSecond * std::max(node.thread_count, 1));
+}
+
+NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
+                          int context_token_count) {
+  const double current_step_seconds = decode_model.PredictStepSeconds(
+      node, node.generating_session_count, node.generating_context_token_count);
+  const double lone_step_seconds = decode_model.PredictStepSeconds(node, 1, context_token_count);
+  const double next_step_seconds =
+      decode_model.PredictStepSeconds(node, node.generating_session_count + 1,
+                                      node.generating_context_token_count + context_token_count);
+  // A model too large for the target still batches sessions, which share its weight reads.
+  const double target_seconds = std::max(kTargetStepSeconds, 1.5 * lone_step_seconds);
+  const double decode_share = std::min(kMaxDecodeShare, current_step_seconds / kTargetStepSeconds);
+  const double round_trip_seconds = ConvertToSeconds(node.round_trip_time);
+  return {
+      .view = &node,
+      .accepts_session = next_step_seconds <= kMaxStepFactor * target_seconds,
+      .start_seconds = std::max(ConvertToSeconds(node.prefill_backlog),
+                                kStartRoundTripCount * round_trip_seconds),
+      .operations_per_second = GetOperationRate(node) * (1 - decode_share),
+      .send_bytes_per_second = GetOrDefault(node.send_bits_per_second, kDefaultBitsPerSecond) / 8,
+      .receive_bytes_per_second =
+          GetOrDefault(node.receive_bits_per_second, kDefaultBitsPerSecond) / 8,
+      .latency_seconds = round_trip_seconds / 2,
+      .free_memory_bytes =
+          node.memory_budget_bytes > 0
+              ? static_cast<double>(node.memory_budget_bytes - node.memory_reserved_bytes)
+              : std::numeric_limits<double>::max(),
+      .session_penalty_seconds =
+          kStepPenaltyWeight * (next_step_seconds - lone_step_seconds) +
+          kSlowStepPenaltyWeight * std::max(0.0, next_step_seconds - target_seconds)};
+}
+
+}  // namespace
+
+DecodeModel::DecodeModel(const ModelShape& shape, double attended_share)
+    : weight_bytes_(CountDecodeWeightBytes(shape)),
+      operations_per_session_(2 * weight_bytes_ * 8 / shape.weight_bit_count),
+      bytes_per_context_token_(CostModel(shape, {}).GetRowBytesPerToken() * attended_share),
+      fixed_seconds_(kDecodeSecondsPerLayer * shape.layer_count) {}
+
+double DecodeModel::PredictStepSeconds(const NodeView& node, int session_count,
+                                       int64_t context_token_count) const {
+  if (session_count <= 0) return 0;
+  const double bytes_per_second =
+      kDecodeMemoryEfficiency *
+      GetOrDefault(node.memory_bytes_per_second, kDefaultMemoryBytesPerSecond);
+  const double linear_seconds =
+      std::max(weight_bytes_ / bytes_per_second,
+               session_count * operations_per_session_ / GetOperationRate(node));
+  return fixed_seconds_ + linear_seconds +
+         static_cast<double>(context_token_count) * bytes_per_context_token_ / bytes_per_second;
+}
+
+std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
+                                             const std::set<NodeId>& excluded_nodes,
+                                             const DecodeModel& decode_model,
+                                             int context_token_count) {
+  std::vector<NodeCapacity> nodes;
+  for (const auto& [id, node] : view.nodes) {
+    if (!node.is_reachable) continue;
+    NodeCapacity& capacity =
+        nodes.emplace_back(DescribeNode(node, decode_model, context_token_count));
+    capacity.id = &id;
+    capacity.accepts_tasks = node.can_compute && !node.is_draining && !excluded_nodes.contains(id);
+  }
+  return nodes;
+}
+
+std::optional<int> FindNodeIndex(std::span<const NodeCapacity> nodes, const NodeId& id) {
+  const auto found = std::ranges::lower_bound(
+      nodes, id, {}, [](const NodeCapacity& node) -> const NodeId& { return *node.id; });
+  if (found == nodes.end() || *found->id != id) return std::nullopt;
+  return static_cast<int>(found - nodes.begin());
+}
+
+}  // namespace seqsplit

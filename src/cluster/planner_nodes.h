@@ -1,0 +1,65 @@
+#pragma once
+
+// The planner's numeric view of the nodes. Times are in seconds from the decision.
+
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "cluster/cost_model.h"
+#include "cluster/view.h"
+
+namespace seqsplit {
+
+// The time of a batched decode step, which memory bandwidth dominates.
+class DecodeModel {
+ public:
+  // `attended_share` is the share of its context's rows that a typical session attends to.
+  DecodeModel(const ModelShape& shape, double attended_share);
+
+  double PredictStepSeconds(const NodeView& node, int session_count,
+                            int64_t context_token_count) const;
+
+ private:
+  double weight_bytes_;
+  double operations_per_session_;
+  double bytes_per_context_token_;
+  double fixed_seconds_;
+};
+
+// A reachable node. It refers to the ClusterView that it was made from.
+struct NodeCapacity {
+  const NodeId* id = nullptr;
+  const NodeView* view = nullptr;
+  bool accepts_tasks = false;
+  bool accepts_session = false;      // False if one more session would stall its streams.
+  double start_seconds = 0;          // When a new task can start.
+  double operations_per_second = 0;  // After decode takes its share.
+  double send_bytes_per_second = 0;
+  double receive_bytes_per_second = 0;
+  double latency_seconds = 0;  // One way.
+  double free_memory_bytes = 0;
+  double held_bytes = 0;  // Of the context that the request can use.
+  // What one more session costs the node's streams, as an equivalent first-token delay.
+  double session_penalty_seconds = 0;
+};
+
+// Returns the reachable nodes of `view` in ID order, for a session of `context_token_count` tokens.
+std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
+                                             const std::set<NodeId>& excluded_nodes,
+                                             const DecodeModel& decode_model,
+                                             int context_token_count);
+
+// Returns the index of `id` in the result of ListNodeCapacities, or nothing.
+std::optional<int> FindNodeIndex(std::span<const NodeCapacity> nodes, const NodeId& id);
+
+inline double ConvertToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+inline Duration ConvertToDuration(double seconds) {
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,39 @@
+#pragma once
+
+// The searches behind Planner::ProposePlan and Planner::PlaceResponse.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "cluster/cost_model.h"
+#include "cluster/planner.h"
+#include "cluster/planner_nodes.h"
+
+namespace seqsplit {
+
+// Compression settings that a plan may use.
+struct CompressionOption {
+  CalibratedSettings settings;
+  CostModel cost_model;
+};
+
+// What the searches derive from PlannerSettings once.
+struct PlannerModels {
+  std::vector<CompressionOption> options;  // The first is lossless.
+  DecodeModel decode_model;
+};
+
+// Returns the best plan among those predicted to take at most `time_limit`, or else the fastest.
+// Returns nothing if the nodes lack the memory or the decode capacity for every plan.
+std::optional<Proposal> SearchPlans(const PlannerSettings& settings, const PlannerModels& models,
+                                    std::span<const NodeCapacity> nodes, const NewRequest& request,
+                                    Duration time_limit);
+
+// Returns the best placement, or nothing if the nodes lack the memory for it.
+std::optional<Placement> SearchPlacements(const CostModel& cost_model,
+                                          std::vector<NodeCapacity> nodes,
+                                          const PlacementRequest& request,
+                                          std::optional<int> required_owner);
+
+}  // namespace seqsplit

@@ -1,0 +1,156 @@
+// The search for a new placement of a fixed plan.
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "cluster/placement_graph.h"
+#include "cluster/planner_balance.h"
+#include "cluster/planner_search.h"
+
+namespace seqsplit {
+namespace {
+
+// Sets the element of `is_missing` for each block of `required` that no held span covers.
+void MarkMissingBlocks(std::span<const HeldSpan> held_spans, const ContextSpan& required,
+                       std::vector<bool>& is_missing) {
+  for (int position = FindHeldEnd(held_spans, required.kind, required.range.begin);
+       position < required.range.end;
+       position = FindHeldEnd(held_spans, required.kind, position + kBlockTokenCount)) {
+    is_missing[position / kBlockTokenCount] = true;
+  }
+}
+
+// Returns the ranges to compute, in order: the missing parts of closed slices, then the range of
+// the generating task.
+std::vector<TaskExtent> ListMissingExtents(const PlacementRequest& request,
+                                           std::span<const HeldSpan> held_spans) {
+  const Plan& plan = request.plan;
+  const int open_begin = plan.slices.back().begin;
+  const int generating_begin =
+      std::min(FindHeldEnd(held_spans, ContextKind::kRows, open_begin),
+               (request.token_count - 1) / kBlockTokenCount * kBlockTokenCount);
+  std::vector<TaskExtent> extents = {{{generating_begin, request.token_count}, open_begin}};
+  std::vector<bool> is_missing(open_begin / kBlockTokenCount);
+  // A range requires only earlier positions, so one backward pass finds every missing block.
+  const auto mark_requirements = [&](int begin) {
+    for (const ContextSpan& required : ListRequiredContext(plan, begin)) {
+      if (required.range.end <= open_begin) MarkMissingBlocks(held_spans, required, is_missing);
+    }
+  };
+  mark_requirements(generating_begin);
+  for (int end = open_begin; end > 0; end -= kBlockTokenCount) {
+    if (!is_missing[end / kBlockTokenCount - 1]) continue;
+    const int begin = end - kBlockTokenCount;
+    const int slice_begin = plan.slices[FindSliceIndex(plan, begin)].begin;
+    if (extents.back().slice_begin == slice_begin && extents.back().range.begin == end) {
+      extents.back().range.begin = begin;
+    } else {
+      extents.push_back({{begin, end}, slice_begin});
+    }
+    const bool starts_extent = begin == slice_begin || !is_missing[begin / kBlockTokenCount - 1];
+    if (starts_extent) mark_requirements(begin);
+  }
+  std::ranges::reverse(extents);
+  return extents;
+}
+
+// Computes the extents in rounds. A node has at most one task in a round.
+class PlacementSearch {
+ public:
+  PlacementSearch(const CostModel& cost_model, std::vector<NodeCapacity> nodes,
+                  const PlacementRequest& request, std::optional<int> required_owner)
+      : cost_model_(cost_model),
+        nodes_(std::move(nodes)),
+        request_(request),
+        required_owner_(required_owner),
+        held_spans_(GroupHoldings(request.holdings, nodes_)),
+        extents_(ListMissingExtents(request, held_spans_)),
+        answer_token_count_(std::max(request.max_token_count - request.token_count, 1)) {}
+
+  std::optional<Placement> FindBestPlacement() {
+    const int extent_count = static_cast<int>(extents_.size());
+    const int max_round_size = std::min(
+        {extent_count, kMaxParallelTaskCount,
+         static_cast<int>(std::ranges::count(nodes_, true, &NodeCapacity::accepts_tasks))});
+    for (int round_size = max_round_size; round_size > 0; round_size = round_size * 3 / 4) {
+      for (const double factor : {1.3, 2.0}) TryRounds(round_size, factor);
+    }
+    if (!best_graph_) return std::nullopt;
+    return best_graph_->BuildPlacement(answer_token_count_);
+  }
+
+ private:
+  std::vector<Layout> ListLayouts(const Workload& workload,
+                                  std::span<const NodeCapacity> nodes) const {
+    std::vector<Layout> layouts;
+    for (const int task_count : ListTaskCounts(workload, nodes)) {
+      for (const auto& order : ListNodeOrders(workload, nodes, task_count, required_owner_)) {
+        if (auto layout = BalanceWorkload(workload, nodes, order)) layouts.push_back(*layout);
+      }
+    }
+    std::ranges::stable_sort(layouts, {},
+                             [&](const Layout& layout) { return ScoreLayout(layout, nodes, 0); });
+    return layouts;
+  }
+
+  // Takes the best estimate for each round but the last, whose best few layouts are simulated.
+  void TryRounds(int round_size, double transfer_time_factor) {
+    std::vector<NodeCapacity> nodes = nodes_;
+    Layout earlier_tasks;
+    for (std::span<const TaskExtent> remaining = extents_;;) {
+      const auto extents = remaining.first(std::min<size_t>(round_size, remaining.size()));
+      remaining = remaining.subspan(extents.size());
+      CountHeldBytes(held_spans_, cost_model_, extents.back(), nodes);
+      const std::vector<Layout> layouts =
+          ListLayouts({.cost_model = &cost_model_,
+                       .extents = {extents.begin(), extents.end()},
+                       .answer_token_count = remaining.empty() ? answer_token_count_ : 0,
+                       .transfer_time_factor = transfer_time_factor},
+                      nodes);
+      if (layouts.empty()) return;
+      if (remaining.empty()) return SimulateLastRounds(earlier_tasks, layouts);
+      for (const LayoutTask& task : layouts.front()) {
+        NodeCapacity& node = nodes[task.node_index];
+        node.start_seconds = task.finish_seconds;
+        node.free_memory_bytes -= cost_model_.EstimateMemoryBytes(task.extent, 0);
+        earlier_tasks.push_back(task);
+      }
+    }
+  }
+
+  void SimulateLastRounds(const Layout& earlier_tasks, std::span<const Layout> last_rounds) {
+    constexpr size_t kSimulatedCount = 6;
+    for (const Layout& round : last_rounds.first(std::min(kSimulatedCount, last_rounds.size()))) {
+      Layout layout = earlier_tasks;
+      layout.insert(layout.end(), round.begin(), round.end());
+      PlacementGraph graph(request_.plan, cost_model_, nodes_, held_spans_, std::move(layout));
+      const double score = ScoreLayout(graph.GetLayout(), nodes_, 0);
+      if (score < best_score_) {
+        best_score_ = score;
+        best_graph_ = std::move(graph);
+      }
+    }
+  }
+
+  const CostModel& cost_model_;
+  std::vector<NodeCapacity> nodes_;
+  const PlacementRequest& request_;
+  std::optional<int> required_owner_;
+  std::vector<HeldSpan> held_spans_;
+  std::vector<TaskExtent> extents_;
+  int answer_token_count_;
+  std::optional<PlacementGraph> best_graph_;
+  double best_score_ = std::numeric_limits<double>::infinity();
+};
+
+}  // namespace
+
+std::optional<Placement> SearchPlacements(const CostModel& cost_model,
+                                          std::vector<NodeCapacity> nodes,
+                                          const PlacementRequest& request,
+                                          std::optional<int> required_owner) {
+  return PlacementSearch(cost_model, std::move(nodes), request, required_owner).FindBestPlacement();
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,271 @@
+// The search for a new request's plan. Closed-form estimates rank every combination of reuse,
+// compression, node subset and order; the best few are then routed and simulated.
+
+#include <algorithm>
+#include <deque>
+#include <tuple>
+#include <utility>
+
+#include "cluster/placement_graph.h"
+#include "cluster/planner_balance.h"
+#include "cluster/planner_search.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kSimulatedByScoreCount = 8;
+constexpr size_t kSimulatedByTimeCount = 3;
+// The best layout is balanced again with each of these values of Workload::transfer_time_factor.
+constexpr std::array kTransferTimeFactors = {1.05, 1.6, 2.0, 2.6};
+// One point of accuracy is worth this share of the first-token time.
+constexpr double kTimeSharePerAccuracyPoint = 0.005;
+
+// The reused part of a plan, and the work that remains.
+struct Strategy {
+  const CompressionOption* option = nullptr;
+  std::vector<TokenRange> closed_slices;
+  std::vector<HeldSpan> held_spans;
+  std::vector<NodeCapacity> nodes;
+  Workload workload;
+};
+
+struct Candidate {
+  const Strategy* strategy = nullptr;
+  std::vector<int> order;
+  Layout layout;
+  double score = 0;
+
+  double GetSeconds() const { return layout.back().finish_seconds; }
+};
+
+class PlanSearch {
+ public:
+  PlanSearch(const PlannerSettings& settings, const PlannerModels& models,
+             std::span<const NodeCapacity> nodes, const NewRequest& request)
+      : settings_(settings),
+        models_(models),
+        nodes_(nodes),
+        request_(request),
+        load_weight_(ComputeLoadWeight(nodes)) {}
+
+  std::optional<Proposal> FindBestProposal(double limit_seconds) {
+    AddFreshStrategies();
+    for (const ReusableContext& reusable : request_.reusable) AddReuseStrategies(reusable);
+    std::vector<Candidate> candidates;
+    for (const Strategy& strategy : strategies_) AppendCandidates(strategy, candidates);
+    if (candidates.empty()) return std::nullopt;
+
+    KeepPromisingCandidates(candidates);
+    for (Candidate& candidate : candidates) Simulate(candidate);
+    const auto get_rank = [&](const Candidate& candidate) {
+      return std::pair(std::max(candidate.GetSeconds(), limit_seconds), candidate.score);
+    };
+    Candidate best = *std::ranges::min_element(candidates, {}, get_rank);
+    for (const double factor : kTransferTimeFactors) {
+      Workload workload = best.strategy->workload;
+      workload.transfer_time_factor = factor;
+      std::optional<Layout> layout = BalanceWorkload(workload, best.strategy->nodes, best.order);
+      if (!layout) continue;
+      Candidate variant{best.strategy, best.order, *std::move(layout)};
+      Simulate(variant);
+      if (get_rank(variant) < get_rank(best)) best = std::move(variant);
+    }
+    return BuildProposal(best);
+  }
+
+ private:
+  double GetAccuracy(const CompressionOption& option, size_t slice_count) const {
+    return LookUpAccuracy(option.settings, static_cast<int>(slice_count),
+                          request_.prompt_token_count)
+        .value_or(-1);
+  }
+
+  // Returns how many slices can follow `closed_slice_count` others, with every count up to that at
+  // or above the floor.
+  int CountAllowedSlices(const CompressionOption& option, size_t closed_slice_count) const {
+    int count = 0;
+    while (count < kMaxParallelTaskCount &&
+           GetAccuracy(option, closed_slice_count + count + 1) >= settings_.accuracy_floor) {
+      ++count;
+    }
+    return count;
+  }
+
+  void AddStrategy(const CompressionOption& option, std::span<const TokenRange> closed_slices,
+                   std::vector<HeldSpan> held_spans, int begin, int max_slice_count) {
+    const TaskExtent extent{{begin, request_.prompt_token_count},
+                            closed_slices.empty() ? 0 : closed_slices.back().end};
+    // Spans at or after `begin` belong to slice boundaries that the new plan may not have.
+    std::erase_if(held_spans, [&](const HeldSpan& held) { return held.span.range.begin >= begin; });
+    Strategy& strategy = strategies_.emplace_back(
+        Strategy{.option = &option,
+                 .closed_slices = {closed_slices.begin(), closed_slices.end()},
+                 .held_spans = std::move(held_spans),
+                 .nodes = {nodes_.begin(), nodes_.end()},
+                 .workload = {.cost_model = &option.cost_model,
+                              .extents = {extent},
+                              .max_slice_count = max_slice_count,
+                              .answer_token_count = std::max(request_.max_answer_token_count, 1)}});
+    CountHeldBytes(strategy.held_spans, option.cost_model, extent, strategy.nodes);
+  }
+
+  // Omits an option if another allows as many slices with fewer bytes and operations.
+  void AddFreshStrategies() {
+    const int node_count = static_cast<int>(nodes_.size());
+    std::vector<int> slice_counts;
+    for (const CompressionOption& option : models_.options) {
+      slice_counts.push_back(std::min(CountAllowedSlices(option, 0), node_count));
+    }
+    for (size_t index = 0; index < models_.options.size(); ++index) {
+      const CostModel& cost_model = models_.options[index].cost_model;
+      bool is_dominated = slice_counts[index] < 2;
+      for (size_t other = 0; other < models_.options.size(); ++other) {
+        const CostModel& other_model = models_.options[other].cost_model;
+        is_dominated |=
+            slice_counts[other] >= slice_counts[index] &&
+            other_model.GetSummaryBytesPerToken() < cost_model.GetSummaryBytesPerToken() &&
+            other_model.GetAttendedShare() <= cost_model.GetAttendedShare();
+      }
+      // The lossless option stays, because it provides the one-slice plan.
+      if (is_dominated && index > 0) continue;
+      AddStrategy(models_.options[index], {}, {}, 0, slice_counts[index]);
+    }
+  }
+
+  void AddReuseStrategies(const ReusableContext& reusable) {
+    const Plan& plan = reusable.plan;
+    const auto option = std::ranges::find(
+        models_.options, plan.compression,
+        [](const CompressionOption& entry) -> const auto& { return entry.settings.compression; });
+    if (option == models_.options.end() || plan.slices.empty() ||
+        plan.model_hash != settings_.model.model_hash ||
+        plan.numerics_version != kNumericsVersion) {
+      return;
+    }
+    const std::vector<HeldSpan> held_spans = GroupHoldings(reusable.holdings, nodes_);
+    // The last token is always computed, because its logits are needed.
+    const int max_end = (request_.prompt_token_count - 1) / kBlockTokenCount * kBlockTokenCount;
+    const int summary_end = std::min(FindHeldEnd(held_spans, ContextKind::kSummary, 0), max_end);
+    for (size_t closed_count = plan.slices.size(); closed_count-- > 0;) {
+      const int slice_begin = plan.slices[closed_count].begin;
+      const int halo_begin = std::max(0, slice_begin - plan.compression.halo_token_count);
+      if (slice_begin > summary_end ||
+          FindHeldEnd(held_spans, ContextKind::kHalo, halo_begin) < slice_begin) {
+        continue;
+      }
+      const int allowed_slice_count = CountAllowedSlices(*option, closed_count);
+      if (allowed_slice_count == 0) continue;
+      const auto closed_slices = std::span(plan.slices).first(closed_count);
+      const bool was_open = closed_count + 1 == plan.slices.size();
+      const int rows_end = std::min({FindHeldEnd(held_spans, ContextKind::kRows, slice_begin),
+                                     was_open ? max_end : plan.slices[closed_count].end, max_end});
+      // Either extend the open slice after its held rows, or compute it again as several slices.
+      if (rows_end > slice_begin) AddStrategy(*option, closed_slices, held_spans, rows_end, 1);
+      if (closed_count > 0) {
+        AddStrategy(*option, closed_slices, held_spans, slice_begin, allowed_slice_count);
+      }
+      return;
+    }
+  }
+
+  static size_t CountSlices(const Candidate& candidate) {
+    size_t count = candidate.strategy->closed_slices.size();
+    int slice_begin = -1;
+    for (const LayoutTask& task : candidate.layout) {
+      count += std::exchange(slice_begin, task.extent.slice_begin) != task.extent.slice_begin;
+    }
+    return count;
+  }
+
+  void UpdateScore(Candidate& candidate) const {
+    const double lost_points =
+        100 * (1 - GetAccuracy(*candidate.strategy->option, CountSlices(candidate)));
+    candidate.score = ScoreLayout(candidate.layout, nodes_, load_weight_) +
+                      kTimeSharePerAccuracyPoint * lost_points * candidate.GetSeconds();
+  }
+
+  void AppendCandidates(const Strategy& strategy, std::vector<Candidate>& candidates) const {
+    const size_t first_candidate = candidates.size();
+    const bool is_fresh = strategy.workload.extents.front().range.begin == 0;
+    for (const int task_count : ListTaskCounts(strategy.workload, strategy.nodes)) {
+      for (auto& order : ListNodeOrders(strategy.workload, strategy.nodes, task_count, {})) {
+        std::optional<Layout> layout = BalanceWorkload(strategy.workload, strategy.nodes, order);
+        if (!layout) continue;
+        // Compression has no effect on one slice, so the lossless option provides that plan.
+        if (is_fresh && layout->size() == 1 && strategy.option != &models_.options.front())
+          continue;
+        const auto is_duplicate = [&](const Candidate& other) {
+          return std::ranges::equal(other.layout, *layout, {}, &LayoutTask::node_index,
+                                    &LayoutTask::node_index);
+        };
+        if (std::any_of(candidates.begin() + first_candidate, candidates.end(), is_duplicate)) {
+          continue;
+        }
+        UpdateScore(
+            candidates.emplace_back(Candidate{&strategy, std::move(order), *std::move(layout)}));
+      }
+    }
+  }
+
+  // Keeps the best by score, and the fastest of the others in case the deadline is close.
+  static void KeepPromisingCandidates(std::vector<Candidate>& candidates) {
+    if (candidates.size() <= kSimulatedByScoreCount + kSimulatedByTimeCount) return;
+    std::ranges::stable_sort(candidates, {}, &Candidate::score);
+    std::ranges::stable_sort(candidates.begin() + kSimulatedByScoreCount, candidates.end(), {},
+                             &Candidate::GetSeconds);
+    candidates.resize(kSimulatedByScoreCount + kSimulatedByTimeCount);
+  }
+
+  Plan BuildPlan(const Candidate& candidate) const {
+    const Strategy& strategy = *candidate.strategy;
+    Plan plan{.model_hash = settings_.model.model_hash,
+              .slices = strategy.closed_slices,
+              .compression = strategy.option->settings.compression};
+    for (const LayoutTask& task : candidate.layout) {
+      if (plan.slices.empty() || plan.slices.back().begin != task.extent.slice_begin) {
+        plan.slices.push_back({.begin = task.extent.slice_begin});
+      }
+      plan.slices.back().end = task.extent.range.end;
+    }
+    return plan;
+  }
+
+  PlacementGraph BuildGraph(const Plan& plan, const Candidate& candidate) const {
+    const Strategy& strategy = *candidate.strategy;
+    return {plan, strategy.option->cost_model, nodes_, strategy.held_spans, candidate.layout};
+  }
+
+  void Simulate(Candidate& candidate) const {
+    candidate.layout = BuildGraph(BuildPlan(candidate), candidate).GetLayout();
+    UpdateScore(candidate);
+  }
+
+  Proposal BuildProposal(const Candidate& candidate) const {
+    const Strategy& strategy = *candidate.strategy;
+    Proposal proposal{.plan = BuildPlan(candidate)};
+    proposal.placement =
+        BuildGraph(proposal.plan, candidate).BuildPlacement(strategy.workload.answer_token_count);
+    proposal.calibrated_accuracy = GetAccuracy(*strategy.option, proposal.plan.slices.size());
+    proposal.cached_token_count = candidate.layout.front().extent.range.begin;
+    proposal.predicted_first_token_time = proposal.placement.tasks.back().predicted_finish_time;
+    return proposal;
+  }
+
+  const PlannerSettings& settings_;
+  const PlannerModels& models_;
+  std::span<const NodeCapacity> nodes_;
+  const NewRequest& request_;
+  double load_weight_;
+  std::deque<Strategy> strategies_;  // Candidates point into it.
+};
+
+}  // namespace
+
+std::optional<Proposal> SearchPlans(const PlannerSettings& settings, const PlannerModels& models,
+                                    std::span<const NodeCapacity> nodes, const NewRequest& request,
+                                    Duration time_limit) {
+  return PlanSearch(settings, models, nodes, request)
+      .FindBestProposal(ConvertToSeconds(time_limit));
+}
+
+}  // namespace seqsplit

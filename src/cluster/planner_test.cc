@@ -1,0 +1,221 @@
+#include "cluster/planner.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/cost_model.h"
+#include "cluster/planner_test_support.h"
+#include "plan/chunk_layout.h"
+
+namespace seqsplit::planner_test {
+namespace {
+
+using std::chrono::milliseconds;
+using ::testing::AnyOf;
+using ::testing::HasSubstr;
+
+class PlannerTest : public ::testing::Test {
+ protected:
+  Proposal Propose(const NewRequest& request) const {
+    const auto proposal = planner_.ProposePlan(view_, request);
+    EXPECT_TRUE(proposal) << proposal.error().error.message;
+    return proposal.value();
+  }
+
+  Refusal Refuse(const NewRequest& request) const {
+    const auto proposal = planner_.ProposePlan(view_, request);
+    EXPECT_FALSE(proposal);
+    return proposal ? Refusal{} : proposal.error();
+  }
+
+  // Returns a request that shares its first `matching_token_count` tokens with `earlier`.
+  static NewRequest MakeReuseRequest(const Proposal& earlier, int matching_token_count,
+                                     int prompt_token_count) {
+    NewRequest request = MakeRequest(prompt_token_count);
+    request.reusable = {{earlier.plan, ListHoldings(earlier.plan, earlier.placement)}};
+    for (Holding& holding : request.reusable[0].holdings) {
+      holding.usable_end = std::min(holding.usable_end, matching_token_count);
+    }
+    return request;
+  }
+
+  static PlacementRequest MakePlacementRequest(const Proposal& proposal) {
+    return {proposal.plan, 12040, 12256, ListHoldings(proposal.plan, proposal.placement)};
+  }
+
+  Planner planner_{MakeSettings(MakeSmallShape())};
+  ClusterView view_ = MakeOffice();
+};
+
+TEST(CostModelTest, TotalsEqualTheSumOfLayersAndTheChunkLayout) {
+  const PlannerSettings settings = MakeSettings(MakeSmallShape());
+  const CompressionSettings& compression = settings.calibration.ladder[1].compression;
+  const CostModel model(settings.model, compression);
+  const TaskExtent task{{4096, 6000}, 3072};
+  double sum = 0;
+  for (int layer = 0; layer < model.GetLayerCount(); ++layer) {
+    const LayerOperations operations = model.CountLayerOperations(task, layer);
+    sum += operations.before_send + operations.before_receive + operations.after_receive;
+  }
+  EXPECT_NEAR(model.CountOperations(task) / sum, 1, 1e-9);
+  for (const ContextSpan span : {ContextSpan{ContextKind::kSummary, {0, 2048}},
+                                 {ContextKind::kSummary, {2048, 4096}},
+                                 {ContextKind::kHalo, {1792, 2048}},
+                                 {ContextKind::kRows, {0, 640}}}) {
+    EXPECT_NEAR(model.EstimateSpanBytes(span),
+                ComputeSpanSize(settings.model, compression, span).GetTotalBytes(), 1);
+  }
+}
+
+TEST_F(PlannerTest, SlowLinksTakeEarlySlicesAndSendOnce) {
+  for (auto& [id, node] : view_.nodes) node.operations_per_second = 1.5e12;
+  const Proposal proposal = Propose(MakeRequest(12000));
+  const std::vector<PlacedTask>& tasks = proposal.placement.tasks;
+  ASSERT_EQ(tasks.size(), 6);
+  EXPECT_EQ(tasks[0].node, "n5");
+  EXPECT_EQ(tasks[1].node, "n4");
+  EXPECT_GT(tasks[2].range.GetLength(), tasks[5].range.GetLength());
+  EXPECT_EQ(proposal.placement.standby, tasks[4].node);
+  int direct_summary_count = 0;
+  for (const PlacedTask& task : tasks) {
+    direct_summary_count += std::ranges::count_if(task.inputs, [](const TaskInput& input) {
+      return input.source == "n5" && input.span.kind == ContextKind::kSummary;
+    });
+    if (&task != &tasks[0]) {
+      EXPECT_GT(task.predicted_compute_time, 0.8 * proposal.predicted_first_token_time);
+    }
+  }
+  EXPECT_EQ(direct_summary_count, 1);
+}
+
+TEST_F(PlannerTest, SlowNodeDoesNotDelayTheFirstToken) {
+  const Duration time_without = Propose(MakeRequest(12000)).predicted_first_token_time;
+  AddNode(view_, "slow", 20);
+  const Proposal with_slow_link = Propose(MakeRequest(12000));
+  EXPECT_EQ(std::ranges::count(with_slow_link.placement.tasks, "slow", &PlacedTask::node), 0);
+  EXPECT_LE(with_slow_link.predicted_first_token_time, time_without);
+  AddNode(view_, "slow", 900, 0.75e12);
+  EXPECT_LE(Propose(MakeRequest(12000)).predicted_first_token_time, time_without);
+}
+
+TEST_F(PlannerTest, WellConnectedNodesTakeTurnsAsOwner) {
+  for (int request = 0; request < 12; ++request) {
+    NodeView& owner = view_.nodes.at(Propose(MakeRequest(12000)).placement.tasks.back().node);
+    ++owner.generating_session_count;
+    owner.generating_context_token_count += 12000;
+  }
+  for (const char* id : {"n0", "n1", "n2"}) EXPECT_GE(view_.nodes[id].generating_session_count, 2);
+  EXPECT_EQ(view_.nodes["n5"].generating_session_count, 0);
+}
+
+TEST_F(PlannerTest, ShortPromptRunsOnOneFreeNode) {
+  view_.nodes["n0"].prefill_backlog = milliseconds(500);
+  const Proposal proposal = Propose(MakeRequest(300));
+  ASSERT_EQ(proposal.placement.tasks.size(), 1);
+  EXPECT_NE(proposal.placement.tasks[0].node, "n0");
+  EXPECT_EQ(proposal.calibrated_accuracy, 1);
+}
+
+TEST_F(PlannerTest, TableOfAnotherModelGivesOnlyLosslessPlans) {
+  PlannerSettings settings = MakeSettings(MakeSmallShape());
+  settings.calibration.model_hash = "other";
+  planner_ = Planner(settings);
+  const Proposal proposal = Propose(MakeRequest(12000));
+  EXPECT_TRUE(IsLossless(proposal.plan.compression));
+  EXPECT_GT(proposal.placement.tasks.size(), 1);
+}
+
+TEST_F(PlannerTest, NodesShareSlicesBeyondTheCalibratedSliceCount) {
+  planner_ = Planner(MakeSettings(MakeLargeShape(), 8));
+  view_ = {};
+  for (int index = 0; index < 16; ++index) AddNode(view_, std::to_string(index), 900);
+  const Proposal proposal = Propose(MakeRequest(12000, 60));
+  EXPECT_EQ(proposal.placement.tasks.size(), 16);
+  EXPECT_EQ(proposal.plan.slices.size(), 8);
+}
+
+TEST_F(PlannerTest, BacklogGivesBusyAndTheRetrySucceeds) {
+  for (auto& [id, node] : view_.nodes) node.prefill_backlog = milliseconds(5000);
+  const Refusal refusal = Refuse(MakeRequest(12000));
+  EXPECT_EQ(refusal.error.code, ErrorCode::kBusy);
+  EXPECT_LT(refusal.retry_after, milliseconds(3000));
+  for (auto& [id, node] : view_.nodes)
+    node.prefill_backlog -= refusal.retry_after + milliseconds(50);
+  EXPECT_TRUE(planner_.ProposePlan(view_, MakeRequest(12000)));
+}
+
+TEST_F(PlannerTest, LongPromptIsUnreachableEvenWhileBusy) {
+  for (auto& [id, node] : view_.nodes) node.prefill_backlog = milliseconds(5000);
+  const Refusal refusal = Refuse(MakeRequest(32000, 1));
+  EXPECT_EQ(refusal.error.code, ErrorCode::kDeadlineUnreachable);
+  EXPECT_THAT(refusal.error.message, HasSubstr("32000 tokens is predicted after"));
+}
+
+TEST_F(PlannerTest, MemoryIsPartOfAdmission) {
+  for (auto& [id, node] : view_.nodes) node.memory_reserved_bytes = node.memory_budget_bytes - 1000;
+  EXPECT_EQ(Refuse(MakeRequest(12000)).error.code, ErrorCode::kBusy);
+  for (auto& [id, node] : view_.nodes) node.memory_budget_bytes = 1000;
+  EXPECT_EQ(Refuse(MakeRequest(12000)).error.code, ErrorCode::kLimitExceeded);
+  for (auto& [id, node] : view_.nodes) node.can_compute = false;
+  EXPECT_EQ(Refuse(MakeRequest(12000)).error.code, ErrorCode::kUnavailable);
+}
+
+TEST_F(PlannerTest, NewQuestionReusesTheSlicesOnTheirHolder) {
+  const Proposal first = Propose(MakeRequest(12000));
+  const Proposal second = Propose(MakeReuseRequest(first, 11950, 12010));
+  ASSERT_EQ(second.placement.tasks.size(), 1);
+  const PlacedTask& task = second.placement.tasks[0];
+  EXPECT_THAT(task.node, AnyOf(first.placement.tasks.back().node, first.placement.standby));
+  EXPECT_EQ(task.range, (TokenRange{11904, 12010}));
+  EXPECT_EQ(second.cached_token_count, 11904);
+  EXPECT_EQ(second.plan.slices.size(), first.plan.slices.size());
+  for (const TaskInput& input : task.inputs) EXPECT_EQ(input.source, task.node);
+}
+
+TEST_F(PlannerTest, IdenticalPromptStillComputesItsLastBlock) {
+  const Proposal second = Propose(MakeReuseRequest(Propose(MakeRequest(8192)), 8192, 8192));
+  EXPECT_EQ(second.placement.tasks.back().range, (TokenRange{8128, 8192}));
+}
+
+TEST_F(PlannerTest, LongRemainderAfterReuseIsSplit) {
+  const Proposal second = Propose(MakeReuseRequest(Propose(MakeRequest(12000)), 12000, 20000));
+  EXPECT_GT(second.cached_token_count, 8000);
+  EXPECT_GT(second.placement.tasks.size(), 2);
+}
+
+TEST_F(PlannerTest, StandbyTakesOverWithoutTransfers) {
+  const Proposal proposal = Propose(MakeRequest(12000));
+  view_.nodes[proposal.placement.tasks.back().node].is_reachable = false;
+  const Placement placement = planner_.PlaceResponse(view_, MakePlacementRequest(proposal)).value();
+  ASSERT_EQ(placement.tasks.size(), 1);
+  EXPECT_EQ(placement.tasks[0].node, proposal.placement.standby);
+  EXPECT_EQ(placement.tasks[0].range, (TokenRange{11968, 12040}));
+}
+
+TEST_F(PlannerTest, OnlyTheLostSliceIsRebuiltAndSeveralNodesShareIt) {
+  const Proposal proposal = Propose(MakeRequest(12000));
+  const TokenRange lost = proposal.plan.slices[2];
+  PlacementRequest request = MakePlacementRequest(proposal);
+  std::erase_if(request.holdings,
+                [&](const Holding& holding) { return lost.Contains(holding.span.range); });
+  Placement placement = planner_.PlaceResponse(view_, request).value();
+  EXPECT_LT(placement.tasks.back().predicted_finish_time, proposal.predicted_first_token_time);
+  placement.tasks.pop_back();
+  EXPECT_GT(placement.tasks.size(), 1);
+  for (const PlacedTask& task : placement.tasks) EXPECT_TRUE(lost.Contains(task.range));
+}
+
+TEST_F(PlannerTest, RequiredOwnerCopiesTheContext) {
+  PlacementRequest request = MakePlacementRequest(Propose(MakeRequest(12000)));
+  request.required_owner = "n3";
+  const Placement placement = planner_.PlaceResponse(view_, request).value();
+  ASSERT_EQ(placement.tasks.size(), 1);
+  EXPECT_EQ(placement.tasks[0].node, "n3");
+}
+
+TEST_F(PlannerTest, StandbyIsOnAnotherMachine) {
+  for (auto& [id, node] : view_.nodes) node.machine_id = id == "n4" ? "other" : "same";
+  EXPECT_EQ(Propose(MakeRequest(12000)).placement.standby, "n4");
+}
+
+}  // namespace
+}  // namespace seqsplit::planner_test

@@ -8,18 +8,21 @@
 // unchanged and spreads outliers, and the output is then rotated too (QuantizeOptions::is_rotated).
 // A vector that is subtracted from every key of a head does not change the softmax either.
 
-#include <cstddef>
+#include <cstdint>
 #include <span>
 
 #include "kernels/aligned_buffer.h"
 #include "kernels/kv_block.h"
+#include "kernels/layouts.h"
 #include "kernels/matrix_view.h"
 #include "kernels/thread_pool.h"
 
 namespace seqsplit {
 
+struct AttentionFold;
+
 // The running softmax of the query heads that share one KV head, for consecutive tokens of one
-// block. It takes about 6 * head_size bytes for each token and query head. Reuse one to reuse its
+// block. It takes about 5 * head_size bytes for each token and query head. Reuse one to reuse its
 // memory. Not synchronised; its methods run on the calling thread.
 class AttentionState {
  public:
@@ -40,12 +43,13 @@ class AttentionState {
   void Finish(MatrixView<float> output) const;
 
  private:
-  friend struct AttentionAccess;
+  friend void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds);
 
-  int token_count_ = 0;
-  int group_size_ = 0;
-  int head_size_ = 0;
-  AlignedBuffer<std::byte> storage_;
+  AlignedBuffer<int8_t> codes_;
+  AlignedBuffer<float> floats_;
+  // Both point into the buffers above.
+  QueryArrays queries_{};
+  SoftmaxArrays softmax_{};
 };
 
 struct AttentionFold {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <cstdint>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -10,7 +9,7 @@ namespace seqsplit {
 
 // Runs loops on a fixed set of threads. Threads claim one index at a time, and a loop waits only
 // for claimed indices, so a descheduled idle thread delays nothing. Idle workers spin briefly and
-// then sleep on a futex. They run at a lower priority than their creator and are not pinned.
+// then sleep on a futex. They run at a lower priority than the main thread and are not pinned.
 //
 // Thread safety: ParallelFor may be called from any thread. A call made while the pool is running
 // another loop, such as a nested call, runs on the calling thread alone.
@@ -53,7 +52,10 @@ class ThreadPool {
 
   alignas(64) std::atomic<int> unclaimed_count_ = 0;
   alignas(64) std::atomic<int> unfinished_count_ = 0;
+  std::atomic<bool> is_caller_sleeping_ = false;
+  // Workers sleep on generation_, which changes when they must wake.
   alignas(64) std::atomic<int> generation_ = 0;
+  std::atomic<int> sleeping_worker_count_ = 0;
   std::vector<std::thread> workers_;
 };
 

@@ -1,0 +1,1 @@
+seqsplit_add_module(kernels DEPENDS Threads::Threads)

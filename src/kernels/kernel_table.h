@@ -1,0 +1,82 @@
+#pragma once
+
+// The functions that are compiled once for each instruction set. Internal to this module. All run
+// on the calling thread.
+
+#include <cstdint>
+#include <span>
+
+#include "kernels/layouts.h"
+#include "kernels/linear.h"
+
+namespace seqsplit {
+
+// The most rows that one LinearTask may have.
+inline constexpr int kMaxTaskRowCount = 288;
+
+// Some rows of a linear layer's input, multiplied by the panels [first_panel, end_panel).
+struct LinearTask {
+  MatrixView<const int8_t> input_codes;
+  const float* input_scales = nullptr;
+  const PackedMatrix* weights = nullptr;
+  // If set, the task computes SwiGLU with `weights` as the up projection, and ignores `options`.
+  const PackedMatrix* gate = nullptr;
+  LinearOptions options;
+  int first_panel = 0;
+  int end_panel = 0;
+  MatrixView<float> output;  // The task's rows, with every column.
+};
+
+struct KernelTable {
+  // The offset that the left-hand codes of signed products carry.
+  int code_offset;
+
+  void (*rotate_hadamard)(std::span<float> values);
+  void (*normalize_rms)(std::span<float> values, const float* weights, float epsilon);
+  void (*exponentiate_row)(std::span<float> values);
+  void (*rotate_heads)(const float* coarse_row, const float* fine_row, int head_size,
+                       std::span<float> heads);
+  // Both return the scale. `scratch` has the size of `values`.
+  float (*quantize_row)(std::span<const float> values, int code_offset, int8_t* codes);
+  float (*quantize_activations)(std::span<const float> values, const QuantizeOptions& options,
+                                float* scratch, int8_t* codes);
+
+  void (*multiply_panels)(const LinearTask& task);
+
+  void (*fold_causal_block)(const QueryArrays& queries, const KvBlock& block, int first_token_row,
+                            const SoftmaxArrays& softmax);
+  void (*fold_blocks)(const QueryArrays& queries, std::span<const KvBlock> blocks,
+                      const SoftmaxArrays& softmax);
+  // Together these equal fold_blocks. The first does the products, for each block independently,
+  // into GetPartialFloatCount floats a block. The second folds them in order.
+  void (*compute_partials)(const QueryArrays& queries, std::span<const KvBlock> blocks,
+                           float* partials);
+  void (*fold_partials)(const QueryArrays& queries, std::span<const float> partials,
+                        const SoftmaxArrays& softmax);
+
+  // Runs products on registers only and returns the number of multiply-adds.
+  int64_t (*run_peak_loop)(int iteration_count);
+  // Reads every word of `words`, whose size is a multiple of 64, and returns their exclusive or.
+  int32_t (*read_memory)(std::span<const int32_t> words);
+};
+
+// compute_partials accepts at most kQueryPadding queries. A block's partial holds their maxima,
+// their sums, the block's largest inverse value scale and their numerators.
+inline constexpr int kPartialSumOffset = kQueryPadding;
+inline constexpr int kPartialBoundOffset = 2 * kQueryPadding;
+inline constexpr int kPartialNumeratorOffset = 3 * kQueryPadding;
+inline int GetPartialFloatCount(const QueryArrays& queries) {
+  return kPartialNumeratorOffset + queries.query_count * queries.head_size;
+}
+
+// Returns the table of GetInstructionSet().
+const KernelTable& GetKernelTable();
+
+// Each exists only on its architecture.
+extern const KernelTable kAvx512VnniKernels;
+extern const KernelTable kAvxVnniKernels;
+extern const KernelTable kAvx2Kernels;
+extern const KernelTable kArmDotKernels;
+extern const KernelTable kScalarKernels;
+
+}  // namespace seqsplit

@@ -1,0 +1,96 @@
+#include "kernels/kv_block.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <numbers>
+
+#include "kernels/layouts.h"
+#include "kernels/row_operations.h"
+
+namespace seqsplit {
+namespace {
+
+// Returns log2(value) for a positive normal `value`, with an absolute error below 2e-5.
+float ComputeLog2(float value) {
+  const auto bits = std::bit_cast<int32_t>(value);
+  const int32_t exponent = (bits - std::bit_cast<int32_t>(std::numbers::sqrt2_v<float> / 2)) >> 23;
+  const auto mantissa = std::bit_cast<float>(bits - (exponent << 23));
+  const float ratio = (mantissa - 1) / (mantissa + 1);
+  const float square = ratio * ratio;
+  const float series = 1 + square * (1.0F / 3 + square * (1.0F / 5));
+  return static_cast<float>(exponent) + 2 * std::numbers::log2e_v<float> * ratio * series;
+}
+
+// Returns the address of the first component of `row`. Components are kStepDepth bytes apart within
+// a panel.
+int8_t* FindValueRow(const KvBlockLayout& layout, int row, int panel) {
+  return layout.values + panel * kValuePanelByteCount + GetPanelOffset(0, GetValueDepth(row));
+}
+
+}  // namespace
+
+size_t KvBlock::GetByteCount(int head_size) {
+  return sizeof(KvBlockHeader) + 2 * kKvBlockRowCount * head_size;
+}
+
+void KvBlock::Clear() const {
+  std::memset(data_, 0, GetByteCount(head_size_));
+  std::ranges::fill(KvBlockLayout(data_, head_size_).header->exponent_biases, kMaskedLogit);
+}
+
+void KvBlock::WriteRow(int row, std::span<const float> key, std::span<const float> value,
+                       float logit_bias) const {
+  QuantizedKvRow quantized;
+  quantized.key_scale = QuantizeRow(key, quantized.key_codes);
+  quantized.value_scale = QuantizeRow(value, quantized.value_codes);
+  WriteQuantizedRow(row, quantized, logit_bias);
+}
+
+void KvBlock::WriteQuantizedRow(int row, const QuantizedKvRow& source, float logit_bias) const {
+  const KvBlockLayout layout(data_, head_size_);
+  KvBlockHeader& header = *layout.header;
+  const std::span<const int8_t> key_codes(source.key_codes, head_size_);
+  const float value_scale = std::max(source.value_scale, kMinValueScale);
+  header.keys.scales[row] = source.key_scale;
+  header.keys.offset_corrections[row] = ComputeOffsetCorrection(key_codes);
+  header.value_scales[row] = source.value_scale;
+  header.inverse_value_scales[row] = 1 / value_scale;
+  header.exponent_biases[row] =
+      logit_bias * std::numbers::log2e_v<float> + ComputeLog2(value_scale);
+  WritePanelColumn(key_codes, row, layout.keys);
+  for (int panel = 0; panel < head_size_ / kPanelWidth; ++panel) {
+    int8_t* destination = FindValueRow(layout, row, panel);
+#pragma GCC unroll 16
+    for (int column = 0; column < kPanelWidth; ++column) {
+      destination[column * kStepDepth] = source.value_codes[panel * kPanelWidth + column];
+    }
+  }
+}
+
+void KvBlock::ReadRow(int row, std::span<float> key, std::span<float> value) const {
+  const QuantizedKvRow quantized = ReadQuantizedRow(row);
+  for (int index = 0; index < head_size_; ++index) {
+    key[index] = quantized.key_scale * quantized.key_codes[index];
+    value[index] = quantized.value_scale * quantized.value_codes[index];
+  }
+}
+
+QuantizedKvRow KvBlock::ReadQuantizedRow(int row) const {
+  const KvBlockLayout layout(data_, head_size_);
+  QuantizedKvRow result{.key_scale = layout.header->keys.scales[row],
+                        .value_scale = layout.header->value_scales[row]};
+  for (int depth = 0; depth < head_size_; depth += kStepDepth) {
+    std::memcpy(&result.key_codes[depth], layout.keys + GetPanelOffset(row, depth), kStepDepth);
+  }
+  for (int panel = 0; panel < head_size_ / kPanelWidth; ++panel) {
+    const int8_t* source = FindValueRow(layout, row, panel);
+#pragma GCC unroll 16
+    for (int column = 0; column < kPanelWidth; ++column) {
+      result.value_codes[panel * kPanelWidth + column] = source[column * kStepDepth];
+    }
+  }
+  return result;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,136 @@
+#pragma once
+
+// Memory layouts that the kernels and their callers inside this module share.
+//
+// Every int8 right-hand operand (weights, keys, values) is stored in panels of kPanelWidth columns.
+// A panel is a sequence of steps, and a step holds kStepDepth consecutive codes of each column, so
+// one 32-bit vector lane multiplies one column.
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+
+#include "kernels/kv_block.h"
+#include "kernels/packed_matrix.h"
+
+namespace seqsplit {
+
+inline constexpr int kPanelWidth = 64;
+inline constexpr int kStepDepth = 4;
+inline constexpr int kStepByteCount = kPanelWidth * kStepDepth;
+inline constexpr int kMaxCode = 127;
+
+// VNNI multiplies unsigned by signed bytes, so there the left-hand codes carry this offset.
+inline constexpr int kUnsignedCodeOffset = 128;
+
+// Returns the offset in a panel of the code at `depth` in `column`.
+constexpr int GetPanelOffset(int column, int depth) {
+  return depth / kStepDepth * kStepByteCount + column * kStepDepth + depth % kStepDepth;
+}
+
+struct ColumnScales {
+  float scales[kPanelWidth];
+  // -kUnsignedCodeOffset times the sum of the column's codes, which cancels that offset.
+  int32_t offset_corrections[kPanelWidth];
+};
+
+// The size of `codes` is a multiple of 64.
+inline int32_t ComputeOffsetCorrection(std::span<const int8_t> codes) {
+  int32_t sum = 0;
+  for (size_t begin = 0; begin < codes.size(); begin += 64) {
+    for (int index = 0; index < 64; ++index) sum += codes[begin + index];
+  }
+  return -kUnsignedCodeOffset * sum;
+}
+
+inline void WritePanelColumn(std::span<const int8_t> codes, int column, int8_t* panel) {
+  for (size_t step = 0; step < codes.size() / kStepDepth; ++step) {
+    std::memcpy(panel + step * kStepByteCount + column * kStepDepth, &codes[step * kStepDepth],
+                kStepDepth);
+  }
+}
+
+// 4-bit weights expand to int8 codes, nibble * multiplier + minimum, and then take the int8 path.
+inline constexpr int kInt4GroupDepth = 32;
+inline constexpr int kInt4GroupStepCount = kInt4GroupDepth / kStepDepth;
+struct Int4Group {
+  uint8_t multipliers[kPanelWidth];
+  // Stored plus kUnsignedCodeOffset, so that no byte of an expansion carries into the next.
+  uint8_t minimums[kPanelWidth];
+  // Low nibbles hold the even steps and high nibbles the odd steps.
+  uint8_t nibbles[kInt4GroupStepCount / 2][kStepByteCount];
+};
+
+// A packed matrix is a sequence of panels: ColumnScales, then the steps or the Int4Groups.
+inline size_t GetPanelByteCount(const PackedShape& shape) {
+  const size_t depth = shape.input_count;
+  return sizeof(ColumnScales) + (shape.format == WeightFormat::kInt8
+                                     ? depth * kPanelWidth
+                                     : depth / kInt4GroupDepth * sizeof(Int4Group));
+}
+
+inline int GetPanelCount(const PackedShape& shape) {
+  return (shape.output_count + kPanelWidth - 1) / kPanelWidth;
+}
+
+// A base-2 logit below every real one. It is finite so that differences of logits are not NaN.
+inline constexpr float kMaskedLogit = -1e30F;
+
+// Keeps the inverse of a value scale finite. Smaller scales are treated as this one.
+inline constexpr float kMinValueScale = 0x1p-40F;
+
+// A KV block is this header, one panel of keys (a column for each row) and head_size / kPanelWidth
+// panels of values (a column for each component).
+struct KvBlockHeader {
+  // Attention does not read these.
+  float value_scales[kKvBlockRowCount];
+  ColumnScales keys;
+  // The logit bias in base 2, plus log2(value scale). Including the value scale in the exponent
+  // lets a probability code multiply a value code directly. kMaskedLogit for an unused row.
+  float exponent_biases[kKvBlockRowCount];
+  // 1 / value scale, which recovers the probability for the softmax denominator. 0 if unused.
+  float inverse_value_scales[kKvBlockRowCount];
+};
+static_assert(kKvBlockRowCount == kPanelWidth);
+
+inline constexpr int kValueStepCount = kKvBlockRowCount / kStepDepth;
+inline constexpr int kValuePanelByteCount = kValueStepCount * kStepByteCount;
+
+// Step s of a value panel holds rows s, s + 16, s + 32 and s + 48, so that probabilities are packed
+// into bytes by shifts within lanes, at any vector width.
+constexpr int GetValueDepth(int row) {
+  return row % kValueStepCount * kStepDepth + row / kValueStepCount;
+}
+
+struct KvBlockLayout {
+  KvBlockLayout(std::byte* data, int head_size)
+      : header(reinterpret_cast<KvBlockHeader*>(data)),
+        keys(reinterpret_cast<int8_t*>(header + 1)),
+        values(keys + kKvBlockRowCount * head_size) {}
+
+  KvBlockHeader* header;
+  int8_t* keys;
+  int8_t* values;
+};
+
+// Arrays with one element a query are padded to a multiple of this, the widest vector.
+inline constexpr int kQueryPadding = 16;
+
+// The running softmax of some queries. A query's output is numerators / denominator, and both are
+// in units of 2^reference.
+struct SoftmaxArrays {
+  float* references;
+  float* denominators;
+  float* numerators;  // [query][head_size]
+};
+
+struct QueryArrays {
+  int head_size;
+  int query_count;  // Token-major: group_size consecutive queries belong to one token.
+  int group_size;
+  int8_t* codes;  // [query][head_size], with the instruction set's offset.
+  float* scales;  // They include the logit scale and log2(e).
+};
+
+}  // namespace seqsplit

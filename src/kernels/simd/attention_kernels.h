@@ -1,0 +1,242 @@
+#pragma once
+
+// The running softmax over KV blocks. A block's maximum, sum and value product depend only on the
+// query and the block; folding them into the running state is the only ordered step.
+
+#include "kernels/simd/attention_products.h"
+
+namespace seqsplit {
+namespace {
+
+// A query skips a block if no row of it can reach this share of the denominator so far.
+constexpr float kNegligibleShare = 0x1p-12F;
+// The reference moves only when a block's maximum exceeds it by this much, which is rare.
+constexpr float kReferenceHeadroom = 24;
+constexpr int kNoCausalMask = -1;
+
+// At most kBatchQueryCount consecutive queries of a state.
+template <int kHeadSize>
+class QueryBatch {
+ public:
+  QueryBatch(const QueryArrays& queries, int first_query, BatchScratch& scratch)
+      : queries_(queries),
+        first_query_(first_query),
+        count_(std::min(kBatchQueryCount, queries.query_count - first_query)),
+        scratch_(scratch) {}
+
+  // Fills `exponents` and `maxima`.
+  SEQSPLIT_INLINE void ComputeExponents(const KvBlockLayout& block, int first_token_row) const {
+    KeyProduct<kHeadSize> product{queries_.codes + first_query_ * kHeadSize,
+                                  queries_.scales + first_query_, block, scratch_};
+    ForEachRowTile(product, 0, count_);
+    if (first_token_row != kNoCausalMask) {
+      for (int query = 0; query < count_; ++query) {
+        MaskLaterRows(query, first_token_row + (first_query_ + query) / queries_.group_size,
+                      scratch_);
+      }
+    }
+    for (int query = 0; query < count_; query += kLaneCount) {
+      Store(ReduceEachVector<Reduction::kMax>(scratch_.lane_maxima + query),
+            scratch_.maxima + query);
+    }
+  }
+
+  // Fills `weights`, with 0 for the queries that skip the block, and `selected_queries`.
+  // `inverse_scale_bound` is at least every inverse value scale of the block.
+  SEQSPLIT_INLINE void SelectQueries(const float* maxima, float inverse_scale_bound,
+                                     const SoftmaxArrays& softmax) const {
+    int selected_count = 0;
+    for (int query = 0; query < count_; query += kLaneCount) {
+      const int index = first_query_ + query;
+      const Floats block_maxima = Load(maxima + query);
+      const Ints is_query = GetLaneIndices(LaneIndices()) < count_ - query;
+      const Ints is_above = block_maxima - Load(softmax.references + index) > kReferenceHeadroom;
+      if (GetLaneMask(is_above & is_query) != 0) [[unlikely]] {
+        RaiseReferences(is_above & is_query, block_maxima, index, softmax);
+      }
+      const Floats weights = ComputeExp2(block_maxima - Load(softmax.references + index));
+      const Ints is_selected = is_query & (weights * (kMaxCode * inverse_scale_bound) >
+                                           Load(softmax.denominators + index) * kNegligibleShare);
+      Store(is_selected ? weights : Floats{}, scratch_.weights + query);
+      const unsigned mask = GetLaneMask(is_selected);
+      SEQSPLIT_UNROLL for (int lane = 0; lane < kLaneCount; ++lane) {
+        scratch_.selected_queries[selected_count] = query + lane;
+        selected_count += static_cast<int>(mask >> lane & 1);
+      }
+    }
+    scratch_.selected_count = selected_count;
+  }
+
+  SEQSPLIT_INLINE void SelectEveryQuery() const {
+    for (int query = 0; query < count_; ++query) {
+      scratch_.selected_queries[query] = query;
+      scratch_.weights[query] = 1;
+    }
+    scratch_.selected_count = count_;
+  }
+
+  // `numerators` starts at the state's first query.
+  SEQSPLIT_INLINE void AddValues(const KvBlockLayout& block, float* numerators) const {
+    ComputeProbabilities(*block.header, scratch_);
+    ValueProduct<kHeadSize> product{block.values, scratch_, numerators + first_query_ * kHeadSize};
+    ForEachRowTile(product, 0, scratch_.selected_count);
+  }
+
+  // Adds the block sums of the kLaneCount queries from `query` on.
+  SEQSPLIT_INLINE void AddToDenominators(int query, Floats sums, float* denominators) const {
+    float* target = denominators + first_query_ + query;
+    const Floats weights = Load(scratch_.weights + query);
+    Store(weights > 0 ? MultiplyAdd(sums, weights, Load(target)) : Load(target), target);
+  }
+
+  SEQSPLIT_INLINE Floats GetSums(int query) const {
+    return ReduceEachVector<Reduction::kSum>(scratch_.lane_sums + query);
+  }
+
+  [[gnu::noinline]] void Fold(const KvBlockLayout& block, int first_token_row,
+                              float inverse_scale_bound, const SoftmaxArrays& softmax) const {
+    ComputeExponents(block, first_token_row);
+    SelectQueries(scratch_.maxima, inverse_scale_bound, softmax);
+    if (scratch_.selected_count == 0) return;
+    AddValues(block, softmax.numerators);
+    for (int query = 0; query < count_; query += kLaneCount) {
+      AddToDenominators(query, GetSums(query), softmax.denominators);
+    }
+  }
+
+ private:
+  [[gnu::noinline]] static void RaiseReferences(Ints is_raised, Floats maxima, int first_index,
+                                                const SoftmaxArrays& softmax) {
+    const Floats factors = ComputeExp2(Load(softmax.references + first_index) - maxima);
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      if (is_raised[lane] == 0) continue;
+      const int index = first_index + lane;
+      softmax.references[index] = maxima[lane];
+      softmax.denominators[index] *= factors[lane];
+      for (int column = 0; column < kHeadSize; column += kLaneCount) {
+        float* target = softmax.numerators + index * kHeadSize + column;
+        Store(Load(target) * factors[lane], target);
+      }
+    }
+  }
+
+  const QueryArrays& queries_;
+  int first_query_;
+  int count_;
+  BatchScratch& scratch_;
+};
+
+// Reductions read whole vectors of queries, so the elements past the last query must be defined.
+inline void ClearReductions(BatchScratch& scratch) {
+  std::memset(scratch.lane_maxima, 0, sizeof(scratch.lane_maxima));
+  std::memset(scratch.lane_sums, 0, sizeof(scratch.lane_sums));
+}
+
+SEQSPLIT_INLINE float FindMaxInverseScale(const KvBlockHeader& header) {
+  Run run;
+  LoadRun(header.inverse_value_scales, run);
+  return ReduceLanes<Reduction::kMax>(ReduceVectors<Reduction::kMax>(run));
+}
+
+// Prefetches part `part` of `part_count` of what attention reads from `block`.
+template <int kHeadSize>
+SEQSPLIT_INLINE void PrefetchBlock(const KvBlock& block, int part, int part_count) {
+  constexpr int kFirstLine = offsetof(KvBlockHeader, keys) / 64;
+  constexpr int kLineCount = (sizeof(KvBlockHeader) + 2 * kKvBlockRowCount * kHeadSize) / 64;
+  for (int line = kFirstLine + part; line < kLineCount; line += part_count) {
+    PrefetchLine(block.GetData() + line * 64);
+  }
+}
+
+template <int kHeadSize>
+void FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
+                      int first_token_row, const SoftmaxArrays& softmax) {
+  BatchScratch scratch;
+  ClearReductions(scratch);
+  const int batch_count = (queries.query_count + kBatchQueryCount - 1) / kBatchQueryCount;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
+    // The scales of later rows must not affect a query, so a causal block is bounded by a constant.
+    const float bound =
+        first_token_row == kNoCausalMask ? FindMaxInverseScale(*block.header) : 1 / kMinValueScale;
+    for (int batch = 0; batch < batch_count; ++batch) {
+      if (index + 1 < blocks.size())
+        PrefetchBlock<kHeadSize>(blocks[index + 1], batch, batch_count);
+      QueryBatch<kHeadSize>(queries, batch * kBatchQueryCount, scratch)
+          .Fold(block, first_token_row, bound, softmax);
+    }
+  }
+}
+
+template <int kHeadSize>
+void ComputePartialsOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
+                           float* partials) {
+  BatchScratch scratch;
+  ClearReductions(scratch);
+  const QueryBatch<kHeadSize> batch(queries, 0, scratch);
+  batch.SelectEveryQuery();
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (index + 1 < blocks.size()) PrefetchBlock<kHeadSize>(blocks[index + 1], 0, 1);
+    const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
+    float* partial = partials + index * GetPartialFloatCount(queries);
+    std::fill_n(partial, GetPartialFloatCount(queries), 0.0F);
+    batch.ComputeExponents(block, kNoCausalMask);
+    batch.AddValues(block, partial + kPartialNumeratorOffset);
+    for (int query = 0; query < queries.query_count; query += kLaneCount) {
+      Store(Load(scratch.maxima + query), partial + query);
+      Store(batch.GetSums(query), partial + kPartialSumOffset + query);
+    }
+    partial[kPartialBoundOffset] = FindMaxInverseScale(*block.header);
+  }
+}
+
+template <int kHeadSize>
+void FoldPartialsOfSize(const QueryArrays& queries, std::span<const float> partials,
+                        const SoftmaxArrays& softmax) {
+  BatchScratch scratch;
+  const QueryBatch<kHeadSize> batch(queries, 0, scratch);
+  for (size_t begin = 0; begin < partials.size(); begin += GetPartialFloatCount(queries)) {
+    const float* partial = &partials[begin];
+    batch.SelectQueries(partial, partial[kPartialBoundOffset], softmax);
+    for (int query = 0; query < queries.query_count; query += kLaneCount) {
+      batch.AddToDenominators(query, Load(partial + kPartialSumOffset + query),
+                              softmax.denominators);
+    }
+    for (const int query : std::span(scratch.selected_queries, scratch.selected_count)) {
+      const Floats weight = Broadcast(scratch.weights[query]);
+      for (int index = query * kHeadSize; index < (query + 1) * kHeadSize; index += kLaneCount) {
+        float* target = softmax.numerators + index;
+        Store(MultiplyAdd(Load(partial + kPartialNumeratorOffset + index), weight, Load(target)),
+              target);
+      }
+    }
+  }
+}
+
+inline void FoldCausalBlock(const QueryArrays& queries, const KvBlock& block, int first_token_row,
+                            const SoftmaxArrays& softmax) {
+  const auto fold = queries.head_size == 64 ? FoldBlocksOfSize<64> : FoldBlocksOfSize<128>;
+  fold(queries, {&block, 1}, first_token_row, softmax);
+}
+
+inline void FoldBlocks(const QueryArrays& queries, std::span<const KvBlock> blocks,
+                       const SoftmaxArrays& softmax) {
+  const auto fold = queries.head_size == 64 ? FoldBlocksOfSize<64> : FoldBlocksOfSize<128>;
+  fold(queries, blocks, kNoCausalMask, softmax);
+}
+
+inline void ComputePartials(const QueryArrays& queries, std::span<const KvBlock> blocks,
+                            float* partials) {
+  const auto compute =
+      queries.head_size == 64 ? ComputePartialsOfSize<64> : ComputePartialsOfSize<128>;
+  compute(queries, blocks, partials);
+}
+
+inline void FoldPartials(const QueryArrays& queries, std::span<const float> partials,
+                         const SoftmaxArrays& softmax) {
+  const auto fold = queries.head_size == 64 ? FoldPartialsOfSize<64> : FoldPartialsOfSize<128>;
+  fold(queries, partials, softmax);
+}
+
+}  // namespace
+}  // namespace seqsplit

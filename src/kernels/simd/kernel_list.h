@@ -1,0 +1,31 @@
+#pragma once
+
+// Instantiates every algorithm over the layer that the including file has defined (see prelude.h).
+
+#include "kernels/simd/attention_kernels.h"
+#include "kernels/simd/limit_kernels.h"
+#include "kernels/simd/linear_kernels.h"
+#include "kernels/simd/row_kernels.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr KernelTable kKernelList = {
+    .code_offset = kCodeOffset,
+    .rotate_hadamard = RotateRow,
+    .normalize_rms = NormalizeRow,
+    .exponentiate_row = ExponentiateValues,
+    .rotate_heads = RotateHeads,
+    .quantize_row = QuantizeValues,
+    .quantize_activations = QuantizeActivations,
+    .multiply_panels = MultiplyPanels,
+    .fold_causal_block = FoldCausalBlock,
+    .fold_blocks = FoldBlocks,
+    .compute_partials = ComputePartials,
+    .fold_partials = FoldPartials,
+    .run_peak_loop = RunPeakLoop,
+    .read_memory = ReadMemory,
+};
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,139 @@
+#pragma once
+
+// Rotation, normalisation and quantisation of one row.
+
+#include "kernels/simd/vector_math.h"
+
+namespace seqsplit {
+namespace {
+
+static_assert(kHadamardSize == kRunLength);
+constexpr float kHadamardNormalizer = 0.125F;
+
+// Multiplies `run` by the Hadamard matrix of +1 and -1, in butterflies of increasing distance.
+template <int kDistance = 1>
+SEQSPLIT_INLINE void ApplyButterflies(Run& run) {
+  if constexpr (kDistance < kLaneCount) {
+    const Floats signs =
+        (GetLaneIndices(LaneIndices()) & kDistance) == 0 ? Broadcast(1) : Broadcast(-1);
+    SEQSPLIT_UNROLL for (Floats& vector : run) {
+      vector = MultiplyAdd(vector, signs, SwapLanes<kDistance>(vector, LaneIndices()));
+    }
+  } else {
+    constexpr int kVectorDistance = kDistance / kLaneCount;
+    SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
+      if ((index & kVectorDistance) != 0) continue;
+      const Floats low = run[index];
+      const Floats high = run[index + kVectorDistance];
+      run[index] = low + high;
+      run[index + kVectorDistance] = low - high;
+    }
+  }
+  if constexpr (2 * kDistance < kRunLength) ApplyButterflies<2 * kDistance>(run);
+}
+
+inline void RotateRow(std::span<float> values) {
+  for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
+    Run run;
+    LoadRun(&values[begin], run);
+    ApplyButterflies(run);
+    SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
+      Store(run[index] * kHadamardNormalizer, &values[begin + index * kLaneCount]);
+    }
+  }
+}
+
+inline float ComputeInverseRms(std::span<const float> values, float epsilon) {
+  Run sums = {};
+  for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
+    SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
+      const Floats vector = Load(&values[begin + index * kLaneCount]);
+      sums[index] = MultiplyAdd(vector, vector, sums[index]);
+    }
+  }
+  const float sum = ReduceLanes<Reduction::kSum>(ReduceVectors<Reduction::kSum>(sums));
+  return 1 / std::sqrt(sum / static_cast<float>(values.size()) + epsilon);
+}
+
+inline void NormalizeRow(std::span<float> values, const float* weights, float epsilon) {
+  const float inverse_rms = ComputeInverseRms(values, epsilon);
+  for (size_t index = 0; index < values.size(); index += kLaneCount) {
+    Store(Load(&values[index]) * inverse_rms * Load(weights + index), &values[index]);
+  }
+}
+
+inline void ExponentiateValues(std::span<float> values) {
+  const int size = static_cast<int>(values.size());
+  for (int index = 0; index < size; index += kLaneCount) {
+    const Floats exponents = LoadPartial(&values[index], size - index);
+    StorePartial(ComputeExp2(exponents * std::numbers::log2e_v<float>), &values[index],
+                 size - index);
+  }
+}
+
+inline void RotateHeads(const float* coarse_row, const float* fine_row, int head_size,
+                        std::span<float> heads) {
+  const int pair_count = head_size / 2;
+  for (int pair = 0; pair < pair_count; pair += kLaneCount) {
+    const Floats coarse_cosine = Load(coarse_row + pair);
+    const Floats coarse_sine = Load(coarse_row + pair_count + pair);
+    const Floats fine_cosine = Load(fine_row + pair);
+    const Floats fine_sine = Load(fine_row + pair_count + pair);
+    const Floats cosine = coarse_cosine * fine_cosine - coarse_sine * fine_sine;
+    const Floats sine = coarse_sine * fine_cosine + coarse_cosine * fine_sine;
+    for (size_t index = pair; index < heads.size(); index += head_size) {
+      const Floats first = Load(&heads[index]);
+      const Floats second = Load(&heads[index + pair_count]);
+      Store(first * cosine - second * sine, &heads[index]);
+      Store(second * cosine + first * sine, &heads[index + pair_count]);
+    }
+  }
+}
+
+inline float QuantizeValues(std::span<const float> values, int code_offset, int8_t* codes) {
+  using Bytes [[gnu::vector_size(kLaneCount)]] = uint8_t;
+  // Below this magnitude the inverse scale could overflow, so the row becomes zero.
+  constexpr float kMinMagnitude = 0x1p-100F;
+  Floats maxima = {};
+  for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
+    Run run;
+    SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
+      run[index] = GetMagnitudes(Load(&values[begin + index * kLaneCount]));
+    }
+    maxima = Max(maxima, ReduceVectors<Reduction::kMax>(run));
+  }
+  const float magnitude = ReduceLanes<Reduction::kMax>(maxima);
+  const Floats inverse_scale = Broadcast(magnitude > kMinMagnitude ? kMaxCode / magnitude : 0);
+  const Floats addend = Broadcast(kRoundingAddend + static_cast<float>(code_offset));
+  for (size_t index = 0; index < values.size(); index += kLaneCount) {
+    const Words rounded = GetBits(MultiplyAdd(Load(&values[index]), inverse_scale, addend));
+    StoreBytes(__builtin_convertvector(rounded, Bytes), codes + index);
+  }
+  return magnitude / kMaxCode;
+}
+
+// Factors that are common to the row go into its scale, not into its values.
+inline float QuantizeActivations(std::span<const float> values, const QuantizeOptions& options,
+                                 float* scratch, int8_t* codes) {
+  const float* weights = options.norm_weights.empty() ? nullptr : options.norm_weights.data();
+  const bool is_rotated = options.is_rotated;
+  float factor = is_rotated ? 1 : kHadamardNormalizer;
+  if (weights != nullptr) factor *= ComputeInverseRms(values, options.norm_epsilon);
+  for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
+    Run run;
+    LoadRun(&values[begin], run);
+    if (weights != nullptr) {
+      SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
+        run[index] *= Load(weights + begin + index * kLaneCount);
+      }
+    }
+    if (!is_rotated) ApplyButterflies(run);
+    SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
+      Store(run[index], scratch + begin + index * kLaneCount);
+    }
+  }
+  return factor * QuantizeValues({scratch, values.size()}, kCodeOffset, codes);
+}
+
+}  // namespace
+}  // namespace seqsplit

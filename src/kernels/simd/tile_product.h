@@ -1,0 +1,76 @@
+#pragma once
+
+// The int8 matrix product on registers, shared by the linear layers and both products of attention.
+
+#include "kernels/simd/vector_math.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kTileWidth = kTileVectorCount * kLaneCount;
+
+enum class LeftCodes { kSigned, kUnsigned };
+
+// Integer sums for kRowCount rows and kTileWidth columns of a panel.
+template <int kRowCount>
+struct Tile {
+  // Starts each row from the kTileWidth values at `source + row * row_stride`.
+  SEQSPLIT_INLINE void LoadSums(const int32_t* source, int row_stride) {
+    SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
+      SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+        sums[row][vector] = Load<Ints>(source + row * row_stride + vector * kLaneCount);
+      }
+    }
+  }
+
+  SEQSPLIT_INLINE void StoreSums(int32_t* destination, int row_stride) const {
+    SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
+      SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+        StoreBytes(sums[row][vector], destination + row * row_stride + vector * kLaneCount);
+      }
+    }
+  }
+
+  // Adds the products of kStepDepth codes of each row of `left` with one step of a panel.
+  template <LeftCodes kLeftCodes>
+  SEQSPLIT_INLINE void AddStep(const int8_t* left, ptrdiff_t left_stride, const int8_t* step) {
+    Ints right[kTileVectorCount];
+    SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+      right[vector] = Load<Ints>(step + vector * sizeof(Ints));
+    }
+    SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
+      const Ints codes = Load<int32_t>(left + row * left_stride) + Ints{};
+      SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+        Ints& sum = sums[row][vector];
+        sum = kLeftCodes == LeftCodes::kSigned ? AddSignedProducts(sum, codes, right[vector])
+                                               : AddUnsignedProducts(sum, codes, right[vector]);
+      }
+    }
+  }
+
+  Ints sums[kRowCount][kTileVectorCount];
+};
+
+constexpr int32_t kZeroSums[kPanelWidth] = {};
+
+// Returns the values from which the sums of a signed product with these columns start.
+SEQSPLIT_INLINE const int32_t* GetInitialSums(const ColumnScales& columns) {
+  return kCodeOffset == 0 ? kZeroSums : columns.offset_corrections;
+}
+
+// Calls kernel.Multiply<N>(first_row) for tiles of N <= kRowCount rows that cover the given rows.
+template <int kRowCount = kTileRowCount, typename Kernel>
+SEQSPLIT_INLINE void ForEachRowTile(Kernel& kernel, int first_row, int end_row) {
+  for (; first_row + kRowCount <= end_row; first_row += kRowCount) {
+    kernel.template Multiply<kRowCount>(first_row);
+  }
+  if constexpr (kRowCount > 1) {
+    if (first_row < end_row) ForEachRowTile<kRowCount - 1>(kernel, first_row, end_row);
+  }
+}
+
+// Starts loading a cache line into the second-level cache. `address` need not be valid.
+SEQSPLIT_INLINE void PrefetchLine(const void* address) { __builtin_prefetch(address, 0, 2); }
+
+}  // namespace
+}  // namespace seqsplit

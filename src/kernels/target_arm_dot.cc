@@ -1,0 +1,51 @@
+#if defined(__aarch64__)
+
+#include <arm_neon.h>
+
+#include "kernels/simd/prelude.h"
+
+#if defined(__clang__)
+SEQSPLIT_BEGIN_TARGET("dotprod")
+#else
+SEQSPLIT_BEGIN_TARGET("arch=armv8.2-a+dotprod")
+#endif
+
+namespace seqsplit {
+namespace {
+
+SEQSPLIT_DEFINE_VECTORS(4);
+constexpr int kTileRowCount = 5;
+constexpr int kTileVectorCount = 4;
+constexpr int kCodeOffset = 0;
+
+SEQSPLIT_INLINE Floats MultiplyAdd(Floats left, Floats right, Floats addend) {
+  return vfmaq_f32(addend, left, right);
+}
+
+// vmaxq_f32 treats signed zeros and NaN differently from the other instruction sets.
+SEQSPLIT_INLINE Floats Max(Floats left, Floats right) { return left > right ? left : right; }
+
+SEQSPLIT_INLINE void HideValue(Ints& value) { asm volatile("" : "+w"(value)); }
+
+SEQSPLIT_INLINE unsigned GetLaneMask(Ints comparison) {
+  return vaddvq_s32(comparison & Ints{1, 2, 4, 8});
+}
+
+SEQSPLIT_INLINE Ints AddSignedProducts(Ints sums, Ints left, Ints right) {
+  return vdotq_s32(sums, vreinterpretq_s8_s32(left), vreinterpretq_s8_s32(right));
+}
+
+SEQSPLIT_INLINE Ints AddUnsignedProducts(Ints sums, Ints left, Ints right) {
+  return AddSignedProducts(sums, left, right);
+}
+
+}  // namespace
+}  // namespace seqsplit
+
+#include "kernels/simd/kernel_list.h"
+
+SEQSPLIT_END_TARGET
+
+constinit const seqsplit::KernelTable seqsplit::kArmDotKernels = kKernelList;
+
+#endif

@@ -1,3 +1,6 @@
 find_package(prometheus-cpp REQUIRED)
-seqsplit_add_module(api DEPENDS seqsplit_base seqsplit_plan nlohmann_json::nlohmann_json
-                                prometheus-cpp::core)
+seqsplit_add_module(api DEPENDS seqsplit_base seqsplit_plan seqsplit_tokenizer Boost::headers
+                                nlohmann_json::nlohmann_json OpenSSL::SSL prometheus-cpp::core
+                                spdlog::spdlog)
+# g++ 12 reports a false positive for the frame allocator of Asio's coroutines.
+target_compile_options(seqsplit_api PUBLIC $<$<CXX_COMPILER_ID:GNU>:-Wno-mismatched-new-delete>)

@@ -7,6 +7,10 @@
 
 namespace seqsplit {
 
+nlohmann::json FormatPrincipalJson(const Principal& principal) {
+  return {{"id", principal.id}, {"name", principal.name}, {"admin", principal.is_admin}};
+}
+
 std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(24)); }
 
 std::string HashApiKey(std::string_view api_key) { return EncodeHex(ComputeSha256(api_key)); }
@@ -17,10 +21,11 @@ std::string GetApiKeyRegistryKey(std::string_view api_key_hash) {
 
 WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, std::string_view name,
                                    bool is_admin) {
-  const nlohmann::json value = {{"id", fmt::format("key_{}", api_key_hash.substr(0, 16))},
-                                {"name", name},
-                                {"admin", is_admin}};
-  return {.key = GetApiKeyRegistryKey(api_key_hash), .value = value.dump()};
+  const Principal principal{.id = fmt::format("key_{}", api_key_hash.substr(0, 16)),
+                            .name = std::string(name),
+                            .is_admin = is_admin};
+  return {.key = GetApiKeyRegistryKey(api_key_hash),
+          .value = FormatPrincipalJson(principal).dump()};
 }
 
 std::optional<Principal> ParseApiKeyEntry(std::string_view value) {

@@ -2,6 +2,7 @@
 
 // API keys. The registry holds only their hashes, one entry a key; deleting the entry revokes it.
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,6 +19,9 @@ struct Principal {
   std::string name;
   bool is_admin = false;
 };
+
+// Returns {"id", "name", "admin"}.
+nlohmann::json FormatPrincipalJson(const Principal& principal);
 
 // Returns "sk-" and 192 random bits in hexadecimal.
 std::string GenerateApiKey();

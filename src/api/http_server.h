@@ -71,7 +71,7 @@ class HttpServer {
   // Listens and serves until the result is destroyed, which closes every connection and call.
   // `cluster` and `tokenizer` must outlive the result. Fails with kIoFailure if the port or the
   // certificate cannot be used.
-  static Result<std::unique_ptr<HttpServer>> Start(HttpServerSettings settings,
+  static Result<std::unique_ptr<HttpServer>> Start(const HttpServerSettings& settings,
                                                    ClusterService& cluster,
                                                    const Tokenizer& tokenizer);
 

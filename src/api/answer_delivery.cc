@@ -1,0 +1,145 @@
+#include "api/answer_delivery.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+using Clock = PendingCall::Clock;
+
+constexpr auto kCommentInterval = std::chrono::milliseconds(250);
+// Before the first token, comments start only after both the deadline and this time have passed, so
+// that a late refusal can still be a 503.
+constexpr Duration kMinimumSilence = std::chrono::seconds(10);
+constexpr size_t kMaxBufferedBytes = 64 * 1024;
+
+// No blank line follows: after an event with an ID, the `openai` package dispatches an empty event
+// for one, and fails to parse it.
+constexpr std::string_view kComment = ": keep-alive\n";
+
+// Returns bytes that are equal for retries of one request. A retry can draw another seed.
+std::string SerializeRequestIdentity(const wire::ResponseHeader& header) {
+  wire::ResponseHeader identity;
+  *identity.mutable_prompt_tokens() = header.prompt_tokens();
+  *identity.mutable_sampling() = header.sampling();
+  identity.mutable_sampling()->clear_seed();
+  return identity.SerializeAsString();
+}
+
+class Delivery {
+ public:
+  Delivery(RequestContext& context, AnswerFormat& format, DeliveryOptions options)
+      : context_(context), format_(format), options_(options) {}
+
+  RouteResult Run(ClientCall call) {
+    PrepareForCall(call);
+    const auto strand = co_await boost::asio::this_coro::executor;
+    PendingCall pending(strand, context_.services.cluster, std::move(call));
+    while (!IsFinished()) {
+      std::optional<ClientEvent> event = co_await pending.WaitForEvent(comment_time_);
+      const ApiStatus status = co_await HandleEvent(std::move(event));
+      if (!status && context_.exchange.GetSentStatus() != 0) {
+        output_ += format_.FormatErrorEvent(status.error());
+        co_await FlushOutput();
+      }
+      if (!status) co_return std::unexpected(status.error());
+      if (!output_.empty()) co_await FlushOutput();
+    }
+    if (options_.deletes_record) {
+      const wire::ResponseHeader& header = answer_->GetHeader();
+      context_.services.cluster.StartCall(DeleteCall{header.response_id(), header.principal()},
+                                          [](const ClientEvent&) {});
+    }
+    if (!options_.is_streamed) co_return BuildJsonResponse(format_.FormatBody(*answer_));
+    // A resume after the last event has sent nothing yet.
+    if (context_.exchange.GetSentStatus() == 0) co_await FlushOutput();
+    co_return HttpResponse();
+  }
+
+ private:
+  void PrepareForCall(const ClientCall& call) {
+    Duration silence = kMinimumSilence;
+    if (const auto* generate = std::get_if<GenerateCall>(&call)) {
+      is_new_request_ = true;
+      ends_when_opened_ = generate->is_background && !options_.is_streamed;
+      silence = std::max(silence,
+                         generate->deadline.value_or(context_.services.settings.default_deadline));
+      if (!generate->header.idempotency_key().empty()) {
+        request_identity_ = SerializeRequestIdentity(generate->header);
+      }
+    }
+    if (options_.is_streamed) comment_time_ = context_.last_byte_time + silence;
+  }
+
+  bool IsFinished() const {
+    return answer_ && (ends_when_opened_ || answer_->GetState() != RecordState::kInProgress);
+  }
+
+  Awaitable<ApiStatus> HandleEvent(std::optional<ClientEvent> event) {
+    if (!event) {
+      output_ += kComment;
+    } else if (const auto* failure = std::get_if<CallFailed>(&*event)) {
+      co_return std::unexpected(ConvertCallFailure(*failure));
+    } else if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
+      co_return OpenAnswer(*opened);
+    } else if (auto* committed = std::get_if<TokensCommitted>(&*event)) {
+      for (wire::Token& token : committed->tokens) {
+        AppendToken(std::move(token));
+        if (output_.size() >= kMaxBufferedBytes) co_await FlushOutput();
+      }
+    } else {
+      answer_->SetState(std::get<StreamEnded>(*event).state);
+      if (options_.is_streamed) output_ += format_.FormatEndEvents(*answer_);
+    }
+    co_return ApiStatus();
+  }
+
+  ApiStatus OpenAnswer(const StreamOpened& opened) {
+    if (request_identity_ && *request_identity_ != SerializeRequestIdentity(*opened.header)) {
+      return MakeApiError(422, "idempotency_key_reused",
+                          "The Idempotency-Key belongs to a request with other parameters.");
+    }
+    answer_.emplace(context_.services.tokenizer, opened);
+    if (options_.is_streamed) {
+      output_ += format_.FormatStartEvents(*answer_);
+      comment_time_ = Clock::now() + kCommentInterval;
+    }
+    return {};
+  }
+
+  void AppendToken(wire::Token token) {
+    ApiMetrics& metrics = context_.services.metrics;
+    if (is_new_request_ && answer_->GetTokenCount() == 0) {
+      const std::chrono::duration<double> elapsed = Clock::now() - context_.last_byte_time;
+      metrics.first_token_seconds.Observe(elapsed.count());
+    }
+    metrics.delivered_tokens.Increment();
+    answer_->AppendToken(std::move(token));
+    if (options_.is_streamed) output_ += format_.FormatTokenEvent(*answer_);
+  }
+
+  Awaitable<void> FlushOutput() {
+    comment_time_ = Clock::now() + kCommentInterval;
+    return context_.exchange.SendEvents(std::exchange(output_, {}));
+  }
+
+  RequestContext& context_;
+  AnswerFormat& format_;
+  const DeliveryOptions options_;
+  bool is_new_request_ = false;
+  bool ends_when_opened_ = false;
+  std::optional<std::string> request_identity_;
+  Clock::time_point comment_time_ = Clock::time_point::max();
+  std::optional<Answer> answer_;
+  std::string output_;
+};
+
+}  // namespace
+
+RouteResult DeliverAnswer(RequestContext& context, ClientCall call, AnswerFormat& format,
+                          DeliveryOptions options) {
+  Delivery delivery(context, format, options);
+  co_return co_await delivery.Run(std::move(call));
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,222 @@
+#include "api/http_connection.h"
+
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <sstream>
+
+namespace seqsplit {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using boost::system::error_code;
+using boost::system::system_error;
+
+constexpr uint32_t kMaxHeaderBytes = 16 * 1024;
+constexpr size_t kReadBufferBytes = 64 * 1024;
+constexpr auto kLingerTimeout = std::chrono::seconds(5);
+constexpr auto kDisconnectPollInterval = std::chrono::milliseconds(20);
+constexpr auto kUseTuple = asio::as_tuple(asio::use_awaitable);
+
+// The state that the exchanges of one connection share.
+struct Connection {
+  beast::tcp_stream tcp;
+  HttpLimits limits;
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls;
+  beast::flat_buffer buffer;
+
+  // Returns `start(stream)` for the TLS stream if there is one, and else for the TCP stream.
+  auto StartOperation(auto start) { return tls ? start(*tls) : start(tcp); }
+};
+
+bool IsParseError(error_code error) {
+  return error.category() == http::make_error_code(http::error::bad_method).category() &&
+         error != http::error::end_of_stream && error != http::error::partial_message;
+}
+
+class BeastExchange final : public HttpExchange {
+ public:
+  explicit BeastExchange(Connection& connection) : connection_(connection) {
+    parser_.header_limit(kMaxHeaderBytes);
+    parser_.body_limit(std::numeric_limits<uint64_t>::max());  // ReadBody sets the route's limit.
+    response_header_.set(http::field::cache_control, "no-store");
+    response_header_.set("X-Content-Type-Options", "nosniff");
+  }
+
+  // Serves the next request. Returns whether the connection can carry another.
+  Awaitable<bool> Serve(const ExchangeHandler& handler) {
+    connection_.tcp.expires_after(connection_.limits.read_timeout);
+    const auto [error, byte_count] = co_await connection_.StartOperation([this](auto& stream) {
+      return http::async_read_header(stream, connection_.buffer, parser_, kUseTuple);
+    });
+    if (IsParseError(error)) {
+      co_await SendResponse(BuildErrorResponse(DescribeParseError(error)));
+      co_return false;
+    }
+    if (error) throw system_error(error);
+
+    request_ = ParseRequestTarget(parser_.get().target());
+    request_.method = parser_.get().method_string();
+    for (const auto& field : parser_.get()) {
+      request_.headers.emplace(boost::to_lower_copy(std::string(field.name_string())),
+                               field.value());
+    }
+    co_await handler(*this);
+    if (is_chunked_) co_await Write("0\r\n\r\n");
+    co_return keeps_alive_;
+  }
+
+  const HttpRequest& GetRequest() const override { return request_; }
+
+  Awaitable<ApiResult<std::string>> ReadBody(size_t max_byte_count) override {
+    if (parser_.is_done()) co_return std::string();
+    error_code error = http::error::body_limit;
+    if (parser_.content_length().value_or(0) <= max_byte_count) {
+      if (beast::iequals(request_.GetHeader("expect"), "100-continue")) {
+        co_await Write("HTTP/1.1 100 Continue\r\n\r\n");
+      }
+      parser_.body_limit(max_byte_count);
+      connection_.tcp.expires_after(connection_.limits.read_timeout);
+      error = std::get<0>(co_await connection_.StartOperation([this](auto& stream) {
+        return http::async_read(stream, connection_.buffer, parser_, kUseTuple);
+      }));
+    }
+    if (error == http::error::body_limit) {
+      co_return MakeApiError(
+          413, "body_too_large",
+          fmt::format("The request body exceeds the limit of {} bytes.", max_byte_count));
+    }
+    if (IsParseError(error)) co_return std::unexpected(DescribeParseError(error));
+    if (error) throw system_error(error);
+    co_return std::move(parser_.get().body());
+  }
+
+  void AddResponseHeader(const std::string& name, std::string value) override {
+    response_header_.set(name, value);
+  }
+
+  Awaitable<void> SendResponse(HttpResponse response) override {
+    for (const auto& [name, value] : response.headers) response_header_.set(name, value);
+    if (response.status != 204) response_header_.content_length(response.body.size());
+    if (request_.method == "HEAD") response.body.clear();
+    return Write(StartResponse(response.status, !response.closes_connection) + response.body);
+  }
+
+  Awaitable<void> SendEvents(std::string events) override {
+    std::string bytes;
+    if (sent_status_ == 0) {
+      is_chunked_ = parser_.get().version() >= 11;
+      response_header_.set(http::field::content_type, "text/event-stream");
+      response_header_.set("X-Accel-Buffering", "no");  // Disables nginx's response buffer.
+      response_header_.chunked(is_chunked_);
+      bytes = StartResponse(200, is_chunked_);
+    }
+    if (!events.empty()) {
+      bytes += is_chunked_ ? fmt::format("{:x}\r\n{}\r\n", events.size(), events) : events;
+    }
+    return Write(std::move(bytes));
+  }
+
+  int GetSentStatus() const override { return sent_status_; }
+
+  // Reads nothing, so a pipelined request and the TLS state stay intact when it is cancelled.
+  Awaitable<void> WaitForDisconnect() override {
+    asio::ip::tcp::socket& socket = connection_.tcp.socket();
+    asio::steady_timer timer(socket.get_executor());
+    while (true) {
+      const auto [error] = co_await socket.async_wait(asio::socket_base::wait_read, kUseTuple);
+      pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
+      if (error || poll(&descriptor, 1, 0) > 0) co_return;
+      timer.expires_after(kDisconnectPollInterval);
+      co_await timer.async_wait(kUseTuple);
+    }
+  }
+
+ private:
+  static ApiError DescribeParseError(error_code error) {
+    if (error == http::error::header_limit) {
+      return {431, "header_too_large",
+              fmt::format("The request header exceeds the limit of {} bytes.", kMaxHeaderBytes)};
+    }
+    return {400, "invalid_http",
+            fmt::format("The HTTP request is malformed: {}.", error.message())};
+  }
+
+  // Returns the serialized header.
+  std::string StartResponse(int status, bool allows_reuse) {
+    sent_status_ = status;
+    keeps_alive_ = allows_reuse && parser_.is_done() && parser_.keep_alive();
+    response_header_.result(status);
+    response_header_.set(http::field::connection, keeps_alive_ ? "keep-alive" : "close");
+    std::ostringstream text;
+    text << response_header_.base();
+    return text.str();
+  }
+
+  Awaitable<void> Write(std::string bytes) {
+    connection_.tcp.expires_after(connection_.limits.write_timeout);
+    const auto [error, byte_count] = co_await connection_.StartOperation([&bytes](auto& stream) {
+      return asio::async_write(stream, asio::buffer(bytes), kUseTuple);
+    });
+    if (!error) co_return;
+    connection_.tcp.close();  // No later write may follow a partial one.
+    throw system_error(error);
+  }
+
+  Connection& connection_;
+  http::request_parser<http::string_body> parser_;
+  HttpRequest request_;
+  http::response<http::empty_body> response_header_;
+  int sent_status_ = 0;
+  bool is_chunked_ = false;
+  bool keeps_alive_ = false;
+};
+
+// Discards input until the client closes. Closing with unread input would send a reset, which can
+// destroy a refusal before the client has read it.
+Awaitable<void> CloseGracefully(Connection& connection) {
+  connection.tcp.expires_after(kLingerTimeout);
+  if (connection.tls) co_await connection.tls->async_shutdown(kUseTuple);
+  connection.tcp.socket().shutdown(asio::socket_base::shutdown_send);
+  const auto discarded = connection.buffer.prepare(kReadBufferBytes);
+  while (true) {
+    const auto [error, byte_count] = co_await connection.tcp.async_read_some(discarded, kUseTuple);
+    if (error) co_return;
+  }
+}
+
+}  // namespace
+
+Awaitable<void> ServeConnection(asio::ip::tcp::socket socket, asio::ssl::context* tls_context,
+                                HttpLimits limits, ExchangeHandler handler) {
+  socket.set_option(asio::ip::tcp::no_delay(true));
+  // Ends the connection to a client that has vanished or stopped reading before the socket's buffer
+  // is full.
+  const auto timeout_ms = static_cast<unsigned>(limits.write_timeout.count());
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
+
+  Connection connection{.tcp = beast::tcp_stream(std::move(socket)), .limits = limits};
+  connection.buffer.reserve(kReadBufferBytes);  // Beast reads at most the buffer's free capacity.
+  if (tls_context != nullptr) {
+    connection.tls.emplace(connection.tcp, *tls_context);
+    connection.tcp.expires_after(limits.read_timeout);
+    co_await connection.tls->async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
+  }
+  for (bool is_open = true; is_open;) {
+    BeastExchange exchange(connection);
+    is_open = co_await exchange.Serve(handler);
+  }
+  co_await CloseGracefully(connection);
+}
+
+}  // namespace seqsplit

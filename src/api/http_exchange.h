@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+
+#include "api/awaitable.h"
+#include "api/http_message.h"
+
+namespace seqsplit {
+
+// One request and its response. Used on the connection's strand only. A coroutine throws
+// boost::system::system_error if the connection fails or a timeout expires.
+class HttpExchange {
+ public:
+  virtual ~HttpExchange() = default;
+
+  virtual const HttpRequest& GetRequest() const = 0;
+
+  // Fails with status 413 as soon as the body is known to exceed `max_byte_count`.
+  virtual Awaitable<ApiResult<std::string>> ReadBody(size_t max_byte_count) = 0;
+
+  // Adds a header to the response, which must not have started.
+  virtual void AddResponseHeader(const std::string& name, std::string value) = 0;
+
+  virtual Awaitable<void> SendResponse(HttpResponse response) = 0;
+
+  // Sends server-sent events in place of a response. The first call sends the header too. The
+  // stream ends when the request's handler returns.
+  virtual Awaitable<void> SendEvents(std::string events) = 0;
+
+  // Returns the status that was sent, or 0 if the response has not started.
+  virtual int GetSentStatus() const = 0;
+
+  // Returns when the client has closed the connection. Call it after ReadBody only.
+  virtual Awaitable<void> WaitForDisconnect() = 0;
+};
+
+}  // namespace seqsplit

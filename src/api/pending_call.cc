@@ -1,0 +1,65 @@
+#include "api/pending_call.h"
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <deque>
+#include <mutex>
+
+namespace seqsplit {
+
+namespace asio = boost::asio;
+
+// Shared with the cluster's thread, which can deliver an event after the server is destroyed.
+struct PendingCall::EventQueue {
+  void PushEvent(ClientEvent event) {
+    const std::scoped_lock lock(mutex);
+    if (!wake_timer) return;
+    events.push_back(std::move(event));
+    asio::post(wake_timer->get_executor(), [timer = wake_timer] { timer->cancel(); });
+  }
+
+  std::optional<ClientEvent> PopEvent() {
+    const std::scoped_lock lock(mutex);
+    if (events.empty()) return std::nullopt;
+    ClientEvent event = std::move(events.front());
+    events.pop_front();
+    return event;
+  }
+
+  std::mutex mutex;
+  std::deque<ClientEvent> events;
+  std::shared_ptr<asio::steady_timer> wake_timer;  // Null once the call is closed.
+};
+
+PendingCall::PendingCall(const asio::any_io_executor& strand, ClusterService& cluster,
+                         ClientCall call)
+    : cluster_(cluster), queue_(std::make_shared<EventQueue>()) {
+  queue_->wake_timer = std::make_shared<asio::steady_timer>(strand);
+  call_id_ = cluster.StartCall(
+      std::move(call), [queue = queue_](ClientEvent event) { queue->PushEvent(std::move(event)); });
+}
+
+PendingCall::~PendingCall() {
+  cluster_.CloseCall(call_id_);
+  const std::scoped_lock lock(queue_->mutex);
+  queue_->wake_timer.reset();
+}
+
+Awaitable<std::optional<ClientEvent>> PendingCall::WaitForEvent(Clock::time_point timeout_time) {
+  while (true) {
+    std::optional<ClientEvent> event = queue_->PopEvent();
+    if (event || Clock::now() >= timeout_time) co_return event;
+    queue_->wake_timer->expires_at(timeout_time);
+    co_await queue_->wake_timer->async_wait(asio::as_tuple(asio::use_awaitable));
+  }
+}
+
+ApiError ConvertCallFailure(const CallFailed& failure) {
+  ApiError error(failure.error);
+  error.retry_after = std::chrono::ceil<std::chrono::milliseconds>(failure.retry_after);
+  return error;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,83 @@
+// The routes that read, list, cancel and delete stored responses.
+
+#include <algorithm>
+
+#include "api/responses_format.h"
+#include "api/route.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+HttpResponse BuildRecordResponse(const RequestContext& context, const RecordRead& record) {
+  json body = FormatRecordJson(*record.header, record.tokens);
+  body["state"] = GetStateName(record.state);
+  body["text"] = Answer(context.services.tokenizer, record).GetText();
+  return BuildJsonResponse(body);
+}
+
+Awaitable<ApiResult<RecordRead>> CancelGeneration(const RequestContext& context) {
+  return context.RunCall<RecordRead, CancelCall>(context.id, context.principal.id);
+}
+
+RouteResult ReadRecord(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
+  co_return BuildRecordResponse(context, record);
+}
+
+RouteResult CancelRecord(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await CancelGeneration(context));
+  co_return BuildRecordResponse(context, record);
+}
+
+RouteResult CancelResponse(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await CancelGeneration(context));
+  const Answer answer(context.services.tokenizer, record);
+  co_return BuildJsonResponse(ResponsesFormat().FormatBody(answer));
+}
+
+RouteResult DeleteRecord(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const ChangeApplied change,
+      (co_await context.RunCall<ChangeApplied, DeleteCall>(context.id, context.principal.id)));
+  co_return BuildChangeResponse(change,
+                                {{"id", context.id}, {"object", "response"}, {"deleted", true}});
+}
+
+RouteResult ListRecords(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const RecordsListed listed,
+      (co_await context.RunCall<RecordsListed, ListRecordsCall>(context.principal.id)));
+  json items = json::array();
+  for (const RecordListEntry& entry : listed.records) {
+    const RecordMetadata metadata = DecodeRecordMetadata(entry.api_metadata);
+    items.push_back({{"id", entry.response_id},
+                     {"created_unix_ms", entry.created_unix_ms},
+                     {"model", metadata.model_name},
+                     {"metadata", metadata.user_metadata}});
+  }
+  co_return BuildListResponse(context.GetRequest(), items, 100);
+}
+
+RouteResult ListInputItems(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
+  json items = FormatInputItems(Answer(context.services.tokenizer, record));
+  if (context.GetRequest().GetQueryValue("order") != "asc")
+    std::reverse(items.begin(), items.end());
+  co_return BuildListResponse(context.GetRequest(), items, 20);
+}
+
+}  // namespace
+
+std::vector<Route> BuildRecordRoutes() {
+  return {{"GET", "/v1/records", Access::kUser, ListRecords},
+          {"GET", "/v1/records/{id}", Access::kUser, ReadRecord},
+          {"DELETE", "/v1/records/{id}", Access::kUser, DeleteRecord},
+          {"POST", "/v1/records/{id}/cancel", Access::kUser, CancelRecord},
+          {"DELETE", "/v1/responses/{id}", Access::kUser, DeleteRecord},
+          {"POST", "/v1/responses/{id}/cancel", Access::kUser, CancelResponse},
+          {"GET", "/v1/responses/{id}/input_items", Access::kUser, ListInputItems}};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "api/api_key.h"
+#include "api/api_metrics.h"
+#include "api/http_exchange.h"
+#include "api/http_server.h"
+#include "api/pending_call.h"
+#include "api/request_fields.h"
+
+namespace seqsplit {
+
+// What the routes of one server share. It outlives every request.
+struct ApiServices {
+  const HttpServerSettings settings;
+  ClusterService& cluster;
+  const Tokenizer& tokenizer;
+  ApiMetrics metrics;
+  std::atomic<bool> is_initial_key_registered = false;
+};
+
+// An authenticated request whose body has been read.
+struct RequestContext {
+  ApiServices& services;
+  HttpExchange& exchange;
+  Principal principal;  // Empty on a public route.
+  std::string id;       // The path segment that matched "{id}".
+  std::string body;
+  std::chrono::steady_clock::time_point last_byte_time;
+
+  const HttpRequest& GetRequest() const { return exchange.GetRequest(); }
+
+  ApiResult<nlohmann::json> ParseBody() const {
+    return ParseJsonBody(body, services.settings.limits.max_json_depth);
+  }
+
+  // Runs the call `CallType{arguments...}`, which one event of type `Reply` answers.
+  template <typename Reply, typename CallType, typename... Arguments>
+  Awaitable<ApiResult<Reply>> RunCall(Arguments&&... arguments) const {
+    return CallCluster<Reply>(services.cluster, CallType{std::forward<Arguments>(arguments)...});
+  }
+
+  // Reads the principal's record with the ID in the path.
+  Awaitable<ApiResult<RecordRead>> ReadRecord() const {
+    return RunCall<RecordRead, ReadRecordCall>(id, principal.id);
+  }
+};
+
+enum class Access : uint8_t { kPublic, kUser, kAdmin };
+
+// The router sends the result, unless the handler has started an event stream.
+using RouteResult = Awaitable<ApiResult<HttpResponse>>;
+
+struct Route {
+  std::string method;
+  std::string path_pattern;  // Has at most one "{id}", which matches one segment.
+  Access access = Access::kUser;
+  // Cancelled, by an exception from its next co_await, when the client leaves.
+  std::function<RouteResult(RequestContext&)> handler;
+  size_t max_body_bytes = 0;  // 0 selects HttpLimits::max_json_body_bytes.
+};
+
+// Each is defined in the file with its name.
+std::vector<Route> BuildGenerationRoutes();
+std::vector<Route> BuildRecordRoutes();
+std::vector<Route> BuildPromptRoutes();
+std::vector<Route> BuildStatusRoutes();
+std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes);
+
+// Returns {"unreached_nodes": [...]} merged into `body`.
+HttpResponse BuildChangeResponse(const ChangeApplied& change, nlohmann::json body);
+
+// Returns the page of `items`, which have an "id", that the query parameters `after` and `limit`
+// select, as OpenAI's list object. Fails with status 400.
+ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const nlohmann::json& items,
+                                          int default_limit);
+
+}  // namespace seqsplit

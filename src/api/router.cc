@@ -1,0 +1,156 @@
+#include "api/router.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/experimental/awaitable_operators.hpp>
+#include <typeinfo>
+
+#include "api/authentication.h"
+#include "api/node_urls.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kClientLeftStatus = 499;  // As in nginx's logs. It is never sent.
+constexpr size_t kMaxIdBytes = 256;
+
+// Returns the segment of `path` that matches "{id}" in `pattern`, which is empty if there is none.
+std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_view path) {
+  constexpr std::string_view kPlaceholder = "{id}";
+  const size_t offset = pattern.find(kPlaceholder);
+  if (offset == std::string_view::npos) {
+    return pattern == path ? std::optional(std::string_view()) : std::nullopt;
+  }
+  const std::string_view suffix = pattern.substr(offset + kPlaceholder.size());
+  if (path.size() <= offset + suffix.size() || !path.starts_with(pattern.substr(0, offset)) ||
+      !path.ends_with(suffix)) {
+    return std::nullopt;
+  }
+  const std::string_view id = path.substr(offset, path.size() - offset - suffix.size());
+  if (id.contains('/') || id.size() > kMaxIdBytes || !IsValidUtf8(id)) return std::nullopt;
+  return id;
+}
+
+// Lets a page that one node served call the others.
+Awaitable<void> AddCorsHeaders(RequestContext& context) {
+  const std::string origin = context.GetRequest().GetHeader("origin");
+  if (origin.empty() || origin.ends_with("//" + context.GetRequest().GetHeader("host"))) co_return;
+  const ApiResult<StatusRead> status = co_await context.RunCall<StatusRead, ReadStatusCall>();
+  if (!status || !IsNodeOrigin(status->json, origin)) co_return;
+  context.exchange.AddResponseHeader("Access-Control-Allow-Origin", origin);
+  context.exchange.AddResponseHeader("Access-Control-Expose-Headers", "Retry-After");
+}
+
+RouteResult AnswerPreflight(RequestContext& /*context*/) {
+  HttpResponse response{.status = 204};
+  response.headers["Access-Control-Allow-Methods"] = "GET, POST, PUT, DELETE";
+  response.headers["Access-Control-Allow-Headers"] =
+      "Authorization, Content-Type, Idempotency-Key, Last-Event-ID";
+  response.headers["Access-Control-Max-Age"] = "600";
+  co_return response;
+}
+
+// Never throws, because the operator || would then wait for the client to disconnect.
+RouteResult RunHandler(const Route& route, RequestContext& context) {
+  try {
+    co_return co_await route.handler(context);
+  } catch (const boost::system::system_error&) {
+    co_return MakeApiError(kClientLeftStatus, "client_left", "");
+  } catch (const std::exception& exception) {
+    // The message of a JSON exception can quote a document, so only the type is logged.
+    spdlog::error("{} {} threw {}", route.method, route.path_pattern, typeid(exception).name());
+    co_return MakeError(ErrorCode::kInternal, "The request failed with an internal error.");
+  }
+}
+
+}  // namespace
+
+std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
+  std::vector<Route> routes;
+  for (const std::vector<Route>& group :
+       {BuildGenerationRoutes(), BuildRecordRoutes(), BuildPromptRoutes(), BuildStatusRoutes(),
+        BuildAdminRoutes(settings.admin_routes)}) {
+    routes.insert(routes.end(), group.begin(), group.end());
+  }
+  return routes;
+}
+
+Router::Router(ApiServices& services)
+    : services_(services),
+      routes_(BuildRoutes(services.settings)),
+      rate_limiter_(services.settings.limits) {}
+
+Awaitable<void> Router::HandleExchange(HttpExchange& exchange) {
+  RequestContext context{.services = services_, .exchange = exchange};
+  co_await AddCorsHeaders(context);
+  const ApiResult<const Route*> route = FindRoute(context);
+  ApiResult<HttpResponse> result;
+  if (route) {
+    result = co_await RunRoute(**route, context);
+  } else {
+    result = std::unexpected(route.error());
+  }
+
+  HttpResponse response = result ? *std::move(result) : BuildErrorResponse(result.error());
+  const int status = exchange.GetSentStatus() != 0 ? exchange.GetSentStatus() : response.status;
+  const std::string route_name = route ? (*route)->method + " " + (*route)->path_pattern : "none";
+  services_.metrics.requests.Add({{"route", route_name}, {"status", std::to_string(status)}})
+      .Increment();
+  if (response.status == kClientLeftStatus) {
+    throw boost::system::system_error(boost::asio::error::connection_aborted);
+  }
+  if (!result) services_.metrics.errors.Add({{"code", result.error().code}}).Increment();
+  if (exchange.GetSentStatus() == 0) co_await exchange.SendResponse(std::move(response));
+}
+
+ApiResult<const Route*> Router::FindRoute(RequestContext& context) const {
+  static const Route kPreflightRoute{"OPTIONS", "*", Access::kPublic, AnswerPreflight};
+  const HttpRequest& request = context.GetRequest();
+  if (request.method == kPreflightRoute.method) return &kPreflightRoute;
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& route : routes_) {
+    const std::optional<std::string_view> id = MatchPath(route.path_pattern, request.path);
+    if (!id) continue;
+    // Load balancers probe public routes with HEAD.
+    const bool is_probe = request.method == "HEAD" && route.access == Access::kPublic;
+    if (route.method == request.method || is_probe) {
+      context.id = *id;
+      return &route;
+    }
+    allowed_methods.push_back(route.method);
+  }
+  if (allowed_methods.empty()) {
+    return MakeApiError(404, "unknown_path", "No route has this path. See GET /openapi.json.");
+  }
+  const std::string methods = fmt::to_string(fmt::join(allowed_methods, ", "));
+  context.exchange.AddResponseHeader("Allow", methods);
+  return MakeApiError(405, "method_not_allowed", fmt::format("This path allows {}.", methods));
+}
+
+RouteResult Router::RunRoute(const Route& route, RequestContext& context) {
+  using namespace boost::asio::experimental::awaitable_operators;
+  RateLimiter::Permit permit;
+  size_t max_body_bytes = 0;
+  if (route.access != Access::kPublic) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        context.principal, co_await AuthenticateRequest(
+                               services_.cluster, context.GetRequest().GetHeader("authorization")));
+    if (route.access == Access::kAdmin && !context.principal.is_admin) {
+      co_return MakeError(ErrorCode::kPermissionDenied, "This route needs an admin key.");
+    }
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        permit, rate_limiter_.AcquirePermit(context.principal.id, RateLimiter::Clock::now()));
+    max_body_bytes = route.max_body_bytes != 0 ? route.max_body_bytes
+                                               : services_.settings.limits.max_json_body_bytes;
+  }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_body_bytes));
+  context.last_byte_time = std::chrono::steady_clock::now();
+
+  auto outcome = co_await (RunHandler(route, context) || context.exchange.WaitForDisconnect());
+  if (outcome.index() != 0) co_return MakeApiError(kClientLeftStatus, "client_left", "");
+  co_return std::get<0>(std::move(outcome));
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,71 @@
+// The routes that describe the node, the model and the cluster.
+
+#include <prometheus/text_serializer.h>
+
+#include "api/node_urls.h"
+#include "api/route.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+json FormatModel(const HttpServerSettings& settings) {
+  return {{"id", settings.model_name},
+          {"object", "model"},
+          {"created", 0},
+          {"owned_by", "seqsplit"},
+          {"max_model_len", settings.context_token_limit}};
+}
+
+RouteResult GetHealth(RequestContext& context) {
+  const ApiResult<StatusRead> status = co_await context.RunCall<StatusRead, ReadStatusCall>();
+  if (!status || !status->is_ready || !context.services.is_initial_key_registered) {
+    co_return MakeApiError(503, "unavailable", "This node is not ready to admit requests.");
+  }
+  co_return BuildJsonResponse({{"status", "ok"}});
+}
+
+RouteResult GetMetrics(RequestContext& context) {
+  HttpResponse response;
+  response.headers["Content-Type"] = "text/plain; version=0.0.4; charset=utf-8";
+  response.body =
+      prometheus::TextSerializer().Serialize(context.services.settings.metrics_registry->Collect());
+  co_return response;
+}
+
+RouteResult ListModels(RequestContext& context) {
+  co_return BuildJsonResponse(
+      {{"object", "list"}, {"data", json::array({FormatModel(context.services.settings)})}});
+}
+
+// Every name selects the cluster's model, as it does in a request for an answer.
+RouteResult GetModel(RequestContext& context) {
+  co_return BuildJsonResponse(FormatModel(context.services.settings));
+}
+
+// Without the admin role, the reply has only what failover needs, and no other person's requests.
+RouteResult GetCluster(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(StatusRead status,
+                               (co_await context.RunCall<StatusRead, ReadStatusCall>()));
+  HttpResponse response = BuildJsonResponse({{"nodes", ExtractNodeUrls(status.json)}});
+  if (context.principal.is_admin) response.body = std::move(status.json);
+  co_return response;
+}
+
+RouteResult GetPrincipal(RequestContext& context) {
+  co_return BuildJsonResponse(FormatPrincipalJson(context.principal));
+}
+
+}  // namespace
+
+std::vector<Route> BuildStatusRoutes() {
+  return {{"GET", "/health", Access::kPublic, GetHealth},
+          {"GET", "/metrics", Access::kUser, GetMetrics},
+          {"GET", "/v1/models", Access::kUser, ListModels},
+          {"GET", "/v1/models/{id}", Access::kUser, GetModel},
+          {"GET", "/v1/cluster", Access::kUser, GetCluster},
+          {"GET", "/v1/me", Access::kUser, GetPrincipal}};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,147 @@
+"""A streamed answer that continues on another node when its own fails."""
+
+import json
+import time
+from collections.abc import Generator, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any, Self
+from urllib.parse import quote
+
+from seqsplit_client.errors import BusyError, ProtocolError
+from seqsplit_client.failover import NODE_FAILURES, Failover, RetryState
+from seqsplit_client.transport import Request, Transport, build_api_error
+
+
+@dataclass(frozen=True)
+class TokenEvent:
+    """One token. `text` can be empty. `arrival_time_s` is from time.monotonic."""
+
+    response_id: str
+    index: int
+    token_id: int
+    text: str
+    plan_id: str
+    logits_hash: str
+    finish_reason: str | None
+    logprobs: dict[str, Any] | None
+    node_url: str
+    arrival_time_s: float
+
+
+def build_resume_request(response_id: str, starting_after: int) -> Request:
+    path = f"/v1/streams/{quote(response_id, safe='')}?starting_after={starting_after}"
+    return Request("GET", path)
+
+
+def _read_event_data(lines: Iterable[bytes]) -> Iterator[bytes]:
+    """Yields the data of each server-sent event. An unterminated event is discarded."""
+    data_lines: list[bytes] = []
+    for line in lines:
+        if line.startswith(b"data:"):
+            data_lines.append(line.removeprefix(b"data:").strip())
+        elif line in (b"\n", b"\r\n") and data_lines:
+            yield b"\n".join(data_lines)
+            data_lines.clear()
+
+
+class Stream:
+    """An iterator of TokenEvent, with no gap or duplicate. Not thread-safe.
+
+    The request is sent when iteration starts. Closing the stream ends its connection; the response
+    can still be resumed by `response_id`.
+    """
+
+    def __init__(
+        self,
+        transport: Transport,
+        retry_state: RetryState,
+        request: Request,
+        response_id: str | None = None,
+        last_index: int = -1,
+    ) -> None:
+        self.response_id = response_id
+        self.last_index = last_index
+        self.finish_reason: str | None = None
+        self.is_cancelled = False
+        self.usage: dict[str, Any] | None = None
+        self.start_time_s: float | None = None
+        self.failovers: list[Failover] = retry_state.failovers
+        self._transport = transport
+        self._retry_state = retry_state
+        self._tokens = self._generate_tokens(request)
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> TokenEvent:
+        return next(self._tokens)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._tokens.close()
+
+    def read_text(self) -> str:
+        """Returns the text of the remaining tokens."""
+        return "".join(token.text for token in self)
+
+    def _generate_tokens(self, request: Request) -> Generator[TokenEvent, None, None]:
+        self.start_time_s = time.monotonic()
+        while True:
+            try:
+                yield from self._read_tokens(self._retry_state.get_url(), request)
+                return
+            except NODE_FAILURES as error:
+                # An admitted response is never given up for `busy_timeout_s`.
+                is_paused = isinstance(error, BusyError) and self.response_id is not None
+                self._retry_state.prepare_retry(ConnectionError(error) if is_paused else error)
+            if self.response_id is not None:
+                request = build_resume_request(self.response_id, self.last_index)
+
+    def _read_tokens(self, url: str, request: Request) -> Iterator[TokenEvent]:
+        with self._transport.open_response(url, request) as response:
+            for data in _read_event_data(response):
+                if data == b"[DONE]":
+                    return
+                try:
+                    token = self._apply_chunk(json.loads(data), url)
+                except (ValueError, LookupError, TypeError) as error:
+                    raise ProtocolError(f"{url} sent a malformed event: {error!r}") from error
+                if token is not None:
+                    self._retry_state.record_progress()
+                    yield token
+        raise ConnectionError("the stream ended before [DONE]")
+
+    def _apply_chunk(self, chunk: dict[str, Any], url: str) -> TokenEvent | None:
+        if "error" in chunk:
+            raise build_api_error(200, chunk["error"])
+        choice = chunk["choices"][0] if chunk["choices"] else {}
+        self.finish_reason = choice.get("finish_reason") or self.finish_reason
+        self.is_cancelled = self.is_cancelled or chunk.get("cancelled", False)
+        self.usage = chunk.get("usage") or self.usage
+        if "seqsplit" not in chunk:
+            return None
+        fields = chunk["seqsplit"]
+        if fields["index"] != self.last_index + 1 or self.response_id not in (None, chunk["id"]):
+            raise ProtocolError(
+                f"{url} sent token {fields['index']} of {chunk['id']}; "
+                f"expected token {self.last_index + 1} of {self.response_id}"
+            )
+        self.response_id = chunk["id"]
+        self.last_index += 1
+        return TokenEvent(
+            response_id=chunk["id"],
+            index=fields["index"],
+            token_id=fields["token_id"],
+            text=choice["delta"].get("content") or "",
+            plan_id=fields["plan_id"],
+            logits_hash=fields["logits_hash"],
+            finish_reason=choice.get("finish_reason"),
+            logprobs=choice.get("logprobs"),
+            node_url=url,
+            arrival_time_s=time.monotonic(),
+        )

@@ -1,0 +1,206 @@
+"""Tests of the Python client against scripted mock nodes on loopback."""
+
+import json
+import ssl
+import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from seqsplit_client import ApiError, BusyError, Client, ProtocolError, UnavailableError
+
+MESSAGES = [{"role": "user", "content": "Which law governs?"}]
+TEXTS = ["Min", "", "ne歪", "sota"]
+DONE = b'data: {"id":"resp_1","choices":[],"usage":{"completion_tokens":4}}\n\ndata: [DONE]\n\n'
+COMMENT = b": keep-alive\n"
+
+
+def format_tokens(begin, end):
+    events = ""
+    for index in range(begin, end):
+        choice = {
+            "delta": {"content": TEXTS[index]},
+            "finish_reason": "stop" if index == len(TEXTS) - 1 else None,
+        }
+        fields = {"plan_id": "p", "index": index, "token_id": 100 + index, "logits_hash": "00"}
+        chunk = {"id": "resp_1", "choices": [choice], "seqsplit": fields}
+        events += f"id: resp_1:{index}\ndata: {json.dumps(chunk, ensure_ascii=False)}\n\n"
+    return events.encode()
+
+
+def format_error(code):
+    return json.dumps({"error": {"code": code, "message": "text"}}).encode()
+
+
+class MockHandler(BaseHTTPRequestHandler):
+    """Runs the server's next script. Its steps are a status, bytes, a delay or "freeze"."""
+
+    def do_GET(self):
+        server = self.server
+        if self.path == "/health":
+            steps = ["freeze"] if server.is_frozen else [200]
+        else:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            server.requests.append((self.command, self.path, self.headers, body))
+            steps = server.scripts.pop(0)
+        for step in steps:
+            if step == "freeze":
+                server.is_frozen = True
+                server.is_stopped.wait()
+            elif isinstance(step, int):
+                self.send_response(step)
+                self.send_header("Retry-After", "1")
+                self.end_headers()
+            elif isinstance(step, float):
+                time.sleep(step)
+            else:
+                self.wfile.write(step)
+
+    do_POST = do_GET
+
+    def log_message(self, *arguments):
+        pass
+
+
+@pytest.fixture
+def start_node():
+    servers = []
+
+    def start_server(*scripts, tls_context=None):
+        server = ThreadingHTTPServer(("127.0.0.1", 0), MockHandler)
+        server.scripts, server.requests = list(scripts), []
+        server.is_frozen, server.is_stopped = False, threading.Event()
+        server.url = f"http{'s' if tls_context else ''}://127.0.0.1:{server.server_port}"
+        if tls_context:
+            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        servers.append(server)
+        return server
+
+    yield start_server
+    for server in servers:
+        server.is_stopped.set()
+        server.shutdown()
+        server.server_close()
+
+
+def test_stream_returns_tokens_and_usage(start_node):
+    node = start_node([200, format_tokens(0, 2), COMMENT, format_tokens(2, 4), DONE])
+    stream = Client(node.url + "/v1/", "key").stream_chat(MESSAGES, max_tokens=9)
+    tokens = list(stream)
+    assert [token.text for token in tokens] == TEXTS
+    assert [token.token_id for token in tokens] == [100, 101, 102, 103]
+    assert stream.start_time_s <= tokens[0].arrival_time_s <= tokens[3].arrival_time_s
+    assert (stream.response_id, stream.finish_reason) == ("resp_1", "stop")
+    assert stream.usage == {"completion_tokens": 4}
+    method, path, headers, body = node.requests[0]
+    assert (method, path) == ("POST", "/v1/chat/completions")
+    assert headers["Authorization"] == "Bearer key"
+    assert json.loads(body)["max_tokens"] == 9
+
+
+@pytest.mark.parametrize(
+    "failure",
+    [
+        [],
+        ["freeze"],
+        [format_tokens(2, 3)[:-1]],
+        [b"data: " + format_error("unavailable") + b"\n\n"],
+    ],
+    ids=["closed", "silent", "unterminated_event", "error_event"],
+)
+def test_broken_stream_resumes_by_id(start_node, failure):
+    first = start_node([200, format_tokens(0, 2), *failure])
+    second = start_node([200, format_tokens(2, 4), DONE])
+    stream = Client([first.url, second.url], "key").stream_chat(MESSAGES)
+    assert [token.index for token in stream] == [0, 1, 2, 3]
+    assert second.requests[0][:2] == ("GET", "/v1/streams/resp_1?starting_after=1")
+    assert [failover.node_url for failover in stream.failovers] == [first.url]
+
+
+@pytest.mark.parametrize("failure", [[], ["freeze"], [503, format_error("unavailable")], [502]])
+def test_failure_before_first_token_repeats_the_idempotency_key(start_node, failure):
+    first = start_node(failure)
+    second = start_node([200, format_tokens(0, 4), DONE], [200, b"{}"])
+    client = Client([first.url, second.url], "key")
+    assert client.stream_chat(MESSAGES).read_text() == "".join(TEXTS)
+    assert first.requests[0][2]["Idempotency-Key"] == second.requests[0][2]["Idempotency-Key"]
+    client.get_record("resp_1")
+    assert len(first.requests) == 1
+
+
+def test_long_prefill_and_pause_with_comments_are_not_failures(start_node):
+    pause = [0.2, COMMENT] * 7
+    node = start_node([1.3, 200, format_tokens(0, 1), *pause, format_tokens(1, 4), DONE])
+    stream = Client(node.url, "key").stream_chat(MESSAGES)
+    assert len(list(stream)) == 4
+    assert stream.failovers == []
+
+
+def test_busy_refusal_is_retried_after_the_stated_time(start_node):
+    node = start_node([503, format_error("busy")], [200, format_tokens(0, 4), DONE])
+    stream = Client(node.url, "key").stream_chat(MESSAGES)
+    assert next(stream).arrival_time_s - stream.start_time_s >= 1
+    stream.close()
+
+
+def test_busy_refusal_is_raised_when_busy_timeout_is_zero(start_node):
+    node = start_node([503, format_error("busy")])
+    with pytest.raises(BusyError) as raised:
+        list(Client(node.url, "key", busy_timeout_s=0).stream_chat(MESSAGES))
+    assert raised.value.retry_after_s == 1
+
+
+def test_other_refusals_are_not_retried(start_node):
+    first, second = start_node([401, format_error("invalid_api_key")]), start_node()
+    with pytest.raises(ApiError) as raised:
+        list(Client([first.url, second.url], "key").stream_chat(MESSAGES))
+    assert (raised.value.status, raised.value.code) == (401, "invalid_api_key")
+    assert second.requests == []
+
+
+@pytest.mark.parametrize("event", [format_tokens(0, 1), format_tokens(2, 3), b"data: {\n\n"])
+def test_duplicate_gap_or_malformed_event_is_an_error(start_node, event):
+    node = start_node([200, format_tokens(0, 1), event])
+    with pytest.raises(ProtocolError):
+        list(Client(node.url, "key").stream_chat(MESSAGES))
+
+
+def test_failover_timeout_ends_the_call(start_node):
+    nodes = [start_node([]), start_node([])]
+    with pytest.raises(UnavailableError, match=nodes[1].url):
+        Client([node.url for node in nodes], "key", failover_timeout_s=0).get_record("resp_1")
+
+
+def test_record_calls_quote_the_id_and_use_the_nodes_in_turn(start_node):
+    first, second = start_node([200, b'{"tokens":[]}']), start_node([200, b"{}"])
+    client = Client([first.url, second.url], "key")
+    assert client.get_record("a/b") == {"tokens": []}
+    client.cancel_response("resp_1")
+    assert first.requests[0][:2] == ("GET", "/v1/records/a%2Fb")
+    assert second.requests[0][:2] == ("POST", "/v1/records/resp_1/cancel")
+
+
+def test_https_needs_the_certificate_authority(start_node, tmp_path):
+    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    options = "-x509 -newkey ed25519 -nodes -subj /CN=node -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(
+        ["openssl", "req", *options.split(), "-out", certificate, "-keyout", key],
+        check=True,
+        capture_output=True,
+    )
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    frozen = start_node(["freeze"], tls_context=context)
+    node = start_node([200, format_tokens(0, 4), DONE], tls_context=context)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        list(Client(node.url, "key").stream_chat(MESSAGES))
+    client = Client([frozen.url, node.url], "key", ca_file=str(certificate))
+    assert client.stream_chat(MESSAGES).read_text() == "".join(TEXTS)
+
+
+@pytest.mark.parametrize("urls", [[], ["pc1:8080"]])
+def test_invalid_urls_are_rejected(urls):
+    with pytest.raises(ValueError, match="URL"):
+        Client(urls, "key")

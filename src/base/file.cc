@@ -18,6 +18,8 @@ struct FileCloser {
 };
 using File = std::unique_ptr<std::FILE, FileCloser>;
 
+}  // namespace
+
 std::unexpected<Error> MakeSystemError(std::string_view operation,
                                        const std::filesystem::path& path) {
   const int number = errno;
@@ -25,8 +27,6 @@ std::unexpected<Error> MakeSystemError(std::string_view operation,
                    "cannot {} {}: {}", operation, path.string(),
                    std::generic_category().message(number));
 }
-
-}  // namespace
 
 Result<std::string> ReadFile(const std::filesystem::path& path) {
   const File file(std::fopen(path.c_str(), "rbe"));

@@ -8,6 +8,10 @@
 
 namespace seqsplit {
 
+// Returns "cannot OPERATION PATH: REASON" for the current errno, as kNotFound or kIoFailure.
+std::unexpected<Error> MakeSystemError(std::string_view operation,
+                                       const std::filesystem::path& path);
+
 // Returns the whole file. Fails with kNotFound or kIoFailure; the message names `path`.
 Result<std::string> ReadFile(const std::filesystem::path& path);
 

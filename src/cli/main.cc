@@ -1,3 +1,6 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <map>
@@ -5,6 +8,9 @@
 #include "cli/command.h"
 
 int main(int argument_count, char** arguments) {
+  // Standard output carries only the results of a subcommand.
+  spdlog::set_default_logger(spdlog::stderr_color_mt(""));
+
   CLI::App parser("One private language model, run across an office's own CPU machines",
                   "seqsplit");
   parser.set_version_flag("--version", SEQSPLIT_VERSION);

@@ -70,11 +70,15 @@ struct Model {
 
 inline constexpr std::string_view kDefaultModelName = "ibm-granite/granite-4.0-350m";
 
+// Returns $SEQSPLIT_CACHE_DIR, or by default ~/.cache/seqsplit.
+std::filesystem::path GetDefaultCacheDirectory();
+
 struct LoadOptions {
   int weight_bit_count = 8;  // 8 or 4.
   int thread_count = 1;      // For the conversion. It does not change the result.
-  // Holds downloads and converted weights. Empty selects $SEQSPLIT_CACHE_DIR or ~/.cache/seqsplit.
+  // Holds downloads and converted weights. Empty selects GetDefaultCacheDirectory().
   std::filesystem::path cache_directory;
+  bool allows_download = true;  // If false, a name that is not in the cache fails with kNotFound.
 };
 
 // Loads one of:
@@ -90,5 +94,8 @@ Result<std::shared_ptr<const Model>> LoadModel(const std::string& name_or_path,
 // Returns the config.shape that LoadModel would, without converting or holding the weights. It
 // downloads the model as LoadModel does.
 Result<ModelShape> ReadModelShape(const std::string& name_or_path, const LoadOptions& options = {});
+
+// Returns the tokenizer that LoadModel would. A directory needs only the tokenizer's files.
+Result<Tokenizer> LoadTokenizer(const std::string& name_or_path, const LoadOptions& options = {});
 
 }  // namespace seqsplit

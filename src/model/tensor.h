@@ -12,7 +12,20 @@
 namespace seqsplit {
 
 // The block formats are GGUF's. kRandom has no bytes: its values are a function of the seed.
-enum class TensorType { kF32, kF16, kBf16, kQ8_0, kQ4_0, kQ4K, kQ5K, kQ6K, kRandom };
+enum class TensorType {
+  kF32,
+  kF16,
+  kBf16,
+  kQ4_0,
+  kQ4_1,
+  kQ5_0,
+  kQ5_1,
+  kQ8_0,
+  kQ4K,
+  kQ5K,
+  kQ6K,
+  kRandom
+};
 
 // A row-major tensor in its source precision. It does not own `bytes`, which need no alignment.
 struct Tensor {

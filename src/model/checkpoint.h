@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "model/model_config.h"
+#include "model/posix_file.h"
+#include "model/tensor.h"
+#include "tokenizer/tokenizer_data.h"
+
+namespace seqsplit {
+
+// A tensor that the configuration does not call for has an empty shape.
+struct LayerTensors {
+  Tensor attention_norm;
+  Tensor query, key, value, attention_output;
+  Tensor query_bias, key_bias, value_bias, attention_output_bias;
+  Tensor query_norm, key_norm;
+  Tensor feed_forward_norm;
+  Tensor gate, up, down;
+};
+
+// A model in its source precision, independent of the file format. Every tensor has the shape that
+// `config` implies. The model hash and the weight precision in `config` are not set.
+struct Checkpoint {
+  ModelConfig config;
+  TokenizerData tokenizer_data;
+  Tensor embedding;
+  std::vector<LayerTensors> layers;
+  Tensor output_norm;
+  Tensor output_head;
+  // True if rows 2i and 2i + 1 of a query or key head are a RoPE pair.
+  bool has_interleaved_rope = false;
+
+  std::vector<MappedFile> weight_files;    // They own the tensors' bytes.
+  std::vector<MappedFile> metadata_files;  // The sources of `config` and `tokenizer_data`.
+};
+
+// A file format's tensor names, without ".weight" or ".bias". A layer's names follow
+// "LAYER_PREFIX.INDEX.".
+struct TensorNames {
+  std::string_view embedding, output_norm, output_head, layer_prefix;
+  std::string_view attention_norm, query, key, value, attention_output, query_norm, key_norm;
+  std::string_view feed_forward_norm, gate, up, down;
+};
+
+inline constexpr TensorNames kHuggingFaceTensorNames = {
+    .embedding = "model.embed_tokens",
+    .output_norm = "model.norm",
+    .output_head = "lm_head",
+    .layer_prefix = "model.layers",
+    .attention_norm = "input_layernorm",
+    .query = "self_attn.q_proj",
+    .key = "self_attn.k_proj",
+    .value = "self_attn.v_proj",
+    .attention_output = "self_attn.o_proj",
+    .query_norm = "self_attn.q_norm",
+    .key_norm = "self_attn.k_norm",
+    .feed_forward_norm = "post_attention_layernorm",
+    .gate = "mlp.gate_proj",
+    .up = "mlp.up_proj",
+    .down = "mlp.down_proj"};
+
+using TensorProvider =
+    std::function<Tensor(const std::string& name, const std::vector<int64_t>& shape)>;
+
+// Sets each tensor that checkpoint.config calls for to the result of `provide_tensor`.
+void AssignTensors(const TensorNames& names, const TensorProvider& provide_tensor,
+                   Checkpoint& checkpoint);
+
+// Assigns the tensors of `tensors`. Fails with kDataCorrupt if one is missing or has another shape,
+// and with kUnsupported if one is unused, because ignoring it could change the output.
+Status BindTensors(const TensorNames& names, TensorMap tensors, Checkpoint& checkpoint);
+
+// Maps `path`, appends it to checkpoint.weight_files and adds the result of `parse` to `tensors`.
+// An error message names the file.
+Status AddWeightFile(const std::filesystem::path& path,
+                     const std::function<Result<TensorMap>(std::string_view bytes)>& parse,
+                     TensorMap& tensors, Checkpoint& checkpoint);
+
+}  // namespace seqsplit

@@ -1,0 +1,233 @@
+#include "model/gguf_checkpoint.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <set>
+
+#include "kernels/rope.h"
+#include "model/config_fields.h"
+#include "model/gguf.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr TensorNames kGgufTensorNames = {.embedding = "token_embd",
+                                          .output_norm = "output_norm",
+                                          .output_head = "output",
+                                          .layer_prefix = "blk",
+                                          .attention_norm = "attn_norm",
+                                          .query = "attn_q",
+                                          .key = "attn_k",
+                                          .value = "attn_v",
+                                          .attention_output = "attn_output",
+                                          .query_norm = "attn_q_norm",
+                                          .key_norm = "attn_k_norm",
+                                          .feed_forward_norm = "ffn_norm",
+                                          .gate = "ffn_gate",
+                                          .up = "ffn_up",
+                                          .down = "ffn_down"};
+
+// Reads a dimension that is stored once, or once for each layer.
+int GetLayerDimension(const JsonFields& fields, const std::string& key) {
+  if (!fields.GetJson(key).is_array()) return fields.Get<int>(key);
+  const auto values = fields.Get<std::vector<int>>(key);
+  if (std::ranges::count(values, 0) > 0) {
+    RejectFeature(fields, key, "a layer without attention, such as Mamba");
+  } else if (std::set(values.begin(), values.end()).size() != 1) {
+    RejectFeature(fields, key, "a size that varies by layer");
+  }
+  return values.empty() ? 0 : values.front();
+}
+
+// `prefix` is the architecture and a dot.
+ModelShape ParseShape(const JsonFields& fields, const std::string& prefix,
+                      const TensorMap& tensors) {
+  ModelShape shape;
+  shape.layer_count = fields.Get<int>(prefix + "block_count");
+  shape.hidden_size = fields.Get<int>(prefix + "embedding_length");
+  shape.feed_forward_size = GetLayerDimension(fields, prefix + "feed_forward_length");
+  shape.query_head_count = GetLayerDimension(fields, prefix + "attention.head_count");
+  const std::string kv_head_key = prefix + "attention.head_count_kv";
+  shape.kv_head_count = fields.Contains(kv_head_key) ? GetLayerDimension(fields, kv_head_key)
+                                                     : shape.query_head_count;
+  shape.head_size = fields.Get(prefix + "attention.key_length",
+                               shape.hidden_size / std::max(shape.query_head_count, 1));
+  shape.max_position_count = fields.Get<int>(prefix + "context_length");
+  const auto embedding = tensors.find("token_embd.weight");
+  const bool has_rows = embedding != tensors.end() && !embedding->second.shape.empty();
+  // BindTensors reports a missing or misshapen embedding.
+  shape.vocabulary_size = has_rows ? std::min<int64_t>(embedding->second.shape[0], 1 << 30) : 1;
+
+  if (fields.Get(prefix + "expert_count", 0) != 0) {
+    RejectFeature(fields, prefix + "expert_count", "a mixture of experts");
+  }
+  if (fields.Get(prefix + "rope.dimension_count", shape.head_size) != shape.head_size) {
+    RejectFeature(fields, prefix + "rope.dimension_count", "RoPE on part of a head");
+  }
+  return shape;
+}
+
+// Removes the tensor of frequency divisors, in which llama.cpp stores Llama 3's scaling.
+std::vector<double> ExtractRopeFrequencies(const JsonFields& fields, const std::string& prefix,
+                                           int head_size, TensorMap& tensors) {
+  std::vector<double> frequencies =
+      ComputeRopeFrequencies(head_size, GetPositive(fields, prefix + "rope.freq_base", 10000));
+  const auto type = fields.Get<std::string>(prefix + "rope.scaling.type", "linear");
+  if (type != "linear" && type != "none") {
+    RejectFeature(fields, prefix + "rope.scaling.type", "the RoPE type " + type);
+  }
+  const double factor =
+      type == "linear" ? GetPositive(fields, prefix + "rope.scaling.factor", 1) : 1;
+
+  std::vector<float> divisors(frequencies.size(), 1);
+  if (const auto node = tensors.extract("rope_freqs.weight")) {
+    const bool has_shape = node.mapped().shape == std::vector<int64_t>{head_size / 2};
+    if (has_shape) node.mapped().ReadRow(0, divisors);
+    if (!has_shape || !std::ranges::all_of(divisors, [](float value) { return value > 0; })) {
+      fields.Reject(node.key(), "must have a positive value for each frequency");
+    }
+  }
+  for (size_t index = 0; index < frequencies.size(); ++index) {
+    frequencies[index] /= factor * divisors[index];
+  }
+  return frequencies;
+}
+
+Result<ModelConfig> ExtractConfig(const JsonFields& fields, const std::string& architecture,
+                                  TensorMap& tensors) {
+  const bool is_granite = architecture == "granite" || architecture == "granitehybrid";
+  if (!is_granite && architecture != "llama" && architecture != "qwen2" &&
+      architecture != "qwen3") {
+    fields.Reject("general.architecture",
+                  fmt::format("{} is not supported; the supported architectures are granite, "
+                              "granitehybrid, llama, qwen2 and qwen3",
+                              architecture),
+                  ErrorCode::kUnsupported);
+  }
+  const std::string prefix = architecture + ".";
+  ModelConfig config{.shape = ParseShape(fields, prefix, tensors)};
+  SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  SEQSPLIT_RETURN_IF_ERROR(ValidateModelShape(config.shape));
+
+  config.norm_epsilon = GetPositive(fields, prefix + "attention.layer_norm_rms_epsilon");
+  config.rope_frequencies = ExtractRopeFrequencies(fields, prefix, config.shape.head_size, tensors);
+  config.attention_multiplier = ComputeDefaultAttentionMultiplier(config.shape.head_size);
+  if (is_granite) {
+    // llama.cpp uses this key as Granite's switch for RoPE.
+    if (!fields.Get(prefix + "rope.scaling.finetuned", true)) {
+      RejectFeature(fields, prefix + "rope.scaling.finetuned", "attention without RoPE");
+    }
+    config.embedding_multiplier = GetPositive(fields, prefix + "embedding_scale", 1);
+    config.attention_multiplier =
+        GetPositive(fields, prefix + "attention.scale", config.attention_multiplier);
+    config.residual_multiplier = GetPositive(fields, prefix + "residual_scale", 1);
+    config.logit_multiplier = 1 / GetPositive(fields, prefix + "logit_scale", 1);
+  }
+  config.has_qkv_bias = tensors.contains("blk.0.attn_q.bias");
+  config.has_output_bias = tensors.contains("blk.0.attn_output.bias");
+  config.has_qk_norm = architecture == "qwen3";
+  config.has_tied_embeddings = !tensors.contains("output.weight");
+  SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  return config;
+}
+
+// Sets the vocabulary, the added tokens and the end-of-sequence tokens that are known by their
+// text.
+void ParseVocabulary(const JsonFields& fields, TokenizerData& data) {
+  enum TokenType { kUnknown = 2, kControl = 3, kUserDefined = 4, kUnused = 5 };
+  // GGUF has no list of end-of-sequence tokens like that of generation_config.json.
+  static const std::set<std::string> kEndTexts = {"<|end_of_text|>", "<|endoftext|>", "<|eom_id|>",
+                                                  "<|eot_id|>", "<|im_end|>"};
+  data.vocabulary = fields.Get<std::vector<std::string>>("tokenizer.ggml.tokens");
+  const auto types = fields.Get<std::vector<int>>("tokenizer.ggml.token_type");
+  if (types.size() != data.vocabulary.size()) {
+    fields.Reject("tokenizer.ggml.token_type", "must have one entry for each token");
+    return;
+  }
+  for (TokenId token_id = 0; token_id < std::ssize(types); ++token_id) {
+    std::string& text = data.vocabulary[token_id];
+    const bool is_control = types[token_id] == kControl || types[token_id] == kUnknown;
+    if (is_control || types[token_id] == kUserDefined) {
+      data.added_tokens.push_back({token_id, text, is_control});
+    }
+    if (is_control && kEndTexts.contains(text)) data.end_of_sequence_tokens.push_back(token_id);
+    if (types[token_id] == kUnused) text.clear();
+  }
+}
+
+Result<TokenizerData> ParseTokenizer(const JsonFields& fields) {
+  if (const auto model = fields.Get<std::string>("tokenizer.ggml.model"); model != "gpt2") {
+    RejectFeature(fields, "tokenizer.ggml.model", model + " instead of byte-level BPE");
+  }
+  TokenizerData data;
+  ParseVocabulary(fields, data);
+  for (const std::string& merge :
+       fields.Get<std::vector<std::string>>("tokenizer.ggml.merges", {})) {
+    const size_t separator = merge.find(' ');
+    if (separator == std::string::npos) fields.Reject("tokenizer.ggml.merges", "must hold pairs");
+    data.merges.emplace_back(merge.substr(0, separator), merge.substr(separator + 1));
+  }
+  for (const std::string_view role : {"bos", "eos", "eot", "eom"}) {
+    const std::string key = fmt::format("tokenizer.ggml.{}_token_id", role);
+    if (!fields.Contains(key)) continue;
+    const auto token_id = fields.Get<uint32_t>(key);
+    if (token_id >= data.vocabulary.size()) {
+      fields.Reject(key, "is outside the vocabulary");
+    } else if (role == "bos") {
+      data.bos_token = data.vocabulary[token_id];
+    } else {
+      if (role == "eos") data.eos_token = data.vocabulary[token_id];
+      data.end_of_sequence_tokens.push_back(token_id);
+    }
+  }
+  data.chat_template = fields.Get<std::string>("tokenizer.chat_template", "");
+  const auto pre_tokenizer_name = fields.Get<std::string>("tokenizer.ggml.pre");
+  SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  SEQSPLIT_ASSIGN_OR_RETURN(data.pre_tokenizer, GetNamedPreTokenizer(pre_tokenizer_name));
+  return data;
+}
+
+}  // namespace
+
+std::vector<std::string> ListGgufPartNames(const std::string& file_name) {
+  constexpr size_t kSuffixSize = std::string_view("-00001-of-00003.gguf").size();
+  const size_t stem_size = file_name.size() - std::min(kSuffixSize, file_name.size());
+  unsigned part_count = 0;
+  if (!file_name.ends_with(".gguf") ||
+      std::sscanf(file_name.c_str() + stem_size, "-%*5u-of-%5u", &part_count) != 1 ||
+      part_count == 0 || part_count > 99999) {
+    return {file_name};
+  }
+  std::vector<std::string> names;
+  for (unsigned part = 1; part <= part_count; ++part) {
+    names.push_back(
+        fmt::format("{}-{:05}-of-{:05}.gguf", file_name.substr(0, stem_size), part, part_count));
+  }
+  return names;
+}
+
+Result<Checkpoint> OpenGgufCheckpoint(const std::filesystem::path& path) {
+  nlohmann::json metadata;  // Of the first part.
+  const auto parse_part = [&](std::string_view bytes) -> Result<TensorMap> {
+    SEQSPLIT_ASSIGN_OR_RETURN(GgufFile file, ParseGguf(bytes));
+    if (metadata.is_null()) metadata = std::move(file.metadata);
+    return std::move(file.tensors);
+  };
+  Checkpoint checkpoint;
+  TensorMap tensors;
+  for (const std::string& name : ListGgufPartNames(path.filename())) {
+    SEQSPLIT_RETURN_IF_ERROR(
+        AddWeightFile(path.parent_path() / name, parse_part, tensors, checkpoint));
+  }
+
+  const JsonFields fields(metadata, "GGUF metadata");
+  const auto architecture = fields.Get<std::string>("general.architecture");
+  SEQSPLIT_ASSIGN_OR_RETURN(checkpoint.config, ExtractConfig(fields, architecture, tensors));
+  // The converter permutes the query and key rows of every supported architecture except Qwen.
+  checkpoint.has_interleaved_rope = !architecture.starts_with("qwen");
+  SEQSPLIT_RETURN_IF_ERROR(BindTensors(kGgufTensorNames, std::move(tensors), checkpoint));
+  SEQSPLIT_ASSIGN_OR_RETURN(checkpoint.tokenizer_data, ParseTokenizer(fields));
+  return checkpoint;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,281 @@
+#include "model/hub_download.h"
+
+#include <fcntl.h>
+#include <openssl/evp.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <thread>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "base/file.h"
+#include "base/json_fields.h"
+#include "model/gguf_checkpoint.h"
+#include "model/http_client.h"
+#include "model/hugging_face_checkpoint.h"
+#include "model/hugging_face_config.h"
+#include "model/posix_file.h"
+#include "model/progress_bar.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Lists the downloaded files' hashes in the format of sha256sum.
+constexpr std::string_view kManifestName = "seqsplit-download.sha256";
+constexpr int kMaxFailureCount = 5;  // Consecutive, without progress.
+constexpr size_t kMaxListingByteCount = 16 << 20;
+
+struct RemoteFile {
+  std::string name;
+  uint64_t byte_count = 0;
+  bool is_lfs = false;
+  std::string hash;  // Hexadecimal: SHA-256 for a Git LFS file, else Git's object ID.
+};
+
+bool IsSafeComponent(std::string_view name) {
+  return !name.empty() && name.front() != '.' && std::ranges::all_of(name, [](unsigned char c) {
+    return (c < 128 && std::isalnum(c) != 0) || c == '.' || c == '_' || c == '-';
+  });
+}
+
+std::string ComputeGitObjectId(std::string_view contents) {
+  const std::string object = fmt::format("blob {}{}{}", contents.size(), '\0', contents);
+  std::string digest(20, '\0');
+  EVP_Digest(object.data(), object.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr,
+             EVP_sha1(), nullptr);
+  return EncodeHex(digest);
+}
+
+// Downloads one model into a directory that no other process writes.
+class ModelDownload {
+ public:
+  ModelDownload(std::string repository, std::string gguf_name, const HubSettings& settings)
+      : repository_(std::move(repository)), gguf_name_(std::move(gguf_name)), settings_(settings) {}
+
+  Status Run(const fs::path& directory) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<RemoteFile> files, ListFiles());
+    uint64_t total_byte_count = 0;
+    for (const RemoteFile& file : files) total_byte_count += file.byte_count;
+    ProgressBar progress("Downloading " + repository_, total_byte_count);
+    SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory));
+    RemoveOtherFiles(directory, files);
+
+    std::string manifest;
+    for (const RemoteFile& file : files) {
+      const fs::path path = directory / file.name;
+      SEQSPLIT_ASSIGN_OR_RETURN(const std::string sha256, DownloadVerified(file, path, progress));
+      manifest += fmt::format("{}  {}\n", sha256, file.name);
+      finished_byte_count_ += file.byte_count;
+      if (file.name != "config.json") continue;
+      // An unsupported model is refused before its weights are downloaded.
+      SEQSPLIT_ASSIGN_OR_RETURN(const std::string config_text, ReadFile(path));
+      SEQSPLIT_RETURN_IF_ERROR(ParseHuggingFaceConfig(config_text));
+    }
+    return WriteFileAtomically(directory / kManifestName, manifest);
+  }
+
+ private:
+  // Resumes after a transient failure. `first_byte` counts as already received.
+  Status GetWithRetries(const std::string& path, uint64_t first_byte,
+                        const BodyConsumer& consume_body) const {
+    HttpGet request{settings_.endpoint + path, settings_.token, settings_.idle_timeout_seconds,
+                    first_byte};
+    uint64_t highest_offset = first_byte;
+    for (int failure_count = 0;;) {
+      uint64_t end_offset = request.first_byte;
+      Status status = RunHttpGet(request, [&](uint64_t offset, std::string_view bytes) {
+        end_offset = offset + bytes.size();
+        return consume_body(offset, bytes);
+      });
+      request.first_byte = end_offset;
+      failure_count = end_offset > highest_offset ? 1 : failure_count + 1;
+      highest_offset = std::max(highest_offset, end_offset);
+      if (status || status.error().code != ErrorCode::kUnavailable ||
+          failure_count == kMaxFailureCount) {
+        return status;
+      }
+      spdlog::warn("{}; retrying", status.error().message);
+      std::this_thread::sleep_for(settings_.retry_delay * failure_count);
+    }
+  }
+
+  // Returns {"response": RESPONSE}.
+  Result<nlohmann::json> QueryRepository(const std::string& query) const {
+    std::string body;
+    const auto append = [&](uint64_t offset, std::string_view bytes) -> Status {
+      body.resize(offset);
+      if (body.append(bytes).size() <= kMaxListingByteCount) return {};
+      return MakeError(ErrorCode::kLimitExceeded, "the hub's {} response is too large", query);
+    };
+    SEQSPLIT_RETURN_IF_ERROR(GetWithRetries("/api/models/" + repository_ + query, 0, append));
+    nlohmann::json wrapper;
+    wrapper["response"] = nlohmann::json::parse(body, nullptr, false);
+    return wrapper;
+  }
+
+  bool IsRequired(const std::string& name) const {
+    if (!gguf_name_.empty()) return std::ranges::count(ListGgufPartNames(gguf_name_), name) > 0;
+    return std::ranges::count(kHuggingFaceMetadataFileNames, name) > 0 ||
+           (name.starts_with("model") && name.ends_with(".safetensors") && IsSafeComponent(name));
+  }
+
+  // Pins the current commit and returns its required files, smallest first.
+  Result<std::vector<RemoteFile>> ListFiles() {
+    SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json revision, QueryRepository("/revision/main"));
+    const JsonFields revision_fields = JsonFields(revision, "the hub").GetObject("response");
+    commit_ = revision_fields.Get<std::string>("sha");
+    if (!IsSafeComponent(commit_)) revision_fields.Reject("sha", "is not a commit ID");
+    SEQSPLIT_RETURN_IF_ERROR(revision_fields.GetStatus());
+
+    SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json tree, QueryRepository("/tree/" + commit_));
+    const JsonFields tree_fields(tree, "the hub");
+    std::vector<RemoteFile> files;
+    for (const JsonFields& entry : tree_fields.GetObjects("response")) {
+      const auto name = entry.Get<std::string>("path");
+      if (!IsRequired(name)) continue;
+      const bool is_lfs = entry.Contains("lfs");
+      files.push_back({name, entry.Get<uint64_t>("size"), is_lfs,
+                       (is_lfs ? entry.GetObject("lfs") : entry).Get<std::string>("oid")});
+    }
+    SEQSPLIT_RETURN_IF_ERROR(tree_fields.GetStatus());
+    if (std::ranges::none_of(files, [](const RemoteFile& file) {
+          return file.name.ends_with(".safetensors") || file.name.ends_with(".gguf");
+        })) {
+      return MakeError(ErrorCode::kNotFound,
+                       "the repository has no {}; name a GGUF file as OWNER/NAME/FILE.gguf",
+                       gguf_name_.empty() ? "model.safetensors" : gguf_name_);
+    }
+    std::ranges::sort(files, {}, &RemoteFile::byte_count);
+    return files;
+  }
+
+  // Removes what an interrupted download of another commit left.
+  static void RemoveOtherFiles(const fs::path& directory, const std::vector<RemoteFile>& files) {
+    std::error_code error;
+    for (fs::directory_iterator entry(directory, error), end; entry != end;
+         entry.increment(error)) {
+      if (std::ranges::count(files, entry->path().filename().string(), &RemoteFile::name) == 0) {
+        fs::remove(*entry, error);
+      }
+    }
+  }
+
+  Status DownloadRemainder(const RemoteFile& remote, const PosixFile& file, ProgressBar& progress) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const uint64_t stored_byte_count, file.GetSize());
+    if (stored_byte_count >= remote.byte_count) return {};
+    const auto write = [&](uint64_t offset, std::string_view bytes) -> Status {
+      if (offset + bytes.size() > remote.byte_count) {
+        return MakeError(ErrorCode::kDataCorrupt, "{} is longer than its listed {} bytes",
+                         remote.name, remote.byte_count);
+      }
+      progress.Update(finished_byte_count_ + offset + bytes.size());
+      return file.WriteAt(offset, bytes);
+    };
+    return GetWithRetries(fmt::format("/{}/resolve/{}/{}", repository_, commit_, remote.name),
+                          stored_byte_count, write);
+  }
+
+  // Returns the file's SHA-256. The second attempt replaces a bad part from an earlier run.
+  Result<std::string> DownloadVerified(const RemoteFile& remote, const fs::path& path,
+                                       ProgressBar& progress) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const PosixFile file, PosixFile::Open(path, O_WRONLY | O_CREAT));
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      SEQSPLIT_RETURN_IF_ERROR(DownloadRemainder(remote, file, progress));
+      SEQSPLIT_RETURN_IF_ERROR(file.Sync());
+      SEQSPLIT_ASSIGN_OR_RETURN(const MappedFile contents, MappedFile::Open(path));
+      std::string sha256 = EncodeHex(ComputeSha256(contents.GetBytes()));
+      if (remote.hash == (remote.is_lfs ? sha256 : ComputeGitObjectId(contents.GetBytes()))) {
+        return sha256;
+      }
+      SEQSPLIT_RETURN_IF_ERROR(file.Truncate());
+    }
+    return MakeError(ErrorCode::kDataCorrupt, "the download of {} does not have the hash {}",
+                     remote.name, remote.hash);
+  }
+
+  std::string repository_;
+  std::string gguf_name_;  // Empty for safetensors weights.
+  const HubSettings& settings_;
+  std::string commit_;
+  uint64_t finished_byte_count_ = 0;
+};
+
+}  // namespace
+
+HubSettings ReadHubSettings() {
+  HubSettings settings;
+  if (const char* value = std::getenv("HF_ENDPOINT"); value && *value) settings.endpoint = value;
+  if (settings.endpoint.ends_with('/')) settings.endpoint.pop_back();
+  if (const char* value = std::getenv("HF_TOKEN")) settings.token = value;
+  if (const char* value = std::getenv("HF_HUB_DOWNLOAD_TIMEOUT"); value && std::atoi(value) > 0) {
+    settings.idle_timeout_seconds = std::atoi(value);
+  }
+  return settings;
+}
+
+bool IsHubModelName(const std::string& name) {
+  const fs::path path = name;
+  return std::ranges::count(name, '/') == (name.ends_with(".gguf") ? 2 : 1) &&
+         std::all_of(path.begin(), path.end(),
+                     [](const fs::path& component) { return IsSafeComponent(component.native()); });
+}
+
+Result<fs::path> FetchHubModel(const std::string& name, const fs::path& models_directory,
+                               const HubSettings& settings) {
+  const bool is_gguf = name.ends_with(".gguf");
+  const std::string repository = is_gguf ? fs::path(name).parent_path().string() : name;
+  const std::string gguf_name = is_gguf ? fs::path(name).filename().string() : "";
+  // No name contains '@', so these paths belong to one model.
+  const fs::path directory = models_directory / (is_gguf ? repository + "@" + gguf_name : name);
+  const fs::path partial_directory = directory.string() + "@partial";
+  const fs::path model_path = is_gguf ? directory / gguf_name : directory;
+  if (PathExists(directory)) return model_path;
+  if (!settings.allows_download) {
+    return MakeError(ErrorCode::kNotFound, "not in the cache {}", models_directory.string());
+  }
+
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory.parent_path()));
+  SEQSPLIT_ASSIGN_OR_RETURN(const PosixFile lock,
+                            PosixFile::Open(directory.string() + "@lock", O_RDWR | O_CREAT));
+  if (!lock.TryLock()) {
+    spdlog::info("Waiting for another process to download {}", name);
+    SEQSPLIT_RETURN_IF_ERROR(lock.Lock());
+  }
+  if (PathExists(directory)) return model_path;
+
+  const Status status = ModelDownload(repository, gguf_name, settings).Run(partial_directory);
+  if (!status && status.error().code == ErrorCode::kPermissionDenied) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "{}; check the name, or set HF_TOKEN for a gated or private model",
+                     status.error().message);
+  }
+  SEQSPLIT_RETURN_IF_ERROR(status);
+  SEQSPLIT_RETURN_IF_ERROR(RenamePath(partial_directory, directory));
+  return model_path;
+}
+
+Status CheckDownloadedFiles(std::span<const ModelFile> files) {
+  if (files.empty()) return {};
+  const fs::path directory = files.front().path.parent_path();
+  const Result<std::string> manifest = ReadFile(directory / kManifestName);
+  if (!manifest) return {};
+  constexpr size_t kNameOffset = 66;
+  for (std::string_view lines = *manifest; lines.size() > kNameOffset;) {
+    const std::string_view line = lines.substr(0, lines.find('\n'));
+    lines.remove_prefix(std::min(line.size() + 1, lines.size()));
+    const std::string_view name = line.substr(std::min(kNameOffset, line.size()));
+    const auto file = std::ranges::find(files, directory / name, &ModelFile::path);
+    if (file == files.end() ? !PathExists(directory / name) : !line.starts_with(file->sha256)) {
+      return MakeError(ErrorCode::kDataCorrupt,
+                       "{} has changed since it was downloaded; remove {} to download it again",
+                       name, directory.string());
+    }
+  }
+  return {};
+}
+
+}  // namespace seqsplit

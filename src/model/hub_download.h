@@ -1,0 +1,38 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <span>
+#include <string>
+
+#include "base/error.h"
+#include "model/model.h"
+
+namespace seqsplit {
+
+struct HubSettings {
+  std::string endpoint = "https://huggingface.co";
+  std::string token;
+  bool allows_download = true;  // If false, a model that is not there yet fails with kNotFound.
+  int idle_timeout_seconds = 30;
+  std::chrono::milliseconds retry_delay{1000};
+};
+
+// Returns the defaults, overridden by HF_ENDPOINT, HF_TOKEN and HF_HUB_DOWNLOAD_TIMEOUT.
+HubSettings ReadHubSettings();
+
+// Returns whether `name` has the form OWNER/NAME or OWNER/NAME/FILE.gguf.
+bool IsHubModelName(const std::string& name);
+
+// Returns the directory or GGUF file of a model under `models_directory`. If it is not there yet,
+// downloads it, resuming an earlier attempt and checking every file's hash. The directory appears
+// only when it is complete. Concurrent callers, in any process, wait for one download.
+Result<std::filesystem::path> FetchHubModel(const std::string& name,
+                                            const std::filesystem::path& models_directory,
+                                            const HubSettings& settings);
+
+// Fails with kDataCorrupt if FetchHubModel downloaded `files` and one has since changed or
+// vanished.
+Status CheckDownloadedFiles(std::span<const ModelFile> files);
+
+}  // namespace seqsplit

@@ -1,0 +1,32 @@
+#include "model/progress_bar.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <utility>
+
+namespace seqsplit {
+
+ProgressBar::ProgressBar(std::string label, uint64_t total_byte_count)
+    : label_(std::move(label)),
+      total_byte_count_(std::max<uint64_t>(total_byte_count, 1)),
+      is_terminal_(isatty(STDERR_FILENO) != 0) {}
+
+ProgressBar::~ProgressBar() {
+  if (is_terminal_ && shown_step_ >= 0) std::fputc('\n', stderr);
+}
+
+void ProgressBar::Update(uint64_t finished_byte_count) {
+  constexpr int kBarWidth = 16;
+  const double share = std::min(1.0, static_cast<double>(finished_byte_count) / total_byte_count_);
+  const int step = static_cast<int>(share * (is_terminal_ ? 1000 : 10));
+  if (std::exchange(shown_step_, step) == step) return;
+  const std::string line = fmt::format(
+      "{} [{:<{}}] {:.0f}/{:.0f} MB{}", label_, std::string(share * kBarWidth, '#'), kBarWidth,
+      finished_byte_count / 1e6, total_byte_count_ / 1e6, is_terminal_ ? '\r' : '\n');
+  std::fputs(line.c_str(), stderr);
+}
+
+}  // namespace seqsplit

@@ -9,7 +9,8 @@
 
 int main(int argument_count, char** arguments) {
   // Standard output carries only the results of a subcommand.
-  spdlog::set_default_logger(spdlog::stderr_color_mt(""));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
 
   CLI::App parser("One private language model, run across an office's own CPU machines",
                   "seqsplit");

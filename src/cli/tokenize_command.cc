@@ -4,13 +4,13 @@
 #include "base/file.h"
 #include "base/json_fields.h"
 #include "cli/command.h"
-#include "tokenizer/tokenizer.h"
+#include "model/model.h"
 
 namespace seqsplit {
 namespace {
 
 struct TokenizeOptions {
-  std::string model_name;
+  std::string model_name{kDefaultModelName};
   std::vector<std::string> paths{"/dev/stdin"};
   bool is_chat = false;
   bool prints_count = false;
@@ -29,7 +29,7 @@ Result<std::vector<TokenId>> EncodeChatJson(const Tokenizer& tokenizer, const st
 }
 
 Status RunTokenize(const TokenizeOptions& options) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const Tokenizer tokenizer, Tokenizer::Load(options.model_name));
+  SEQSPLIT_ASSIGN_OR_RETURN(const Tokenizer tokenizer, LoadTokenizer(options.model_name));
   for (const std::string& path : options.paths) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
     SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<TokenId> token_ids,
@@ -44,7 +44,9 @@ Status RunTokenize(const TokenizeOptions& options) {
 CommandAction DefineTokenize(CLI::App& parser) {
   const auto options = std::make_shared<TokenizeOptions>();
   parser.add_option("files", options->paths, "UTF-8 text files; default: standard input");
-  parser.add_option("--model", options->model_name, "Model directory")->required();
+  parser
+      .add_option("--model", options->model_name, "Hugging Face name, model directory or GGUF file")
+      ->capture_default_str();
   parser.add_flag("--chat", options->is_chat,
                   R"(Apply the chat template; each file is {"messages": [{"role", "content"}]})");
   parser.add_flag("--count", options->prints_count, "Print the token count instead of the IDs");

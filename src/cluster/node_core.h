@@ -57,8 +57,9 @@ class NodeCore {
 
   const Membership& GetMembership() const;
 
-  // Returns the registry's value for `key` as this node last learned it, with or without a lease.
-  std::optional<std::string> FindRegistryValue(const std::string& key) const;
+  // Returns the registry's entries as this node last learned them, with or without a lease.
+  std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
+      const std::string& key_prefix) const;
 
   // True if this node runs no task and serves no stream, so a draining node can exit.
   bool IsIdle() const;

@@ -4,6 +4,7 @@
 // that the cluster core and its simulator use it without linking the engine.
 
 #include <cstdint>
+#include <limits>
 #include <variant>
 #include <vector>
 
@@ -23,7 +24,8 @@ using TaskId = uint64_t;
 // The tokens at the positions are the header's prompt followed by `known_tokens`. A generating task
 // has range.end = prompt length + known token count and range.begin < range.end. It checks the
 // logits hash of each known token whose logits it computes, then decodes until a token has a
-// finish reason, and emits a kRows span for each further whole block.
+// finish reason. It emits `outputs` after its first token, and then a kRows span for each further
+// whole block, after the tokens in it.
 struct StartTask {
   TaskId task_id = 0;
   SharedHeader header;
@@ -43,6 +45,8 @@ struct ImportChunk {
   ContextSpan span;
   int layer = 0;
   SharedBytes bytes;
+  // Blocks from this position on come from other tokens, and are ignored too.
+  int usable_end = std::numeric_limits<int>::max();
 };
 
 struct SetTaskPriority {

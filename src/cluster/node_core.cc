@@ -1,0 +1,196 @@
+#include "cluster/node_core.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "base/overloaded.h"
+#include "cluster/replication.h"
+#include "cluster/session/gateway.h"
+#include "cluster/session/request_log.h"
+#include "cluster/session/scheduler.h"
+#include "cluster/session/worker.h"
+#include "cluster/view_json.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kRemovedNodePrefix = "removed/";
+
+}  // namespace
+
+struct NodeCore::Components {
+  Components(CoreSettings settings, StoreSnapshot snapshot, Instant now)
+      : core{.now = now},
+        planner(std::move(settings.planner)),
+        membership(core, std::move(settings.membership)),
+        replication(
+            core, membership.GetView(),
+            {.retention_period = settings.retention_period, .random_seed = settings.random_seed},
+            std::move(snapshot)),
+        session{core, membership.GetView(), planner, settings.default_deadline,
+                (settings.random_seed * 0x9e3779b97f4a7c15) >> 1},
+        scheduler(session),
+        worker(session),
+        gateway(session, replication) {
+    ApplyRemovals();
+  }
+
+  void HandleInput(Tick) {
+    membership.HandleTick();
+    replication.HandleTick();
+    worker.HandleTick();
+    membership.SetWorkerLoad(worker.GetLoad());
+    scheduler.HandleTick();
+    gateway.HandleTick();
+    request_log.EndOrphanedRequests(session.view);
+  }
+
+  void HandleInput(MessageReceived message) {
+    const wire::Envelope& envelope = message.envelope;
+    if (envelope.has_membership()) membership.HandleMessage(message.sender, envelope.membership());
+    if (!session.view.nodes.contains(message.sender)) return;
+    membership.NoteActivity(message.sender);
+    if (envelope.has_replication())
+      replication.HandleMessage(message.sender, envelope.replication());
+    if (envelope.has_session()) {
+      HandleSessionMessage(message.sender, envelope.session(), std::move(message.attachment));
+    }
+  }
+
+  void HandleSessionMessage(const NodeId& sender, const wire::SessionMessage& message,
+                            SharedBytes attachment) {
+    if (message.has_request_summary()) request_log.AddSummary(sender, message.request_summary());
+    if (message.has_holdings_query()) AnswerHoldingsQuery(sender, message.holdings_query());
+    scheduler.HandleMessage(sender, message);
+    gateway.HandleMessage(sender, message);
+    worker.HandleMessage(sender, message, std::move(attachment));
+  }
+
+  void AnswerHoldingsQuery(const NodeId& sender, const wire::HoldingsQuery& query) {
+    wire::HoldingsReply& reply = *session.AddMessage(sender).mutable_holdings_reply();
+    reply.set_query_id(query.query_id());
+    reply.set_is_gateway(gateway.HasJob(query.response_id()));
+    for (wire::SpanIdentity& span :
+         worker.GetCache().ListUsableSpans(DecodePlan(query.plan()), query.block_keys())) {
+      *reply.add_spans() = std::move(span);
+    }
+  }
+
+  void HandleInput(const ConnectionReset& reset) {
+    replication.HandleConnectionReset(reset.peer);
+    worker.HandleConnectionReset(reset.peer);
+  }
+
+  void HandleInput(CallStarted started) {
+    const CallId call_id = started.call_id;
+    std::visit(
+        Overloaded{
+            [&](GenerateCall& call) { gateway.HandleGenerateCall(call_id, std::move(call)); },
+            [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
+            [&](PrefillCall& call) { gateway.HandlePrefillCall(call_id, call); },
+            [&](ReadStatusCall&) { core.outbox.client_events.emplace_back(call_id, ReadStatus()); },
+            [&](auto&) { replication.HandleCall(call_id, started.call); }},
+        started.call);
+  }
+
+  void HandleInput(CallClosed closed) {
+    gateway.CloseCall(closed.call_id);
+    replication.CloseCall(closed.call_id);
+  }
+
+  void HandleInput(ExecutorEvent event) { worker.HandleExecutorEvent(std::move(event)); }
+  void HandleInput(StoreEvent event) { replication.HandleStoreEvent(std::move(event)); }
+  void HandleInput(MembershipInput input) { membership.HandleInput(std::move(input)); }
+
+  // A client that polls a background response restarts it if its gateway has died.
+  void ResumePolledResponses() {
+    std::vector<std::string> response_ids;
+    for (const auto& [call_id, event] : core.outbox.client_events) {
+      const auto* record = std::get_if<RecordRead>(&event);
+      if (record != nullptr && record->state == RecordState::kInProgress &&
+          record->header->is_background()) {
+        response_ids.push_back(record->header->response_id());
+      }
+    }
+    for (const std::string& response_id : response_ids) gateway.ResumeInBackground(response_id);
+  }
+
+  // Passes replication's events on until handling them causes no more.
+  void DispatchRecordEvents() {
+    gateway.FinishInput();
+    for (auto events = replication.TakeEvents(); !events.empty();
+         events = replication.TakeEvents()) {
+      for (RecordEvent& event : events) {
+        if (const auto* deleted = std::get_if<RecordDeleted>(&event)) {
+          worker.HandleRecordDeletion(deleted->response_id);
+        }
+        gateway.HandleRecordEvent(std::move(event));
+      }
+      gateway.FinishInput();
+    }
+  }
+
+  void ApplyRemovals() {
+    for (const auto& [key, value] :
+         replication.ListRegistryEntries(std::string(kRemovedNodePrefix))) {
+      membership.RemoveMember(key.substr(kRemovedNodePrefix.size()));
+    }
+  }
+
+  StatusRead ReadStatus() const {
+    const ClusterView& view = session.view;
+    const bool is_ready = replication.CanCommit() && view.IsReachable(view.scheduler) &&
+                          !session.GetSelf().is_draining;
+    nlohmann::json status = FormatViewJson(view);
+    status["is_ready"] = is_ready;
+    status["model_hash"] = session.GetModel().model_hash;
+    status["numerics_version"] = kNumericsVersion;
+    status["deadline_ms"] = session.default_deadline.count() / 1000;
+    status["accuracy_floor"] = planner.GetSettings().accuracy_floor;
+    status["storage"] = replication.DescribeStatus();
+    status["cache_bytes"] = worker.GetCache().CountBytes();
+    status["totals"] = request_log.FormatTotals();
+    status["requests"] = request_log.FormatRequests();
+    return {is_ready, status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+  }
+
+  CoreContext core;
+  Planner planner;
+  Membership membership;
+  Replication replication;
+  SessionContext session;
+  RequestLog request_log;
+  Scheduler scheduler;
+  Worker worker;
+  Gateway gateway;
+};
+
+NodeCore::NodeCore(CoreSettings settings, StoreSnapshot snapshot, Instant now)
+    : components_(std::make_unique<Components>(std::move(settings), std::move(snapshot), now)) {}
+
+NodeCore::~NodeCore() = default;
+
+Outbox NodeCore::HandleInput(CoreInput input, Instant now, int64_t unix_ms) {
+  components_->core.now = now;
+  components_->core.unix_ms = unix_ms;
+  std::visit([&](auto& value) { components_->HandleInput(std::move(value)); }, input);
+  components_->ApplyRemovals();
+  components_->ResumePolledResponses();
+  components_->DispatchRecordEvents();
+  return std::exchange(components_->core.outbox, {});
+}
+
+const Membership& NodeCore::GetMembership() const { return components_->membership; }
+
+std::vector<std::pair<std::string, std::string>> NodeCore::ListRegistryEntries(
+    const std::string& key_prefix) const {
+  return components_->replication.ListRegistryEntries(key_prefix);
+}
+
+bool NodeCore::IsIdle() const {
+  return components_->worker.IsIdle() && components_->gateway.IsIdle() &&
+         components_->replication.IsIdle();
+}
+
+}  // namespace seqsplit

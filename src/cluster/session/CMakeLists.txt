@@ -1,0 +1,8 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+set(test_sources ${sources})
+list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+target_sources(seqsplit_cluster PRIVATE ${sources})
+if(SEQSPLIT_BUILD_TESTS)
+  target_sources(cluster_test PRIVATE ${test_sources})
+endif()

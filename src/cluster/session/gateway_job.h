@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "cluster/session/job_progress.h"
+#include "cluster/session/session_context.h"
+
+namespace seqsplit {
+
+// Why a job cannot complete.
+struct JobFailure {
+  enum class Kind : uint8_t {
+    kLost,     // A node is unreachable or no longer has the job.
+    kRefused,  // A node did not grant its reservation.
+    kFailed,   // A task ended with an error, such as a logits hash mismatch.
+    kStalled,  // The nodes are reachable from the gateway, but make no progress.
+  };
+  Kind kind = Kind::kLost;
+  std::set<NodeId> nodes;
+  std::string cause;
+};
+
+// A job that is well behind its prediction.
+struct JobLateness {
+  Bottleneck bottleneck;
+  Duration projected_time{0};  // From now to its first token.
+};
+
+// The gateway's end of one placement: assigns its tasks, renews their leases and watches their
+// progress. Destroying it releases them.
+class GatewayJob {
+ public:
+  // `assignment` has every field except job_id and tasks.
+  GatewayJob(SessionContext& context, wire::JobAssignment assignment, wire::Placement placement);
+  ~GatewayJob();
+  GatewayJob(const GatewayJob&) = delete;
+  GatewayJob& operator=(const GatewayJob&) = delete;
+
+  // `token_count` is the number of tokens that the gateway has; missing ones are requested again.
+  void HandleReport(const NodeId& sender, const wire::JobReport& report, int token_count);
+  void HandleTick();
+  void SetStandby(const NodeId& standby);
+
+  std::optional<JobFailure> FindFailure() const;
+  std::optional<JobLateness> FindLateness() const;
+
+  uint64_t GetId() const { return assignment_.job_id(); }
+  const NodeId& GetOwner() const { return progress_.GetGeneratingTask().node(); }
+  const NodeId& GetStandby() const { return standby_; }
+  const JobProgress& GetProgress() const { return progress_; }
+  bool IsStandbyReady() const { return !standby_.empty() && ready_standby_ == standby_; }
+  bool IsGranted() const;
+  bool IsInPrefill() const;
+
+ private:
+  void SendAssignment(const NodeId& node);
+  void SendRenewal(const NodeId& node, std::optional<int> resend_from_token_index = {});
+  void SendRelease(const NodeId& node);
+  std::optional<JobFailure> FindStall() const;
+
+  SessionContext& context_;
+  wire::JobAssignment assignment_;
+  JobProgress progress_;
+  std::map<NodeId, bool> grants_;  // For each node that is not released, whether it has granted.
+  NodeId standby_;
+  NodeId ready_standby_;
+  std::optional<JobFailure> failure_;
+  Instant start_time_;
+  Instant next_renewal_time_;
+  Instant last_progress_time_;
+  int owner_token_count_ = 0;
+  // The generating task's remaining layers at recent renewals.
+  std::deque<std::pair<Instant, int>> layer_history_;
+};
+
+}  // namespace seqsplit

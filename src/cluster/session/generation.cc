@@ -1,0 +1,256 @@
+#include "cluster/session/generation.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "cluster/session/request_log.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
+constexpr Duration kMoveTimeout = std::chrono::seconds(20);
+// A resume that computes less than this goes ahead of admitted requests; a longer one queues.
+constexpr Duration kMaxUrgentResumeTime = std::chrono::milliseconds(500);
+constexpr size_t kMaxMismatchCount = 3;
+constexpr int kMaxHedgeCount = 2;
+
+bool CanTakeWork(const ClusterView& view, const NodeId& node) {
+  return view.IsReachable(node) && view.nodes.at(node).can_compute &&
+         !view.nodes.at(node).is_draining;
+}
+
+// Returns the node on another machine than the owner's with the most link rate for each session.
+NodeId SelectStandby(const ClusterView& view, const NodeId& owner) {
+  NodeId standby;
+  std::pair<bool, double> best_rank;
+  for (const auto& [node, state] : view.nodes) {
+    if (node == owner || !CanTakeWork(view, node)) continue;
+    const std::pair rank(state.machine_id != view.nodes.at(owner).machine_id,
+                         state.receive_bits_per_second / (1 + state.generating_session_count));
+    if (standby.empty() || rank > best_rank) std::tie(standby, best_rank) = std::pair(node, rank);
+  }
+  return standby;
+}
+
+}  // namespace
+
+Generation::Generation(SessionContext& context, SharedHeader header,
+                       std::vector<wire::Token> tokens, std::unique_ptr<GatewayJob> job,
+                       wire::RequestSummary& summary)
+    : context_(context),
+      header_(std::move(header)),
+      tokens_(std::move(tokens)),
+      block_keys_(*header_),
+      summary_(summary),
+      job_(std::move(job)),
+      retry_time_(context.GetTime()) {
+  for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
+  const wire::Plan& plan = header_->plan();
+  const std::string& model_hash = context_.GetModel().model_hash;
+  if (!IsFinished() &&
+      (plan.model_hash() != model_hash || plan.numerics_version() != kNumericsVersion)) {
+    error_ = MakeError(ErrorCode::kConflict,
+                       "the response was started with model {} at numerics version {}, and cannot "
+                       "be continued with model {} at version {}",
+                       plan.model_hash(), plan.numerics_version(), model_hash, kNumericsVersion)
+                 .error();
+  }
+  AdvanceState();
+}
+
+bool Generation::IsFinished() const {
+  return !tokens_.empty() && tokens_.back().finish_reason() != wire::FINISH_REASON_NONE;
+}
+
+void Generation::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
+  if (message.has_token_delivery()) {
+    HandleTokens(message.token_delivery());
+  } else if (message.has_job_report()) {
+    for (GatewayJob* job : {job_.get(), move_ ? move_->job.get() : nullptr}) {
+      if (job == nullptr || job->GetId() != message.job_report().job_id()) continue;
+      job->HandleReport(sender, message.job_report(), static_cast<int>(tokens_.size()));
+    }
+  } else if (message.has_holdings_reply() && search_) {
+    search_->HandleReply(sender, message.holdings_reply());
+  } else if (message.has_move_advice_for_gateway() && job_ &&
+             job_->GetId() == message.move_advice_for_gateway().job_id()) {
+    StartMove(message.move_advice_for_gateway().target(), "load");
+  }
+  AdvanceState();
+}
+
+void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
+  if (move_ && move_->job && move_->job->GetId() == delivery.job_id()) {
+    AdoptJob(std::move(move_->job), move_->reason);
+    move_.reset();
+  }
+  if (!job_ || job_->GetId() != delivery.job_id()) return;
+  for (const wire::Token& token : delivery.tokens()) {
+    if (token.index() == std::ssize(tokens_) && !IsFinished()) {
+      tokens_.push_back(token);
+      block_keys_.AppendToken(token.token_id());
+    } else if (token.index() >= 0 && token.index() < std::ssize(tokens_) &&
+               token.logits_hash() != tokens_[token.index()].logits_hash()) {
+      return HandleFailure({JobFailure::Kind::kFailed,
+                            {job_->GetOwner()},
+                            fmt::format("the logits hash of token {} differs", token.index())});
+    }
+  }
+}
+
+void Generation::HandleTick() {
+  if (job_) job_->HandleTick();
+  if (move_ && move_->job) move_->job->HandleTick();
+  AdvanceState();
+  if (job_) HedgeLateJob();
+}
+
+void Generation::AdvanceState() {
+  if (job_) SummarizeJob(*job_, summary_);
+  if (job_ && !IsFinished()) {
+    if (const std::optional<JobFailure> failure = job_->FindFailure()) HandleFailure(*failure);
+  }
+  if (IsFinished() || error_) {
+    job_.reset();
+    move_.reset();
+    search_.reset();
+    return;
+  }
+  if (search_ && search_->IsComplete()) FinishSearch();
+  if (job_ && move_) AdvanceMove();
+  if (job_ && !move_) MaintainStandby();
+  if (!job_ && !search_ && context_.GetTime() >= retry_time_) StartSearch({});
+}
+
+void Generation::HandleFailure(const JobFailure& failure) {
+  context_.AddLogEntry(LogEntry::Level::kWarning, "response {} needs a new placement: node {}: {}",
+                       header_->response_id(), fmt::join(failure.nodes, " and "), failure.cause);
+  const NodeId standby = job_->IsStandbyReady() ? job_->GetStandby() : NodeId();
+  job_.reset();
+  move_.reset();
+  search_.reset();
+  replacement_reason_ = "failure";
+  avoided_nodes_ = failure.kind == JobFailure::Kind::kLost ? std::set<NodeId>() : failure.nodes;
+  if (failure.kind == JobFailure::Kind::kFailed) {
+    mismatched_nodes_.insert(failure.nodes.begin(), failure.nodes.end());
+    const bool has_other_node = std::ranges::any_of(context_.view.nodes, [&](const auto& entry) {
+      return entry.second.can_compute && !mismatched_nodes_.contains(entry.first);
+    });
+    if (mismatched_nodes_.size() >= kMaxMismatchCount || !has_other_node) {
+      error_ = MakeError(ErrorCode::kDataCorrupt, "generation failed on nodes {}: {}",
+                         fmt::join(mismatched_nodes_, ", "), failure.cause)
+                   .error();
+      return;
+    }
+  }
+  if (failure.kind == JobFailure::Kind::kRefused) {
+    retry_time_ = context_.GetTime() + kRetryInterval;
+  } else {
+    StartSearch(standby);
+  }
+}
+
+void Generation::HedgeLateJob() {
+  if (hedge_count_ >= kMaxHedgeCount) return;
+  const std::optional<JobLateness> lateness = job_->FindLateness();
+  const Duration restart_time(job_->GetProgress().GetGeneratingTask().predicted_finish_us());
+  if (!lateness || lateness->projected_time < 2 * restart_time + std::chrono::seconds(1)) return;
+  ++hedge_count_;
+  HandleFailure({JobFailure::Kind::kStalled, lateness->bottleneck.nodes, "its task is late"});
+}
+
+void Generation::MaintainStandby() {
+  const ClusterView& view = context_.view;
+  if (!view.IsReachable(job_->GetOwner())) return;
+  if (!CanTakeWork(view, job_->GetStandby())) {
+    job_->SetStandby(SelectStandby(view, job_->GetOwner()));
+  }
+  if (!CanTakeWork(view, job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
+}
+
+void Generation::StartMove(const NodeId& target, std::string reason) {
+  if (move_ || job_->IsInPrefill() || target == job_->GetOwner() ||
+      !CanTakeWork(context_.view, target) || mismatched_nodes_.contains(target)) {
+    return;
+  }
+  move_ = {.target = target, .reason = std::move(reason), .start_time = context_.GetTime()};
+  job_->SetStandby(target);
+}
+
+void Generation::AdvanceMove() {
+  if (context_.GetTime() - move_->start_time > kMoveTimeout ||
+      !CanTakeWork(context_.view, move_->target) || (move_->job && move_->job->FindFailure())) {
+    move_.reset();
+    search_.reset();
+    retry_time_ = context_.GetTime() + kRetryInterval;
+  } else if (!move_->job && !search_ && job_->IsStandbyReady() &&
+             context_.GetTime() >= retry_time_) {
+    StartSearch(move_->target);
+  }
+}
+
+void Generation::StartSearch(const NodeId& sufficient_node) {
+  std::set<NodeId> ignored_nodes = avoided_nodes_;
+  // After a second mismatch any cached span may be the cause, so everything is recomputed.
+  for (const auto& [node, state] : context_.view.nodes) {
+    if (mismatched_nodes_.size() > 1 || mismatched_nodes_.contains(node)) {
+      ignored_nodes.insert(node);
+    }
+  }
+  search_.emplace(context_, *header_, block_keys_.GetKeys(), sufficient_node,
+                  std::move(ignored_nodes));
+}
+
+void Generation::FinishSearch() {
+  has_other_gateway_ = search_->HasOtherGateway();
+  auto job = PlaceResponse(search_->GetHoldings(),
+                           move_ ? std::optional(move_->target) : std::optional<NodeId>());
+  search_.reset();
+  avoided_nodes_.clear();
+  if (!job) {
+    retry_time_ = context_.GetTime() + kRetryInterval;
+  } else if (move_) {
+    move_->job = *std::move(job);
+  } else {
+    AdoptJob(*std::move(job), replacement_reason_);
+  }
+}
+
+Result<std::unique_ptr<GatewayJob>> Generation::PlaceResponse(
+    const HoldingSet& holdings, std::optional<NodeId> required_owner) {
+  const int prompt_token_count = header_->prompt_tokens_size();
+  PlacementRequest request{.plan = DecodePlan(header_->plan()),
+                           .token_count = prompt_token_count + static_cast<int>(tokens_.size()),
+                           .max_token_count = prompt_token_count + header_->sampling().max_tokens(),
+                           .holdings = holdings.ListHoldings(),
+                           .excluded_nodes = avoided_nodes_,
+                           .required_owner = std::move(required_owner)};
+  request.excluded_nodes.insert(mismatched_nodes_.begin(), mismatched_nodes_.end());
+  // Recovery work runs ahead of every admitted prefill, so their backlog does not delay it.
+  ClusterView view = context_.view;
+  for (auto& [node, state] : view.nodes) state.prefill_backlog = {};
+  SEQSPLIT_ASSIGN_OR_RETURN(Placement placement, context_.planner.PlaceResponse(view, request));
+
+  wire::JobAssignment assignment;
+  if (replacement_reason_ == "resume" && !move_ &&
+      placement.tasks.back().predicted_finish_time > kMaxUrgentResumeTime) {
+    SEQSPLIT_ASSIGN_OR_RETURN(placement, context_.planner.PlaceResponse(context_.view, request));
+    assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
+  }
+  *assignment.mutable_header() = *header_;
+  assignment.mutable_known_tokens()->Add(tokens_.begin(), tokens_.end());
+  assignment.set_admission_order(context_.core.unix_ms);
+  return std::make_unique<GatewayJob>(context_, std::move(assignment),
+                                      holdings.EncodePlacement(placement));
+}
+
+void Generation::AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason) {
+  job_ = std::move(job);
+  SummarizeReplacement(*job_, reason, static_cast<int>(tokens_.size()), summary_);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/session/gateway_job.h"
+#include "cluster/session/holdings_search.h"
+#include "cluster/session/span_identity.h"
+
+namespace seqsplit {
+
+// Keeps a response with a fixed plan generating until its last token. Whenever it has no working
+// job, it finds the cached spans and places the response again. That one procedure is the takeover
+// by a standby, the rebuild of lost slices, the resume through a new gateway and the session move.
+class Generation {
+ public:
+  // `job` is null on a resume. `summary` is updated in place and must outlive this object.
+  Generation(SessionContext& context, SharedHeader header, std::vector<wire::Token> tokens,
+             std::unique_ptr<GatewayJob> job, wire::RequestSummary& summary);
+
+  void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
+  void HandleTick();
+
+  const std::vector<wire::Token>& GetTokens() const { return tokens_; }
+  bool IsFinished() const;
+  bool HasJob() const { return job_ != nullptr; }
+
+  // Set once generation has stopped for good without its last token.
+  const std::optional<Error>& GetError() const { return error_; }
+
+  // True if another gateway was generating this response when this one looked for its spans.
+  bool HasOtherGateway() const { return has_other_gateway_; }
+
+ private:
+  struct Move {
+    NodeId target;
+    std::string reason;
+    Instant start_time;
+    std::unique_ptr<GatewayJob> job;  // Runs beside the old job until its first token.
+  };
+
+  void HandleTokens(const wire::TokenDelivery& delivery);
+  void AdvanceState();
+  void HandleFailure(const JobFailure& failure);
+  void HedgeLateJob();
+  void MaintainStandby();
+  void StartMove(const NodeId& target, std::string reason);
+  void AdvanceMove();
+  void AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason);
+  void StartSearch(const NodeId& sufficient_node);
+  void FinishSearch();
+  Result<std::unique_ptr<GatewayJob>> PlaceResponse(const HoldingSet& holdings,
+                                                    std::optional<NodeId> required_owner);
+
+  SessionContext& context_;
+  SharedHeader header_;
+  std::vector<wire::Token> tokens_;
+  BlockKeyChain block_keys_;
+  wire::RequestSummary& summary_;
+  std::unique_ptr<GatewayJob> job_;
+  std::optional<HoldingsSearch> search_;
+  std::optional<Move> move_;
+  std::string replacement_reason_ = "resume";
+  std::set<NodeId> avoided_nodes_;  // Left out of the next placement, if one exists without them.
+  std::set<NodeId> mismatched_nodes_;  // A task failed on them; never used for this response again.
+  Instant retry_time_;
+  int hedge_count_ = 0;
+  bool has_other_gateway_ = false;
+  std::optional<Error> error_;
+};
+
+}  // namespace seqsplit

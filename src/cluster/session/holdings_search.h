@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "cluster/session/holding_set.h"
+#include "cluster/session/session_context.h"
+
+namespace seqsplit {
+
+// Asks every reachable node which of a response's spans it holds.
+class HoldingsSearch {
+ public:
+  // The search ends as soon as `sufficient_node`, if not empty, reports spans. The spans of
+  // `ignored_nodes` are left out.
+  HoldingsSearch(SessionContext& context, const wire::ResponseHeader& header,
+                 const std::string& block_keys, NodeId sufficient_node,
+                 std::set<NodeId> ignored_nodes);
+
+  void HandleReply(const NodeId& sender, const wire::HoldingsReply& reply);
+
+  // True once every node has replied or become unreachable, or after a timeout.
+  bool IsComplete() const;
+
+  const HoldingSet& GetHoldings() const { return holdings_; }
+
+  // True if another node is generating the response for a client of its own.
+  bool HasOtherGateway() const { return has_other_gateway_; }
+
+ private:
+  SessionContext& context_;
+  uint64_t query_id_;
+  Instant start_time_;
+  NodeId sufficient_node_;
+  std::set<NodeId> ignored_nodes_;
+  std::set<NodeId> pending_nodes_;
+  HoldingSet holdings_;
+  bool has_other_gateway_ = false;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,126 @@
+#include "cluster/session/job_progress.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plan/record.h"
+
+namespace seqsplit {
+namespace {
+
+// One end of a late link is blamed alone if the other end's measured rate is this many times
+// higher.
+constexpr double kSlowEndRateRatio = 10;
+
+Bottleneck BlameLink(const ClusterView& view, const NodeId& source, const NodeId& consumer) {
+  if (view.nodes.contains(source) && view.nodes.contains(consumer)) {
+    const double send_rate = view.nodes.at(source).send_bits_per_second;
+    const double receive_rate = view.nodes.at(consumer).receive_bits_per_second;
+    if (send_rate * kSlowEndRateRatio < receive_rate) return {true, {source}};
+    if (receive_rate * kSlowEndRateRatio < send_rate) return {true, {consumer}};
+  }
+  return {true, {source, consumer}};
+}
+
+}  // namespace
+
+JobProgress::JobProgress(wire::Placement placement, int layer_count)
+    : placement_(std::move(placement)), layer_count_(layer_count) {}
+
+const wire::TaskProgress& JobProgress::GetTaskProgress(const wire::PlacedTask& task) const {
+  if (const auto report = reports_.find(task.node()); report != reports_.end()) {
+    for (const wire::TaskProgress& progress : report->second.tasks()) {
+      if (progress.range().begin() == task.range().begin()) return progress;
+    }
+  }
+  return wire::TaskProgress::default_instance();
+}
+
+int JobProgress::CountRemainingLayers(const wire::PlacedTask& task) const {
+  return layer_count_ - GetTaskProgress(task).completed_layer_count();
+}
+
+int JobProgress::CountSteps() const {
+  int step_count = 0;
+  for (const auto& [node, report] : reports_) {
+    for (const auto& task : report.tasks()) step_count += task.completed_layer_count();
+    for (const auto& span : report.spans()) step_count += span.layer_count();
+  }
+  return step_count;
+}
+
+const wire::SpanProgress* JobProgress::FindSpanProgress(const NodeId& node, int kind,
+                                                        const wire::TokenRange& range) const {
+  const auto report = reports_.find(node);
+  if (report == reports_.end()) return nullptr;
+  for (const wire::SpanProgress& span : report->second.spans()) {
+    if (span.kind() == kind && DecodeRange(span.range()) == DecodeRange(range)) return &span;
+  }
+  return nullptr;
+}
+
+std::set<NodeId> JobProgress::ListRequiredNodes() const {
+  std::set<NodeId> nodes = {GetGeneratingTask().node()};
+  if (CountRemainingLayers(GetGeneratingTask()) == 0) return nodes;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    if (CountRemainingLayers(task) == 0) continue;
+    nodes.insert(task.node());
+    for (const wire::TaskInput& input : task.inputs()) {
+      const auto* span = FindSpanProgress(task.node(), input.span().kind(), input.span().range());
+      if (span == nullptr || span->layer_count() < layer_count_) nodes.insert(input.source());
+    }
+  }
+  return nodes;
+}
+
+// Returns the input that is furthest behind, if the task is within a layer of running out of it.
+const wire::SpanProgress* JobProgress::FindAwaitedInput(const wire::PlacedTask& task) const {
+  const wire::SpanProgress* awaited = nullptr;
+  int fewest_layer_count =
+      std::min(layer_count_, GetTaskProgress(task).completed_layer_count() + 2);
+  for (const wire::TaskInput& input : task.inputs()) {
+    const auto* span = FindSpanProgress(task.node(), input.span().kind(), input.span().range());
+    if (span != nullptr && span->layer_count() < fewest_layer_count) {
+      awaited = span;
+      fewest_layer_count = span->layer_count();
+    }
+  }
+  return awaited;
+}
+
+Bottleneck JobProgress::FindBottleneck(const ClusterView& view) const {
+  NodeId node = GetGeneratingTask().node();
+  const wire::SpanProgress* awaited = FindAwaitedInput(GetGeneratingTask());
+  // Each step moves to a relay or to an earlier task, and routes have no cycles.
+  const int step_limit = placement_.tasks_size() * placement_.tasks_size();
+  for (int step = 0; awaited != nullptr && step < step_limit; ++step) {
+    const NodeId source = awaited->source();
+    const auto producer = std::ranges::find_if(placement_.tasks(), [&](const auto& task) {
+      return task.node() == source &&
+             DecodeRange(task.range()).Contains(DecodeRange(awaited->range()));
+    });
+    const auto* at_source = FindSpanProgress(source, awaited->kind(), awaited->range());
+    // A source that does not report the span has finished it, or held it from the start.
+    if (at_source == nullptr || at_source->layer_count() == layer_count_ ||
+        at_source->layer_count() > awaited->layer_count() + 2) {
+      return BlameLink(view, source, node);
+    }
+    node = source;
+    awaited = producer == placement_.tasks().end() ? at_source : FindAwaitedInput(*producer);
+  }
+  return {false, {node}};
+}
+
+Duration JobProgress::ProjectComputeTime() const {
+  int64_t longest_us = 0;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    const wire::TaskProgress& progress = GetTaskProgress(task);
+    const int64_t layer_us = progress.completed_layer_count() > 0
+                                 ? progress.compute_us() / progress.completed_layer_count()
+                                 : task.predicted_compute_us() / layer_count_;
+    longest_us = std::max(longest_us, layer_us * CountRemainingLayers(task));
+  }
+  return Duration(longest_us);
+}
+
+}  // namespace seqsplit

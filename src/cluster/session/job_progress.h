@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/session.pb.h"
+#include "cluster/view.h"
+
+namespace seqsplit {
+
+// What holds back the generating task of a placement.
+struct Bottleneck {
+  bool is_link = false;
+  // The node whose CPU is the limit; or the slow end of a link, or both ends if that is not known.
+  std::set<NodeId> nodes;
+};
+
+// The latest reports of a placement's nodes.
+class JobProgress {
+ public:
+  JobProgress(wire::Placement placement, int layer_count);
+
+  void SetReport(const NodeId& node, const wire::JobReport& report) { reports_[node] = report; }
+
+  const wire::Placement& GetPlacement() const { return placement_; }
+  const wire::PlacedTask& GetGeneratingTask() const { return *placement_.tasks().rbegin(); }
+
+  const wire::TaskProgress& GetTaskProgress(const wire::PlacedTask& task) const;
+  int CountRemainingLayers(const wire::PlacedTask& task) const;
+
+  // Returns the sum of all reported layer counts, which grows whenever any work completes.
+  int CountSteps() const;
+
+  // Returns the nodes that have an unfinished task, or that one still expects chunks from.
+  std::set<NodeId> ListRequiredNodes() const;
+
+  // Follows the chain of missing chunks back from the generating task.
+  Bottleneck FindBottleneck(const ClusterView& view) const;
+
+  // Returns the longest remaining compute time of a task, at the rate that it has had so far.
+  Duration ProjectComputeTime() const;
+
+ private:
+  const wire::SpanProgress* FindSpanProgress(const NodeId& node, int kind,
+                                             const wire::TokenRange& range) const;
+  const wire::SpanProgress* FindAwaitedInput(const wire::PlacedTask& task) const;
+
+  wire::Placement placement_;
+  int layer_count_;
+  std::map<NodeId, wire::JobReport> reports_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,175 @@
+#include "cluster/session/scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/session/session_balance.h"
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A proposal is added to the view for this long. After that, heartbeats include its reservations.
+constexpr Duration kReportDelay = milliseconds(250);
+constexpr Duration kReplyLifetime = std::chrono::seconds(2);
+constexpr Duration kUnlimitedDeadline = std::chrono::hours(1);
+constexpr Duration kActivePrincipalLifetime = std::chrono::minutes(10);
+constexpr Duration kBalancingInterval = milliseconds(250);
+// Neither end of a move takes part in another until its load reports include the first.
+constexpr Duration kMoveInterval = milliseconds(1500);
+
+Instant GetPrefillEndTime(Instant start_time, const wire::PlanReply& reply) {
+  return start_time + Duration(reply.proposal().predicted_first_token_us());
+}
+
+}  // namespace
+
+void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
+  if (message.has_plan_request()) HandlePlanRequest(sender, message.plan_request());
+  if (message.has_cache_update()) directory_.ApplyUpdate(sender, message.cache_update());
+}
+
+void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest& request) {
+  for (const RecentProposal& recent : recent_proposals_) {
+    if (recent.gateway == gateway && recent.reply.request_id() == request.request_id()) {
+      *context_.AddMessage(gateway).mutable_plan_reply() = recent.reply;
+      return;
+    }
+  }
+  const Instant now = context_.GetTime();
+  last_request_times_[request.principal()] = now;
+  const ClusterView view = PredictView(request);
+  auto proposal = ProposePlan(view, request);
+
+  wire::PlanReply& reply = *context_.AddMessage(gateway).mutable_plan_reply();
+  reply.set_request_id(request.request_id());
+  if (!proposal) {
+    wire::PlanReply::Refusal& refusal = *reply.mutable_refusal();
+    refusal.set_error_code(static_cast<int>(proposal.error().error.code));
+    refusal.set_message(proposal.error().error.message);
+    refusal.set_retry_after_us(proposal.error().retry_after.count());
+    return;
+  }
+  *reply.mutable_proposal() = *std::move(proposal);
+  RecentProposal recent{gateway, request.principal(),         request.work_class(), now,
+                        reply,   request.prompt_token_count()};
+  for (const wire::PlacedTask& task : reply.proposal().placement().tasks()) {
+    const Instant start_time = now + view.nodes.at(task.node()).prefill_backlog;
+    recent.backlog_end_times.try_emplace(task.node(), start_time).first->second +=
+        Duration(task.predicted_compute_us());
+  }
+  recent_proposals_.push_back(std::move(recent));
+}
+
+// Returns the view with the reservations that heartbeats do not report: those of proposals that
+// are too recent, and those of work that yields to requests with the default deadline.
+ClusterView Scheduler::PredictView(const wire::PlanRequest& request) const {
+  const Instant now = context_.GetTime();
+  ClusterView view = context_.view;
+  for (const RecentProposal& recent : recent_proposals_) {
+    const bool is_unreported = now - recent.time < kReportDelay;
+    const bool is_ahead = recent.work_class <= request.work_class() &&
+                          (is_unreported || recent.work_class > wire::WORK_CLASS_DEADLINE);
+    for (const wire::PlacedTask& task : recent.reply.proposal().placement().tasks()) {
+      if (!view.nodes.contains(task.node())) continue;
+      NodeView& node = view.nodes.at(task.node());
+      if (is_ahead) {
+        node.prefill_backlog =
+            std::max(node.prefill_backlog, recent.backlog_end_times.at(task.node()) - now);
+      }
+      if (!is_unreported) continue;
+      node.memory_reserved_bytes += task.memory_bytes();
+      if (task.generates()) {
+        ++node.generating_session_count;
+        node.generating_context_token_count += recent.context_token_count;
+      }
+    }
+  }
+  for (const wire::PlacedTask& task : request.replaced_tasks()) {
+    if (!view.nodes.contains(task.node())) continue;
+    Duration& backlog = view.nodes.at(task.node()).prefill_backlog;
+    backlog = std::max(Duration(), backlog - Duration(task.predicted_compute_us()));
+  }
+  return view;
+}
+
+std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
+    const ClusterView& view, const wire::PlanRequest& request) {
+  NewRequest new_request{
+      .prompt_token_count = request.prompt_token_count(),
+      .max_answer_token_count = request.max_answer_token_count(),
+      .deadline = request.is_admitted() ? kUnlimitedDeadline : Duration(request.deadline_us()),
+      .excluded_nodes = {request.excluded_nodes().begin(), request.excluded_nodes().end()}};
+  const std::vector<SpanDirectory::Match> matches =
+      directory_.FindMatches(view, request.block_keys(), new_request.excluded_nodes);
+  for (const SpanDirectory::Match& match : matches) {
+    new_request.reusable.push_back({match.plan, match.holdings.ListHoldings()});
+  }
+  const auto proposal = context_.planner.ProposePlan(view, new_request);
+  if (!proposal) return std::unexpected(proposal.error());
+  if (ExceedsFairShare(request, *proposal)) {
+    return std::unexpected(
+        Refusal{{ErrorCode::kBusy, "the cluster is busy, and this key has requests in progress"},
+                proposal->placement.tasks.back().predicted_compute_time});
+  }
+
+  // The proposal does not name the match that it reuses, so all of them are checked against it.
+  HoldingSet holdings(proposal->plan, request.block_keys());
+  for (const SpanDirectory::Match& match : matches) holdings.AddSpans(match.holdings);
+  last_admission_order_ = std::max(last_admission_order_ + 1, context_.core.unix_ms);
+  wire::PlanReply::Proposal encoded;
+  *encoded.mutable_plan() = EncodePlan(proposal->plan);
+  *encoded.mutable_placement() = holdings.EncodePlacement(proposal->placement);
+  encoded.set_calibrated_accuracy(proposal->calibrated_accuracy);
+  encoded.set_cached_token_count(proposal->cached_token_count);
+  encoded.set_predicted_first_token_us(proposal->predicted_first_token_time.count());
+  encoded.set_admission_order(last_admission_order_);
+  return encoded;
+}
+
+// While other people are active, a key with a prefill in progress must leave enough of the
+// deadline for one more request of the same size.
+bool Scheduler::ExceedsFairShare(const wire::PlanRequest& request, const Proposal& proposal) const {
+  if (request.is_admitted() || request.work_class() != wire::WORK_CLASS_DEADLINE ||
+      last_request_times_.size() < 2) {
+    return false;
+  }
+  const bool has_prefill = std::ranges::any_of(recent_proposals_, [&](const auto& recent) {
+    return recent.principal == request.principal() && recent.work_class == request.work_class() &&
+           GetPrefillEndTime(recent.time, recent.reply) > context_.GetTime();
+  });
+  const Duration compute_time =
+      std::ranges::max(proposal.placement.tasks, {}, &PlacedTask::predicted_compute_time)
+          .predicted_compute_time;
+  return has_prefill &&
+         proposal.predicted_first_token_time + compute_time * 3 / 2 > context_.default_deadline;
+}
+
+void Scheduler::HandleTick() {
+  const Instant now = context_.GetTime();
+  if (now < next_balancing_time_) return;
+  next_balancing_time_ = now + kBalancingInterval;
+  std::erase_if(recent_proposals_, [&](const RecentProposal& recent) {
+    return now >
+           std::max(recent.time + kReplyLifetime, GetPrefillEndTime(recent.time, recent.reply));
+  });
+  std::erase_if(last_request_times_,
+                [&](const auto& entry) { return now - entry.second > kActivePrincipalLifetime; });
+  std::erase_if(last_move_times_,
+                [&](const auto& entry) { return now - entry.second > kMoveInterval; });
+  directory_.RemoveFormerMembers(context_.view);
+  if (context_.view.scheduler == context_.view.self) BalanceSessions();
+}
+
+void Scheduler::BalanceSessions() {
+  std::set<NodeId> moving_nodes;
+  for (const auto& [node, time] : last_move_times_) moving_nodes.insert(node);
+  const std::optional<SessionMove> move =
+      FindSessionMove(context_.view, context_.planner, moving_nodes);
+  if (!move) return;
+  last_move_times_[move->source] = last_move_times_[move->target] = context_.GetTime();
+  context_.AddMessage(move->source).mutable_move_advice_for_owner()->set_target(move->target);
+}
+
+}  // namespace seqsplit

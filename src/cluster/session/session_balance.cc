@@ -1,0 +1,59 @@
+#include "cluster/session/session_balance.h"
+
+namespace seqsplit {
+namespace {
+
+// Decode gets a third of a node's time during a prefill, so a faster step still gives 10 tokens/s.
+constexpr Duration kMinBalancedStepTime = std::chrono::milliseconds(33);
+// A session is tens of megabytes, which a slower link would take too long to copy.
+constexpr double kMinMoveBitsPerSecond = 60e6;
+
+Duration PredictStepTime(const Planner& planner, const NodeView& node, int added_session_count,
+                         int64_t session_token_count) {
+  const int session_count = node.generating_session_count + added_session_count;
+  if (session_count == 0) return {};
+  return planner.PredictDecodeStepTime(
+      node, session_count,
+      node.generating_context_token_count + added_session_count * session_token_count);
+}
+
+}  // namespace
+
+std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
+                                           const std::set<NodeId>& excluded_nodes) {
+  const auto is_eligible = [&](const NodeId& node, const NodeView& state) {
+    return state.is_reachable && state.can_compute && !state.is_draining &&
+           !excluded_nodes.contains(node);
+  };
+  NodeId source;
+  Duration source_step_time = kMinBalancedStepTime;
+  for (const auto& [node, state] : view.nodes) {
+    if (!is_eligible(node, state) || state.send_bits_per_second < kMinMoveBitsPerSecond) continue;
+    if (const Duration time = PredictStepTime(planner, state, 0, 0); time > source_step_time) {
+      source = node;
+      source_step_time = time;
+    }
+  }
+  if (source.empty()) return std::nullopt;
+
+  const NodeView& source_state = view.nodes.at(source);
+  const int64_t token_count =
+      source_state.generating_context_token_count / source_state.generating_session_count;
+  std::optional<SessionMove> move;
+  // The margin keeps measurement noise from moving a session back and forth.
+  Duration best_step_time = source_step_time * 3 / 4;
+  for (const auto& [node, state] : view.nodes) {
+    if (node == source || !is_eligible(node, state) ||
+        state.receive_bits_per_second < kMinMoveBitsPerSecond) {
+      continue;
+    }
+    if (const Duration time = PredictStepTime(planner, state, 1, token_count);
+        time < best_step_time) {
+      move = {source, node};
+      best_step_time = time;
+    }
+  }
+  return move;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <utility>
+
+#include "cluster/outbox.h"
+#include "cluster/planner.h"
+#include "cluster/view.h"
+
+namespace seqsplit {
+
+// What the gateway, scheduler and worker of one node share. NodeCore owns it and its referents.
+struct SessionContext {
+  CoreContext& core;
+  const ClusterView& view;
+  const Planner& planner;
+  Duration default_deadline;
+  // Starts at a random value, so that a restarted node does not repeat an ID.
+  uint64_t last_id;
+
+  Instant GetTime() const { return core.now; }
+  const ModelShape& GetModel() const { return planner.GetSettings().model; }
+  const NodeView& GetSelf() const { return view.nodes.at(view.self); }
+  uint64_t CreateId() { return ++last_id; }
+
+  // Queues an empty control message. The reference is valid until the next message is queued.
+  wire::SessionMessage& AddMessage(const NodeId& destination) {
+    core.outbox.messages.push_back({.destination = destination});
+    return *core.outbox.messages.back().envelope.mutable_session();
+  }
+
+  // Queues `message` for every reachable node, this one included.
+  void BroadcastMessage(const wire::SessionMessage& message) {
+    for (const auto& [node, state] : view.nodes) {
+      if (state.is_reachable) AddMessage(node) = message;
+    }
+  }
+
+  template <typename... Arguments>
+  void AddLogEntry(LogEntry::Level level, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) {
+    core.outbox.log_entries.push_back(
+        {level, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+};
+
+}  // namespace seqsplit

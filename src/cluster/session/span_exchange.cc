@@ -1,0 +1,147 @@
+#include "cluster/session/span_exchange.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kRenewalInterval = std::chrono::milliseconds(500);
+constexpr Duration kSubscriptionLifetime = std::chrono::seconds(5);
+
+uint64_t ComputeChecksum(const std::string& bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+}  // namespace
+
+SpanExchange::FetchHandle SpanExchange::StartFetch(Fetch fetch) {
+  for (const Subscription& subscription : subscriptions_) {
+    FetchHandle active = subscription.fetch.lock();
+    if (active && active->span == fetch.span && active->source == fetch.source &&
+        active->is_background == fetch.is_background) {
+      return active;
+    }
+  }
+  FetchHandle handle = std::make_shared<const Fetch>(std::move(fetch));
+  if (handle->source != context_.view.self && !cache_.IsComplete(*handle->span)) {
+    subscriptions_.push_back(
+        {.fetch = handle, .source = handle->source, .id = context_.CreateId()});
+    SendSubscription(subscriptions_.back(), *handle);
+  }
+  return handle;
+}
+
+void SpanExchange::SendSubscription(Subscription& subscription, const Fetch& fetch) {
+  subscription.renewal_time = context_.GetTime() + kRenewalInterval;
+  wire::SpanSubscription& message = *context_.AddMessage(fetch.source).mutable_span_subscription();
+  message.set_subscription_id(subscription.id);
+  message.set_name(fetch.span->name);
+  message.set_first_layer(static_cast<int>(fetch.span->chunks.size()));
+  message.set_is_background(fetch.is_background);
+}
+
+void SpanExchange::SendUnsubscription(const Subscription& subscription) {
+  context_.AddMessage(subscription.source)
+      .mutable_span_unsubscription()
+      ->set_subscription_id(subscription.id);
+}
+
+void SpanExchange::RestartSubscriptions(const NodeId& source) {
+  for (Subscription& subscription : subscriptions_) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    if (!fetch || subscription.source != source) continue;
+    SendUnsubscription(subscription);
+    subscription.id = context_.CreateId();
+    SendSubscription(subscription, *fetch);
+  }
+}
+
+bool SpanExchange::AddChunk(const std::string& name, int layer, SharedBytes bytes) {
+  if (!cache_.AppendChunk(name, layer, std::move(bytes))) return false;
+  for (auto& [key, subscriber] : subscribers_) {
+    if (subscriber.name == name) SendChunks(key.first, subscriber);
+  }
+  return true;
+}
+
+bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk,
+                               SharedBytes bytes) {
+  if (!bytes || ComputeChecksum(*bytes) != chunk.checksum()) {
+    context_.AddLogEntry(LogEntry::Level::kWarning,
+                         "a chunk of layer {} from node {} has a wrong checksum", chunk.layer(),
+                         sender);
+    RestartSubscriptions(sender);
+    return false;
+  }
+  return AddChunk(chunk.name(), chunk.layer(), std::move(bytes));
+}
+
+void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
+  const SpanPin span = cache_.FindSpan(subscriber.name);
+  for (; span && subscriber.next_layer < std::ssize(span->chunks); ++subscriber.next_layer) {
+    OutgoingMessage message{.destination = peer,
+                            .lane = subscriber.lane,
+                            .attachment = span->chunks[subscriber.next_layer],
+                            .transfer_id = subscriber.transfer_id};
+    wire::SpanChunk& chunk = *message.envelope.mutable_session()->mutable_span_chunk();
+    chunk.set_name(subscriber.name);
+    chunk.set_layer(subscriber.next_layer);
+    chunk.set_checksum(ComputeChecksum(*message.attachment));
+    context_.core.outbox.messages.push_back(std::move(message));
+  }
+}
+
+void SpanExchange::HandleSubscription(const NodeId& sender,
+                                      const wire::SpanSubscription& subscription) {
+  const auto [entry, is_new] = subscribers_.try_emplace({sender, subscription.subscription_id()});
+  Subscriber& subscriber = entry->second;
+  if (is_new) {
+    subscriber = {.name = subscription.name(),
+                  .lane = subscription.is_background() ? Lane::kBackground : Lane::kBulk,
+                  .transfer_id = context_.CreateId()};
+  }
+  subscriber.next_layer = std::max(subscriber.next_layer, subscription.first_layer());
+  subscriber.expiry_time = context_.GetTime() + kSubscriptionLifetime;
+  SendChunks(sender, subscriber);
+}
+
+template <typename Predicate>
+void SpanExchange::RemoveSubscribers(Predicate should_remove) {
+  std::erase_if(subscribers_, [&](const auto& entry) {
+    if (!should_remove(entry.first, entry.second)) return false;
+    context_.core.outbox.cancelled_transfers.push_back(entry.second.transfer_id);
+    return true;
+  });
+}
+
+void SpanExchange::HandleUnsubscription(const NodeId& sender,
+                                        const wire::SpanUnsubscription& unsubscription) {
+  const std::pair removed_key(sender, unsubscription.subscription_id());
+  RemoveSubscribers([&](const auto& key, const Subscriber&) { return key == removed_key; });
+}
+
+void SpanExchange::HandleConnectionReset(const NodeId& peer) {
+  RemoveSubscribers([&](const auto& key, const Subscriber&) { return key.first == peer; });
+  RestartSubscriptions(peer);
+}
+
+void SpanExchange::HandleTick() {
+  const Instant now = context_.GetTime();
+  RemoveSubscribers(
+      [&](const auto&, const Subscriber& subscriber) { return now > subscriber.expiry_time; });
+  std::erase_if(subscriptions_, [&](const Subscription& subscription) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    if (fetch && !cache_.IsComplete(*fetch->span)) return false;
+    SendUnsubscription(subscription);
+    return true;
+  });
+  for (Subscription& subscription : subscriptions_) {
+    if (now >= subscription.renewal_time) {
+      SendSubscription(subscription, *subscription.fetch.lock());
+    }
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,54 @@
+#pragma once
+
+// Content addresses of spans. A span's bytes are determined by its kind and range, by the model,
+// numerics, compression and slice boundaries before it (its layout key), and by all tokens up to
+// its end (its block keys). Block keys include the principal, so no two people share a span.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/session.pb.h"
+#include "plan/context.h"
+
+namespace seqsplit {
+
+inline constexpr size_t kKeyByteCount = 16;
+
+// A hash chain over tokens, with one key for each whole block.
+class BlockKeyChain {
+ public:
+  explicit BlockKeyChain(const wire::ResponseHeader& header);
+
+  void AppendToken(TokenId token);
+
+  // Returns the concatenated keys.
+  const std::string& GetKeys() const { return keys_; }
+
+  // Returns a key that all questions on one document share: that of the first block.
+  std::string GetDocumentKey() const { return keys_.substr(0, kKeyByteCount); }
+
+ private:
+  std::string previous_key_;
+  std::vector<TokenId> partial_block_;
+  std::string keys_;
+};
+
+// Returns the identity of `span` under `plan`. `block_keys` covers the span.
+wire::SpanIdentity IdentifySpan(const Plan& plan, std::string_view block_keys,
+                                const ContextSpan& span);
+
+ContextSpan DecodeSpan(const wire::SpanIdentity& identity);
+
+// Returns the hash under which caches hold the span.
+std::string ComputeSpanName(const wire::SpanIdentity& identity);
+
+// Returns the position up to which the span was computed from the tokens of `block_keys`: its begin
+// if no block was, or if `identity` is malformed.
+int FindMatchingEnd(const wire::SpanIdentity& identity, std::string_view block_keys);
+
+// Returns FindMatchingEnd if the span also fits `plan`, and otherwise its begin.
+int FindUsableEnd(const wire::SpanIdentity& identity, const Plan& plan,
+                  std::string_view block_keys);
+
+}  // namespace seqsplit

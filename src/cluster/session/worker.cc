@@ -1,0 +1,201 @@
+#include "cluster/session/worker.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kEvictionInterval = std::chrono::milliseconds(200);
+// Unpinned spans take at most this part of the memory budget, and only what no job has reserved.
+constexpr int kCacheBudgetDivisor = 4;
+constexpr double kRateSampleWeight = 0.4;
+// A session with fewer tokens left ends before a move would pay.
+constexpr int kMinMovedTokenCount = 64;
+
+}  // namespace
+
+Worker::Worker(SessionContext& context)
+    : context_(context),
+      cache_(context),
+      exchange_(context, cache_),
+      standby_copies_(context, cache_, exchange_),
+      next_eviction_time_(context.GetTime()) {}
+
+void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& message,
+                           SharedBytes attachment) {
+  switch (message.body_case()) {
+    case wire::SessionMessage::kJobAssignment:
+      return HandleAssignment(sender, message.job_assignment());
+    case wire::SessionMessage::kLeaseRenewal:
+      return HandleLeaseRenewal(sender, message.lease_renewal());
+    case wire::SessionMessage::kJobRelease:
+      jobs_.erase({sender, message.job_release().job_id()});
+      return;
+    case wire::SessionMessage::kSpanSubscription:
+      return exchange_.HandleSubscription(sender, message.span_subscription());
+    case wire::SessionMessage::kSpanUnsubscription:
+      return exchange_.HandleUnsubscription(sender, message.span_unsubscription());
+    case wire::SessionMessage::kSpanChunk:
+      if (exchange_.HandleChunk(sender, message.span_chunk(), std::move(attachment))) {
+        ImportChunks();
+      }
+      return;
+    case wire::SessionMessage::kStandbyUpdate:
+      return standby_copies_.HandleUpdate(sender, message.standby_update(), CountAvailableBytes());
+    case wire::SessionMessage::kStandbyStatus:
+      for (auto& [key, job] : jobs_) {
+        job.GetStandbyFeed().HandleStatus(sender, message.standby_status());
+      }
+      return;
+    case wire::SessionMessage::kMoveAdviceForOwner:
+      return ForwardMoveAdvice(message.move_advice_for_owner().target());
+    case wire::SessionMessage::kDocumentErasure:
+      cache_.EraseDocument(message.document_erasure().document_key());
+      return EvictSpans();
+    default:
+      return;
+  }
+}
+
+void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment) {
+  const JobKey key(gateway, assignment.job_id());
+  if (!jobs_.contains(key)) {
+    Status status = CheckReservation(assignment);
+    if (status) {
+      status = jobs_.try_emplace(key, context_, cache_, exchange_, gateway, assignment)
+                   .first->second.StartTasks(assignment);
+    }
+    if (!status) {
+      jobs_.erase(key);
+      return SendFailureReport(key, wire::JobReport::STATE_REFUSED, status.error().message);
+    }
+    EvictSpans();
+  }
+  jobs_.at(key).SendReport();
+}
+
+Status Worker::CheckReservation(const wire::JobAssignment& assignment) const {
+  int64_t memory_bytes = 0;
+  Duration finish_time = GetLoad(assignment.work_class()).prefill_backlog;
+  for (const wire::PlacedTask& task : assignment.tasks()) {
+    memory_bytes += task.memory_bytes();
+    finish_time += Duration(task.predicted_compute_us());
+  }
+  if (const int64_t available_bytes = CountAvailableBytes(); memory_bytes > available_bytes) {
+    return MakeError(ErrorCode::kBusy, "the job needs {} bytes of memory and {} are available",
+                     memory_bytes, available_bytes);
+  }
+  if (assignment.deadline_us() > 0 && finish_time > Duration(assignment.deadline_us())) {
+    return MakeError(ErrorCode::kBusy, "the job would end in {} ms and its deadline is in {} ms",
+                     finish_time.count() / 1000, assignment.deadline_us() / 1000);
+  }
+  return {};
+}
+
+void Worker::HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal) {
+  const JobKey key(gateway, renewal.job_id());
+  if (const auto found = jobs_.find(key); found != jobs_.end()) {
+    found->second.RenewLease(renewal);
+  } else {
+    SendFailureReport(key, wire::JobReport::STATE_UNKNOWN, "the node has no such job");
+  }
+}
+
+void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
+                               const std::string& cause) {
+  wire::JobReport& report = *context_.AddMessage(key.first).mutable_job_report();
+  report.set_job_id(key.second);
+  report.set_state(state);
+  report.set_error_message(cause);
+}
+
+// Prefers a session whose standby is the target already, then the one with the most tokens left.
+void Worker::ForwardMoveAdvice(const NodeId& target) {
+  const JobKey* chosen_key = nullptr;
+  std::pair<bool, int> chosen_rank;
+  for (auto& [key, job] : jobs_) {
+    const std::pair rank(job.GetStandbyFeed().GetStandby() == target, job.CountRemainingTokens());
+    if (job.IsDecoding() && rank.second >= kMinMovedTokenCount && rank > chosen_rank) {
+      chosen_key = &key;
+      chosen_rank = rank;
+    }
+  }
+  if (chosen_key == nullptr) return;
+  wire::MoveAdvice& advice =
+      *context_.AddMessage(chosen_key->first).mutable_move_advice_for_gateway();
+  advice.set_job_id(chosen_key->second);
+  advice.set_target(target);
+}
+
+void Worker::HandleExecutorEvent(ExecutorEvent event) {
+  if (auto* chunk = std::get_if<ChunkProduced>(&event)) {
+    if (WorkerJob* job = FindJob(chunk->task_id)) job->HandleChunk(std::move(*chunk));
+    ImportChunks();
+  } else if (const auto* token = std::get_if<TokenProduced>(&event)) {
+    if (WorkerJob* job = FindJob(token->task_id)) job->HandleToken(*token);
+  } else if (const auto* end = std::get_if<TaskEnded>(&event)) {
+    if (WorkerJob* job = FindJob(end->task_id)) job->HandleTaskEnd(*end);
+  } else if (const auto* layer = std::get_if<LayerCompleted>(&event)) {
+    WorkerJob* job = FindJob(layer->task_id);
+    const std::optional<double> rate = job != nullptr ? job->HandleLayer(*layer) : std::nullopt;
+    if (!rate) return;
+    const double weight = operations_per_second_ > 0 ? kRateSampleWeight : 1;
+    operations_per_second_ += weight * (*rate - operations_per_second_);
+  }
+}
+
+WorkerJob* Worker::FindJob(TaskId task_id) {
+  const auto found =
+      std::ranges::find_if(jobs_, [&](const auto& entry) { return entry.second.HasTask(task_id); });
+  return found == jobs_.end() ? nullptr : &found->second;
+}
+
+void Worker::ImportChunks() {
+  for (auto& [key, job] : jobs_) job.ImportChunks();
+}
+
+void Worker::HandleConnectionReset(const NodeId& peer) {
+  exchange_.HandleConnectionReset(peer);
+  cache_.HandleConnectionReset(peer);
+}
+
+void Worker::HandleTick() {
+  std::erase_if(jobs_, [](const auto& entry) { return entry.second.HasLeaseExpired(); });
+  for (auto& [key, job] : jobs_) job.HandleTick();
+  standby_copies_.HandleTick();
+  exchange_.HandleTick();
+  if (context_.GetTime() >= next_eviction_time_) EvictSpans();
+  cache_.PublishChanges();
+}
+
+void Worker::EvictSpans() {
+  next_eviction_time_ = context_.GetTime() + kEvictionInterval;
+  cache_.EvictSpans(std::min(CountAvailableBytes(),
+                             context_.GetSelf().memory_budget_bytes / kCacheBudgetDivisor));
+}
+
+void Worker::HandleRecordDeletion(const std::string& response_id) {
+  std::erase_if(jobs_,
+                [&](const auto& entry) { return entry.second.GetResponseId() == response_id; });
+  standby_copies_.RemoveResponse(response_id);
+  // Other nodes can hold the document's spans for a speculative prefill or a replaced plan.
+  for (const std::string& document_key : cache_.FindDocumentKeys(response_id)) {
+    cache_.EraseDocument(document_key);
+    wire::SessionMessage message;
+    message.mutable_document_erasure()->set_document_key(document_key);
+    context_.BroadcastMessage(message);
+  }
+}
+
+WorkerLoad Worker::GetLoad(wire::WorkClass last_class) const {
+  WorkerLoad load{.operations_per_second = operations_per_second_,
+                  .memory_reserved_bytes = standby_copies_.CountReservedBytes()};
+  for (const auto& [key, job] : jobs_) job.AddLoad(load, last_class);
+  return load;
+}
+
+int64_t Worker::CountAvailableBytes() const {
+  return context_.GetSelf().memory_budget_bytes - GetLoad().memory_reserved_bytes;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,249 @@
+#include "cluster/session/worker_job.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kLeaseDuration = std::chrono::seconds(3);
+// A shorter task spends much of its time importing context, so its rate would mislead the planner.
+constexpr int kMinRateSampleTokenCount = 512;
+// An admission order is a Unix time in milliseconds, which stays below 2^48.
+constexpr int kAdmissionOrderBitCount = 48;
+
+}  // namespace
+
+WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& exchange,
+                     NodeId gateway, const wire::JobAssignment& assignment)
+    : context_(context),
+      cache_(cache),
+      exchange_(exchange),
+      gateway_(std::move(gateway)),
+      job_id_(assignment.job_id()),
+      work_class_(assignment.work_class()),
+      header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
+      plan_(DecodePlan(header_->plan())),
+      block_keys_(*header_),
+      tokens_(assignment.known_tokens().begin(), assignment.known_tokens().end()),
+      standby_feed_(context),
+      start_time_(context.GetTime()),
+      renewal_time_(start_time_) {
+  for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
+  origin_ = {header_->response_id(), block_keys_.GetDocumentKey(), header_->plan()};
+}
+
+WorkerJob::~WorkerJob() {
+  for (const auto& [task_id, task] : tasks_) {
+    if (!task.has_ended) context_.core.outbox.executor_commands.emplace_back(StopTask{task_id});
+  }
+}
+
+Status WorkerJob::StartTasks(const wire::JobAssignment& assignment) {
+  const ModelShape& model = context_.GetModel();
+  if (plan_.model_hash != model.model_hash || plan_.numerics_version != kNumericsVersion) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "the plan needs model {} at numerics version {}; the node has {} at {}",
+                     plan_.model_hash, plan_.numerics_version, model.model_hash, kNumericsVersion);
+  }
+  SEQSPLIT_RETURN_IF_ERROR(
+      ValidatePlan(plan_, header_->prompt_tokens_size(), model.layer_count * model.kv_head_count));
+  const int64_t priority =
+      (int64_t{work_class_} << kAdmissionOrderBitCount) +
+      (assignment.admission_order() & ((int64_t{1} << kAdmissionOrderBitCount) - 1));
+  for (const wire::PlacedTask& placed : assignment.tasks()) {
+    SEQSPLIT_RETURN_IF_ERROR(StartPlacedTask(placed, priority));
+  }
+  ImportChunks();
+  return {};
+}
+
+Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priority) {
+  const TokenRange range = DecodeRange(placed.range());
+  const int token_count = header_->prompt_tokens_size() + static_cast<int>(tokens_.size());
+  if (range.GetLength() <= 0 || !TokenRange{0, token_count}.Contains(range)) {
+    return MakeError(ErrorCode::kInvalidArgument, "task range [{}, {}) is outside of {} tokens",
+                     range.begin, range.end, token_count);
+  }
+  Task task{.placed = placed};
+  *task.progress.mutable_range() = placed.range();
+  for (const wire::TaskInput& encoded_input : placed.inputs()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(Input input, OpenInput(encoded_input));
+    if (placed.generates()) session_spans_.push_back(input.fetch->span);
+    task.inputs.push_back(std::move(input));
+  }
+  StartTask command{.task_id = context_.CreateId(),
+                    .header = header_,
+                    .range = range,
+                    .generates = placed.generates(),
+                    .known_tokens = tokens_,
+                    .priority = priority};
+  for (const ContextSpan& span : ListProducibleContext(plan_, range)) {
+    if (span.kind == ContextKind::kRows && !placed.exports_rows()) continue;
+    command.outputs.push_back(span);
+    SpanPin output = PinOutput(span);
+    if (placed.generates()) session_spans_.push_back(std::move(output));
+  }
+  tasks_.emplace(command.task_id, std::move(task));
+  context_.core.outbox.executor_commands.emplace_back(std::move(command));
+  return {};
+}
+
+Result<WorkerJob::Input> WorkerJob::OpenInput(const wire::TaskInput& input) {
+  const ContextSpan span = DecodeSpan(input.span());
+  const wire::SpanIdentity identity = input.span().block_keys().empty() && span.range.begin >= 0
+                                          ? IdentifySpan(plan_, block_keys_.GetKeys(), span)
+                                          : input.span();
+  const int usable_end = FindUsableEnd(identity, plan_, block_keys_.GetKeys());
+  if (usable_end == span.range.begin) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "input [{}, {}) belongs to another plan or prompt", span.range.begin,
+                     span.range.end);
+  }
+  return Input{.fetch = exchange_.StartFetch(
+                   {.span = cache_.PinSpan(identity, origin_), .source = input.source()}),
+               .usable_end = usable_end};
+}
+
+SpanPin WorkerJob::PinOutput(const ContextSpan& span) {
+  return outputs_[span] = cache_.PinSpan(IdentifySpan(plan_, block_keys_.GetKeys(), span), origin_);
+}
+
+void WorkerJob::ImportChunks() {
+  for (auto& [task_id, task] : tasks_) {
+    // Each pass imports one layer of each input, so that the first layer can start early.
+    for (bool has_imported = !task.has_ended; std::exchange(has_imported, false);) {
+      for (Input& input : task.inputs) {
+        const CachedSpan& span = *input.fetch->span;
+        if (input.imported_layer_count == std::ssize(span.chunks)) continue;
+        const int layer = input.imported_layer_count++;
+        ImportChunk command{.task_id = task_id, .span = DecodeSpan(span.identity), .layer = layer};
+        command.bytes = span.chunks[layer];
+        command.usable_end = input.usable_end;
+        context_.core.outbox.executor_commands.emplace_back(std::move(command));
+        has_imported = true;
+      }
+    }
+  }
+}
+
+void WorkerJob::HandleChunk(ChunkProduced event) {
+  if (!outputs_.contains(event.span)) {
+    origin_.document_key = block_keys_.GetDocumentKey();
+    session_spans_.push_back(PinOutput(event.span));
+  }
+  exchange_.AddChunk(outputs_.at(event.span)->name, event.layer, std::move(event.bytes));
+}
+
+void WorkerJob::HandleToken(const TokenProduced& event) {
+  tokens_.push_back(event.token);
+  block_keys_.AppendToken(event.token.token_id());
+  SendTokens(static_cast<int>(tokens_.size()) - 1);
+}
+
+void WorkerJob::SendTokens(int first_index) {
+  if (first_index < 0 || first_index >= std::ssize(tokens_)) return;
+  wire::TokenDelivery& delivery = *context_.AddMessage(gateway_).mutable_token_delivery();
+  delivery.set_job_id(job_id_);
+  delivery.mutable_tokens()->Add(tokens_.begin() + first_index, tokens_.end());
+}
+
+void WorkerJob::HandleTaskEnd(const TaskEnded& event) {
+  tasks_.at(event.task_id).has_ended = true;
+  if (event.status) return;
+  error_ = event.status.error();
+  // The inputs may be the cause, so no later placement may use them from this node.
+  cache_.EraseDocument(origin_.document_key);
+  SendReport();
+}
+
+std::optional<double> WorkerJob::HandleLayer(const LayerCompleted& event) {
+  Task& task = tasks_.at(event.task_id);
+  wire::TaskProgress& progress = task.progress;
+  progress.set_completed_layer_count(event.layer + 1);
+  progress.set_compute_us(progress.compute_us() + event.compute_us);
+  progress.set_wait_us(progress.wait_us() + event.wait_us);
+  if (!HasPassedAllLayers(task)) return std::nullopt;
+  progress.set_finish_us((context_.GetTime() - start_time_).count());
+  SendReport();
+  const TokenRange range = DecodeRange(task.placed.range());
+  if (range.GetLength() < kMinRateSampleTokenCount || progress.compute_us() <= 0) return {};
+  return context_.planner.CountOperations(plan_, range) * 1e6 /
+         static_cast<double>(progress.compute_us());
+}
+
+bool WorkerJob::HasPassedAllLayers(const Task& task) const {
+  return task.progress.completed_layer_count() >= context_.GetModel().layer_count;
+}
+
+void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
+  renewal_time_ = context_.GetTime();
+  standby_feed_.SetStandby(renewal.standby());
+  if (renewal.has_resend_from_token_index()) SendTokens(renewal.resend_from_token_index());
+  SendReport();
+}
+
+void WorkerJob::HandleTick() {
+  if (IsDecoding()) standby_feed_.SendUpdate(origin_, session_spans_);
+}
+
+void WorkerJob::SendReport() {
+  wire::JobReport& report = *context_.AddMessage(gateway_).mutable_job_report();
+  report.set_job_id(job_id_);
+  report.set_state(error_ ? wire::JobReport::STATE_FAILED : wire::JobReport::STATE_GRANTED);
+  if (error_) report.set_error_message(error_->message);
+  report.set_token_count(static_cast<int>(tokens_.size()));
+  if (standby_feed_.IsReady()) report.set_ready_standby(standby_feed_.GetStandby());
+
+  const auto add_span = [&](const CachedSpan& span, const NodeId& source) {
+    wire::SpanProgress& progress = *report.add_spans();
+    progress.set_kind(span.identity.kind());
+    *progress.mutable_range() = span.identity.range();
+    progress.set_layer_count(static_cast<int>(span.chunks.size()));
+    progress.set_source(source);
+  };
+  bool is_in_prefill = false;
+  for (const auto& [task_id, task] : tasks_) {
+    *report.add_tasks() = task.progress;
+    if (HasPassedAllLayers(task)) continue;
+    is_in_prefill = true;
+    for (const Input& input : task.inputs) add_span(*input.fetch->span, input.fetch->source);
+  }
+  if (!is_in_prefill) return;
+  for (const auto& [span, output] : outputs_) add_span(*output, {});
+}
+
+void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
+  const int layer_count = context_.GetModel().layer_count;
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.has_ended) continue;
+    load.memory_reserved_bytes += task.placed.memory_bytes();
+    if (work_class_ <= last_class) {
+      const int remaining_layer_count = layer_count - task.progress.completed_layer_count();
+      load.prefill_backlog +=
+          Duration(task.placed.predicted_compute_us()) * remaining_layer_count / layer_count;
+    }
+    if (task.placed.generates() && CountRemainingTokens() > 1) {
+      ++load.generating_session_count;
+      load.generating_context_token_count += header_->prompt_tokens_size() + std::ssize(tokens_);
+    }
+  }
+}
+
+bool WorkerJob::HasLeaseExpired() const {
+  return context_.GetTime() - renewal_time_ > kLeaseDuration ||
+         !context_.view.IsReachable(gateway_);
+}
+
+bool WorkerJob::IsDecoding() const {
+  return std::ranges::any_of(tasks_, [&](const auto& entry) {
+    const Task& task = entry.second;
+    return task.placed.generates() && !task.has_ended && HasPassedAllLayers(task);
+  });
+}
+
+int WorkerJob::CountRemainingTokens() const {
+  return header_->sampling().max_tokens() - static_cast<int>(tokens_.size());
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/session/span_identity.h"
+#include "cluster/session/standby_copies.h"
+
+namespace seqsplit {
+
+// This node's tasks of one placement. It connects them to the span exchange and to their gateway.
+// Its spans stay pinned until it is destroyed, which also stops its tasks.
+class WorkerJob {
+ public:
+  WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& exchange, NodeId gateway,
+            const wire::JobAssignment& assignment);
+  ~WorkerJob();
+  WorkerJob(const WorkerJob&) = delete;
+  WorkerJob& operator=(const WorkerJob&) = delete;
+
+  // Checks the tasks and their inputs against the plan and the tokens, then starts the tasks.
+  Status StartTasks(const wire::JobAssignment& assignment);
+
+  // Passes the chunks that have arrived since the last call to the tasks.
+  void ImportChunks();
+
+  bool HasTask(TaskId task_id) const { return tasks_.contains(task_id); }
+  void HandleChunk(ChunkProduced event);
+  void HandleToken(const TokenProduced& event);
+  void HandleTaskEnd(const TaskEnded& event);
+  // Returns the task's operations per second after its last layer, if it is long enough to tell.
+  std::optional<double> HandleLayer(const LayerCompleted& event);
+
+  void RenewLease(const wire::LeaseRenewal& renewal);
+  void HandleTick();
+  void SendReport();
+
+  // Adds this job's reservations. The backlog counts work of `last_class` and earlier classes.
+  void AddLoad(WorkerLoad& load, wire::WorkClass last_class) const;
+
+  bool HasLeaseExpired() const;
+  bool IsDecoding() const;
+  int CountRemainingTokens() const;
+  const std::string& GetResponseId() const { return origin_.response_id; }
+  StandbyFeed& GetStandbyFeed() { return standby_feed_; }
+
+ private:
+  struct Input {
+    SpanExchange::FetchHandle fetch;
+    int usable_end = 0;
+    int imported_layer_count = 0;
+  };
+  struct Task {
+    wire::PlacedTask placed;
+    std::vector<Input> inputs;
+    wire::TaskProgress progress;
+    bool has_ended = false;
+  };
+
+  Status StartPlacedTask(const wire::PlacedTask& placed, int64_t priority);
+  Result<Input> OpenInput(const wire::TaskInput& input);
+  SpanPin PinOutput(const ContextSpan& span);
+  bool HasPassedAllLayers(const Task& task) const;
+  void SendTokens(int first_index);
+
+  SessionContext& context_;
+  SpanCache& cache_;
+  SpanExchange& exchange_;
+  NodeId gateway_;
+  uint64_t job_id_;
+  wire::WorkClass work_class_;
+  SharedHeader header_;
+  Plan plan_;
+  BlockKeyChain block_keys_;
+  SpanOrigin origin_;
+  std::vector<wire::Token> tokens_;
+  std::map<TaskId, Task> tasks_;
+  std::map<ContextSpan, SpanPin> outputs_;
+  std::vector<SpanPin> session_spans_;  // The generating task's inputs and outputs.
+  StandbyFeed standby_feed_;
+  Instant start_time_;
+  Instant renewal_time_;
+  std::optional<Error> error_;
+};
+
+}  // namespace seqsplit

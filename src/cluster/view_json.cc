@@ -1,0 +1,31 @@
+#include "cluster/view_json.h"
+
+#include <nlohmann/json.hpp>
+
+namespace seqsplit {
+
+nlohmann::json FormatViewJson(const ClusterView& view) {
+  nlohmann::json nodes = nlohmann::json::array();
+  for (const auto& [id, node] : view.nodes) {
+    nodes.push_back({{"id", id},
+                     {"machine_id", node.machine_id},
+                     {"url", node.url},
+                     {"is_reachable", node.is_reachable},
+                     {"is_draining", node.is_draining},
+                     {"stores_records", node.stores_records},
+                     {"can_compute", node.can_compute},
+                     {"thread_count", node.thread_count},
+                     {"operations_per_second", node.operations_per_second},
+                     {"memory_bytes_per_second", node.memory_bytes_per_second},
+                     {"send_bits_per_second", node.send_bits_per_second},
+                     {"receive_bits_per_second", node.receive_bits_per_second},
+                     {"round_trip_ms", static_cast<double>(node.round_trip_time.count()) / 1e3},
+                     {"prefill_backlog_ms", node.prefill_backlog.count() / 1000},
+                     {"generating_session_count", node.generating_session_count},
+                     {"memory_budget_bytes", node.memory_budget_bytes},
+                     {"memory_reserved_bytes", node.memory_reserved_bytes}});
+  }
+  return {{"self", view.self}, {"scheduler", view.scheduler}, {"nodes", std::move(nodes)}};
+}
+
+}  // namespace seqsplit

@@ -67,6 +67,7 @@ class RecordService {
   virtual bool CanCommit() const = 0;
 
   // Opens a new record. `compute_nodes` (owner and standby) are avoided as replicas where possible.
+  // A token that is appended during the same input shares the header's write.
   virtual void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) = 0;
 
   // Opens a stored record. The outcome is RecordOpened or RecordFailed.
@@ -77,9 +78,6 @@ class RecordService {
 
   // Ends the record's events. Its stored tokens are kept and are restored to three replicas.
   virtual void CloseRecord(const std::string& response_id) = 0;
-
-  // Closes and erases a record that was created here and whose ID no client has seen.
-  virtual void DiscardRecord(const std::string& response_id) = 0;
 
   // Looks for a record with this idempotency key on the reachable replicas.
   virtual void FindIdempotentResponse(CallId call_id, const std::string& principal,

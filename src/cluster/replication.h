@@ -16,6 +16,9 @@ namespace seqsplit {
 struct ReplicationSettings {
   Duration retention_period = std::chrono::days(30);  // 0 keeps records until they are deleted.
   uint64_t random_seed = 0;                           // Differs between starts.
+  // True if the node was given addresses of other nodes. It then never takes itself for the whole
+  // cluster, even if its disk was emptied and it knows no other member yet.
+  bool joins_cluster = false;
 };
 
 // One node's part in the replication of records and of the registry; docs/guarantees.md describes
@@ -57,7 +60,6 @@ class Replication : public RecordService {
   void OpenRecord(const std::string& response_id) override;
   void AppendToken(const std::string& response_id, const wire::Token& token) override;
   void CloseRecord(const std::string& response_id) override;
-  void DiscardRecord(const std::string& response_id) override;
   void FindIdempotentResponse(CallId call_id, const std::string& principal,
                               const std::string& idempotency_key) override;
   std::vector<RecordEvent> TakeEvents() override;

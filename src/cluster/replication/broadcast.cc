@@ -1,0 +1,37 @@
+#include "cluster/replication/broadcast.h"
+
+namespace seqsplit {
+
+Broadcast::Broadcast(ReplicationContext& context, Audience audience,
+                     wire::ReplicationMessage request)
+    : context_(context),
+      audience_(audience),
+      request_(std::move(request)),
+      start_time_(context.core.now) {
+  Poll();
+}
+
+bool Broadcast::Poll() {
+  std::erase_if(recipients_, [&](const auto& entry) {
+    const auto& [node, recipient] = entry;
+    if (context_.view.IsReachable(node) && context_.messenger.GetEpoch(node) == recipient.epoch) {
+      return false;
+    }
+    replies_.erase(node);
+    return true;
+  });
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (!member.is_reachable || recipients_.contains(node)) continue;
+    if (audience_ == Audience::kStorageNodes && !member.stores_records) continue;
+    Messenger::Subscription subscription = context_.messenger.Subscribe(
+        [this, recipient = node](const NodeId& sender, const wire::ReplicationMessage& reply) {
+          if (sender == recipient) replies_[sender] = reply;
+        });
+    request_.set_request_id(subscription.request_id);
+    context_.messenger.Send(node, request_);
+    recipients_[node] = {context_.messenger.GetEpoch(node), std::move(subscription)};
+  }
+  return replies_.size() == recipients_.size();
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/replication/replication_context.h"
+
+namespace seqsplit {
+
+// One request to every reachable member, this node included, and the replies. A member is asked
+// when it becomes reachable, and again, with its reply discarded, when its epoch changes.
+class Broadcast {
+ public:
+  enum class Audience : uint8_t { kStorageNodes, kAllNodes };
+
+  // Sends the request.
+  Broadcast(ReplicationContext& context, Audience audience, wire::ReplicationMessage request);
+  Broadcast(const Broadcast&) = delete;
+  Broadcast& operator=(const Broadcast&) = delete;
+
+  // Returns true if every reachable member of the audience has replied.
+  bool Poll();
+
+  // Holds only nodes that were members at the last Poll.
+  const std::map<NodeId, wire::ReplicationMessage>& GetReplies() const { return replies_; }
+  Duration GetElapsedTime() const { return context_.core.now - start_time_; }
+
+ private:
+  struct Recipient {
+    ConnectionEpoch epoch;
+    Messenger::Subscription subscription;
+  };
+
+  ReplicationContext& context_;
+  Audience audience_;
+  wire::ReplicationMessage request_;
+  Instant start_time_;
+  std::map<NodeId, Recipient> recipients_;
+  std::map<NodeId, wire::ReplicationMessage> replies_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,141 @@
+#include "cluster/replication/catalog.h"
+
+#include <xxhash.h>
+
+#include <tuple>
+
+namespace seqsplit {
+namespace {
+
+size_t ComputeBucketIndex(const std::string& key) {
+  return XXH3_64bits(key.data(), key.size()) % Catalog::kBucketCount;
+}
+
+auto GetPrecedence(const wire::CatalogEntry& entry) {
+  return std::tuple<bool, int64_t, const std::string&>(entry.is_tombstone(), entry.version(),
+                                                       entry.value());
+}
+
+}  // namespace
+
+Catalog::Catalog(LocalStore& store, const ClusterClock& clock,
+                 const std::vector<wire::CatalogEntry>& stored_entries)
+    : store_(store), clock_(clock) {
+  for (const wire::CatalogEntry& entry : stored_entries) Insert(entry);
+}
+
+void Catalog::Merge(const Entries& entries) {
+  SaveCatalogEntries save;
+  for (const wire::CatalogEntry& entry : entries) {
+    const bool is_new_deletion =
+        entry.kind() == wire::CatalogEntry::DELETION && !IsDeleted(entry.key());
+    if (!Insert(entry)) continue;
+    save.entries.push_back(entry);
+    if (is_new_deletion) new_deletions_.push_back(entry.key());
+  }
+  if (!save.entries.empty()) store_.Submit(std::move(save));
+}
+
+wire::CatalogEntry Catalog::Write(wire::CatalogEntry::Kind kind, const std::string& key,
+                                  const std::optional<std::string>& value) {
+  const wire::CatalogEntry* previous = Find(kind, key);
+  Entries entries;
+  wire::CatalogEntry& entry = *entries.Add();
+  entry.set_kind(kind);
+  entry.set_key(key);
+  entry.set_value(value.value_or(""));
+  entry.set_is_tombstone(!value);
+  entry.set_version(std::max(clock_.GetTimeMs(), previous ? previous->version() + 1 : 0));
+  Merge(entries);
+  return entry;
+}
+
+const wire::CatalogEntry* Catalog::Find(wire::CatalogEntry::Kind kind,
+                                        const std::string& key) const {
+  const auto& entries = buckets_[ComputeBucketIndex(key)].entries;
+  const auto found = entries.find({kind, key});
+  return found == entries.end() ? nullptr : &found->second;
+}
+
+bool Catalog::IsDeleted(const std::string& response_id) const {
+  return Find(wire::CatalogEntry::DELETION, response_id) != nullptr;
+}
+
+bool Catalog::IsCancelled(const std::string& response_id) const {
+  return Find(wire::CatalogEntry::CANCELLATION, response_id) != nullptr;
+}
+
+void Catalog::AppendMarkers(const std::string& response_id, Entries& output) const {
+  for (const auto kind : {wire::CatalogEntry::DELETION, wire::CatalogEntry::CANCELLATION}) {
+    if (const wire::CatalogEntry* marker = Find(kind, response_id)) *output.Add() = *marker;
+  }
+}
+
+std::vector<std::pair<std::string, std::string>> Catalog::ListRegistry(
+    const std::string& key_prefix) const {
+  std::vector<std::pair<std::string, std::string>> entries;
+  for (auto entry = registry_values_.lower_bound(key_prefix);
+       entry != registry_values_.end() && entry->first.starts_with(key_prefix); ++entry) {
+    entries.emplace_back(*entry);
+  }
+  return entries;
+}
+
+void Catalog::AppendBucket(int bucket, Entries& output) const {
+  for (const auto& [key, entry] : buckets_[bucket].entries) *output.Add() = entry;
+}
+
+void Catalog::DropExpiredMarkers() {
+  const int64_t cutoff_ms = clock_.GetMarkerCutoffMs();
+  if (std::exchange(marker_cutoff_ms_, cutoff_ms) == cutoff_ms) return;
+  EraseCatalogEntries erase;
+  for (Bucket& bucket : buckets_) {
+    std::erase_if(bucket.entries, [&](const auto& held) {
+      if (!IsExpired(held.second)) return false;
+      ToggleDigests(bucket, held.second);
+      erase.entries.push_back(held.second);
+      return true;
+    });
+  }
+  if (!erase.entries.empty()) store_.Submit(std::move(erase));
+}
+
+void Catalog::SaveAll() {
+  SaveCatalogEntries save;
+  for (const Bucket& bucket : buckets_) {
+    for (const auto& [key, entry] : bucket.entries) save.entries.push_back(entry);
+  }
+  store_.Submit(std::move(save));
+}
+
+bool Catalog::Insert(const wire::CatalogEntry& entry) {
+  if (IsExpired(entry)) return false;
+  Bucket& bucket = buckets_[ComputeBucketIndex(entry.key())];
+  const auto [held, is_new] = bucket.entries.try_emplace({entry.kind(), entry.key()}, entry);
+  if (!is_new) {
+    if (GetPrecedence(entry) <= GetPrecedence(held->second)) return false;
+    ToggleDigests(bucket, held->second);
+    held->second = entry;
+  }
+  ToggleDigests(bucket, entry);
+  if (entry.kind() != wire::CatalogEntry::REGISTRY) return true;
+  if (entry.is_tombstone()) {
+    registry_values_.erase(entry.key());
+  } else {
+    registry_values_[entry.key()] = entry.value();
+  }
+  return true;
+}
+
+void Catalog::ToggleDigests(Bucket& bucket, const wire::CatalogEntry& entry) {
+  const std::string bytes = entry.SerializeAsString();
+  const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+  bucket.digest ^= hash;
+  digest_ ^= hash;
+}
+
+bool Catalog::IsExpired(const wire::CatalogEntry& entry) const {
+  return entry.kind() != wire::CatalogEntry::REGISTRY && entry.version() < marker_cutoff_ms_;
+}
+
+}  // namespace seqsplit

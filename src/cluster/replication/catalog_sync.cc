@@ -1,0 +1,170 @@
+#include "cluster/replication/catalog_sync.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kMinExchangeInterval = milliseconds(500);
+constexpr Duration kExchangeIntervalPerMember = milliseconds(50);  // Caps the rate at 20 a second.
+constexpr Duration kCatchUpExchangeInterval = milliseconds(200);
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+// The time that members get to connect after the first one has.
+constexpr Duration kConnectionGracePeriod = std::chrono::seconds(1);
+constexpr int kPageEntryCount = 500;
+
+}  // namespace
+
+CatalogSync::CatalogSync(ReplicationContext& context, bool joins_cluster,
+                         RepairPredicate is_repaired_up_to)
+    : context_(context),
+      joins_cluster_(joins_cluster),
+      is_repaired_up_to_(std::move(is_repaired_up_to)) {}
+
+bool CatalogSync::HasLease() const {
+  if (context_.view.nodes.size() == 1) return !joins_cluster_;
+  return lease_end_time_ && context_.core.now < *lease_end_time_;
+}
+
+void CatalogSync::HandleTick() {
+  std::erase_if(peers_,
+                [&](const auto& entry) { return !context_.view.nodes.contains(entry.first); });
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (node != context_.view.self) PollPeer(node, peers_[node]);
+  }
+  UpdateLease();
+  UpdateRestoredState();
+}
+
+void CatalogSync::PollPeer(const NodeId& node, Peer& peer) {
+  const Instant now = context_.core.now;
+  const ConnectionEpoch epoch = context_.messenger.GetEpoch(node);
+  const bool is_reachable = context_.view.IsReachable(node);
+  if (!is_reachable || epoch != peer.epoch) {
+    peer.epoch = epoch;
+    peer.request_id.reset();
+    peer.next_exchange_time = now;
+  }
+  if (!is_reachable || (peer.request_id && now < peer.request_time + kRequestTimeout)) return;
+  const bool is_due = now >= peer.next_exchange_time ||
+                      peer.announced_sequence != context_.store.GetStatus().sequence() ||
+                      (!HasLease() && now >= peer.exchange_start_time + kCatchUpExchangeInterval);
+  if (!is_due) return;
+  const Duration interval = std::max<Duration>(
+      kMinExchangeInterval, kExchangeIntervalPerMember * std::ssize(context_.view.nodes));
+  peer.exchange_start_time = now;
+  peer.next_exchange_time = now + interval / 2 + context_.DrawDuration(interval);
+  SendRequest(node, peer, std::nullopt);
+}
+
+void CatalogSync::SendRequest(const NodeId& node, Peer& peer, std::optional<int> first_bucket) {
+  peer.request_id = context_.messenger.AllocateRequestId();
+  peer.request_time = context_.core.now;
+  peer.announced_sequence = context_.store.GetStatus().sequence();
+  wire::ReplicationMessage message;
+  message.set_request_id(*peer.request_id);
+  wire::SyncRequest& request = *message.mutable_sync_request();
+  *request.mutable_status() = BuildStatus();
+  request.set_digest(context_.catalog.GetDigest());
+  if (first_bucket) {
+    request.set_first_bucket(*first_bucket);
+    for (int bucket = 0; bucket < Catalog::kBucketCount; ++bucket) {
+      request.add_bucket_digests(context_.catalog.GetBucketDigest(bucket));
+    }
+  }
+  context_.messenger.Send(node, std::move(message));
+}
+
+void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request) {
+  Peer& peer = peers_[address.node];
+  MergeStatus(address.node, peer, request.status());
+  wire::ReplicationMessage message;
+  wire::SyncReply& reply = *message.mutable_sync_reply();
+  *reply.mutable_status() = BuildStatus();
+  reply.set_is_repair_complete(!request.status().state().is_restored() &&
+                               is_repaired_up_to_(peer.disk_change_time));
+  if (request.digest() == context_.catalog.GetDigest()) {
+    reply.set_is_complete(true);
+  } else if (request.bucket_digests_size() == Catalog::kBucketCount) {
+    int bucket = std::max(0, request.first_bucket());
+    for (; bucket < Catalog::kBucketCount && message.catalog_entries_size() < kPageEntryCount;
+         ++bucket) {
+      if (request.bucket_digests(bucket) == context_.catalog.GetBucketDigest(bucket)) continue;
+      context_.catalog.AppendBucket(bucket, *message.mutable_catalog_entries());
+    }
+    reply.set_next_bucket(bucket);
+    reply.set_is_complete(bucket >= Catalog::kBucketCount);
+  }
+  context_.messenger.Reply(address, std::move(message));
+}
+
+void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessage& message) {
+  const auto found = peers_.find(sender);
+  if (found == peers_.end() || found->second.request_id != message.request_id()) return;
+  Peer& peer = found->second;
+  const wire::SyncReply& reply = message.sync_reply();
+  peer.request_id.reset();
+  MergeStatus(sender, peer, reply.status());
+  peer.has_restored_own_copies |= reply.is_repair_complete();
+  if (!reply.is_complete()) {
+    SendRequest(sender, peer, reply.next_bucket());
+    return;
+  }
+  peer.synced_time = peer.exchange_start_time;
+  UpdateLease();
+}
+
+void CatalogSync::MergeStatus(const NodeId& node, Peer& peer, const wire::StoreStatus& status) {
+  context_.clock.MergeTime(status.state().cluster_time_ms());
+  context_.directory.Update(node, status);
+  if (std::exchange(peer.disk_id, status.state().disk_id()) != status.state().disk_id()) {
+    peer.disk_change_time = context_.core.now;
+  }
+}
+
+wire::StoreStatus CatalogSync::BuildStatus() const {
+  wire::StoreStatus status = context_.store.GetStatus();
+  status.mutable_state()->set_cluster_time_ms(context_.clock.GetTimeMs());
+  return status;
+}
+
+void CatalogSync::UpdateLease() {
+  const Instant now = context_.core.now;
+  std::optional<Instant> latest_synced_time;
+  bool lacks_member = false;
+  bool lacks_reachable_member = false;
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (node == context_.view.self) continue;
+    const std::optional<Instant> synced_time = peers_[node].synced_time;
+    if (synced_time && now < *synced_time + kLeaseDuration) {
+      latest_synced_time = std::max(latest_synced_time, synced_time);
+    } else {
+      lacks_member = true;
+      lacks_reachable_member |= member.is_reachable;
+    }
+  }
+  if (!latest_synced_time) {
+    first_contact_time_.reset();
+    return;
+  }
+  if (!HasLease()) {
+    if (!first_contact_time_) first_contact_time_ = now;
+    const bool is_in_grace_period = now < *first_contact_time_ + kConnectionGracePeriod;
+    if (lacks_reachable_member || (lacks_member && is_in_grace_period)) return;
+  }
+  first_contact_time_.reset();
+  lease_end_time_ = *latest_synced_time + kLeaseDuration;
+}
+
+void CatalogSync::UpdateRestoredState() {
+  if (context_.store.GetStatus().state().is_restored() || peers_.empty()) return;
+  const bool is_restored = std::ranges::all_of(peers_, [&](const auto& entry) {
+    return entry.second.has_restored_own_copies ||
+           !context_.view.nodes.at(entry.first).stores_records;
+  });
+  if (is_restored && HasLease()) context_.store.MarkRestored();
+}
+
+}  // namespace seqsplit

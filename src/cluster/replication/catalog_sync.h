@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "cluster/replication/replication_context.h"
+
+namespace seqsplit {
+
+// A lease ends this long after the start of the exchange that renewed it.
+inline constexpr Duration kLeaseDuration = std::chrono::seconds(2);
+
+// The answer to a client while this node has no lease.
+inline Error MakeLeaseError() {
+  return {ErrorCode::kUnavailable,
+          "This node has not caught up with the cluster, or reaches no other node."};
+}
+
+// Pulls missing catalog entries from each peer in turn, and derives the lease from those exchanges.
+//
+// A complete exchange with any peer renews a lease. To acquire one, the node needs a recent
+// exchange with every member; or with every reachable member, after the others have had time to
+// connect. Exchanges also carry store statuses and cluster time.
+class CatalogSync {
+ public:
+  // Tells whether the repairs that were pending here at the given time are complete.
+  using RepairPredicate = std::function<bool(Instant)>;
+
+  CatalogSync(ReplicationContext& context, bool joins_cluster, RepairPredicate is_repaired_up_to);
+
+  void HandleTick();
+  void HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request);
+  void HandleReply(const NodeId& sender, const wire::ReplicationMessage& message);
+
+  bool HasLease() const;
+
+ private:
+  struct Peer {
+    ConnectionEpoch epoch;
+    std::optional<uint64_t> request_id;  // Of the request in flight.
+    Instant request_time;
+    Instant exchange_start_time;
+    Instant next_exchange_time;
+    std::optional<Instant> synced_time;  // This node has everything that the peer had then.
+    uint64_t announced_sequence = 0;     // Of this node's status.
+    uint64_t disk_id = 0;
+    Instant disk_change_time;
+    bool has_restored_own_copies = false;  // The copies of this node's previous store.
+  };
+
+  void PollPeer(const NodeId& node, Peer& peer);
+  void SendRequest(const NodeId& node, Peer& peer, std::optional<int> first_bucket);
+  void MergeStatus(const NodeId& node, Peer& peer, const wire::StoreStatus& status);
+  wire::StoreStatus BuildStatus() const;
+  void UpdateLease();
+  void UpdateRestoredState();
+
+  ReplicationContext& context_;
+  bool joins_cluster_;
+  RepairPredicate is_repaired_up_to_;
+  std::map<NodeId, Peer> peers_;
+  std::optional<Instant> lease_end_time_;
+  std::optional<Instant> first_contact_time_;  // Of the current attempt to acquire the lease.
+};
+
+}  // namespace seqsplit

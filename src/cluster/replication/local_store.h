@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "cluster/outbox.h"
+#include "cluster/replication/cluster_clock.h"
+
+namespace seqsplit {
+
+// The core's side of this node's store: pending commands, the store's identity and storage duty.
+// Any failed command ends storage duty. After an I/O failure, duty resumes when a probe succeeds;
+// after corruption, it does not.
+class LocalStore {
+ public:
+  using Continuation = std::function<void(StoreEvent)>;
+
+  // `random_id` identifies this process, and the store too if that is new.
+  LocalStore(CoreContext& context, const ClusterClock& clock, const StoreSnapshot& snapshot,
+             bool stores_records, uint64_t random_id);
+
+  // `continuation`, if any, runs with the command's event.
+  void Submit(StoreOperation operation, Continuation continuation = nullptr);
+  void HandleEvent(StoreEvent event);
+
+  // Returns true once after a failed store has recovered. Its lost writes should then be repeated.
+  [[nodiscard]] bool HandleTick();
+
+  // True if so many commands are pending that requests from peers should be rejected.
+  bool IsOverloaded() const;
+
+  void MarkRestored();
+
+  const wire::StoreStatus& GetStatus() const { return status_; }
+  const std::optional<Error>& GetFailure() const { return failure_; }
+
+ private:
+  void SetFailure(std::optional<Error> failure);
+  void SaveState();
+
+  CoreContext& context_;
+  const ClusterClock& clock_;
+  bool stores_records_;
+  wire::StoreStatus status_;
+  std::optional<Error> failure_;
+  std::map<uint64_t, Continuation> pending_;
+  uint64_t next_command_id_ = 1;
+  Instant next_probe_time_;
+  bool has_recovered_ = false;
+};
+
+}  // namespace seqsplit

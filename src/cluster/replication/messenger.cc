@@ -1,0 +1,42 @@
+#include "cluster/replication/messenger.h"
+
+namespace seqsplit {
+
+Messenger::Subscription Messenger::Subscribe(ReplyHandler handler) {
+  Subscription subscription{AllocateRequestId(),
+                            std::make_shared<ReplyHandler>(std::move(handler))};
+  handlers_[subscription.request_id] = subscription.handler;
+  return subscription;
+}
+
+void Messenger::DispatchReply(const NodeId& sender, const wire::ReplicationMessage& message) {
+  const auto found = handlers_.find(message.request_id());
+  if (found == handlers_.end()) return;
+  if (const auto handler = found->second.lock()) (*handler)(sender, message);
+}
+
+void Messenger::RemoveEndedSubscriptions() {
+  std::erase_if(handlers_, [](const auto& entry) { return entry.second.expired(); });
+}
+
+void Messenger::Send(const NodeId& destination, wire::ReplicationMessage message) {
+  OutgoingMessage& outgoing = context_.outbox.messages.emplace_back();
+  outgoing.destination = destination;
+  outgoing.lane = message.is_background() ? Lane::kBackground : Lane::kControl;
+  *outgoing.envelope.mutable_replication() = std::move(message);
+}
+
+void Messenger::Reply(const ReplyAddress& address, wire::ReplicationMessage message) {
+  message.set_request_id(address.request_id);
+  message.set_is_background(address.is_background);
+  Send(address.node, std::move(message));
+}
+
+ConnectionEpoch Messenger::GetEpoch(const NodeId& peer) const {
+  const auto member = view_.nodes.find(peer);
+  const auto resets = reset_counts_.find(peer);
+  return {.incarnation = member == view_.nodes.end() ? 0 : member->second.incarnation,
+          .reset_count = resets == reset_counts_.end() ? 0 : resets->second};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/outbox.h"
+#include "cluster/view.h"
+
+namespace seqsplit {
+
+// While a peer's epoch is constant, no message to or from it was lost and its store is the same.
+struct ConnectionEpoch {
+  uint64_t incarnation = 0;
+  uint64_t reset_count = 0;
+
+  bool operator==(const ConnectionEpoch&) const = default;
+};
+
+// Where and how to answer a request.
+struct ReplyAddress {
+  NodeId node;
+  uint64_t request_id = 0;
+  bool is_background = false;
+};
+
+// Sends replication messages and routes replies to the objects that wait for them.
+class Messenger {
+ public:
+  // A handler records the reply. It must not destroy its own subscription.
+  using ReplyHandler = std::function<void(const NodeId& sender, const wire::ReplicationMessage&)>;
+
+  // Replies with `request_id` reach `handler` until the subscription is destroyed.
+  struct Subscription {
+    uint64_t request_id = 0;
+    std::shared_ptr<ReplyHandler> handler;
+  };
+
+  // `first_request_id` is random, so that replies to an earlier process match no subscription.
+  Messenger(CoreContext& context, const ClusterView& view, uint64_t first_request_id)
+      : context_(context), view_(view), next_request_id_(first_request_id) {}
+
+  uint64_t AllocateRequestId() { return next_request_id_++; }
+  [[nodiscard]] Subscription Subscribe(ReplyHandler handler);
+  void DispatchReply(const NodeId& sender, const wire::ReplicationMessage& message);
+  void RemoveEndedSubscriptions();
+
+  void Send(const NodeId& destination, wire::ReplicationMessage message);
+  void Reply(const ReplyAddress& address, wire::ReplicationMessage message);
+
+  void HandleConnectionReset(const NodeId& peer) { ++reset_counts_[peer]; }
+  ConnectionEpoch GetEpoch(const NodeId& peer) const;
+
+ private:
+  CoreContext& context_;
+  const ClusterView& view_;
+  uint64_t next_request_id_;
+  std::map<uint64_t, std::weak_ptr<ReplyHandler>> handlers_;
+  std::map<NodeId, uint64_t> reset_counts_;
+};
+
+}  // namespace seqsplit

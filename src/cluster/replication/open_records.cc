@@ -1,0 +1,135 @@
+#include "cluster/replication/open_records.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kLeaseWaitTimeout = std::chrono::seconds(2);
+constexpr Duration kClosedSessionTimeout = std::chrono::seconds(3);
+constexpr size_t kMaxClosedSessionCount = 256;
+
+}  // namespace
+
+void OpenRecords::Create(SharedHeader header, std::vector<NodeId> compute_nodes) {
+  OpenRecord& record = records_[header->response_id()];
+  record = {.session = std::make_unique<RecordSession>(context_, std::move(header),
+                                                       std::move(compute_nodes)),
+            .has_reported_opening = true};
+}
+
+void OpenRecords::Open(const std::string& response_id) {
+  Close(response_id);
+  records_[response_id] = {
+      .session = std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kClient),
+      .open_deadline = context_.core.now + kLeaseWaitTimeout};
+}
+
+void OpenRecords::AppendToken(const std::string& response_id, const wire::Token& token) {
+  const auto found = records_.find(response_id);
+  if (found != records_.end()) found->second.session->AppendToken(token);
+}
+
+void OpenRecords::Close(const std::string& response_id) {
+  const auto closed = records_.extract(response_id);
+  if (closed.empty()) return;
+  FinishInBackground(std::move(closed.mapped().session));
+  std::erase_if(events_, [&](const RecordEvent& event) {
+    return std::visit(
+        Overloaded{[](const RecordDeleted&) { return false; },
+                   [](const IdempotentResponseFound&) { return false; },
+                   [&](const auto& other) { return other.response_id == response_id; }},
+        event);
+  });
+}
+
+void OpenRecords::FindIdempotentResponse(CallId call_id, const std::string& principal,
+                                         const std::string& idempotency_key) {
+  if (idempotency_key.empty()) {
+    events_.emplace_back(IdempotentResponseFound{call_id});
+  } else {
+    idempotency_lookups_.try_emplace(call_id, context_, principal, idempotency_key);
+  }
+}
+
+void OpenRecords::FinishInBackground(std::unique_ptr<RecordSession> session) {
+  // RecordRepair completes what a session leaves undone.
+  if (session->GetWriter() == nullptr || closed_sessions_.size() >= kMaxClosedSessionCount) return;
+  closed_sessions_.push_back({std::move(session), context_.core.now + kClosedSessionTimeout});
+}
+
+void OpenRecords::ReportDeletion(const std::string& response_id) {
+  events_.emplace_back(RecordDeleted{response_id});
+}
+
+void OpenRecords::Poll() {
+  for (auto record = records_.begin(); record != records_.end();) {
+    if (std::optional<Error> error = PollRecord(record->first, record->second)) {
+      events_.emplace_back(RecordFailed{record->first, *std::move(error)});
+      record = records_.erase(record);
+    } else {
+      ++record;
+    }
+  }
+  std::erase_if(closed_sessions_, [&](const ClosedSession& closed) {
+    closed.session->Poll();
+    RecordWriter* writer = closed.session->GetWriter();
+    return writer == nullptr || writer->PublishLocations() || context_.core.now >= closed.deadline;
+  });
+  PollIdempotencyLookups();
+}
+
+std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, OpenRecord& record) {
+  RecordSession& session = *record.session;
+  session.Poll();
+  if (!record.has_reported_opening && !sync_.HasLease()) {
+    if (context_.core.now < record.open_deadline) return std::nullopt;
+    return MakeLeaseError();
+  }
+  const RecordWriter* writer = session.GetWriter();
+  if (writer == nullptr) return session.GetFailure();
+
+  if (!record.has_reported_opening) {
+    record.has_reported_opening = true;
+    record.has_reported_cancellation = session.IsCancelled();
+    events_.emplace_back(RecordOpened{response_id, session.GetHeader(), session.CopyTokens(),
+                                      session.GetState() == RecordState::kCancelled});
+  }
+  if (session.IsCancelled() && !record.has_reported_cancellation) {
+    if (!writer->IsFullyCommitted()) return std::nullopt;
+    if (writer->GetCommittedCount() < record.reported_count) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("The last tokens of response {} are on no replica.", response_id)};
+    }
+    record.has_reported_cancellation = true;
+    record.reported_count = writer->GetCommittedCount();
+    events_.emplace_back(RecordCancelled{response_id, session.CopyTokens()});
+  } else if (writer->GetCommittedCount() > record.reported_count) {
+    record.reported_count = writer->GetCommittedCount();
+    events_.emplace_back(RecordCommitted{response_id, *record.reported_count});
+  }
+  return std::nullopt;
+}
+
+void OpenRecords::PollIdempotencyLookups() {
+  for (auto lookup = idempotency_lookups_.begin(); lookup != idempotency_lookups_.end();) {
+    const auto records = lookup->second.Poll();
+    if (!records) {
+      ++lookup;
+      continue;
+    }
+    IdempotentResponseFound found{lookup->first};
+    if (!records->empty()) {
+      // Concurrent or partitioned requests can leave several records with one key.
+      found.response_id = std::ranges::max_element(*records, {}, &wire::RecordSummary::token_count)
+                              ->metadata()
+                              .response_id();
+    }
+    events_.emplace_back(std::move(found));
+    lookup = idempotency_lookups_.erase(lookup);
+  }
+}
+
+}  // namespace seqsplit

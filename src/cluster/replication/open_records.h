@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/replication/catalog_sync.h"
+#include "cluster/replication/record_listing.h"
+#include "cluster/replication/record_session.h"
+
+namespace seqsplit {
+
+// The records that this node's gateway has open, and the events about them; see RecordService.
+class OpenRecords {
+ public:
+  OpenRecords(ReplicationContext& context, const CatalogSync& sync)
+      : context_(context), sync_(sync) {}
+
+  void Create(SharedHeader header, std::vector<NodeId> compute_nodes);
+  void Open(const std::string& response_id);
+  void AppendToken(const std::string& response_id, const wire::Token& token);
+  void Close(const std::string& response_id);
+  void FindIdempotentResponse(CallId call_id, const std::string& principal,
+                              const std::string& idempotency_key);
+
+  // Keeps `session` running, for a limited time, until its record is fully replicated.
+  void FinishInBackground(std::unique_ptr<RecordSession> session);
+
+  void ReportDeletion(const std::string& response_id);
+  void Poll();
+  std::vector<RecordEvent> TakeEvents() { return std::exchange(events_, {}); }
+  bool IsIdle() const { return records_.empty() && closed_sessions_.empty(); }
+
+ private:
+  struct OpenRecord {
+    std::unique_ptr<RecordSession> session;
+    Instant open_deadline;
+    bool has_reported_opening = false;
+    bool has_reported_cancellation = false;
+    std::optional<int> reported_count;
+  };
+
+  struct ClosedSession {
+    std::unique_ptr<RecordSession> session;
+    Instant deadline;
+  };
+
+  // Returns an error if the record has to be closed.
+  std::optional<Error> PollRecord(const std::string& response_id, OpenRecord& record);
+  void PollIdempotencyLookups();
+
+  ReplicationContext& context_;
+  const CatalogSync& sync_;
+  std::map<std::string, OpenRecord> records_;
+  std::list<ClosedSession> closed_sessions_;
+  std::map<CallId, RecordListing> idempotency_lookups_;
+  std::vector<RecordEvent> events_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,64 @@
+#include "cluster/replication/record_listing.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "cluster/replication/replica.h"
+
+namespace seqsplit {
+namespace {
+
+// Every record is on two machines, so a single late reply adds nothing.
+constexpr Duration kSingleStragglerTimeout = std::chrono::milliseconds(30);
+constexpr Duration kListingTimeout = std::chrono::seconds(1);
+
+wire::ReplicationMessage BuildRequest(const std::string& principal,
+                                      const std::string& idempotency_key) {
+  wire::ReplicationMessage message;
+  message.mutable_list_request()->set_principal(principal);
+  message.mutable_list_request()->set_idempotency_key(idempotency_key);
+  return message;
+}
+
+}  // namespace
+
+RecordListing::RecordListing(ReplicationContext& context, const std::string& principal,
+                             const std::string& idempotency_key)
+    : context_(context),
+      broadcast_(context, Broadcast::Audience::kStorageNodes,
+                 BuildRequest(principal, idempotency_key)) {}
+
+std::optional<std::vector<wire::RecordSummary>> RecordListing::Poll() {
+  if (!broadcast_.Poll()) {
+    const auto missing_count = std::ranges::count_if(context_.view.nodes, [&](const auto& entry) {
+      return entry.second.stores_records &&
+             !(broadcast_.GetReplies().contains(entry.first) &&
+               context_.directory.GetStatus(entry.first).state().is_restored());
+    });
+    if (broadcast_.GetElapsedTime() <
+        (missing_count < kCommitMachineCount ? kSingleStragglerTimeout : kListingTimeout)) {
+      return std::nullopt;
+    }
+  }
+  std::map<std::pair<int64_t, std::string>, const wire::RecordSummary*, std::greater<>> newest;
+  for (const auto& [node, message] : broadcast_.GetReplies()) {
+    for (const wire::RecordSummary& summary : message.list_reply().records()) {
+      const wire::RecordMetadata& metadata = summary.metadata();
+      if (context_.catalog.IsDeleted(metadata.response_id()) ||
+          context_.clock.IsExpired(metadata)) {
+        continue;
+      }
+      const wire::RecordSummary*& longest =
+          newest[{metadata.created_unix_ms(), metadata.response_id()}];
+      if (longest == nullptr || summary.token_count() > longest->token_count()) longest = &summary;
+    }
+  }
+  std::vector<wire::RecordSummary> records;
+  for (const auto& [key, summary] : newest) {
+    if (std::ssize(records) == kMaxListedRecordCount) break;
+    records.push_back(*summary);
+  }
+  return records;
+}
+
+}  // namespace seqsplit

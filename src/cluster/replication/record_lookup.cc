@@ -1,0 +1,111 @@
+#include "cluster/replication/record_lookup.h"
+
+namespace seqsplit {
+namespace {
+
+// How long a usable copy waits for longer ones.
+constexpr Duration kStragglerTimeout = std::chrono::milliseconds(150);
+constexpr Duration kLookupTimeout = std::chrono::seconds(2);
+constexpr Duration kRepairLookupTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+Error MakeNotFoundError(const std::string& response_id) {
+  return {ErrorCode::kNotFound, fmt::format("Response {} does not exist.", response_id)};
+}
+
+bool IsFinished(const wire::RecordCopy& copy) {
+  return !copy.tokens().empty() &&
+         copy.tokens().rbegin()->finish_reason() != wire::FINISH_REASON_NONE;
+}
+
+RecordLookup::RecordLookup(ReplicationContext& context, std::string response_id,
+                           RecordPurpose purpose)
+    : context_(context), response_id_(std::move(response_id)), purpose_(purpose) {
+  SendRequest();
+}
+
+void RecordLookup::SendRequest() {
+  is_cancelled_ = context_.catalog.IsCancelled(response_id_);
+  for (const auto& [node, member] : context_.view.nodes) {
+    const wire::StoreState& state = context_.directory.GetStatus(node).state();
+    if (state.is_restored()) restored_disk_ids_[node] = state.disk_id();
+  }
+  wire::ReplicationMessage request;
+  request.set_is_background(purpose_ == RecordPurpose::kRepair);
+  request.mutable_lookup_request()->set_response_id(response_id_);
+  // A replica that has the cancellation marker accepts no new token after its reply.
+  context_.catalog.AppendMarkers(response_id_, *request.mutable_catalog_entries());
+  broadcast_.emplace(context_, Broadcast::Audience::kStorageNodes, std::move(request));
+}
+
+std::optional<Result<FoundRecord>> RecordLookup::Poll() {
+  const auto not_found = [&] { return std::unexpected(MakeNotFoundError(response_id_)); };
+  if (context_.catalog.IsDeleted(response_id_)) return not_found();
+  if (!is_cancelled_ && context_.catalog.IsCancelled(response_id_)) SendRequest();
+
+  const bool is_repair = purpose_ == RecordPurpose::kRepair;
+  const bool has_all_replies = broadcast_->Poll();
+  const Duration elapsed_time = broadcast_->GetElapsedTime();
+  if (!has_all_replies && elapsed_time < (is_repair ? kRepairLookupTimeout : kStragglerTimeout)) {
+    return std::nullopt;
+  }
+  const wire::RecordCopy* longest_copy = FindLongestCopy();
+  if (longest_copy != nullptr) {
+    if (context_.clock.IsExpired(longest_copy->metadata())) return not_found();
+    if (purpose_ == RecordPurpose::kDeletion) return FoundRecord{.longest_copy = *longest_copy};
+    if (!is_cancelled_ || is_repair || IsFinished(*longest_copy) || HasQuorum()) {
+      return CollectCopies(*longest_copy);
+    }
+  } else if (HasQuorum()) {
+    return not_found();
+  }
+  if (!has_all_replies && elapsed_time < kLookupTimeout) return std::nullopt;
+  return MakeError(ErrorCode::kUnavailable,
+                   "Too few storage nodes are reachable to read response {}.", response_id_);
+}
+
+bool RecordLookup::HasQuorum() const {
+  int reply_count = 0;
+  int missing_count = 0;
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (!member.stores_records) continue;
+    const auto reply = broadcast_->GetReplies().find(node);
+    const auto restored = restored_disk_ids_.find(node);
+    const bool counts = reply != broadcast_->GetReplies().end() &&
+                        restored != restored_disk_ids_.end() &&
+                        reply->second.lookup_reply().disk_id() == restored->second;
+    ++(counts ? reply_count : missing_count);
+  }
+  return reply_count > 0 && missing_count < kCommitMachineCount;
+}
+
+const wire::RecordCopy* RecordLookup::FindLongestCopy() const {
+  const wire::RecordCopy* longest = nullptr;
+  for (const auto& [node, message] : broadcast_->GetReplies()) {
+    const wire::LookupReply& reply = message.lookup_reply();
+    if (reply.has_copy() && (!longest || reply.copy().tokens_size() > longest->tokens_size())) {
+      longest = &reply.copy();
+    }
+  }
+  return longest;
+}
+
+Result<FoundRecord> RecordLookup::CollectCopies(const wire::RecordCopy& longest_copy) const {
+  FoundRecord found{.longest_copy = longest_copy, .is_cancelled = is_cancelled_};
+  for (const auto& [node, message] : broadcast_->GetReplies()) {
+    const wire::LookupReply& reply = message.lookup_reply();
+    if (!reply.has_copy()) continue;
+    for (int index = 0; index < reply.copy().tokens_size(); ++index) {
+      if (reply.copy().tokens(index).SerializeAsString() !=
+          longest_copy.tokens(index).SerializeAsString()) {
+        return MakeError(ErrorCode::kConflict, "The replicas of response {} differ at token {}.",
+                         response_id_, index);
+      }
+    }
+    found.copies[node] = {reply.disk_id(), reply.copy().tokens_size()};
+  }
+  return found;
+}
+
+}  // namespace seqsplit

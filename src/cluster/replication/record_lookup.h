@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/replication/broadcast.h"
+
+namespace seqsplit {
+
+enum class RecordPurpose : uint8_t {
+  kClient,
+  kDeletion,  // Needs only the metadata, so any copy will do.
+  kRepair,    // Uses the background lane, and copies what it finds even if the record is cancelled.
+};
+
+struct StoredCopy {
+  uint64_t disk_id = 0;
+  int token_count = 0;
+};
+
+struct FoundRecord {
+  wire::RecordCopy longest_copy;
+  std::map<NodeId, StoredCopy> copies;
+  // If set, the record is cancelled and `longest_copy` has every token that was or will be
+  // committed before the cancellation.
+  bool is_cancelled = false;
+};
+
+// The same for a record that never existed, was deleted, has expired or is another principal's.
+Error MakeNotFoundError(const std::string& response_id);
+
+// True if the last token of `copy` ends its response.
+bool IsFinished(const wire::RecordCopy& copy);
+
+// Asks every storage node for its copy of a record.
+//
+// A commit is on two machines, so the replies of all but one storage node include it, unless a
+// store was emptied and is not yet restored. That quorum is required to conclude that a record does
+// not exist, and to fix the length of a cancelled one. Otherwise any copy will do, because missing
+// tokens are generated again, identically.
+class RecordLookup {
+ public:
+  RecordLookup(ReplicationContext& context, std::string response_id, RecordPurpose purpose);
+
+  // Returns nothing while it waits. Fails with kNotFound, kUnavailable or kConflict.
+  std::optional<Result<FoundRecord>> Poll();
+
+ private:
+  void SendRequest();
+  bool HasQuorum() const;
+  const wire::RecordCopy* FindLongestCopy() const;
+  Result<FoundRecord> CollectCopies(const wire::RecordCopy& longest_copy) const;
+
+  ReplicationContext& context_;
+  std::string response_id_;
+  RecordPurpose purpose_;
+  std::optional<Broadcast> broadcast_;
+  // Both as of the request. A store that is restored later can have replied too early.
+  bool is_cancelled_ = false;
+  std::map<NodeId, uint64_t> restored_disk_ids_;
+};
+
+}  // namespace seqsplit

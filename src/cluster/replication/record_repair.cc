@@ -1,0 +1,118 @@
+#include "cluster/replication/record_repair.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kMaxRunningRepairCount = 4;
+// A record without locations has a writer, unless no token has arrived for this long.
+constexpr Duration kWriterIdleTimeout = milliseconds(2000);
+// A record that still has two replicas waits for a restarting node. One that has fewer does not.
+constexpr Duration kRestartGracePeriod = milliseconds(3000);
+constexpr Duration kStartJitter = milliseconds(500);
+constexpr Duration kRepairTimeout = milliseconds(30'000);
+constexpr Duration kRetryDelay = milliseconds(2000);
+
+}  // namespace
+
+RecordRepair::RecordRepair(ReplicationContext& context, Replica& replica)
+    : context_(context), replica_(replica) {}
+
+void RecordRepair::Poll() {
+  const Instant now = context_.core.now;
+  std::erase_if(running_, [&](const auto& entry) {
+    RecordSession& session = *entry.second.session;
+    session.Poll();
+    const bool has_ended = session.GetFailure() || now >= entry.second.deadline ||
+                           (session.GetWriter() && session.GetWriter()->PublishLocations());
+    // After a success, this node's own LocationUpdate removes the record from `pending_`.
+    if (has_ended && pending_.contains(entry.first)) Schedule(entry.first, kRetryDelay);
+    return has_ended;
+  });
+  while (running_.size() < kMaxRunningRepairCount && !queue_.empty() &&
+         queue_.begin()->first <= now &&
+         context_.directory.GetTargetReplicaCount() >= kCommitMachineCount) {
+    const std::string response_id = queue_.extract(queue_.begin()).value().second;
+    if (running_.contains(response_id)) continue;
+    running_[response_id] = {
+        std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kRepair),
+        now + kRepairTimeout};
+  }
+}
+
+bool RecordRepair::IsRepairedUpTo(Instant time) {
+  UpdatePendingRepairs();
+  return std::ranges::none_of(
+      pending_, [&](const auto& entry) { return entry.second.detection_time <= time; });
+}
+
+int RecordRepair::CountUnderReplicatedRecords() const {
+  return static_cast<int>(std::ranges::count_if(pending_, [&](const auto& entry) {
+    const auto record = replica_.GetRecords().find(entry.first);
+    if (record == replica_.GetRecords().end()) return false;
+    const bool has_writer = record->second.locations().empty() &&
+                            context_.core.now < entry.second.due_time &&
+                            !running_.contains(entry.first);
+    return !has_writer;
+  }));
+}
+
+void RecordRepair::UpdatePendingRepairs() {
+  std::map<NodeId, uint64_t> live_disk_ids;
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (!context_.directory.IsLongTermReplica(node)) continue;
+    live_disk_ids[node] = context_.directory.GetStatus(node).state().disk_id();
+  }
+  if (live_disk_ids != live_disk_ids_) {
+    live_disk_ids_ = std::move(live_disk_ids);
+    target_replica_count_ =
+        std::max(kCommitMachineCount, context_.directory.GetTargetReplicaCount());
+    for (const auto& [response_id, summary] : replica_.GetRecords()) {
+      EvaluateRecord(response_id, /*was_written=*/false);
+    }
+  }
+  for (const std::string& response_id : replica_.TakeChangedRecords()) {
+    EvaluateRecord(response_id, /*was_written=*/true);
+  }
+}
+
+int RecordRepair::CountLiveReplicas(const wire::RecordSummary& summary) const {
+  std::set<std::string_view> machines;
+  for (const wire::ReplicaLocation& location : summary.locations()) {
+    const auto live = live_disk_ids_.find(location.node());
+    if (live != live_disk_ids_.end() && live->second == location.disk_id()) {
+      machines.insert(context_.view.nodes.at(location.node()).machine_id);
+    }
+  }
+  return static_cast<int>(machines.size());
+}
+
+void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_written) {
+  const auto record = replica_.GetRecords().find(response_id);
+  const auto pending = pending_.find(response_id);
+  const int live_count =
+      record == replica_.GetRecords().end() ? kReplicaCount : CountLiveReplicas(record->second);
+  if (live_count >= target_replica_count_) {
+    if (pending == pending_.end()) return;
+    queue_.erase({pending->second.due_time, response_id});
+    pending_.erase(pending);
+  } else if (record->second.locations().empty()) {
+    if (was_written || pending == pending_.end()) Schedule(response_id, kWriterIdleTimeout);
+  } else {
+    Schedule(response_id, live_count < kCommitMachineCount ? Duration(0) : kRestartGracePeriod);
+  }
+}
+
+void RecordRepair::Schedule(const std::string& response_id, Duration delay) {
+  const Instant now = context_.core.now;
+  PendingRepair& pending =
+      pending_.try_emplace(response_id, PendingRepair{.detection_time = now}).first->second;
+  queue_.erase({pending.due_time, response_id});
+  pending.due_time = now + delay + context_.DrawDuration(kStartJitter);
+  queue_.emplace(pending.due_time, response_id);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "cluster/replication/record_session.h"
+#include "cluster/replication/replica.h"
+
+namespace seqsplit {
+
+// Restores the records that this node holds to their target number of replicas.
+//
+// Each copy lists the stores that have the whole record, so its holder decides locally whether it
+// is under-replicated, and a healthy cluster sends no repair traffic. Every holder of such a record
+// schedules its repair at a random time, and the first one's LocationUpdate stops the others.
+class RecordRepair {
+ public:
+  RecordRepair(ReplicationContext& context, Replica& replica);
+
+  // Schedules and unschedules repairs after changes of the stores and of this node's records.
+  void UpdatePendingRepairs();
+  void Poll();
+
+  // True if no record that was under-replicated at `time` still is.
+  bool IsRepairedUpTo(Instant time);
+
+  int CountUnderReplicatedRecords() const;
+
+ private:
+  struct PendingRepair {
+    Instant detection_time;
+    Instant due_time;
+  };
+
+  struct RunningRepair {
+    std::unique_ptr<RecordSession> session;
+    Instant deadline;
+  };
+
+  // Returns the number of machines among the record's locations that are long-term replicas.
+  int CountLiveReplicas(const wire::RecordSummary& summary) const;
+  void EvaluateRecord(const std::string& response_id, bool was_written);
+  void Schedule(const std::string& response_id, Duration delay);
+
+  ReplicationContext& context_;
+  Replica& replica_;
+  std::map<NodeId, uint64_t> live_disk_ids_;  // Of the long-term replicas.
+  int target_replica_count_ = kCommitMachineCount;
+  std::map<std::string, PendingRepair> pending_;
+  std::set<std::pair<Instant, std::string>> queue_;  // By due time.
+  std::map<std::string, RunningRepair> running_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include "cluster/replication/test_cluster.h"
+
+namespace seqsplit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::SizeIs;
+
+TEST(RecordRepairTest, ClosedRecordsSurviveTheLossOfEveryDiskInTurn) {
+  TestCluster cluster(5);
+  std::vector<std::string> ids(30);
+  for (int index = 0; index < 30; ++index) ids[index] = cluster.CreateClosedRecord(index % 5, 4);
+  for (int index = 0; index < 5; ++index) {
+    cluster.RestartWithEmptyDisk(index);
+    cluster.RunFor(6s);
+    EXPECT_EQ(cluster.GetReplication(index).DescribeStatus()["is_restored"], true);
+    for (const std::string& id : ids) ASSERT_THAT(cluster.ListHolders(id, 4), SizeIs(3));
+  }
+}
+
+TEST(RecordRepairTest, RecordOfCrashedGatewayIsRestored) {
+  TestCluster cluster(6);
+  const std::string id = cluster.CreateRecord(0, 4);
+  cluster.Crash(0);
+  cluster.RunFor(3s);
+  EXPECT_THAT(cluster.ListHolders(id, 4), SizeIs(4));
+  EXPECT_EQ(cluster.GetReplication(1).DescribeStatus()["under_replicated_record_count"], 0);
+}
+
+TEST(RecordRepairTest, LastCopyIsRestoredWithoutGracePeriod) {
+  TestCluster cluster(6);
+  const std::string id = cluster.CreateClosedRecord(0, 4);
+  cluster.Crash(cluster.ListHolders(id)[0]);
+  cluster.Crash(cluster.ListHolders(id)[1]);
+  cluster.RunFor(600ms);
+  EXPECT_THAT(cluster.ListHolders(id, 4), SizeIs(5));
+}
+
+TEST(RecordRepairTest, IdleTrafficOf32NodesIsSmallAndIndependentOfRecords) {
+  TestCluster cluster(32);
+  for (int index = 0; index < 200; ++index) cluster.CreateClosedRecord(index % 32, 2);
+  for (int index = 0; index < 32; ++index) cluster.Crash(index);
+  for (int index = 0; index < 32; ++index) cluster.Start(index);
+  cluster.RunFor(2s);
+  cluster.sent_byte_count = 0;
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.sent_message_counts[wire::ReplicationMessage::kLookupRequest], 0);
+  const int64_t bytes_per_node_and_second = cluster.sent_byte_count / 32 / 10;
+  RecordProperty("bytes_per_node_and_second", std::to_string(bytes_per_node_and_second));
+  EXPECT_LT(bytes_per_node_and_second, 3000);
+}
+
+}  // namespace
+}  // namespace seqsplit

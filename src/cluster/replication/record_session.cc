@@ -1,0 +1,92 @@
+#include "cluster/replication/record_session.h"
+
+namespace seqsplit {
+
+RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
+                             std::vector<NodeId> compute_nodes)
+    : context_(context),
+      response_id_(header->response_id()),
+      purpose_(RecordPurpose::kClient),
+      header_(std::move(header)) {
+  FoundRecord record;
+  record.longest_copy.set_header(header_->SerializeAsString());
+  wire::RecordMetadata& metadata = *record.longest_copy.mutable_metadata();
+  metadata.set_response_id(response_id_);
+  metadata.set_principal(header_->principal());
+  metadata.set_idempotency_key(header_->idempotency_key());
+  metadata.set_created_unix_ms(header_->created_unix_ms());
+  metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
+  metadata.set_api_metadata(header_->api_metadata());
+  writer_.emplace(context, std::move(record), purpose_, std::move(compute_nodes));
+}
+
+RecordSession::RecordSession(ReplicationContext& context, std::string response_id,
+                             RecordPurpose purpose)
+    : context_(context), response_id_(std::move(response_id)), purpose_(purpose) {
+  lookup_.emplace(context, response_id_, purpose);
+}
+
+void RecordSession::Poll() {
+  if (failure_) return;
+  if (context_.catalog.IsDeleted(response_id_)) {
+    Fail(MakeNotFoundError(response_id_));
+    return;
+  }
+  if (writer_ && purpose_ == RecordPurpose::kClient && !is_cancelled_ &&
+      context_.catalog.IsCancelled(response_id_) &&
+      !(writer_->IsFullyCommitted() && IsFinished(writer_->GetRecord()))) {
+    writer_.reset();
+    lookup_.emplace(context_, response_id_, purpose_);
+  }
+  if (lookup_) {
+    if (std::optional<Result<FoundRecord>> found = lookup_->Poll()) FinishLookup(*std::move(found));
+  }
+  if (!writer_) return;
+  writer_->Poll();
+  if (writer_->HasConflict()) {
+    Fail({ErrorCode::kConflict,
+          fmt::format("A replica holds a different token of response {}.", response_id_)});
+  }
+}
+
+void RecordSession::AppendToken(const wire::Token& token) {
+  if (writer_ && !is_cancelled_ && token.index() == writer_->GetRecord().tokens_size()) {
+    writer_->AppendToken(token);
+    Poll();
+  }
+}
+
+std::vector<wire::Token> RecordSession::CopyTokens() const {
+  return {writer_->GetRecord().tokens().begin(), writer_->GetRecord().tokens().end()};
+}
+
+RecordState RecordSession::GetState() const {
+  if (IsFinished(writer_->GetRecord())) return RecordState::kCompleted;
+  return is_cancelled_ ? RecordState::kCancelled : RecordState::kInProgress;
+}
+
+void RecordSession::FinishLookup(Result<FoundRecord> found) {
+  lookup_.reset();
+  if (!found) {
+    Fail(std::move(found).error());
+    return;
+  }
+  auto header = std::make_shared<wire::ResponseHeader>();
+  if (!header->ParseFromString(found->longest_copy.header()) ||
+      header->response_id() != response_id_) {
+    Fail({ErrorCode::kDataCorrupt,
+          fmt::format("The stored header of response {} is invalid.", response_id_)});
+    return;
+  }
+  header_ = std::move(header);
+  is_cancelled_ = found->is_cancelled;
+  writer_.emplace(context_, *std::move(found), purpose_, std::vector<NodeId>());
+}
+
+void RecordSession::Fail(Error error) {
+  failure_ = std::move(error);
+  lookup_.reset();
+  writer_.reset();
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/replication/record_writer.h"
+
+namespace seqsplit {
+
+// One user's handle on a record: finds it, commits what it found, and appends. When the record is
+// cancelled, a client's session drops its own tokens and finds the record's final content.
+class RecordSession {
+ public:
+  // Creates a record.
+  RecordSession(ReplicationContext& context, SharedHeader header,
+                std::vector<NodeId> compute_nodes);
+  // Opens a stored record.
+  RecordSession(ReplicationContext& context, std::string response_id, RecordPurpose purpose);
+
+  // Does nothing after a failure, which is kNotFound, kUnavailable, kConflict or kDataCorrupt.
+  void Poll();
+  const std::optional<Error>& GetFailure() const { return failure_; }
+
+  // Has no effect once the record is cancelled.
+  void AppendToken(const wire::Token& token);
+
+  // Returns null during a lookup and after a failure.
+  RecordWriter* GetWriter() { return writer_ ? &*writer_ : nullptr; }
+
+  // These require a writer.
+  const SharedHeader& GetHeader() const { return header_; }
+  std::vector<wire::Token> CopyTokens() const;
+  RecordState GetState() const;
+  bool IsCancelled() const { return is_cancelled_; }
+
+ private:
+  void FinishLookup(Result<FoundRecord> found);
+  void Fail(Error error);
+
+  ReplicationContext& context_;
+  std::string response_id_;
+  RecordPurpose purpose_;
+  SharedHeader header_;
+  std::optional<RecordLookup> lookup_;
+  std::optional<RecordWriter> writer_;
+  bool is_cancelled_ = false;
+  std::optional<Error> failure_;
+};
+
+}  // namespace seqsplit

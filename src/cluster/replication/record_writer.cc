@@ -1,0 +1,209 @@
+#include "cluster/replication/record_writer.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Tokens that arrive while this many writes are unacknowledged go into one later write.
+constexpr size_t kMaxPendingWriteCount = 4;
+constexpr int kMaxWriteTokenCount = 1024;
+constexpr size_t kMaxReplicaCount = 5;  // With unacknowledged writes.
+// After these times without an acknowledgement, a replica gets a substitute if commits depend on
+// it; gets one in any case; is dropped.
+constexpr Duration kHedgeTimeout = milliseconds(200);
+constexpr Duration kSubstitutionTimeout = milliseconds(2000);
+constexpr Duration kWriteTimeout = milliseconds(10'000);
+constexpr int kRepairTimeoutFactor = 5;
+constexpr Duration kRetryDelay = milliseconds(500);
+constexpr double kSlowLinkBitsPerSecond = 50e6;
+constexpr Duration kWirelessRoundTripTime = milliseconds(2);
+
+}  // namespace
+
+RecordWriter::RecordWriter(ReplicationContext& context, FoundRecord record, RecordPurpose purpose,
+                           std::vector<NodeId> compute_nodes)
+    : context_(context),
+      record_(std::move(record.longest_copy)),
+      restored_token_count_(record_.tokens_size()),
+      purpose_(purpose),
+      compute_nodes_(std::move(compute_nodes)) {
+  for (const auto& [node, copy] : record.copies) {
+    ReplicaState& replica = AddReplica(node);
+    replica.disk_id = copy.disk_id;
+    replica.sent_count = replica.synced_count = copy.token_count;
+  }
+}
+
+RecordWriter::ReplicaState& RecordWriter::AddReplica(const NodeId& node) {
+  ReplicaState& replica = replicas_[node];
+  replica.epoch = context_.messenger.GetEpoch(node);
+  replica.subscription = context_.messenger.Subscribe(
+      [this, node, &replica](const NodeId& sender, const wire::ReplicationMessage& message) {
+        if (sender == node) HandleReply(replica, message.write_reply());
+      });
+  holders_.insert(node);
+  return replica;
+}
+
+void RecordWriter::HandleReply(ReplicaState& replica, const wire::WriteReply& reply) {
+  has_conflict_ |= reply.outcome() == wire::WriteReply::CONFLICT;
+  replica.has_failed |= reply.outcome() != wire::WriteReply::SYNCED ||
+                        replica.pending_writes.empty() ||
+                        replica.pending_writes.front().end_index != reply.end_index();
+  if (replica.has_failed) return;
+  replica.pending_writes.pop_front();
+  replica.disk_id = reply.disk_id();
+  replica.synced_count = reply.end_index();
+}
+
+void RecordWriter::Poll() {
+  if (has_conflict_) return;
+  DropInvalidReplicas();
+  UpdateCommittedCount();
+  AddMissingReplicas();
+  for (auto& [node, replica] : replicas_) SendWrites(node, replica);
+}
+
+void RecordWriter::DropInvalidReplicas() {
+  std::erase_if(replicas_, [&](const auto& entry) {
+    const auto& [node, replica] = entry;
+    if (replica.has_failed || IsLate(replica, kWriteTimeout)) {
+      retry_times_[node] = context_.core.now + kRetryDelay;
+      return true;
+    }
+    if (!context_.view.IsReachable(node) || context_.messenger.GetEpoch(node) != replica.epoch) {
+      return true;
+    }
+    // A complete copy on a full disk still counts toward the commit.
+    return !context_.directory.IsWritable(node) && replica.synced_count != record_.tokens_size();
+  });
+}
+
+void RecordWriter::UpdateCommittedCount() {
+  if (IsFullyCommitted()) return;
+  std::map<std::string_view, std::optional<int>> counts_by_machine;
+  for (const auto& [node, replica] : replicas_) {
+    std::optional<int>& count = counts_by_machine[context_.view.nodes.at(node).machine_id];
+    count = std::max(count, replica.synced_count);
+  }
+  std::vector<std::optional<int>> counts;
+  for (const auto& [machine, count] : counts_by_machine) counts.push_back(count);
+  if (std::ssize(counts) < kCommitMachineCount) return;
+  std::ranges::sort(counts, std::greater());
+  committed_count_ = std::max(committed_count_, counts[kCommitMachineCount - 1]);
+}
+
+void RecordWriter::AddMissingReplicas() {
+  while (true) {
+    std::set<std::string_view> responsive_machines;
+    std::set<std::string_view> long_term_machines;
+    size_t busy_count = 0;
+    for (const auto& [node, replica] : replicas_) {
+      if (!context_.directory.IsWritable(node)) continue;
+      const NodeView& member = context_.view.nodes.at(node);
+      busy_count += replica.pending_writes.empty() && replica.synced_count ? 0 : 1;
+      if (!IsLate(replica, kHedgeTimeout)) responsive_machines.insert(member.machine_id);
+      if (!member.is_draining && !IsLate(replica, kSubstitutionTimeout)) {
+        long_term_machines.insert(member.machine_id);
+      }
+    }
+    const bool blocks_commits = std::ssize(responsive_machines) < kCommitMachineCount;
+    if (!blocks_commits && std::ssize(long_term_machines) >= kReplicaCount) return;
+    if (busy_count >= kMaxReplicaCount) return;
+    const std::optional<NodeId> candidate = SelectCandidate(blocks_commits);
+    if (!candidate) return;
+    AddReplica(*candidate);
+  }
+}
+
+std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_draining) const {
+  const std::string& response_id = record_.metadata().response_id();
+  const uint64_t seed = XXH3_64bits(response_id.data(), response_id.size());
+  const auto compute_rank = [&](const NodeId& node, const NodeView& member) {
+    return std::tuple(member.is_draining, retry_times_.contains(node), !holders_.contains(node),
+                      node != context_.view.self,
+                      member.receive_bits_per_second < kSlowLinkBitsPerSecond,
+                      std::ranges::count(compute_nodes_, node) > 0,
+                      member.round_trip_time >= kWirelessRoundTripTime,
+                      XXH3_64bits_withSeed(node.data(), node.size(), seed), node);
+  };
+  std::optional<decltype(compute_rank({}, {}))> best_rank;
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (replicas_.contains(node) || !context_.directory.IsWritable(node)) continue;
+    if (member.is_draining && !allows_draining) continue;
+    const auto retry = retry_times_.find(node);
+    if (retry != retry_times_.end() && context_.core.now < retry->second) continue;
+    const bool shares_machine = std::ranges::any_of(replicas_, [&, &member = member](auto& entry) {
+      return context_.view.nodes.at(entry.first).machine_id == member.machine_id &&
+             context_.directory.IsLongTermReplica(entry.first) &&
+             !IsLate(entry.second, kSubstitutionTimeout);
+    });
+    if (shares_machine) continue;
+    const auto rank = compute_rank(node, member);
+    if (!best_rank || rank < *best_rank) best_rank = rank;
+  }
+  if (!best_rank) return std::nullopt;
+  return std::get<NodeId>(*best_rank);
+}
+
+void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
+  while (replica.sent_count != record_.tokens_size() &&
+         replica.pending_writes.size() < kMaxPendingWriteCount) {
+    wire::ReplicationMessage message;
+    message.set_request_id(replica.subscription.request_id);
+    message.set_is_background(purpose_ == RecordPurpose::kRepair);
+    wire::WriteRequest& request = *message.mutable_write_request();
+    request.set_response_id(record_.metadata().response_id());
+    if (!replica.sent_count) {
+      *request.mutable_copy()->mutable_metadata() = record_.metadata();
+      request.mutable_copy()->set_header(record_.header());
+    }
+    const int first_index = replica.sent_count.value_or(0);
+    const int end_index = std::min(record_.tokens_size(), first_index + kMaxWriteTokenCount);
+    request.set_first_index(first_index);
+    request.set_is_restoration(end_index <= restored_token_count_);
+    for (int index = first_index; index < end_index; ++index) {
+      *request.mutable_copy()->add_tokens() = record_.tokens(index);
+    }
+    replica.sent_count = end_index;
+    replica.pending_writes.push_back({end_index, context_.core.now});
+    context_.messenger.Send(node, std::move(message));
+  }
+}
+
+bool RecordWriter::IsLate(const ReplicaState& replica, Duration timeout) const {
+  if (purpose_ == RecordPurpose::kRepair) timeout *= kRepairTimeoutFactor;
+  return !replica.pending_writes.empty() &&
+         context_.core.now >= replica.pending_writes.front().send_time + timeout;
+}
+
+bool RecordWriter::PublishLocations() {
+  if (!IsFullyCommitted()) return false;
+  wire::ReplicationMessage message;
+  wire::LocationUpdate& update = *message.mutable_location_update();
+  update.set_response_id(record_.metadata().response_id());
+  update.set_token_count(record_.tokens_size());
+  std::set<std::string_view> long_term_machines;
+  for (const auto& [node, replica] : replicas_) {
+    if (replica.synced_count != record_.tokens_size()) continue;
+    wire::ReplicaLocation& location = *update.add_locations();
+    location.set_node(node);
+    location.set_disk_id(replica.disk_id);
+    if (context_.directory.IsLongTermReplica(node)) {
+      long_term_machines.insert(context_.view.nodes.at(node).machine_id);
+    }
+  }
+  if (std::ssize(long_term_machines) < context_.directory.GetTargetReplicaCount()) return false;
+  for (const NodeId& node : holders_) {
+    if (context_.view.IsReachable(node)) context_.messenger.Send(node, message);
+  }
+  return true;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/replication/record_lookup.h"
+
+namespace seqsplit {
+
+// Copies one record to replicas on distinct machines and tracks how much of it is committed.
+//
+// What a replica has acknowledged counts only while its connection epoch lasts, because a restarted
+// node can have another disk. A replica that fails is replaced; one that is slow gets a substitute.
+class RecordWriter {
+ public:
+  // The tokens of `record` come from replicas. It has no copies if it is new.
+  RecordWriter(ReplicationContext& context, FoundRecord record, RecordPurpose purpose,
+               std::vector<NodeId> compute_nodes);
+  RecordWriter(const RecordWriter&) = delete;
+  RecordWriter& operator=(const RecordWriter&) = delete;
+
+  void AppendToken(const wire::Token& token) { *record_.add_tokens() = token; }
+  void Poll();
+
+  const wire::RecordCopy& GetRecord() const { return record_; }
+
+  // Returns nothing until the header is committed.
+  std::optional<int> GetCommittedCount() const { return committed_count_; }
+  bool IsFullyCommitted() const { return committed_count_ == record_.tokens_size(); }
+  bool HasConflict() const { return has_conflict_; }
+
+  // If the target number of replicas have the whole record, tells every holder which they are, and
+  // returns true.
+  bool PublishLocations();
+
+ private:
+  struct PendingWrite {
+    int end_index = 0;
+    Instant send_time;
+  };
+
+  struct ReplicaState {
+    ConnectionEpoch epoch;
+    Messenger::Subscription subscription;
+    uint64_t disk_id = 0;
+    std::optional<int> sent_count;  // Nothing until the header is sent.
+    std::optional<int> synced_count;
+    std::deque<PendingWrite> pending_writes;
+    bool has_failed = false;
+  };
+
+  ReplicaState& AddReplica(const NodeId& node);
+  void HandleReply(ReplicaState& replica, const wire::WriteReply& reply);
+  void DropInvalidReplicas();
+  void AddMissingReplicas();
+  std::optional<NodeId> SelectCandidate(bool allows_draining) const;
+  void SendWrites(const NodeId& node, ReplicaState& replica);
+  void UpdateCommittedCount();
+  bool IsLate(const ReplicaState& replica, Duration timeout) const;
+
+  ReplicationContext& context_;
+  wire::RecordCopy record_;
+  int restored_token_count_;
+  RecordPurpose purpose_;
+  std::vector<NodeId> compute_nodes_;
+  std::map<NodeId, ReplicaState> replicas_;
+  std::set<NodeId> holders_;  // Every node that has or had a copy.
+  std::map<NodeId, Instant> retry_times_;
+  std::optional<int> committed_count_;
+  bool has_conflict_ = false;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,164 @@
+#include "cluster/replication/replica.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace seqsplit {
+namespace {
+
+constexpr int kExpiryCheckCountPerTick = 16;
+
+bool HasSameLocations(const wire::RecordSummary& summary, const wire::LocationUpdate& update) {
+  return std::ranges::equal(
+      summary.locations(), update.locations(), [](const auto& left, const auto& right) {
+        return left.node() == right.node() && left.disk_id() == right.disk_id();
+      });
+}
+
+}  // namespace
+
+Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records)
+    : context_(context) {
+  for (wire::RecordSummary& summary : stored_records) IndexRecord(std::move(summary));
+}
+
+void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request) {
+  const std::string& response_id = request.response_id();
+  wire::ReplicationMessage message;
+  wire::WriteReply& reply = *message.mutable_write_reply();
+  reply.set_disk_id(context_.store.GetStatus().state().disk_id());
+  reply.set_end_index(request.first_index() + request.copy().tokens_size());
+  if (!context_.store.GetStatus().accepts_writes() || context_.store.IsOverloaded() ||
+      context_.catalog.IsDeleted(response_id) ||
+      (context_.catalog.IsCancelled(response_id) && !request.is_restoration())) {
+    ReplyWithMarkers(address, response_id, std::move(message));
+    return;
+  }
+  context_.store.Submit(
+      WriteStoredRecord{request},
+      [this, address, response_id, message = std::move(message)](StoreEvent event) mutable {
+        message.mutable_write_reply()->set_outcome(event.outcome);
+        if (event.summary) IndexRecord(*std::move(event.summary));
+        ReplyWithMarkers(address, response_id, std::move(message));
+      });
+}
+
+void Replica::HandleLookup(const ReplyAddress& address, const std::string& response_id) {
+  wire::ReplicationMessage message;
+  message.mutable_lookup_reply();
+  if (context_.store.IsOverloaded() || context_.catalog.IsDeleted(response_id)) {
+    ReplyWithMarkers(address, response_id, std::move(message));
+    return;
+  }
+  // The read follows every accepted write in the store's queue, so the reply includes them.
+  context_.store.Submit(
+      ReadStoredRecord{response_id},
+      [this, address, response_id, message = std::move(message)](StoreEvent event) mutable {
+        wire::LookupReply& reply = *message.mutable_lookup_reply();
+        if (event.copy) *reply.mutable_copy() = *std::move(event.copy);
+        if (event.status) reply.set_disk_id(context_.store.GetStatus().state().disk_id());
+        ReplyWithMarkers(address, response_id, std::move(message));
+      });
+}
+
+void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& request) {
+  wire::ReplicationMessage message;
+  wire::ListReply& reply = *message.mutable_list_reply();
+  if (const auto owned = records_by_principal_.find(request.principal());
+      owned != records_by_principal_.end()) {
+    for (const auto& [created_unix_ms, response_id] : owned->second | std::views::reverse) {
+      const wire::RecordSummary& summary = records_.at(response_id);
+      if (!request.idempotency_key().empty() &&
+          request.idempotency_key() != summary.metadata().idempotency_key()) {
+        continue;
+      }
+      wire::RecordSummary& listed = *reply.add_records();
+      *listed.mutable_metadata() = summary.metadata();
+      listed.set_token_count(summary.token_count());
+      if (reply.records_size() == kMaxListedRecordCount) break;
+    }
+  }
+  context_.messenger.Reply(address, std::move(message));
+}
+
+void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
+  const auto found = records_.find(update.response_id());
+  if (found == records_.end() || found->second.token_count() > update.token_count() ||
+      HasSameLocations(found->second, update)) {
+    return;
+  }
+  // If the save is lost, the record is only checked once more after a restart.
+  *found->second.mutable_locations() = update.locations();
+  changed_records_.insert(update.response_id());
+  if (!context_.store.GetFailure() && !context_.store.IsOverloaded()) {
+    context_.store.Submit(SaveLocations{update});
+  }
+}
+
+void Replica::HandleChange(const ReplyAddress& address, const Catalog::Entries& entries) {
+  SaveCatalogEntries save;
+  for (const wire::CatalogEntry& entry : entries) {
+    if (const wire::CatalogEntry* merged = context_.catalog.Find(entry.kind(), entry.key())) {
+      save.entries.push_back(*merged);
+    }
+  }
+  context_.store.Submit(std::move(save), [this, address](const StoreEvent& event) {
+    wire::ReplicationMessage message;
+    message.mutable_change_reply()->set_is_synced(event.status && failed_erasures_.empty());
+    context_.messenger.Reply(address, std::move(message));
+  });
+}
+
+void Replica::Erase(const std::string& response_id) {
+  const auto found = records_.find(response_id);
+  if (found == records_.end()) return;
+  const wire::RecordMetadata& metadata = found->second.metadata();
+  const auto owned = records_by_principal_.find(metadata.principal());
+  owned->second.erase({metadata.created_unix_ms(), response_id});
+  if (owned->second.empty()) records_by_principal_.erase(owned);
+  records_.erase(found);
+  changed_records_.insert(response_id);
+  SubmitErasure(response_id);
+}
+
+void Replica::RetryFailedErasures() {
+  for (const std::string& response_id : std::exchange(failed_erasures_, {})) {
+    SubmitErasure(response_id);
+  }
+}
+
+std::vector<std::string> Replica::EraseExpiredRecords() {
+  std::vector<std::string> expired_ids;
+  auto record = records_.lower_bound(expiry_cursor_);
+  for (int count = 0; count < kExpiryCheckCountPerTick && record != records_.end();
+       ++count, ++record) {
+    if (context_.clock.IsExpired(record->second.metadata())) expired_ids.push_back(record->first);
+  }
+  expiry_cursor_ = record == records_.end() ? "" : record->first;
+  for (const std::string& response_id : expired_ids) Erase(response_id);
+  return expired_ids;
+}
+
+void Replica::IndexRecord(wire::RecordSummary summary) {
+  const std::string response_id = summary.metadata().response_id();
+  records_by_principal_[summary.metadata().principal()].emplace(
+      summary.metadata().created_unix_ms(), response_id);
+  records_[response_id] = std::move(summary);
+  changed_records_.insert(response_id);
+  if (context_.catalog.IsDeleted(response_id)) Erase(response_id);
+}
+
+void Replica::SubmitErasure(const std::string& response_id) {
+  context_.store.Submit(EraseStoredRecord{response_id},
+                        [this, response_id](const StoreEvent& event) {
+                          if (!event.status) failed_erasures_.insert(response_id);
+                        });
+}
+
+void Replica::ReplyWithMarkers(const ReplyAddress& address, const std::string& response_id,
+                               wire::ReplicationMessage message) {
+  context_.catalog.AppendMarkers(response_id, *message.mutable_catalog_entries());
+  context_.messenger.Reply(address, std::move(message));
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/replication/replication_context.h"
+
+namespace seqsplit {
+
+// A list has at most this many records, the newest.
+inline constexpr int kMaxListedRecordCount = 1000;
+
+// This node's copies of records: serves peers' writes, lookups and lists, and erases deleted and
+// expired copies. Its index holds only what the store has synced.
+class Replica {
+ public:
+  Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records);
+
+  void HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request);
+  void HandleLookup(const ReplyAddress& address, const std::string& response_id);
+  void HandleList(const ReplyAddress& address, const wire::ListRequest& request);
+  void HandleLocationUpdate(const wire::LocationUpdate& update);
+
+  // Replies once `entries`, which the catalog has merged, and their erasures are synced.
+  void HandleChange(const ReplyAddress& address, const Catalog::Entries& entries);
+
+  // Erases this node's copy, if it has one.
+  void Erase(const std::string& response_id);
+  void RetryFailedErasures();
+
+  // Erases a bounded number of expired copies and returns their IDs.
+  std::vector<std::string> EraseExpiredRecords();
+
+  const std::map<std::string, wire::RecordSummary>& GetRecords() const { return records_; }
+
+  // Returns and clears the IDs of the records whose summary changed or was erased.
+  std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }
+
+ private:
+  void IndexRecord(wire::RecordSummary summary);
+  void SubmitErasure(const std::string& response_id);
+  void ReplyWithMarkers(const ReplyAddress& address, const std::string& response_id,
+                        wire::ReplicationMessage message);
+
+  ReplicationContext& context_;
+  std::map<std::string, wire::RecordSummary> records_;
+  // Principal to (created_unix_ms, response ID).
+  std::map<std::string, std::set<std::pair<int64_t, std::string>>> records_by_principal_;
+  std::set<std::string> changed_records_;
+  std::set<std::string> failed_erasures_;
+  std::string expiry_cursor_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <random>
+
+#include "cluster/replication.h"
+#include "cluster/replication/catalog.h"
+#include "cluster/replication/messenger.h"
+#include "cluster/replication/store_directory.h"
+
+namespace seqsplit {
+
+// What the parts of one node's replication share. They keep a reference to it.
+//
+// A part's message handlers only record what arrived. Its Poll method, which runs after every
+// input, compares that state with the view and the time, and acts.
+struct ReplicationContext {
+  ReplicationContext(CoreContext& core_context, const ClusterView& cluster_view,
+                     const ReplicationSettings& settings, const StoreSnapshot& snapshot)
+      : core(core_context),
+        view(cluster_view),
+        random(settings.random_seed),
+        messenger(core, view, random()),
+        clock(core, settings.retention_period, snapshot.state.cluster_time_ms()),
+        store(core, clock, snapshot, view.nodes.at(view.self).stores_records, random() | 1),
+        catalog(store, clock, snapshot.catalog),
+        directory(view, store) {}
+
+  // Returns a duration in [0, limit).
+  Duration DrawDuration(Duration limit) { return Duration(random() % limit.count()); }
+
+  CoreContext& core;
+  const ClusterView& view;
+  std::mt19937_64 random;
+  Messenger messenger;
+  ClusterClock clock;
+  LocalStore store;
+  Catalog catalog;
+  StoreDirectory directory;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,45 @@
+#include "cluster/replication/store_directory.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+
+void StoreDirectory::Update(const NodeId& node, const wire::StoreStatus& status) {
+  wire::StoreStatus& known = statuses_[node];
+  if (known.process_id() != status.process_id() || known.sequence() < status.sequence()) {
+    known = status;
+  }
+}
+
+const wire::StoreStatus& StoreDirectory::GetStatus(const NodeId& node) const {
+  if (node == view_.self) return local_store_.GetStatus();
+  const auto found = statuses_.find(node);
+  return found == statuses_.end() ? wire::StoreStatus::default_instance() : found->second;
+}
+
+bool StoreDirectory::IsWritable(const NodeId& node) const {
+  return view_.IsReachable(node) && GetStatus(node).accepts_writes();
+}
+
+bool StoreDirectory::IsLongTermReplica(const NodeId& node) const {
+  return IsWritable(node) && !view_.nodes.at(node).is_draining;
+}
+
+int StoreDirectory::CountWritableMachines() const {
+  return CountMachines(&StoreDirectory::IsWritable);
+}
+
+int StoreDirectory::GetTargetReplicaCount() const {
+  return CountMachines(&StoreDirectory::IsLongTermReplica);
+}
+
+int StoreDirectory::CountMachines(bool (StoreDirectory::*predicate)(const NodeId&) const) const {
+  std::set<std::string_view> machines;
+  for (const auto& [node, member] : view_.nodes) {
+    if ((this->*predicate)(node)) machines.insert(member.machine_id);
+    if (std::ssize(machines) == kReplicaCount) break;
+  }
+  return static_cast<int>(machines.size());
+}
+
+}  // namespace seqsplit

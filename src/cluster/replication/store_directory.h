@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/replication/local_store.h"
+#include "cluster/view.h"
+
+namespace seqsplit {
+
+// A token is committed once this many machines have synced it.
+inline constexpr int kCommitMachineCount = 2;
+// A record is kept on this many machines, if the cluster has them.
+inline constexpr int kReplicaCount = 3;
+
+// The latest status of each member's store, including this node's.
+class StoreDirectory {
+ public:
+  StoreDirectory(const ClusterView& view, const LocalStore& local_store)
+      : view_(view), local_store_(local_store) {}
+
+  void Update(const NodeId& node, const wire::StoreStatus& status);
+
+  // Returns an empty status for a node that has not reported one.
+  const wire::StoreStatus& GetStatus(const NodeId& node) const;
+
+  // True if `node` is reachable and on storage duty.
+  bool IsWritable(const NodeId& node) const;
+
+  // True if `node` is writable and not draining, so that its copies count as replicas.
+  bool IsLongTermReplica(const NodeId& node) const;
+
+  // Both counts stop at kReplicaCount.
+  int CountWritableMachines() const;
+  // Returns the number of long-term replicas that a record should have now.
+  int GetTargetReplicaCount() const;
+
+ private:
+  int CountMachines(bool (StoreDirectory::*predicate)(const NodeId&) const) const;
+
+  const ClusterView& view_;
+  const LocalStore& local_store_;
+  std::map<NodeId, wire::StoreStatus> statuses_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,231 @@
+#pragma once
+
+// Test support: Replication objects on SQLite stores in memory, with a scripted network and view.
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cluster/replication.h"
+#include "store/record_store.h"
+
+namespace seqsplit {
+
+inline wire::Token MakeTestToken(int index, bool is_last = false) {
+  wire::Token token;
+  token.set_index(index);
+  token.set_token_id(100 + index);
+  if (is_last) token.set_finish_reason(wire::FINISH_REASON_STOP);
+  return token;
+}
+
+struct TestNode {
+  std::string machine_id;
+  bool is_running = false;
+  bool is_paused = false;
+  bool is_disk_stalled = false;
+  uint64_t incarnation = 0;
+  std::unique_ptr<RecordStore> store = RecordStore::OpenInMemory();
+  std::vector<StoreCommand> unsynced_commands;
+  std::deque<std::pair<NodeId, wire::ReplicationMessage>> inbox;
+  CoreContext context;
+  ClusterView view;
+  std::unique_ptr<Replication> replication;
+  std::vector<RecordEvent> events;
+};
+
+class TestCluster {
+ public:
+  // Nodes are named "0", "1" and so on, and are all caught up on return.
+  explicit TestCluster(int node_count, Duration retention_period = std::chrono::days(30))
+      : retention_period_(retention_period), nodes_(node_count), sides_(node_count, 0) {
+    for (int index = 0; index < node_count; ++index) nodes_[index].machine_id = GetName(index);
+    for (int index = 0; index < node_count; ++index) Start(index);
+    RunFor(std::chrono::seconds(3));
+  }
+
+  static NodeId GetName(int index) { return std::to_string(index); }
+  TestNode& GetNode(int index) { return nodes_[index]; }
+  Replication& GetReplication(int index) { return *nodes_[index].replication; }
+
+  void Start(int index) {
+    TestNode& node = nodes_[index];
+    node.is_running = true;
+    node.incarnation = ++start_count_;
+    UpdateViews();
+    node.context = {.now = now_, .unix_ms = unix_ms};
+    node.replication = std::make_unique<Replication>(
+        node.context, node.view, ReplicationSettings{retention_period_, node.incarnation},
+        node.store->LoadSnapshot());
+  }
+
+  // Drops the node's unsynced writes.
+  void Crash(int index) {
+    TestNode& node = nodes_[index];
+    node.is_running = false;
+    node.unsynced_commands.clear();
+    node.inbox.clear();
+    UpdateViews();
+  }
+
+  void RestartWithEmptyDisk(int index) {
+    Crash(index);
+    nodes_[index].store = RecordStore::OpenInMemory();
+    Start(index);
+  }
+
+  // Nodes with different values cannot reach each other.
+  void Partition(std::vector<int> sides) {
+    sides_ = std::move(sides);
+    UpdateViews();
+  }
+
+  void UpdateViews() {
+    for (int index = 0; index < std::ssize(nodes_); ++index) {
+      nodes_[index].view.self = GetName(index);
+      for (int peer = 0; peer < std::ssize(nodes_); ++peer) {
+        nodes_[index].view.nodes[GetName(peer)] = {.machine_id = nodes_[peer].machine_id,
+                                                   .incarnation = nodes_[peer].incarnation,
+                                                   .is_reachable = IsConnected(index, peer)};
+      }
+    }
+  }
+
+  void RunFor(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end;) {
+      now_ += kTickInterval;
+      unix_ms += std::chrono::duration_cast<std::chrono::milliseconds>(kTickInterval).count();
+      for (TestNode& node : nodes_) {
+        node.context.now = now_;
+        node.context.unix_ms = unix_ms;
+        if (node.is_running && !node.is_paused) node.replication->HandleTick();
+      }
+      DeliverAll();
+    }
+  }
+
+  // Runs messages and store commands to completion, without advancing the time.
+  void DeliverAll() {
+    for (bool has_progress = true; has_progress;) {
+      has_progress = false;
+      for (int index = 0; index < std::ssize(nodes_); ++index) has_progress |= StepNode(index);
+    }
+  }
+
+  ClientEvent Call(int index, const ClientCall& call) {
+    const CallId call_id = ++call_count_;
+    GetReplication(index).HandleCall(call_id, call);
+    DeliverAll();
+    for (int tick = 0; tick < 500 && !call_events_.contains(call_id); ++tick) RunFor(kTickInterval);
+    return call_events_.at(call_id);
+  }
+
+  // Opens a record of principal "ann" on node `index`, appends to it and returns its ID.
+  std::string CreateRecord(int index, int token_count, const std::string& idempotency_key = "") {
+    auto header = std::make_shared<wire::ResponseHeader>();
+    header->set_principal("ann");
+    header->set_idempotency_key(idempotency_key);
+    header->set_created_unix_ms(unix_ms++);
+    header->mutable_prompt_tokens()->Resize(5000, 1000);
+    header->set_response_id(ComputeResponseId(*header));
+    GetReplication(index).CreateRecord(header, {});
+    AppendTokens(index, header->response_id(), 0, token_count);
+    return header->response_id();
+  }
+
+  std::string CreateClosedRecord(int index, int token_count) {
+    const std::string response_id = CreateRecord(index, token_count);
+    GetReplication(index).CloseRecord(response_id);
+    RunFor(kTickInterval);
+    return response_id;
+  }
+
+  void AppendTokens(int index, const std::string& response_id, int begin, int end) {
+    for (int token_index = begin; token_index < end; ++token_index) {
+      GetReplication(index).AppendToken(response_id, MakeTestToken(token_index));
+    }
+    DeliverAll();
+  }
+
+  // Returns the nodes, running or not, whose stores have at least `token_count` tokens.
+  std::vector<int> ListHolders(const std::string& response_id, int token_count = 0) {
+    std::vector<int> holders;
+    const std::vector<StoreCommand> read = {{1, ReadStoredRecord{response_id}}};
+    for (int index = 0; index < std::ssize(nodes_); ++index) {
+      const auto copy = nodes_[index].store->ExecuteBatch(read)[0].copy;
+      if (copy && copy->tokens_size() >= token_count) holders.push_back(index);
+    }
+    return holders;
+  }
+
+  template <typename Event>
+  std::optional<Event> FindLastEvent(int index) {
+    std::optional<Event> last;
+    for (const RecordEvent& event : nodes_[index].events) {
+      if (const Event* typed = std::get_if<Event>(&event)) last = *typed;
+    }
+    return last;
+  }
+
+  int GetCommittedCount(int index) {
+    return FindLastEvent<RecordCommitted>(index).value_or(RecordCommitted{"", -1}).token_count;
+  }
+
+  int64_t unix_ms = 1'800'000'000'000;
+  int64_t sent_byte_count = 0;
+  std::map<wire::ReplicationMessage::BodyCase, int> sent_message_counts;
+
+ private:
+  bool IsConnected(int from, int to) const {
+    return nodes_[from].is_running && nodes_[to].is_running && sides_[from] == sides_[to];
+  }
+
+  bool StepNode(int index) {
+    TestNode& node = nodes_[index];
+    if (!node.is_running || node.is_paused) return false;
+    bool has_progress = !node.inbox.empty();
+    for (const auto& [sender, message] : std::exchange(node.inbox, {})) {
+      node.replication->HandleMessage(sender, message);
+    }
+    if (!node.is_disk_stalled && !node.unsynced_commands.empty()) {
+      has_progress = true;
+      for (StoreEvent& event :
+           node.store->ExecuteBatch(std::exchange(node.unsynced_commands, {}))) {
+        node.replication->HandleStoreEvent(std::move(event));
+      }
+    }
+    for (RecordEvent& event : node.replication->TakeEvents()) node.events.push_back(event);
+    Outbox outbox = std::exchange(node.context.outbox, {});
+    for (StoreCommand& command : outbox.store_commands) node.unsynced_commands.push_back(command);
+    for (auto& [call_id, event] : outbox.client_events) call_events_[call_id] = event;
+    for (const OutgoingMessage& message : outbox.messages) {
+      const int destination = std::stoi(message.destination);
+      if (!IsConnected(index, destination)) continue;
+      sent_byte_count += static_cast<int64_t>(message.envelope.ByteSizeLong());
+      ++sent_message_counts[message.envelope.replication().body_case()];
+      nodes_[destination].inbox.emplace_back(GetName(index), message.envelope.replication());
+    }
+    return has_progress || !outbox.messages.empty() || !outbox.store_commands.empty();
+  }
+
+  Duration retention_period_;
+  std::deque<TestNode> nodes_;
+  std::vector<int> sides_;
+  Instant now_;
+  uint64_t start_count_ = 0;
+  CallId call_count_ = 0;
+  std::map<CallId, ClientEvent> call_events_;
+};
+
+// Returns nothing if the call succeeded.
+inline std::optional<ErrorCode> GetErrorCode(const ClientEvent& event) {
+  const auto* failed = std::get_if<CallFailed>(&event);
+  return failed != nullptr ? std::optional(failed->error.code) : std::nullopt;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "base/error.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace seqsplit {
+
+// One result row. Valid only during the RowHandler call that receives it.
+class DatabaseRow {
+ public:
+  explicit DatabaseRow(sqlite3_stmt* statement) : statement_(statement) {}
+
+  int64_t GetInteger(int column) const;
+  std::string_view GetBytes(int column) const;
+
+ private:
+  sqlite3_stmt* statement_;
+};
+
+// A SQLite connection with a cache of prepared statements. Errors are kConflict (locked by another
+// connection), kDataCorrupt or kIoFailure. Not thread-safe.
+class Database {
+ public:
+  using Parameter = std::variant<int64_t, std::string_view>;
+  using RowHandler = std::function<Status(const DatabaseRow&)>;
+
+  static Result<Database> Open(const std::string& path);
+
+  // Runs one statement. `handle_row` must not run the same statement.
+  Status Execute(std::string_view sql, std::initializer_list<Parameter> parameters = {},
+                 const RowHandler& handle_row = nullptr);
+
+  // Returns the first column of the last row of `sql`.
+  Result<int64_t> QueryInteger(std::string_view sql);
+
+  bool IsInTransaction() const;
+
+ private:
+  struct Closer {
+    void operator()(sqlite3* connection) const;
+    void operator()(sqlite3_stmt* statement) const;
+  };
+
+  Database() = default;
+  std::unexpected<Error> DescribeLastError() const;
+
+  std::string path_;
+  std::unique_ptr<sqlite3, Closer> connection_;
+  std::map<std::string, std::unique_ptr<sqlite3_stmt, Closer>, std::less<>> statements_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,152 @@
+#include "store/record_store.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <optional>
+
+#include "store/store_tables.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int64_t kSchemaVersion = 1;
+
+template <typename Operation>
+bool HasOperation(const StoreCommand& command) {
+  return std::holds_alternative<Operation>(command.operation);
+}
+
+// SQLite gives the write-ahead log the mode of the database file.
+Status CreatePrivateFile(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path.parent_path(), error)) {
+    std::filesystem::permissions(path.parent_path(), std::filesystem::perms::owner_all, error);
+  }
+  // O_EXCL: closing a descriptor of an open database would release its POSIX locks.
+  const int descriptor = open(path.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, 0600);
+  if (descriptor >= 0) {
+    close(descriptor);
+  } else if (errno != EEXIST) {
+    return MakeError(ErrorCode::kIoFailure, "cannot create {}: {}", path.string(),
+                     std::strerror(errno));
+  }
+  return {};
+}
+
+}  // namespace
+
+struct RecordStore::State {
+  explicit State(Database opened) : database(std::move(opened)), tables(database) {}
+
+  static Result<std::unique_ptr<State>> Open(const std::string& path) {
+    SEQSPLIT_ASSIGN_OR_RETURN(Database database, Database::Open(path));
+    auto state = std::make_unique<State>(std::move(database));
+    SEQSPLIT_RETURN_IF_ERROR(state->database.Execute("PRAGMA locking_mode = EXCLUSIVE"));
+    SEQSPLIT_ASSIGN_OR_RETURN(const int64_t version,
+                              state->database.QueryInteger("PRAGMA user_version"));
+    if (version > kSchemaVersion) {
+      return MakeError(ErrorCode::kUnsupported,
+                       "{} has schema version {}, and this release reads versions up to {}", path,
+                       version, kSchemaVersion);
+    }
+    for (const char* sql :
+         {"PRAGMA journal_mode = WAL", "PRAGMA synchronous = FULL", "PRAGMA secure_delete = ON",
+          "PRAGMA temp_store = MEMORY", "PRAGMA cell_size_check = ON", "BEGIN EXCLUSIVE"}) {
+      SEQSPLIT_RETURN_IF_ERROR(state->database.Execute(sql));
+    }
+    if (version == 0) {
+      SEQSPLIT_RETURN_IF_ERROR(state->tables.Create());
+      SEQSPLIT_RETURN_IF_ERROR(
+          state->database.Execute(fmt::format("PRAGMA user_version = {}", kSchemaVersion)));
+    }
+    SEQSPLIT_RETURN_IF_ERROR(state->database.Execute("COMMIT"));
+    // A process that was killed can leave a transaction in the log that was never synced, or erased
+    // rows. The checkpoint syncs the one and removes the others before any row is acknowledged.
+    state->has_erased_rows_in_log = true;
+    state->TruncateLog();
+    return state;
+  }
+
+  Status RunTransaction(std::span<const StoreCommand> commands, std::span<StoreEvent> events) {
+    if (permanent_failure) return std::unexpected(*permanent_failure);
+    SEQSPLIT_RETURN_IF_ERROR(database.Execute("BEGIN"));
+    for (size_t index = 0; index < commands.size(); ++index) {
+      SEQSPLIT_RETURN_IF_ERROR(tables.Apply(commands[index].operation, events[index]));
+    }
+    return database.Execute("COMMIT");
+  }
+
+  // Earlier frames of the log still hold erased rows. A failure is retried after the next batch.
+  void TruncateLog() {
+    if (has_erased_rows_in_log && database.Execute("PRAGMA wal_checkpoint(TRUNCATE)")) {
+      has_erased_rows_in_log = false;
+    }
+  }
+
+  Database database;
+  StoreTables tables;
+  std::optional<Error> permanent_failure;  // Fails every command.
+  bool has_erased_rows_in_log = false;
+};
+
+RecordStore::RecordStore(std::unique_ptr<State> state) : state_(std::move(state)) {}
+RecordStore::~RecordStore() = default;
+
+Result<std::unique_ptr<RecordStore>> RecordStore::Open(
+    const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = std::filesystem::absolute(data_directory) / "records.db";
+  const Status created = CreatePrivateFile(path);
+  Result<std::unique_ptr<State>> state =
+      created ? State::Open(path.string()) : std::unexpected(created.error());
+  if (state) return std::unique_ptr<RecordStore>(new RecordStore(*std::move(state)));
+  if (state.error().code == ErrorCode::kConflict || state.error().code == ErrorCode::kUnsupported) {
+    return std::unexpected(state.error());
+  }
+  std::unique_ptr<RecordStore> store = OpenInMemory();
+  store->state_->permanent_failure = state.error();
+  return store;
+}
+
+std::unique_ptr<RecordStore> RecordStore::OpenInMemory() {
+  return std::unique_ptr<RecordStore>(new RecordStore(State::Open(":memory:").value()));
+}
+
+StoreSnapshot RecordStore::LoadSnapshot() {
+  if (state_->permanent_failure) return {.failure = state_->permanent_failure};
+  Result<StoreSnapshot> snapshot = state_->tables.LoadSnapshot();
+  return snapshot ? *std::move(snapshot) : StoreSnapshot{.failure = snapshot.error()};
+}
+
+std::vector<StoreEvent> RecordStore::ExecuteBatch(std::span<const StoreCommand> commands) {
+  std::vector<StoreEvent> events(commands.size());
+  const Status status = state_->RunTransaction(commands, events);
+  if (state_->database.IsInTransaction() && !state_->database.Execute("ROLLBACK")) {
+    state_->permanent_failure = status.error();
+  }
+  for (size_t index = 0; index < commands.size(); ++index) {
+    StoreEvent& event = events[index];
+    if (!status) {
+      event = {.status = status};
+      if (HasOperation<ReadStoredRecord>(commands[index]) && !state_->permanent_failure) {
+        event.status = state_->tables.Apply(commands[index].operation, event);
+      }
+    }
+    event.command_id = commands[index].command_id;
+  }
+  state_->has_erased_rows_in_log |= std::ranges::any_of(commands, HasOperation<EraseStoredRecord>);
+  state_->TruncateLog();
+  return events;
+}
+
+Status RecordStore::SetSizeLimit(int64_t byte_count) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t page_size,
+                            state_->database.QueryInteger("PRAGMA page_size"));
+  return state_->database.Execute(
+      fmt::format("PRAGMA max_page_count = {}", std::max<int64_t>(1, byte_count / page_size)));
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,81 @@
+#include "store/row_table.h"
+
+#include <xxhash.h>
+
+namespace seqsplit {
+namespace {
+
+int64_t ComputeChecksum(std::string_view key, int64_t index, std::string_view value) {
+  const uint64_t seed = XXH3_64bits_withSeed(key.data(), key.size(), index);
+  return static_cast<int64_t>(XXH3_64bits_withSeed(value.data(), value.size(), seed));
+}
+
+}  // namespace
+
+RowTable::RowTable(Database& database, std::string name)
+    : database_(database), name_(std::move(name)) {}
+
+Status RowTable::Create() {
+  return database_.Execute(
+      fmt::format("CREATE TABLE {} (key BLOB NOT NULL, row_index INTEGER NOT NULL, checksum "
+                  "INTEGER NOT NULL, value BLOB NOT NULL, PRIMARY KEY (key, row_index))",
+                  name_));
+}
+
+Status RowTable::Put(std::string_view key, int64_t index, std::string_view value) {
+  return database_.Execute(
+      fmt::format("INSERT INTO {} VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET checksum = "
+                  "excluded.checksum, value = excluded.value",
+                  name_),
+      {key, index, ComputeChecksum(key, index, value), value});
+}
+
+Status RowTable::Erase(std::string_view key) {
+  return database_.Execute(fmt::format("DELETE FROM {} WHERE key = ?", name_), {key});
+}
+
+Result<std::optional<std::string>> RowTable::Find(std::string_view key) {
+  std::optional<std::string> found;
+  SEQSPLIT_RETURN_IF_ERROR(
+      database_.Execute(fmt::format("SELECT * FROM {} WHERE key = ? AND row_index = 0", name_),
+                        {key}, [&](const DatabaseRow& row) {
+                          return VisitRow(row, [&](std::string_view value) {
+                            found = value;
+                            return Status();
+                          });
+                        }));
+  return found;
+}
+
+Status RowTable::VisitRange(std::string_view key, int64_t begin, int64_t end,
+                            const ValueHandler& visit) {
+  int64_t row_count = 0;
+  SEQSPLIT_RETURN_IF_ERROR(database_.Execute(
+      fmt::format(
+          "SELECT * FROM {} WHERE key = ? AND row_index >= ? AND row_index < ? ORDER BY row_index",
+          name_),
+      {key, begin, end}, [&](const DatabaseRow& row) {
+        ++row_count;
+        return VisitRow(row, visit);
+      }));
+  if (row_count == end - begin) return {};
+  return MakeError(ErrorCode::kDataCorrupt,
+                   "the store is corrupt: table {} has {} of {} rows of {}", name_, row_count,
+                   end - begin, key);
+}
+
+Status RowTable::VisitAll(const ValueHandler& visit) {
+  return database_.Execute(fmt::format("SELECT * FROM {}", name_), {},
+                           [&](const DatabaseRow& row) { return VisitRow(row, visit); });
+}
+
+Status RowTable::VisitRow(const DatabaseRow& row, const ValueHandler& visit) const {
+  const std::string_view value = row.GetBytes(3);
+  if (row.GetInteger(2) != ComputeChecksum(row.GetBytes(0), row.GetInteger(1), value)) {
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "the store is corrupt: a row of table {} fails its checksum", name_);
+  }
+  return visit(value);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "store/database.h"
+
+namespace seqsplit {
+
+// A table that maps (key, index) to bytes. Each row has a checksum of all three, and reading a row
+// whose checksum differs fails with kDataCorrupt. `database` must outlive the table.
+class RowTable {
+ public:
+  using ValueHandler = std::function<Status(std::string_view value)>;
+
+  RowTable(Database& database, std::string name);
+
+  Status Create();
+  Status Put(std::string_view key, int64_t index, std::string_view value);
+  Status Erase(std::string_view key);
+
+  // Returns the value at index 0.
+  Result<std::optional<std::string>> Find(std::string_view key);
+
+  // Visits the indexes [begin, end) in order. Fails with kDataCorrupt if one is missing.
+  Status VisitRange(std::string_view key, int64_t begin, int64_t end, const ValueHandler& visit);
+
+  Status VisitAll(const ValueHandler& visit);
+
+ private:
+  Status VisitRow(const DatabaseRow& row, const ValueHandler& visit) const;
+
+  Database& database_;
+  std::string name_;
+};
+
+}  // namespace seqsplit

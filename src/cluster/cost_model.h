@@ -10,6 +10,10 @@
 
 namespace seqsplit {
 
+// NodeView::operations_per_second as a share of the machine's int8 peak, until a prefill measures
+// it.
+inline constexpr double kPrefillShareOfPeak = 0.65;
+
 // The positions that a task computes, and the start of the slice that holds them.
 struct TaskExtent {
   TokenRange range;

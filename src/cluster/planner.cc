@@ -46,16 +46,6 @@ std::shared_ptr<const PlannerModels> BuildModels(const PlannerSettings& settings
       std::move(options), DecodeModel(shape, std::lerp(attended_share, 1.0, kOpenSliceShare))});
 }
 
-ClusterView RemoveReservations(ClusterView view) {
-  for (auto& [id, node] : view.nodes) {
-    node.prefill_backlog = {};
-    node.generating_session_count = 0;
-    node.generating_context_token_count = 0;
-    node.memory_reserved_bytes = 0;
-  }
-  return view;
-}
-
 Status CheckComputeNodes(std::span<const NodeCapacity> nodes) {
   if (std::ranges::any_of(nodes, &NodeCapacity::accepts_tasks)) return {};
   return MakeError(ErrorCode::kUnavailable, "none of the {} reachable nodes can run the model",
@@ -94,7 +84,8 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
   std::optional<Proposal> proposal = SearchPlans(settings_, *models_, nodes, request, time_limit);
   if (proposal && proposal->predicted_first_token_time <= time_limit) return *std::move(proposal);
 
-  const ClusterView idle_view = RemoveReservations(view);
+  ClusterView idle_view = view;
+  RemoveReservations(idle_view);
   const std::optional<Proposal> idle_proposal =
       SearchPlans(settings_, *models_, list_nodes(idle_view), request, Duration{0});
   if (!proposal && !idle_proposal) {

@@ -43,7 +43,7 @@ NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
                                       node.generating_context_token_count + context_token_count);
   // A model too large for the target still batches sessions, which share its weight reads.
   const double target_seconds = std::max(kTargetStepSeconds, 1.5 * lone_step_seconds);
-  const double decode_share = std::min(kMaxDecodeShare, current_step_seconds / kTargetStepSeconds);
+  const double decode_share = ComputeDecodeShare(current_step_seconds);
   const double round_trip_seconds = ConvertToSeconds(node.round_trip_time);
   return {
       .view = &node,
@@ -83,6 +83,19 @@ double DecodeModel::PredictStepSeconds(const NodeView& node, int session_count,
                session_count * operations_per_session_ / GetOperationRate(node));
   return fixed_seconds_ + linear_seconds +
          static_cast<double>(context_token_count) * bytes_per_context_token_ / bytes_per_second;
+}
+
+double ComputeDecodeShare(double step_seconds) {
+  return std::min(kMaxDecodeShare, step_seconds / kTargetStepSeconds);
+}
+
+void RemoveReservations(ClusterView& view) {
+  for (auto& [id, node] : view.nodes) {
+    node.prefill_backlog = {};
+    node.generating_session_count = 0;
+    node.generating_context_token_count = 0;
+    node.memory_reserved_bytes = 0;
+  }
 }
 
 std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,

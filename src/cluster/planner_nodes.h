@@ -28,6 +28,12 @@ class DecodeModel {
   double fixed_seconds_;
 };
 
+// Returns the share of a node's time that decode takes while a prefill runs.
+double ComputeDecodeShare(double step_seconds);
+
+// Makes every node idle.
+void RemoveReservations(ClusterView& view);
+
 // A reachable node. It refers to the ClusterView that it was made from.
 struct NodeCapacity {
   const NodeId* id = nullptr;

@@ -47,6 +47,20 @@ CompressionSettings BuildCompressionSettings(std::span<const double> head_scores
   return settings;
 }
 
+CalibrationTable BorrowCalibrationTable(CalibrationTable source, const ModelShape& shape) {
+  const auto resample = [head_count = shape.layer_count * shape.kv_head_count](auto& values) {
+    const auto source_values = values;
+    values.resize(source_values.empty() ? 0 : head_count);
+    for (size_t head = 0; head < values.size(); ++head) {
+      values[head] = source_values[head * source_values.size() / values.size()];
+    }
+  };
+  source.model_hash = shape.model_hash;
+  resample(source.head_scores);
+  for (CalibratedSettings& step : source.ladder) resample(step.compression.heads);
+  return source;
+}
+
 bool IsLossless(const CompressionSettings& compression) {
   return std::ranges::all_of(compression.heads, [](const HeadCompression& head) {
     return head.row_bit_count == kCacheBitCount;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "plan/model_shape.h"
 #include "plan/plan.h"
 
 namespace seqsplit {
@@ -67,5 +68,12 @@ Result<CalibrationTable> ParseCalibrationTable(std::string_view json_text);
 
 // Returns the table that ships with the program for this model and kNumericsVersion, if any.
 std::optional<CalibrationTable> FindBuiltInCalibrationTable(const std::string& model_hash);
+
+// Returns every table that ships with the program for kNumericsVersion.
+std::vector<CalibrationTable> ListBuiltInCalibrationTables();
+
+// Returns `source` with its heads resampled to those of `shape`, layer position by layer position.
+// Its accuracies do not apply to that model: it serves only to time models with random weights.
+CalibrationTable BorrowCalibrationTable(CalibrationTable source, const ModelShape& shape);
 
 }  // namespace seqsplit

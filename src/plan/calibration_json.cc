@@ -137,11 +137,18 @@ Result<CalibrationTable> ParseCalibrationTable(std::string_view json_text) {
   }
 }
 
-std::optional<CalibrationTable> FindBuiltInCalibrationTable(const std::string& model_hash) {
+std::vector<CalibrationTable> ListBuiltInCalibrationTables() {
+  std::vector<CalibrationTable> tables;
   for (const Json& json : Json::parse(GetBuiltInCalibrationTablesJson())) {
-    if (json.at("model_hash") == model_hash && json.at("numerics_version") == kNumericsVersion) {
-      return DecodeTable(json).value();
-    }
+    if (json.at("numerics_version") == kNumericsVersion)
+      tables.push_back(DecodeTable(json).value());
+  }
+  return tables;
+}
+
+std::optional<CalibrationTable> FindBuiltInCalibrationTable(const std::string& model_hash) {
+  for (CalibrationTable& table : ListBuiltInCalibrationTables()) {
+    if (table.model_hash == model_hash) return std::move(table);
   }
   return std::nullopt;
 }

@@ -55,6 +55,15 @@ TEST(CalibrationTest, OneSliceAndLosslessSettingsAreExact) {
   EXPECT_EQ(LookUpAccuracy({.compression = {.heads = {{8, 16}, {8, 16}}}}, 50, 100000), 1.0);
 }
 
+TEST(CalibrationTest, BorrowedTableKeepsTheShareAndPositionsOfRetrievalHeads) {
+  const CalibrationTable table = BorrowCalibrationTable(
+      MakeTable(), {.model_hash = "cd", .layer_count = 4, .kv_head_count = 2});
+  EXPECT_EQ(table.model_hash, "cd");
+  EXPECT_EQ(table.ladder[0].compression,
+            BuildCompressionSettings(std::vector{0., 0., 1., 1., 0., 0., 1., 1.},
+                                     {.retrieval_head_share = 0.5}));
+}
+
 TEST(CalibrationTest, JsonRoundTripPreservesTheTable) {
   const std::string text = FormatCalibrationTable(MakeTable());
   const auto parsed = ParseCalibrationTable(text);

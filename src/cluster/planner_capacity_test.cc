@@ -1,0 +1,57 @@
+#include "cluster/planner_capacity.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/planner_test_support.h"
+
+namespace seqsplit::planner_test {
+namespace {
+
+using std::chrono::seconds;
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using ::testing::Optional;
+
+TEST(PlannerCapacityTest, OverloadIsRefusedAndThroughputHolds) {
+  const Planner planner(MakeSettings(MakeSmallShape()));
+  Traffic traffic{.simulated_request_count = 400};
+  const double capacity = FindMaxRequestsPerHour(planner, MakeOffice(), traffic);
+  traffic.requests_per_hour = capacity;
+  EXPECT_GE(SimulateTraffic(planner, MakeOffice(), traffic).on_time_share, kTargetOnTimeShare);
+  traffic.requests_per_hour = 10 * capacity;
+  const TrafficOutcome overload = SimulateTraffic(planner, MakeOffice(), traffic);
+  EXPECT_LT(overload.on_time_share, 0.5);
+  EXPECT_GT(overload.on_time_share * traffic.requests_per_hour, capacity);
+  EXPECT_LE(overload.p99_first_token_time, traffic.deadline);
+}
+
+TEST(PlannerCapacityTest, LargeClusterRunsRequestsSideBySide) {
+  const Planner planner(MakeSettings(MakeSmallShape()));
+  Traffic traffic{.simulated_request_count = 400};
+  traffic.requests_per_hour = 4.5 * FindMaxRequestsPerHour(planner, MakeOffice(), traffic);
+  const TrafficOutcome outcome = SimulateTraffic(planner, MakeOffice(32), traffic);
+  EXPECT_GE(outcome.on_time_share, kTargetOnTimeShare);
+  EXPECT_LT(outcome.mean_task_count, 16);
+}
+
+TEST(PlannerCapacityTest, RequiredMachineCountIsTheSmallestThatMeetsTheDeadline) {
+  const Planner planner(MakeSettings(MakeLargeShape()));
+  const ClusterView wired = MakeOffice(1);
+  const int count = CountRequiredMachines(planner, wired, {.requests_per_hour = 0}).value();
+  EXPECT_TRUE(planner.ProposePlan(RepeatMachines(wired, count), MakeRequest(12000)));
+  EXPECT_FALSE(planner.ProposePlan(RepeatMachines(wired, count - 1), MakeRequest(12000)));
+  EXPECT_FALSE(CountRequiredMachines(planner, wired, {.deadline = seconds(1)}));
+}
+
+TEST(PlannerCapacityTest, WarningAppearsOnlyIfTheIdleClusterMissesTheDeadline) {
+  const Planner planner(MakeSettings(MakeLargeShape()));
+  ClusterView view = MakeOffice(3);
+  view.nodes["n0"].prefill_backlog = seconds(100);
+  EXPECT_EQ(DescribeUnreachableDeadline(planner, view, seconds(60)), std::nullopt);
+  EXPECT_THAT(DescribeUnreachableDeadline(planner, view, seconds(4)),
+              Optional(AllOf(HasSubstr("the deadline is 4.0 s"), HasSubstr("--deadline-ms"),
+                             HasSubstr("/v1/prefill"), HasSubstr("machines like these"))));
+}
+
+}  // namespace
+}  // namespace seqsplit::planner_test

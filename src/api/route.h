@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <functional>
+#include <semaphore>
 #include <string>
 #include <vector>
 
@@ -63,12 +64,16 @@ struct Route {
   // Cancelled, by an exception from its next co_await, when the client leaves.
   std::function<RouteResult(RequestContext&)> handler;
   size_t max_body_bytes = 0;  // 0 selects HttpLimits::max_json_body_bytes.
+  // If set, a request holds one count from before its body is read, and is refused as busy if none
+  // is free.
+  std::shared_ptr<std::counting_semaphore<>> concurrency_limit;
 };
 
 // Each is defined in the file with its name.
 std::vector<Route> BuildGenerationRoutes();
 std::vector<Route> BuildRecordRoutes();
 std::vector<Route> BuildPromptRoutes();
+std::vector<Route> BuildDocumentRoutes();
 std::vector<Route> BuildStatusRoutes();
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes);
 

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+
+namespace seqsplit {
+
+struct FailoverOptions {
+  std::vector<std::string> node_urls;  // Tried in this order, cyclically. Not empty.
+  std::string api_key;
+  std::filesystem::path ca_file;
+  // Retries end once this long has passed since the start or the last token.
+  std::chrono::milliseconds retry_timeout = std::chrono::seconds(60);
+};
+
+struct StreamObserver {
+  // Receives each chunk exactly once, in order.
+  std::function<void(const nlohmann::json& chunk)> on_chunk;
+  // Receives the cause of each retry.
+  std::function<void(const std::string& cause)> on_retry;
+};
+
+// Streams a chat completion and blocks until it ends. When a node fails or falls silent, the
+// request, or after the first token the stream, continues on the next node. A busy refusal is
+// retried after its Retry-After. Any other refusal is returned with the server's message.
+Status StreamChatCompletion(const FailoverOptions& options, nlohmann::json request_body,
+                            const StreamObserver& observer);
+
+}  // namespace seqsplit

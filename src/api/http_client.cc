@@ -1,0 +1,104 @@
+#include "api/http_client.h"
+
+#include <curl/curl.h>
+
+#include <memory>
+
+namespace seqsplit {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr int kPollIntervalMs = 20;
+constexpr long kConnectTimeoutMs = 2000;
+
+struct Transfer {
+  const HttpClientRequest& request;
+  std::unique_ptr<CURL, void (*)(CURL*)> handle{curl_easy_init(), curl_easy_cleanup};
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers{nullptr, curl_slist_free_all};
+  HttpClientReply reply;
+  Clock::time_point last_byte_time = Clock::now();
+
+  int GetStatus() const {
+    long status = 0;
+    curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &status);
+    return static_cast<int>(status);
+  }
+
+  void AddHeader(const std::string& line) {
+    headers.reset(curl_slist_append(headers.release(), line.c_str()));
+  }
+};
+
+size_t ReceiveBody(char* data, size_t /*item_size*/, size_t byte_count, void* transfer_pointer) {
+  Transfer& transfer = *static_cast<Transfer*>(transfer_pointer);
+  if (transfer.request.on_body && transfer.GetStatus() == 200) {
+    transfer.request.on_body({data, byte_count});
+  } else {
+    transfer.reply.body.append(data, byte_count);
+  }
+  transfer.last_byte_time = Clock::now();
+  return byte_count;
+}
+
+void ConfigureTransfer(Transfer& transfer) {
+  const HttpClientRequest& request = transfer.request;
+  CURL* handle = transfer.handle.get();
+  if (!request.api_key.empty()) transfer.AddHeader("Authorization: Bearer " + request.api_key);
+  for (const std::string& line : request.headers) transfer.AddHeader(line);
+  if (request.method != "GET") {
+    transfer.AddHeader("Content-Type: application/json");
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
+  }
+  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
+  curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");  // A document must not leave the office's network.
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer.headers.get());
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, ReceiveBody);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
+  if (!request.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, request.ca_file.c_str());
+}
+
+CURLcode RunTransfer(Transfer& transfer) {
+  const std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi(curl_multi_init(), curl_multi_cleanup);
+  curl_multi_add_handle(multi.get(), transfer.handle.get());
+  CURLcode code = CURLE_OPERATION_TIMEDOUT;
+  int count = 0;
+  do {
+    curl_multi_poll(multi.get(), nullptr, 0, kPollIntervalMs, nullptr);
+    curl_multi_perform(multi.get(), &count);
+    if (const CURLMsg* message = curl_multi_info_read(multi.get(), &count)) {
+      code = message->data.result;
+      break;
+    }
+  } while (transfer.request.should_continue(
+      std::chrono::floor<std::chrono::milliseconds>(Clock::now() - transfer.last_byte_time)));
+  curl_multi_remove_handle(multi.get(), transfer.handle.get());
+  return code;
+}
+
+}  // namespace
+
+Result<HttpClientReply> SendHttpRequest(const HttpClientRequest& request) {
+  Transfer transfer{.request = request};
+  ConfigureTransfer(transfer);
+  const CURLcode code = RunTransfer(transfer);
+  if (code != CURLE_OK) {
+    const bool is_permanent = code == CURLE_URL_MALFORMAT || code == CURLE_UNSUPPORTED_PROTOCOL ||
+                              code == CURLE_PEER_FAILED_VERIFICATION ||
+                              code == CURLE_SSL_CACERT_BADFILE;
+    return MakeError(is_permanent ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}: {}",
+                     request.url, curl_easy_strerror(code));
+  }
+  curl_off_t retry_after_s = 0;
+  curl_easy_getinfo(transfer.handle.get(), CURLINFO_RETRY_AFTER, &retry_after_s);
+  transfer.reply.status = transfer.GetStatus();
+  transfer.reply.retry_after = std::chrono::seconds(retry_after_s);
+  return std::move(transfer.reply);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+
+namespace seqsplit {
+
+struct HttpClientRequest {
+  std::string method = "GET";
+  std::string url;
+  std::string api_key;               // Sent as a bearer key unless it is empty.
+  std::vector<std::string> headers;  // Each is "Name: value".
+  std::string body;
+  std::filesystem::path ca_file;  // Default: the system's certificate authorities.
+
+  // If set, receives the body of a reply with status 200 as it arrives, in place of `body`.
+  std::function<void(std::string_view)> on_body;
+  // Runs about every 20 ms with the time since the last received byte. False ends the request.
+  std::function<bool(std::chrono::milliseconds silence)> should_continue =
+      [](std::chrono::milliseconds silence) { return silence < std::chrono::seconds(30); };
+};
+
+struct HttpClientReply {
+  int status = 0;
+  std::string body;
+  std::chrono::seconds retry_after{0};
+};
+
+// Sends one request on a new connection, without a proxy, and blocks until the reply ends. Fails
+// with kUnavailable if the connection fails or `should_continue` ends it, and with kInvalidArgument
+// if the URL or the server's certificate is invalid. Thread-safe.
+Result<HttpClientReply> SendHttpRequest(const HttpClientRequest& request);
+
+}  // namespace seqsplit

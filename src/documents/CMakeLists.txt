@@ -1,0 +1,3 @@
+seqsplit_add_module(documents DEPENDS seqsplit_base nlohmann_json::nlohmann_json)
+add_subdirectory(converter)
+add_dependencies(seqsplit_documents seqsplit-convert)

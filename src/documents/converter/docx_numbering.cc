@@ -1,0 +1,128 @@
+#include "documents/converter/docx_numbering.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+
+#include "documents/converter/number_format.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kMaxStyleDepth = 32;  // "basedOn" can form a cycle.
+constexpr int kMaxStart = 1'000'000'000;
+
+std::map<std::string, pugi::xml_node> IndexChildren(pugi::xml_node parent, const char* name,
+                                                    const char* id_attribute) {
+  std::map<std::string, pugi::xml_node> index;
+  for (const pugi::xml_node child : parent.children(name)) {
+    index.emplace(child.attribute(id_attribute).value(), child);
+  }
+  return index;
+}
+
+pugi::xml_node FindLevelChild(pugi::xml_node parent, const char* name, int level_index) {
+  return parent.find_child_by_attribute(name, "ilvl", std::to_string(level_index).c_str());
+}
+
+// Word 2010 and later wrap a custom format in "AlternateContent", with a standard fallback.
+std::string_view GetNumberFormat(pugi::xml_node level) {
+  const pugi::xml_node fallback = level.child("AlternateContent").child("Fallback");
+  return GetChildValue(fallback ? fallback : level, "numFmt").value();
+}
+
+}  // namespace
+
+pugi::xml_node DocxNumbering::List::GetOverride(int level_index) const {
+  return FindLevelChild(instance, "lvlOverride", level_index);
+}
+
+pugi::xml_node DocxNumbering::List::GetLevel(int level_index) const {
+  const pugi::xml_node level = GetOverride(level_index).child("lvl");
+  return level ? level : FindLevelChild(definition, "lvl", level_index);
+}
+
+int DocxNumbering::List::GetStart(int level_index) const {
+  const int start = GetChildValue(GetLevel(level_index), "start").as_int();
+  return std::min(GetChildValue(GetOverride(level_index), "startOverride").as_int(start),
+                  kMaxStart);
+}
+
+DocxNumbering::DocxNumbering(const DocxPackage& package)
+    : styles_(IndexChildren(package.GetPart("styles"), "style", "styleId")),
+      instances_(IndexChildren(package.GetPart("numbering"), "num", "numId")),
+      definitions_(IndexChildren(package.GetPart("numbering"), "abstractNum", "abstractNumId")) {}
+
+std::string DocxNumbering::NumberParagraph(pugi::xml_node properties) {
+  const auto [list, level_index] = ResolveListLevel(properties);
+  const pugi::xml_node level = list.GetLevel(level_index);
+  if (!level) return {};
+  const Counters& counters = AdvanceCounters(list, level_index);
+  if (GetNumberFormat(level) == "bullet") return "•";
+  std::string label = GetChildValue(level, "lvlText").value();
+  for (int index = 0; index <= level_index; ++index) {
+    std::string_view format = GetNumberFormat(list.GetLevel(index));
+    if (IsPropertyOn(level, "isLgl") && !format.starts_with("decimal")) format = "decimal";
+    boost::replace_all(label, fmt::format("%{}", index + 1),
+                       FormatListNumber(*counters[index], format));
+  }
+  return label;
+}
+
+DocxNumbering::List DocxNumbering::FindList(const std::string& list_id) {
+  const auto find_definition = [this](const std::string& id) {
+    return definitions_[GetChildValue(instances_[id], "abstractNumId").value()];
+  };
+  pugi::xml_node definition = find_definition(list_id);
+  if (const pugi::xml_attribute link = GetChildValue(definition, "numStyleLink")) {
+    const pugi::xml_node numbering = styles_[link.value()].child("pPr").child("numPr");
+    definition = find_definition(GetChildValue(numbering, "numId").value());
+  }
+  return {.instance = instances_[list_id], .definition = definition};
+}
+
+std::pair<DocxNumbering::List, int> DocxNumbering::ResolveListLevel(pugi::xml_node properties) {
+  pugi::xml_attribute list_id = GetChildValue(properties.child("numPr"), "numId");
+  pugi::xml_attribute level_index = GetChildValue(properties.child("numPr"), "ilvl");
+  std::vector<std::string> style_ids;
+  for (pugi::xml_attribute style_id = GetChildValue(properties, "pStyle");
+       style_id && style_ids.size() < kMaxStyleDepth;
+       style_id = GetChildValue(styles_[style_id.value()], "basedOn")) {
+    style_ids.emplace_back(style_id.value());
+    const pugi::xml_node numbering = styles_[style_id.value()].child("pPr").child("numPr");
+    if (!list_id) list_id = GetChildValue(numbering, "numId");
+    if (!level_index) level_index = GetChildValue(numbering, "ilvl");
+  }
+  if (list_id.as_int() == 0) return {};  // 0 removes the numbering that a style sets.
+  const List list = FindList(list_id.value());
+  if (!GetChildValue(properties.child("numPr"), "ilvl")) {
+    // A level that names one of the paragraph's styles takes precedence over the style's level.
+    for (const std::string& style_id : style_ids) {
+      for (int index = 0; index < kLevelCount; ++index) {
+        if (style_id == GetChildValue(list.GetLevel(index), "pStyle").value()) return {list, index};
+      }
+      if (GetChildValue(styles_[style_id].child("pPr").child("numPr"), "ilvl")) break;
+    }
+  }
+  return {list, std::clamp(level_index.as_int(), 0, kLevelCount - 1)};
+}
+
+const DocxNumbering::Counters& DocxNumbering::AdvanceCounters(const List& list, int level_index) {
+  Counters& counters = counters_[list.definition];
+  const pugi::xml_node level_override = list.GetOverride(level_index);
+  if (level_override.child("startOverride") && applied_overrides_.insert(level_override).second) {
+    counters[level_index].reset();
+  }
+  if (counters[level_index]) ++*counters[level_index];
+  for (int index = 0; index <= level_index; ++index) {
+    if (!counters[index]) counters[index] = list.GetStart(index);
+  }
+  for (int index = level_index + 1; index < kLevelCount; ++index) {
+    // "lvlRestart" is the deepest level, counted from 1, whose paragraphs restart this one.
+    if (level_index < GetChildValue(list.GetLevel(index), "lvlRestart").as_int(index)) {
+      counters[index].reset();
+    }
+  }
+  return counters;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,115 @@
+#include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
+#include <set>
+#include <utility>
+
+#include "documents/converter/docx_numbering.h"
+#include "documents/converter/formats.h"
+#include "documents/converter/number_format.h"
+
+namespace seqsplit {
+namespace {
+
+// Deleted and moved-away content, properties, and the second rendering of alternate content.
+const std::set<std::string_view> kSkippedElements = {"del",   "moveFrom", "pPr",      "rPr",
+                                                     "sdtPr", "sectPr",   "Fallback", "rt"};
+
+const std::map<std::string_view, std::string_view> kCharacterElements = {
+    {"tab", "\t"}, {"ptab", "\t"}, {"br", "\n"}, {"cr", "\n"}, {"noBreakHyphen", "-"}};
+
+std::string JoinLines(std::string text) {
+  boost::trim(text);
+  std::ranges::replace(text, '\n', ' ');
+  return text;
+}
+
+class DocxTextExtractor {
+ public:
+  explicit DocxTextExtractor(const DocxPackage& package) : package_(package), numbering_(package) {}
+
+  Document ExtractDocument() {
+    const pugi::xml_node body = package_.GetPart("officeDocument").child("body");
+    Document document{.text = ExtractChildren(body) + "\n"};
+    for (const auto& [label, note] : std::exchange(notes_, {})) {
+      document.text += fmt::format("{} {}\n", label, JoinLines(ExtractChildren(note)));
+    }
+    if (has_embedded_document_) {
+      document.warnings.emplace_back(
+          "The file embeds another document, which answers do not cover. Save it again in Word.");
+    }
+    return document;
+  }
+
+ private:
+  std::string ExtractChildren(pugi::xml_node parent) {
+    std::string text;
+    // The text of paragraphs whose marks are deleted, which joins the next paragraph.
+    std::string merged_text;
+    for (const pugi::xml_node child : parent) {
+      if (std::string_view(child.name()) != "p") {
+        const std::string child_text = ExtractElement(child);
+        if (!child_text.empty() && !merged_text.empty())
+          text += std::exchange(merged_text, {}) + "\n";
+        text += child_text;
+        continue;
+      }
+      const pugi::xml_node mark = child.child("pPr").child("rPr");
+      if (mark.child("del") || mark.child("moveFrom")) {
+        merged_text += ExtractChildren(child);
+        continue;
+      }
+      const std::string label = numbering_.NumberParagraph(child.child("pPr"));
+      text += label.empty() ? "" : label + " ";
+      text += std::exchange(merged_text, {}) + ExtractChildren(child) + "\n";
+    }
+    return text + merged_text;
+  }
+
+  std::string ExtractElement(pugi::xml_node element) {
+    const std::string_view name = element.name();
+    if (kSkippedElements.contains(name)) return {};
+    if (kCharacterElements.contains(name)) return std::string(kCharacterElements.at(name));
+    if (name == "t") return element.text().get();
+    if (name == "r" && IsPropertyOn(element.child("rPr"), "vanish")) return {};
+    if (name == "tr") return ExtractRow(element);
+    if (name == "tc") return ExtractCell(element);
+    if (name == "txbxContent") return "\n" + ExtractChildren(element);
+    if (name == "footnoteReference") return ReferToNote(element, "footnote", "decimal");
+    if (name == "endnoteReference") return ReferToNote(element, "endnote", "lowerRoman");
+    has_embedded_document_ |= name == "altChunk";
+    return ExtractChildren(element);
+  }
+
+  std::string ExtractRow(pugi::xml_node row) {
+    return row.child("trPr").child("del") ? "" : ExtractChildren(row) + "|\n";
+  }
+
+  std::string ExtractCell(pugi::xml_node cell) {
+    if (cell.child("tcPr").child("cellDel")) return {};
+    return "| " + JoinLines(ExtractChildren(cell)) + " ";
+  }
+
+  // Notes are numbered in the order of their references, not by their IDs.
+  std::string ReferToNote(pugi::xml_node reference, const std::string& kind, const char* format) {
+    const std::string label = "[" + FormatListNumber(++note_counts_[kind], format) + "]";
+    notes_.emplace_back(
+        label, package_.GetPart(kind + "s")
+                   .find_child_by_attribute(kind.c_str(), "id", reference.attribute("id").value()));
+    return label;
+  }
+
+  const DocxPackage& package_;
+  DocxNumbering numbering_;
+  std::map<std::string, int> note_counts_;
+  std::vector<std::pair<std::string, pugi::xml_node>> notes_;
+  bool has_embedded_document_ = false;
+};
+
+}  // namespace
+
+Result<Document> ExtractDocxText(std::string_view bytes) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(bytes));
+  return DocxTextExtractor(package).ExtractDocument();
+}
+
+}  // namespace seqsplit

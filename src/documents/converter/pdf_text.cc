@@ -1,0 +1,79 @@
+#include <fmt/format.h>
+#include <poppler-document.h>
+#include <poppler-page.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <memory>
+
+#include "documents/converter/formats.h"
+
+namespace seqsplit {
+namespace {
+
+// A scan often has a line of real text on each page, such as a signing service's stamp.
+constexpr size_t kMaxStampBytesPerPage = 100;
+constexpr size_t kMaxListedPageCount = 20;
+
+// Content order keeps a clause's number with its text and a table's cells in rows, which Poppler's
+// reading order does not; see journal/document-conversion.md.
+std::string ExtractPageText(const poppler::document& pdf, int page_index) {
+  const std::unique_ptr<poppler::page> page(pdf.create_page(page_index));
+  if (!page) return {};
+  const poppler::byte_array bytes = page->text({}, poppler::page::raw_order_layout).to_utf8();
+  std::string text(bytes.begin(), bytes.end());
+  std::erase(text, '\0');
+  for (const auto& [ligature, letters] :
+       {std::pair{"ﬀ", "ff"}, {"ﬁ", "fi"}, {"ﬂ", "fl"}, {"ﬃ", "ffi"}, {"ﬄ", "ffl"}}) {
+    boost::replace_all(text, ligature, letters);
+  }
+  boost::trim(text);
+  return text;
+}
+
+std::string DescribeEmptyPages(std::vector<int> page_numbers) {
+  const size_t unlisted_count =
+      page_numbers.size() - std::min(page_numbers.size(), kMaxListedPageCount);
+  page_numbers.resize(page_numbers.size() - unlisted_count);
+  return fmt::format("These pages are blank or scanned, so answers do not cover them: {}{}.",
+                     fmt::join(page_numbers, ", "),
+                     unlisted_count > 0 ? fmt::format(" and {} more", unlisted_count) : "");
+}
+
+}  // namespace
+
+Result<Document> ExtractPdfText(std::string_view bytes) {
+  const std::unique_ptr<poppler::document> pdf(
+      poppler::document::load_from_raw_data(bytes.data(), static_cast<int>(bytes.size())));
+  if (pdf && pdf->is_locked()) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "The PDF is encrypted with a password. Save a copy without the password.");
+  }
+  if (!pdf || pdf->pages() == 0) {
+    return MakeError(ErrorCode::kDataCorrupt, "The PDF is damaged or incomplete.");
+  }
+  Document document;
+  std::vector<int> empty_page_numbers;
+  for (int index = 0; index < pdf->pages() && document.text.size() <= 2 * kMaxDocumentTextBytes;
+       ++index) {
+    const std::string text = ExtractPageText(*pdf, index);
+    if (text.empty()) {
+      empty_page_numbers.push_back(index + 1);
+    } else {
+      document.text += text + "\n\n";
+    }
+  }
+  if (document.text.empty()) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "The PDF is a scan and has no text. Run text recognition (OCR) on it first.");
+  }
+  if (!empty_page_numbers.empty()) {
+    document.warnings.push_back(DescribeEmptyPages(std::move(empty_page_numbers)));
+  } else if (document.text.size() < kMaxStampBytesPerPage * pdf->pages()) {
+    document.warnings.emplace_back(
+        "The PDF has very little text. If it is a scan, run text recognition (OCR) on it first.");
+  }
+  return document;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "engine/kv_cache.h"
+#include "engine/runtime.h"
+#include "kernels/attention.h"
+#include "kernels/matrix_view.h"
+
+namespace seqsplit {
+
+// One layer's attention for any set of sequences, heads and positions. The work can be interrupted,
+// and no interruption changes a bit. Not thread-safe.
+class AttentionBatch {
+ public:
+  // `states` is scratch memory, which must outlive the batch.
+  AttentionBatch(Runtime& runtime, int layer, std::vector<AttentionState>& states)
+      : runtime_(runtime), layer_(layer), states_(states) {}
+
+  // Adds the queries of one KV head at consecutive positions, whose own rows are in `cache`.
+  // Complete replaces them with the outputs. Call it before the other methods.
+  void AddQueries(const KvCache& cache, int kv_head, int first_position, MatrixView<float> queries);
+
+  // Optionally folds the own rows first, before the caches' context is decoded. Returns false if it
+  // yielded before the end.
+  bool FoldOwnRows();
+
+  // Folds everything else and writes the outputs. The caches' context is decoded. Returns false if
+  // it yielded before the end.
+  bool Complete();
+
+ private:
+  // The queries of one KV head in one block.
+  struct Tile {
+    const KvCache* cache = nullptr;
+    int kv_head = 0;
+    int first_position = 0;
+    MatrixView<float> queries;
+    size_t folded_block_count = 0;
+  };
+
+  // Starts `state` if the tile has folded nothing, and returns the blocks that remain to be folded.
+  std::span<const KvBlock> TakeRemainingBlocks(Tile& tile, AttentionState& state) const;
+
+  // For tiles that are too few or too small to be the unit of parallelism.
+  void CompleteWithSharedTiles();
+
+  Runtime& runtime_;
+  const int layer_;
+  std::vector<AttentionState>& states_;
+  std::vector<Tile> tiles_;
+  bool has_only_single_rows_ = true;
+  int started_tile_count_ = 0;
+  int completed_tile_count_ = 0;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,95 @@
+#include "engine/block_codec.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cmath>
+#include <random>
+
+#include "kernels/aligned_buffer.h"
+
+namespace seqsplit {
+namespace {
+
+class BlockCodecTest : public testing::TestWithParam<int> {
+ protected:
+  // Fills the source with unit normal values around a common offset.
+  void SetUp() override {
+    std::normal_distribution<float> distribution(2, 1);
+    std::vector<float> key(head_size_);
+    std::vector<float> value(head_size_);
+    for (int row = 0; row < kBlockTokenCount; ++row) {
+      for (float& element : key) element = distribution(random_);
+      for (float& element : value) element = -distribution(random_);
+      source_.WriteRow(row, key, value);
+    }
+  }
+
+  std::string Encode(const BlockEncoding& encoding) const {
+    std::string bytes(ComputeEncodedBlockSize(encoding, head_size_) + 1, '#');
+    EncodeBlock(source_, encoding, head_size_, bytes.data());
+    EXPECT_EQ(bytes.back(), '#');
+    bytes.pop_back();
+    return bytes;
+  }
+
+  double MeasureMeanSquaredError() const {
+    double sum = 0;
+    for (int row = 0; row < kBlockTokenCount; ++row) {
+      std::array<std::vector<float>, 4> rows;
+      rows.fill(std::vector<float>(head_size_));
+      source_.ReadRow(row, rows[0], rows[1]);
+      decoded_.ReadRow(row, rows[2], rows[3]);
+      for (int index = 0; index < head_size_; ++index) {
+        sum += std::pow(rows[0][index] - rows[2][index], 2) +
+               std::pow(rows[1][index] - rows[3][index], 2);
+      }
+    }
+    return sum / (2 * kBlockTokenCount * head_size_);
+  }
+
+  const int head_size_ = GetParam();
+  std::mt19937 random_{1};
+  AlignedBuffer<std::byte> memory_{2 * KvBlock::GetByteCount(head_size_)};
+  const KvBlock source_{memory_.data(), head_size_};
+  const KvBlock decoded_{memory_.data() + KvBlock::GetByteCount(head_size_), head_size_};
+};
+
+TEST_P(BlockCodecTest, ErrorIsAtMostThatOfLloydMaxQuantizer) {
+  constexpr double kRequantizationError = 2e-4;
+  // Max (1960), for a unit normal distribution.
+  for (const auto& [bit_count, max_error] : {std::pair(2, 0.1175), {3, 0.03454}, {4, 0.009497},
+                                             {5, 0.002499}, {6, 0.00064}, {7, 0.00016}, {8, -kRequantizationError}}) {
+    const BlockEncoding encoding = {BlockEncoding::Role::kRetrievalRows, bit_count, 16};
+    ASSERT_TRUE(DecodeBlock(Encode(encoding).data(), encoding, head_size_, decoded_, 0));
+    EXPECT_LE(MeasureMeanSquaredError(), max_error + kRequantizationError) << bit_count << " bits";
+  }
+}
+
+TEST_P(BlockCodecTest, ZeroRowsSurvive) {
+  const std::vector<float> zeros(head_size_);
+  for (int row = 0; row < kBlockTokenCount; ++row) source_.WriteRow(row, zeros, zeros);
+  const BlockEncoding encoding = {BlockEncoding::Role::kRetrievalRows, 4, 16};
+  ASSERT_TRUE(DecodeBlock(Encode(encoding).data(), encoding, head_size_, decoded_, 0));
+  EXPECT_EQ(MeasureMeanSquaredError(), 0);
+}
+
+TEST_P(BlockCodecTest, CorruptBytesAreRejectedOrDecodeToFiniteRows) {
+  int rejected_count = 0;
+  for (int trial = 0; trial < 700; ++trial) {
+    const BlockEncoding encoding = {BlockEncoding::Role::kRetrievalRows, 2 + trial % 7, 16};
+    std::string bytes = Encode(encoding);
+    for (int count = 0; count < 20; ++count) bytes[random_() % bytes.size()] = random_();
+    if (DecodeBlock(bytes.data(), encoding, head_size_, decoded_, 0)) {
+      EXPECT_TRUE(std::isfinite(MeasureMeanSquaredError()));
+    } else {
+      ++rejected_count;
+    }
+  }
+  EXPECT_GT(rejected_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(HeadSizes, BlockCodecTest, testing::Values(64, 128));
+
+}  // namespace
+}  // namespace seqsplit

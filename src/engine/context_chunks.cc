@@ -1,0 +1,54 @@
+#include "engine/context_chunks.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plan/chunk_layout.h"
+
+namespace seqsplit {
+
+ContextChunks::ContextChunks(const ModelShape& shape, const Plan& plan, int begin)
+    : shape_(shape), plan_(plan) {
+  LayerBlocks required;
+  for (const ContextSpan& span : ListRequiredContext(plan, begin)) {
+    for (int position = span.range.begin; position < span.range.end; position += kBlockTokenCount) {
+      required.blocks.push_back({span.kind, position});
+      ++required.missing_count;
+    }
+  }
+  layers_.assign(shape.layer_count, required);
+}
+
+Status ContextChunks::AddChunk(const ContextSpan& span, int layer, const SharedBytes& bytes, int usable_end) {
+  const TokenRange range = span.range;
+  if (layer < 0 || layer >= shape_.layer_count || span.kind > ContextKind::kRows ||
+      range.begin < 0 || range.end < range.begin || range.begin % kBlockTokenCount != 0 ||
+      range.end % kBlockTokenCount != 0 || bytes == nullptr) {
+    return MakeError(ErrorCode::kDataCorrupt, "invalid chunk: layer {}, positions [{}, {})", layer,
+                     range.begin, range.end);
+  }
+  const auto compute_offset = [&](int position) -> size_t {
+    return ComputeChunkSize(shape_, plan_.compression, {span.kind, {range.begin, position}}, layer)
+        .GetTotalBytes();
+  };
+  if (bytes->size() != compute_offset(range.end)) {
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "the chunk of layer {}, positions [{}, {}) has {} bytes; expected {}", layer,
+                     range.begin, range.end, bytes->size(), compute_offset(range.end));
+  }
+  for (EncodedBlock& block : layers_[layer].blocks) {
+    if (block.chunk == nullptr && block.kind == span.kind && range.begin <= block.position &&
+        block.position + kBlockTokenCount <= std::min(range.end, usable_end)) {
+      block.chunk = bytes;
+      block.offset = compute_offset(block.position);
+      --layers_[layer].missing_count;
+    }
+  }
+  return {};
+}
+
+std::vector<EncodedBlock> ContextChunks::TakeLayer(int layer) {
+  return std::exchange(layers_[layer], {}).blocks;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,84 @@
+#include "engine/executor.h"
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "engine/task_scheduler.h"
+
+namespace seqsplit {
+
+// The thread that passes queued commands to the scheduler and runs its stages.
+class Executor::Loop {
+ public:
+  Loop(const Model& model, int thread_count, EventCallback on_event)
+      : scheduler_(model, thread_count, std::move(on_event),
+                   [this](bool includes_chunks) {
+                     return (includes_chunks ? has_commands_ : has_urgent_commands_).load();
+                   }),
+        thread_([this] { Run(); }) {}
+
+  ~Loop() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopping_ = has_commands_ = has_urgent_commands_ = true;
+    }
+    wakeup_.notify_one();
+    thread_.join();
+  }
+
+  void Submit(ExecutorCommand command) {
+    {
+      const std::lock_guard lock(mutex_);
+      has_commands_ = true;
+      // An interruption idles threads for a moment, and most chunks are for a later stage.
+      if (!std::holds_alternative<ImportChunk>(command)) has_urgent_commands_ = true;
+      commands_.push_back(std::move(command));
+    }
+    wakeup_.notify_one();
+  }
+
+ private:
+  void Run() {
+    LowerThreadPriority();
+    std::vector<ExecutorCommand> commands;
+    while (true) {
+      const bool made_progress = scheduler_.RunNextStage();
+      if (made_progress && !has_commands_) continue;
+      {
+        std::unique_lock lock(mutex_);
+        const auto wake_time =
+            std::min(scheduler_.GetWakeTime(), ExecutorClock::now() + std::chrono::hours(1));
+        wakeup_.wait_until(lock, wake_time, [this] { return has_commands_.load(); });
+        if (is_stopping_) return;
+        commands.swap(commands_);
+        has_commands_ = has_urgent_commands_ = false;
+      }
+      for (ExecutorCommand& command : commands) scheduler_.HandleCommand(std::move(command));
+      commands.clear();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable wakeup_;
+  // Written under mutex_.
+  std::vector<ExecutorCommand> commands_;
+  bool is_stopping_ = false;
+  std::atomic<bool> has_commands_ = false;
+  std::atomic<bool> has_urgent_commands_ = false;
+
+  TaskScheduler scheduler_;
+  std::thread thread_;
+};
+
+Executor::Executor(const Model& model, int thread_count, EventCallback on_event)
+    : loop_(std::make_unique<Loop>(model, thread_count, std::move(on_event))) {}
+
+Executor::~Executor() = default;
+
+void Executor::Submit(ExecutorCommand command) { loop_->Submit(std::move(command)); }
+
+}  // namespace seqsplit

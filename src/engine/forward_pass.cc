@@ -1,0 +1,222 @@
+#include "engine/forward_pass.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace seqsplit {
+namespace {
+
+constexpr int kMaxLogitRowCount = 32;
+constexpr size_t kMaxRetainedQkvBytes = size_t{64} << 20;
+
+// A thread takes whole rows if a layer's weights stay in the processor's caches and there are enough
+// rows. Otherwise the threads share the rows and divide the weights.
+constexpr size_t kMaxCachedWeightBytes = size_t{8} << 20;  // Of one feed-forward matrix.
+constexpr int kMinRowsPerThread = 48;
+constexpr int kMaxRowsPerThreadTile = 128;
+constexpr int kMaxRowsPerSharedTile = 384;
+
+int DivideRoundingUp(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
+
+}  // namespace
+
+Resumable ForwardPass::Run() {
+  EmbedTokens();
+  const int layer_count = runtime_.shape.layer_count;
+  for (int layer = 0; layer < layer_count; ++layer) {
+    ReportTensor(TensorKind::kLayerInput, layer);
+    for (const SequenceRows& sequence : sequences_) {
+      if (!options_.keeps_layers) sequence.input.cache->DiscardLayers();
+      sequence.input.cache->ExtendRows(layer, sequence.rows.origins.back().position + 1);
+    }
+    for (int tile = 0; !ApplyToRowTiles(ProjectQkv, layer, tile);) co_yield Progress::kRunnable;
+    ReportTensor(TensorKind::kQkv, layer);
+    if (options_.on_layer_projected) options_.on_layer_projected(layer);
+    if (layer == layer_count - 1) DropRowsWithoutLogits();
+
+    AttentionBatch attention(runtime_, layer, buffers_->attention_states);
+    DistributeQueries(layer, attention);
+    co_yield Progress::kRunnable;
+    while (!HasContext(layer) && !attention.FoldOwnRows()) co_yield Progress::kRunnable;
+    while (!HasContext(layer)) co_yield Progress::kBlocked;
+    if (Status status = DecodeContext(layer); !status) co_return status;
+    while (!attention.Complete()) co_yield Progress::kRunnable;
+
+    AttentionBatch abandoned_attention(runtime_, layer, buffers_->attention_states);
+    while (!PollRemoteHeads(abandoned_attention)) co_yield Progress::kBlocked;
+    while (!abandoned_attention.Complete()) co_yield Progress::kRunnable;
+    ReportTensor(TensorKind::kAttentionOutput, layer);
+
+    for (int tile = 0; !ApplyToRowTiles(ApplyOutputAndFeedForward, layer, tile);) {
+      co_yield Progress::kRunnable;
+    }
+    ReportTensor(TensorKind::kLayerOutput, layer);
+    ++completed_layer_count_;
+    co_yield Progress::kRunnable;
+  }
+
+  for (int row = 0; row < rows_.GetCount(); row += kMaxLogitRowCount) {
+    if (row > 0) co_yield Progress::kRunnable;
+    EmitLogits(row, std::min(kMaxLogitRowCount, rows_.GetCount() - row));
+  }
+  co_return Status();
+}
+
+ForwardPass::ForwardPass(Runtime& runtime, std::span<const PassSequence> sequences,
+                         PassOptions options)
+    : runtime_(runtime), options_(std::move(options)), buffers_(runtime.pass_buffers.Acquire()) {
+  for (const PassSequence& sequence : sequences) {
+    for (int offset = 0; offset < std::ssize(sequence.tokens); ++offset) {
+      origins_.push_back({sequence.cache, sequence.first_position + offset});
+    }
+  }
+  const int row_count = std::ssize(origins_);
+  const int hidden_size = runtime.shape.hidden_size;
+  const int qkv_size = runtime.model.config.GetQkvSize();
+  buffers_->hidden.Reset(origins_.size() * hidden_size);
+  buffers_->qkv.Reset(origins_.size() * qkv_size);
+  rows_ = {origins_,
+           {buffers_->hidden.data(), row_count, hidden_size},
+           {buffers_->qkv.data(), row_count, qkv_size}};
+  int first_row = 0;
+  for (const PassSequence& sequence : sequences) {
+    sequences_.push_back({.input = sequence,
+                          .index = static_cast<int>(sequences_.size()),
+                          .rows = rows_.Slice(first_row, std::ssize(sequence.tokens))});
+    first_row += std::ssize(sequence.tokens);
+  }
+}
+
+ForwardPass::~ForwardPass() {
+  if (buffers_->qkv.size() * sizeof(float) > kMaxRetainedQkvBytes) *buffers_ = {};
+}
+
+void ForwardPass::EmbedTokens() {
+  for (const SequenceRows& sequence : sequences_) {
+    runtime_.pool.ParallelFor(sequence.rows.GetCount(), [&](int row) {
+      EmbedToken(runtime_.model, sequence.input.tokens[row], sequence.rows.hidden.GetRow(row));
+    });
+  }
+}
+
+void ForwardPass::DropRowsWithoutLogits() {
+  const auto move_row = [](std::span<const float> source, std::span<float> destination) {
+    std::memmove(destination.data(), source.data(), source.size_bytes());
+  };
+  int kept_count = 0;
+  for (SequenceRows& sequence : sequences_) {
+    const int first_row = kept_count;
+    for (int row = 0; row < sequence.rows.GetCount(); ++row) {
+      if (sequence.rows.origins[row].position < sequence.input.first_logit_position) continue;
+      move_row(sequence.rows.hidden.GetRow(row), rows_.hidden.GetRow(kept_count));
+      move_row(sequence.rows.qkv.GetRow(row), rows_.qkv.GetRow(kept_count));
+      origins_[kept_count++] = sequence.rows.origins[row];
+    }
+    sequence.rows = rows_.Slice(first_row, kept_count - first_row);
+  }
+  rows_ = rows_.Slice(0, kept_count);
+  std::erase_if(sequences_, [](const SequenceRows& kept) { return kept.rows.GetCount() == 0; });
+}
+
+bool ForwardPass::ApplyToRowTiles(void (*operation)(Runtime&, int, const BatchRows&), int layer,
+                                  int& next_tile) {
+  const int row_count = rows_.GetCount();
+  const int thread_count = runtime_.pool.GetThreadCount();
+  const bool has_tile_per_thread =
+      row_count >= kMinRowsPerThread * thread_count &&
+      runtime_.model.weights.layers[layer].down.shape.GetByteCount() <= kMaxCachedWeightBytes;
+  const int tile_count =
+      has_tile_per_thread
+          ? DivideRoundingUp(row_count, kMaxRowsPerThreadTile * thread_count) * thread_count
+          : DivideRoundingUp(row_count, kMaxRowsPerSharedTile);
+  const auto run_tile = [&](int tile) {
+    const int begin = int64_t{row_count} * tile / tile_count;
+    const int end = int64_t{row_count} * (tile + 1) / tile_count;
+    operation(runtime_, layer, rows_.Slice(begin, end - begin));
+  };
+  if (has_tile_per_thread) return runtime_.RunUntilYield(tile_count, next_tile, run_tile);
+  if (next_tile < tile_count) run_tile(next_tile++);
+  return next_tile == tile_count;
+}
+
+MatrixView<float> ForwardPass::GetQueries(const SequenceRows& sequence) const {
+  return sequence.rows.qkv.SliceColumns(0, runtime_.model.config.GetQuerySize());
+}
+
+void ForwardPass::AddQueries(const SequenceRows& sequence, int kv_head,
+                             AttentionBatch& attention) const {
+  const int column_count = runtime_.model.config.GetQuerySize() / runtime_.shape.kv_head_count;
+  attention.AddQueries(*sequence.input.cache, kv_head, sequence.GetFirstPosition(),
+                       GetQueries(sequence).SliceColumns(kv_head * column_count, column_count));
+}
+
+void ForwardPass::DistributeQueries(int layer, AttentionBatch& attention) {
+  for (SequenceRows& sequence : sequences_) {
+    if (RemoteAttention* remote = sequence.input.remote_attention) {
+      sequence.remote_heads =
+          remote->SendQueries(layer, sequence.GetFirstPosition(), GetQueries(sequence));
+    }
+    for (int kv_head = 0; kv_head < runtime_.shape.kv_head_count; ++kv_head) {
+      if (std::ranges::count(sequence.remote_heads, kv_head) == 0) {
+        AddQueries(sequence, kv_head, attention);
+      }
+    }
+  }
+}
+
+bool ForwardPass::PollRemoteHeads(AttentionBatch& attention) {
+  bool is_resolved = true;
+  for (SequenceRows& sequence : sequences_) {
+    if (sequence.remote_heads.empty()) continue;
+    const auto outcome = sequence.input.remote_attention->PollOutputs(GetQueries(sequence));
+    if (outcome == RemoteAttention::Outcome::kPending) {
+      is_resolved = false;
+      continue;
+    }
+    if (outcome == RemoteAttention::Outcome::kAbandoned) {
+      for (const int kv_head : sequence.remote_heads) AddQueries(sequence, kv_head, attention);
+    }
+    sequence.remote_heads.clear();
+  }
+  return is_resolved;
+}
+
+bool ForwardPass::HasContext(int layer) const {
+  return std::ranges::all_of(sequences_, [&](const SequenceRows& sequence) {
+    return sequence.input.cache->HasContext(layer);
+  });
+}
+
+Status ForwardPass::DecodeContext(int layer) {
+  for (const SequenceRows& sequence : sequences_) {
+    SEQSPLIT_RETURN_IF_ERROR(sequence.input.cache->DecodeContext(layer));
+  }
+  return {};
+}
+
+void ForwardPass::EmitLogits(int first_row, int row_count) {
+  const int vocabulary_size = runtime_.shape.vocabulary_size;
+  buffers_->logits.Reset(static_cast<size_t>(row_count) * vocabulary_size);
+  const MatrixView<float> logits = {buffers_->logits.data(), row_count, vocabulary_size};
+  ProjectLogits(runtime_, rows_.hidden.SliceRows(first_row, row_count), logits);
+  if (!options_.on_logits) return;
+  runtime_.pool.ParallelFor(row_count, [&](int row) {
+    const RowOrigin& origin = origins_[first_row + row];
+    const auto sequence = std::ranges::find(
+        sequences_, origin.cache, [](const SequenceRows& rows) { return rows.input.cache; });
+    options_.on_logits(sequence->index, origin.position, logits.GetRow(row));
+  });
+}
+
+void ForwardPass::ReportTensor(TensorKind kind, int layer) const {
+  if (!options_.on_tensor) return;
+  for (const SequenceRows& sequence : sequences_) {
+    const MatrixView<float> tensor = kind == TensorKind::kQkv               ? sequence.rows.qkv
+                                     : kind == TensorKind::kAttentionOutput ? GetQueries(sequence)
+                                                                            : sequence.rows.hidden;
+    options_.on_tensor(kind, layer, sequence.GetFirstPosition(), tensor);
+  }
+}
+
+}  // namespace seqsplit

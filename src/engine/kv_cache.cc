@@ -1,0 +1,128 @@
+#include "engine/kv_cache.h"
+
+#include <atomic>
+#include <string>
+#include <utility>
+
+#include "engine/block_codec.h"
+#include "plan/chunk_layout.h"
+#include "plan/mask.h"
+
+namespace seqsplit {
+
+KvCache::KvCache(Runtime& runtime, Plan plan, int begin, std::span<const int> heads)
+    : runtime_(runtime),
+      shape_(runtime.shape),
+      plan_(std::move(plan)),
+      begin_(begin),
+      holds_head_(shape_.layer_count * shape_.kv_head_count, heads.empty()),
+      chunks_(shape_, plan_, begin),
+      layers_(shape_.layer_count, {.heads = std::vector<std::vector<KvBlock>>(shape_.kv_head_count),
+                                   .allocated_end = begin}) {
+  std::vector<bool> holds_layer(shape_.layer_count, heads.empty());
+  for (const int head_index : heads) {
+    holds_head_[head_index] = true;
+    holds_layer[head_index / shape_.kv_head_count] = true;
+  }
+  for (int layer = 0; layer < shape_.layer_count; ++layer) {
+    if (!holds_layer[layer]) chunks_.TakeLayer(layer);
+  }
+}
+
+KvBlock KvCache::AllocateBlock() {
+  const size_t block_byte_count = KvBlock::GetByteCount(shape_.head_size);
+  const size_t blocks_per_slab = Slab::kByteCount / block_byte_count;
+  const size_t slab_index = allocated_block_count_ / blocks_per_slab;
+  const size_t offset = allocated_block_count_++ % blocks_per_slab * block_byte_count;
+  if (slab_index == slabs_.size()) slabs_.push_back(runtime_.slabs.Acquire());
+  return {slabs_[slab_index]->bytes.data() + offset, shape_.head_size};
+}
+
+void KvCache::ExtendRows(int layer, int end) {
+  LayerBlocks& layer_blocks = layers_[layer];
+  const int new_block_count =
+      (end - layer_blocks.allocated_end + kBlockTokenCount - 1) / kBlockTokenCount;
+  if (new_block_count <= 0) return;
+  layer_blocks.allocated_end += new_block_count * kBlockTokenCount;
+  for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
+    if (!holds_head_[GetHeadIndex(layer, kv_head)]) continue;
+    std::vector<KvBlock>& blocks = layer_blocks.heads[kv_head];
+    blocks.insert(blocks.begin(), new_block_count, {});
+    for (int index = 0; index < new_block_count; ++index) blocks[index] = AllocateBlock();
+    if (end < layer_blocks.allocated_end) blocks.front().Clear();
+  }
+}
+
+void KvCache::DiscardLayers() {
+  allocated_block_count_ = 0;
+  for (LayerBlocks& layer_blocks : layers_) {
+    for (std::vector<KvBlock>& blocks : layer_blocks.heads) blocks.clear();
+  }
+}
+
+std::span<const KvBlock> KvCache::GetBlocks(int layer, int kv_head, int position) const {
+  const LayerBlocks& layer_blocks = layers_[layer];
+  return std::span(layer_blocks.heads[kv_head])
+      .subspan((layer_blocks.allocated_end - 1 - position) / kBlockTokenCount);
+}
+
+Status KvCache::DecodeContext(int layer) {
+  if (std::exchange(layers_[layer].is_context_decoded, true)) return {};
+  std::vector<HeadMask> masks;
+  std::vector<std::span<const KvBlock>> destinations(shape_.kv_head_count);
+  for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
+    const HeadMask& mask = masks.emplace_back(plan_, GetHeadIndex(layer, kv_head), begin_);
+    if (!holds_head_[GetHeadIndex(layer, kv_head)]) continue;
+    std::vector<KvBlock>& blocks = layers_[layer].heads[kv_head];
+    for (int index = 0; index < mask.GetBlockCount(); ++index) blocks.push_back(AllocateBlock());
+    destinations[kv_head] = std::span(blocks).last(mask.GetBlockCount());
+    if (const auto index = mask.FindPartialBlock()) destinations[kv_head][*index].Clear();
+  }
+
+  const std::vector<EncodedBlock> encoded_blocks = chunks_.TakeLayer(layer);
+  std::atomic<int> malformed_position = -1;
+  runtime_.pool.ParallelFor(std::ssize(encoded_blocks), [&](int index) {
+    const EncodedBlock& encoded = encoded_blocks[index];
+    const char* input = encoded.chunk->data() + encoded.offset;
+    for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
+      const int head_index = GetHeadIndex(layer, kv_head);
+      const BlockEncoding encoding =
+          SelectBlockEncoding(plan_.compression, encoded.kind, head_index, encoded.position);
+      const auto location = masks[kv_head].LocateBlock(encoding, encoded.position);
+      if (location && holds_head_[head_index] &&
+          !DecodeBlock(input, encoding, shape_.head_size,
+                       destinations[kv_head][location->block_index], location->first_row)) {
+        malformed_position = encoded.position;
+      }
+      input += ComputeEncodedBlockSize(encoding, shape_.head_size);
+    }
+  });
+  if (malformed_position < 0) return {};
+  return MakeError(ErrorCode::kDataCorrupt, "the chunk of layer {} is malformed at position {}",
+                   layer, malformed_position.load());
+}
+
+SharedBytes KvCache::EncodeChunk(const ContextSpan& span, int layer) const {
+  const auto compute_offset = [&](int position) {
+    const ContextSpan earlier_part = {span.kind, {span.range.begin, position}};
+    return ComputeChunkSize(shape_, plan_.compression, earlier_part, layer).GetTotalBytes();
+  };
+  std::string bytes;
+  const size_t byte_count = compute_offset(span.range.end);
+  bytes.resize_and_overwrite(byte_count, [&](char* data, size_t) {
+    runtime_.pool.ParallelFor(span.range.GetLength() / kBlockTokenCount, [&](int index) {
+      const int position = span.range.begin + index * kBlockTokenCount;
+      char* output = data + compute_offset(position);
+      for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
+        const BlockEncoding encoding = SelectBlockEncoding(plan_.compression, span.kind,
+                                                           GetHeadIndex(layer, kv_head), position);
+        EncodeBlock(GetBlocks(layer, kv_head, position).front(), encoding, shape_.head_size, output);
+        output += ComputeEncodedBlockSize(encoding, shape_.head_size);
+      }
+    });
+    return byte_count;
+  });
+  return ShareBytes(std::move(bytes));
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "engine/context_chunks.h"
+#include "engine/runtime.h"
+#include "kernels/kv_block.h"
+#include "plan/context.h"
+
+namespace seqsplit {
+
+// The keys and values that positions from `begin` on attend to: their own rows, and the context
+// before `begin`, which is imported as chunks. Const methods may run on several threads at once.
+class KvCache {
+ public:
+  // `plan` is valid and `begin` is a block boundary. If `heads` is not empty, the cache holds only
+  // those (indexed as CompressionSettings::heads).
+  KvCache(Runtime& runtime, Plan plan, int begin, std::span<const int> heads = {});
+
+  const Plan& GetPlan() const { return plan_; }
+  int GetBegin() const { return begin_; }
+
+  // Stores the chunk for DecodeContext. Fails as ContextChunks::AddChunk does.
+  Status ImportChunk(const ContextSpan& span, int layer, const SharedBytes& bytes, int usable_end = std::numeric_limits<int>::max()) {
+    return chunks_.AddChunk(span, layer, bytes, usable_end);
+  }
+  bool HasContext(int layer) const { return chunks_.IsLayerComplete(layer); }
+  bool IsContextDecoded(int layer) const { return layers_[layer].is_context_decoded; }
+
+  // Converts the layer's chunks to attention blocks, once. Requires HasContext(layer). Fails with
+  // kDataCorrupt, after which the cache is unusable.
+  Status DecodeContext(int layer);
+
+  // Allocates the layer's own rows up to `end`. The caller writes each new row before attention.
+  void ExtendRows(int layer, int end);
+
+  // Makes the memory of every layer so far available to later layers.
+  void DiscardLayers();
+
+  // Returns the block with `position`, followed by the earlier blocks that it attends to, newest
+  // first. Before DecodeContext these are only the own blocks. ExtendRows invalidates the span.
+  std::span<const KvBlock> GetBlocks(int layer, int kv_head, int position) const;
+
+  // Returns one layer of `span`, whose positions are in this cache's slice and have been written.
+  SharedBytes EncodeChunk(const ContextSpan& span, int layer) const;
+
+ private:
+  struct LayerBlocks {
+    std::vector<std::vector<KvBlock>> heads;  // Newest first.
+    int allocated_end = 0;
+    bool is_context_decoded = false;
+  };
+
+  KvBlock AllocateBlock();
+  int GetHeadIndex(int layer, int kv_head) const { return layer * shape_.kv_head_count + kv_head; }
+
+  Runtime& runtime_;
+  const ModelShape& shape_;
+  const Plan plan_;
+  const int begin_;
+  std::vector<bool> holds_head_;
+  ContextChunks chunks_;
+  std::vector<LayerBlocks> layers_;
+  std::vector<ObjectPool<Slab>::Lease> slabs_;
+  size_t allocated_block_count_ = 0;
+};
+
+}  // namespace seqsplit

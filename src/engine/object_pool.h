@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+namespace seqsplit {
+
+// Keeps up to `max_idle_count` released objects, so that their memory is reused without page faults.
+// Not thread-safe. It must outlive its leases.
+template <typename Object>
+class ObjectPool {
+ public:
+  struct Releaser {
+    ObjectPool* pool;
+    void operator()(Object* released) const {
+      std::unique_ptr<Object> object(released);
+      if (pool->idle_objects_.size() < pool->max_idle_count_) {
+        pool->idle_objects_.push_back(std::move(object));
+      }
+    }
+  };
+  using Lease = std::unique_ptr<Object, Releaser>;
+
+  explicit ObjectPool(size_t max_idle_count) : max_idle_count_(max_idle_count) {}
+
+  // Returns the most recently released object, or a new one.
+  Lease Acquire() {
+    if (idle_objects_.empty()) idle_objects_.push_back(std::make_unique<Object>());
+    Lease lease(idle_objects_.back().release(), Releaser{this});
+    idle_objects_.pop_back();
+    return lease;
+  }
+
+ private:
+  size_t max_idle_count_;
+  std::vector<std::unique_ptr<Object>> idle_objects_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,116 @@
+#include "engine/plan_runner.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "engine/sampling.h"
+#include "engine/test_support.h"
+#include "kernels/instruction_set.h"
+
+namespace seqsplit {
+namespace {
+
+using Hashes = std::vector<uint64_t>;
+
+// Returns the logits hash of each position from `first_position` on.
+Hashes HashPositions(PlanRunner& runner, const Plan& plan, std::span<const TokenId> tokens,
+                     int first_position, const TensorHook& on_tensor = {}) {
+  Hashes hashes(tokens.size() - first_position);
+  const auto store_hash = [&](int position, std::span<const float> logits) {
+    hashes[position - first_position] = HashLogits(logits);
+  };
+  EXPECT_TRUE(runner.RunTokens(plan, tokens, first_position, store_hash, on_tensor));
+  return hashes;
+}
+
+Hashes HashAllPositions(const Plan& plan, std::span<const TokenId> tokens, int thread_count = 1,
+                        const Model& model = GetTestModel()) {
+  Runtime runtime(model, thread_count);
+  PlanRunner runner(runtime);
+  return HashPositions(runner, plan, tokens, 0);
+}
+
+class PlanRunnerTest : public testing::Test {
+ protected:
+  const Plan plan_ = BuildPlan({256, 448, 640, 700}, BuildMixedCompression());
+  const std::vector<TokenId> tokens_ = BuildRandomTokens(790, 1);
+  const Hashes expected_ = HashAllPositions(plan_, tokens_);
+};
+
+TEST_F(PlanRunnerTest, ThreadCountChangesNoBit) {
+  for (const int thread_count : {2, 3, 7}) {
+    EXPECT_EQ(HashAllPositions(plan_, tokens_, thread_count), expected_);
+  }
+}
+
+TEST_F(PlanRunnerTest, YieldingAfterEveryItemChangesNoBit) {
+  Runtime runtime(GetTestModel(), 2);
+  runtime.should_yield = [] { return true; };
+  PlanRunner runner(runtime);
+  EXPECT_EQ(HashPositions(runner, plan_, tokens_, 0), expected_);
+}
+
+TEST_F(PlanRunnerTest, InstructionSetChangesNoBit) {
+  const Model& wide_model = GetTestModel("random:tiny,layers=3,head_size=128,bias=1,qk_norm=1");
+  const Plan wide_plan = BuildPlan({256, 448, 700}, BuildMixedCompression(), wide_model);
+  const Hashes wide_expected = HashAllPositions(wide_plan, tokens_, 1, wide_model);
+  const InstructionSet original = GetInstructionSet();
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    SCOPED_TRACE(GetInstructionSetName(instruction_set));
+    ForceInstructionSet(instruction_set);
+    EXPECT_EQ(HashAllPositions(plan_, tokens_, 2), expected_);
+    EXPECT_EQ(HashAllPositions(wide_plan, tokens_, 2, wide_model), wide_expected);
+  }
+  ForceInstructionSet(original);
+}
+
+TEST_F(PlanRunnerTest, DecodeEqualsPrefill) {
+  Runtime runtime(GetTestModel(), 3);
+  PlanRunner runner(runtime);
+  Hashes hashes = HashPositions(runner, plan_, std::span(tokens_).first(700), 0);
+  for (const TokenId token : std::span(tokens_).subspan(700)) {
+    ASSERT_TRUE(runner.AppendToken(
+        token, [&](int, std::span<const float> logits) { hashes.push_back(HashLogits(logits)); }));
+  }
+  EXPECT_EQ(hashes, expected_);
+}
+
+TEST_F(PlanRunnerTest, LosslessPlanEqualsOneSliceAndCompressedPlanDoesNot) {
+  const Hashes exact = HashAllPositions(BuildPlan({700}), tokens_);
+  EXPECT_EQ(HashAllPositions(BuildPlan({64, 448, 640, 700}), tokens_), exact);
+  CompressionSettings lossless = BuildMixedCompression();
+  for (HeadCompression& head : lossless.heads) head.row_bit_count = kCacheBitCount;
+  EXPECT_EQ(HashAllPositions(BuildPlan({256, 700}, lossless), tokens_), exact);
+  EXPECT_EQ(std::ranges::mismatch(expected_, exact).in1 - expected_.begin(), 256);
+}
+
+TEST_F(PlanRunnerTest, LaterTokenNeverChangesEarlierRow) {
+  for (const int position : {1, 63, 64, 255, 256, 300, 447, 699, 789}) {
+    std::vector<TokenId> tokens = tokens_;
+    tokens[position] ^= 1;
+    const Hashes hashes = HashAllPositions(plan_, tokens);
+    EXPECT_EQ(std::ranges::mismatch(expected_, hashes).in1 - expected_.begin(), position);
+  }
+}
+
+TEST_F(PlanRunnerTest, ReusesCommonBlocksWithEqualBits) {
+  Runtime runtime(GetTestModel(), 2);
+  PlanRunner runner(runtime);
+  for (const auto& [changed_position, expected_begin] :
+       {std::pair(750, 704), {650, 640}, {639, 448}, {10, 0}}) {
+    std::vector<TokenId> other_tokens = tokens_;
+    other_tokens[changed_position] ^= 1;
+    HashPositions(runner, plan_, other_tokens, 780);
+    int computed_begin = 790;
+    const Hashes hashes = HashPositions(
+        runner, plan_, tokens_, 780, [&](TensorKind, int, int position, MatrixView<const float>) {
+          computed_begin = std::min(computed_begin, position);
+        });
+    EXPECT_EQ(hashes, Hashes(expected_.begin() + 780, expected_.end()));
+    EXPECT_EQ(computed_begin, expected_begin);
+  }
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,42 @@
+#include "engine/runtime.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxIdleSlabCount = 96;
+constexpr size_t kMaxIdlePassBufferCount = 2;
+
+// Returns the mean over positions of each layer's key bias after RoPE.
+std::vector<std::vector<float>> ComputeKeyOffsets(const Model& model, const RopeTable& rope) {
+  constexpr int kSampleCount = 512;
+  constexpr int kPositionStride = 31;
+  const ModelConfig& config = model.config;
+  std::vector<std::vector<float>> offsets;
+  for (const LayerWeights& layer : model.weights.layers) {
+    std::vector<float>& offset = offsets.emplace_back();
+    if (layer.qkv_bias.empty() || !layer.key_norm.empty()) continue;
+    const auto bias = layer.qkv_bias.subspan(config.GetQuerySize(), config.GetKvSize());
+    offset.resize(bias.size());
+    for (int sample = 0; sample < kSampleCount; ++sample) {
+      std::vector<float> rotated(bias.begin(), bias.end());
+      rope.RotateHeads(sample * kPositionStride % config.shape.max_position_count, rotated);
+      for (size_t index = 0; index < offset.size(); ++index) {
+        offset[index] += rotated[index] / kSampleCount;
+      }
+    }
+  }
+  return offsets;
+}
+
+}  // namespace
+
+Runtime::Runtime(const Model& model, int thread_count)
+    : model(model),
+      shape(model.config.shape),
+      pool(thread_count),
+      rope(model.config.rope_frequencies, shape.max_position_count),
+      key_offsets(ComputeKeyOffsets(model, rope)),
+      slabs(kMaxIdleSlabCount),
+      pass_buffers(kMaxIdlePassBufferCount) {}
+
+}  // namespace seqsplit

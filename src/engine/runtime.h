@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "engine/object_pool.h"
+#include "kernels/aligned_buffer.h"
+#include "kernels/attention.h"
+#include "kernels/rope.h"
+#include "kernels/thread_pool.h"
+#include "model/model.h"
+
+namespace seqsplit {
+
+// One huge page of KV blocks.
+struct Slab {
+  static constexpr size_t kByteCount = size_t{2} << 20;
+  AlignedBuffer<std::byte> bytes{kByteCount};
+};
+
+// The memory of one forward pass.
+struct PassBuffers {
+  AlignedBuffer<float> hidden;  // [row][hidden_size]
+  AlignedBuffer<float> qkv;     // [row][qkv_size]; attention replaces the queries with its output.
+  AlignedBuffer<float> logits;  // [row of a group][vocabulary_size]
+  std::vector<AttentionState> attention_states;
+};
+
+// What every computation on one model shares. One thread at a time may use it. It must outlive
+// those computations, and `model` must outlive it.
+struct Runtime {
+  Runtime(const Model& model, int thread_count);
+
+  // Calls run_item(index) on the pool for the indices from `next_index` up to `item_count`, until
+  // should_yield() is true. Advances `next_index` by at least one, and returns whether it is done.
+  template <typename RunItem>
+  bool RunUntilYield(int item_count, int& next_index, const RunItem& run_item) {
+    std::atomic<int> claimed_count = next_index;
+    pool.ParallelFor(std::min(pool.GetThreadCount(), item_count - next_index), [&](int) {
+      for (int index = claimed_count++; index < item_count; index = claimed_count++) {
+        run_item(index);
+        if (should_yield()) break;
+      }
+    });
+    next_index = std::min(claimed_count.load(), item_count);
+    return next_index == item_count;
+  }
+
+  const Model& model;
+  const ModelShape& shape;
+  ThreadPool pool;
+  const RopeTable rope;
+  // For each layer, empty or a vector that is subtracted from every key. The softmax does not
+  // change, and a large key bias no longer takes the range of the int8 codes.
+  const std::vector<std::vector<float>> key_offsets;
+  ObjectPool<Slab> slabs;
+  ObjectPool<PassBuffers> pass_buffers;
+  // Returns whether the running pass should return to its caller. Called from every pool thread.
+  std::function<bool()> should_yield = [] { return false; };
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,159 @@
+#include "engine/sequence_task.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/plan_runner.h"
+#include "engine/sampling.h"
+
+namespace seqsplit {
+namespace {
+
+Status ValidateRange(const StartTask& command, const Plan& plan, int token_count) {
+  const TokenRange range = command.range;
+  const TokenRange& slice = plan.slices[FindSliceIndex(plan, std::max(0, range.begin))];
+  const bool is_open_slice = &slice == &plan.slices.back();
+  const int max_end = is_open_slice ? token_count : slice.end;
+  if (range.begin < 0 || range.begin % kBlockTokenCount != 0 || range.end <= range.begin ||
+      range.end > max_end || (command.generates && range.end != token_count)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the task's range [{}, {}) does not fit the slice [{}, {}) of {} tokens",
+                     range.begin, range.end, slice.begin, max_end, token_count);
+  }
+  const std::vector<ContextSpan> producible = ListProducibleContext(plan, range);
+  for (const ContextSpan& output : command.outputs) {
+    if (std::ranges::count(producible, output) == 0) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the range [{}, {}) cannot produce the span [{}, {}) of kind {}", range.begin,
+                       range.end, output.range.begin, output.range.end,
+                       static_cast<int>(output.kind));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<SequenceTask>> SequenceTask::Create(
+    Runtime& runtime, StartTask command, const Executor::EventCallback& emit_event) {
+  const wire::ResponseHeader& header = *command.header;
+  std::vector<TokenId> tokens(header.prompt_tokens().begin(), header.prompt_tokens().end());
+  for (const wire::Token& token : command.known_tokens) tokens.push_back(token.token_id());
+  const Plan plan = DecodePlan(header.plan());
+  SEQSPLIT_RETURN_IF_ERROR(ValidateSequence(runtime.shape, plan, tokens));
+  SEQSPLIT_RETURN_IF_ERROR(ValidateRange(command, plan, std::ssize(tokens)));
+  if (command.generates) SEQSPLIT_RETURN_IF_ERROR(ValidateGeneration(header));
+  return std::make_shared<SequenceTask>(runtime, std::move(command), std::move(tokens), emit_event);
+}
+
+SequenceTask::SequenceTask(Runtime& runtime, StartTask command, std::vector<TokenId> tokens,
+                           const Executor::EventCallback& emit_event)
+    : runtime_(runtime),
+      command_(std::move(command)),
+      emit_event_(emit_event),
+      tokens_(std::move(tokens)),
+      cache_(runtime, DecodePlan(command_.header->plan()), command_.range.begin),
+      delegation_(command_.task_id, runtime.shape, cache_, emit_event) {
+  if (command_.generates) generator_.emplace(runtime.model, *command_.header, command_.known_tokens);
+}
+
+Status SequenceTask::AcceptHeadMessage(const SharedBytes& bytes) {
+  delegation_.AcceptReply(bytes);
+  return {};
+}
+
+Result<Progress> SequenceTask::Resume() {
+  const auto start_time = ExecutorClock::now();
+  Result<Progress> progress = prefill_.Resume();
+  const auto end_time = ExecutorClock::now();
+  unreported_compute_time_ += end_time - start_time;
+  while (reported_layer_count_ < completed_layer_count_) {
+    const auto compute_time = std::exchange(unreported_compute_time_, {});
+    const auto elapsed_time = end_time - std::exchange(report_time_, end_time);
+    emit_event_(LayerCompleted{GetId(), reported_layer_count_++, CountMicroseconds(compute_time),
+                               CountMicroseconds(elapsed_time - compute_time)});
+  }
+  return progress;
+}
+
+Resumable SequenceTask::RunPrefill() {
+  const TokenRange range = command_.range;
+  PassSequence sequence = {.cache = &cache_,
+                           .first_position = range.begin,
+                           .tokens = std::span(tokens_).subspan(range.begin, range.GetLength()),
+                           .remote_attention = &delegation_};
+  PassOptions options = {.keeps_layers = command_.generates};
+  if (command_.generates) {
+    sequence.first_logit_position = command_.header->prompt_tokens_size() - 1;
+    options.on_logits = [this](int, int position, std::span<const float> logits) {
+      AcceptLogits(position, logits);
+    };
+  } else {
+    options.on_layer_projected = [this](int layer) { EmitOutputs(layer); };
+  }
+
+  auto pass = std::make_unique<ForwardPass>(runtime_, std::span(&sequence, 1), std::move(options));
+  while (true) {
+    const Result<Progress> progress = pass->Resume();
+    completed_layer_count_ = pass->GetCompletedLayerCount();
+    if (!progress) co_return std::unexpected(progress.error());
+    if (*progress == Progress::kDone) break;
+    co_yield *progress;
+  }
+  if (!command_.generates) co_return Status();
+
+  if (mismatched_token_index_ >= 0) {
+    co_return MakeError(ErrorCode::kDataCorrupt,
+                        "the recomputed logits of token {} differ from its stored logits_hash",
+                        mismatched_token_index_.load());
+  }
+  EmitToken();
+  pass.reset();
+  // No task waits for a generating task's rows, so they do not delay its first token.
+  for (int layer = 0; layer < runtime_.shape.layer_count; ++layer) {
+    EmitOutputs(layer);
+    co_yield Progress::kRunnable;
+  }
+  co_return Status();
+}
+
+PassSequence SequenceTask::GetDecodeSequence() {
+  const int position = std::ssize(tokens_) - 1;
+  return {&cache_, position, std::span(tokens_).last(1), position, &delegation_};
+}
+
+void SequenceTask::AcceptLogits(int position, std::span<const float> logits) {
+  const int token_index = position + 1 - command_.header->prompt_tokens_size();
+  if (token_index < std::ssize(command_.known_tokens)) {
+    if (HashLogits(logits) != command_.known_tokens[token_index].logits_hash()) {
+      mismatched_token_index_ = token_index;
+    }
+  } else if (HasMoreTokens()) {
+    next_token_ = generator_->GenerateToken(logits);
+  }
+}
+
+void SequenceTask::CompleteDecodeStep() {
+  const int row_end = std::ssize(tokens_);
+  EmitToken();
+  if (row_end % kBlockTokenCount != 0) return;
+  for (int layer = 0; layer < runtime_.shape.layer_count; ++layer) {
+    EmitChunk({ContextKind::kRows, {row_end - kBlockTokenCount, row_end}}, layer);
+  }
+}
+
+void SequenceTask::EmitChunk(const ContextSpan& span, int layer) {
+  emit_event_(ChunkProduced{GetId(), span, layer, cache_.EncodeChunk(span, layer)});
+}
+
+void SequenceTask::EmitOutputs(int layer) {
+  for (const ContextSpan& span : command_.outputs) EmitChunk(span, layer);
+}
+
+void SequenceTask::EmitToken() {
+  if (!next_token_) return;
+  tokens_.push_back(next_token_->token_id());
+  emit_event_(TokenProduced{GetId(), *std::exchange(next_token_, std::nullopt)});
+}
+
+}  // namespace seqsplit

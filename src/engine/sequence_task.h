@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/executor_task.h"
+#include "engine/forward_pass.h"
+#include "engine/head_delegation.h"
+#include "engine/kv_cache.h"
+#include "engine/token_generator.h"
+
+namespace seqsplit {
+
+// Runs a StartTask command. Resume computes the prefill and the first token; the executor then
+// batches the decode steps. `runtime` and `emit_event` must outlive it.
+class SequenceTask : public ExecutorTask {
+ public:
+  // Fails with kInvalidArgument.
+  static Result<std::shared_ptr<SequenceTask>> Create(Runtime& runtime, StartTask command,
+                                                      const Executor::EventCallback& emit_event);
+
+  // For Create, which validates the arguments.
+  SequenceTask(Runtime& runtime, StartTask command, std::vector<TokenId> tokens,
+               const Executor::EventCallback& emit_event);
+
+  Status AcceptChunk(const ImportChunk& command) override {
+    return cache_.ImportChunk(command.span, command.layer, command.bytes, command.usable_end);
+  }
+  Status AcceptHeadMessage(const SharedBytes& bytes) override;
+  Result<Progress> Resume() override;
+  ExecutorClock::time_point GetWakeTime() const override { return delegation_.GetDeadline(); }
+
+  void Delegate(const DelegateHeads& command) { delegation_.Configure(*command_.header, command); }
+
+  TaskId GetId() const { return command_.task_id; }
+  bool HasMoreTokens() const { return generator_ && !generator_->IsFinished(); }
+
+  // A decode step: run this sequence, pass its logits to AcceptLogits, and call CompleteDecodeStep.
+  PassSequence GetDecodeSequence();
+  // May run on any pool thread, for different positions at once.
+  void AcceptLogits(int position, std::span<const float> logits);
+  void CompleteDecodeStep();
+
+ private:
+  Resumable RunPrefill();
+  void EmitChunk(const ContextSpan& span, int layer);
+  void EmitOutputs(int layer);
+  void EmitToken();
+
+  Runtime& runtime_;
+  const StartTask command_;
+  const Executor::EventCallback& emit_event_;
+  std::vector<TokenId> tokens_;  // At every position so far.
+  KvCache cache_;
+  HeadDelegation delegation_;
+  std::optional<TokenGenerator> generator_;
+  std::optional<wire::Token> next_token_;
+  std::atomic<int> mismatched_token_index_ = -1;
+
+  int completed_layer_count_ = 0;
+  int reported_layer_count_ = 0;
+  ExecutorClock::time_point report_time_ = ExecutorClock::now();
+  ExecutorClock::duration unreported_compute_time_{};
+  Resumable prefill_ = RunPrefill();
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,84 @@
+#include "engine/token_generator.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/sampling.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kMaxTopLogprobCount = 100;
+
+StopConditions GetLimitedStopConditions(const ModelShape& shape,
+                                        const wire::ResponseHeader& header) {
+  StopConditions conditions = GetStopConditions(header.sampling());
+  const int free_position_count = shape.max_position_count - header.prompt_tokens_size();
+  conditions.max_tokens = std::min(conditions.max_tokens, std::max(1, free_position_count));
+  return conditions;
+}
+
+}  // namespace
+
+Status ValidateGeneration(const wire::ResponseHeader& header) {
+  const wire::SamplingSettings& sampling = header.sampling();
+  const bool is_greedy = sampling.temperature() == 0;
+  if (!is_greedy && !(sampling.temperature() > 0 && std::isfinite(sampling.temperature()) &&
+                      sampling.top_p() >= 0 && sampling.top_p() <= 1)) {
+    return MakeError(ErrorCode::kInvalidArgument, "invalid sampling: temperature {}, top_p {}",
+                     sampling.temperature(), sampling.top_p());
+  }
+  if (sampling.max_tokens() < 1 || sampling.top_logprob_count() > kMaxTopLogprobCount) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "max_tokens is {} and top_logprob_count is {}; expected at least 1 and at "
+                     "most {}",
+                     sampling.max_tokens(), sampling.top_logprob_count(), kMaxTopLogprobCount);
+  }
+  const auto& slices = header.plan().slices();
+  if (slices.empty() || slices.rbegin()->end() != header.prompt_tokens_size()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the plan's slices do not end at the prompt's length of {} tokens",
+                     header.prompt_tokens_size());
+  }
+  return {};
+}
+
+TokenGenerator::TokenGenerator(const Model& model, const wire::ResponseHeader& header,
+                               std::span<const wire::Token> known_tokens)
+    : tokenizer_(model.tokenizer),
+      header_(header),
+      text_(model.tokenizer, GetLimitedStopConditions(model.config.shape, header)),
+      token_count_(std::ssize(known_tokens)) {
+  for (const wire::Token& token : known_tokens) {
+    finish_reason_ = text_.AppendToken(token.token_id()).finish_reason;
+  }
+}
+
+wire::Token TokenGenerator::GenerateToken(std::span<const float> logits) {
+  const wire::SamplingSettings& sampling = header_.sampling();
+  SamplingRequest request = {.temperature = sampling.temperature(),
+                             .top_p = sampling.top_p(),
+                             .seed = sampling.seed(),
+                             .position = header_.prompt_tokens_size() + token_count_};
+  if (token_count_ < sampling.min_tokens()) {
+    request.excluded_tokens = tokenizer_.GetEndOfSequenceTokens();
+  }
+  wire::Token token;
+  token.set_index(token_count_++);
+  token.set_token_id(SampleToken(logits, request));
+  token.set_logits_hash(HashLogits(logits));
+  finish_reason_ = text_.AppendToken(token.token_id()).finish_reason;
+  token.set_finish_reason(static_cast<wire::FinishReason>(finish_reason_));
+  if (sampling.logprobs()) {
+    const float log_sum = ComputeLogSumExp(logits);
+    token.set_logprob(logits[token.token_id()] - log_sum);
+    for (const TokenId token_id : FindTopTokens(logits, sampling.top_logprob_count())) {
+      wire::TokenLogprob& entry = *token.add_top_logprobs();
+      entry.set_token_id(token_id);
+      entry.set_logprob(logits[token_id] - log_sum);
+    }
+  }
+  return token;
+}
+
+}  // namespace seqsplit

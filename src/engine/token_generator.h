@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+
+#include "base/error.h"
+#include "model/model.h"
+#include "plan/record.h"
+#include "tokenizer/response_text.h"
+
+namespace seqsplit {
+
+inline std::span<const TokenId> GetPromptTokens(const wire::ResponseHeader& header) {
+  return {header.prompt_tokens().data(), static_cast<size_t>(header.prompt_tokens_size())};
+}
+
+// Checks the sampling settings, and that the plan ends where the prompt does. Fails with kInvalidArgument.
+Status ValidateGeneration(const wire::ResponseHeader& header);
+
+// Turns each position's logits into the response's next token. Not thread-safe. `model` and
+// `header` must outlive it.
+class TokenGenerator {
+ public:
+  // Continues after `known_tokens`.
+  TokenGenerator(const Model& model, const wire::ResponseHeader& header,
+                 std::span<const wire::Token> known_tokens = {});
+
+  bool IsFinished() const { return finish_reason_ != FinishReason::kNone; }
+
+  // Requires !IsFinished().
+  wire::Token GenerateToken(std::span<const float> logits);
+
+ private:
+  const Tokenizer& tokenizer_;
+  const wire::ResponseHeader& header_;
+  ResponseText text_;
+  int token_count_ = 0;
+  FinishReason finish_reason_ = FinishReason::kNone;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "plan/chunk_layout.h"
+#include "plan/plan.h"
+
+namespace seqsplit {
+
+struct BlockLocation {
+  int block_index = 0;
+  int first_row = 0;
+};
+
+// How one KV head of a computation that starts at `begin` sees the positions before `begin`: as a
+// list of attention blocks, newest first. From position 0 up there are the prefix rows, the segment
+// means (packed 64 to a block) and the recent rows. The list for a later `begin` of the same slice
+// only has more blocks at its front, so the order never depends on how a slice is divided.
+class HeadMask {
+ public:
+  // `head_index` is as in CompressionSettings::heads. `begin` is a block boundary.
+  HeadMask(const Plan& plan, int head_index, int begin);
+
+  int GetBlockCount() const;
+
+  // Returns the index of the block of means that is not full, if there is one.
+  std::optional<int> FindPartialBlock() const;
+
+  // Returns where the rows of the encoded block at `position` go, or nothing if the head sees those
+  // positions through another span.
+  std::optional<BlockLocation> LocateBlock(const BlockEncoding& encoding, int position) const;
+
+ private:
+  int GetRecentBlockCount() const { return (begin_ - means_.end) / kBlockTokenCount; }
+  int GetMeanCount() const { return means_.GetLength() / segment_token_count_; }
+
+  int begin_;
+  TokenRange means_;
+  int segment_token_count_ = 1;
+};
+
+}  // namespace seqsplit

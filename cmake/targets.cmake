@@ -1,16 +1,41 @@
+# Sets `sources` and `test_sources` to the current directory's *.cc files without those that match
+# the regular expression in the variable named `exclusion`, if it is set.
+macro(seqsplit_list_sources exclusion)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  if(${exclusion})
+    list(FILTER sources EXCLUDE REGEX "${${exclusion}}")
+  endif()
+  set(test_sources ${sources})
+  list(FILTER sources EXCLUDE REGEX "_test[.]cc$")
+  list(FILTER test_sources INCLUDE REGEX "_test[.]cc$")
+endmacro()
+
+# Builds `test_sources` into the executable NAME_test, linked with the further arguments.
+function(seqsplit_add_tests name)
+  if(SEQSPLIT_BUILD_TESTS AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  endif()
+endfunction()
+
+# seqsplit_extend_module(MODULE NAME [TEST_DEPENDS target...])
+#
+# Adds the current directory's sources to the library of MODULE, and builds its tests as NAME_test.
+function(seqsplit_extend_module module name)
+  cmake_parse_arguments(PARSE_ARGV 2 arg "" "" "TEST_DEPENDS")
+  seqsplit_list_sources(arg_EXCLUDE)
+  target_sources(seqsplit_${module} PRIVATE ${sources})
+  seqsplit_add_tests(${name} seqsplit_${module} ${arg_TEST_DEPENDS})
+endfunction()
+
 # seqsplit_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...] [EXCLUDE regex])
 #
 # Builds the current directory's *.cc and *.proto files into the library seqsplit_NAME, and its
 # *_test.cc files into the executable NAME_test. Files that match EXCLUDE are left out of both.
 function(seqsplit_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "EXCLUDE" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  if(arg_EXCLUDE)
-    list(FILTER sources EXCLUDE REGEX "${arg_EXCLUDE}")
-  endif()
-  set(test_sources ${sources})
-  list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  seqsplit_list_sources(arg_EXCLUDE)
 
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
@@ -33,12 +58,7 @@ function(seqsplit_add_module name)
     target_link_libraries(seqsplit_${name} PUBLIC protobuf::libprotobuf)
   endif()
 
-  if(SEQSPLIT_BUILD_TESTS AND test_sources)
-    add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE seqsplit_${name} ${arg_TEST_DEPENDS}
-                                               GTest::gmock GTest::gtest_main)
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
-  endif()
+  seqsplit_add_tests(${name} seqsplit_${name} ${arg_TEST_DEPENDS})
 endfunction()
 
 # seqsplit_embed_file(TARGET FUNCTION_NAME PATH)

@@ -42,7 +42,8 @@ struct CoreSettings {
   PlannerSettings planner;
   Duration default_deadline = std::chrono::seconds(4);
   Duration retention_period = std::chrono::days(30);
-  uint64_t random_seed = 0;  // Differs between starts.
+  uint64_t random_seed = 0;    // Differs between starts.
+  bool joins_cluster = false;  // See ReplicationSettings.
 };
 
 // One node's state machines: membership, replication, scheduler, gateway and worker. It has no I/O,

@@ -1,0 +1,79 @@
+#include "cluster/session/scheduler.h"
+
+#include "cluster/session/session_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+class SchedulerTest : public SessionTest {
+ protected:
+  wire::PlanReply RequestPlan(const std::string& principal) {
+    wire::SessionMessage message;
+    wire::PlanRequest& request = *message.mutable_plan_request();
+    request.set_request_id(context_.CreateId());
+    request.set_principal(principal);
+    request.set_prompt_token_count(12000);
+    request.set_max_answer_token_count(256);
+    request.set_block_keys(BlockKeyChain(MakeHeader(12000, 12000, principal)).GetKeys());
+    request.set_deadline_us(4'000'000);
+    request.set_work_class(wire::WORK_CLASS_DEADLINE);
+    scheduler_.HandleMessage("n1", message);
+    return TakeMessage(wire::SessionMessage::kPlanReply).plan_reply();
+  }
+
+  Scheduler scheduler_{context_};
+};
+
+TEST_F(SchedulerTest, RefusesABurstBeforeHeartbeatsReportIt) {
+  wire::PlanReply reply;
+  int admitted_count = 0;
+  while ((reply = RequestPlan("alice")).has_proposal() && admitted_count < 100) {
+    EXPECT_LE(reply.proposal().predicted_first_token_us(), 4'000'000);
+    ++admitted_count;
+  }
+  EXPECT_GE(admitted_count, 2);
+  EXPECT_EQ(reply.refusal().error_code(), static_cast<int>(ErrorCode::kBusy));
+  EXPECT_GT(reply.refusal().retry_after_us(), 0);
+}
+
+TEST_F(SchedulerTest, LeavesRoomForAnotherPersonDuringOneKeysBurst) {
+  ASSERT_TRUE(RequestPlan("bob").has_proposal());
+  core_.now += std::chrono::seconds(30);
+  scheduler_.HandleTick();
+  for (int count = 0; count < 30; ++count) RequestPlan("alice");
+  EXPECT_TRUE(RequestPlan("alice").has_refusal());
+  EXPECT_TRUE(RequestPlan("bob").has_proposal());
+}
+
+TEST_F(SchedulerTest, ReusesCachedRowsForTheirPrincipalOnly) {
+  const wire::ResponseHeader header = MakeHeader(12000, 12000);
+  wire::SessionMessage message;
+  wire::CacheUpdate::Span& span = *message.mutable_cache_update()->add_added_spans();
+  *span.mutable_identity() = IdentifyHeaderSpan(header, {ContextKind::kRows, {0, 11968}});
+  *span.mutable_plan() = header.plan();
+  scheduler_.HandleMessage("n2", message);
+
+  const wire::PlanReply::Proposal reuse = RequestPlan("alice").proposal();
+  EXPECT_EQ(reuse.cached_token_count(), 11968);
+  EXPECT_EQ(reuse.placement().tasks().rbegin()->node(), "n2");
+  EXPECT_EQ(RequestPlan("bob").proposal().cached_token_count(), 0);
+}
+
+TEST_F(SchedulerTest, AdvisesAMoveOnlyOffAnOverloadedNode) {
+  NodeView& node = view_.nodes["n1"];
+  node.generating_session_count = 1;
+  node.generating_context_token_count = 12000;
+  scheduler_.HandleTick();
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+
+  node.generating_session_count = 20;
+  node.generating_context_token_count = 20 * 12000;
+  core_.now += std::chrono::seconds(1);
+  scheduler_.HandleTick();
+  const auto advice = TakeMessages(wire::SessionMessage::kMoveAdviceForOwner);
+  ASSERT_EQ(advice.size(), 1);
+  EXPECT_EQ(advice[0].destination, "n1");
+}
+
+}  // namespace
+}  // namespace seqsplit

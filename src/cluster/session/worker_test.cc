@@ -1,0 +1,84 @@
+#include "cluster/session/worker.h"
+
+#include "cluster/session/session_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+class WorkerTest : public SessionTest {
+ protected:
+  // Returns an assignment of the second of two slices, which takes 3 s of a 4 s deadline.
+  wire::JobAssignment MakeAssignment(uint64_t job_id) const {
+    wire::JobAssignment assignment;
+    assignment.set_job_id(job_id);
+    assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
+    assignment.set_deadline_us(4'000'000);
+    *assignment.mutable_header() = MakeHeader(128, 64);
+    wire::PlacedTask& task = *assignment.add_tasks();
+    *task.mutable_range() = EncodeRange({64, 128});
+    task.set_generates(true);
+    task.set_predicted_compute_us(3'000'000);
+    wire::TaskInput& input = *task.add_inputs();
+    input.set_source("n2");
+    *input.mutable_span()->mutable_range() = EncodeRange({0, 64});
+    return assignment;
+  }
+
+  wire::JobReport::State Assign(const NodeId& gateway, const wire::JobAssignment& assignment) {
+    wire::SessionMessage message;
+    *message.mutable_job_assignment() = assignment;
+    worker_.HandleMessage(gateway, message, nullptr);
+    return TakeMessage(wire::SessionMessage::kJobReport).job_report().state();
+  }
+
+  Worker worker_{context_};
+};
+
+TEST_F(WorkerTest, RefusesASecondSchedulersJobThatWouldMissItsDeadline) {
+  EXPECT_EQ(Assign("n1", MakeAssignment(1)), wire::JobReport::STATE_GRANTED);
+  EXPECT_EQ(Assign("n1", MakeAssignment(1)), wire::JobReport::STATE_GRANTED);
+  EXPECT_EQ(Assign("n2", MakeAssignment(1)), wire::JobReport::STATE_REFUSED);
+  EXPECT_EQ(core_.outbox.executor_commands.size(), 1);
+}
+
+TEST_F(WorkerTest, GrantsAJobAheadOfWorkWithALongDeadline) {
+  wire::JobAssignment yielding = MakeAssignment(1);
+  yielding.set_work_class(wire::WORK_CLASS_LONG_DEADLINE);
+  EXPECT_EQ(Assign("n1", yielding), wire::JobReport::STATE_GRANTED);
+  EXPECT_EQ(Assign("n1", MakeAssignment(2)), wire::JobReport::STATE_GRANTED);
+  const auto& commands = core_.outbox.executor_commands;
+  EXPECT_LT(std::get<StartTask>(commands.at(1)).priority,
+            std::get<StartTask>(commands.at(0)).priority);
+}
+
+TEST_F(WorkerTest, RefusesAJobBeyondTheMemoryBudget) {
+  wire::JobAssignment assignment = MakeAssignment(1);
+  assignment.mutable_tasks(0)->set_memory_bytes(view_.nodes["n0"].memory_budget_bytes + 1);
+  EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_REFUSED);
+}
+
+TEST_F(WorkerTest, RefusesAnInputFromAnotherPlan) {
+  wire::JobAssignment assignment = MakeAssignment(1);
+  wire::ResponseHeader other = assignment.header();
+  other.mutable_plan()->mutable_compression()->set_prefix_token_count(64);
+  *assignment.mutable_tasks(0)->mutable_inputs(0)->mutable_span() =
+      IdentifyHeaderSpan(other, {ContextKind::kSummary, {0, 64}});
+  EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_REFUSED);
+}
+
+TEST_F(WorkerTest, RefusesAnotherNumericsVersion) {
+  wire::JobAssignment assignment = MakeAssignment(1);
+  assignment.mutable_header()->mutable_plan()->set_numerics_version(kNumericsVersion + 1);
+  EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_REFUSED);
+}
+
+TEST_F(WorkerTest, StopsAJobWhoseLeaseIsNotRenewed) {
+  Assign("n1", MakeAssignment(1));
+  core_.now += std::chrono::seconds(4);
+  worker_.HandleTick();
+  EXPECT_TRUE(std::holds_alternative<StopTask>(core_.outbox.executor_commands.back()));
+  EXPECT_TRUE(worker_.IsIdle());
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -52,22 +52,22 @@ inline void WritePanelColumn(std::span<const int8_t> codes, int column, int8_t* 
 }
 
 // 4-bit weights expand to int8 codes, nibble * multiplier + minimum, and then take the int8 path.
+// Each group of kInt4GroupDepth weights has its own multiplier and minimum.
 inline constexpr int kInt4GroupDepth = 32;
 inline constexpr int kInt4GroupStepCount = kInt4GroupDepth / kStepDepth;
-struct Int4Group {
-  uint8_t multipliers[kPanelWidth];
-  // Stored plus kUnsignedCodeOffset, so that no byte of an expansion carries into the next.
-  uint8_t minimums[kPanelWidth];
-  // Low nibbles hold the even steps and high nibbles the odd steps.
-  uint8_t nibbles[kInt4GroupStepCount / 2][kStepByteCount];
+struct Int4GroupPair {
+  // Byte 2g of a column is the multiplier of group g, and byte 2g + 1 is its minimum.
+  int8_t grids[kPanelWidth][4];
+  // Low nibbles hold the first group and high nibbles the second.
+  uint8_t nibbles[kInt4GroupStepCount][kStepByteCount];
 };
 
-// A packed matrix is a sequence of panels: ColumnScales, then the steps or the Int4Groups.
+// A packed matrix is a sequence of panels: ColumnScales, then the steps or the Int4GroupPairs.
 inline size_t GetPanelByteCount(const PackedShape& shape) {
   const size_t depth = shape.input_count;
   return sizeof(ColumnScales) + (shape.format == WeightFormat::kInt8
                                      ? depth * kPanelWidth
-                                     : depth / kInt4GroupDepth * sizeof(Int4Group));
+                                     : depth / (2 * kInt4GroupDepth) * sizeof(Int4GroupPair));
 }
 
 inline int GetPanelCount(const PackedShape& shape) {

@@ -55,17 +55,17 @@ Int4Grid FitInt4Grid(GroupCodes codes) {
 }
 
 // Also replaces `codes` by the codes that the column expands to.
-void WriteInt4Column(std::span<int8_t> codes, int column, Int4Group* groups) {
+void WriteInt4Column(std::span<int8_t> codes, int column, Int4GroupPair* pairs) {
   for (size_t index = 0; index < codes.size() / kInt4GroupDepth; ++index) {
     const GroupCodes group_codes = codes.subspan(index * kInt4GroupDepth).first<kInt4GroupDepth>();
     const Int4Grid grid = FitInt4Grid(group_codes);
-    Int4Group& group = groups[index];
-    group.multipliers[column] = grid.multiplier;
-    group.minimums[column] = grid.minimum + kUnsignedCodeOffset;
+    Int4GroupPair& pair = pairs[index / 2];
+    const size_t half = index % 2;
+    pair.grids[column][2 * half] = static_cast<int8_t>(grid.multiplier);
+    pair.grids[column][2 * half + 1] = static_cast<int8_t>(grid.minimum);
     for (int depth = 0; depth < kInt4GroupDepth; ++depth) {
-      const int step = depth / kStepDepth;
-      group.nibbles[step / 2][column * kStepDepth + depth % kStepDepth] |=
-          grid.FindNibble(group_codes[depth]) << (step % 2 * 4);
+      pair.nibbles[depth / kStepDepth][column * kStepDepth + depth % kStepDepth] |=
+          grid.FindNibble(group_codes[depth]) << (4 * half);
       group_codes[depth] = static_cast<int8_t>(grid.RoundCode(group_codes[depth]));
     }
   }
@@ -88,7 +88,7 @@ void PackPanel(const PackedShape& shape, const WeightRowReader& read_row, int fi
     if (shape.format == WeightFormat::kInt8) {
       WritePanelColumn(codes, column, reinterpret_cast<int8_t*>(scales + 1));
     } else {
-      WriteInt4Column(codes, column, reinterpret_cast<Int4Group*>(scales + 1));
+      WriteInt4Column(codes, column, reinterpret_cast<Int4GroupPair*>(scales + 1));
     }
     scales->offset_corrections[column] = ComputeOffsetCorrection(codes);
   }

@@ -9,7 +9,7 @@
 namespace seqsplit {
 
 // Identifies the byte layout and rounding of PackMatrix. A cache of packed weights includes it.
-inline constexpr int kPackedMatrixVersion = 1;
+inline constexpr int kPackedMatrixVersion = 2;
 
 enum class WeightFormat { kInt8, kInt4 };
 

@@ -27,6 +27,12 @@ SEQSPLIT_INLINE Floats Max(Floats left, Floats right) { return left > right ? le
 
 SEQSPLIT_INLINE void HideValue(Ints& value) { asm volatile("" : "+w"(value)); }
 
+SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
+  const uint16x4_t halves = vmovn_u32(words);
+  const uint8x8_t bytes = vmovn_u16(vcombine_u16(halves, halves));
+  std::memcpy(destination, &bytes, kLaneCount);
+}
+
 SEQSPLIT_INLINE unsigned GetLaneMask(Ints comparison) {
   return vaddvq_s32(comparison & Ints{1, 2, 4, 8});
 }

@@ -4,7 +4,7 @@
 
 #include "kernels/simd/prelude.h"
 
-SEQSPLIT_BEGIN_TARGET("avx2,fma,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")
+SEQSPLIT_BEGIN_TARGET("avx2,fma,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")
 
 namespace seqsplit {
 namespace {
@@ -23,6 +23,11 @@ SEQSPLIT_INLINE Floats Max(Floats left, Floats right) {
 }
 
 SEQSPLIT_INLINE void HideValue(Ints& value) { asm volatile("" : "+v"(value)); }
+
+SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
+  _mm_storeu_epi8(destination,
+                  _mm512_maskz_cvtepi32_epi8(0xffff, reinterpret_cast<__m512i>(words)));
+}
 
 SEQSPLIT_INLINE unsigned GetLaneMask(Ints comparison) {
   return _mm512_movepi32_mask(reinterpret_cast<__m512i>(comparison));

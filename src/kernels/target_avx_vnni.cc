@@ -4,7 +4,7 @@
 
 #include "kernels/simd/prelude.h"
 
-SEQSPLIT_BEGIN_TARGET("avx2,fma,avxvnni")
+SEQSPLIT_BEGIN_TARGET("avx2,fma,popcnt,avxvnni")
 
 #include "kernels/simd/x86_256_bit.h"
 

@@ -22,6 +22,10 @@ SEQSPLIT_INLINE void HideValue(Ints& value) {
   value = Ints{lane};
 }
 
+SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
+  *destination = static_cast<int8_t>(words[0]);
+}
+
 SEQSPLIT_INLINE unsigned GetLaneMask(Ints comparison) { return comparison[0] & 1; }
 
 SEQSPLIT_INLINE Ints AddSignedProducts(Ints sums, Ints left, Ints right) {

@@ -14,21 +14,67 @@ constexpr float kNegligibleShare = 0x1p-12F;
 constexpr float kReferenceHeadroom = 24;
 constexpr int kNoCausalMask = -1;
 
+// Element i lists the indices of the set bits of i, one in each byte, from the lowest byte up.
+constexpr std::array<uint64_t, 256> kSetBitIndices = [] {
+  std::array<uint64_t, 256> table{};
+  for (unsigned bits = 0; bits < table.size(); ++bits) {
+    for (int index = 7; index >= 0; --index) {
+      if ((bits >> index & 1) != 0) table[bits] = table[bits] << 8 | index;
+    }
+  }
+  return table;
+}();
+
+// Prefetches what attention reads of a block in equal portions, one before each stage of the work
+// on the previous block. A single burst would stall the processor until most of it had arrived.
+class BlockPrefetcher {
+ public:
+  BlockPrefetcher(int head_size, int batch_count)
+      : byte_count_(KvBlock::GetByteCount(head_size)),
+        portion_line_count_(byte_count_ / kCacheLineByteCount / (kStageCount * batch_count) + 1) {}
+
+  // Does nothing if `index` is past the end.
+  void StartBlock(std::span<const KvBlock> blocks, size_t index) {
+    if (index >= blocks.size()) return;
+    next_ = blocks[index].GetData() + offsetof(KvBlockHeader, keys);
+    end_ = blocks[index].GetData() + byte_count_;
+  }
+
+  SEQSPLIT_INLINE void PrefetchPortion() {
+    for (size_t line = 0; line < portion_line_count_ && next_ < end_; ++line) {
+      PrefetchLine(next_);
+      next_ += kCacheLineByteCount;
+    }
+  }
+
+ private:
+  static constexpr int kStageCount = 4;
+
+  size_t byte_count_;
+  size_t portion_line_count_;
+  const std::byte* next_ = nullptr;
+  const std::byte* end_ = nullptr;
+};
+
 // At most kBatchQueryCount consecutive queries of a state.
 template <int kHeadSize>
 class QueryBatch {
  public:
-  QueryBatch(const QueryArrays& queries, int first_query, BatchScratch& scratch)
+  QueryBatch(const QueryArrays& queries, int first_query, BatchScratch& scratch,
+             BlockPrefetcher& prefetcher)
       : queries_(queries),
         first_query_(first_query),
         count_(std::min(kBatchQueryCount, queries.query_count - first_query)),
-        scratch_(scratch) {}
+        scratch_(scratch),
+        prefetcher_(prefetcher) {}
 
   // Fills `exponents` and `maxima`.
   SEQSPLIT_INLINE void ComputeExponents(const KvBlockLayout& block, int first_token_row) const {
     KeyProduct<kHeadSize> product{queries_.codes + first_query_ * kHeadSize,
                                   queries_.scales + first_query_, block, scratch_};
+    prefetcher_.PrefetchPortion();
     ForEachRowTile(product, 0, count_);
+    prefetcher_.PrefetchPortion();
     if (first_token_row != kNoCausalMask) {
       for (int query = 0; query < count_; ++query) {
         MaskLaterRows(query, first_token_row + (first_query_ + query) / queries_.group_size,
@@ -59,9 +105,11 @@ class QueryBatch {
                                            Load(softmax.denominators + index) * kNegligibleShare);
       Store(is_selected ? weights : Floats{}, scratch_.weights + query);
       const unsigned mask = GetLaneMask(is_selected);
-      SEQSPLIT_UNROLL for (int lane = 0; lane < kLaneCount; ++lane) {
-        scratch_.selected_queries[selected_count] = query + lane;
-        selected_count += static_cast<int>(mask >> lane & 1);
+      SEQSPLIT_UNROLL for (int lane = 0; lane < kLaneCount; lane += 8) {
+        const uint8_t bits = mask >> lane;
+        StoreBytes(kSetBitIndices[bits] + (query + lane) * 0x0101010101010101U,
+                   scratch_.selected_queries + selected_count);
+        selected_count += std::popcount(bits);
       }
     }
     scratch_.selected_count = selected_count;
@@ -77,7 +125,9 @@ class QueryBatch {
 
   // `numerators` starts at the state's first query.
   SEQSPLIT_INLINE void AddValues(const KvBlockLayout& block, float* numerators) const {
+    prefetcher_.PrefetchPortion();
     ComputeProbabilities(*block.header, scratch_);
+    prefetcher_.PrefetchPortion();
     ValueProduct<kHeadSize> product{block.values, scratch_, numerators + first_query_ * kHeadSize};
     ForEachRowTile(product, 0, scratch_.selected_count);
   }
@@ -97,7 +147,6 @@ class QueryBatch {
                               float inverse_scale_bound, const SoftmaxArrays& softmax) const {
     ComputeExponents(block, first_token_row);
     SelectQueries(scratch_.maxima, inverse_scale_bound, softmax);
-    if (scratch_.selected_count == 0) return;
     AddValues(block, softmax.numerators);
     for (int query = 0; query < count_; query += kLaneCount) {
       AddToDenominators(query, GetSums(query), softmax.denominators);
@@ -124,6 +173,7 @@ class QueryBatch {
   int first_query_;
   int count_;
   BatchScratch& scratch_;
+  BlockPrefetcher& prefetcher_;
 };
 
 // Reductions read whole vectors of queries, so the elements past the last query must be defined.
@@ -134,18 +184,8 @@ inline void ClearReductions(BatchScratch& scratch) {
 
 SEQSPLIT_INLINE float FindMaxInverseScale(const KvBlockHeader& header) {
   Run run;
-  LoadRun(header.inverse_value_scales, run);
+  LoadVectors(header.inverse_value_scales, run);
   return ReduceLanes<Reduction::kMax>(ReduceVectors<Reduction::kMax>(run));
-}
-
-// Prefetches part `part` of `part_count` of what attention reads from `block`.
-template <int kHeadSize>
-SEQSPLIT_INLINE void PrefetchBlock(const KvBlock& block, int part, int part_count) {
-  constexpr int kFirstLine = offsetof(KvBlockHeader, keys) / 64;
-  constexpr int kLineCount = (sizeof(KvBlockHeader) + 2 * kKvBlockRowCount * kHeadSize) / 64;
-  for (int line = kFirstLine + part; line < kLineCount; line += part_count) {
-    PrefetchLine(block.GetData() + line * 64);
-  }
 }
 
 template <int kHeadSize>
@@ -154,15 +194,15 @@ void FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> block
   BatchScratch scratch;
   ClearReductions(scratch);
   const int batch_count = (queries.query_count + kBatchQueryCount - 1) / kBatchQueryCount;
+  BlockPrefetcher prefetcher(kHeadSize, batch_count);
   for (size_t index = 0; index < blocks.size(); ++index) {
+    prefetcher.StartBlock(blocks, index + 1);
     const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
     // The scales of later rows must not affect a query, so a causal block is bounded by a constant.
     const float bound =
         first_token_row == kNoCausalMask ? FindMaxInverseScale(*block.header) : 1 / kMinValueScale;
     for (int batch = 0; batch < batch_count; ++batch) {
-      if (index + 1 < blocks.size())
-        PrefetchBlock<kHeadSize>(blocks[index + 1], batch, batch_count);
-      QueryBatch<kHeadSize>(queries, batch * kBatchQueryCount, scratch)
+      QueryBatch<kHeadSize>(queries, batch * kBatchQueryCount, scratch, prefetcher)
           .Fold(block, first_token_row, bound, softmax);
     }
   }
@@ -173,10 +213,11 @@ void ComputePartialsOfSize(const QueryArrays& queries, std::span<const KvBlock> 
                            float* partials) {
   BatchScratch scratch;
   ClearReductions(scratch);
-  const QueryBatch<kHeadSize> batch(queries, 0, scratch);
+  BlockPrefetcher prefetcher(kHeadSize, 1);
+  const QueryBatch<kHeadSize> batch(queries, 0, scratch, prefetcher);
   batch.SelectEveryQuery();
   for (size_t index = 0; index < blocks.size(); ++index) {
-    if (index + 1 < blocks.size()) PrefetchBlock<kHeadSize>(blocks[index + 1], 0, 1);
+    prefetcher.StartBlock(blocks, index + 1);
     const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
     float* partial = partials + index * GetPartialFloatCount(queries);
     std::fill_n(partial, GetPartialFloatCount(queries), 0.0F);
@@ -194,7 +235,8 @@ template <int kHeadSize>
 void FoldPartialsOfSize(const QueryArrays& queries, std::span<const float> partials,
                         const SoftmaxArrays& softmax) {
   BatchScratch scratch;
-  const QueryBatch<kHeadSize> batch(queries, 0, scratch);
+  BlockPrefetcher prefetcher(kHeadSize, 1);
+  const QueryBatch<kHeadSize> batch(queries, 0, scratch, prefetcher);
   for (size_t begin = 0; begin < partials.size(); begin += GetPartialFloatCount(queries)) {
     const float* partial = &partials[begin];
     batch.SelectQueries(partial, partial[kPartialBoundOffset], softmax);

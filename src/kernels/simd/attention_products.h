@@ -23,7 +23,7 @@ struct alignas(kCacheLineByteCount) BatchScratch {
   // The factor that converts the block's sums to the units of the running softmax.
   float weights[kBatchQueryCount];
   // The queries for which the block is not negligible.
-  int selected_queries[kBatchQueryCount];
+  uint8_t selected_queries[kBatchQueryCount + sizeof(uint64_t)];
   int selected_count;
 };
 
@@ -41,15 +41,18 @@ struct KeyProduct {
             codes + first_query * kHeadSize + step * kStepDepth, kHeadSize,
             block.keys + step * kStepByteCount + column * kStepDepth);
       }
+      Floats key_scales[kTileVectorCount];
+      Floats biases[kTileVectorCount];
+      LoadVectors(header.keys.scales + column, key_scales);
+      LoadVectors(header.exponent_biases + column, biases);
       SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
         const int query = first_query + row;
         const Floats scale = Broadcast(scales[query]);
         Floats maxima;
         SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
           const int key = column + vector * kLaneCount;
-          const Floats exponents =
-              MultiplyAdd(ConvertToFloats(tile.sums[row][vector]) * Load(header.keys.scales + key),
-                          scale, Load(header.exponent_biases + key));
+          const Floats exponents = MultiplyAdd(
+              ConvertToFloats(tile.sums[row][vector]) * key_scales[vector], scale, biases[vector]);
           Store(exponents, &scratch.exponents[query][key]);
           maxima = vector == 0 ? exponents : Max(maxima, exponents);
         }

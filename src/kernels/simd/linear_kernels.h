@@ -10,20 +10,90 @@ namespace {
 // A chunk of a panel stays in the first-level cache while every row is multiplied by it.
 constexpr int kChunkStepCount = 128;
 
-struct LinearScratch {
+struct alignas(kCacheLineByteCount) LinearScratch {
   int32_t sums[kMaxTaskRowCount][kPanelWidth];
   int32_t gate_sums[kMaxTaskRowCount][kPanelWidth];
   int8_t expanded_steps[kChunkStepCount][kStepByteCount];
 };
 
-// Multiplies rows by one chunk, and meanwhile prefetches the next chunk.
+inline const ColumnScales& GetPanel(const PackedMatrix& matrix, int panel) {
+  return *reinterpret_cast<const ColumnScales*>(matrix.data +
+                                                panel * GetPanelByteCount(matrix.shape));
+}
+
+// Converts the integer sums of one panel to outputs.
+class OutputWriter {
+ public:
+  OutputWriter(const LinearTask& task, int panel, const LinearScratch& scratch)
+      : task_(task),
+        scratch_(scratch),
+        first_output_(panel * kPanelWidth),
+        width_(std::min(kPanelWidth, task.weights->shape.output_count - first_output_)),
+        scales_(GetPanel(*task.weights, panel).scales),
+        gate_scales_(task.gate == nullptr ? nullptr : GetPanel(*task.gate, panel).scales) {}
+
+  void PrefetchRows(int first_row, int end_row) const {
+    for (int row = first_row; row < end_row; ++row) {
+      SEQSPLIT_UNROLL for (int column = 0; column < kPanelWidth; column += 16) {
+        PrefetchLine(GetOutput(row) + column);
+      }
+    }
+  }
+
+  [[gnu::noinline]] void WriteRows(int first_row, int end_row) const {
+    if (width_ == kPanelWidth) [[likely]]
+      return WriteColumns(first_row, end_row, kPanelWidth);
+    WriteColumns(first_row, end_row, width_);
+  }
+
+ private:
+  float* GetOutput(int row) const { return task_.output.GetRow(row).data() + first_output_; }
+
+  SEQSPLIT_INLINE static Floats ScaleSums(const int32_t* sums, float row_scale,
+                                          const float* column_scales) {
+    return ConvertToFloats(Load<Ints>(sums)) * (Load(column_scales) * row_scale);
+  }
+
+  SEQSPLIT_INLINE void WriteColumns(int first_row, int end_row, int width) const {
+    const LinearOptions options = task_.options;
+    for (int row = first_row; row < end_row; ++row) {
+      float* output = GetOutput(row);
+      const float row_scale = task_.input_scales[row];
+      SEQSPLIT_PRAGMA(GCC unroll 4) for (int column = 0; column < width; column += kLaneCount) {
+        const int count = width - column;
+        Floats values = ScaleSums(&scratch_.sums[row][column], row_scale, scales_ + column);
+        if (gate_scales_ != nullptr) {
+          const Floats gates =
+              ScaleSums(&scratch_.gate_sums[row][column], row_scale, gate_scales_ + column);
+          values = gates * values / (1.0F + ComputeExp2(gates * -std::numbers::log2e_v<float>));
+        } else {
+          if (!options.bias.empty()) {
+            values += LoadPartial(&options.bias[first_output_ + column], count);
+          }
+          values *= options.multiplier;
+          if (options.accumulate) values += LoadPartial(output + column, count);
+        }
+        StorePartial(values, output + column, count);
+      }
+    }
+  }
+
+  const LinearTask& task_;
+  const LinearScratch& scratch_;
+  int first_output_;
+  int width_;
+  const float* scales_;
+  const float* gate_scales_;
+};
+
+// Multiplies rows by one chunk. Meanwhile it prefetches the next chunk at an even rate, with
+// kPrefetchCount instructions in each step.
+template <int kPrefetchCount>
 struct ChunkProduct {
   template <int kRowCount>
   [[gnu::noinline]] void Multiply(int first_row) {
-    // A tile of few rows is probably the only one, so it prefetches as many lines as it reads.
-    constexpr int kLineCount = kRowCount == kTileRowCount ? 1 : (kTileWidth + 15) / 16;
+    if (writer != nullptr) writer->PrefetchRows(first_row, first_row + kRowCount);
     for (int column = 0; column < kPanelWidth; column += kTileWidth) {
-      const ptrdiff_t prefetch_stride = prefetch < prefetch_end ? kLineCount * 64 : 0;
       Tile<kRowCount> tile;
       tile.LoadSums(initial_sums + first_row * initial_stride + column, initial_stride);
       const int8_t* left = codes + first_row * code_stride;
@@ -31,8 +101,8 @@ struct ChunkProduct {
       const std::byte* line = prefetch;
       for (int index = 0; index < step_count; ++index) {
         tile.template AddStep<LeftCodes::kSigned>(left, code_stride, step);
-        SEQSPLIT_UNROLL for (int offset = 0; offset < kLineCount; ++offset) {
-          PrefetchLine(line + offset * 64);
+        SEQSPLIT_UNROLL for (int offset = 0; offset < kPrefetchCount; ++offset) {
+          PrefetchLine(line + offset * kCacheLineByteCount);
         }
         left += kStepDepth;
         step += kStepByteCount;
@@ -41,6 +111,7 @@ struct ChunkProduct {
       prefetch = line;
       tile.StoreSums(sums + first_row * kPanelWidth + column, kPanelWidth);
     }
+    if (writer != nullptr) writer->WriteRows(first_row, first_row + kRowCount);
   }
 
   const int8_t* codes;
@@ -51,59 +122,68 @@ struct ChunkProduct {
   int initial_stride;
   int32_t* sums;
   const std::byte* prefetch;
-  const std::byte* prefetch_end;
+  ptrdiff_t prefetch_stride;
+  const OutputWriter* writer;  // Set for the last chunk.
 };
 
-// Loads kLaneCount bytes, one into each lane.
-SEQSPLIT_INLINE Words LoadWidened(const uint8_t* source) {
-  using Bytes [[gnu::vector_size(kLaneCount)]] = uint8_t;
-  return __builtin_convertvector(Load<Bytes>(source), Words);
-}
-
-// No byte of a product or sum exceeds 255, so 32-bit arithmetic expands four codes at once.
-inline void ExpandInt4Group(const Int4Group& group, int8_t* steps) {
-  constexpr uint32_t kEachByte = 0x01010101;
+// No product of a nibble and a multiplier exceeds 255, so a 16-bit product expands two codes.
+inline void ExpandInt4Groups(const Int4GroupPair& pair, int8_t* steps) {
+  using Halves [[gnu::vector_size(sizeof(Words))]] = uint16_t;
+  using Bytes [[gnu::vector_size(sizeof(Words))]] = uint8_t;
   for (int column = 0; column < kPanelWidth; column += kLaneCount) {
-    const Words multipliers = LoadWidened(group.multipliers + column);
-    const Words minimums = LoadWidened(group.minimums + column) * kEachByte;
-    SEQSPLIT_UNROLL for (int step = 0; step < kInt4GroupStepCount; ++step) {
-      const auto pairs = Load<Words>(&group.nibbles[step / 2][column * kStepDepth]);
-      const Words nibbles = (pairs >> (step % 2 * 4)) & (0xf * kEachByte);
-      StoreBytes((nibbles * multipliers + minimums) ^ (kUnsignedCodeOffset * kEachByte),
-                 steps + step * kStepByteCount + column * kStepDepth);
+    SEQSPLIT_UNROLL for (int half = 0; half < 2; ++half) {
+      const Words grid = Load<Words>(pair.grids[column]) >> (16 * half) & 0xffff;
+      const auto grids = reinterpret_cast<Halves>(grid | grid << 16);
+      const Halves multipliers = grids & 0xff;
+      const auto minimums = reinterpret_cast<Bytes>((grids & 0xff00) | grids >> 8);
+      SEQSPLIT_UNROLL for (int step = 0; step < kInt4GroupStepCount; ++step) {
+        const Halves nibbles =
+            Load<Halves>(&pair.nibbles[step][column * kStepDepth]) >> (4 * half) & 0x0f0f;
+        StoreBytes(
+            reinterpret_cast<Bytes>(nibbles * multipliers) + minimums,
+            steps + (half * kInt4GroupStepCount + step) * kStepByteCount + column * kStepDepth);
+      }
     }
   }
 }
 
-inline const ColumnScales& GetPanel(const PackedMatrix& matrix, int panel) {
-  return *reinterpret_cast<const ColumnScales*>(matrix.data +
-                                                panel * GetPanelByteCount(matrix.shape));
+inline int CountTiles(int row_count) {
+  return (row_count + kTileRowCount - 1) / kTileRowCount * (kPanelWidth / kTileWidth);
 }
 
-// Writes the integer sums of `input` with one panel of `matrix` to sums[row][kPanelWidth].
-inline void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& matrix,
-                          int panel, LinearScratch& scratch, int32_t* sums) {
+// Writes the integer sums of `input` with one panel of `matrix` to sums[row][kPanelWidth], and
+// passes finished rows to `writer` unless it is null.
+template <int kPrefetchCount>
+void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& matrix, int panel,
+                   int32_t* sums, const OutputWriter* writer, LinearScratch& scratch) {
+  constexpr int kPairStepCount = 2 * kInt4GroupStepCount;
   const ColumnScales& columns = GetPanel(matrix, panel);
   const bool is_int4 = matrix.shape.format == WeightFormat::kInt4;
-  const int stored_step_size = is_int4 ? sizeof(Int4Group) / kInt4GroupStepCount : kStepByteCount;
+  const int stored_step_size = is_int4 ? sizeof(Int4GroupPair) / kPairStepCount : kStepByteCount;
   const int total_step_count = matrix.shape.input_count / kStepDepth;
-  for (int first_step = 0; first_step < total_step_count; first_step += kChunkStepCount) {
-    const int step_count = std::min(kChunkStepCount, total_step_count - first_step);
+  const int tile_count = CountTiles(input.row_count);
+  // A short chunk alternates expansion and prefetching often enough to keep the memory busy.
+  const int chunk_step_count =
+      is_int4 && input.row_count <= kTileRowCount ? kChunkStepCount / 4 : kChunkStepCount;
+  for (int first_step = 0; first_step < total_step_count; first_step += chunk_step_count) {
+    const int step_count = std::min(chunk_step_count, total_step_count - first_step);
     const auto* chunk =
         reinterpret_cast<const std::byte*>(&columns + 1) + first_step * stored_step_size;
-    ChunkProduct product{.codes = input.data + first_step * kStepDepth,
-                         .code_stride = input.row_stride,
-                         .steps = reinterpret_cast<const int8_t*>(chunk),
-                         .step_count = step_count,
-                         .initial_sums = first_step == 0 ? GetInitialSums(columns) : sums,
-                         .initial_stride = first_step == 0 ? 0 : kPanelWidth,
-                         .sums = sums,
-                         .prefetch = chunk + step_count * stored_step_size,
-                         .prefetch_end = chunk + (step_count + kChunkStepCount) * stored_step_size};
+    ChunkProduct<kPrefetchCount> product{
+        .codes = input.data + first_step * kStepDepth,
+        .code_stride = input.row_stride,
+        .steps = reinterpret_cast<const int8_t*>(chunk),
+        .step_count = step_count,
+        .initial_sums = first_step == 0 ? GetInitialSums(columns) : sums,
+        .initial_stride = first_step == 0 ? 0 : kPanelWidth,
+        .sums = sums,
+        .prefetch = chunk + kChunkStepCount * stored_step_size,
+        .prefetch_stride = (stored_step_size + tile_count - 1) / tile_count,
+        .writer = first_step + step_count == total_step_count ? writer : nullptr};
     if (is_int4) {
-      for (int step = 0; step < step_count; step += kInt4GroupStepCount) {
-        ExpandInt4Group(*reinterpret_cast<const Int4Group*>(chunk + step * stored_step_size),
-                        scratch.expanded_steps[step]);
+      for (int step = 0; step < step_count; step += kPairStepCount) {
+        ExpandInt4Groups(*reinterpret_cast<const Int4GroupPair*>(chunk + step * stored_step_size),
+                         scratch.expanded_steps[step]);
       }
       product.steps = scratch.expanded_steps[0];
     }
@@ -111,57 +191,18 @@ inline void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMat
   }
 }
 
-SEQSPLIT_INLINE Floats ScaleSums(const int32_t* sums, float row_scale, const float* column_scales) {
-  return ConvertToFloats(Load<Ints>(sums)) * (Load(column_scales) * row_scale);
-}
-
-inline void WriteLinearOutputs(const LinearTask& task, int panel, const LinearScratch& scratch) {
-  const int first_output = panel * kPanelWidth;
-  const int width = std::min(kPanelWidth, task.weights->shape.output_count - first_output);
-  const float* scales = GetPanel(*task.weights, panel).scales;
-  const LinearOptions options = task.options;
-  for (int row = 0; row < task.output.row_count; ++row) {
-    float* output = task.output.GetRow(row).data() + first_output;
-    for (int column = 0; column < width; column += kLaneCount) {
-      const int count = width - column;
-      Floats values =
-          ScaleSums(&scratch.sums[row][column], task.input_scales[row], scales + column);
-      if (!options.bias.empty()) values += LoadPartial(&options.bias[first_output + column], count);
-      values *= options.multiplier;
-      if (options.accumulate) values += LoadPartial(output + column, count);
-      StorePartial(values, output + column, count);
-    }
-  }
-}
-
-inline void WriteSwiGluOutputs(const LinearTask& task, int panel, const LinearScratch& scratch) {
-  const int first_output = panel * kPanelWidth;
-  const int width = std::min(kPanelWidth, task.weights->shape.output_count - first_output);
-  const float* gate_scales = GetPanel(*task.gate, panel).scales;
-  const float* up_scales = GetPanel(*task.weights, panel).scales;
-  for (int row = 0; row < task.output.row_count; ++row) {
-    float* output = task.output.GetRow(row).data() + first_output;
-    const float row_scale = task.input_scales[row];
-    for (int column = 0; column < width; column += kLaneCount) {
-      const Floats gate =
-          ScaleSums(&scratch.gate_sums[row][column], row_scale, gate_scales + column);
-      const Floats up = ScaleSums(&scratch.sums[row][column], row_scale, up_scales + column);
-      const Floats denominator = 1.0F + ComputeExp2(gate * -std::numbers::log2e_v<float>);
-      StorePartial(gate * up / denominator, output + column, width - column);
-    }
-  }
-}
-
 inline void MultiplyPanels(const LinearTask& task) {
-  alignas(kCacheLineByteCount) LinearScratch scratch;
+  constexpr int kStepLineCount = kStepByteCount / kCacheLineByteCount;
+  const auto multiply_panel = CountTiles(task.input_codes.row_count) < kStepLineCount
+                                  ? MultiplyPanel<kStepLineCount>
+                                  : MultiplyPanel<1>;
+  LinearScratch scratch;
   for (int panel = task.first_panel; panel < task.end_panel; ++panel) {
-    MultiplyPanel(task.input_codes, *task.weights, panel, scratch, scratch.sums[0]);
-    if (task.gate == nullptr) {
-      WriteLinearOutputs(task, panel, scratch);
-    } else {
-      MultiplyPanel(task.input_codes, *task.gate, panel, scratch, scratch.gate_sums[0]);
-      WriteSwiGluOutputs(task, panel, scratch);
+    if (task.gate != nullptr) {
+      multiply_panel(task.input_codes, *task.gate, panel, scratch.gate_sums[0], nullptr, scratch);
     }
+    const OutputWriter writer(task, panel, scratch);
+    multiply_panel(task.input_codes, *task.weights, panel, scratch.sums[0], &writer, scratch);
   }
 }
 

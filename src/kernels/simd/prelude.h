@@ -15,12 +15,14 @@
 //   MultiplyAdd(a, b, c)              a * b + c, rounded once.
 //   Max(a, b)                         a > b ? a : b.
 //   HideValue(v)                      Makes the compiler compute v, and forget what it is.
+//   StoreLowBytes(words, destination) Stores the lowest byte of each lane.
 //   GetLaneMask(comparison)           One bit for each true lane.
 //   AddSignedProducts(sums, l, r)     Adds the four byte products of each lane, without saturation.
 //                                     l has codes plus kCodeOffset; r has codes.
 //   AddUnsignedProducts(sums, l, r)   The same for l in [0, 127], without an offset.
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <cstdint>

@@ -35,7 +35,7 @@ SEQSPLIT_INLINE void ApplyButterflies(Run& run) {
 inline void RotateRow(std::span<float> values) {
   for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
     Run run;
-    LoadRun(&values[begin], run);
+    LoadVectors(&values[begin], run);
     ApplyButterflies(run);
     SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
       Store(run[index] * kHadamardNormalizer, &values[begin + index * kLaneCount]);
@@ -91,7 +91,6 @@ inline void RotateHeads(const float* coarse_row, const float* fine_row, int head
 }
 
 inline float QuantizeValues(std::span<const float> values, int code_offset, int8_t* codes) {
-  using Bytes [[gnu::vector_size(kLaneCount)]] = uint8_t;
   // Below this magnitude the inverse scale could overflow, so the row becomes zero.
   constexpr float kMinMagnitude = 0x1p-100F;
   Floats maxima = {};
@@ -107,7 +106,7 @@ inline float QuantizeValues(std::span<const float> values, int code_offset, int8
   const Floats addend = Broadcast(kRoundingAddend + static_cast<float>(code_offset));
   for (size_t index = 0; index < values.size(); index += kLaneCount) {
     const Words rounded = GetBits(MultiplyAdd(Load(&values[index]), inverse_scale, addend));
-    StoreBytes(__builtin_convertvector(rounded, Bytes), codes + index);
+    StoreLowBytes(rounded, codes + index);
   }
   return magnitude / kMaxCode;
 }
@@ -121,7 +120,7 @@ inline float QuantizeActivations(std::span<const float> values, const QuantizeOp
   if (weights != nullptr) factor *= ComputeInverseRms(values, options.norm_epsilon);
   for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
     Run run;
-    LoadRun(&values[begin], run);
+    LoadVectors(&values[begin], run);
     if (weights != nullptr) {
       SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
         run[index] *= Load(weights + begin + index * kLaneCount);

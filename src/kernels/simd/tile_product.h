@@ -69,8 +69,8 @@ SEQSPLIT_INLINE void ForEachRowTile(Kernel& kernel, int first_row, int end_row) 
   }
 }
 
-// Starts loading a cache line into the second-level cache. `address` need not be valid.
-SEQSPLIT_INLINE void PrefetchLine(const void* address) { __builtin_prefetch(address, 0, 2); }
+// Starts loading a cache line. `address` need not be valid.
+SEQSPLIT_INLINE void PrefetchLine(const void* address) { __builtin_prefetch(address); }
 
 }  // namespace
 }  // namespace seqsplit

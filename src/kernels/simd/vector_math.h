@@ -23,9 +23,10 @@ SEQSPLIT_INLINE Vector Load(const void* source) {
   return vector;
 }
 
-SEQSPLIT_INLINE void LoadRun(const float* source, Run& run) {
-  SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
-    run[index] = Load(source + index * kLaneCount);
+template <int kVectorCount>
+SEQSPLIT_INLINE void LoadVectors(const float* source, Floats (&vectors)[kVectorCount]) {
+  SEQSPLIT_UNROLL for (int index = 0; index < kVectorCount; ++index) {
+    vectors[index] = Load(source + index * kLaneCount);
   }
 }
 

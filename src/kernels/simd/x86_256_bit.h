@@ -15,6 +15,13 @@ SEQSPLIT_INLINE Floats Max(Floats left, Floats right) { return _mm256_max_ps(lef
 
 SEQSPLIT_INLINE void HideValue(Ints& value) { asm volatile("" : "+x"(value)); }
 
+SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
+  const __m256i bytes =
+      _mm256_shuffle_epi8(reinterpret_cast<__m256i>(words), _mm256_set1_epi32(0x0c080400));
+  _mm_storeu_si64(destination, _mm_unpacklo_epi32(_mm256_castsi256_si128(bytes),
+                                                  _mm256_extracti128_si256(bytes, 1)));
+}
+
 SEQSPLIT_INLINE unsigned GetLaneMask(Ints comparison) {
   return _mm256_movemask_ps(reinterpret_cast<__m256>(comparison));
 }

@@ -7,3 +7,5 @@ target_link_libraries(seqsplit PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json
 foreach(module base kernels tokenizer model plan engine store net cluster node documents api)
   target_link_libraries(seqsplit PRIVATE $<TARGET_NAME_IF_EXISTS:seqsplit_${module}>)
 endforeach()
+find_package(CURL REQUIRED)
+target_link_libraries(seqsplit PRIVATE CURL::libcurl)

@@ -24,6 +24,10 @@ constexpr double kDemotionRatio = 0.4;
 constexpr double kPromotionRatio = 0.7;
 constexpr Duration kDemotionDelay = milliseconds(2000);
 constexpr Duration kPromotionDelay = milliseconds(10000);
+// A node with a far lower rate than at its start gets no work, and so no new measurement. That rate
+// therefore expires.
+constexpr double kRetryRateRatio = 0.5;
+constexpr Duration kWorkerRateLifetime = milliseconds(30000);
 
 Duration GetHeartbeatInterval(size_t member_count) {
   return member_count <= 12 ? milliseconds(100) : milliseconds(160);
@@ -61,7 +65,9 @@ void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeVi
 }  // namespace
 
 Membership::Membership(CoreContext& context, MembershipSettings settings)
-    : context_(context), unshared_operations_per_second_(settings.operations_per_second) {
+    : context_(context),
+      initial_operations_per_second_(settings.operations_per_second),
+      unshared_operations_per_second_(settings.operations_per_second) {
   view_.self = settings.node_id;
   view_.scheduler = settings.node_id;
 
@@ -97,6 +103,11 @@ void Membership::HandleTick() {
     UpdateReachability(node, peer);
   }
   last_tick_time_ = context_.now;
+  if (context_.now - worker_rate_time_ > kWorkerRateLifetime &&
+      unshared_operations_per_second_ < kRetryRateRatio * initial_operations_per_second_) {
+    unshared_operations_per_second_ = initial_operations_per_second_;
+    UpdateOwnView();
+  }
   UpdateConnectivity();
   SelectScheduler();
   for (auto& [node, peer] : peers_) {
@@ -179,7 +190,12 @@ void Membership::SetWorkerLoad(const WorkerLoad& load) {
   if (load.operations_per_second > 0 &&
       load.operations_per_second != worker_operations_per_second_) {
     worker_operations_per_second_ = load.operations_per_second;
-    unshared_operations_per_second_ = load.operations_per_second / cpu_share_;
+    worker_rate_time_ = context_.now;
+    // The share is an estimate, so it can explain a slow prefill but never implies a faster
+    // machine.
+    unshared_operations_per_second_ =
+        std::min(load.operations_per_second / cpu_share_,
+                 std::max(load.operations_per_second, unshared_operations_per_second_));
   }
   has_unreported_load_ |= load.generating_session_count != report_.generating_session_count() ||
                           load.memory_reserved_bytes != report_.memory_reserved_bytes() ||

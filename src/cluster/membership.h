@@ -133,9 +133,11 @@ class Membership {
   std::optional<Instant> last_tick_time_;
   std::optional<Instant> connectivity_change_time_;
   bool has_unreported_load_ = false;
-  // The prefill rate with no other program running, and the inputs that it derives from.
-  double unshared_operations_per_second_ = 0;
+  // The reported prefill rate is the unshared rate, with no other program running, times the share.
+  const double initial_operations_per_second_;
+  double unshared_operations_per_second_;
   double worker_operations_per_second_ = 0;
+  Instant worker_rate_time_;
   double cpu_share_ = 1;
 };
 

@@ -1,0 +1,199 @@
+// The subcommands that change a running cluster: drain, remove, set-model and keys.
+
+#include <fmt/format.h>
+
+#include <set>
+#include <thread>
+
+#include "cli/cluster_client.h"
+#include "cli/command.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::chrono::milliseconds kPollInterval(200);
+constexpr std::chrono::seconds kDrainTimeout(120);
+
+using ClusterAction = std::function<Status(const ClusterEndpoints&)>;
+
+CommandAction BindToCluster(CLI::App& parser, ClusterAction action) {
+  const auto options = std::make_shared<ClientOptions>();
+  options->AddOptions(parser);
+  return [options, action = std::move(action)]() -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const ClusterEndpoints endpoints, options->ResolveEndpoints());
+    return action(endpoints);
+  };
+}
+
+Result<json> ApplyChange(const ClusterEndpoints& endpoints, const JsonRequest& request) {
+  SEQSPLIT_ASSIGN_OR_RETURN(json reply, RequestJson(endpoints, request));
+  const auto unreached_nodes = reply.value("unreached_nodes", std::vector<std::string>());
+  if (!unreached_nodes.empty()) {
+    fmt::print(stderr, "These nodes apply the change when they are reachable again: {}\n",
+               fmt::join(unreached_nodes, ", "));
+  }
+  return reply;
+}
+
+// Returns the node's entry in /v1/cluster.
+Result<json> FindMember(const json& status, const std::string& node_id) {
+  std::vector<std::string> node_ids;
+  for (const json& node : status.value("nodes", json::array())) {
+    if (node.value("id", "") == node_id) return node;
+    node_ids.push_back(node.value("id", ""));
+  }
+  return MakeError(ErrorCode::kNotFound, "{} is not a member; the members are {}", node_id,
+                   fmt::join(node_ids, ", "));
+}
+
+Status WaitUntilDrained(const ClusterEndpoints& endpoints, const std::string& node_id) {
+  const auto deadline = std::chrono::steady_clock::now() + kDrainTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const json status, ReadClusterStatus(endpoints));
+    SEQSPLIT_ASSIGN_OR_RETURN(const json node, FindMember(status, node_id));
+    if (!node.value("is_reachable", false) ||
+        (node.value("is_draining", false) && node.value("generating_session_count", 0) == 0 &&
+         node.value("prefill_backlog_ms", 0) == 0)) {
+      fmt::print("{0} is drained. `seqsplit drain --undo {0}` returns it to service.\n", node_id);
+      return {};
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return MakeError(ErrorCode::kUnavailable, "{} is draining, but still has work after {} s",
+                   node_id, kDrainTimeout.count());
+}
+
+CommandAction DefineDrain(CLI::App& parser) {
+  const auto* node = parser.add_option("node", "Node ID")->required();
+  const auto* undo = parser.add_flag("--undo")->description("Let the node take work again");
+  return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
+    const auto node_id = node->as<std::string>();
+    SEQSPLIT_ASSIGN_OR_RETURN(const json status, ReadClusterStatus(endpoints));
+    SEQSPLIT_RETURN_IF_ERROR(FindMember(status, node_id));
+    SEQSPLIT_RETURN_IF_ERROR(ApplyChange(
+        endpoints, {*undo ? "DELETE" : "POST",
+                    fmt::format("/v1/admin/nodes/{}/drain", EscapePathSegment(node_id))}));
+    if (!*undo) return WaitUntilDrained(endpoints, node_id);
+    fmt::print("{} takes work again.\n", node_id);
+    return {};
+  });
+}
+
+Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool is_forced) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json status, ReadClusterStatus(endpoints));
+  SEQSPLIT_RETURN_IF_ERROR(FindMember(status, node_id));
+  // The node that handles the request generates the new secret, so it is never the removed one.
+  endpoints.urls.clear();
+  std::set<std::string> storage_machines;
+  for (const json& node : status["nodes"]) {
+    if (node["id"] == node_id) continue;
+    if (node["is_reachable"]) endpoints.urls.push_back(node["url"]);
+    if (node["is_reachable"] && node["stores_records"]) storage_machines.insert(node["machine_id"]);
+  }
+  if (storage_machines.size() < 2 && !is_forced) {
+    return MakeError(ErrorCode::kConflict,
+                     "without {}, reachable storage is on {} machine, and answers need two. Add a "
+                     "machine first, or pass --force",
+                     node_id, storage_machines.size());
+  }
+  SEQSPLIT_RETURN_IF_ERROR(
+      ApplyChange(endpoints, {"DELETE", "/v1/admin/nodes/" + EscapePathSegment(node_id)}));
+  fmt::print(
+      "{} is removed and can never rejoin. Its disk still holds records: erase its data "
+      "directory.\n"
+      "The cluster secret is replaced; `seqsplit join-command` prints the new join command.\n",
+      node_id);
+  return {};
+}
+
+CommandAction DefineRemove(CLI::App& parser) {
+  const auto* node = parser.add_option("node", "Node ID")->required();
+  const auto* force =
+      parser.add_flag("--force")->description("Even if fewer than two storage machines remain");
+  return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) {
+    return RemoveNode(endpoints, node->as<std::string>(), force->count() > 0);
+  });
+}
+
+CommandAction DefineSetModel(CLI::App& parser) {
+  const auto* model =
+      parser.add_option("model", "Hugging Face name, or a path on this machine")->required();
+  const auto* bit_count =
+      parser.add_option("--weight-bits", "Bits per weight of the linear layers")
+          ->check(CLI::IsMember({4, 8}))
+          ->default_str("8");
+  return BindToCluster(parser, [=](ClusterEndpoints endpoints) -> Status {
+    auto name = model->as<std::string>();
+    if (std::filesystem::exists(name)) name = std::filesystem::absolute(name);
+    // The node that gets the request loads the model, so there is no failover to another machine.
+    endpoints.urls.resize(1);
+    SEQSPLIT_RETURN_IF_ERROR(ApplyChange(
+        endpoints,
+        {"POST", "/v1/admin/model", {{"model", name}, {"weight_bits", bit_count->as<int>()}}}));
+    fmt::print(stderr, "{} is loading {}.\n", endpoints.urls.front(), name);
+    while (true) {
+      std::this_thread::sleep_for(kPollInterval);
+      const Result<json> status = ReadClusterStatus(endpoints);
+      if (!status) continue;
+      const json change = status->value("model_change", json::object());
+      if (!change.is_object() || change["model"] != name) continue;
+      if (change["state"] == "failed") {
+        return MakeError(ErrorCode::kInvalidArgument, "the cluster keeps its model: {}",
+                         change.value("error", ""));
+      }
+      if (change["state"] == "completed") break;
+    }
+    fmt::print("That node runs {} now. The others copy it and switch; see `seqsplit status`.\n",
+               name);
+    return {};
+  });
+}
+
+Status ListKeys(const ClusterEndpoints& endpoints) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json keys, RequestJson(endpoints, {.path = "/v1/admin/keys"}));
+  fmt::print("{:<22}{:<7}NAME\n", "ID", "ROLE");
+  for (const json& key : keys.value("data", json::array())) {
+    fmt::print("{:<22}{:<7}{:?}\n", key.value("id", ""),
+               key.value("admin", false) ? "admin" : "user", key.value("name", ""));
+  }
+  return {};
+}
+
+CommandAction DefineKeys(CLI::App& parser) {
+  parser.require_subcommand(1)->fallthrough();
+  const CLI::App* list = parser.add_subcommand("list", "List the keys' IDs, roles and names");
+  CLI::App* create = parser.add_subcommand("create", "Create a key and print it, this once");
+  const auto* name = create->add_option("name", "The person who gets the key")->required();
+  const auto* is_admin =
+      create->add_flag("--admin")->description("Let the key administer the cluster");
+  CLI::App* revoke = parser.add_subcommand("revoke", "Revoke a key for good");
+  const auto* key_id = revoke->add_option("id", "The ID that `keys list` shows")->required();
+  return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
+    if (list->parsed()) return ListKeys(endpoints);
+    if (revoke->parsed()) {
+      const auto id = key_id->as<std::string>();
+      SEQSPLIT_RETURN_IF_ERROR(
+          ApplyChange(endpoints, {"DELETE", "/v1/admin/keys/" + EscapePathSegment(id)}));
+      fmt::print("{} is revoked.\n", id);
+      return {};
+    }
+    const json body = {{"name", name->as<std::string>()}, {"admin", is_admin->count() > 0}};
+    SEQSPLIT_ASSIGN_OR_RETURN(const json key,
+                              ApplyChange(endpoints, {"POST", "/v1/admin/keys", body}));
+    fmt::print(stderr, "Created {}. The cluster keeps only the key's hash.\n", key.value("id", ""));
+    fmt::print("{}\n", key.value("api_key", ""));
+    return {};
+  });
+}
+
+const CommandRegistration kDrain({"drain", "Move a node's work to the others", DefineDrain});
+const CommandRegistration kRemove({"remove", "Remove a node so that it can never rejoin",
+                                   DefineRemove});
+const CommandRegistration kSetModel({"set-model", "Change the model on every node",
+                                     DefineSetModel});
+const CommandRegistration kKeys({"keys", "List, create and revoke API keys", DefineKeys});
+
+}  // namespace
+}  // namespace seqsplit

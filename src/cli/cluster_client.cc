@@ -1,0 +1,160 @@
+#include "cli/cluster_client.h"
+
+#include <curl/curl.h>
+
+#include <memory>
+
+#include "base/file.h"
+#include "cli/node_options.h"
+#include "node/https_certificate.h"
+#include "node/state_file.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr long kConnectTimeoutMs = 2000;
+constexpr std::chrono::seconds kStatusTimeout(4);
+
+struct HttpReply {
+  CURLcode code = CURLE_OK;
+  long status = 0;
+  std::string body;
+};
+
+HttpReply PerformRequest(const ClusterEndpoints& endpoints, const std::string& url,
+                         const JsonRequest& request) {
+  const std::unique_ptr<CURL, void (*)(CURL*)> owned(curl_easy_init(), curl_easy_cleanup);
+  CURL* curl = owned.get();
+  const std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(
+      curl_slist_append(nullptr, "Content-Type: application/json"), curl_slist_free_all);
+  const std::string body = request.body.dump(-1, ' ', false, json::error_handler_t::replace);
+  HttpReply reply;
+  curl_easy_setopt(curl, CURLOPT_URL, (url + request.path).c_str());
+  curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(curl, CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
+  curl_easy_setopt(curl, CURLOPT_XOAUTH2_BEARER, endpoints.api_key.c_str());
+  curl_easy_setopt(curl, CURLOPT_PROXY, "");
+  curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(request.timeout.count()));
+  if (!request.body.is_null()) curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
+  if (!endpoints.ca_file.empty()) curl_easy_setopt(curl, CURLOPT_CAINFO, endpoints.ca_file.c_str());
+  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &reply.body);
+  curl_easy_setopt(
+      curl, CURLOPT_WRITEFUNCTION, +[](char* bytes, size_t, size_t size, void* output) {
+        static_cast<std::string*>(output)->append(bytes, size);
+        return size;
+      });
+  reply.code = curl_easy_perform(curl);
+  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &reply.status);
+  return reply;
+}
+
+Result<ClusterEndpoints> ReadClusterFile(const std::filesystem::path& path) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
+  try {
+    const json cluster = json::parse(text);
+    ClusterEndpoints endpoints{.api_key = cluster.at("api_key")};
+    for (const json& node : cluster.at("nodes")) endpoints.urls.push_back(node.at("url"));
+    return endpoints;
+  } catch (const json::exception& error) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not a cluster.json: {}", path.string(),
+                     error.what());
+  }
+}
+
+Result<ClusterEndpoints> ReadLocalNode(const std::filesystem::path& config_file) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeOptions options, ReadNodeOptions(config_file));
+  const std::filesystem::path& data_directory = options.settings.data_directory;
+  ClusterEndpoints endpoints{.urls = {options.GetUrl()}};
+  const wire::NodeState state = ReadNodeState(data_directory).value_or(wire::NodeState());
+  for (const wire::Member& member : state.members()) {
+    if (member.node_id() != state.node_id()) endpoints.urls.push_back(member.url());
+  }
+  endpoints.api_key = ReadCredentialFile(options.initial_api_key_file).value_or("");
+  const std::filesystem::path authority = CertificateFiles(data_directory).authority_certificate;
+  if (options.certificate_file.empty() && ReadFile(authority)) endpoints.ca_file = authority;
+  return endpoints;
+}
+
+}  // namespace
+
+void ClientOptions::AddOptions(CLI::App& parser) {
+  parser.add_option("--url", endpoints.urls, "URL of a node; repeatable; default: this machine's")
+      ->envname("SEQSPLIT_URL")
+      ->allow_extra_args(false)
+      ->delimiter(',');
+  parser.add_option("--api-key", endpoints.api_key, "API key")->envname("SEQSPLIT_API_KEY");
+  parser.add_option("--ca-file", endpoints.ca_file, "The cluster CA's certificate, for HTTPS")
+      ->envname("SEQSPLIT_CA_FILE");
+  parser.add_option("--cluster,--cluster-file", cluster_file, "The cluster.json of `seqsplit up`");
+  parser.add_option("--config", config_file, "The TOML file of this machine's node");
+}
+
+Result<ClusterEndpoints> ClientOptions::ResolveEndpoints() const {
+  const Result<ClusterEndpoints> defaults =
+      cluster_file.empty() ? ReadLocalNode(config_file) : ReadClusterFile(cluster_file);
+  if (!defaults && (endpoints.urls.empty() || !cluster_file.empty() || !config_file.empty())) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{}; name the cluster with --url, --cluster-file or --config",
+                     defaults.error().message);
+  }
+  ClusterEndpoints resolved = defaults.value_or(ClusterEndpoints());
+  if (!endpoints.urls.empty()) {
+    const std::vector<std::string> known_urls = std::exchange(resolved.urls, endpoints.urls);
+    for (std::string& url : resolved.urls) {
+      url.erase(url.find_last_not_of('/') + 1);
+      // This machine's key goes only to its own cluster.
+      if (std::ranges::count(known_urls, url) == 0 && cluster_file.empty())
+        resolved.api_key.clear();
+    }
+  }
+  if (!endpoints.api_key.empty()) resolved.api_key = endpoints.api_key;
+  if (!endpoints.ca_file.empty()) resolved.ca_file = endpoints.ca_file;
+  if (resolved.urls.empty() || resolved.api_key.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "no {}",
+                     resolved.urls.empty() ? "node URL: pass --url"
+                                           : "API key: pass --api-key or set SEQSPLIT_API_KEY");
+  }
+  return resolved;
+}
+
+Result<json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& request) {
+  std::string failures;
+  for (const std::string& url : endpoints.urls) {
+    const HttpReply reply = PerformRequest(endpoints, url, request);
+    if (reply.code != CURLE_OK) {
+      failures += fmt::format("\n  {}: {}", url, curl_easy_strerror(reply.code));
+      // Any other request could have been applied before the failure.
+      if (request.method == "GET" || reply.code == CURLE_COULDNT_CONNECT) continue;
+      break;
+    }
+    json body = json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
+    if (reply.status / 100 == 2 && body.is_object()) return body;
+    const json::json_pointer message("/error/message");
+    const auto error = MakeError(
+        ErrorCode::kInvalidArgument, "{} answered with status {}: {}", url, reply.status,
+        body.contains(message) && body[message].is_string() ? body[message].get<std::string>()
+                                                            : "the reply is not from seqsplit");
+    if (request.method != "GET" || reply.status != 503) return error;
+    failures += "\n  " + error.error().message;
+  }
+  return MakeError(ErrorCode::kUnavailable, "no node can answer:{}", failures);
+}
+
+Result<json> ReadClusterStatus(const ClusterEndpoints& endpoints) {
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      json status, RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout}));
+  if (status.contains("self")) return status;
+  return MakeError(ErrorCode::kPermissionDenied, "this command needs an admin key");
+}
+
+std::string EscapePathSegment(const std::string& text) {
+  const std::unique_ptr<char, void (*)(void*)> escaped(
+      curl_easy_escape(nullptr, text.data(), text.size()), curl_free);
+  return escaped.get();
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <chrono>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+
+namespace seqsplit {
+
+// How a command reaches a cluster's HTTP API.
+struct ClusterEndpoints {
+  std::vector<std::string> urls;  // Not empty, and without trailing slashes.
+  std::string api_key;
+  std::filesystem::path ca_file;  // Empty: the system's certificate authorities.
+};
+
+// The options of every subcommand that calls the HTTP API.
+struct ClientOptions {
+  // This object must outlive the parsing.
+  void AddOptions(CLI::App& parser);
+
+  // Completes the options from --cluster-file, or else from this machine's node configuration.
+  Result<ClusterEndpoints> ResolveEndpoints() const;
+
+  ClusterEndpoints endpoints;
+  std::filesystem::path cluster_file;
+  std::filesystem::path config_file;
+};
+
+struct JsonRequest {
+  std::string method = "GET";
+  std::string path;
+  nlohmann::json body;  // Null for none.
+  std::chrono::milliseconds timeout = std::chrono::seconds(15);
+};
+
+// Sends `request` to the first URL that accepts a connection, and returns the body of its reply.
+// Fails with the server's message for a status other than 2xx, and with kUnavailable without one.
+Result<nlohmann::json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& request);
+
+// Returns the body of GET /v1/cluster. Fails with kPermissionDenied without an admin key.
+Result<nlohmann::json> ReadClusterStatus(const ClusterEndpoints& endpoints);
+
+// Returns `text` percent-encoded as one segment of a URL's path.
+std::string EscapePathSegment(const std::string& text);
+
+}  // namespace seqsplit

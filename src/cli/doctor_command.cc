@@ -1,0 +1,175 @@
+#include <algorithm>
+#include <set>
+
+#include "cli/cluster_client.h"
+#include "cli/command.h"
+#include "cli/node_options.h"
+#include "kernels/instruction_set.h"
+#include "net/socket_options.h"
+#include "node/https_certificate.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr uintmax_t kMinFreeDiskBytes = 1'000'000'000;
+constexpr double kSlowLinkBitsPerSecond = 50e6;
+
+// Prints one line a check.
+class Report {
+ public:
+  // `problem` names the cause and the remedy. A failure stops answers; a warning slows or risks
+  // them.
+  void Require(bool is_passed, std::string_view subject, std::string_view problem) {
+    PrintLine(is_passed, "FAIL", subject, problem);
+    failure_count_ += is_passed ? 0 : 1;
+  }
+  static void Recommend(bool is_passed, std::string_view subject, std::string_view problem) {
+    PrintLine(is_passed, "warn", subject, problem);
+  }
+  int GetFailureCount() const { return failure_count_; }
+
+ private:
+  static void PrintLine(bool is_passed, std::string_view label, std::string_view subject,
+                        std::string_view problem) {
+    is_passed ? fmt::print("ok    {}\n", subject)
+              : fmt::print("{}  {}: {}\n", label, subject, problem);
+  }
+
+  int failure_count_ = 0;
+};
+
+template <typename Value>
+std::string GetErrorMessage(const Result<Value>& result) {
+  return result ? "" : result.error().message;
+}
+
+void CheckMachine() {
+  const InstructionSet instruction_set = GetInstructionSet();
+  Report::Recommend(instruction_set != InstructionSet::kScalar,
+                    fmt::format("processor ({})", GetInstructionSetName(instruction_set)),
+                    "it has no supported vector instructions, so it is far slower than others");
+  Report::Recommend(
+      IsBbrAvailable(), "TCP congestion control",
+      "BBR is unavailable, so lossy links are slow; run `modprobe tcp_bbr` and add bbr "
+      "to the sysctl net.ipv4.tcp_allowed_congestion_control");
+}
+
+void CheckLocalNode(Report& report, const fs::path& config_file) {
+  const Result<NodeOptions> options = ReadNodeOptions(config_file);
+  const Result<NodeSettings> settings =
+      options ? options->BuildSettings() : std::unexpected(options.error());
+  report.Require(settings.has_value(), "configuration", GetErrorMessage(settings));
+  if (!settings) return;
+  const fs::path& directory = settings->data_directory;
+  const auto is_private = [](const fs::path& path) {
+    std::error_code error;
+    const fs::perms permissions = fs::status(path, error).permissions();
+    return error ||
+           (permissions & (fs::perms::group_all | fs::perms::others_all)) == fs::perms::none;
+  };
+  for (const fs::path& path : {directory, options->secret_file, options->initial_api_key_file,
+                               options->private_key_file}) {
+    if (path.empty()) continue;
+    report.Require(is_private(path), "file mode of " + path.string(),
+                   "other users have access; run `chmod go= " + path.string() + "`");
+  }
+  std::error_code error;
+  const uintmax_t free_bytes = fs::space(directory, error).available;
+  Report::Recommend(
+      free_bytes >= kMinFreeDiskBytes, "free disk space",
+      fmt::format("only {} MB; a full disk ends storage duty", free_bytes / 1'000'000));
+  Report::Recommend(
+      !IsCertificateDue(*settings), "HTTPS certificate",
+      "it is missing, expires soon or lacks this machine's address; restart this node "
+      "while the node of `seqsplit init` runs");
+  Report::Recommend(
+      options->UsesHttps() || IsLoopbackHost(ParseHostPort(options->http_listen_address)->host),
+      "encryption of the HTTP API", "plain_http sends documents unencrypted");
+}
+
+void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& status,
+                 const json& node) {
+  const std::string subject = "node " + node.value("id", "");
+  if (!node["is_reachable"]) {
+    return Report::Recommend(false, subject,
+                             "it is down; start it, open its peer port in the firewalls, or use "
+                             "`seqsplit remove` if it is gone for good");
+  }
+  const Result<json> own_status =
+      ReadClusterStatus({{node["url"]}, endpoints.api_key, endpoints.ca_file});
+  report.Require(own_status.has_value(), subject + " answers clients", GetErrorMessage(own_status));
+  if (!own_status) return;
+  const auto warn_if = [&](bool has_problem, const std::string& problem) {
+    if (has_problem) Report::Recommend(false, subject, problem);
+  };
+  warn_if(!node["can_compute"], "it runs another model or release, so it shares no work");
+  warn_if(node["is_draining"], "it is drained; see `seqsplit drain --undo`");
+  for (const char* key : {"deadline_ms", "accuracy_floor"}) {
+    warn_if(own_status->at(key) != status[key],
+            fmt::format("its {} is {}, but that of {} is {}", key, own_status->at(key).dump(),
+                        status.value("self", ""), status[key].dump()));
+  }
+  for (const char* direction : {"send", "receive"}) {
+    const double rate = node[fmt::format("{}_bits_per_second", direction)];
+    warn_if(rate < kSlowLinkBitsPerSecond,
+            fmt::format("its link {}s only {:.0f} Mbit/s", direction, rate / 1e6));
+  }
+  for (const json& peer : own_status->at("nodes")) {
+    warn_if(
+        !peer["is_reachable"] && std::ranges::any_of(status["nodes"],
+                                                     [&](const json& other) {
+                                                       return other["id"] == peer["id"] &&
+                                                              other["is_reachable"];
+                                                     }),
+        fmt::format("it cannot reach {}, which is up; check the firewalls", peer.value("id", "")));
+  }
+  const json failure = own_status->at("storage").value("storage_failure", json());
+  if (failure.is_string() && !failure.get<std::string>().empty()) {
+    report.Require(false, subject + " storage", failure.get<std::string>());
+  }
+}
+
+void CheckCluster(Report& report, const ClientOptions& options) {
+  const Result<ClusterEndpoints> endpoints = options.ResolveEndpoints();
+  const Result<json> status =
+      endpoints ? ReadClusterStatus(*endpoints) : std::unexpected(endpoints.error());
+  report.Require(status.has_value(), "cluster status", GetErrorMessage(status));
+  if (!status) return;
+  std::set<std::string> storage_machines;
+  for (const json& node : status->at("nodes")) {
+    CheckMember(report, *endpoints, *status, node);
+    if (node["is_reachable"] && node["stores_records"]) storage_machines.insert(node["machine_id"]);
+  }
+  const std::string subject = fmt::format("storage on {} machines", storage_machines.size());
+  if (storage_machines.size() < 2) {
+    report.Require(false, subject, "answers need two; see `seqsplit join-command`");
+  } else {
+    Report::Recommend(storage_machines.size() > 2, subject, "answers stop if one of them fails");
+  }
+}
+
+CommandAction DefineDoctor(CLI::App& parser) {
+  const auto options = std::make_shared<ClientOptions>();
+  options->AddOptions(parser);
+  return [options]() -> Status {
+    Report report;
+    CheckMachine();
+    if (!options->config_file.empty() ||
+        (options->cluster_file.empty() && options->endpoints.urls.empty())) {
+      CheckLocalNode(report, options->config_file);
+    }
+    CheckCluster(report, *options);
+    if (report.GetFailureCount() == 0) return {};
+    return MakeError(ErrorCode::kUnavailable, "failed checks: {}", report.GetFailureCount());
+  };
+}
+
+const CommandRegistration kDoctor({"doctor",
+                                   "Check this machine and the cluster, and name remedies",
+                                   DefineDoctor});
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,281 @@
+#include "cli/node_options.h"
+
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <algorithm>
+
+#include "base/file.h"
+#include "cli/model_options.h"
+#include "node/host_resources.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMinSecretLength = 16;
+constexpr size_t kMaxNodeIdLength = 63;
+constexpr std::string_view kPathTypeName = "PATH";
+
+std::string CheckAddress(const std::string& text) {
+  const Result<HostPort> address = ParseHostPort(text);
+  return address ? "" : address.error().message;
+}
+
+std::string CheckListenAddress(const std::string& text) {
+  const Result<HostPort> address = ParseHostPort(text);
+  return address && IsIpAddress(address->host) && address->port != 0
+             ? ""
+             : fmt::format("\"{}\" is not an IP address and a port, such as 0.0.0.0:7400", text);
+}
+
+std::string CheckNodeId(const std::string& text) {
+  const bool is_valid =
+      !text.empty() && text.size() <= kMaxNodeIdLength &&
+      std::ranges::all_of(text, [](unsigned char character) {
+        return std::isalnum(character) || std::string_view("-_.").contains(character);
+      });
+  return is_valid ? "" : "a node ID has 1 to 63 ASCII letters, digits, '-', '_' or '.'";
+}
+
+// Returns the address that other machines use for a socket that listens on `address`.
+HostPort FindPublicAddress(HostPort address) {
+  if (IsWildcardHost(address.host)) {
+    const std::vector<std::string> hosts = ListLocalAddresses();
+    address.host = hosts.empty() ? "127.0.0.1" : hosts.front();
+  }
+  return address;
+}
+
+std::vector<std::string> ListCertificateHosts(const std::string& url,
+                                              const HostPort& listen_address) {
+  std::string authority = url.substr(url.find("://") + 3);
+  authority = authority.substr(0, authority.find('/'));
+  const Result<HostPort> address = ParseHostPort(authority);
+  std::vector<std::string> hosts{address ? address->host : authority,
+                                 FindPublicAddress(listen_address).host,
+                                 GetHostName(),
+                                 GetHostName() + ".local",
+                                 "localhost",
+                                 "127.0.0.1"};
+  std::ranges::sort(hosts);
+  hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
+  return hosts;
+}
+
+std::string FormatScalar(const toml::node& value) {
+  if (value.is_string()) return *value.value<std::string>();
+  std::ostringstream text;
+  text << toml::toml_formatter(value);
+  return text.str();
+}
+
+// Throws CLI::Error if the value is invalid.
+void ApplyValue(CLI::Option& option, const toml::node& value, const fs::path& directory) {
+  if (const toml::array* values = value.as_array()) {
+    for (const toml::node& element : *values) option.add_result(FormatScalar(element));
+  } else if (option.get_type_name().starts_with(kPathTypeName)) {
+    option.add_result((directory / FormatScalar(value)).string());
+  } else {
+    option.add_result(FormatScalar(value));
+  }
+  if (option.count() > 0) option.run_callback();
+}
+
+fs::path GetHomePath(const char* relative_path) {
+  const char* home = std::getenv("HOME");
+  return fs::path(home != nullptr ? home : ".") / relative_path;
+}
+
+}  // namespace
+
+fs::path GetDefaultConfigFile() {
+  constexpr const char* kSystemFile = "/etc/seqsplit/seqsplit.toml";
+  return geteuid() == 0 || access(kSystemFile, R_OK) == 0
+             ? kSystemFile
+             : GetHomePath(".config/seqsplit/seqsplit.toml");
+}
+
+fs::path GetDefaultDataDirectory() {
+  return geteuid() == 0 ? "/var/lib/seqsplit" : GetHomePath(".local/share/seqsplit");
+}
+
+NodeOptions::NodeOptions()
+    : peer_listen_address(FormatHostPort({"0.0.0.0", kDefaultPeerPort})),
+      http_listen_address(FormatHostPort({"127.0.0.1", kDefaultHttpPort})) {
+  settings.node_id = GetHostName();
+  settings.data_directory = GetDefaultDataDirectory();
+  settings.thread_count = CountAvailableProcessors();
+}
+
+void NodeOptions::AddOptions(CLI::App& parser) {
+  parser.option_defaults()->always_capture_default();
+  const auto add_path = [&](const char* name, fs::path& path, const char* description) {
+    const auto assign = [&path](const std::string& text) { path = fs::absolute(text); };
+    return parser.add_option_function<std::string>(name, assign, description)
+        ->type_name(std::string(kPathTypeName))
+        ->check([](const std::string& text) { return text.empty() ? "the path is empty" : ""; })
+        ->default_str(path);
+  };
+  add_path("--config", config_file, "TOML file of these options")
+      ->default_str(GetDefaultConfigFile());
+  parser.add_option("--node-id", settings.node_id, "Unique name of this node")->check(CheckNodeId);
+  parser.add_option("--machine-id", settings.machine_id,
+                    "Nodes with different machine IDs count as different machines");
+  add_path("--data-dir", settings.data_directory,
+           "Directory of the records, keys and model copies");
+  parser.add_flag("--lend-only", is_lend_only, "Compute, but keep no documents or tokens on disk");
+
+  parser.add_option("--peer-listen", peer_listen_address, "Address to listen on for other nodes")
+      ->check(CheckListenAddress);
+  parser.add_option("--peer-address", peer_address, "HOST:PORT under which other nodes reach it")
+      ->check(CheckAddress);
+  parser.add_option("--seed", settings.seed_addresses, "HOST:PORT of another node; repeatable")
+      ->check(CheckAddress);
+  add_path("--secret-file", secret_file, "The cluster secret; default: DATA_DIR/secret");
+
+  parser.add_option("--http-listen", http_listen_address, "Address of the HTTP API")
+      ->check(CheckListenAddress);
+  parser.add_option("--url", settings.url, "URL under which clients reach this node")
+      ->check([](const std::string& url) {
+        return url.starts_with("http://") || url.starts_with("https://")
+                   ? ""
+                   : "a URL starts with https:// or http://";
+      });
+  add_path("--certificate-file", certificate_file,
+           "PEM chain for HTTPS; default: from the cluster CA");
+  add_path("--private-key-file", private_key_file, "PEM key of --certificate-file");
+  parser.add_flag("--plain-http", is_plain_http, "No TLS beyond loopback, as behind a TLS proxy");
+  add_path("--initial-api-key-file", initial_api_key_file, "The cluster's first admin key");
+
+  parser.add_option("--model", settings.model,
+                    "Hugging Face name, directory or GGUF file; default: the peers' model, or " +
+                        std::string(kDefaultModelName));
+  parser.add_option("--weight-bits", settings.weight_bit_count, "Bits per weight of linear layers")
+      ->check(CLI::IsMember({4, 8}));
+  add_path("--cache-dir", settings.cache_directory, "Directory of downloads and converted weights");
+  parser.add_option("--threads", settings.thread_count, "Compute threads")
+      ->check(CLI::Range(1, 1024));
+  parser
+      .add_option("--memory-budget-mb", memory_budget_mb,
+                  "MiB for keys and values; 0: half of what the weights leave")
+      ->check(CLI::Range(0, 1 << 30));
+  add_path("--calibration-file", settings.calibration_file, "Output of `seqsplit calibrate`");
+  parser.add_option("--deadline-ms", deadline_ms, "Time to the first token")
+      ->check(CLI::Range(1, 86'400'000));
+  parser.add_option("--accuracy-floor", settings.accuracy_floor, "Lowest accuracy of a plan")
+      ->check(CLI::Range(0.0, 1.0));
+  parser
+      .add_option("--retention-days", retention_days, "Age at which records are deleted; 0: never")
+      ->check(CLI::Range(0, 36500));
+  parser.add_option("--log-level", log_level, "Lowest level that is logged")
+      ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error"}));
+}
+
+Status NodeOptions::ApplyConfigFile(CLI::App& parser) {
+  if (config_file.empty()) {
+    if (parser.count("--data-dir") > 0 || !fs::exists(GetDefaultConfigFile())) return {};
+    config_file = GetDefaultConfigFile();
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(config_file));
+  const auto make_error = [&](const toml::source_region& source, std::string_view description) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {}", config_file.string(),
+                     source.begin.line, description);
+  };
+  toml::table table;
+  try {
+    table = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(error.source(), error.description());
+  }
+  for (const auto& [key, value] : table) {
+    std::string name = fmt::format("--{}", key.str());
+    std::ranges::replace(name, '_', '-');
+    CLI::Option* option = parser.get_option_no_throw(name);
+    if (option == nullptr || name == "--config" || name == "--help") {
+      return make_error(key.source(), fmt::format("unknown key \"{}\"", key.str()));
+    }
+    try {
+      if (option->count() == 0) ApplyValue(*option, value, config_file.parent_path());
+    } catch (const CLI::Error& error) {
+      return make_error(key.source(), error.what());
+    }
+  }
+  return {};
+}
+
+bool NodeOptions::UsesHttps() const {
+  return !certificate_file.empty() ||
+         !(is_plain_http || IsLoopbackHost(ParseHostPort(http_listen_address)->host));
+}
+
+std::string NodeOptions::GetUrl() const {
+  if (!settings.url.empty()) return settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
+  return fmt::format("{}://{}", UsesHttps() ? "https" : "http",
+                     FormatHostPort(FindPublicAddress(*ParseHostPort(http_listen_address))));
+}
+
+Result<NodeSettings> NodeOptions::BuildSettings() const {
+  const Result<std::string> secret = ReadCredentialFile(GetSecretFile());
+  if (secret) return BuildSettings(*secret);
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "no cluster secret: {}. Run `seqsplit init` or `seqsplit join`, or pass --secret-file",
+      secret.error().message);
+}
+
+Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
+  if (certificate_file.empty() != private_key_file.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--certificate-file and --private-key-file must be given together");
+  }
+  NodeSettings result = settings;
+  if (secret.size() < kMinSecretLength) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the cluster secret has {} characters, but needs {}", secret.size(),
+                     kMinSecretLength);
+  }
+  result.secret = std::move(secret);
+  if (result.machine_id.empty()) result.machine_id = ReadMachineId();
+  result.stores_records = !is_lend_only;
+  result.peer_listen_address = *ParseHostPort(peer_listen_address);
+  result.peer_address = peer_address.empty() ? FindPublicAddress(result.peer_listen_address)
+                                             : *ParseHostPort(peer_address);
+  std::erase(result.seed_addresses, FormatHostPort(result.peer_address));
+  result.url = GetUrl();
+  if (UsesHttps() && certificate_file.empty()) {
+    result.certificate_hosts =
+        ListCertificateHosts(result.url, *ParseHostPort(http_listen_address));
+  }
+  result.memory_budget_bytes = memory_budget_mb << 20;
+  result.deadline = std::chrono::milliseconds(deadline_ms);
+  result.retention_period = std::chrono::days(retention_days);
+  return result;
+}
+
+Result<NodeOptions> ReadNodeOptions(const fs::path& config_file) {
+  NodeOptions options;
+  CLI::App parser;
+  options.AddOptions(parser);
+  options.config_file = fs::absolute(config_file.empty() ? GetDefaultConfigFile() : config_file);
+  SEQSPLIT_RETURN_IF_ERROR(options.ApplyConfigFile(parser));
+  return options;
+}
+
+Result<std::string> ReadCredentialFile(const fs::path& path) {
+  SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadFile(path));
+  if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+  text.erase(text.find_last_not_of(" \t\r\n") + 1);
+  text.erase(0, text.find_first_not_of(" \t\r\n"));
+  return text;
+}
+
+Result<std::string> LoadOrGenerateCredential(const fs::path& path, std::string (*generate)()) {
+  if (!fs::exists(path)) SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, generate() + "\n"));
+  return ReadCredentialFile(path);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,112 @@
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "api/api_key.h"
+#include "api/http_server.h"
+#include "cli/command.h"
+#include "cli/node_options.h"
+#include "node/administration.h"
+#include "node/https_certificate.h"
+#include "node/node.h"
+
+namespace seqsplit {
+namespace {
+
+Result<WriteRegistryCall> ParseModelChange(const Node& node, const std::string& body) {
+  const nlohmann::json json = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (json.is_object() && json.contains("model") && json["model"].is_string()) {
+    const nlohmann::json bit_count = json.value("weight_bits", nlohmann::json(8));
+    if (bit_count == 4 || bit_count == 8) {
+      return BuildModelChangeEntry(node.GetState(), json["model"], bit_count);
+    }
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   R"(expected {{"model": NAME}}, optionally with "weight_bits": 4 or 8)");
+}
+
+std::vector<AdminRoute> BuildAdminRoutes(const Node& node) {
+  using Text = const std::string&;
+  return {
+      {"POST", "/v1/admin/nodes/{id}/drain",
+       [&](Text id, Text) { return BuildDrainEntry(node.GetState(), id, true); }},
+      {"DELETE", "/v1/admin/nodes/{id}/drain",
+       [&](Text id, Text) { return BuildDrainEntry(node.GetState(), id, false); }},
+      {"DELETE", "/v1/admin/nodes/{id}",
+       [&](Text id, Text) { return BuildRemovalEntry(node.GetState(), id); }},
+      {"POST", "/v1/admin/model", [&](Text, Text body) { return ParseModelChange(node, body); }}};
+}
+
+Result<HttpServerSettings> BuildHttpSettings(const NodeOptions& options) {
+  HttpServerSettings http;
+  const HostPort address = *ParseHostPort(options.http_listen_address);
+  http.listen_address = address.host;
+  http.port = address.port;
+  http.default_deadline = std::chrono::milliseconds(options.deadline_ms);
+  if (options.UsesHttps()) {
+    const CertificateFiles files(options.settings.data_directory);
+    const bool is_supplied = !options.certificate_file.empty();
+    http.certificate_chain_file = is_supplied ? options.certificate_file : files.server_certificate;
+    http.private_key_file = is_supplied ? options.private_key_file : files.server_key;
+  }
+  if (!options.initial_api_key_file.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string key,
+                              ReadCredentialFile(options.initial_api_key_file));
+    if (key.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "{} is empty",
+                       options.initial_api_key_file.string());
+    }
+    http.initial_api_key_hash = HashApiKey(key);
+  }
+  return http;
+}
+
+Result<NodeExit> RunNode(const NodeOptions& options) {
+  SEQSPLIT_ASSIGN_OR_RETURN(NodeSettings settings, options.BuildSettings());
+  SEQSPLIT_ASSIGN_OR_RETURN(HttpServerSettings http, BuildHttpSettings(options));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Create(std::move(settings)));
+  http.model_name = node->GetModelName();
+  http.context_token_limit = node->GetModel().config.shape.max_position_count;
+  http.metrics_registry = node->GetMetricsRegistry();
+  http.admin_routes = BuildAdminRoutes(*node);
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const std::unique_ptr<HttpServer> server,
+      HttpServer::Start(std::move(http), node->GetService(), node->GetModel().tokenizer));
+  spdlog::info("serving at {}", options.GetUrl());
+  return node->Run();
+}
+
+void ConfigureProcess(const NodeOptions& options) {
+  spdlog::set_default_logger(spdlog::default_logger()->clone(options.settings.node_id));
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  umask(S_IRWXG | S_IRWXO);
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  open_files.rlim_cur = open_files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &open_files);
+  // A core dump would put documents on the disk.
+  const rlimit no_core_dump{};
+  if (options.is_lend_only) setrlimit(RLIMIT_CORE, &no_core_dump);
+}
+
+CommandAction DefineServe(CLI::App& parser) {
+  const auto options = std::make_shared<NodeOptions>();
+  options->AddOptions(parser);
+  return [options, &parser]() -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(options->ApplyConfigFile(parser));
+    ConfigureProcess(*options);
+    while (true) {
+      SEQSPLIT_ASSIGN_OR_RETURN(const NodeExit exit, RunNode(*options));
+      if (exit == NodeExit::kStopped) return {};
+    }
+  };
+}
+
+const CommandRegistration kServe({"serve", "Run one node", DefineServe});
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,210 @@
+// The subcommands that set a machine up: init, join and join-command.
+
+#include <fmt/format.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "api/api_key.h"
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "base/file.h"
+#include "cli/command.h"
+#include "cli/node_options.h"
+#include "node/administration.h"
+#include "node/bootstrap.h"
+#include "node/https_certificate.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kServiceUser = "seqsplit";
+
+std::string FormatTomlValue(const CLI::Option& option, const std::string& text) {
+  const std::string type = option.get_type_name();
+  if (option.get_expected_max() == 0) return text.empty() ? "false" : "true";
+  if (type.contains("INT") || type.starts_with("FLOAT")) return text;
+  const bool is_path =
+      type.starts_with("PATH") || (option.get_name() == "--model" && fs::exists(text));
+  // Every JSON string is a TOML string.
+  return nlohmann::json(is_path && !text.empty() ? fs::absolute(text).string() : text).dump();
+}
+
+// Returns the options that are set, and the others as comments.
+std::string FormatConfigFile(const CLI::App& parser) {
+  std::string text = "# The options of `seqsplit serve`. Restart the node after an edit.\n";
+  for (const CLI::Option* option : parser.get_options()) {
+    std::string key = option->get_single_name();
+    if (option->get_positional() || key == "help" || key == "config") continue;
+    std::ranges::replace(key, '-', '_');
+    std::vector<std::string> values = option->results();
+    const bool is_list = option->get_expected_max() > 1;
+    if (values.empty() && !is_list) {
+      values = {option->get_expected_max() == 0 ? "" : option->get_default_str()};
+    }
+    for (std::string& value : values) value = FormatTomlValue(*option, value);
+    text += fmt::format("\n# {}\n{}{} = {}\n", option->get_description(),
+                        option->count() > 0 ? "" : "#", key,
+                        is_list ? fmt::format("[{}]", fmt::join(values, ", ")) : values.front());
+  }
+  return text;
+}
+
+void SetOptionUnlessGiven(CLI::App& parser, const char* name, const std::string& value) {
+  CLI::Option* option = parser.get_option(name);
+  if (option->count() == 0) option->add_result(value)->run_callback();
+}
+
+void SetMachineDefaults(CLI::App& parser, NodeOptions& options) {
+  // The suffix keeps machines that were installed from one image apart.
+  const std::string stored_id =
+      ReadNodeState(options.settings.data_directory).value_or(wire::NodeState()).node_id();
+  SetOptionUnlessGiven(parser, "--node-id",
+                       !stored_id.empty()
+                           ? stored_id
+                           : GetHostName().substr(0, 58) + "-" + EncodeHex(GenerateRandomBytes(2)));
+  SetOptionUnlessGiven(parser, "--data-dir", options.settings.data_directory);
+  SetOptionUnlessGiven(parser, "--cache-dir", options.settings.data_directory / "cache");
+  SetOptionUnlessGiven(parser, "--http-listen", FormatHostPort({"0.0.0.0", kDefaultHttpPort}));
+}
+
+// The file holds no credential.
+Status WriteConfigFile(const CLI::App& parser, const fs::path& path) {
+  std::error_code ignored;
+  fs::create_directories(path.parent_path(), ignored);
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, FormatConfigFile(parser)));
+  fs::permissions(path, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add,
+                  ignored);
+  return {};
+}
+
+// Hands the data directory to the packaged service if this is its configuration, and says how to
+// start the node.
+Status FinishSetup(const NodeOptions& options) {
+  const passwd* user = geteuid() == 0 ? getpwnam(kServiceUser) : nullptr;
+  fmt::print("Wrote {}. Start this node with:\n\n", options.config_file.string());
+  if (user == nullptr || options.config_file != GetDefaultConfigFile()) {
+    fmt::print("    seqsplit serve --config {}\n\n", options.config_file.string());
+    return {};
+  }
+  fmt::print("    sudo systemctl enable --now seqsplit\n\n");
+  std::vector<fs::path> paths{options.settings.data_directory};
+  paths.insert(paths.end(), fs::recursive_directory_iterator(options.settings.data_directory), {});
+  for (const fs::path& path : paths) {
+    if (lchown(path.c_str(), user->pw_uid, user->pw_gid) != 0) {
+      return MakeError(ErrorCode::kIoFailure, "cannot give {} to the user {}", path.string(),
+                       kServiceUser);
+    }
+  }
+  return {};
+}
+
+Status PrintJoinCommand(const NodeOptions& options) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
+  SEQSPLIT_ASSIGN_OR_RETURN(const wire::NodeState state, ReadNodeState(settings.data_directory));
+  fmt::print(
+      "seqsplit join {} {}\n", FormatHostPort(settings.peer_address),
+      CLI::detail::add_quotes_if_needed(BuildPeerTrust(settings.secret, state).secrets.back()));
+  return {};
+}
+
+Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
+  if (options.config_file.empty()) options.config_file = GetDefaultConfigFile();
+  SetMachineDefaults(parser, options);
+  const fs::path& directory = options.settings.data_directory;
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
+                            StateFile::Open(directory, options.settings.node_id));
+  if (fs::exists(options.config_file) || state_file->GetState().members_size() > 0) {
+    return MakeError(ErrorCode::kConflict, "this machine is already set up: {} or {} is in use",
+                     options.config_file.string(), directory.string());
+  }
+  SetOptionUnlessGiven(parser, "--initial-api-key-file", directory / "admin.key");
+  SEQSPLIT_RETURN_IF_ERROR(
+      LoadOrGenerateCredential(options.GetSecretFile(), GenerateClusterSecret));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string api_key,
+                            LoadOrGenerateCredential(options.initial_api_key_file, GenerateApiKey));
+  SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(directory));
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
+  SEQSPLIT_RETURN_IF_ERROR(PrepareNodeAssets(settings, *state_file));
+  SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
+  SEQSPLIT_RETURN_IF_ERROR(FinishSetup(options));
+  fmt::print(
+      "Answers need two machines. Run this on each of the others, and keep it secret:\n\n    ");
+  SEQSPLIT_RETURN_IF_ERROR(PrintJoinCommand(options));
+  fmt::print("\nThen open {} and sign in with the admin key, which is also in {}:\n\n    {}\n",
+             options.GetUrl(), options.initial_api_key_file.string(), api_key);
+  if (!settings.certificate_hosts.empty()) {
+    fmt::print("\nBrowsers trust every node once they have imported {}.\n",
+               CertificateFiles(directory).authority_certificate.string());
+  }
+  return {};
+}
+
+Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& seed,
+                   std::string secret) {
+  if (secret == "-") std::getline(std::cin >> std::ws, secret);
+  if (options.config_file.empty()) options.config_file = GetDefaultConfigFile();
+  SetOptionUnlessGiven(parser, "--seed", seed);
+  // A repeated join continues the model copy, or replaces the secret, under the same node ID.
+  if (fs::exists(options.config_file)) SEQSPLIT_RETURN_IF_ERROR(options.ApplyConfigFile(parser));
+  SetMachineDefaults(parser, options);
+  const fs::path& directory = options.settings.data_directory;
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
+                            StateFile::Open(directory, options.settings.node_id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings(secret));
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeId seed_id, IdentifySeed(settings));
+  const wire::NodeState state = state_file->GetState();
+  if (state.members_size() > 0 &&
+      std::ranges::count(state.members(), seed_id, &wire::Member::node_id) == 0) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} holds the data of a cluster without node {}; move it away, or join "
+                     "through a node that it knows",
+                     directory.string(), seed_id);
+  }
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(options.GetSecretFile(), secret + "\n"));
+  SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
+  SEQSPLIT_RETURN_IF_ERROR(PrepareNodeAssets(settings, *state_file));
+  return FinishSetup(options);
+}
+
+CommandAction DefineInit(CLI::App& parser) {
+  const auto options = std::make_shared<NodeOptions>();
+  options->AddOptions(parser);
+  return [options, &parser] { return InitializeCluster(parser, *options); };
+}
+
+CommandAction DefineJoin(CLI::App& parser) {
+  const auto options = std::make_shared<NodeOptions>();
+  options->AddOptions(parser);
+  const auto* seed = parser.add_option("address", "HOST:PORT of a member")
+                         ->required()
+                         ->check(*parser.get_option("--seed")->get_validator(0));
+  const auto* secret =
+      parser.add_option("secret", "The cluster secret; - reads it from standard input")->required();
+  return [=, &parser] {
+    return JoinCluster(parser, *options, seed->as<std::string>(), secret->as<std::string>());
+  };
+}
+
+CommandAction DefineJoinCommand(CLI::App& parser) {
+  const auto* config_file = parser.add_option("--config", "The TOML file of this machine's node");
+  return [config_file]() -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const NodeOptions options,
+                              ReadNodeOptions(config_file->as<std::string>()));
+    return PrintJoinCommand(options);
+  };
+}
+
+const CommandRegistration kInit({"init", "Set up the first machine of a new cluster", DefineInit});
+const CommandRegistration kJoin({"join", "Set up this machine as a member of a cluster",
+                                 DefineJoin});
+const CommandRegistration kJoinCommand({"join-command", "Print the command that adds a machine",
+                                        DefineJoinCommand});
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,36 @@
+#pragma once
+
+// The registry entries through which an administrator changes the cluster.
+
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "cluster/client_call.h"
+#include "net/transport.h"
+#include "node/node_state.pb.h"
+
+namespace seqsplit {
+
+inline constexpr std::string_view kRemovalKeyPrefix = "removed/";
+inline constexpr std::string_view kDrainKeyPrefix = "drained/";
+inline constexpr std::string_view kModelChangeKey = "cluster/model";
+
+// Returns 256 random bits in hexadecimal.
+std::string GenerateClusterSecret();
+
+// Returns which peers a node with this configured secret and this state accepts.
+PeerTrust BuildPeerTrust(const std::string& configured_secret, const wire::NodeState& state);
+
+// These fail with kNotFound if `node` is not a member. A node cannot remove itself, because it
+// would know the new secret.
+Result<WriteRegistryCall> BuildRemovalEntry(const wire::NodeState& state, const NodeId& node);
+Result<WriteRegistryCall> BuildDrainEntry(const wire::NodeState& state, const NodeId& node,
+                                          bool is_draining);
+bool IsDrainRequested(const std::string& drain_entry_value);
+
+// The node that `state` belongs to becomes the source of the model.
+WriteRegistryCall BuildModelChangeEntry(const wire::NodeState& state, const std::string& name,
+                                        int weight_bit_count);
+
+}  // namespace seqsplit

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "model/model.h"
+#include "node/model_copier.h"
+#include "node/state_file.h"
+
+namespace seqsplit {
+
+// What a node needs before its core can start.
+struct NodeAssets {
+  std::string private_key;  // For the transport.
+  std::shared_ptr<const Model> model;
+  LocatedModel located_model;
+  bool is_model_confirmed = false;  // See ModelUpdater.
+};
+
+// Loads the model, and makes sure of the HTTPS certificate. Blocks while it gets either from the
+// peers, for which it listens on the peer address until it returns.
+Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& state_file);
+
+// Returns the node ID of a seed. Fails with kUnauthenticated unless it and this node accept each
+// other, and with kUnavailable if no seed answers within a few seconds.
+Result<NodeId> IdentifySeed(const NodeSettings& settings);
+
+}  // namespace seqsplit

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "cluster/cluster_service.h"
+#include "cluster/node_core.h"
+
+namespace seqsplit {
+
+// Turns ClusterService calls into core inputs, and the core's events into handler calls.
+// Thread-safe.
+class CallTable final : public ClusterService {
+ public:
+  // `post_input` must be thread-safe and must not block.
+  explicit CallTable(std::function<void(CoreInput)> post_input)
+      : post_input_(std::move(post_input)) {}
+
+  CallId StartCall(ClientCall call, EventHandler handler) override;
+  void CloseCall(CallId call_id) override;
+
+  // Does nothing if the call is closed.
+  void DeliverEvent(CallId call_id, ClientEvent event);
+
+  // Releases every handler, and those of later calls at once.
+  void Shutdown();
+
+ private:
+  const std::function<void(CoreInput)> post_input_;
+  std::mutex mutex_;
+  std::map<CallId, std::shared_ptr<EventHandler>> handlers_;
+  CallId last_call_id_ = 0;
+  bool is_shut_down_ = false;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,147 @@
+#include "node/core_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <ctime>
+
+#include "node/administration.h"
+
+namespace seqsplit {
+namespace {
+
+// Unlike steady_clock, this clock runs while the machine is suspended, so leases expire.
+Instant ReadBootClock() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000));
+}
+
+int64_t ReadUnixMilliseconds() {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return duration_cast<std::chrono::milliseconds>(time).count();
+}
+
+void WriteLogEntry(const LogEntry& entry) {
+  constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                               spdlog::level::err};
+  spdlog::log(kLevels[std::to_underlying(entry.level)], "{}", entry.text);
+}
+
+Channel GetChannel(Lane lane) {
+  constexpr std::array kChannels{Channel::kControl, Channel::kBulk, Channel::kBackground};
+  return kChannels[std::to_underlying(lane)];
+}
+
+void NoteAuthenticatedNode(wire::NodeState& state, const NodeId& node) {
+  if (!state.removals().empty() && std::ranges::count(state.authenticated_nodes(), node) == 0) {
+    state.add_authenticated_nodes(node);
+  }
+}
+
+}  // namespace
+
+CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
+                       std::unique_ptr<RecordStore> store)
+    : dependencies_(std::move(dependencies)),
+      core_(std::move(core_settings), store->LoadSnapshot(), ReadBootClock()),
+      calls_([this](CoreInput input) { PostInput(std::move(input)); }),
+      store_(std::move(store),
+             [this](std::vector<StoreEvent> events) {
+               for (StoreEvent& event : events) PostInput(std::move(event));
+             }),
+      executor_(dependencies_.model, dependencies_.settings.thread_count,
+                [this](ExecutorEvent event) { PostInput(std::move(event)); }) {
+  dependencies_.network.SubscribeToMessages(
+      [this](const NodeId& sender, wire::PeerMessage& message, const SharedBytes& attachment) {
+        if (!message.has_envelope()) return;
+        ApplyInput(MessageReceived{sender, std::move(*message.mutable_envelope()), attachment});
+      });
+  dependencies_.network.SubscribeToEvents(std::bind_front(&CoreDriver::HandlePeerEvent, this));
+}
+
+void CoreDriver::ApplyInput(CoreInput input) {
+  Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock(), ReadUnixMilliseconds());
+  // A removed node is cut off before any message can take the new secret to it.
+  if (core_.GetMembership().GetMemberListHash() != member_list_hash_) SynchronizeMembers();
+  for (ExecutorCommand& command : outbox.executor_commands) executor_.Submit(std::move(command));
+  store_.Submit(std::move(outbox.store_commands));
+  for (OutgoingMessage& message : outbox.messages) SendMessage(std::move(message));
+  for (const uint64_t transfer_id : outbox.cancelled_transfers) {
+    dependencies_.network.GetTransport().CancelTransfer(transfer_id);
+  }
+  for (auto& [call_id, event] : outbox.client_events) {
+    if (auto* status = std::get_if<StatusRead>(&event)) {
+      status->json.back() = ',';
+      status->json += dependencies_.describe_shell().substr(1);
+    }
+    calls_.DeliverEvent(call_id, std::move(event));
+  }
+  for (const LogEntry& entry : outbox.log_entries) WriteLogEntry(entry);
+}
+
+void CoreDriver::SynchronizeMembers() {
+  const Membership& membership = core_.GetMembership();
+  const auto removals = core_.ListRegistryEntries(std::string(kRemovalKeyPrefix));
+  if (membership.GetMemberListHash() == member_list_hash_ && removals.size() == removal_count_) {
+    return;
+  }
+  member_list_hash_ = membership.GetMemberListHash();
+  removal_count_ = removals.size();
+  const std::vector<wire::Member> members = membership.ListMembers();
+  Transport& transport = dependencies_.network.GetTransport();
+  dependencies_.state_file.UpdateState([&](wire::NodeState& state) {
+    state.mutable_members()->Assign(members.begin(), members.end());
+    for (const auto& [key, value] : removals) {
+      const NodeId node = key.substr(kRemovalKeyPrefix.size());
+      wire::Removal removal;
+      if (state.removals().contains(node) || !removal.ParseFromString(value) ||
+          removal.secret().empty()) {
+        continue;
+      }
+      spdlog::info("node {} was removed, and the cluster secret is replaced", node);
+      (*state.mutable_removals())[node] = removal;
+      state.clear_authenticated_nodes();
+    }
+    transport.SetTrust(BuildPeerTrust(dependencies_.settings.secret, state));
+  });
+  for (const wire::Member& member : members) {
+    transport.AddPeer(member.node_id(), member.peer_address());
+  }
+}
+
+void CoreDriver::PostInput(CoreInput input) {
+  boost::asio::post(dependencies_.event_loop,
+                    [this, input = std::move(input)]() mutable { ApplyInput(std::move(input)); });
+}
+
+void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
+  switch (event) {
+    case PeerEvent::kConnected:
+      dependencies_.state_file.UpdateState(
+          [&](wire::NodeState& state) { NoteAuthenticatedNode(state, peer); });
+      return ApplyInput(MembershipInput(PeerConnected{peer}));
+    case PeerEvent::kReset:
+      return ApplyInput(ConnectionReset{peer});
+    case PeerEvent::kRefused:
+      return ApplyInput(MembershipInput(PeerRefused{peer}));
+    case PeerEvent::kActive:
+      return ApplyInput(MembershipInput(PeerActive{peer}));
+  }
+}
+
+void CoreDriver::SendMessage(OutgoingMessage message) {
+  if (message.destination == GetView().self) {
+    PostInput(MessageReceived{std::move(message.destination), std::move(message.envelope),
+                              std::move(message.attachment)});
+    return;
+  }
+  wire::PeerMessage wrapper;
+  *wrapper.mutable_envelope() = std::move(message.envelope);
+  dependencies_.network.Send(message.destination, GetChannel(message.lane), wrapper,
+                             std::move(message.attachment), message.transfer_id);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/node_core.h"
+#include "engine/executor.h"
+#include "model/model.h"
+#include "node/call_table.h"
+#include "node/peer_network.h"
+#include "node/state_file.h"
+#include "node/store_thread.h"
+
+namespace seqsplit {
+
+// Feeds a NodeCore from the network, the executor, the store and the HTTP API, and carries out its
+// actions. It keeps the transport's peers and trust, and the state file, in step with the core.
+// Used on the event loop's thread only, except for GetCallTable.
+class CoreDriver {
+ public:
+  // All of these must outlive the driver.
+  struct Dependencies {
+    boost::asio::io_context& event_loop;
+    const NodeSettings& settings;
+    const Model& model;
+    PeerNetwork& network;
+    StateFile& state_file;
+    // Returns a non-empty JSON object, whose fields are added to the core's status.
+    std::function<std::string()> describe_shell;
+  };
+
+  CoreDriver(Dependencies dependencies, CoreSettings core_settings,
+             std::unique_ptr<RecordStore> store);
+
+  void ApplyInput(CoreInput input);
+
+  // Adopts the registry's removals and the core's member list.
+  void SynchronizeMembers();
+
+  const NodeCore& GetCore() const { return core_; }
+  const ClusterView& GetView() const { return core_.GetMembership().GetView(); }
+  CallTable& GetCallTable() { return calls_; }
+
+ private:
+  void PostInput(CoreInput input);
+  void HandlePeerEvent(const NodeId& peer, PeerEvent event);
+  void SendMessage(OutgoingMessage message);
+
+  const Dependencies dependencies_;
+  NodeCore core_;
+  uint64_t member_list_hash_ = 0;
+  size_t removal_count_ = 0;
+  CallTable calls_;
+  StoreThread store_;
+  Executor executor_;
+};
+
+}  // namespace seqsplit

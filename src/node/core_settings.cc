@@ -1,0 +1,88 @@
+#include "node/core_settings.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/crypto.h"
+#include "base/file.h"
+#include "net/certificate.h"
+#include "node/host_resources.h"
+#include "node/warm_up.h"
+
+namespace seqsplit {
+namespace {
+
+uint64_t GenerateRandomNumber() {
+  uint64_t number = 0;
+  std::memcpy(&number, GenerateRandomBytes(sizeof(number)).data(), sizeof(number));
+  return number;
+}
+
+Result<CalibrationTable> LoadCalibrationTable(const NodeSettings& settings,
+                                              const NodeAssets& assets) {
+  const wire::ModelIdentity& model = assets.located_model.identity;
+  if (!settings.calibration_file.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(settings.calibration_file));
+    SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable table, ParseCalibrationTable(text));
+    if (table.model_hash == model.model_hash() && table.numerics_version == kNumericsVersion) {
+      return table;
+    }
+    const auto error =
+        MakeError(ErrorCode::kInvalidArgument,
+                  "{} is for model hash {} and numerics version {}, but this node has {} and {}",
+                  settings.calibration_file.string(), table.model_hash, table.numerics_version,
+                  model.model_hash(), kNumericsVersion);
+    // A change of the cluster's model must not stop a node whose configuration predates it.
+    if (model.change_id().empty()) return error;
+    spdlog::warn("{}", error.error().message);
+  }
+  if (auto table = FindBuiltInCalibrationTable(model.model_hash())) return *std::move(table);
+  spdlog::warn("{} has no calibration table, so plans are lossless; see `seqsplit calibrate`",
+               model.name());
+  return CalibrationTable{.model_hash = model.model_hash()};
+}
+
+}  // namespace
+
+Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeAssets& assets,
+                                       const wire::NodeState& state) {
+  CoreSettings core;
+  core.default_deadline = settings.deadline;
+  core.retention_period = settings.retention_period;
+  core.joins_cluster = !settings.seed_addresses.empty();
+  core.random_seed = GenerateRandomNumber();
+  core.planner.model = assets.model->config.shape;
+  core.planner.accuracy_floor = settings.accuracy_floor;
+  SEQSPLIT_ASSIGN_OR_RETURN(core.planner.calibration, LoadCalibrationTable(settings, assets));
+
+  MembershipSettings& membership = core.membership;
+  membership.node_id = settings.node_id;
+  membership.machine_id = settings.machine_id;
+  membership.incarnation = GenerateRandomNumber() | 1;
+  membership.stores_records = settings.stores_records;
+  membership.model_hash = core.planner.model.model_hash;
+  membership.url = settings.url;
+  SEQSPLIT_ASSIGN_OR_RETURN(membership.key_fingerprint, ComputeKeyFingerprint(assets.private_key));
+  membership.known_members = {state.members().begin(), state.members().end()};
+  membership.thread_count = settings.thread_count;
+  membership.memory_budget_bytes = settings.memory_budget_bytes;
+  if (membership.memory_budget_bytes == 0) {
+    const int64_t weight_bytes = assets.model->weights.memory.size();
+    membership.memory_budget_bytes =
+        std::max<int64_t>(ReadMemoryLimitBytes() - weight_bytes, 0) / 2;
+  }
+
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const ComputeRates rates,
+      MeasureComputeRates(*assets.model, Planner(core.planner), settings.thread_count));
+  membership.operations_per_second = rates.operations_per_second;
+  membership.memory_bytes_per_second = rates.memory_bytes_per_second;
+  spdlog::info("{} threads prefill at {:.2f} TOP/s and read {:.0f} GB/s; memory budget {} MB",
+               settings.thread_count, rates.operations_per_second / 1e12,
+               rates.memory_bytes_per_second / 1e9, membership.memory_budget_bytes >> 20);
+  return core;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,231 @@
+#include "node/link_prober.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A check is one small probe, which shows whether the rate is still near the estimate. A
+// measurement sends probes of growing size until one lasts long enough to time.
+constexpr milliseconds kCheckInterval(800);
+constexpr size_t kCheckBytes = 128 << 10;
+constexpr size_t kMaxProbeBytes = 8 << 20;
+constexpr milliseconds kMinProbeDuration(60);
+constexpr milliseconds kTargetProbeDuration(100);
+constexpr milliseconds kProbeTimeout(500);
+constexpr milliseconds kSchedulingAllowance(4);
+constexpr std::chrono::seconds kMaxMeasurementInterval(60);
+constexpr size_t kPartnerCount = 3;
+constexpr double kMinSampleBitCount = 8 * 16384;
+// Two rates agree if the lower is at least this share of the higher.
+constexpr double kAgreementRatio = 0.8;
+
+bool AreRatesClose(double first, double second) {
+  return std::min(first, second) >= kAgreementRatio * std::max(first, second);
+}
+
+}  // namespace
+
+LinkProber::LinkProber(const asio::any_io_executor& executor, PeerNetwork& network,
+                       const ClusterView& view, std::function<void(LinkRatesMeasured)> on_rates)
+    : network_(network),
+      view_(view),
+      on_rates_(std::move(on_rates)),
+      send_{true, view.nodes.at(view.self).send_bits_per_second, asio::steady_timer(executor)},
+      receive_{false, view.nodes.at(view.self).receive_bits_per_second,
+               asio::steady_timer(executor)} {
+  network.SubscribeToMessages([this](const NodeId& sender, const wire::PeerMessage& message,
+                                     const SharedBytes&) { HandleMessage(sender, message); });
+  SpawnCoroutine(executor, MonitorDirection(send_));
+  SpawnCoroutine(executor, MonitorDirection(receive_));
+}
+
+void LinkProber::HandleMessage(const NodeId& sender, const wire::PeerMessage& message) {
+  const auto complete_probe = [](Direction& direction, uint64_t probe_id) {
+    if (probe_id != direction.pending_probe_id) return;
+    direction.pending_probe_id = 0;
+    direction.reply_timer.cancel();
+  };
+  if (message.has_probe_request()) {
+    SendProbeData(sender, message.probe_request().probe_id(), message.probe_request().byte_count(),
+                  true);
+  } else if (message.has_acknowledged_probe_id()) {
+    complete_probe(send_, message.acknowledged_probe_id());
+  } else if (message.has_probe_data() && message.probe_data().is_requested()) {
+    complete_probe(receive_, message.probe_data().probe_id());
+  } else if (message.has_probe_data()) {
+    wire::PeerMessage reply;
+    reply.set_acknowledged_probe_id(message.probe_data().probe_id());
+    network_.Send(sender, Channel::kControl, reply);
+  }
+}
+
+asio::awaitable<void> LinkProber::MonitorDirection(Direction& direction) {
+  while (true) {
+    co_await ObserveTraffic(direction);
+    const std::vector<NodeId> partners = SelectPartners(direction);
+    if (partners.empty()) continue;
+    bool is_confirmed = false;
+    if (Clock::now() < direction.next_measurement_time) {
+      is_confirmed = co_await ConfirmEstimate(direction, partners);
+    }
+    if (!is_confirmed) co_await MeasureRate(direction, partners);
+  }
+}
+
+asio::awaitable<void> LinkProber::ObserveTraffic(Direction& direction) {
+  const double start_bit_count = CountBits(direction);
+  const Clock::time_point start_time = Clock::now();
+  // Random intervals keep the nodes from probing each other at the same moments.
+  const bool is_measured = direction.measurement_interval.count() > 0;
+  co_await SleepFor(duration_cast<Clock::duration>(
+      kCheckInterval *
+      std::uniform_real_distribution(is_measured ? 0.75 : 0.1, is_measured ? 1.25 : 0.6)(random_)));
+  const double rate =
+      (CountBits(direction) - start_bit_count) / Seconds(Clock::now() - start_time).count();
+  if (rate > 1.1 * direction.bits_per_second) SetEstimate(direction, rate);
+  if (direction.measurement_interval == kMaxMeasurementInterval &&
+      AreRatesClose(rate, direction.bits_per_second)) {
+    direction.next_measurement_time = Clock::now() + kMaxMeasurementInterval;
+  }
+}
+
+asio::awaitable<bool> LinkProber::ConfirmEstimate(Direction& direction,
+                                                  const std::vector<NodeId>& partners) {
+  bool has_sample = false;
+  for (const NodeId& partner : partners) {
+    const Sample sample = co_await RunProbe(direction, partner, kCheckBytes);
+    if (!view_.IsReachable(partner)) continue;
+    has_sample = true;
+    const Seconds expected(sample.bit_count / direction.bits_per_second);
+    if (1.6 * std::max(sample.elapsed - sample.round_trip_time, sample.elapsed / 2) < expected) {
+      co_return false;
+    }
+    if (sample.elapsed < 1.5 * expected + 2 * sample.round_trip_time + kSchedulingAllowance) {
+      co_return true;
+    }
+  }
+  co_return !has_sample;
+}
+
+asio::awaitable<void> LinkProber::MeasureRate(Direction& direction,
+                                              const std::vector<NodeId>& partners) {
+  double best_rate = 0;
+  for (const NodeId& partner : partners) {
+    for (size_t byte_count = kCheckBytes;;) {
+      const Sample sample = co_await RunProbe(direction, partner, byte_count);
+      if (!view_.IsReachable(partner) || sample.bit_count < kMinSampleBitCount) break;
+      const double rate =
+          sample.bit_count /
+          std::max(sample.elapsed - sample.round_trip_time, 0.75 * sample.elapsed).count();
+      if (sample.elapsed >= kMinProbeDuration || byte_count == kMaxProbeBytes) {
+        best_rate = std::max(best_rate, rate);
+        // A short probe can be slow from one delay spike, so a low result is tried at a larger
+        // size.
+        if (byte_count > kCheckBytes || sample.elapsed >= 2 * kMinProbeDuration) break;
+      }
+      byte_count = std::min<size_t>(
+          std::max(rate / 8 * Seconds(kTargetProbeDuration).count(), 1.5 * byte_count),
+          kMaxProbeBytes);
+    }
+    if (direction.measurement_interval.count() > 0 &&
+        AreRatesClose(best_rate, direction.bits_per_second)) {
+      break;
+    }
+  }
+  if (best_rate == 0) co_return;
+  const bool is_stable = AreRatesClose(best_rate, direction.bits_per_second);
+  direction.measurement_interval = std::clamp<Clock::duration>(
+      is_stable ? 4 * direction.measurement_interval : Clock::duration(0), kCheckInterval,
+      kMaxMeasurementInterval);
+  direction.next_measurement_time = Clock::now() + direction.measurement_interval;
+  // Interference only ever lowers a sample, so a slightly lower one moves the estimate less.
+  SetEstimate(direction, is_stable && best_rate < direction.bits_per_second
+                             ? (best_rate + 2 * direction.bits_per_second) / 3
+                             : best_rate);
+}
+
+asio::awaitable<LinkProber::Sample> LinkProber::RunProbe(Direction& direction,
+                                                         const NodeId& partner, size_t byte_count) {
+  Sample sample;
+  if (!view_.IsReachable(partner)) co_return sample;
+  sample.round_trip_time = view_.nodes.at(partner).round_trip_time;
+  direction.pending_probe_id = ++last_probe_id_;
+  if (direction.is_sending) {
+    SendProbeData(partner, direction.pending_probe_id, byte_count, false);
+  } else {
+    wire::PeerMessage message;
+    message.mutable_probe_request()->set_probe_id(direction.pending_probe_id);
+    message.mutable_probe_request()->set_byte_count(byte_count);
+    network_.Send(partner, Channel::kControl, message);
+  }
+  const double start_bit_count = CountBits(direction);
+  const Clock::time_point start_time = Clock::now();
+  co_await WaitOnTimer(direction.reply_timer, kProbeTimeout);
+  sample.elapsed = Clock::now() - start_time;
+  sample.bit_count = CountBits(direction) - start_bit_count;
+  if (direction.pending_probe_id == 0) {
+    sample.bit_count = std::max(sample.bit_count, 8.0 * byte_count);
+  } else {
+    network_.GetTransport().AbortProbes(partner);
+  }
+  spdlog::trace("probe {} {}: {} bytes, {:.0f} in all, {:.1f} ms",
+                direction.is_sending ? "to" : "from", partner, byte_count, sample.bit_count / 8,
+                1000 * sample.elapsed.count());
+  co_return sample;
+}
+
+void LinkProber::SendProbeData(const NodeId& peer, uint64_t probe_id, size_t byte_count,
+                               bool is_requested) {
+  // One shared block in several frames spares both ends large allocations. The last has the ID.
+  static const SharedBytes block = ShareBytes(std::string(kCheckBytes / 2, '\0'));
+  for (size_t offset = block->size(); offset < std::min(byte_count, kMaxProbeBytes);
+       offset += block->size()) {
+    network_.Send(peer, Channel::kProbe, {}, block);
+  }
+  wire::PeerMessage message;
+  message.mutable_probe_data()->set_probe_id(probe_id);
+  message.mutable_probe_data()->set_is_requested(is_requested);
+  network_.Send(peer, Channel::kProbe, message, block);
+}
+
+std::vector<NodeId> LinkProber::SelectPartners(const Direction& direction) {
+  std::vector<std::pair<double, NodeId>> candidates;
+  for (const auto& [node, view] : view_.nodes) {
+    if (node == view_.self || !view.is_reachable) continue;
+    // The noise spreads the probes over peers whose rates are about equal.
+    const double rate =
+        direction.is_sending ? view.receive_bits_per_second : view.send_bits_per_second;
+    candidates.emplace_back(rate * std::uniform_real_distribution(kAgreementRatio, 1.0)(random_),
+                            node);
+  }
+  std::ranges::sort(candidates, std::greater());
+  candidates.resize(std::min(candidates.size(), kPartnerCount));
+  std::vector<NodeId> partners;
+  partners.reserve(candidates.size());
+  for (auto& [rate, node] : candidates) partners.push_back(std::move(node));
+  return partners;
+}
+
+double LinkProber::CountBits(const Direction& direction) {
+  Transport& transport = network_.GetTransport();
+  return 8.0 *
+         (direction.is_sending ? transport.CountDeliveredBytes() : transport.CountReceivedBytes());
+}
+
+void LinkProber::SetEstimate(Direction& direction, double bits_per_second) {
+  const bool is_large_change = std::max(bits_per_second / direction.bits_per_second,
+                                        direction.bits_per_second / bits_per_second) > 3;
+  spdlog::log(is_large_change ? spdlog::level::info : spdlog::level::debug,
+              "this node's link {} {:.0f} Mbit/s", direction.is_sending ? "sends" : "receives",
+              bits_per_second / 1e6);
+  direction.bits_per_second = bits_per_second;
+  network_.GetTransport().SetLinkRates(send_.bits_per_second, receive_.bits_per_second);
+  on_rates_({send_.bits_per_second, receive_.bits_per_second});
+}
+
+}  // namespace seqsplit

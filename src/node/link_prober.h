@@ -1,0 +1,64 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <random>
+#include <vector>
+
+#include "cluster/membership.h"
+#include "net/coroutine.h"
+#include "node/peer_network.h"
+
+namespace seqsplit {
+
+// Measures the send and receive rates of this node's own link; journal/link-measurement.md gives
+// the reasons. A transfer is limited by the slower end, so a rate is the maximum over several of
+// the fastest peers. It counts all of this node's traffic during a probe, so it holds under load.
+// Used on the event loop's thread only.
+class LinkProber {
+ public:
+  // `network` and `view` must outlive the prober. `on_rates` runs whenever an estimate changes.
+  LinkProber(const asio::any_io_executor& executor, PeerNetwork& network, const ClusterView& view,
+             std::function<void(LinkRatesMeasured)> on_rates);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Seconds = std::chrono::duration<double>;
+
+  // The state of one direction of the link.
+  struct Direction {
+    bool is_sending = false;
+    double bits_per_second = 0;
+    asio::steady_timer reply_timer;
+    uint64_t pending_probe_id = 0;  // 0 once the reply has arrived.
+    Clock::time_point next_measurement_time;
+    Clock::duration measurement_interval{0};
+  };
+
+  struct Sample {
+    double bit_count = 0;
+    Seconds elapsed{0};
+    Seconds round_trip_time{0};
+  };
+
+  void HandleMessage(const NodeId& sender, const wire::PeerMessage& message);
+  asio::awaitable<void> MonitorDirection(Direction& direction);
+  asio::awaitable<void> ObserveTraffic(Direction& direction);
+  asio::awaitable<bool> ConfirmEstimate(Direction& direction, const std::vector<NodeId>& partners);
+  asio::awaitable<void> MeasureRate(Direction& direction, const std::vector<NodeId>& partners);
+  asio::awaitable<Sample> RunProbe(Direction& direction, const NodeId& partner, size_t byte_count);
+  void SendProbeData(const NodeId& peer, uint64_t probe_id, size_t byte_count, bool is_requested);
+  std::vector<NodeId> SelectPartners(const Direction& direction);
+  double CountBits(const Direction& direction);
+  void SetEstimate(Direction& direction, double bits_per_second);
+
+  PeerNetwork& network_;
+  const ClusterView& view_;
+  const std::function<void(LinkRatesMeasured)> on_rates_;
+  Direction send_;
+  Direction receive_;
+  uint64_t last_probe_id_ = 0;
+  std::minstd_rand random_{std::random_device()()};
+};
+
+}  // namespace seqsplit

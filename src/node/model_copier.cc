@@ -1,0 +1,195 @@
+#include "node/model_copier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+
+#include "base/crypto.h"
+#include "model/progress_bar.h"
+#include "node/model_server.h"
+#include "node/state_file.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kOfferPeriod(250);
+constexpr std::chrono::seconds kBlockTimeout(10);
+constexpr std::chrono::seconds kWarningInterval(30);
+constexpr uint64_t kWindowBytes = 8 * kModelBlockBytes;
+
+fs::path GetModelsDirectory(const NodeSettings& settings) {
+  return settings.data_directory / "models";
+}
+
+bool IsPlainFileName(const std::string& name) {
+  return !name.empty() && name != "." && name != ".." && !name.contains('/') &&
+         !name.contains('\0');
+}
+
+// Adds the file to `hash`, and returns its size; 0 if it does not exist.
+uint64_t HashFile(const fs::path& path, Sha256& hash) {
+  std::ifstream input(path, std::ios::binary);
+  std::string block(kModelBlockBytes, '\0');
+  uint64_t byte_count = 0;
+  while (const size_t block_size = input.read(block.data(), block.size()).gcount()) {
+    hash.Update({block.data(), block_size});
+    byte_count += block_size;
+  }
+  return byte_count;
+}
+
+// Appends the bytes from `offset` to `path` and to `hash`. Fails with kUnavailable if `peer` does.
+Status AppendBlocks(PeerClient& client, const NodeId& peer, const wire::ModelFileDescription& file,
+                    const fs::path& path, uint64_t offset, Sha256& hash,
+                    const std::stop_token& stop) {
+  std::ofstream output(path, std::ios::binary | std::ios::app);
+  wire::PeerMessage request;
+  request.mutable_model_block_request()->set_sha256(file.sha256());
+  ProgressBar progress_bar(file.name(), file.byte_count());
+  auto deadline = steady_clock::now() + kBlockTimeout;
+  for (uint64_t requested = offset; offset < file.byte_count() && output;) {
+    for (; requested < std::min(file.byte_count(), offset + kWindowBytes);
+         requested += kModelBlockBytes) {
+      request.mutable_model_block_request()->set_offset(requested);
+      client.SendRequest(peer, request);
+    }
+    const std::optional<PeerClient::Reply> reply = client.WaitForReply(deadline, stop);
+    if (!reply) return MakeError(ErrorCode::kUnavailable, "node {} stopped sending", peer);
+    const wire::ModelBlock& block = reply->message.model_block();
+    if (reply->sender != peer || block.sha256() != file.sha256() || block.offset() != offset)
+      continue;
+    if (!reply->attachment) {
+      return MakeError(ErrorCode::kUnavailable, "node {} cannot read {}", peer, file.name());
+    }
+    output << *reply->attachment;
+    hash.Update(*reply->attachment);
+    offset += reply->attachment->size();
+    deadline = steady_clock::now() + kBlockTimeout;
+    progress_bar.Update(offset);
+  }
+  if (output.flush()) return {};
+  return MakeError(ErrorCode::kIoFailure, "cannot write {}: {}", path.string(),
+                   std::generic_category().message(errno));
+}
+
+// A partial file has its final name: it is used only after a check of its hash.
+Status CopyFile(PeerClient& client, const NodeId& peer, const wire::ModelFileDescription& file,
+                const fs::path& path, const std::stop_token& stop) {
+  // The second attempt starts from an empty file, in case the bytes on this disk were at fault.
+  for (bool is_from_empty_file = false; !is_from_empty_file;) {
+    Sha256 hash;
+    const uint64_t offset = HashFile(path, hash);
+    is_from_empty_file = offset == 0;
+    if (offset < file.byte_count() || is_from_empty_file) {
+      spdlog::info("copying {} from node {}, from byte {} of {}", file.name(), peer, offset,
+                   file.byte_count());
+      SEQSPLIT_RETURN_IF_ERROR(AppendBlocks(client, peer, file, path, offset, hash, stop));
+    }
+    if (EncodeHex(hash.Finish()) == file.sha256()) return {};
+    spdlog::warn("{} does not have the SHA-256 hash {} and is deleted", path.string(),
+                 file.sha256());
+    std::error_code error;
+    if (!fs::remove(path, error)) {
+      return MakeError(ErrorCode::kIoFailure, "cannot delete {}: {}", path.string(),
+                       error.message());
+    }
+  }
+  return MakeError(ErrorCode::kDataCorrupt, "node {} sent a corrupt {}", peer, file.name());
+}
+
+// The running model is in memory, so its copy can go once the next one is complete.
+void DeleteOtherModelCopies(const NodeSettings& settings, const std::string& model_hash) {
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(GetModelsDirectory(settings), ignored)) {
+    if (entry.path().filename() != model_hash) fs::remove_all(entry.path(), ignored);
+  }
+}
+
+Status CheckModelHash(const NodeSettings& settings, const LocatedModel& model) {
+  LoadOptions options = BuildLoadOptions(settings, model.identity.weight_bit_count());
+  options.allows_download = false;
+  SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape, ReadModelShape(model.location, options));
+  if (shape.model_hash == model.identity.model_hash()) return {};
+  return MakeError(ErrorCode::kDataCorrupt, "{} has the model hash {}, but {} was expected",
+                   model.location, shape.model_hash, model.identity.model_hash());
+}
+
+Result<LocatedModel> CopyOfferedModel(PeerClient& client, const NodeSettings& settings,
+                                      const NodeId& peer, const wire::ModelOffer& offer,
+                                      const std::stop_token& stop) {
+  LocatedModel model{offer.identity(), offer.identity().name()};
+  if (CheckModelHash(settings, model)) return model;
+  if (!IsPlainFileName(offer.identity().model_hash()) ||
+      !std::ranges::all_of(offer.files(), IsPlainFileName, &wire::ModelFileDescription::name)) {
+    return MakeError(ErrorCode::kDataCorrupt, "node {} offers an invalid file name", peer);
+  }
+  const fs::path directory = GetModelsDirectory(settings) / offer.identity().model_hash();
+  SEQSPLIT_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  for (const wire::ModelFileDescription& file : offer.files()) {
+    SEQSPLIT_RETURN_IF_ERROR(CopyFile(client, peer, file, directory / file.name(), stop));
+  }
+  const bool is_gguf = offer.files_size() > 0 && offer.files(0).name().ends_with(".gguf");
+  model.location = is_gguf ? directory / offer.files(0).name() : directory;
+  SEQSPLIT_RETURN_IF_ERROR(CheckModelHash(settings, model));
+  DeleteOtherModelCopies(settings, model.identity.model_hash());
+  return model;
+}
+
+}  // namespace
+
+LoadOptions BuildLoadOptions(const NodeSettings& settings, int weight_bit_count) {
+  return {.weight_bit_count = weight_bit_count,
+          .thread_count = settings.thread_count,
+          .cache_directory = settings.cache_directory};
+}
+
+std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std::stop_token& stop) {
+  wire::PeerMessage request;
+  request.set_model_offer_request(true);
+  std::vector<PeerClient::Reply> replies = client.QueryPeers(request, kOfferPeriod, stop);
+  std::erase_if(replies, [](const auto& reply) { return !reply.message.has_model_offer(); });
+  std::ranges::sort(replies, std::greater(), [](const auto& reply) {
+    return reply.message.model_offer().send_bits_per_second();
+  });
+  return replies;
+}
+
+Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& settings,
+                                        const std::string& change_id, const std::stop_token& stop) {
+  std::map<NodeId, int> failure_counts;
+  auto warning_time = steady_clock::now();
+  while (!stop.stop_requested()) {
+    std::vector<PeerClient::Reply> replies = CollectModelOffers(client, stop);
+    SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
+    std::erase_if(replies, [&](const auto& reply) {
+      const wire::ModelOffer& offer = reply.message.model_offer();
+      return !offer.is_confirmed() ||
+             (!change_id.empty() && offer.identity().change_id() != change_id);
+    });
+    if (replies.empty()) {
+      if (steady_clock::now() - warning_time > kWarningInterval) {
+        warning_time = steady_clock::now();
+        spdlog::warn("waiting for a peer that offers the cluster's model");
+      }
+      continue;
+    }
+    const PeerClient::Reply& source = *std::ranges::min_element(
+        replies, {}, [&](const auto& reply) { return failure_counts[reply.sender]; });
+    Result<LocatedModel> model =
+        CopyOfferedModel(client, settings, source.sender, source.message.model_offer(), stop);
+    if (model || model.error().code == ErrorCode::kIoFailure) return model;
+    spdlog::warn("the model copy is retried: {}", model.error().message);
+    // A source that sends corrupt files must not keep the network busy.
+    const auto delay = std::chrono::seconds(std::min(failure_counts[source.sender]++, 60));
+    for (const auto end = steady_clock::now() + delay; client.WaitForReply(end, stop);) {
+    }
+  }
+  return MakeError(ErrorCode::kCancelled, "the model copy was stopped");
+}
+
+}  // namespace seqsplit

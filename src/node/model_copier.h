@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <stop_token>
+#include <string>
+
+#include "base/error.h"
+#include "model/model.h"
+#include "node/node_settings.h"
+#include "node/peer_client.h"
+
+namespace seqsplit {
+
+struct LocatedModel {
+  wire::ModelIdentity identity;
+  std::string location;  // The argument of LoadModel.
+};
+
+LoadOptions BuildLoadOptions(const NodeSettings& settings, int weight_bit_count);
+
+// Returns the offers that the connected peers make within a short time, fastest sender first.
+std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std::stop_token& stop);
+
+// Blocks until this node has the files of a model that a peer offers: any model if `change_id` is
+// empty, and else that of this ModelChange. Files that are already on this machine are used. The
+// others are copied into the data directory and checked against their hashes, and an interrupted
+// copy is continued. Fails with kCancelled, with kUnauthenticated if the peers reject this node, or
+// with kIoFailure if the files cannot be written.
+Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& settings,
+                                        const std::string& change_id, const std::stop_token& stop);
+
+}  // namespace seqsplit

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+#include <functional>
+#include <vector>
+
+#include "model/model.h"
+#include "node/peer_network.h"
+
+namespace seqsplit {
+
+inline constexpr size_t kModelBlockBytes = 512 << 10;
+
+// Offers this node's model to its peers and sends them its files, on the background channel. Used
+// on the event loop's thread only; files are read on a thread of its own.
+class ModelServer {
+ public:
+  // `describe_model` returns the offer without its files.
+  ModelServer(boost::asio::io_context& event_loop, PeerNetwork& network,
+              std::vector<ModelFile> files, std::function<wire::ModelOffer()> describe_model);
+  ~ModelServer() { reader_.stop(); }
+
+ private:
+  void SendOffer(const NodeId& peer);
+  void SendBlock(const NodeId& peer, const wire::ModelBlock& block);
+
+  boost::asio::io_context& event_loop_;
+  PeerNetwork& network_;
+  const std::vector<ModelFile> files_;
+  const std::function<wire::ModelOffer()> describe_model_;
+  int pending_read_count_ = 0;
+  boost::asio::thread_pool reader_{1};
+};
+
+}  // namespace seqsplit

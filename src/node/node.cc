@@ -1,0 +1,205 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "node/administration.h"
+#include "node/core_driver.h"
+#include "node/core_settings.h"
+#include "node/host_resources.h"
+#include "node/https_certificate.h"
+#include "node/link_prober.h"
+#include "node/model_server.h"
+#include "node/model_updater.h"
+#include "node/node_metrics.h"
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::steady_clock;
+
+constexpr milliseconds kHousekeepingInterval(200);
+constexpr milliseconds kCpuMeasurementInterval(700);
+constexpr std::chrono::hours kCertificateCheckInterval(24);
+// The minimum lets the peers learn of the drain, and lets work that they already assigned arrive.
+constexpr milliseconds kMinDrainTime(300);
+constexpr std::chrono::seconds kMaxDrainTime(30);
+
+class RunningNode final : public Node {
+ public:
+  explicit RunningNode(NodeSettings settings) : settings_(std::move(settings)) {}
+
+  Status Initialize() {
+    SEQSPLIT_ASSIGN_OR_RETURN(state_file_,
+                              StateFile::Open(settings_.data_directory, settings_.node_id));
+    SEQSPLIT_ASSIGN_OR_RETURN(assets_, PrepareNodeAssets(settings_, *state_file_));
+    const wire::NodeState state = state_file_->GetState();
+    SEQSPLIT_ASSIGN_OR_RETURN(CoreSettings core_settings,
+                              BuildCoreSettings(settings_, assets_, state));
+    SEQSPLIT_ASSIGN_OR_RETURN(std::unique_ptr<RecordStore> store,
+                              settings_.stores_records ? RecordStore::Open(settings_.data_directory)
+                                                       : RecordStore::OpenInMemory());
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        network_, PeerNetwork::Start(event_loop_, settings_, assets_.private_key, state));
+    core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
+    spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
+                 settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
+    driver_ = std::make_unique<CoreDriver>(
+        CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
+                                 [this] { return DescribeShell(); }},
+        std::move(core_settings), std::move(store));
+    prober_ = std::make_unique<LinkProber>(
+        event_loop_.get_executor(), *network_, driver_->GetView(),
+        [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
+    ServeCertificates(*network_, settings_.data_directory);
+    StartModelServices();
+    return {};
+  }
+
+  Result<NodeExit> Run() override {
+    asio::signal_set signals(event_loop_, SIGINT, SIGTERM);
+    SpawnCoroutine(event_loop_.get_executor(), HandleSignals(signals));
+    StartPeriodicTask(kTickInterval, [this] { driver_->ApplyInput(Tick{}); });
+    StartPeriodicTask(kHousekeepingInterval, [this] {
+      ApplyRegistry();
+      metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
+    });
+    CpuShareMeter cpu_meter(settings_.thread_count);
+    StartPeriodicTask(kCpuMeasurementInterval, [&] {
+      driver_->ApplyInput(MembershipInput(CpuShareMeasured{cpu_meter.MeasureShare()}));
+    });
+    StartPeriodicTask(kCertificateCheckInterval, [this] {
+      if (IsCertificateDue(settings_)) StartDrain(NodeExit::kRestartNeeded);
+    });
+    driver_->ApplyInput(Tick{});
+    event_loop_.run();
+    driver_->GetCallTable().Shutdown();
+    return outcome_.value_or(NodeExit::kStopped);
+  }
+
+  ClusterService& GetService() override { return driver_->GetCallTable(); }
+  const Model& GetModel() const override { return *assets_.model; }
+  std::string GetModelName() const override { return assets_.located_model.identity.name(); }
+  wire::NodeState GetState() const override { return state_file_->GetState(); }
+  std::shared_ptr<prometheus::Registry> GetMetricsRegistry() const override {
+    return metrics_.GetRegistry();
+  }
+
+ private:
+  void StartModelServices() {
+    client_ = std::make_unique<PeerClient>(event_loop_, *network_);
+    model_updater_ = std::make_unique<ModelUpdater>(
+        *client_, settings_, *state_file_, assets_.located_model, assets_.is_model_confirmed,
+        [this](Status status) {
+          asio::post(event_loop_, [this, status = std::move(status)] {
+            if (status) return StartDrain(NodeExit::kRestartNeeded);
+            outcome_ = std::unexpected(status.error());
+            event_loop_.stop();
+          });
+        });
+    model_server_ =
+        std::make_unique<ModelServer>(event_loop_, *network_, assets_.model->files, [this] {
+          wire::ModelOffer offer = model_updater_->DescribeModel();
+          offer.set_send_bits_per_second(
+              driver_->GetView().nodes.at(settings_.node_id).send_bits_per_second);
+          return offer;
+        });
+  }
+
+  static asio::awaitable<void> RepeatTask(steady_clock::duration interval,
+                                          std::function<void()> task) {
+    asio::steady_timer timer(co_await asio::this_coro::executor);
+    while (true) {
+      co_await WaitOnTimer(timer, interval);
+      task();
+    }
+  }
+
+  void StartPeriodicTask(steady_clock::duration interval, std::function<void()> task) {
+    SpawnCoroutine(event_loop_.get_executor(), RepeatTask(interval, std::move(task)));
+  }
+
+  asio::awaitable<void> HandleSignals(asio::signal_set& signals) {
+    const int signal_number = co_await signals.async_wait(asio::use_awaitable);
+    if (signal_number == SIGTERM) {
+      StartDrain(NodeExit::kStopped);
+      co_await signals.async_wait(asio::use_awaitable);
+    }
+    outcome_ = NodeExit::kStopped;
+    event_loop_.stop();
+  }
+
+  // Stops the event loop once this node's sessions have moved and its streams have ended.
+  void StartDrain(NodeExit exit) {
+    const bool is_draining = outcome_.has_value();
+    if (!is_draining || exit == NodeExit::kStopped) outcome_ = exit;
+    if (is_draining) return;
+    spdlog::info("draining before a {}", exit == NodeExit::kStopped ? "stop" : "restart");
+    ApplyRegistry();
+    StartPeriodicTask(kTickInterval, [this, start_time = steady_clock::now()] {
+      const auto elapsed = steady_clock::now() - start_time;
+      if (elapsed > (driver_->GetCore().IsIdle() ? kMinDrainTime : kMaxDrainTime)) {
+        event_loop_.stop();
+      }
+    });
+  }
+
+  std::string DescribeShell() {
+    ApplyModelChange();
+    const nlohmann::json fields = {{"model", GetModelName()},
+                                   {"model_change", model_updater_->DescribeChange()}};
+    return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+
+  std::string ReadRegistryValue(const std::string& key) const {
+    const auto entries = driver_->GetCore().ListRegistryEntries(key);
+    return !entries.empty() && entries.front().first == key ? entries.front().second : "";
+  }
+
+  void ApplyRegistry() {
+    driver_->SynchronizeMembers();
+    const bool is_draining =
+        outcome_.has_value() ||
+        IsDrainRequested(ReadRegistryValue(std::string(kDrainKeyPrefix) + settings_.node_id));
+    if (std::exchange(is_draining_, is_draining) != is_draining) {
+      driver_->ApplyInput(MembershipInput(DrainRequested{is_draining}));
+    }
+    ApplyModelChange();
+  }
+
+  void ApplyModelChange() {
+    wire::ModelChange change;
+    if (change.ParseFromString(ReadRegistryValue(std::string(kModelChangeKey)))) {
+      model_updater_->RequestChange(change);
+    }
+  }
+
+  const NodeSettings settings_;
+  std::unique_ptr<StateFile> state_file_;
+  NodeAssets assets_;
+  NodeMetrics metrics_;
+  asio::io_context event_loop_{1};
+  std::unique_ptr<PeerNetwork> network_;
+  std::unique_ptr<CoreDriver> driver_;
+  std::unique_ptr<LinkProber> prober_;
+  std::unique_ptr<PeerClient> client_;
+  std::unique_ptr<ModelUpdater> model_updater_;
+  std::unique_ptr<ModelServer> model_server_;
+  bool is_draining_ = false;
+  std::optional<Result<NodeExit>> outcome_;  // Set once the node is on its way to exit.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Create(NodeSettings settings) {
+  auto node = std::make_unique<RunningNode>(std::move(settings));
+  SEQSPLIT_RETURN_IF_ERROR(node->Initialize());
+  return node;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/error.h"
+#include "cluster/cluster_service.h"
+#include "model/model.h"
+#include "node/node_settings.h"
+#include "node/node_state.pb.h"
+
+namespace prometheus {
+class Registry;
+}  // namespace prometheus
+
+namespace seqsplit {
+
+enum class NodeExit : uint8_t {
+  kStopped,
+  kRestartNeeded,  // To load another model or to renew the HTTPS certificate.
+};
+
+// One member of a cluster: its core, with the network, the store and the executor around it.
+// Thread-safe, except for Run.
+class Node {
+ public:
+  // Blocks while it gets the model and the HTTPS certificate and measures this machine.
+  static Result<std::unique_ptr<Node>> Create(NodeSettings settings);
+  virtual ~Node() = default;
+
+  // Serves on the calling thread, and releases every call's handler before it returns. SIGTERM
+  // drains the node first; SIGINT or a second SIGTERM does not. Fails with kConflict if the cluster
+  // runs another model. It is called once.
+  virtual Result<NodeExit> Run() = 0;
+
+  virtual ClusterService& GetService() = 0;
+  virtual const Model& GetModel() const = 0;
+  virtual std::string GetModelName() const = 0;
+  virtual wire::NodeState GetState() const = 0;
+  virtual std::shared_ptr<prometheus::Registry> GetMetricsRegistry() const = 0;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,81 @@
+#include "node/state_file.h"
+
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include "base/file.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr const char* kFileName = "state";
+
+}  // namespace
+
+Status CreatePrivateDirectory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (!error) std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  if (!error) return {};
+  return MakeError(ErrorCode::kIoFailure, "cannot create the directory {}: {}", directory.string(),
+                   error.message());
+}
+
+Result<DirectoryLock> DirectoryLock::Acquire(const std::filesystem::path& directory) {
+  SEQSPLIT_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  DirectoryLock lock;
+  if (std::FILE* file = std::fopen(directory.c_str(), "re")) lock.directory_ = {file, std::fclose};
+  if (lock.directory_ && flock(fileno(lock.directory_.get()), LOCK_EX | LOCK_NB) == 0) return lock;
+  return MakeError(ErrorCode::kConflict, "another process uses the data directory {}",
+                   directory.string());
+}
+
+Result<wire::NodeState> ReadNodeState(const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = data_directory / kFileName;
+  const Result<std::string> bytes = ReadFile(path);
+  if (!bytes && bytes.error().code != ErrorCode::kNotFound) return std::unexpected(bytes.error());
+  wire::NodeState state;
+  if (bytes && (!state.ParseFromString(*bytes) || state.format_version() == 0)) {
+    spdlog::error("{} is corrupt; its contents are learned again from the peers", path.string());
+    state.Clear();
+  }
+  if (state.format_version() > kFormatVersion) {
+    return MakeError(ErrorCode::kUnsupported, "{} has format version {}, from a later release",
+                     path.string(), state.format_version());
+  }
+  return state;
+}
+
+Result<std::unique_ptr<StateFile>> StateFile::Open(const std::filesystem::path& data_directory,
+                                                   const std::string& node_id) {
+  auto file = std::make_unique<StateFile>();
+  file->path_ = data_directory / kFileName;
+  SEQSPLIT_ASSIGN_OR_RETURN(file->lock_, DirectoryLock::Acquire(data_directory));
+  SEQSPLIT_ASSIGN_OR_RETURN(file->state_, ReadNodeState(data_directory));
+  if (!file->state_.node_id().empty() && file->state_.node_id() != node_id) {
+    return MakeError(ErrorCode::kConflict, "the data directory {} belongs to node {}, not to {}",
+                     data_directory.string(), file->state_.node_id(), node_id);
+  }
+  file->state_.set_format_version(kFormatVersion);
+  file->state_.set_node_id(node_id);
+  return file;
+}
+
+wire::NodeState StateFile::GetState() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+void StateFile::UpdateState(const std::function<void(wire::NodeState&)>& change) {
+  const std::lock_guard lock(mutex_);
+  const wire::NodeState previous = state_;
+  change(state_);
+  if (google::protobuf::util::MessageDifferencer::Equals(previous, state_)) return;
+  if (const Status status = WriteFileAtomically(path_, state_.SerializeAsString()); !status) {
+    spdlog::error("{}", status.error().message);
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/error.h"
+#include "node/node_state.pb.h"
+
+namespace seqsplit {
+
+// Creates `directory` and its parents, and makes it accessible only to its owner.
+Status CreatePrivateDirectory(const std::filesystem::path& directory);
+
+// Gives one process the use of a directory, for the lifetime of this object.
+class DirectoryLock {
+ public:
+  // Calls CreatePrivateDirectory. Fails with kConflict if another process has the lock.
+  static Result<DirectoryLock> Acquire(const std::filesystem::path& directory);
+
+ private:
+  std::shared_ptr<std::FILE> directory_;
+};
+
+// Returns the stored state, or an empty one if there is none or it is corrupt. Fails with
+// kUnsupported if a later release wrote it.
+Result<wire::NodeState> ReadNodeState(const std::filesystem::path& data_directory);
+
+// What a node remembers apart from its records. It holds the data directory's lock. Thread-safe.
+class StateFile {
+ public:
+  // Fails as Acquire and ReadNodeState do, or with kConflict if the state is another node's.
+  static Result<std::unique_ptr<StateFile>> Open(const std::filesystem::path& data_directory,
+                                                 const std::string& node_id);
+
+  wire::NodeState GetState() const;
+
+  // Applies `change` and syncs the file. A failed write is logged, and the change stays in memory.
+  void UpdateState(const std::function<void(wire::NodeState&)>& change);
+
+ private:
+  std::filesystem::path path_;
+  DirectoryLock lock_;
+  mutable std::mutex mutex_;
+  wire::NodeState state_;
+};
+
+}  // namespace seqsplit

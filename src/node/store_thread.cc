@@ -1,0 +1,33 @@
+#include "node/store_thread.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace seqsplit {
+
+StoreThread::StoreThread(std::unique_ptr<RecordStore> store, EventCallback on_events)
+    : store_(std::move(store)),
+      on_events_(std::move(on_events)),
+      thread_([this](const std::stop_token& stop) { RunBatches(stop); }) {}
+
+void StoreThread::Submit(std::vector<StoreCommand> commands) {
+  if (commands.empty()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(commands, std::back_inserter(queue_));
+  }
+  has_commands_.notify_one();
+}
+
+void StoreThread::RunBatches(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (has_commands_.wait(lock, stop, [&] { return !queue_.empty(); })) {
+    const std::vector<StoreCommand> batch = std::exchange(queue_, {});
+    lock.unlock();
+    on_events_(store_->ExecuteBatch(batch));
+    lock.lock();
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/error.h"
+#include "cluster/planner.h"
+#include "model/model.h"
+
+namespace seqsplit {
+
+struct ComputeRates {
+  double operations_per_second = 0;  // In the unit of Planner::CountOperations.
+  double memory_bytes_per_second = 0;
+};
+
+// Times a short prefill, which also pages the weights in, and a memory scan. Blocks meanwhile.
+Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& planner,
+                                         int thread_count);
+
+}  // namespace seqsplit

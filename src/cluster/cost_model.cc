@@ -17,7 +17,7 @@ constexpr double kConversionOperationsPerValue = 300;  // Encoding or decoding a
 constexpr double kWeightReadTokenCount = 24;
 
 // A row in the engine's cache, relative to a row in a kRows chunk.
-constexpr double kCacheRowSizeFactor = 1.1;
+constexpr double kCacheRowSizeFactor = 1.15;
 
 double CountLayerWeights(const ModelShape& shape) {
   const double attention_width =
@@ -154,10 +154,14 @@ double CostModel::EstimateMemoryBytes(const TaskExtent& task, int answer_token_c
   const double own_token_count = task.range.GetLength() + answer_token_count;
   const double cache_row_count =
       own_token_count + CountInputRows(task, total_, GetLayerCount()) / GetLayerCount();
+  // A task that does not generate keeps only its current layer in the cache.
+  const bool generates = answer_token_count > 0;
+  const double cache_bytes = cache_row_count * GetRowBytesPerToken() * kCacheRowSizeFactor /
+                             (generates ? 1 : GetLayerCount());
+  // Any task can be asked for its rows, by a later task of its slice or by the standby.
   const double output_bytes_per_token =
-      answer_token_count > 0 ? GetRowBytesPerToken() : GetSummaryBytesPerToken();
-  return cache_row_count * GetRowBytesPerToken() * kCacheRowSizeFactor + EstimateInputBytes(task) +
-         own_token_count * output_bytes_per_token +
+      GetRowBytesPerToken() + (generates ? 0 : GetSummaryBytesPerToken());
+  return cache_bytes + EstimateInputBytes(task) + own_token_count * output_bytes_per_token +
          task.range.GetLength() * activation_bytes_per_token_;
 }
 

@@ -180,6 +180,9 @@ Placement PlacementGraph::BuildPlacement(int answer_token_count) const {
         .predicted_finish_time = ConvertToDuration(task.finish_seconds),
         .predicted_compute_time = ConvertToDuration(cost_model_->CountOperations(task.extent) /
                                                     node.operations_per_second),
+        .predicted_send_time = ConvertToDuration(
+            link_loads_[task_rounds_[task_index] * nodes_.size() + task.node_index].sent_bytes /
+            node.send_bytes_per_second),
         .memory_bytes = static_cast<int64_t>(
             cost_model_->EstimateMemoryBytes(task.extent, generates ? answer_token_count : 0))});
     for (const int span_index : task_inputs_[task_index]) {

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 namespace seqsplit {
 namespace {
 
-// The finish time is bisected on a logarithmic scale, to 0.1%.
-constexpr double kMinFinishSeconds = 1e-4;
-constexpr double kMaxFinishSeconds = 1e6;
-constexpr int kBisectionStepCount = 15;
+// The finish time is bisected to this share of the time that the tasks run.
+constexpr double kFinishTimeTolerance = 0.005;
 
 // Each further task is a further node that can be late.
 constexpr double kRelativePenaltyPerTask = 0.005;
@@ -58,16 +57,25 @@ class Balancer {
       reversed_layout_.push_back(*task);
       end = task->extent.range.begin;
       if (end > extent->range.begin) continue;
-      if (++extent == workload_.extents.rend()) return true;
+      if (++extent == workload_.extents.rend()) {
+        feasible_layout_.assign(reversed_layout_.rbegin(), reversed_layout_.rend());
+        return true;
+      }
       end = extent->range.end;
     }
     return false;
   }
 
+  double GetLastStartSeconds() const { return start_seconds_.back(); }
+
+  double GetFinishSeconds() const {
+    return std::ranges::max(feasible_layout_, {}, &LayoutTask::finish_seconds).finish_seconds;
+  }
+
   // Returns the layout of the latest successful AssignTokens, unless a shared slice turns out too
   // long for a node's memory.
   std::optional<Layout> BuildLayout() const {
-    Layout layout(reversed_layout_.rbegin(), reversed_layout_.rend());
+    Layout layout = feasible_layout_;
     for (size_t index = 1; index < layout.size(); ++index) {
       LayoutTask& task = layout[index];
       task.finish_seconds = std::max(task.finish_seconds, layout[index - 1].finish_seconds);
@@ -169,6 +177,7 @@ class Balancer {
   // The number of earlier tasks in the same slice, for the last task first.
   std::vector<int> indices_in_slice_;
   Layout reversed_layout_;
+  Layout feasible_layout_;
 };
 
 }  // namespace
@@ -182,13 +191,16 @@ int Workload::CountTokens() const {
 std::optional<Layout> BalanceWorkload(const Workload& workload, std::span<const NodeCapacity> nodes,
                                       std::span<const int> order) {
   Balancer balancer(workload, nodes, order);
-  double infeasible_seconds = kMinFinishSeconds;
-  double feasible_seconds = kMaxFinishSeconds;
-  for (int step = 0; step < (order.size() > 1 ? kBisectionStepCount : 0); ++step) {
+  if (!balancer.AssignTokens(std::numeric_limits<double>::max())) return std::nullopt;
+  // Durations are from the start of the last task, and are bisected on a logarithmic scale.
+  const double start_seconds = balancer.GetLastStartSeconds();
+  double feasible_seconds = balancer.GetFinishSeconds() - start_seconds;
+  double infeasible_seconds = feasible_seconds / std::pow(order.size(), 3);
+  while (feasible_seconds > (1 + kFinishTimeTolerance) * infeasible_seconds) {
     const double seconds = std::sqrt(infeasible_seconds * feasible_seconds);
-    (balancer.AssignTokens(seconds) ? feasible_seconds : infeasible_seconds) = seconds;
+    (balancer.AssignTokens(start_seconds + seconds) ? feasible_seconds : infeasible_seconds) =
+        seconds;
   }
-  if (!balancer.AssignTokens(feasible_seconds)) return std::nullopt;
   return balancer.BuildLayout();
 }
 

@@ -28,8 +28,10 @@ class SimulatedCluster {
   void StartTasks(const Placement& placement) {
     for (const PlacedTask& task : placement.tasks) {
       const bool generates = &task == &placement.tasks.back();
-      tasks_.push_back({.node = &view_.nodes.at(task.node),
-                        .prefill_time = task.predicted_finish_time,
+      NodeView& node = view_.nodes.at(task.node);
+      tasks_.push_back({.node = &node,
+                        .prefill_time = std::max(task.predicted_finish_time,
+                                                 node.prefill_backlog + task.predicted_send_time),
                         .token_count = generates ? traffic_.answer_token_count - 1.0 : 0,
                         .memory_bytes = task.memory_bytes});
     }
@@ -163,7 +165,7 @@ double FindMaxRequestsPerHour(const Planner& planner, const ClusterView& view, T
 ClusterView RepeatMachines(const ClusterView& view, int machine_count) {
   std::vector<NodeView> machines;
   for (const auto& [id, node] : view.nodes) {
-    if (node.is_reachable && node.can_compute && !node.is_draining) machines.push_back(node);
+    if (AcceptsTasks(node)) machines.push_back(node);
   }
   ClusterView repeated;
   for (int index = 0; index < machine_count && !machines.empty(); ++index) {

@@ -108,7 +108,7 @@ std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
     NodeCapacity& capacity =
         nodes.emplace_back(DescribeNode(node, decode_model, context_token_count));
     capacity.id = &id;
-    capacity.accepts_tasks = node.can_compute && !node.is_draining && !excluded_nodes.contains(id);
+    capacity.accepts_tasks = AcceptsTasks(node) && !excluded_nodes.contains(id);
   }
   return nodes;
 }

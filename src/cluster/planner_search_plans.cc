@@ -13,6 +13,7 @@
 namespace seqsplit {
 namespace {
 
+constexpr int kMaxUnimprovedTaskCounts = 3;
 constexpr size_t kSimulatedByScoreCount = 8;
 constexpr size_t kSimulatedByTimeCount = 3;
 // The best layout is balanced again with each of these values of Workload::transfer_time_factor.
@@ -41,14 +42,15 @@ struct Candidate {
 class PlanSearch {
  public:
   PlanSearch(const PlannerSettings& settings, const PlannerModels& models,
-             std::span<const NodeCapacity> nodes, const NewRequest& request)
+             std::span<const NodeCapacity> nodes, const NewRequest& request, double limit_seconds)
       : settings_(settings),
         models_(models),
         nodes_(nodes),
         request_(request),
+        limit_seconds_(limit_seconds),
         load_weight_(ComputeLoadWeight(nodes)) {}
 
-  std::optional<Proposal> FindBestProposal(double limit_seconds) {
+  std::optional<Proposal> FindBestProposal() {
     AddFreshStrategies();
     for (const ReusableContext& reusable : request_.reusable) AddReuseStrategies(reusable);
     std::vector<Candidate> candidates;
@@ -57,9 +59,7 @@ class PlanSearch {
 
     KeepPromisingCandidates(candidates);
     for (Candidate& candidate : candidates) Simulate(candidate);
-    const auto get_rank = [&](const Candidate& candidate) {
-      return std::pair(std::max(candidate.GetSeconds(), limit_seconds), candidate.score);
-    };
+    const auto get_rank = [&](const Candidate& candidate) { return GetRank(candidate); };
     Candidate best = *std::ranges::min_element(candidates, {}, get_rank);
     for (const double factor : kTransferTimeFactors) {
       Workload workload = best.strategy->workload;
@@ -184,10 +184,13 @@ class PlanSearch {
                       kTimeSharePerAccuracyPoint * lost_points * candidate.GetSeconds();
   }
 
+  // Tries larger task counts until several in a row bring no improvement.
   void AppendCandidates(const Strategy& strategy, std::vector<Candidate>& candidates) const {
-    const size_t first_candidate = candidates.size();
     const bool is_fresh = strategy.workload.extents.front().range.begin == 0;
+    std::optional<std::pair<double, double>> best_rank;
+    int unimproved_count = 0;
     for (const int task_count : ListTaskCounts(strategy.workload, strategy.nodes)) {
+      if (best_rank && ++unimproved_count > kMaxUnimprovedTaskCounts) return;
       for (auto& order : ListNodeOrders(strategy.workload, strategy.nodes, task_count, {})) {
         std::optional<Layout> layout = BalanceWorkload(strategy.workload, strategy.nodes, order);
         if (!layout) continue;
@@ -195,16 +198,24 @@ class PlanSearch {
         if (is_fresh && layout->size() == 1 && strategy.option != &models_.options.front())
           continue;
         const auto is_duplicate = [&](const Candidate& other) {
-          return std::ranges::equal(other.layout, *layout, {}, &LayoutTask::node_index,
+          return other.strategy == &strategy &&
+                 std::ranges::equal(other.layout, *layout, {}, &LayoutTask::node_index,
                                     &LayoutTask::node_index);
         };
-        if (std::any_of(candidates.begin() + first_candidate, candidates.end(), is_duplicate)) {
-          continue;
-        }
-        UpdateScore(
-            candidates.emplace_back(Candidate{&strategy, std::move(order), *std::move(layout)}));
+        if (std::ranges::any_of(candidates, is_duplicate)) continue;
+        Candidate& candidate =
+            candidates.emplace_back(Candidate{&strategy, std::move(order), *std::move(layout)});
+        UpdateScore(candidate);
+        if (best_rank && GetRank(candidate) >= *best_rank) continue;
+        best_rank = GetRank(candidate);
+        unimproved_count = 0;
       }
     }
+  }
+
+  // Candidates within the time limit rank by score, and the others after them by time.
+  std::pair<double, double> GetRank(const Candidate& candidate) const {
+    return {std::max(candidate.GetSeconds(), limit_seconds_), candidate.score};
   }
 
   // Keeps the best by score, and the fastest of the others in case the deadline is close.
@@ -255,6 +266,7 @@ class PlanSearch {
   const PlannerModels& models_;
   std::span<const NodeCapacity> nodes_;
   const NewRequest& request_;
+  double limit_seconds_;
   double load_weight_;
   std::deque<Strategy> strategies_;  // Candidates point into it.
 };
@@ -264,8 +276,8 @@ class PlanSearch {
 std::optional<Proposal> SearchPlans(const PlannerSettings& settings, const PlannerModels& models,
                                     std::span<const NodeCapacity> nodes, const NewRequest& request,
                                     Duration time_limit) {
-  return PlanSearch(settings, models, nodes, request)
-      .FindBestProposal(ConvertToSeconds(time_limit));
+  return PlanSearch(settings, models, nodes, request, ConvertToSeconds(time_limit))
+      .FindBestProposal();
 }
 
 }  // namespace seqsplit

@@ -86,6 +86,11 @@ ClusterView Scheduler::PredictView(const wire::PlanRequest& request) const {
       }
     }
   }
+  for (auto& [id, node] : view.nodes) {
+    const auto found = send_end_times_.find(id);
+    if (found == send_end_times_.end()) continue;
+    node.prefill_backlog = std::max(node.prefill_backlog, found->second - now);
+  }
   for (const wire::PlacedTask& task : request.replaced_tasks()) {
     if (!view.nodes.contains(task.node())) continue;
     Duration& backlog = view.nodes.at(task.node()).prefill_backlog;
@@ -112,6 +117,15 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
     return std::unexpected(
         Refusal{{ErrorCode::kBusy, "the cluster is busy, and this key has requests in progress"},
                 proposal->placement.tasks.back().predicted_compute_time});
+  }
+
+  for (const PlacedTask& task : proposal->placement.tasks) {
+    if (request.work_class() != wire::WORK_CLASS_DEADLINE ||
+        task.predicted_send_time <= task.predicted_compute_time) {
+      continue;
+    }
+    send_end_times_[task.node] =
+        context_.GetTime() + view.nodes.at(task.node).prefill_backlog + task.predicted_send_time;
   }
 
   // The proposal does not name the match that it reuses, so all of them are checked against it.
@@ -158,6 +172,7 @@ void Scheduler::HandleTick() {
                 [&](const auto& entry) { return now - entry.second > kActivePrincipalLifetime; });
   std::erase_if(last_move_times_,
                 [&](const auto& entry) { return now - entry.second > kMoveInterval; });
+  std::erase_if(send_end_times_, [&](const auto& entry) { return entry.second < now; });
   directory_.RemoveFormerMembers(context_.view);
   if (context_.view.scheduler == context_.view.self) BalanceSessions();
 }

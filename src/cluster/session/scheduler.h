@@ -45,6 +45,8 @@ class Scheduler {
   std::deque<RecentProposal> recent_proposals_;
   std::map<std::string, Instant> last_request_times_;  // By principal.
   std::map<NodeId, Instant> last_move_times_;
+  // Of nodes whose uplink is slower than their prefill. Heartbeats report only the prefill.
+  std::map<NodeId, Instant> send_end_times_;
   int64_t last_admission_order_ = 0;
   Instant next_balancing_time_;
 };

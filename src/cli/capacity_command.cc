@@ -1,0 +1,287 @@
+#include <chrono>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+#include "base/json_fields.h"
+#include "cli/command.h"
+#include "cli/model_options.h"
+#include "cluster/cost_model.h"
+#include "cluster/planner_capacity.h"
+#include "cluster/planner_nodes.h"
+#include "kernels/hardware_limits.h"
+
+namespace seqsplit {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Links below this rate are assumed to be Wi-Fi.
+constexpr double kMinWiredMegabitsPerSecond = 400;
+constexpr Duration kWiredRoundTripTime = std::chrono::milliseconds(1);
+constexpr Duration kWirelessRoundTripTime = std::chrono::milliseconds(10);
+
+struct CapacityOptions {
+  ModelOptions model;
+  std::string calibration_path;
+  bool borrows_calibration = false;
+  double accuracy_floor = PlannerSettings{}.accuracy_floor;
+  std::string status_path;
+  int machine_count = 0;
+  std::vector<double> link_megabits_per_second = {900, 900, 900, 500, 300, 100};
+  std::vector<double> peak_teraoperations_per_second;
+  double memory_gigabytes_per_second = 0;
+  double memory_budget_gigabytes = 0;
+  int deadline_ms = 4000;
+  Traffic traffic;
+  bool skips_search = false;
+  bool prints_json = false;
+};
+
+Result<ClusterView> ReadMeasuredMachines(const std::string& path) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
+  const auto json = nlohmann::json::parse(text, nullptr, false);
+  const JsonFields status(json, path);
+  ClusterView view;
+  for (const JsonFields& node : status.GetObjects("nodes")) {
+    view.nodes[node.Get<std::string>("id")] = {
+        .is_reachable = node.Get<bool>("is_reachable"),
+        .is_draining = node.Get<bool>("is_draining"),
+        .can_compute = node.Get<bool>("can_compute"),
+        .thread_count = node.Get<int>("thread_count"),
+        .operations_per_second = node.Get<double>("operations_per_second"),
+        .memory_bytes_per_second = node.Get<double>("memory_bytes_per_second"),
+        .send_bits_per_second = node.Get<double>("send_bits_per_second"),
+        .receive_bits_per_second = node.Get<double>("receive_bits_per_second"),
+        .round_trip_time = ConvertToDuration(node.Get<double>("round_trip_ms") / 1e3),
+        .memory_budget_bytes = node.Get<int64_t>("memory_budget_bytes")};
+  }
+  SEQSPLIT_RETURN_IF_ERROR(status.GetStatus());
+  std::erase_if(view.nodes, [](const auto& entry) { return !AcceptsTasks(entry.second); });
+  if (view.nodes.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} lists no node that can compute", path);
+  }
+  return view;
+}
+
+// Measures this host for the rates that the options omit.
+ClusterView DescribeMachines(CapacityOptions options) {
+  std::vector<double>& peaks = options.peak_teraoperations_per_second;
+  if (peaks.empty() || options.memory_gigabytes_per_second == 0) {
+    ThreadPool pool(options.model.thread_count);
+    if (peaks.empty()) peaks = {MeasureInt8Peak(pool, std::chrono::milliseconds(200)) / 1e12};
+    if (options.memory_gigabytes_per_second == 0) {
+      options.memory_gigabytes_per_second = MeasureMemoryBandwidth(pool) / 1e9;
+    }
+  }
+  const std::vector<double>& links = options.link_megabits_per_second;
+  ClusterView view;
+  for (size_t index = 0; index < std::max(links.size(), peaks.size()); ++index) {
+    const double link = links[index % links.size()];
+    view.nodes[fmt::format("{:06}", index)] = {
+        .is_reachable = true,
+        .can_compute = true,
+        .operations_per_second = kPrefillShareOfPeak * peaks[index % peaks.size()] * 1e12,
+        .memory_bytes_per_second = options.memory_gigabytes_per_second * 1e9,
+        .send_bits_per_second = link * 1e6,
+        .receive_bits_per_second = link * 1e6,
+        .round_trip_time =
+            link < kMinWiredMegabitsPerSecond ? kWirelessRoundTripTime : kWiredRoundTripTime,
+        .memory_budget_bytes = static_cast<int64_t>(options.memory_budget_gigabytes * 1e9)};
+  }
+  return view;
+}
+
+Result<CalibrationTable> SelectCalibration(const CapacityOptions& options,
+                                           const ModelShape& shape) {
+  if (options.borrows_calibration) {
+    const std::vector<CalibrationTable> tables = ListBuiltInCalibrationTables();
+    if (tables.empty()) return MakeError(ErrorCode::kNotFound, "no calibration table is built in");
+    return BorrowCalibrationTable(tables.front(), shape);
+  }
+  if (options.calibration_path.empty()) {
+    return FindBuiltInCalibrationTable(shape.model_hash).value_or(CalibrationTable{});
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(options.calibration_path));
+  SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable table, ParseCalibrationTable(text));
+  if (table.model_hash != shape.model_hash || table.numerics_version != kNumericsVersion) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is for another model or numerics version",
+                     options.calibration_path);
+  }
+  return table;
+}
+
+Json DescribeTasks(const ClusterView& view, const Placement& placement) {
+  Json tasks = Json::array();
+  for (const PlacedTask& task : placement.tasks) {
+    const NodeView& node = view.nodes.at(task.node);
+    tasks.push_back({{"machine", task.node},
+                     {"link_mbit_per_second", node.receive_bits_per_second / 1e6},
+                     {"prefill_tops", node.operations_per_second / 1e12},
+                     {"token_count", task.range.GetLength()},
+                     {"compute_seconds", ConvertToSeconds(task.predicted_compute_time)},
+                     {"memory_bytes", task.memory_bytes}});
+  }
+  return tasks;
+}
+
+Result<Json> BuildReport(const CapacityOptions& options, const Planner& planner,
+                         const ClusterView& machines) {
+  Traffic traffic = options.traffic;
+  traffic.deadline = std::chrono::milliseconds(options.deadline_ms);
+  const int machine_count =
+      options.machine_count > 0 ? options.machine_count : static_cast<int>(machines.nodes.size());
+  const ClusterView view = RepeatMachines(machines, machine_count);
+  SEQSPLIT_ASSIGN_OR_RETURN(const Proposal idle, ProposeIdlePlan(planner, view, traffic));
+  const NodeView& owner = view.nodes.at(idle.placement.tasks.back().node);
+  const auto start_time = std::chrono::steady_clock::now();
+  const TrafficOutcome outcome = SimulateTraffic(planner, view, traffic);
+  const std::chrono::duration<double, std::milli> elapsed =
+      std::chrono::steady_clock::now() - start_time;
+  Json report = {{"machine_count", machine_count},
+                 {"idle_first_token_seconds", ConvertToSeconds(idle.predicted_first_token_time)},
+                 {"slice_count", idle.plan.slices.size()},
+                 {"calibrated_accuracy",
+                  options.borrows_calibration ? Json() : Json(idle.calibrated_accuracy)},
+                 {"tokens_per_second", 1 / ConvertToSeconds(planner.PredictDecodeStepTime(
+                                               owner, 1, traffic.prompt_token_count))},
+                 {"tasks", DescribeTasks(view, idle.placement)},
+                 {"on_time_share", outcome.on_time_share},
+                 {"median_first_token_seconds", ConvertToSeconds(outcome.median_first_token_time)},
+                 {"p99_first_token_seconds", ConvertToSeconds(outcome.p99_first_token_time)},
+                 {"mean_planning_ms", elapsed.count() / traffic.simulated_request_count}};
+  if (options.skips_search) return report;
+  const auto count_machines = [&] {
+    const std::optional<int> count = CountRequiredMachines(planner, machines, traffic);
+    return count ? Json(*count) : Json();
+  };
+  report["max_requests_per_hour"] = FindMaxRequestsPerHour(planner, view, traffic);
+  report["machine_count_for_traffic"] = count_machines();
+  traffic.requests_per_hour = 0;
+  report["machine_count_for_deadline"] = count_machines();
+  return report;
+}
+
+void PrintReport(const CapacityOptions& options, const Json& report) {
+  const auto get_number = [&](const char* key) { return report.at(key).get<double>(); };
+  fmt::print("{} on {} machines; prompts of {} tokens; deadline {:g} s\n\n", options.model.name,
+             get_number("machine_count"), options.traffic.prompt_token_count,
+             options.deadline_ms / 1e3);
+  fmt::print("Machine     Link Mbit/s  Prefill TOP/s  Tokens  Compute s  Memory MB\n");
+  for (const Json& task : report.at("tasks")) {
+    fmt::print("{:<10}  {:11.0f}  {:13.2f}  {:6}  {:9.2f}  {:9.0f}\n",
+               task.at("machine").get<std::string>(), task.at("link_mbit_per_second").get<double>(),
+               task.at("prefill_tops").get<double>(), task.at("token_count").get<int>(),
+               task.at("compute_seconds").get<double>(),
+               task.at("memory_bytes").get<double>() / 1e6);
+  }
+  fmt::print("\nIdle: first token after {:.2f} s, then {:.0f} tokens/s; {} slices; {}\n",
+             get_number("idle_first_token_seconds"), get_number("tokens_per_second"),
+             get_number("slice_count"),
+             options.borrows_calibration
+                 ? "borrowed settings, which show speed and not accuracy"
+                 : fmt::format("accuracy {:.1f}%", 100 * get_number("calibrated_accuracy")));
+  fmt::print("At {:g} requests an hour: {:.1f}% on time", options.traffic.requests_per_hour,
+             100 * get_number("on_time_share"));
+  if (get_number("on_time_share") > 0) {
+    fmt::print("; median {:.2f} s, p99 {:.2f} s", get_number("median_first_token_seconds"),
+               get_number("p99_first_token_seconds"));
+  }
+  fmt::print("\nPlanning time: {:.2f} ms a request\n", get_number("mean_planning_ms"));
+  if (options.skips_search) return;
+  const auto format_count = [&](const char* key) {
+    return report.at(key).is_null() ? fmt::format("{} are not enough", kMaxSizedMachineCount)
+                                    : report.at(key).dump();
+  };
+  fmt::print("Capacity: {:.0f} requests an hour with 99% on time\n",
+             get_number("max_requests_per_hour"));
+  fmt::print("Machines needed for the deadline when idle: {}\n",
+             format_count("machine_count_for_deadline"));
+  fmt::print("Machines needed for 99% on time at {:g} requests an hour: {}\n",
+             options.traffic.requests_per_hour, format_count("machine_count_for_traffic"));
+}
+
+Status PredictCapacity(const CapacityOptions& options) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape,
+                            ReadModelShape(options.model.name, options.model.GetLoadOptions()));
+  if (options.traffic.prompt_token_count >= shape.max_position_count) {
+    return MakeError(ErrorCode::kContextLengthExceeded,
+                     "--prompt-tokens is {}, but the model has {} positions",
+                     options.traffic.prompt_token_count, shape.max_position_count);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable calibration, SelectCalibration(options, shape));
+  if (calibration.ladder.empty()) {
+    fmt::print(stderr,
+               "The model is not calibrated, so only lossless plans are considered. See "
+               "`seqsplit calibrate`, or pass --borrow-calibration for an estimate.\n");
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const ClusterView machines,
+                            options.status_path.empty()
+                                ? DescribeMachines(options)
+                                : ReadMeasuredMachines(options.status_path));
+  const Planner planner({shape, std::move(calibration), options.accuracy_floor});
+  SEQSPLIT_ASSIGN_OR_RETURN(const Json report, BuildReport(options, planner, machines));
+  if (options.prints_json) {
+    fmt::print("{}\n", report.dump(2));
+  } else {
+    PrintReport(options, report);
+  }
+  return {};
+}
+
+void AddMachineOptions(CLI::App& parser, CapacityOptions& options) {
+  CLI::Option* status = parser.add_option("--cluster-status", options.status_path,
+                                          "Measured machines: a saved reply of GET /v1/cluster");
+  const auto add_description = [&](const char* name, auto& value, const char* description) {
+    return parser.add_option(name, value, description)
+        ->delimiter(',')
+        ->check(CLI::Range(0.001, 1e6))
+        ->excludes(status);
+  };
+  add_description("--link-mbit", options.link_megabits_per_second, "Each machine's link, in Mbit/s")
+      ->capture_default_str();
+  add_description(
+      "--peak-tops", options.peak_teraoperations_per_second,
+      "Each machine's int8 peak from `seqsplit bench`; default: --threads of this host");
+  add_description("--memory-gb-per-second", options.memory_gigabytes_per_second,
+                  "Memory bandwidth; default: that of this host");
+  add_description("--memory-budget-gb", options.memory_budget_gigabytes,
+                  "Memory for context on each machine; default: no limit");
+  parser.add_option("--machines", options.machine_count, "Repeat the machines up to this count")
+      ->check(CLI::Range(1, kMaxSizedMachineCount));
+}
+
+CommandAction DefineCapacityCommand(CLI::App& parser) {
+  auto options = std::make_shared<CapacityOptions>();
+  options->model.AddOptions(parser);
+  AddMachineOptions(parser, *options);
+  const auto add_number = [&](const char* name, auto& value, double low, double high,
+                              const char* description) {
+    parser.add_option(name, value, description)
+        ->check(CLI::Range(low, high))
+        ->capture_default_str();
+  };
+  Traffic& traffic = options->traffic;
+  add_number("--prompt-tokens", traffic.prompt_token_count, 1, 1e7, "Length of each prompt");
+  add_number("--answer-tokens", traffic.answer_token_count, 1, 1e6, "Length of each answer");
+  add_number("--requests-per-hour", traffic.requests_per_hour, 0.01, 1e8, "Mean arrival rate");
+  add_number("--simulated-requests", traffic.simulated_request_count, 100, 1e7, "Arrivals a run");
+  add_number("--deadline-ms", options->deadline_ms, 1, 1e8, "First-token deadline");
+  add_number("--accuracy-floor", options->accuracy_floor, 0, 1, "Lowest calibrated accuracy");
+  parser.add_option("--calibration-file", options->calibration_path, "From `seqsplit calibrate`")
+      ->excludes(parser.add_flag("--borrow-calibration", options->borrows_calibration,
+                                 "Assume the default model's compression settings"));
+  parser.add_flag("--no-search", options->skips_search,
+                  "Omit the capacity and the machine counts, which take many simulations");
+  parser.add_flag("--json", options->prints_json, "Print JSON");
+  return [options] { return PredictCapacity(*options); };
+}
+
+const CommandRegistration kRegistration({
+    .name = "capacity",
+    .description = "Predict first-token time, requests an hour and the machines a deadline needs",
+    .define = DefineCapacityCommand,
+});
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,72 @@
+"""Tests of `seqsplit capacity` on random-weight models, which need no download."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+BINARY = Path(__file__).parent.parent / "build/bin/seqsplit"
+MACHINES = ["--peak-tops", "6", "--memory-gb-per-second", "50"]
+
+
+def run_capacity(*arguments):
+    command = [BINARY, "capacity", "--model", "random:granite-4.0-350m"]
+    command += ["--simulated-requests", "300", *arguments]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+def read_report(*arguments):
+    result = run_capacity("--json", *arguments)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def test_stated_machine_count_is_the_smallest_that_meets_the_deadline():
+    options = [*MACHINES, "--link-mbit", "900", "--deadline-ms", "2000"]
+    count = read_report(*options)["machine_count_for_deadline"]
+    for machine_count in (count - 1, count):
+        report = read_report(*options, "--no-search", "--machines", str(machine_count))
+        assert (report["idle_first_token_seconds"] <= 2) == (machine_count == count)
+        assert sum(task["token_count"] for task in report["tasks"]) == 12000
+
+
+def test_measured_machines_come_from_a_cluster_status(tmp_path):
+    node = {
+        "is_reachable": True,
+        "is_draining": False,
+        "can_compute": True,
+        "thread_count": 8,
+        "operations_per_second": 2e12,
+        "memory_bytes_per_second": 4e10,
+        "send_bits_per_second": 9e8,
+        "receive_bits_per_second": 9e8,
+        "round_trip_ms": 1,
+        "memory_budget_bytes": 8 << 30,
+    }
+    nodes = [{**node, "id": "a"}, {**node, "id": "b"}, {**node, "id": "c", "is_reachable": False}]
+    path = tmp_path / "status.json"
+    path.write_text(json.dumps({"nodes": nodes}))
+    report = read_report("--cluster-status", path, "--no-search")
+    assert [task["prefill_tops"] for task in report["tasks"]] == [2, 2]
+
+
+def test_text_report_names_the_capacity_and_the_missing_calibration():
+    result = run_capacity(*MACHINES)
+    assert "requests an hour with 99% on time" in result.stdout
+    assert "not calibrated" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["--prompt-tokens", "40000"], "32768 positions"),
+        (["--link-mbit", "0"], "--link-mbit"),
+        (["--cluster-status", __file__], "not a JSON object"),
+        ([*MACHINES, "--memory-budget-gb", "0.01"], "memory budget"),
+    ],
+)
+def test_invalid_input_is_named(arguments, message):
+    result = run_capacity(*arguments)
+    assert result.returncode != 0
+    assert message in result.stderr

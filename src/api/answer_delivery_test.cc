@@ -1,0 +1,170 @@
+#include "api/server_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr char kChat[] = "POST /v1/chat/completions";
+
+std::vector<std::string> ExtractDeltas(const std::string& stream) {
+  std::vector<std::string> deltas;
+  for (const json& event : ParseEvents(stream)) {
+    if (event.contains("seqsplit")) deltas.push_back(event["choices"][0]["delta"]["content"]);
+  }
+  return deltas;
+}
+
+void EmitAnswer(const FakeCluster::StartedCall& call, const StreamOpened& opened,
+                std::string_view text, wire::FinishReason reason = wire::FINISH_REASON_STOP) {
+  call.emit(opened);
+  call.emit(BuildTokens(text, 0, reason));
+  call.emit(StreamEnded{});
+}
+
+TEST(AnswerDeliveryTest, SendsOneEventPerTokenThenUsageThenDone) {
+  TestNode node;
+  const auto client = node.Open(
+      kChat,
+      BuildChatBody({{"max_completion_tokens", 2}, {"stream_options", {{"include_usage", true}}}}));
+  const auto call = node.cluster.WaitForCall();
+  EmitAnswer(call, BuildOpenedEvent(call.call), "ab", wire::FINISH_REASON_LENGTH);
+  const std::string stream = client->ReadUntil();
+  EXPECT_THAT(stream, AllOf(HasSubstr("text/event-stream"), HasSubstr("\nid: resp_1:1\ndata: {"),
+                            EndsWith("\n\ndata: [DONE]\n\n")));
+  const std::vector<json> events = ParseEvents(stream);
+  ASSERT_EQ(events.size(), 3);
+  EXPECT_EQ(events[0]["choices"][0]["delta"], json({{"role", "assistant"}, {"content", "a"}}));
+  EXPECT_EQ(events[0]["seqsplit"]["calibrated_accuracy"], 0.97);
+  EXPECT_EQ(events[0]["seqsplit"]["predicted_first_token_ms"], 800);
+  EXPECT_EQ(events[1]["seqsplit"]["token_id"], 'b');
+  EXPECT_EQ(events[1]["choices"][0]["finish_reason"], "length");
+  EXPECT_EQ(events[2]["choices"], json::array());
+  EXPECT_EQ(events[2]["usage"]["completion_tokens"], 2);
+}
+
+TEST(AnswerDeliveryTest, SendsNothingBeforeALateBusyRefusal) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody());
+  const auto call = node.cluster.WaitForCall();
+  std::this_thread::sleep_for(std::chrono::milliseconds(600));
+  EXPECT_FALSE(client->HasInput());
+  call.emit(CallFailed{{ErrorCode::kBusy, "busy"}, std::chrono::milliseconds(2100)});
+  EXPECT_THAT(client->ReadUntil(), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Retry-After: 3\r"),
+                                         HasSubstr(R"("code":"busy")")));
+}
+
+TEST(AnswerDeliveryTest, SendsCommentsWithoutBlankLinesWhilePausedThenAnErrorEvent) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody());
+  const auto call = node.cluster.WaitForCall();
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens("a"));
+  client->ReadUntil("}\n\n");
+  EXPECT_EQ(client->ReadUntil("\n"), ": keep-alive\n");
+  EXPECT_EQ(client->ReadUntil("\n"), ": keep-alive\n");
+  call.emit(CallFailed{{ErrorCode::kUnavailable, "too few machines"}});
+  const std::string rest = client->ReadUntil();
+  EXPECT_THAT(rest, Not(HasSubstr("[DONE]")));
+  EXPECT_EQ(ParseEvents(rest).at(0)["error"]["code"], "unavailable");
+}
+
+TEST(AnswerDeliveryTest, ClosesTheCallWhenTheClientLeavesBeforeTheFirstToken) {
+  TestNode node;
+  for (const bool is_streamed : {true, false}) {
+    auto client = node.Open(kChat, BuildChatBody({{"stream", is_streamed}}));
+    const auto call = node.cluster.WaitForCall();
+    client.reset();
+    EXPECT_TRUE(node.cluster.WaitUntilClosed(call.id));
+  }
+}
+
+TEST(AnswerDeliveryTest, DisconnectsAClientThatStopsReading) {
+  TestNode node({.write_timeout = std::chrono::milliseconds(200)});
+  const auto client = node.Open(kChat, BuildChatBody({{"max_tokens", 90'000}}));
+  const auto call = node.cluster.WaitForCall();
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens(std::string(80'000, 'a')));
+  EXPECT_TRUE(node.cluster.WaitUntilClosed(call.id));
+}
+
+TEST(AnswerDeliveryTest, ClosesCallsOnShutdownAndIgnoresLaterEvents) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody());
+  const auto call = node.cluster.WaitForCall();
+  node.server.reset();
+  EXPECT_TRUE(node.cluster.WaitUntilClosed(call.id));
+  call.emit(BuildOpenedEvent(call.call));
+  EXPECT_EQ(client->ReadUntil(), "");
+}
+
+TEST(AnswerDeliveryTest, ResumesInsideACharacterWithWholeText) {
+  TestNode node;
+  const auto first = node.Open(kChat, BuildChatBody());
+  const auto call = node.cluster.WaitForCall();
+  const StreamOpened opened = BuildOpenedEvent(call.call);
+  EmitAnswer(call, opened, "歪😸");
+  EXPECT_THAT(ExtractDeltas(first->ReadUntil()), ElementsAre("", "", "歪", "", "", "", "😸"));
+
+  for (const auto& [path, header] :
+       {std::pair{"GET /v1/streams/resp_1?starting_after=4", ""},
+        {"GET /v1/streams/resp_1?starting_after=0", "Last-Event-ID: resp_1:4\r\n"}}) {
+    const auto resumed = node.Open(path, "", header);
+    EmitAnswer(node.cluster.WaitForCall(), opened, "歪😸");
+    EXPECT_THAT(ExtractDeltas(resumed->ReadUntil()), ElementsAre("", "😸"));
+  }
+}
+
+TEST(AnswerDeliveryTest, NeverSendsPartOfAStopString) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody({{"stop", "DEFGHIJ"}}));
+  const auto call = node.cluster.WaitForCall();
+  EmitAnswer(call, BuildOpenedEvent(call.call), "DxDEFGHIJ");
+  EXPECT_THAT(ExtractDeltas(client->ReadUntil()),
+              ElementsAre("", "Dx", "", "", "", "", "", "", ""));
+}
+
+TEST(AnswerDeliveryTest, EndsACancelledAnswerWithAFinishReason) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody());
+  const auto call = node.cluster.WaitForCall();
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens("a"));
+  call.emit(StreamEnded{RecordState::kCancelled});
+  const json last = ParseEvents(client->ReadUntil()).at(1);
+  EXPECT_EQ(last["choices"][0]["finish_reason"], "length");
+  EXPECT_EQ(last["cancelled"], true);
+  EXPECT_FALSE(last.contains("seqsplit"));
+}
+
+TEST(AnswerDeliveryTest, RejectsAnIdempotencyKeyThatFindsAnotherRequest) {
+  TestNode node;
+  const auto first = node.Open(kChat, BuildChatBody(), "Idempotency-Key: k\r\n");
+  const auto first_call = node.cluster.WaitForCall();
+  EXPECT_EQ(std::get<GenerateCall>(first_call.call).header.idempotency_key(), "k");
+  for (const auto& [temperature, status] : {std::pair{1, "200"}, {0, "422"}}) {
+    const auto retry =
+        node.Open(kChat, BuildChatBody({{"temperature", temperature}}), "Idempotency-Key: k\r\n");
+    EmitAnswer(node.cluster.WaitForCall(), BuildOpenedEvent(first_call.call), "a");
+    EXPECT_THAT(retry->ReadUntil(), StartsWith(std::string("HTTP/1.1 ") + status));
+  }
+}
+
+TEST(AnswerDeliveryTest, KeepsAPipelinedRequestThatArrivesDuringAStream) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody(), "", "1.1");
+  const auto call = node.cluster.WaitForCall();
+  client->Send("GET /health HTTP/1.0\r\n\r\n");
+  EmitAnswer(call, BuildOpenedEvent(call.call), "a");
+  EXPECT_THAT(client->ReadUntil(), AllOf(HasSubstr("[DONE]\n\n\r\n0\r\n\r\nHTTP/1.1 200"),
+                                         EndsWith(R"({"status":"ok"})")));
+}
+
+}  // namespace
+}  // namespace seqsplit

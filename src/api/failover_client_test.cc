@@ -1,0 +1,82 @@
+#include "api/failover_client.h"
+
+#include <future>
+
+#include "api/server_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+class FailoverClientTest : public testing::Test {
+ protected:
+  void StartStream(std::vector<std::string> urls) {
+    result_ = std::async([this, urls = std::move(urls)] {
+      const auto append_text = [this](const json& chunk) {
+        text_ += chunk["choices"][0]["delta"].value("content", "");
+        ++chunk_count_;
+        chunk_count_.notify_all();
+      };
+      return StreamChatCompletion(
+          {.node_urls = urls, .api_key = kTestKey, .retry_timeout = kTestTimeout},
+          json::parse(BuildChatBody()), {append_text, [](const std::string&) {}});
+    });
+  }
+
+  static void EmitWholeAnswer(const FakeCluster::StartedCall& call, const StreamOpened& opened) {
+    call.emit(opened);
+    call.emit(BuildTokens("abc", 0, wire::FINISH_REASON_STOP));
+    call.emit(StreamEnded{});
+  }
+
+  TestNode first_;
+  TestNode second_;
+  std::string text_;
+  std::atomic<int> chunk_count_ = 0;
+  std::future<Status> result_;
+};
+
+TEST_F(FailoverClientTest, ResumesOnTheNextNodeAfterTheLastToken) {
+  StartStream({first_.GetUrl(), second_.GetUrl() + "/v1/"});
+  const auto call = first_.cluster.WaitForCall();
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens("a"));
+  chunk_count_.wait(0);
+  first_.server.reset();
+  const auto resume = second_.cluster.WaitForCall();
+  EXPECT_EQ(std::get<ResumeCall>(resume.call).response_id, kTestResponseId);
+  EmitWholeAnswer(resume, BuildOpenedEvent(call.call));
+  EXPECT_TRUE(result_.get());
+  EXPECT_EQ(text_, "abc");
+}
+
+TEST_F(FailoverClientTest, RetriesABusyRefusalWithTheSameIdempotencyKey) {
+  StartStream({first_.GetUrl(), second_.GetUrl()});
+  const auto call = first_.cluster.WaitForCall();
+  call.emit(CallFailed{{ErrorCode::kBusy, "busy"}});
+  const auto retry = second_.cluster.WaitForCall();
+  const std::string key = std::get<GenerateCall>(call.call).header.idempotency_key();
+  EXPECT_FALSE(key.empty());
+  EXPECT_EQ(std::get<GenerateCall>(retry.call).header.idempotency_key(), key);
+  EmitWholeAnswer(retry, BuildOpenedEvent(retry.call));
+  EXPECT_TRUE(result_.get());
+}
+
+TEST_F(FailoverClientTest, WaitsOnALiveNodeBeforeTheFirstToken) {
+  StartStream({first_.GetUrl(), second_.GetUrl()});
+  const auto call = first_.cluster.WaitForCall();
+  std::this_thread::sleep_for(std::chrono::milliseconds(1300));
+  EmitWholeAnswer(call, BuildOpenedEvent(call.call));
+  EXPECT_TRUE(result_.get());
+  EXPECT_EQ(text_, "abc");
+}
+
+TEST_F(FailoverClientTest, ReturnsAPermanentRefusalWithoutRetrying) {
+  StartStream({first_.GetUrl(), second_.GetUrl()});
+  first_.cluster.WaitForCall().emit(CallFailed{{ErrorCode::kDeadlineUnreachable, "needs 9 s"}});
+  EXPECT_EQ(result_.get().error().message, "needs 9 s");
+}
+
+}  // namespace
+}  // namespace seqsplit

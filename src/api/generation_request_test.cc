@@ -1,0 +1,98 @@
+#include "api/generation_request.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr int kContextTokenLimit = 10'000;
+
+ApiResult<GenerateCall> BuildCall(const char* fields,
+                                  int context_token_limit = kContextTokenLimit) {
+  json body = json::parse(R"({"messages": [{"role": "user", "content": "Hi"}]})");
+  body.update(json::parse(fields));
+  SEQSPLIT_ASSIGN_OR_RETURN(GenerationRequest request, ParseChatRequest(body));
+  return BuildGenerateCall(std::move(request), Tokenizer::CreateByteTokenizer(),
+                           context_token_limit);
+}
+
+TEST(GenerationRequestTest, NamesEachUnsupportedOrInvalidParameter) {
+  for (const auto& [fields, parameter] : {
+           std::pair{R"({"n": 2})", "n"},
+           {R"({"frequency_penalty": 0.5})", "frequency_penalty"},
+           {R"({"logit_bias": {"1": 5}})", "logit_bias"},
+           {R"({"response_format": {"type": "json_object"}})", "response_format"},
+           {R"({"tools": [{"type": "function"}]})", "tools"},
+           {R"({"top_k": 5})", "top_k"},
+           {R"({"temperature": 2.5})", "temperature"},
+           {R"({"temperature": "0"})", "temperature"},
+           {R"({"max_tokens": 0})", "max_tokens"},
+           {R"({"max_tokens": 1.5})", "max_tokens"},
+           {R"({"max_tokens": 18446744073709551615})", "max_tokens"},
+           {R"({"max_tokens": 2, "min_tokens": 3})", "min_tokens"},
+           {R"({"top_logprobs": 2})", "logprobs"},
+           {R"({"stop": [1]})", "stop"},
+           {R"({"stop": {"a": "b"}})", "stop"},
+           {R"({"metadata": {"a": 1}})", "metadata"},
+           {R"({"stream_options": 1})", "stream_options"},
+           {R"({"messages": []})", "messages"},
+           {R"({"messages": ["Hi"]})", "messages[0]"},
+           {R"({"messages": [{"role": "tool", "content": "a"}]})", "messages[0].role"},
+           {R"({"messages": [{"role": "user"}]})", "messages[0].content"},
+           {R"({"messages": [{"role": "user", "content": [{"type": "image_url"}]}]})",
+            "messages[0].content[0].type"},
+       }) {
+    const ApiResult<GenerateCall> call = BuildCall(fields);
+    ASSERT_FALSE(call) << fields;
+    EXPECT_EQ(call.error().status, 400);
+    EXPECT_EQ(call.error().parameter, parameter);
+    EXPECT_THAT(call.error().message, HasSubstr(parameter));
+  }
+}
+
+TEST(GenerationRequestTest, AcceptsNeutralAndNullValues) {
+  EXPECT_TRUE(BuildCall(R"({"n": 1, "frequency_penalty": 0.0, "presence_penalty": 0, "tools": [],
+      "logit_bias": {}, "response_format": {"type": "text"}, "modalities": ["text"], "user": "u",
+      "top_k": null, "stop": null, "tool_choice": "none", "store": false})"));
+}
+
+TEST(GenerationRequestTest, DrawsASeedOnlyIfNoneIsGiven) {
+  EXPECT_NE(BuildCall("{}")->header.sampling().seed(), BuildCall("{}")->header.sampling().seed());
+  EXPECT_EQ(BuildCall(R"({"seed": 0})")->header.sampling().seed(), 0);
+  EXPECT_EQ(BuildCall(R"({"seed": -1})")->header.sampling().seed(), UINT64_MAX);
+}
+
+TEST(GenerationRequestTest, NamesBothSizesOneTokenPastTheContextLimit) {
+  const int prompt_count = BuildCall("{}")->header.prompt_tokens_size();
+  EXPECT_EQ(BuildCall("{}", prompt_count + 1)->header.sampling().max_tokens(), 1);
+  EXPECT_FALSE(BuildCall("{}", prompt_count));
+  EXPECT_FALSE(BuildCall(R"({"max_tokens": 2147483647})"));
+  const ApiError error = BuildCall("{}", prompt_count - 1).error();
+  EXPECT_EQ(error.code, "context_length_exceeded");
+  EXPECT_THAT(error.message, AllOf(HasSubstr(fmt::format("is {} tokens", prompt_count - 1)),
+                                   HasSubstr(fmt::format("{} for the prompt", prompt_count))));
+}
+
+TEST(RecordMetadataTest, RestoresMessagesWithoutASecondCopyOfThem) {
+  const std::vector<ChatMessage> messages = {
+      {"user", " trimmed secret\n"}, {"assistant", "rewritten"}, {"user", "user"}};
+  const std::string prompt = "<user>trimmed secret<assistant>other<user>user<assistant>";
+  const std::string encoded = EncodeRecordMetadata({.messages = LocateMessages(messages, prompt)});
+  EXPECT_THAT(encoded, Not(HasSubstr("secret")));
+  const auto restored = RestoreMessages(DecodeRecordMetadata(encoded).messages, prompt);
+  ASSERT_EQ(restored.size(), 3);
+  EXPECT_EQ(restored[0].content, "trimmed secret");
+  EXPECT_EQ(restored[1].content, "rewritten");
+  EXPECT_EQ(restored[2].content, "user");
+}
+
+}  // namespace
+}  // namespace seqsplit

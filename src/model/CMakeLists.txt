@@ -1,7 +1,6 @@
 find_package(CURL REQUIRED)
 seqsplit_add_module(model
   DEPENDS seqsplit_base seqsplit_kernels seqsplit_tokenizer CURL::libcurl PkgConfig::xxhash
-          nlohmann_json::nlohmann_json spdlog::spdlog
-  TEST_DEPENDS Boost::headers)
+          nlohmann_json::nlohmann_json spdlog::spdlog)
 # At -O2, g++ 12 does not vectorise the loops over a row.
 set_source_files_properties(tensor.cc weight_converter.cc PROPERTIES COMPILE_OPTIONS -O3)

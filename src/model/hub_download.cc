@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdlib>
 #include <thread>
 
@@ -27,6 +28,7 @@ namespace fs = std::filesystem;
 // Lists the downloaded files' hashes in the format of sha256sum.
 constexpr std::string_view kManifestName = "seqsplit-download.sha256";
 constexpr int kMaxFailureCount = 5;  // Consecutive, without progress.
+constexpr std::chrono::milliseconds kRetryDelay{500};
 constexpr size_t kMaxListingByteCount = 16 << 20;
 
 struct RemoteFile {
@@ -99,7 +101,7 @@ class ModelDownload {
         return status;
       }
       spdlog::warn("{}; retrying", status.error().message);
-      std::this_thread::sleep_for(settings_.retry_delay * failure_count);
+      std::this_thread::sleep_for(kRetryDelay * failure_count);
     }
   }
 

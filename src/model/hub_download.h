@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <filesystem>
 #include <span>
 #include <string>
@@ -15,7 +14,6 @@ struct HubSettings {
   std::string token;
   bool allows_download = true;  // If false, a model that is not there yet fails with kNotFound.
   int idle_timeout_seconds = 30;
-  std::chrono::milliseconds retry_delay{1000};
 };
 
 // Returns the defaults, overridden by HF_ENDPOINT, HF_TOKEN and HF_HUB_DOWNLOAD_TIMEOUT.

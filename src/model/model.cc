@@ -81,14 +81,14 @@ class ModelLoader {
     }
     SEQSPLIT_ASSIGN_OR_RETURN(ModelWeights weights, LoadWeights());
     return std::make_shared<const Model>(Model{name_, checkpoint_.config, std::move(tokenizer),
-                                               std::move(weights), std::move(files_)});
+                                               std::move(weights), std::move(hashed_.files)});
   }
 
  private:
   Status ComputeHashes(HashSource source) {
-    files_ = HashModelFiles(pool_, checkpoint_, GetCacheDirectory(options_) / "hashes", source);
-    checkpoint_.config.shape.model_hash = ComputeModelHash(checkpoint_, files_);
-    return CheckDownloadedFiles(files_);
+    hashed_ = HashModelFiles(pool_, checkpoint_, GetCacheDirectory(options_) / "hashes", source);
+    checkpoint_.config.shape.model_hash = ComputeModelHash(checkpoint_, hashed_.files);
+    return CheckDownloadedFiles(hashed_.files);
   }
 
   Result<ModelWeights> LoadWeights() {
@@ -113,8 +113,10 @@ class ModelLoader {
       spdlog::warn("{}; converting the weights again", read_status.error().message);
     }
 
-    // A stored hash misses damage that left the timestamps alone, so it never names new weights.
-    SEQSPLIT_RETURN_IF_ERROR(ComputeHashes(HashSource::kFileContents));
+    // A stored hash misses damage that left the timestamps alone, so it must not key a conversion.
+    if (hashed_.uses_stored_hash) {
+      SEQSPLIT_RETURN_IF_ERROR(ComputeHashes(HashSource::kFileContents));
+    }
     SEQSPLIT_RETURN_IF_ERROR(converter.Convert(pool_));
     for (const MappedFile& file : checkpoint_.weight_files) {
       SEQSPLIT_RETURN_IF_ERROR(file.CheckUnchanged());
@@ -129,7 +131,7 @@ class ModelLoader {
   LoadOptions options_;
   ThreadPool pool_;
   Checkpoint checkpoint_;
-  std::vector<ModelFile> files_;
+  HashedFiles hashed_;
 };
 
 template <typename Value>

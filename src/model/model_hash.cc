@@ -1,5 +1,8 @@
 #include "model/model_hash.h"
 
+#include <atomic>
+#include <optional>
+#include <tuple>
 #include <type_traits>
 
 #include "base/bytes.h"
@@ -39,44 +42,62 @@ class ValueHasher {
   std::string encoding_;
 };
 
-std::string HashWeightFile(const MappedFile& file, const std::filesystem::path& hash_directory,
-                           HashSource source) {
-  std::error_code ignored;
-  const std::string canonical_path = std::filesystem::canonical(file.GetPath(), ignored);
-  const std::filesystem::path entry_path =
-      hash_directory / EncodeHex(ComputeSha256(canonical_path).substr(0, 16));
-  const auto format_entry = [&](const std::string& hash) {
-    const std::string text = fmt::format("{} version 1 {} ", hash, file.GetVersion());
-    return text + EncodeHex(ComputeSha256(text));
-  };
-  const std::string entry = ReadFile(entry_path).value_or("");
-  std::string hash = entry.substr(0, 64);
-  if (source == HashSource::kStoredIfUnchanged && entry == format_entry(hash)) return hash;
-
-  hash = EncodeHex(ComputeSha256(file.GetBytes()));
-  if (entry != format_entry(hash) && CreateDirectories(hash_directory)) {
-    // A failure only costs the next start the time to hash the file.
-    std::ignore = WriteFileAtomically(entry_path, format_entry(hash));
+// A file that holds the hash of one version of a weight file.
+class StoredHash {
+ public:
+  StoredHash(const MappedFile& file, const std::filesystem::path& directory)
+      : file_version_(file.GetVersion()) {
+    std::error_code ignored;
+    const std::string canonical_path = std::filesystem::canonical(file.GetPath(), ignored);
+    path_ = directory / EncodeHex(ComputeSha256(canonical_path).substr(0, 16));
   }
-  return hash;
+
+  // Returns nothing if the entry is absent, damaged or for another version of the file.
+  std::optional<std::string> Read() const {
+    const std::string entry = ReadFile(path_).value_or("");
+    const std::string hash = entry.substr(0, 64);
+    return entry == FormatEntry(hash) ? std::optional(hash) : std::nullopt;
+  }
+
+  // A failure only costs the next start the time to hash the file.
+  void Write(const std::string& hash) const {
+    if (Read() == hash || !CreateDirectories(path_.parent_path())) return;
+    std::ignore = WriteFileAtomically(path_, FormatEntry(hash));
+  }
+
+ private:
+  std::string FormatEntry(const std::string& hash) const {
+    const std::string text = fmt::format("{} version 1 {} ", hash, file_version_);
+    return text + EncodeHex(ComputeSha256(text));
+  }
+
+  std::string file_version_;
+  std::filesystem::path path_;
+};
+
+ModelFile HashContents(const MappedFile& file) {
+  return {file.GetPath(), file.GetBytes().size(), EncodeHex(ComputeSha256(file.GetBytes()))};
 }
 
 }  // namespace
 
-std::vector<ModelFile> HashModelFiles(ThreadPool& pool, const Checkpoint& checkpoint,
-                                      const std::filesystem::path& hash_directory,
-                                      HashSource source) {
+HashedFiles HashModelFiles(ThreadPool& pool, const Checkpoint& checkpoint,
+                           const std::filesystem::path& hash_directory, HashSource source) {
   std::vector<ModelFile> files(checkpoint.weight_files.size());
+  std::atomic<bool> uses_stored_hash = false;
   pool.ParallelFor(files.size(), [&](int index) {
     const MappedFile& file = checkpoint.weight_files[index];
-    files[index] = {file.GetPath(), file.GetBytes().size(),
-                    HashWeightFile(file, hash_directory, source)};
+    const StoredHash stored_hash(file, hash_directory);
+    if (const auto hash = stored_hash.Read(); hash && source == HashSource::kStoredIfUnchanged) {
+      files[index] = {file.GetPath(), file.GetBytes().size(), *hash};
+      uses_stored_hash = true;
+    } else {
+      files[index] = HashContents(file);
+      stored_hash.Write(files[index].sha256);
+    }
   });
-  for (const MappedFile& file : checkpoint.metadata_files) {
-    files.push_back(
-        {file.GetPath(), file.GetBytes().size(), EncodeHex(ComputeSha256(file.GetBytes()))});
-  }
-  return files;
+  for (const MappedFile& file : checkpoint.metadata_files) files.push_back(HashContents(file));
+  return {std::move(files), uses_stored_hash};
 }
 
 // Records and calibration tables store this hash, so the encoding must not change.

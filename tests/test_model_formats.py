@@ -1,0 +1,242 @@
+"""Compares loaded checkpoints with transformers and the gguf package, through the reference run."""
+
+import json
+import random
+import re
+from pathlib import Path
+
+import gguf
+import numpy as np
+import pytest
+import torch
+from huggingface_hub import snapshot_download
+from tiny_checkpoints import (
+    FAMILIES,
+    LLAMA3_ROPE,
+    VOCABULARY_SIZE,
+    build_model,
+    build_tokenizer,
+    read_error,
+    read_model_hash,
+    read_output,
+    save_checkpoint,
+    start_seqsplit,
+)
+
+REPOSITORY_DIRECTORY = Path(__file__).parent.parent
+PROMPT_TOKENS = random.Random(0).choices(range(256), k=200)
+ANSWER_TOKEN_COUNT = 100
+# The byte offsets of the float16 fields in a block.
+BLOCK_SCALE_OFFSETS = {
+    "Q8_0": [0],
+    "Q4_0": [0],
+    "Q4_1": [0, 2],
+    "Q5_0": [0],
+    "Q5_1": [0, 2],
+    "Q4_K": [0, 2],
+    "Q5_K": [0, 2],
+    "Q6_K": [208],
+}
+
+
+def run_reference(model_path):
+    """Returns the token ID and logits hash of each token of a greedy answer."""
+    cache_directory = model_path.parent / "cache"
+    options = ["--model", model_path, "--threads", 2]
+    plan_header = (REPOSITORY_DIRECTORY / "src/plan/plan.h").read_text()
+    plan = {
+        "model_hash": read_model_hash(start_seqsplit(cache_directory, "model", *options)),
+        "numerics_version": int(re.search(r"kNumericsVersion = (\d+)", plan_header)[1]),
+        "slices": [{"begin": 0, "end": len(PROMPT_TOKENS)}],
+        "compression": {
+            "row_bit_counts": [],
+            "segment_token_counts": [],
+            "prefix_token_count": 0,
+            "halo_token_count": 0,
+            "window_bit_count": 8,
+        },
+    }
+    sampling = {"temperature": 0, "top_p": 1, "seed": 0, "max_tokens": ANSWER_TOKEN_COUNT}
+    record_path = model_path.parent / "record.json"
+    record_path.write_text(
+        json.dumps({"plan": plan, "prompt_tokens": PROMPT_TOKENS, "sampling": sampling})
+    )
+    output = read_output(start_seqsplit(cache_directory, "reference", *options, record_path))
+    tokens = [json.loads(line) for line in output.splitlines()]
+    assert len(tokens) == ANSWER_TOKEN_COUNT
+    return [(token["token_id"], token["logits_hash"]) for token in tokens]
+
+
+def compute_mean_regret(model, token_ids):
+    """Returns how far the tokens' logits are below the largest, in standard deviations."""
+    logits = model(torch.tensor([PROMPT_TOKENS + token_ids[:-1]])).logits[0, -len(token_ids) :]
+    chosen_logits = logits[range(len(token_ids)), token_ids]
+    return ((logits.max(dim=1).values - chosen_logits) / logits.std(dim=1)).mean().item()
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_family_matches_transformers(family, tmp_path):
+    model = build_model(family)
+    tokens = run_reference(save_checkpoint(model, tmp_path / "model"))
+    token_ids = [token_id for token_id, _ in tokens]
+    assert len(set(token_ids)) >= 10
+    # Int8 rounding gives under 0.01. A wrong multiplier or RoPE setting gives 0.4 or more.
+    assert compute_mean_regret(model, token_ids) < 0.03
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_sharded_half_precision_equals_one_float32_file(dtype, tmp_path):
+    model = build_model("granitehybrid").to(dtype)
+    shard_directory = save_checkpoint(model, tmp_path / "shards", max_shard_size="500KB")
+    assert len(list(shard_directory.glob("*.safetensors"))) > 1
+    expected = run_reference(save_checkpoint(model.float(), tmp_path / "model"))
+    assert run_reference(shard_directory) == expected
+
+
+def add_gguf_config(writer, config):
+    head_size = getattr(config, "head_dim", config.hidden_size // config.num_attention_heads)
+    writer.add_block_count(config.num_hidden_layers)
+    writer.add_context_length(config.max_position_embeddings)
+    writer.add_embedding_length(config.hidden_size)
+    writer.add_feed_forward_length(
+        getattr(config, "shared_intermediate_size", config.intermediate_size)
+    )
+    writer.add_head_count(config.num_attention_heads)
+    kv_head_count = config.num_key_value_heads
+    writer.add_head_count_kv([kv_head_count] * 2 if "hybrid" in writer.arch else kv_head_count)
+    writer.add_key_length(head_size)
+    writer.add_layer_norm_rms_eps(config.rms_norm_eps)
+    rope = config.rope_parameters
+    writer.add_rope_freq_base(rope["rope_theta"])
+    if rope["rope_type"] == "linear":
+        writer.add_rope_scaling_type(gguf.RopeScalingType.LINEAR)
+        writer.add_rope_scaling_factor(rope["factor"])
+    if rope["rope_type"] == "llama3":
+        wavelengths = 2 * np.pi * rope["rope_theta"] ** (np.arange(0, head_size, 2) / head_size)
+        is_divided = wavelengths > rope["original_max_position_embeddings"]
+        writer.add_tensor("rope_freqs.weight", np.where(is_divided, 8, 1).astype(np.float32))
+    if writer.arch.startswith("granite"):
+        writer.add_embedding_scale(config.embedding_multiplier)
+        writer.add_attention_scale(config.attention_multiplier)
+        writer.add_residual_scale(config.residual_multiplier)
+        writer.add_logit_scale(config.logits_scaling)
+
+
+def add_gguf_tokenizer(writer, tokenizer_json, pre_tokenizer_name):
+    vocabulary = tokenizer_json["model"]["vocab"]
+    control_texts = {token["content"] for token in tokenizer_json["added_tokens"]}
+    texts = sorted(vocabulary, key=vocabulary.get)
+    types = [gguf.TokenType["CONTROL" if text in control_texts else "NORMAL"] for text in texts]
+    unused_count = max(VOCABULARY_SIZE - len(texts), 0)
+    writer.add_tokenizer_model("gpt2")
+    writer.add_tokenizer_pre(pre_tokenizer_name)
+    writer.add_token_list(texts + [f"[PAD{index}]" for index in range(unused_count)])
+    writer.add_token_types(types + [gguf.TokenType.UNUSED] * unused_count)
+    writer.add_token_merges(tokenizer_json["model"]["merges"])
+
+
+def encode_matrix(matrix, type_name, generator):
+    """Returns the bytes of each row. A block format gets random bits, so that all are exercised."""
+    tensor_type = gguf.GGMLQuantizationType[type_name]
+    if type_name not in BLOCK_SCALE_OFFSETS:
+        return gguf.quantize(matrix, tensor_type).view(np.uint8)
+    value_count, byte_count = gguf.GGML_QUANT_SIZES[tensor_type]
+    blocks = generator.integers(256, size=(matrix.size // value_count, byte_count), dtype=np.uint8)
+    for offset in BLOCK_SCALE_OFFSETS[type_name]:
+        scales = generator.normal(scale=0.01 / value_count, size=(len(blocks), 1))
+        blocks[:, offset : offset + 2] = scales.astype(np.float16).view(np.uint8)
+    return blocks.reshape(len(matrix), -1)
+
+
+def add_gguf_tensors(writer, model, type_name):
+    """Adds the tensors in llama.cpp's layout, and sets the model to their decoded values."""
+    name_map = gguf.get_tensor_name_map(gguf.MODEL_ARCH.QWEN3, model.config.num_hidden_layers)
+    parameters = {}
+    for name, parameter in model.named_parameters():
+        if "input_linear" in name:
+            for part, half in zip(["gate", "up"], parameter.chunk(2), strict=True):
+                parameters[name.replace("shared_mlp.input_linear", f"mlp.{part}_proj")] = half
+        else:
+            parameters[name.replace("shared_mlp.output_linear", "mlp.down_proj")] = parameter
+    generator = np.random.default_rng(0)
+    for name, parameter in parameters.items():
+        data, tensor_type = parameter.numpy(), None
+        if parameter.dim() == 2:
+            tensor_type = gguf.GGMLQuantizationType[type_name]
+            data = encode_matrix(data, type_name, generator)
+            parameter.copy_(torch.tensor(gguf.dequantize(data, tensor_type)))
+        if re.search("[qk]_proj", name) and not writer.arch.startswith("qwen"):
+            pair_count = model.model.layers[0].self_attn.head_dim // 2
+            data = data[np.arange(len(data)).reshape(-1, 2, pair_count).swapaxes(1, 2).flatten()]
+        writer.add_tensor(
+            name_map.get_name(name, (".weight", ".bias")), data, raw_dtype=tensor_type
+        )
+
+
+def write_gguf(path, model, architecture, type_name="F16", add_metadata=None, **writer_arguments):
+    writer = gguf.GGUFWriter(path, architecture, **writer_arguments)
+    add_gguf_config(writer, model.config)
+    add_gguf_tokenizer(writer, json.loads(build_tokenizer().backend_tokenizer.to_str()), "gpt-2")
+    add_gguf_tensors(writer, model, type_name)
+    if add_metadata:
+        add_metadata(writer)
+    writer.write_header_to_file()
+    writer.write_kv_data_to_file()
+    writer.write_tensors_to_file()
+    writer.close()
+    return path
+
+
+@pytest.mark.parametrize("type_name", ["F32", "F16", "BF16", *BLOCK_SCALE_OFFSETS])
+def test_gguf_type_equals_its_dequantized_values(type_name, tmp_path):
+    model = build_model("llama")
+    path = write_gguf(tmp_path / "model.gguf", model, "llama", type_name)
+    assert run_reference(path) == run_reference(save_checkpoint(model, tmp_path / "model"))
+
+
+@pytest.mark.parametrize("family", ["llama3", "granite", "granitehybrid", "qwen2", "qwen3"])
+def test_split_gguf_of_each_architecture_equals_safetensors(family, tmp_path):
+    # Without interpolated frequencies, the float32 divisors of GGUF are exact.
+    rope = {"rope_parameters": LLAMA3_ROPE | {"high_freq_factor": 1.0001}}
+    model = build_model(family, **(rope if family == "llama3" else {}))
+    architecture = "llama" if family == "llama3" else family
+    write_gguf(tmp_path / "model.gguf", model, architecture, split_max_tensors=16)
+    (path,) = tmp_path.glob("model-00001-of-00002.gguf")
+    assert run_reference(path) == run_reference(save_checkpoint(model, tmp_path / "model"))
+
+
+def test_gguf_tokenizer_equals_tokenizer_json(tmp_path):
+    name = "HuggingFaceTB/SmolLM2-135M-Instruct"
+    directory = Path(snapshot_download(name, allow_patterns=["*.json"]))
+
+    def add_metadata(writer):
+        add_gguf_tokenizer(writer, json.loads((directory / "tokenizer.json").read_text()), "smollm")
+        config = json.loads((directory / "tokenizer_config.json").read_text())
+        writer.add_chat_template(config["chat_template"])
+
+    path = write_gguf(tmp_path / "model.gguf", build_model("llama"), "llama", "F16", add_metadata)
+    content = (REPOSITORY_DIRECTORY / "samples/office-lease.txt").read_text() + "歪 <|im_end|>"
+    chat_path = tmp_path / "chat.json"
+    chat_path.write_text(json.dumps({"messages": [{"role": "user", "content": content}]}))
+    outputs = [
+        read_output(start_seqsplit(tmp_path, "tokenize", "--chat", "--model", model, chat_path))
+        for model in [directory, path, f"random:tiny,tokenizer={directory}"]
+    ]
+    assert len(json.loads(outputs[0])) > 1000
+    assert outputs == [outputs[0]] * 3
+
+
+@pytest.mark.parametrize(
+    ("architecture", "add_metadata", "message"),
+    [
+        ("gemma3", None, "gemma3 is not supported"),
+        ("llama", lambda writer: writer.add_expert_count(8), "mixture of experts"),
+        ("llama", lambda writer: writer.add_tokenizer_model("llama"), "byte-level BPE"),
+        ("llama", lambda writer: writer.add_head_count_kv([2, 0]), "Mamba"),
+        ("qwen2", lambda writer: writer.add_rope_scaling_type(gguf.RopeScalingType.YARN), "yarn"),
+    ],
+)
+def test_unsupported_gguf_names_the_feature(architecture, add_metadata, message, tmp_path):
+    path = tmp_path / "model.gguf"
+    write_gguf(path, build_model("llama"), architecture, add_metadata=add_metadata)
+    assert message in read_error(start_seqsplit(tmp_path, "model", "--model", path))

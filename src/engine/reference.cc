@@ -8,7 +8,16 @@ namespace {
 
 std::string DescribeToken(const wire::Token& token) {
   return fmt::format("index {}, token_id {}, logits_hash {:016x}, finish_reason {}", token.index(),
-                     token.token_id(), token.logits_hash(), static_cast<int>(token.finish_reason()));
+                     token.token_id(), token.logits_hash(),
+                     static_cast<int>(token.finish_reason()));
+}
+
+// A token as a stream delivers it has no finish reason, so an absent one is no difference.
+bool IsSameToken(const wire::Token& recorded, const wire::Token& expected) {
+  return recorded.index() == expected.index() && recorded.token_id() == expected.token_id() &&
+         recorded.logits_hash() == expected.logits_hash() &&
+         (recorded.finish_reason() == wire::FINISH_REASON_NONE ||
+          recorded.finish_reason() == expected.finish_reason());
 }
 
 }  // namespace
@@ -37,7 +46,7 @@ Status VerifyRecord(Runtime& runtime, const Record& record) {
   wire::Token expected;
   SEQSPLIT_RETURN_IF_ERROR(RunReference(runtime, record.header, [&](const wire::Token& token) {
     expected = token;
-    return DescribeToken(token) == DescribeToken(record.tokens[matched_count]) &&
+    return IsSameToken(record.tokens[matched_count], token) &&
            ++matched_count < record.tokens.size();
   }));
   if (matched_count == record.tokens.size()) return {};

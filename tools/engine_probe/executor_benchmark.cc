@@ -1,0 +1,211 @@
+// Times one executor on each kind of work that a node gets for a document: every slice's prefill,
+// a follow-up on cached context, decode, and decode beside a prefill.
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <chrono>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "base/file.h"
+#include "cli/model_options.h"
+#include "engine/executor.h"
+#include "kernels/hardware_limits.h"
+#include "plan/calibration.h"
+
+namespace seqsplit {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+struct Options {
+  ModelOptions model;
+  std::string document_path;
+  int token_count = 12000;
+  int slice_count = 6;
+  std::vector<int> session_counts = {1, 5};
+  int step_count = 40;
+};
+
+double MeasureMilliseconds(Clock::time_point start) {
+  return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
+}
+
+// Equal slices with the starting plan's settings.
+Result<SharedHeader> BuildHeader(const Model& model, const Options& options) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(options.document_path));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<TokenId> tokens, model.tokenizer.EncodeText(text));
+  if (tokens.empty()) return MakeError(ErrorCode::kInvalidArgument, "the document is empty");
+  const ModelShape& shape = model.config.shape;
+  std::vector<double> head_scores(shape.layer_count * shape.kv_head_count);
+  for (size_t index = 0; index < head_scores.size(); ++index) head_scores[index] = index * 37 % 101;
+  if (const auto tables = ListBuiltInCalibrationTables(); !tables.empty()) {
+    head_scores = BorrowCalibrationTable(tables.front(), shape).head_scores;
+  }
+  Plan plan = {.model_hash = shape.model_hash,
+               .compression = BuildCompressionSettings(head_scores, {})};
+  for (int index = 1, begin = 0; index <= options.slice_count; ++index) {
+    int end = options.token_count * index / options.slice_count;
+    if (index < options.slice_count) end -= end % kBlockTokenCount;
+    plan.slices.push_back({std::exchange(begin, end), end});
+  }
+  auto header = std::make_shared<wire::ResponseHeader>();
+  *header->mutable_plan() = EncodePlan(plan);
+  for (int position = 0; position < options.token_count; ++position) {
+    header->add_prompt_tokens(tokens[position % tokens.size()]);
+  }
+  header->mutable_sampling()->set_temperature(1);
+  header->mutable_sampling()->set_top_p(0.95F);
+  header->mutable_sampling()->set_min_tokens(shape.max_position_count);
+  header->mutable_sampling()->set_max_tokens(shape.max_position_count);
+  return header;
+}
+
+class Benchmark {
+ public:
+  Benchmark(const Model& model, int thread_count, SharedHeader header)
+      : header_(std::move(header)),
+        plan_(DecodePlan(header_->plan())),
+        layer_count_(model.config.shape.layer_count),
+        executor_(model, thread_count, [this](ExecutorEvent event) {
+          const std::lock_guard lock(mutex_);
+          events_.push_back(std::move(event));
+          has_event_.notify_one();
+        }) {}
+
+  // Keeps every chunk, for the later measurements.
+  void TimeSlices() {
+    for (const TokenRange& slice : plan_.slices) {
+      const auto start = Clock::now();
+      const TaskId task_id = StartRange(slice, ListProducibleContext(plan_, slice));
+      stores_chunks_ = true;
+      const bool is_last = &slice == &plan_.slices.back();
+      is_last ? WaitForTaskEvent<TokenProduced>(task_id) : WaitForTaskEvent<TaskEnded>(task_id);
+      fmt::print("prefill [{}, {}): {:.0f} ms\n", slice.begin, slice.end,
+                 MeasureMilliseconds(start));
+    }
+    WaitForEvent<DecodeStepCompleted>();
+    stores_chunks_ = false;
+    executor_.Submit(StopTask{last_task_id_});
+  }
+
+  void TimeDecode(int session_count, int step_count) {
+    const int prompt_end = header_->prompt_tokens_size();
+    const TokenRange tail = {(prompt_end - 1) / kBlockTokenCount * kBlockTokenCount, prompt_end};
+    const TaskId first_task_id = last_task_id_ + 1;
+    for (int session = 0; session < session_count; ++session) {
+      const auto start = Clock::now();
+      WaitForTaskEvent<TokenProduced>(StartRange(tail));
+      if (session > 0) continue;
+      fmt::print("follow-up of {} tokens: {:.1f} ms\n", tail.GetLength(),
+                 MeasureMilliseconds(start));
+    }
+    std::vector<double> step_times_ms(step_count);
+    for (double& time_ms : step_times_ms)
+      time_ms = WaitForEvent<DecodeStepCompleted>().compute_us / 1e3;
+    std::ranges::sort(step_times_ms);
+    fmt::print("decode step of {} sessions: {:.1f} ms median, {:.1f} ms minimum\n", session_count,
+               step_times_ms[step_count / 2], step_times_ms.front());
+    if (plan_.slices.size() > 1) TimePrefillBesideDecode();
+    for (TaskId task_id = first_task_id; task_id <= last_task_id_; ++task_id) {
+      executor_.Submit(StopTask{task_id});
+    }
+  }
+
+ private:
+  void TimePrefillBesideDecode() {
+    const auto start = Clock::now();
+    const int first_step_count = decode_step_count_;
+    WaitForTaskEvent<TaskEnded>(StartRange(plan_.slices.front()));
+    const double time_ms = MeasureMilliseconds(start);
+    fmt::print("first slice beside them: {:.0f} ms, at {:.1f} tokens/s a session\n", time_ms,
+               (decode_step_count_ - first_step_count) * 1e3 / time_ms);
+  }
+
+  TaskId StartRange(TokenRange range, std::vector<ContextSpan> outputs = {}) {
+    const bool generates = range.end == header_->prompt_tokens_size();
+    executor_.Submit(StartTask{++last_task_id_, header_, range, std::move(outputs), generates});
+    for (int layer = 0; layer < layer_count_; ++layer) {
+      for (const ChunkProduced& chunk : chunks_) {
+        if (chunk.layer != layer) continue;
+        executor_.Submit(ImportChunk{last_task_id_, chunk.span, layer, chunk.bytes});
+      }
+    }
+    return last_task_id_;
+  }
+
+  // Exits the process if a task fails.
+  template <typename Event>
+  Event WaitForEvent() {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      has_event_.wait(lock, [this] { return !events_.empty(); });
+      const ExecutorEvent event = std::move(events_.front());
+      events_.pop_front();
+      if (const auto* end = std::get_if<TaskEnded>(&event); end && !end->status) {
+        fmt::print(stderr, "executor_benchmark: {}\n", end->status.error().message);
+        std::quick_exit(1);
+      }
+      if (const auto* chunk = std::get_if<ChunkProduced>(&event); chunk && stores_chunks_) {
+        chunks_.push_back(*chunk);
+      }
+      if (std::holds_alternative<DecodeStepCompleted>(event)) ++decode_step_count_;
+      if (const auto* match = std::get_if<Event>(&event)) return *match;
+    }
+  }
+
+  template <typename Event>
+  void WaitForTaskEvent(TaskId task_id) {
+    while (WaitForEvent<Event>().task_id != task_id) {
+    }
+  }
+
+  const SharedHeader header_;
+  const Plan plan_;
+  const int layer_count_;
+  std::vector<ChunkProduced> chunks_;
+  bool stores_chunks_ = false;
+  TaskId last_task_id_ = 0;
+  int decode_step_count_ = 0;
+  std::mutex mutex_;
+  std::condition_variable has_event_;
+  std::deque<ExecutorEvent> events_;
+  Executor executor_;
+};
+
+Status RunBenchmark(const Options& options) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto model, options.model.Load());
+  SEQSPLIT_ASSIGN_OR_RETURN(const SharedHeader header, BuildHeader(*model, options));
+  {
+    ThreadPool pool(options.model.thread_count);
+    fmt::print("int8 peak {:.2f} TOP/s, memory bandwidth {:.1f} GB/s\n",
+               MeasureInt8Peak(pool) / 1e12, MeasureMemoryBandwidth(pool) / 1e9);
+  }
+  Benchmark benchmark(*model, options.model.thread_count, header);
+  benchmark.TimeSlices();
+  for (const int session_count : options.session_counts) {
+    benchmark.TimeDecode(session_count, options.step_count);
+  }
+  return {};
+}
+
+}  // namespace
+}  // namespace seqsplit
+
+int main(int argument_count, char** arguments) {
+  seqsplit::Options options;
+  CLI::App parser("Time one executor's prefill, follow-up and decode");
+  options.model.AddOptions(parser);
+  parser.add_option("document", options.document_path, "Text, repeated to the length")->required();
+  parser.add_option("--tokens", options.token_count)->check(CLI::Range(1, 1 << 20));
+  parser.add_option("--slices", options.slice_count)->check(CLI::Range(1, 1024));
+  parser.add_option("--sessions", options.session_counts, "Decode batch sizes")
+      ->delimiter(',')
+      ->check(CLI::PositiveNumber);
+  parser.add_option("--steps", options.step_count, "Decode steps")->check(CLI::PositiveNumber);
+  CLI11_PARSE(parser, argument_count, arguments);
+  const seqsplit::Status status = seqsplit::RunBenchmark(options);
+  if (!status) fmt::print(stderr, "executor_benchmark: {}\n", status.error().message);
+  return status ? 0 : 1;
+}

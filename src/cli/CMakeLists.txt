@@ -9,3 +9,4 @@ foreach(module base kernels tokenizer model plan engine store net cluster node d
 endforeach()
 find_package(CURL REQUIRED)
 target_link_libraries(seqsplit PRIVATE CURL::libcurl)
+seqsplit_embed_file(seqsplit GetSampleContractText ${PROJECT_SOURCE_DIR}/samples/supply-agreement.txt)

@@ -1,0 +1,142 @@
+// For each instruction set of this processor, prints a digest of every logit and sampled token of
+// small seeded models, run through the engine with a compressed plan of three slices.
+
+#include <deque>
+#include <vector>
+
+#include "engine/plan_runner.h"
+#include "engine/sampling.h"
+#include "kernels/instruction_set.h"
+#include "kernels/synthetic_data.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kHiddenSize = 192;
+constexpr int kFeedForwardSize = 576;
+constexpr int kVocabularySize = 258;
+constexpr int kPromptTokenCount = 461;
+constexpr int kAnswerTokenCount = 8;
+
+struct Variant {
+  int head_size;
+  int group_size;
+  WeightFormat format;
+  bool has_qk_norm;
+};
+
+class SyntheticModel {
+ public:
+  explicit SyntheticModel(const Variant& variant) : format_(variant.format) {
+    ModelConfig& config = model_.config;
+    config.shape = {.layer_count = 2,
+                    .hidden_size = kHiddenSize,
+                    .feed_forward_size = kFeedForwardSize,
+                    .query_head_count = 2 * variant.group_size,
+                    .kv_head_count = 2,
+                    .head_size = variant.head_size,
+                    .vocabulary_size = kVocabularySize,
+                    .max_position_count = 512};
+    config.rope_frequencies = ComputeRopeFrequencies(variant.head_size, 1e4);
+    // Large enough that queries skip some blocks.
+    config.attention_multiplier = 0.5F;
+    config.residual_multiplier = 0.7F;
+    config.has_qkv_bias = true;
+    config.has_qk_norm = variant.has_qk_norm;
+
+    ModelWeights& weights = model_.weights;
+    weights.embedding = {
+        .type = TensorType::kRandom, .shape = {kVocabularySize, kHiddenSize}, .random_radius = 1};
+    const int head_norm_size = variant.has_qk_norm ? variant.head_size : 0;
+    for (int layer = 0; layer < config.shape.layer_count; ++layer) {
+      weights.layers.push_back({.attention_norm = AddVector(kHiddenSize),
+                                .qkv = AddMatrix(config.GetQkvSize(), kHiddenSize),
+                                .qkv_bias = AddVector(config.GetQkvSize()),
+                                .query_norm = AddVector(head_norm_size),
+                                .key_norm = AddVector(head_norm_size),
+                                .attention_output = AddMatrix(kHiddenSize, config.GetQuerySize()),
+                                .feed_forward_norm = AddVector(kHiddenSize),
+                                .gate = AddMatrix(kFeedForwardSize, kHiddenSize),
+                                .up = AddMatrix(kFeedForwardSize, kHiddenSize),
+                                .down = AddMatrix(kHiddenSize, kFeedForwardSize)});
+    }
+    weights.output_norm = AddVector(kHiddenSize);
+    weights.output_head = AddMatrix(kVocabularySize, kHiddenSize);
+  }
+
+  const Model& GetModel() const { return model_; }
+
+ private:
+  std::span<const float> AddVector(int size) {
+    return vectors_.emplace_back(GenerateNormalValues(size, ++seed_));
+  }
+
+  PackedMatrix AddMatrix(int output_count, int input_count) {
+    std::vector<float> values = GenerateNormalValues(output_count * input_count, ++seed_);
+    for (float& value : values) value *= 0.08F;
+    const MatrixView<const float> view{values.data(), output_count, input_count};
+    return matrices_.emplace_back(pool_, view, format_).GetMatrix();
+  }
+
+  WeightFormat format_;
+  ThreadPool pool_{1};
+  uint64_t seed_ = 0;
+  std::deque<std::vector<float>> vectors_;
+  std::deque<OwnedPackedMatrix> matrices_;
+  Model model_{.tokenizer = Tokenizer::CreateByteTokenizer()};
+};
+
+Result<uint64_t> ComputeDigest(const Variant& variant) {
+  const SyntheticModel model(variant);
+  Runtime runtime(model.GetModel(), /*thread_count=*/3);
+  const Plan plan = {.slices = {{0, 192}, {192, 384}, {384, kPromptTokenCount}},
+                     .compression = {.heads = {{0, 16}, {5, 16}, {3, 64}, {8, 16}},
+                                     .prefix_token_count = 64,
+                                     .halo_token_count = 64,
+                                     .window_bit_count = 6}};
+  std::vector<TokenId> prompt(kPromptTokenCount);
+  for (int index = 0; index < kPromptTokenCount; ++index) prompt[index] = index * index % 251;
+
+  std::vector<uint64_t> hashes(kPromptTokenCount + kAnswerTokenCount);
+  std::vector<TokenId> sampled_tokens(hashes.size());
+  const auto on_logits = [&](int position, std::span<const float> logits) {
+    hashes[position] = HashLogits(logits);
+    sampled_tokens[position] =
+        SampleToken(logits, {.temperature = 0.9F, .top_p = 0.9F, .seed = 1, .position = position});
+  };
+  PlanRunner runner(runtime);
+  SEQSPLIT_RETURN_IF_ERROR(runner.RunTokens(plan, prompt, 0, on_logits));
+  for (size_t position = kPromptTokenCount; position < hashes.size(); ++position) {
+    SEQSPLIT_RETURN_IF_ERROR(runner.AppendToken(sampled_tokens[position - 1], on_logits));
+  }
+
+  constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+  uint64_t digest = 0;
+  for (size_t position = 0; position < hashes.size(); ++position) {
+    digest = digest * kOddMultiplier + hashes[position] + sampled_tokens[position];
+  }
+  return digest;
+}
+
+int PrintDigests() {
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    ForceInstructionSet(instruction_set);
+    fmt::print("{} {}", GetInstructionSetName(instruction_set), kNumericsVersion);
+    for (const Variant& variant :
+         {Variant{64, 4, WeightFormat::kInt8, false}, Variant{128, 3, WeightFormat::kInt4, true}}) {
+      const Result<uint64_t> digest = ComputeDigest(variant);
+      if (!digest) {
+        fmt::print(stderr, "{}\n", digest.error().message);
+        return 1;
+      }
+      fmt::print(" {:016x}", *digest);
+    }
+    fmt::print("\n");
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace seqsplit
+
+int main() { return seqsplit::PrintDigests(); }

@@ -9,7 +9,7 @@ namespace seqsplit {
 namespace {
 
 // A query skips a block if no row of it can reach this share of the denominator so far.
-constexpr float kNegligibleShare = 0x1p-12F;
+constexpr float kNegligibleShare = 0x1p-11F;
 // The reference moves only when a block's maximum exceeds it by this much, which is rare.
 constexpr float kReferenceHeadroom = 24;
 constexpr int kNoCausalMask = -1;

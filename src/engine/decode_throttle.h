@@ -12,7 +12,7 @@ class DecodeThrottle {
   using Duration = std::chrono::steady_clock::duration;
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  static constexpr Duration kStepPeriod = std::chrono::milliseconds(85);
+  static constexpr Duration kStepPeriod = std::chrono::milliseconds(90);
   // Decode runs in bursts of this range, so that switches are rare and a new prefill waits little.
   static constexpr Duration kMinBurst = std::chrono::milliseconds(10);
   static constexpr Duration kMaxBurst = std::chrono::milliseconds(30);
@@ -35,7 +35,10 @@ class DecodeThrottle {
   }
 
   void RecordCompletedStep(TimePoint now, Duration compute_time) {
-    step_due_time_ = now + kStepPeriod - compute_time;
+    // A late step does not delay the next one, and an early step earns no pause.
+    const TimePoint latest_start = now - compute_time;
+    step_due_time_ =
+        std::clamp(step_due_time_ + kStepPeriod, latest_start, latest_start + kStepPeriod);
   }
 
   // Lets the next prefill start at once.

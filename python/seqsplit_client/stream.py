@@ -64,6 +64,7 @@ class Stream:
         self.finish_reason: str | None = None
         self.is_cancelled = False
         self.usage: dict[str, Any] | None = None
+        self.predicted_first_token_ms: float | None = None
         self.start_time_s: float | None = None
         self.failovers: list[Failover] = retry_state.failovers
         self._transport = transport
@@ -133,6 +134,8 @@ class Stream:
             )
         self.response_id = chunk["id"]
         self.last_index += 1
+        if "predicted_first_token_ms" in fields:
+            self.predicted_first_token_ms = fields["predicted_first_token_ms"]
         return TokenEvent(
             response_id=chunk["id"],
             index=fields["index"],

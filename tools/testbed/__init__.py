@@ -1,0 +1,7 @@
+"""Runs a seqsplit cluster in network namespaces with shaped links. See docs/testbed.md."""
+
+from testbed.cluster import Testbed
+from testbed.profiles import PROFILES, Link
+from testbed.system import TestbedError
+
+__all__ = ["PROFILES", "Link", "Testbed", "TestbedError"]

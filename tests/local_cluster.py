@@ -92,6 +92,22 @@ class LocalNode:
         with self.open_url("/v1/cluster") as response:
             return {node["id"]: node for node in json.load(response).get("nodes", [])}
 
+    def get_metric(self, name, **labels):
+        """Returns the sum of the samples of `name` that have these labels."""
+        with self.open_url("/metrics") as response:
+            samples = [line.decode().rsplit(" ", 1) for line in response]
+        return sum(
+            float(value)
+            for series, value in samples
+            if series.split("{")[0] == name
+            and all(f'{key}="{label}"' in series for key, label in labels.items())
+        )
+
+    def complete_chat(self, content="Hello", token_count=8):
+        messages = [{"role": "user", "content": content}]
+        body = {"model": "any", "messages": messages, "min_tokens": token_count}
+        return self.request_json("/v1/chat/completions", {**body, "max_tokens": token_count})
+
     def get_option(self, name):
         return self.command[self.command.index(name) + 1]
 
@@ -173,4 +189,11 @@ class LocalCluster:
 
     def run_command(self, *arguments, **options):
         """Runs a subcommand that calls this cluster's HTTP API."""
-        return run_seqsplit(*arguments, "--cluster-file", self.cluster_file, **options)
+        return run_seqsplit(*arguments, "--cluster", self.cluster_file, **options)
+
+    def verify_response(self, response_id, node=None):
+        """Checks the stored response against a single-process run of its plan."""
+        path = self.directory.parent / f"{response_id}.json"
+        record = (node or self.nodes[0]).request_json(f"/v1/records/{response_id}")
+        path.write_text(json.dumps(record))
+        run_seqsplit("verify", "--model", self.model, "--threads", 1, path)

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "api/http_client.h"
 #include "base/file.h"
 #include "cli/node_options.h"
 #include "node/https_certificate.h"
@@ -14,45 +15,25 @@ namespace {
 
 using nlohmann::json;
 
-constexpr long kConnectTimeoutMs = 2000;
-constexpr std::chrono::seconds kStatusTimeout(4);
+constexpr std::chrono::seconds kStatusTimeout(3);
 
-struct HttpReply {
-  CURLcode code = CURLE_OK;
-  long status = 0;
-  std::string body;
-};
-
-HttpReply PerformRequest(const ClusterEndpoints& endpoints, const std::string& url,
-                         const JsonRequest& request) {
-  const std::unique_ptr<CURL, void (*)(CURL*)> owned(curl_easy_init(), curl_easy_cleanup);
-  CURL* curl = owned.get();
-  const std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(
-      curl_slist_append(nullptr, "Content-Type: application/json"), curl_slist_free_all);
-  const std::string body = request.body.dump(-1, ' ', false, json::error_handler_t::replace);
-  HttpReply reply;
-  curl_easy_setopt(curl, CURLOPT_URL, (url + request.path).c_str());
-  curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, request.method.c_str());
-  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
-  curl_easy_setopt(curl, CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
-  curl_easy_setopt(curl, CURLOPT_XOAUTH2_BEARER, endpoints.api_key.c_str());
-  curl_easy_setopt(curl, CURLOPT_PROXY, "");
-  curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(request.timeout.count()));
-  if (!request.body.is_null()) curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
-  if (!endpoints.ca_file.empty()) curl_easy_setopt(curl, CURLOPT_CAINFO, endpoints.ca_file.c_str());
-  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &reply.body);
-  curl_easy_setopt(
-      curl, CURLOPT_WRITEFUNCTION, +[](char* bytes, size_t, size_t size, void* output) {
-        static_cast<std::string*>(output)->append(bytes, size);
-        return size;
-      });
-  reply.code = curl_easy_perform(curl);
-  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &reply.status);
-  return reply;
+Result<HttpClientReply> SendRequest(const ClusterEndpoints& endpoints, const std::string& url,
+                                    const JsonRequest& request) {
+  return SendHttpRequest(
+      {.method = request.method,
+       .url = url + request.path,
+       .api_key = endpoints.api_key,
+       .body = request.body.is_null()
+                   ? ""
+                   : request.body.dump(-1, ' ', false, json::error_handler_t::replace),
+       .ca_file = endpoints.ca_file,
+       .should_continue = [&](std::chrono::milliseconds silence) {
+         return silence < request.timeout;
+       }});
 }
 
-Result<ClusterEndpoints> ReadClusterFile(const std::filesystem::path& path) {
+Result<ClusterEndpoints> ReadClusterFile(std::filesystem::path path) {
+  if (std::filesystem::is_directory(path)) path /= "cluster.json";
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
   try {
     const json cluster = json::parse(text);
@@ -89,7 +70,8 @@ void ClientOptions::AddOptions(CLI::App& parser) {
   parser.add_option("--api-key", endpoints.api_key, "API key")->envname("SEQSPLIT_API_KEY");
   parser.add_option("--ca-file", endpoints.ca_file, "The cluster CA's certificate, for HTTPS")
       ->envname("SEQSPLIT_CA_FILE");
-  parser.add_option("--cluster,--cluster-file", cluster_file, "The cluster.json of `seqsplit up`");
+  parser.add_option("--cluster", cluster_file,
+                    "The data directory of `seqsplit up`, or its cluster.json");
   parser.add_option("--config", config_file, "The TOML file of this machine's node");
 }
 
@@ -98,7 +80,7 @@ Result<ClusterEndpoints> ClientOptions::ResolveEndpoints() const {
       cluster_file.empty() ? ReadLocalNode(config_file) : ReadClusterFile(cluster_file);
   if (!defaults && (endpoints.urls.empty() || !cluster_file.empty() || !config_file.empty())) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "{}; name the cluster with --url, --cluster-file or --config",
+                     "{}; name the cluster with --url, --cluster or --config",
                      defaults.error().message);
   }
   ClusterEndpoints resolved = defaults.value_or(ClusterEndpoints());
@@ -124,22 +106,28 @@ Result<ClusterEndpoints> ClientOptions::ResolveEndpoints() const {
 Result<json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& request) {
   std::string failures;
   for (const std::string& url : endpoints.urls) {
-    const HttpReply reply = PerformRequest(endpoints, url, request);
-    if (reply.code != CURLE_OK) {
-      failures += fmt::format("\n  {}: {}", url, curl_easy_strerror(reply.code));
-      // Any other request could have been applied before the failure.
-      if (request.method == "GET" || reply.code == CURLE_COULDNT_CONNECT) continue;
-      break;
+    // A change goes to one node only, because it can take effect even if its reply is lost.
+    const bool is_change = request.method != "GET";
+    if (is_change && &url != &endpoints.urls.back() &&
+        !RequestJson({{url}, endpoints.api_key, endpoints.ca_file},
+                     {.path = "/v1/me", .timeout = kStatusTimeout})) {
+      continue;
     }
-    json body = json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
-    if (reply.status / 100 == 2 && body.is_object()) return body;
-    const json::json_pointer message("/error/message");
-    const auto error = MakeError(
-        ErrorCode::kInvalidArgument, "{} answered with status {}: {}", url, reply.status,
-        body.contains(message) && body[message].is_string() ? body[message].get<std::string>()
-                                                            : "the reply is not from seqsplit");
-    if (request.method != "GET" || reply.status != 503) return error;
-    failures += "\n  " + error.error().message;
+    const Result<HttpClientReply> reply = SendRequest(endpoints, url, request);
+    if (reply) {
+      json body = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
+      if (reply->status / 100 == 2 && body.is_object()) return body;
+      const json::json_pointer message("/error/message");
+      const std::string failure = fmt::format("{} answered with status {}: {}", url, reply->status,
+                                              body.contains(message) && body[message].is_string()
+                                                  ? body[message].get<std::string>()
+                                                  : "the reply is not from seqsplit");
+      if (reply->status != 503) return MakeError(ErrorCode::kInvalidArgument, "{}", failure);
+      failures += "\n  " + failure;
+    } else {
+      failures += "\n  " + reply.error().message;
+    }
+    if (is_change) break;
   }
   return MakeError(ErrorCode::kUnavailable, "no node can answer:{}", failures);
 }

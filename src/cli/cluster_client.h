@@ -23,7 +23,7 @@ struct ClientOptions {
   // This object must outlive the parsing.
   void AddOptions(CLI::App& parser);
 
-  // Completes the options from --cluster-file, or else from this machine's node configuration.
+  // Completes the options from --cluster, or else from this machine's node configuration.
   Result<ClusterEndpoints> ResolveEndpoints() const;
 
   ClusterEndpoints endpoints;
@@ -38,7 +38,7 @@ struct JsonRequest {
   std::chrono::milliseconds timeout = std::chrono::seconds(15);
 };
 
-// Sends `request` to the first URL that accepts a connection, and returns the body of its reply.
+// Sends `request` to the first URL whose node is available, and returns the body of its reply.
 // Fails with the server's message for a status other than 2xx, and with kUnavailable without one.
 Result<nlohmann::json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& request);
 

@@ -143,6 +143,8 @@ void CheckCluster(Report& report, const ClientOptions& options) {
     CheckMember(report, *endpoints, *status, node);
     if (node["is_reachable"] && node["stores_records"]) storage_machines.insert(node["machine_id"]);
   }
+  Report::Recommend(!status->contains("deadline_warning"), "deadline",
+                    status->value("deadline_warning", ""));
   const std::string subject = fmt::format("storage on {} machines", storage_machines.size());
   if (storage_machines.size() < 2) {
     report.Require(false, subject, "answers need two; see `seqsplit join-command`");

@@ -164,6 +164,8 @@ void NodeOptions::AddOptions(CLI::App& parser) {
                   "MiB for keys and values; 0: half of what the weights leave")
       ->check(CLI::Range(0, 1 << 30));
   add_path("--calibration-file", settings.calibration_file, "Output of `seqsplit calibrate`");
+  parser.add_flag("--borrow-calibration", settings.borrows_calibration,
+                  "For benchmarks: give a random: model the default model's plans");
   parser.add_option("--deadline-ms", deadline_ms, "Time to the first token")
       ->check(CLI::Range(1, 86'400'000));
   parser.add_option("--accuracy-floor", settings.accuracy_floor, "Lowest accuracy of a plan")

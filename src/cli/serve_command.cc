@@ -84,10 +84,6 @@ void ConfigureProcess(const NodeOptions& options) {
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
-  rlimit open_files{};
-  getrlimit(RLIMIT_NOFILE, &open_files);
-  open_files.rlim_cur = open_files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &open_files);
   // A core dump would put documents on the disk.
   const rlimit no_core_dump{};
   if (options.is_lend_only) setrlimit(RLIMIT_CORE, &no_core_dump);

@@ -66,6 +66,8 @@ CommandAction DefineStatus(CLI::App& parser) {
                            "RTT-MS", "SESSIONS", "MEMORY-MIB", "URL"}};
     for (const json& node : status["nodes"]) rows.push_back(FormatNode(node, status));
     PrintTable(rows);
+    if (status.contains("deadline_warning"))
+      fmt::print("\n{}\n", status.value("deadline_warning", ""));
     return {};
   };
 }

@@ -242,6 +242,10 @@ CommandAction DefineUp(CLI::App& parser) {
     };
     parser.add_option_function<std::string>(name, forward, "As for `seqsplit serve`");
   }
+  parser.add_flag_callback(
+      "--borrow-calibration",
+      [options] { options->serve_arguments.emplace_back("--borrow-calibration"); },
+      "As for `seqsplit serve`");
   return [options, &parser] {
     if (parser.count("--threads") == 0) {
       options->model.thread_count = std::max(1, CountAvailableProcessors() / options->node_count);

@@ -12,6 +12,8 @@
 namespace seqsplit {
 namespace {
 
+constexpr size_t kMaxHeldInputCount = 4096;
+
 // Unlike steady_clock, this clock runs while the machine is suspended, so leases expire.
 Instant ReadBootClock() {
   timespec time{};
@@ -57,7 +59,7 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
   dependencies_.network.SubscribeToMessages(
       [this](const NodeId& sender, wire::PeerMessage& message, const SharedBytes& attachment) {
         if (!message.has_envelope()) return;
-        ApplyInput(MessageReceived{sender, std::move(*message.mutable_envelope()), attachment});
+        ApplyPeerInput(MessageReceived{sender, std::move(*message.mutable_envelope()), attachment});
       });
   dependencies_.network.SubscribeToEvents(std::bind_front(&CoreDriver::HandlePeerEvent, this));
 }
@@ -80,6 +82,25 @@ void CoreDriver::ApplyInput(CoreInput input) {
     calls_.DeliverEvent(call_id, std::move(event));
   }
   for (const LogEntry& entry : outbox.log_entries) WriteLogEntry(entry);
+}
+
+void CoreDriver::OpenToPeers() {
+  is_open_to_peers_ = true;
+  const bool has_lost_inputs = held_inputs_.size() == kMaxHeldInputCount;
+  for (CoreInput& input : std::exchange(held_inputs_, {})) ApplyInput(std::move(input));
+  if (!has_lost_inputs) return;
+  for (const NodeId& peer : dependencies_.network.GetTransport().ListConnectedPeers()) {
+    ApplyInput(ConnectionReset{peer});
+    ApplyInput(MembershipInput(PeerConnected{peer}));
+  }
+}
+
+void CoreDriver::ApplyPeerInput(CoreInput input) {
+  if (is_open_to_peers_) {
+    ApplyInput(std::move(input));
+  } else if (held_inputs_.size() < kMaxHeldInputCount) {
+    held_inputs_.push_back(std::move(input));
+  }
 }
 
 void CoreDriver::SynchronizeMembers() {
@@ -122,13 +143,13 @@ void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
     case PeerEvent::kConnected:
       dependencies_.state_file.UpdateState(
           [&](wire::NodeState& state) { NoteAuthenticatedNode(state, peer); });
-      return ApplyInput(MembershipInput(PeerConnected{peer}));
+      return ApplyPeerInput(MembershipInput(PeerConnected{peer}));
     case PeerEvent::kReset:
-      return ApplyInput(ConnectionReset{peer});
+      return ApplyPeerInput(ConnectionReset{peer});
     case PeerEvent::kRefused:
-      return ApplyInput(MembershipInput(PeerRefused{peer}));
+      return ApplyPeerInput(MembershipInput(PeerRefused{peer}));
     case PeerEvent::kActive:
-      return ApplyInput(MembershipInput(PeerActive{peer}));
+      return ApplyPeerInput(MembershipInput(PeerActive{peer}));
   }
 }
 

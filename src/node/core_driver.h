@@ -34,6 +34,9 @@ class CoreDriver {
 
   void ApplyInput(CoreInput input);
 
+  // Lets the core hear its peers. Until then their messages are held, so this node joins nothing.
+  void OpenToPeers();
+
   // Adopts the registry's removals and the core's member list.
   void SynchronizeMembers();
 
@@ -43,6 +46,7 @@ class CoreDriver {
 
  private:
   void PostInput(CoreInput input);
+  void ApplyPeerInput(CoreInput input);
   void HandlePeerEvent(const NodeId& peer, PeerEvent event);
   void SendMessage(OutgoingMessage message);
 
@@ -50,6 +54,8 @@ class CoreDriver {
   NodeCore core_;
   uint64_t member_list_hash_ = 0;
   size_t removal_count_ = 0;
+  bool is_open_to_peers_ = false;
+  std::vector<CoreInput> held_inputs_;
   CallTable calls_;
   StoreThread store_;
   Executor executor_;

@@ -23,6 +23,16 @@ uint64_t GenerateRandomNumber() {
 Result<CalibrationTable> LoadCalibrationTable(const NodeSettings& settings,
                                               const NodeAssets& assets) {
   const wire::ModelIdentity& model = assets.located_model.identity;
+  if (settings.borrows_calibration) {
+    const std::vector<CalibrationTable> tables = ListBuiltInCalibrationTables();
+    if (!model.name().starts_with("random:") || tables.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--borrow-calibration needs a random: model and a built-in table");
+    }
+    spdlog::warn(
+        "the calibration table is another model's, so this cluster shows speed, not accuracy");
+    return BorrowCalibrationTable(tables.front(), assets.model->config.shape);
+  }
   if (!settings.calibration_file.empty()) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(settings.calibration_file));
     SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable table, ParseCalibrationTable(text));

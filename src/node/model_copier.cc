@@ -17,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 using std::chrono::steady_clock;
 
-constexpr std::chrono::milliseconds kOfferPeriod(250);
+constexpr std::chrono::milliseconds kOfferPeriod(100);
 constexpr std::chrono::seconds kBlockTimeout(10);
 constexpr std::chrono::seconds kWarningInterval(30);
 constexpr uint64_t kWindowBytes = 8 * kModelBlockBytes;
@@ -153,6 +153,10 @@ std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std:
   request.set_model_offer_request(true);
   std::vector<PeerClient::Reply> replies = client.QueryPeers(request, kOfferPeriod, stop);
   std::erase_if(replies, [](const auto& reply) { return !reply.message.has_model_offer(); });
+  const auto is_confirmed = [](const auto& reply) {
+    return reply.message.model_offer().is_confirmed();
+  };
+  if (std::ranges::any_of(replies, is_confirmed)) std::erase_if(replies, std::not_fn(is_confirmed));
   std::ranges::sort(replies, std::greater(), [](const auto& reply) {
     return reply.message.model_offer().send_bits_per_second();
   });
@@ -167,9 +171,7 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
     std::vector<PeerClient::Reply> replies = CollectModelOffers(client, stop);
     SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
     std::erase_if(replies, [&](const auto& reply) {
-      const wire::ModelOffer& offer = reply.message.model_offer();
-      return !offer.is_confirmed() ||
-             (!change_id.empty() && offer.identity().change_id() != change_id);
+      return !change_id.empty() && reply.message.model_offer().identity().change_id() != change_id;
     });
     if (replies.empty()) {
       if (steady_clock::now() - warning_time > kWarningInterval) {

@@ -19,6 +19,7 @@ struct LocatedModel {
 LoadOptions BuildLoadOptions(const NodeSettings& settings, int weight_bit_count);
 
 // Returns the offers that the connected peers make within a short time, fastest sender first.
+// Unconfirmed offers count only if there is no other, as when all nodes start for the first time.
 std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std::stop_token& stop);
 
 // Blocks until this node has the files of a model that a peer offers: any model if `change_id` is

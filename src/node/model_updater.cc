@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace seqsplit {
@@ -16,11 +17,11 @@ void SaveModelChoice(StateFile& state_file, const NodeSettings& settings,
 }
 
 ModelUpdater::ModelUpdater(PeerClient& client, const NodeSettings& settings, StateFile& state_file,
-                           LocatedModel loaded, bool is_confirmed, OutcomeCallback on_outcome)
+                           LocatedModel loaded, bool is_confirmed, Callbacks callbacks)
     : client_(client),
       settings_(settings),
       state_file_(state_file),
-      on_outcome_(std::move(on_outcome)),
+      callbacks_(std::move(callbacks)),
       loaded_(std::move(loaded)),
       is_confirmed_(is_confirmed),
       thread_([this](const std::stop_token& stop) { RunUpdates(stop); }) {}
@@ -54,7 +55,9 @@ nlohmann::json ModelUpdater::DescribeChange() const {
 }
 
 void ModelUpdater::RunUpdates(const std::stop_token& stop) {
-  if (Status status = ConfirmModel(stop); !status) return on_outcome_(std::move(status));
+  const Status confirmation = ConfirmModel(stop);
+  callbacks_.on_confirmation(confirmation);
+  if (!confirmation) return;
   std::string attempted_change_id;
   std::unique_lock lock(mutex_);
   while (has_change_.wait(lock, stop, [&] { return change_.change_id() != attempted_change_id; }) &&
@@ -68,7 +71,7 @@ void ModelUpdater::RunUpdates(const std::stop_token& stop) {
     const Result<LocatedModel> model = PrepareChange(change, change_stop.get_token());
     if (model) {
       SaveModelChoice(state_file_, settings_, *model);
-      return on_outcome_({});
+      return callbacks_.on_new_model();
     }
     lock.lock();
     if (!change_stop.stop_requested()) {
@@ -81,29 +84,28 @@ void ModelUpdater::RunUpdates(const std::stop_token& stop) {
 
 Status ModelUpdater::ConfirmModel(const std::stop_token& stop) {
   const wire::ModelOffer own = DescribeModel();
+  const auto is_match = [&](const PeerClient::Reply& reply) {
+    return reply.message.model_offer().identity().model_hash() == own.identity().model_hash();
+  };
   while (!own.is_confirmed() && !stop.stop_requested()) {
-    Status mismatch;
-    for (const PeerClient::Reply& reply : CollectModelOffers(client_, stop)) {
-      const wire::ModelOffer& offer = reply.message.model_offer();
-      if (offer.identity().model_hash() == own.identity().model_hash()) {
-        LocatedModel confirmed{own.identity(), loaded_.location};
-        confirmed.identity.set_change_id(offer.identity().change_id());
-        SaveModelChoice(state_file_, settings_, confirmed);
-        const std::lock_guard lock(mutex_);
-        loaded_ = std::move(confirmed);
-        is_confirmed_ = true;
-        return {};
-      }
-      if (offer.is_confirmed()) {
-        mismatch = MakeError(
-            ErrorCode::kConflict,
-            "the model {} has the hash {}, but node {} runs {} with the hash {}. Leave out --model "
-            "to copy the cluster's model, or change it on all nodes with `seqsplit set-model`",
-            own.identity().name(), own.identity().model_hash(), reply.sender,
-            offer.identity().name(), offer.identity().model_hash());
-      }
+    const std::vector<PeerClient::Reply> replies = CollectModelOffers(client_, stop);
+    if (const auto match = std::ranges::find_if(replies, is_match); match != replies.end()) {
+      LocatedModel confirmed{own.identity(), loaded_.location};
+      confirmed.identity.set_change_id(match->message.model_offer().identity().change_id());
+      SaveModelChoice(state_file_, settings_, confirmed);
+      const std::lock_guard lock(mutex_);
+      loaded_ = std::move(confirmed);
+      is_confirmed_ = true;
+      return {};
     }
-    SEQSPLIT_RETURN_IF_ERROR(mismatch);
+    if (replies.empty()) continue;
+    const wire::ModelIdentity& other = replies.front().message.model_offer().identity();
+    return MakeError(
+        ErrorCode::kConflict,
+        "the model {} has the hash {}, but node {} runs {} with the hash {}. Leave out --model to "
+        "copy the cluster's model, or change it on all nodes with `seqsplit set-model`",
+        own.identity().name(), own.identity().model_hash(), replies.front().sender, other.name(),
+        other.model_hash());
   }
   return {};
 }

@@ -15,13 +15,17 @@ namespace seqsplit {
 // model against the peers' and then follows each ModelChange. Thread-safe.
 class ModelUpdater {
  public:
-  // Runs at most once, on the updater's thread: with success when the state file names a new model
-  // that the node must restart to load, or with kConflict if the cluster runs another model.
-  using OutcomeCallback = std::function<void(Status)>;
+  // Each runs at most once, on the updater's thread.
+  struct Callbacks {
+    // Fails with kConflict if the cluster runs another model than the loaded one.
+    std::function<void(Status)> on_confirmation;
+    // The state file names a new model, which the node must restart to load.
+    std::function<void()> on_new_model;
+  };
 
   // The references must outlive the updater. The destructor waits for a download in progress.
   ModelUpdater(PeerClient& client, const NodeSettings& settings, StateFile& state_file,
-               LocatedModel loaded, bool is_confirmed, OutcomeCallback on_outcome);
+               LocatedModel loaded, bool is_confirmed, Callbacks callbacks);
 
   // Reports the registry's latest ModelChange.
   void RequestChange(const wire::ModelChange& change);
@@ -41,7 +45,7 @@ class ModelUpdater {
   PeerClient& client_;
   const NodeSettings& settings_;
   StateFile& state_file_;
-  const OutcomeCallback on_outcome_;
+  const Callbacks callbacks_;
   mutable std::mutex mutex_;
   std::condition_variable_any has_change_;
   LocatedModel loaded_;

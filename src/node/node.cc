@@ -10,6 +10,7 @@
 #include "node/administration.h"
 #include "node/core_driver.h"
 #include "node/core_settings.h"
+#include "node/deadline_check.h"
 #include "node/host_resources.h"
 #include "node/https_certificate.h"
 #include "node/link_prober.h"
@@ -49,6 +50,7 @@ class RunningNode final : public Node {
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
     spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
                  settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
+    deadline_check_.emplace(core_settings.planner, settings_.deadline);
     driver_ = std::make_unique<CoreDriver>(
         CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
                                  [this] { return DescribeShell(); }},
@@ -67,6 +69,7 @@ class RunningNode final : public Node {
     StartPeriodicTask(kTickInterval, [this] { driver_->ApplyInput(Tick{}); });
     StartPeriodicTask(kHousekeepingInterval, [this] {
       ApplyRegistry();
+      deadline_check_->Update(driver_->GetView());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
     });
     CpuShareMeter cpu_meter(settings_.thread_count);
@@ -93,15 +96,19 @@ class RunningNode final : public Node {
  private:
   void StartModelServices() {
     client_ = std::make_unique<PeerClient>(event_loop_, *network_);
+    const auto on_confirmation = [this](const Status& status) {
+      asio::post(event_loop_, [this, status] {
+        if (status) return driver_->OpenToPeers();
+        outcome_ = std::unexpected(status.error());
+        event_loop_.stop();
+      });
+    };
+    const auto on_new_model = [this] {
+      asio::post(event_loop_, [this] { StartDrain(NodeExit::kRestartNeeded); });
+    };
     model_updater_ = std::make_unique<ModelUpdater>(
         *client_, settings_, *state_file_, assets_.located_model, assets_.is_model_confirmed,
-        [this](Status status) {
-          asio::post(event_loop_, [this, status = std::move(status)] {
-            if (status) return StartDrain(NodeExit::kRestartNeeded);
-            outcome_ = std::unexpected(status.error());
-            event_loop_.stop();
-          });
-        });
+        ModelUpdater::Callbacks{on_confirmation, on_new_model});
     model_server_ =
         std::make_unique<ModelServer>(event_loop_, *network_, assets_.model->files, [this] {
           wire::ModelOffer offer = model_updater_->DescribeModel();
@@ -151,8 +158,9 @@ class RunningNode final : public Node {
 
   std::string DescribeShell() {
     ApplyModelChange();
-    const nlohmann::json fields = {{"model", GetModelName()},
-                                   {"model_change", model_updater_->DescribeChange()}};
+    nlohmann::json fields = {{"model", GetModelName()},
+                             {"model_change", model_updater_->DescribeChange()}};
+    if (const auto& warning = deadline_check_->GetWarning()) fields["deadline_warning"] = *warning;
     return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
 
@@ -183,6 +191,7 @@ class RunningNode final : public Node {
   std::unique_ptr<StateFile> state_file_;
   NodeAssets assets_;
   NodeMetrics metrics_;
+  std::optional<DeadlineCheck> deadline_check_;
   asio::io_context event_loop_{1};
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<CoreDriver> driver_;

@@ -31,6 +31,7 @@ struct NodeSettings {
   int thread_count = 1;
   int64_t memory_budget_bytes = 0;  // 0: half of the memory that the weights leave.
   std::filesystem::path calibration_file;
+  bool borrows_calibration = false;  // See BorrowCalibrationTable.
 
   std::chrono::milliseconds deadline{4000};
   double accuracy_floor = 0.95;

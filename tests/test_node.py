@@ -1,0 +1,183 @@
+"""`seqsplit serve` and `seqsplit up`: configuration, admission, failure detection and shutdown."""
+
+import shutil
+import signal
+import socket
+import stat
+import time
+from pathlib import Path
+
+import pytest
+from local_cluster import find_free_port, run_seqsplit, wait_until
+from seqsplit_client import Client
+
+
+def list_reachable(node):
+    return sorted(name for name, member in node.get_members().items() if member["is_reachable"])
+
+
+def open_stream(node, token_count):
+    messages = [{"role": "user", "content": "The parties agree. " * 60}]
+    return Client([node.url], node.api_key).stream_chat(
+        messages, min_tokens=token_count, max_tokens=token_count
+    )
+
+
+def test_up_says_that_it_counts_nodes_as_machines(cluster):
+    assert "Each counts as a machine" in cluster.log_path.read_text()
+    assert len({member["machine_id"] for member in cluster.nodes[0].get_members().values()}) == 3
+
+
+def test_files_are_private(cluster):
+    cluster.nodes[0].complete_chat()
+    for path in [cluster.directory, *cluster.directory.rglob("*")]:
+        assert path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO) == 0, path
+
+
+def test_node_without_the_secret_cannot_join(cluster, tmp_path):
+    secret_file = tmp_path / "secret"
+    secret_file.write_text("not the secret of this cluster")
+    stranger = cluster.describe_new_node("stranger", secret_file=secret_file)
+    result = run_seqsplit(*stranger.command[1:], check=False)
+    assert result.returncode == 1
+    assert "secret is wrong" in result.stderr
+    assert "stranger" not in cluster.nodes[0].get_members()
+
+
+def test_peer_port_survives_other_protocols(cluster):
+    host, port = cluster.nodes[0].get_option("--peer-listen").split(":")
+    with socket.create_connection((host, int(port)), timeout=10) as connection:
+        connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
+    cluster.nodes[0].complete_chat()
+    assert len(list_reachable(cluster.nodes[0])) == 3
+
+
+def test_data_directory_has_one_user(cluster):
+    result = run_seqsplit(*cluster.nodes[1].command[1:], check=False)
+    assert "another process uses the data directory" in result.stderr
+    result = run_seqsplit(*cluster.command[1:], check=False)
+    assert "another process uses the data directory" in result.stderr
+    assert cluster.cluster_file.exists()
+
+
+def test_up_fails_if_its_port_is_taken(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        flags = ["--model", "random:tiny", "--nodes", 2, "--threads", 1, "--port", port]
+        result = run_seqsplit("up", "--data-dir", tmp_path, *flags, check=False)
+    assert result.returncode == 1
+    assert str(port) in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        ("threads = 2\nthreds = 4", ':2: unknown key "threds"'),
+        ('threads = "many"', ":1: --threads"),
+        ("accuracy_floor = 95", ":1: --accuracy-floor"),
+        ('seed = ["office-pc"]', "HOST:PORT"),
+        ('model = "unterminated', ":1:"),
+        ('data_dir = "data"', "seqsplit init"),
+    ],
+)
+def test_invalid_configuration_names_the_cause(text, expected_message, tmp_path):
+    (tmp_path / "node.toml").write_text(text)
+    result = run_seqsplit("serve", "--config", tmp_path / "node.toml", check=False)
+    assert result.returncode == 1
+    assert expected_message in result.stderr
+
+
+def test_configuration_saved_on_windows_with_a_flag_on_top(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    node = cluster.describe_new_node("configured")
+    secret = (cluster.directory / "secret").read_text()
+    (tmp_path / "secret.txt").write_text(secret, encoding="utf-8-sig", newline="\r\n")
+    text = f"""node_id = "configured"
+        data_dir = "configured-data"
+        secret_file = "secret.txt"
+        seed = ["{node.get_option("--seed")}"]
+        http_listen = "{node.get_option("--http-listen")}"
+        peer_listen = "127.0.0.1:{find_free_port()}"
+        lend_only = true
+        threads = 3"""
+    (tmp_path / "node.toml").write_text(text, encoding="utf-8-sig", newline="\r\n")
+    node.command = [*node.command[:2], "--config", tmp_path / "node.toml", "--threads", 1]
+    cluster.start_node(node)
+    member = node.get_members()["configured"]
+    assert (member["thread_count"], member["stores_records"]) == (1, False)
+    assert (tmp_path / "configured-data").is_dir()
+
+
+def test_frozen_node_is_down_within_two_seconds_and_recovers(start_cluster):
+    cluster = start_cluster()
+    frozen, observer, _ = cluster.nodes
+    frozen.send_signal(signal.SIGSTOP)
+    wait_until(lambda: list_reachable(observer) == ["node1", "node2"], timeout_s=2)
+    cluster.verify_response(observer.complete_chat()["id"], observer)
+    status_lines = cluster.run_command("status").stdout.splitlines()
+    assert ["node0", "DOWN"] in [line.split()[:2] for line in status_lines]
+    frozen.send_signal(signal.SIGCONT)
+    wait_until(lambda: all(len(list_reachable(node)) == 3 for node in cluster.nodes))
+
+
+def test_pause_of_the_whole_host_declares_no_node_dead(start_cluster):
+    cluster = start_cluster()
+    for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+        for node in cluster.nodes:
+            node.send_signal(signal_number)
+        time.sleep(1.2)
+    assert "unreachable" not in cluster.log_path.read_text()
+
+
+def test_members_are_remembered_across_a_restart(start_cluster):
+    cluster = start_cluster(node_count=2)
+    joiner = cluster.describe_new_node("joiner")
+    cluster.start_node(joiner)
+    wait_until(lambda: "joiner" in cluster.nodes[1].get_members())
+    for node in [*cluster.nodes, joiner]:
+        node.stop()
+    for node in cluster.nodes:
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until(lambda: "joiner" in cluster.nodes[1].get_members())
+    assert list_reachable(cluster.nodes[1]) == ["node0", "node1"]
+
+
+def test_emptied_node_rejoins_under_its_name(start_cluster):
+    cluster = start_cluster()
+    response_id = cluster.nodes[0].complete_chat()["id"]
+    cluster.nodes[0].stop()
+    shutil.rmtree(cluster.nodes[0].data_dir)
+    cluster.start_node(cluster.nodes[0])
+    cluster.verify_response(response_id)
+
+
+def test_two_nodes_of_one_machine_are_not_two_copies(start_cluster):
+    cluster = start_cluster(node_count=2)
+    twin = cluster.describe_new_node("twin")
+    twin.command[twin.command.index("--machine-id") + 1] = "node0"
+    cluster.start_node(twin)
+    cluster.nodes[1].stop()
+    wait_until(lambda: not twin.is_ready())
+
+
+def test_sigterm_completes_open_streams_first(start_cluster):
+    cluster = start_cluster()
+    with open_stream(cluster.nodes[1], 3000) as stream:
+        tokens = iter(stream)
+        next(tokens)
+        cluster.nodes[1].send_signal(signal.SIGTERM)
+        assert sum(1 for _ in tokens) == 2999
+    assert not stream.failovers
+    wait_until(lambda: "node1 has exited" in cluster.log_path.read_text())
+    cluster.verify_response(stream.response_id)
+
+
+def test_lend_only_node_keeps_no_record_on_disk(start_cluster):
+    cluster = start_cluster(node_count=2)
+    laptop = cluster.describe_new_node("laptop", "--lend-only")
+    cluster.start_node(laptop)
+    cluster.verify_response(laptop.complete_chat("confidential " * 300)["id"])
+    laptop.stop(signal.SIGTERM)
+    sizes = {path.name: path.stat().st_size for path in Path(laptop.data_dir).iterdir()}
+    assert sorted(sizes) == ["node.key", "state"]
+    assert sum(sizes.values()) < 1000

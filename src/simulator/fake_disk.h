@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "simulator/process.h"
+#include "store/record_store.h"
+
+namespace seqsplit::simulator {
+
+// A node's disk: the real SQLite store, in memory, behind a queue. A batch runs only when its sync
+// completes, so a crash drops every unsynced write. It outlives the node's processes.
+class FakeDisk {
+ public:
+  using EventHandler = std::function<void(StoreEvent)>;
+  using TokenCounts = std::map<std::string, int>;
+
+  explicit FakeDisk(Environment& environment) : environment_(environment) {}
+
+  // Drops the previous process's queue and returns what a new process finds.
+  StoreSnapshot Attach(Process& process, EventHandler handler);
+  void Submit(StoreCommand command);
+
+  void SetFull(bool is_full);
+  void SetSlow(bool is_slow) { is_slow_ = is_slow; }
+  // Makes every command fail with kDataCorrupt.
+  void Corrupt() { is_corrupt_ = true; }
+
+  // Returns the synced token count of every record that this disk has or had.
+  const TokenCounts& GetWrittenCounts() const { return written_counts_; }
+  StoreSnapshot LoadSnapshot();
+
+ private:
+  void StartSync();
+  std::vector<StoreEvent> ExecuteBatch(const std::vector<StoreCommand>& batch);
+
+  Environment& environment_;
+  std::unique_ptr<RecordStore> store_ = RecordStore::OpenInMemory();
+  Process* process_ = nullptr;
+  EventHandler handler_;
+  std::vector<StoreCommand> queue_;
+  bool is_syncing_ = false;
+  bool is_slow_ = false;
+  bool is_corrupt_ = false;
+  TokenCounts written_counts_;
+};
+
+}  // namespace seqsplit::simulator

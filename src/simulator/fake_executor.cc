@@ -1,0 +1,146 @@
+#include "simulator/fake_executor.h"
+
+#include "base/overloaded.h"
+#include "simulator/fake_model.h"
+
+namespace seqsplit::simulator {
+namespace {
+
+constexpr Duration kEventDelay = std::chrono::microseconds(50);
+
+}  // namespace
+
+FakeExecutor::FakeExecutor(Environment& environment, Process& process, NodeView hardware,
+                           EventHandler handler)
+    : environment_(environment),
+      process_(process),
+      hardware_(std::move(hardware)),
+      handler_(std::move(handler)),
+      planner_(GetFakeModel()) {}
+
+void FakeExecutor::Submit(ExecutorCommand command) {
+  std::visit(Overloaded{[&](StartTask& start) { AddTask(std::move(start)); },
+                        [&](ImportChunk& chunk) { Import(chunk); },
+                        [&](SetTaskPriority& change) {
+                          const auto task = tasks_.find(change.task_id);
+                          if (task == tasks_.end()) return;
+                          task->second.GetCommand().priority = change.priority;
+                        },
+                        [&](StopTask& stop) { tasks_.erase(stop.task_id); }, [](auto&) {}},
+             command);
+  StartSteps();
+}
+
+void FakeExecutor::AddTask(StartTask command) {
+  const Plan plan = DecodePlan(command.header->plan());
+  const TokenRange range = command.range;
+  const int token_count =
+      command.header->prompt_tokens_size() + static_cast<int>(command.known_tokens.size());
+  const bool is_valid =
+      range.begin % kBlockTokenCount == 0 && range.begin < range.end && range.end <= token_count &&
+      FindSliceIndex(plan, range.begin) == FindSliceIndex(plan, range.end - 1) &&
+      (!command.generates || range.end == token_count) && !tasks_.contains(command.task_id);
+  if (!is_valid) {
+    environment_.ReportViolation("executor", "task [{}, {}) of {} tokens is invalid", range.begin,
+                                 range.end, token_count);
+    return;
+  }
+  if (!command.known_tokens.empty()) {
+    environment_.Count(command.generates ? "task: continues a response" : "task: rebuilds context");
+  }
+  std::vector<ExecutorEvent> events;
+  const TaskId task_id = command.task_id;
+  tasks_.try_emplace(task_id, std::move(command)).first->second.ProjectLayer(events);
+  Emit(std::move(events));
+}
+
+void FakeExecutor::Import(const ImportChunk& chunk) {
+  const auto task = tasks_.find(chunk.task_id);
+  if (task == tasks_.end()) return;
+  if (chunk.usable_end < chunk.span.range.end) environment_.Count("task: uses part of a span");
+  if (const Status status = task->second.GetContext().Import(chunk); !status) {
+    environment_.ReportViolation("reference", "{}", status.error().message);
+  }
+}
+
+void FakeExecutor::FailRandomTask() {
+  if (tasks_.empty()) return;
+  const int index = environment_.DrawInteger(0, static_cast<int>(tasks_.size()) - 1);
+  const TaskId task_id = tasks_.extract(std::next(tasks_.begin(), index)).key();
+  process_.Schedule(kEventDelay, [this, task_id] {
+    handler_(TaskEnded{task_id, MakeError(ErrorCode::kDataCorrupt, "injected task failure")});
+  });
+}
+
+void FakeExecutor::StartSteps() {
+  std::erase_if(tasks_, [](const auto& entry) { return entry.second.HasEnded(); });
+  if (!is_running_layer_) StartLayer();
+  if (!is_running_decode_step_) StartDecodeStep();
+}
+
+void FakeExecutor::StartLayer() {
+  FakeTask* next = nullptr;
+  const auto get_rank = [](FakeTask& task) {
+    return std::pair(task.GetCommand().priority, task.GetCommand().range.begin);
+  };
+  for (auto& [task_id, task] : tasks_) {
+    if (task.CanCompleteLayer() && (!next || get_rank(task) < get_rank(*next))) next = &task;
+  }
+  if (next == nullptr) return;
+  const double seconds = planner_.CountOperations(next->GetPlan(), next->GetCommand().range) /
+                         hardware_.operations_per_second / GetFakeModel().model.layer_count;
+  const Duration time = ScaleTime(Duration(static_cast<int64_t>(seconds * 1e6)));
+  is_running_layer_ = true;
+  process_.Schedule(time, [this, time, task_id = next->GetCommand().task_id] {
+    is_running_layer_ = false;
+    std::vector<ExecutorEvent> events;
+    if (tasks_.contains(task_id)) tasks_.at(task_id).CompleteLayer(time, events);
+    Emit(std::move(events));
+    StartSteps();
+  });
+}
+
+void FakeExecutor::StartDecodeStep() {
+  std::vector<TaskId> batch;
+  int64_t context_token_count = 0;
+  for (auto& [task_id, task] : tasks_) {
+    if (!task.IsDecoding()) continue;
+    batch.push_back(task_id);
+    context_token_count += task.GetCommand().range.end;
+  }
+  if (batch.empty()) return;
+  const int session_count = static_cast<int>(batch.size());
+  const Duration time =
+      ScaleTime(planner_.PredictDecodeStepTime(hardware_, session_count, context_token_count));
+  is_running_decode_step_ = true;
+  process_.Schedule(time, [this, time, session_count, batch = std::move(batch)] {
+    is_running_decode_step_ = false;
+    std::vector<ExecutorEvent> events;
+    for (const TaskId task_id : batch) {
+      if (tasks_.contains(task_id)) tasks_.at(task_id).DecodeToken(events);
+    }
+    events.emplace_back(DecodeStepCompleted{session_count, time.count()});
+    Emit(std::move(events));
+    StartSteps();
+  });
+}
+
+// The delay lets events cross a StopTask, as they do between threads.
+void FakeExecutor::Emit(std::vector<ExecutorEvent> events) {
+  for (const ExecutorEvent& event : events) {
+    if (const auto* end = std::get_if<TaskEnded>(&event); end != nullptr && !end->status) {
+      environment_.ReportViolation("reference", "{}", end->status.error().message);
+    }
+  }
+  if (events.empty()) return;
+  process_.Schedule(kEventDelay, [this, events = std::move(events)]() mutable {
+    for (ExecutorEvent& event : events) handler_(std::move(event));
+  });
+}
+
+Duration FakeExecutor::ScaleTime(Duration time) {
+  return std::chrono::duration_cast<Duration>(
+      environment_.DrawDuration(time * 9 / 10, time * 12 / 10) / cpu_share_);
+}
+
+}  // namespace seqsplit::simulator

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/planner.h"
+#include "simulator/fake_task.h"
+#include "simulator/process.h"
+
+namespace seqsplit::simulator {
+
+// Runs FakeTasks with the timing of the planner's cost model: one prefill layer at a time, by
+// priority, and batched decode steps beside it. A task that fails by itself is a violation.
+class FakeExecutor {
+ public:
+  using EventHandler = std::function<void(ExecutorEvent)>;
+
+  FakeExecutor(Environment& environment, Process& process, NodeView hardware, EventHandler handler);
+
+  void Submit(ExecutorCommand command);
+
+  void SetCpuShare(double cpu_share) { cpu_share_ = cpu_share; }
+
+  // Ends one task with kDataCorrupt, as a memory error would.
+  void FailRandomTask();
+
+  size_t CountTasks() const { return tasks_.size(); }
+
+ private:
+  void AddTask(StartTask command);
+  void Import(const ImportChunk& chunk);
+  void StartSteps();
+  void StartLayer();
+  void StartDecodeStep();
+  void Emit(std::vector<ExecutorEvent> events);
+  Duration ScaleTime(Duration time);
+
+  Environment& environment_;
+  Process& process_;
+  NodeView hardware_;
+  EventHandler handler_;
+  Planner planner_;
+  double cpu_share_ = 1;
+  std::map<TaskId, FakeTask> tasks_;
+  bool is_running_layer_ = false;
+  bool is_running_decode_step_ = false;
+};
+
+}  // namespace seqsplit::simulator

@@ -1,0 +1,38 @@
+#pragma once
+
+// A model whose rows are 64-bit hashes, one for each block and layer. A block's state after a layer
+// is the hash of its state before it and of the sum of the rows that it attends to. So a missing,
+// repeated, misplaced or foreign row changes every later token.
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "cluster/planner.h"
+#include "plan/record.h"
+
+namespace seqsplit::simulator {
+
+// Returns a small shape and a calibration ladder with steps above and below the accuracy floor.
+const PlannerSettings& GetFakeModel();
+
+// Returns the state before the first layer of the whole or partial block that starts at `position`.
+uint64_t EmbedBlock(std::span<const TokenId> tokens, int position);
+
+// Returns the state after a layer. `context_sum` is the sum of the earlier blocks' visible rows.
+uint64_t ApplyLayer(uint64_t state, uint64_t context_sum);
+
+// Returns the number of bytes of one block in a chunk. It is 0, or at least 8.
+int64_t ComputeBlockSize(const Plan& plan, ContextKind kind, int position, int layer);
+
+// Returns the row that later blocks see of a block with `state` before `layer`; 0 if it has no
+// bytes.
+uint64_t EncodeRow(const Plan& plan, ContextKind kind, int position, int layer, uint64_t state);
+
+wire::Token SampleToken(const wire::ResponseHeader& header, int index, uint64_t final_state);
+
+// Generates a response from its header alone. It states the attention rule itself, and shares no
+// mask code with the system under test.
+std::vector<wire::Token> GenerateReference(const wire::ResponseHeader& header);
+
+}  // namespace seqsplit::simulator

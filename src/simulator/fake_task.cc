@@ -1,0 +1,163 @@
+#include "simulator/fake_task.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "simulator/fake_model.h"
+
+namespace seqsplit::simulator {
+namespace {
+
+int GetLayerCount() { return GetFakeModel().model.layer_count; }
+
+}  // namespace
+
+ImportedContext::ImportedContext(Plan plan, int begin)
+    : plan_(std::move(plan)),
+      required_spans_(ListRequiredContext(plan_, begin)),
+      rows_(GetLayerCount()) {
+  for (const ContextSpan& span : required_spans_) {
+    required_block_count_ += span.range.GetLength() / kBlockTokenCount;
+  }
+}
+
+Status ImportedContext::Import(const ImportChunk& chunk) {
+  const ContextKind kind = chunk.span.kind;
+  int64_t offset = 0;
+  for (int position = chunk.span.range.begin; position < chunk.span.range.end;
+       position += kBlockTokenCount) {
+    const int64_t size = ComputeBlockSize(plan_, kind, position, chunk.layer);
+    offset += size;
+    if (offset > std::ssize(*chunk.bytes)) break;
+    const bool is_required = std::ranges::any_of(required_spans_, [&](const ContextSpan& span) {
+      return span.kind == kind && span.range.Contains({position, position + kBlockTokenCount});
+    });
+    if (!is_required || position >= chunk.usable_end) continue;
+    uint64_t row = 0;
+    if (size > 0) std::memcpy(&row, chunk.bytes->data() + offset - size, sizeof(row));
+    rows_.at(chunk.layer).try_emplace({kind, position}, row);
+  }
+  if (offset == std::ssize(*chunk.bytes)) return {};
+  return MakeError(ErrorCode::kDataCorrupt, "the chunk of [{}, {}) has the wrong size, {} bytes",
+                   chunk.span.range.begin, chunk.span.range.end, chunk.bytes->size());
+}
+
+uint64_t ImportedContext::SumRows(int layer) const {
+  uint64_t sum = 0;
+  for (const auto& [block, row] : rows_[layer]) sum += row;
+  return sum;
+}
+
+FakeTask::FakeTask(StartTask command)
+    : command_(std::move(command)),
+      plan_(DecodePlan(command_.header->plan())),
+      context_(plan_, command_.range.begin),
+      sequence_(command_.header->prompt_tokens().begin(), command_.header->prompt_tokens().end()) {
+  for (const wire::Token& token : command_.known_tokens) sequence_.push_back(token.token_id());
+  for (int position = command_.range.begin; position + kBlockTokenCount <= command_.range.end;
+       position += kBlockTokenCount) {
+    blocks_.push_back({EmbedBlock(GetBlockTokens(blocks_.size(), command_.range.end), position)});
+  }
+}
+
+bool FakeTask::IsDecoding() const { return layer_ == GetLayerCount(); }
+
+std::span<const TokenId> FakeTask::GetBlockTokens(size_t block_index, int end) const {
+  const int position = command_.range.begin + static_cast<int>(block_index) * kBlockTokenCount;
+  return std::span(sequence_).subspan(position, std::min(kBlockTokenCount, end - position));
+}
+
+void FakeTask::ProjectLayer(std::vector<ExecutorEvent>& events) {
+  if (command_.generates) return;
+  for (const ContextSpan& span : command_.outputs) EmitChunk(span, layer_, events);
+}
+
+void FakeTask::CompleteLayer(Duration compute_time, std::vector<ExecutorEvent>& events) {
+  uint64_t sum = context_.SumRows(layer_);
+  for (States& states : blocks_) {
+    states.push_back(ApplyLayer(states[layer_], sum));
+    sum += EncodeRow(plan_, ContextKind::kRows, 0, layer_, states[layer_]);
+  }
+  events.emplace_back(LayerCompleted{command_.task_id, layer_++, compute_time.count(), 0});
+  if (layer_ < GetLayerCount()) {
+    ProjectLayer(events);
+  } else {
+    FinishPrefill(events);
+  }
+}
+
+void FakeTask::FinishPrefill(std::vector<ExecutorEvent>& events) {
+  const int prompt_token_count = command_.header->prompt_tokens_size();
+  for (const wire::Token& token : command_.known_tokens) {
+    const int end = prompt_token_count + token.index();
+    if (end <= command_.range.begin || end > command_.range.end) continue;
+    if (ComputeLastBlock(end).back() != token.logits_hash()) {
+      End(MakeError(ErrorCode::kDataCorrupt, "the logits hash of token {} differs", token.index()),
+          events);
+      return;
+    }
+  }
+  if (!command_.generates) {
+    End({}, events);
+    return;
+  }
+  EmitToken(events);
+  for (const ContextSpan& span : command_.outputs) {
+    for (int layer = 0; layer < GetLayerCount(); ++layer) EmitChunk(span, layer, events);
+  }
+  if (command_.known_tokens.back().finish_reason() != wire::FINISH_REASON_NONE) End({}, events);
+}
+
+void FakeTask::DecodeToken(std::vector<ExecutorEvent>& events) {
+  const int end = static_cast<int>(sequence_.size());
+  EmitToken(events);
+  if (end % kBlockTokenCount == 0) {
+    blocks_.push_back(ComputeLastBlock(end));
+    for (int layer = 0; layer < GetLayerCount(); ++layer) {
+      EmitChunk({ContextKind::kRows, {end - kBlockTokenCount, end}}, layer, events);
+    }
+  }
+  if (command_.known_tokens.back().finish_reason() != wire::FINISH_REASON_NONE) End({}, events);
+}
+
+FakeTask::States FakeTask::ComputeLastBlock(int end) const {
+  const int block_index = (end - 1 - command_.range.begin) / kBlockTokenCount;
+  States states = {EmbedBlock(GetBlockTokens(block_index, end),
+                              command_.range.begin + block_index * kBlockTokenCount)};
+  for (int layer = 0; layer < GetLayerCount(); ++layer) {
+    uint64_t sum = context_.SumRows(layer);
+    for (int earlier = 0; earlier < block_index; ++earlier) {
+      sum += EncodeRow(plan_, ContextKind::kRows, 0, layer, blocks_[earlier][layer]);
+    }
+    states.push_back(ApplyLayer(states.back(), sum));
+  }
+  return states;
+}
+
+void FakeTask::EmitToken(std::vector<ExecutorEvent>& events) {
+  std::vector<wire::Token>& tokens = command_.known_tokens;
+  tokens.push_back(SampleToken(*command_.header, static_cast<int>(tokens.size()),
+                               ComputeLastBlock(static_cast<int>(sequence_.size())).back()));
+  sequence_.push_back(tokens.back().token_id());
+  events.emplace_back(TokenProduced{command_.task_id, tokens.back()});
+}
+
+void FakeTask::EmitChunk(const ContextSpan& span, int layer,
+                         std::vector<ExecutorEvent>& events) const {
+  std::string bytes;
+  for (int position = span.range.begin; position < span.range.end; position += kBlockTokenCount) {
+    const States& states = blocks_.at((position - command_.range.begin) / kBlockTokenCount);
+    const uint64_t row = EncodeRow(plan_, span.kind, position, layer, states.at(layer));
+    const size_t offset = bytes.size();
+    bytes.resize(offset + ComputeBlockSize(plan_, span.kind, position, layer));
+    if (bytes.size() > offset) std::memcpy(bytes.data() + offset, &row, sizeof(row));
+  }
+  events.emplace_back(ChunkProduced{command_.task_id, span, layer, ShareBytes(std::move(bytes))});
+}
+
+void FakeTask::End(Status status, std::vector<ExecutorEvent>& events) {
+  has_ended_ = true;
+  events.emplace_back(TaskEnded{command_.task_id, std::move(status)});
+}
+
+}  // namespace seqsplit::simulator

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/types.h"
+#include "engine/task.h"
+
+namespace seqsplit::simulator {
+
+// The rows that a task has imported for the positions before `begin`.
+class ImportedContext {
+ public:
+  ImportedContext(Plan plan, int begin);
+
+  // Fails with kDataCorrupt if the chunk's size does not fit its span.
+  Status Import(const ImportChunk& chunk);
+
+  bool IsComplete(int layer) const { return std::ssize(rows_[layer]) == required_block_count_; }
+  uint64_t SumRows(int layer) const;
+
+ private:
+  Plan plan_;
+  std::vector<ContextSpan> required_spans_;
+  int required_block_count_ = 0;
+  std::vector<std::map<std::pair<ContextKind, int>, uint64_t>> rows_;  // For each layer.
+};
+
+// The computation of one StartTask under the fake model, from exactly the chunks that it imported.
+// Events are appended to `events`.
+class FakeTask {
+ public:
+  explicit FakeTask(StartTask command);
+
+  // Emits the next layer's summaries, which need none of that layer's context.
+  void ProjectLayer(std::vector<ExecutorEvent>& events);
+  // Requires CanCompleteLayer.
+  void CompleteLayer(Duration compute_time, std::vector<ExecutorEvent>& events);
+  // Requires IsDecoding.
+  void DecodeToken(std::vector<ExecutorEvent>& events);
+
+  bool CanCompleteLayer() const { return !IsDecoding() && context_.IsComplete(layer_); }
+  bool IsDecoding() const;
+  bool HasEnded() const { return has_ended_; }
+  StartTask& GetCommand() { return command_; }
+  const Plan& GetPlan() const { return plan_; }
+  ImportedContext& GetContext() { return context_; }
+
+ private:
+  using States = std::vector<uint64_t>;  // Before each layer, and after the last.
+
+  std::span<const TokenId> GetBlockTokens(size_t block_index, int end) const;
+  // Returns the states of the block that ends with position `end` - 1.
+  States ComputeLastBlock(int end) const;
+  void EmitChunk(const ContextSpan& span, int layer, std::vector<ExecutorEvent>& events) const;
+  void FinishPrefill(std::vector<ExecutorEvent>& events);
+  void EmitToken(std::vector<ExecutorEvent>& events);
+  void End(Status status, std::vector<ExecutorEvent>& events);
+
+  StartTask command_;
+  Plan plan_;
+  ImportedContext context_;
+  std::vector<TokenId> sequence_;
+  std::vector<States> blocks_;  // The whole blocks from range.begin on.
+  int layer_ = 0;
+  bool has_ended_ = false;
+};
+
+}  // namespace seqsplit::simulator

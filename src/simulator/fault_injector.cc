@@ -1,0 +1,255 @@
+#include "simulator/fault_injector.h"
+
+#include <algorithm>
+
+namespace seqsplit::simulator {
+
+using namespace std::chrono_literals;
+
+FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster)
+    : environment_(environment),
+      cluster_(cluster),
+      mean_interval_(environment.DrawDuration(400ms, 2500ms)) {
+  const std::initializer_list<FaultKind> kinds = {
+      {"fault: crash", &FaultInjector::CrashNode},
+      {"fault: crash of several nodes", &FaultInjector::CrashSeveralNodes},
+      {"fault: pause", &FaultInjector::PauseNode},
+      {"fault: empty disk", &FaultInjector::EmptyDisk},
+      {"fault: corrupt disk", &FaultInjector::CorruptDisk},
+      {"fault: full disk", &FaultInjector::FillDisk},
+      {"fault: slow disk", &FaultInjector::SlowDisk},
+      {"fault: slow link", &FaultInjector::SlowLink},
+      {"fault: delay spikes", &FaultInjector::DelayLink},
+      {"fault: connection resets", &FaultInjector::ResetConnections},
+      {"fault: partition", &FaultInjector::PartitionNetwork},
+      {"fault: one-way partition", &FaultInjector::PartitionOneWay},
+      {"fault: one link cut", &FaultInjector::CutOneLink},
+      {"fault: clock jump", &FaultInjector::JumpClock},
+      {"fault: join", &FaultInjector::JoinNode},
+      {"fault: drain", &FaultInjector::DrainNode},
+      {"fault: busy CPU", &FaultInjector::TakeCpu},
+      {"fault: task failure", &FaultInjector::FailTask}};
+  const int enabled_percent = environment.DrawElement(std::array{15, 40, 100});
+  while (enabled_kinds_.empty()) {
+    std::ranges::copy_if(kinds, std::back_inserter(enabled_kinds_), [&](const FaultKind&) {
+      return environment.DrawPercent(enabled_percent);
+    });
+  }
+}
+
+void FaultInjector::Run(Duration end_time) {
+  end_time_ = end_time;
+  environment_.Schedule(environment_.DrawDuration(0us, 2 * mean_interval_), [this] {
+    if (environment_.GetTime() >= end_time_) return;
+    if (const std::vector<int> nodes = cluster_.ListRunningNodes(); !nodes.empty()) {
+      const FaultKind kind = environment_.DrawElement(enabled_kinds_);
+      const int node = environment_.DrawElement(nodes);
+      if ((this->*kind.inject)(node)) {
+        environment_.Log("{} at n{}", kind.name, node);
+        environment_.Count(kind.name);
+      }
+    }
+    Run(end_time_);
+  });
+}
+
+void FaultInjector::ScheduleUndo(Action undo) {
+  const Duration limit = environment_.DrawElement(std::array<Duration, 3>{400ms, 3s, 8s});
+  environment_.Schedule(
+      std::min(environment_.DrawDuration(1ms, limit), end_time_ - environment_.GetTime()),
+      std::move(undo));
+}
+
+void FaultInjector::ScheduleRestart(int node) {
+  ScheduleUndo([this, node] {
+    if (!cluster_.GetNode(node).process) cluster_.Start(node);
+  });
+}
+
+bool FaultInjector::CrashNode(int node) {
+  cluster_.Crash(node, environment_.DrawPercent(60));
+  ScheduleRestart(node);
+  return true;
+}
+
+bool FaultInjector::CrashSeveralNodes(int node) {
+  const int percent = environment_.DrawElement(std::array{40, 100});
+  for (const int other : cluster_.ListRunningNodes()) {
+    if (other == node || environment_.DrawPercent(percent)) CrashNode(other);
+  }
+  return true;
+}
+
+bool FaultInjector::PauseNode(int node) {
+  if (!cluster_.GetNode(node).IsActive()) return false;
+  cluster_.Pause(node);
+  ScheduleUndo([this, node, incarnation = cluster_.GetNode(node).incarnation] {
+    const SimulatedNode& paused = cluster_.GetNode(node);
+    if (paused.process && paused.incarnation == incarnation) cluster_.Resume(node);
+  });
+  return true;
+}
+
+bool FaultInjector::CanLoseDisk(int node) const {
+  if (has_corrupt_disk_ || !cluster_.GetNode(node).hardware.stores_records) return false;
+  for (int index = 0; index < cluster_.CountNodes(); ++index) {
+    const SimulatedNode& other = cluster_.GetNode(index);
+    if (index != node && other.hardware.stores_records && !other.lost_disks.empty() &&
+        !other.disk->LoadSnapshot().state.is_restored()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool FaultInjector::EmptyDisk(int node) {
+  if (!CanLoseDisk(node)) return false;
+  CrashNode(node);
+  cluster_.ReplaceDisk(node);
+  return true;
+}
+
+bool FaultInjector::CorruptDisk(int node) {
+  if (!CanLoseDisk(node)) return false;
+  has_corrupt_disk_ = true;
+  cluster_.GetNode(node).disk->Corrupt();
+  ScheduleUndo([this, node] {
+    has_corrupt_disk_ = false;
+    if (cluster_.GetNode(node).process) cluster_.Crash(node, /*is_silent=*/false);
+    cluster_.ReplaceDisk(node);
+    cluster_.Start(node);
+  });
+  return true;
+}
+
+bool FaultInjector::FillDisk(int node) {
+  if (!cluster_.GetNode(node).hardware.stores_records) return false;
+  cluster_.GetNode(node).disk->SetFull(true);
+  ScheduleUndo([this, node] { cluster_.GetNode(node).disk->SetFull(false); });
+  return true;
+}
+
+bool FaultInjector::SlowDisk(int node) {
+  cluster_.GetNode(node).disk->SetSlow(true);
+  ScheduleUndo([this, node] { cluster_.GetNode(node).disk->SetSlow(false); });
+  return true;
+}
+
+bool FaultInjector::SlowLink(int node) {
+  const auto set_rate = [this, node](double bits_per_second) {
+    Network& network = cluster_.GetNetwork();
+    network.SetLink(node, {bits_per_second, network.GetLink(node).max_jitter});
+    // The measurement lags behind the change.
+    environment_.Schedule(environment_.DrawDuration(200ms, 1500ms), [this, node] {
+      const double rate = cluster_.GetNetwork().GetLink(node).bits_per_second;
+      cluster_.PostInput(node, MembershipInput(LinkRatesMeasured{rate, rate}));
+    });
+  };
+  set_rate(environment_.DrawInteger(500, 4000) * 1e3);
+  ScheduleUndo([=, this] { set_rate(cluster_.GetNode(node).ordinary_link.bits_per_second); });
+  return true;
+}
+
+bool FaultInjector::DelayLink(int node) {
+  const auto set_jitter = [this, node](Duration max_jitter) {
+    Network& network = cluster_.GetNetwork();
+    network.SetLink(node, {network.GetLink(node).bits_per_second, max_jitter});
+  };
+  set_jitter(environment_.DrawDuration(100ms, 1200ms));
+  ScheduleUndo([=, this] { set_jitter(cluster_.GetNode(node).ordinary_link.max_jitter); });
+  return true;
+}
+
+bool FaultInjector::ResetConnections(int node) {
+  for (const int peer : cluster_.ListRunningNodes()) {
+    if (environment_.DrawPercent(60)) cluster_.GetNetwork().ResetConnection(node, peer);
+  }
+  return true;
+}
+
+void FaultInjector::BlockLinks(const std::vector<std::pair<int, int>>& directions) {
+  for (const auto& [sender, receiver] : directions) cluster_.GetNetwork().Block(sender, receiver);
+  ScheduleUndo([this, directions] {
+    const bool has_timed_out = environment_.DrawPercent(50);
+    for (const auto& [sender, receiver] : directions) {
+      if (has_timed_out) cluster_.GetNetwork().ResetConnection(sender, receiver);
+      cluster_.GetNetwork().Unblock(sender, receiver);
+    }
+  });
+}
+
+bool FaultInjector::PartitionNetwork(int node) {
+  const uint64_t sides = environment_.DrawBits() | uint64_t{1} << node;
+  std::vector<std::pair<int, int>> directions;
+  for (int sender = 0; sender < cluster_.CountNodes(); ++sender) {
+    for (int receiver = 0; receiver < cluster_.CountNodes(); ++receiver) {
+      if ((sides >> sender & 1) != (sides >> receiver & 1))
+        directions.emplace_back(sender, receiver);
+    }
+  }
+  BlockLinks(directions);
+  return !directions.empty();
+}
+
+bool FaultInjector::PartitionOneWay(int node) {
+  const bool blocks_sending = environment_.DrawPercent(50);
+  std::vector<std::pair<int, int>> directions;
+  for (int peer = 0; peer < cluster_.CountNodes(); ++peer) {
+    if (peer == node || environment_.DrawPercent(20)) continue;
+    directions.push_back(blocks_sending ? std::pair(node, peer) : std::pair(peer, node));
+  }
+  BlockLinks(directions);
+  return !directions.empty();
+}
+
+bool FaultInjector::CutOneLink(int node) {
+  const int peer = environment_.DrawElement(cluster_.ListRunningNodes());
+  if (peer != node) BlockLinks({{node, peer}, {peer, node}});
+  return peer != node;
+}
+
+bool FaultInjector::JumpClock(int node) {
+  const Duration limit = environment_.DrawElement(std::array<Duration, 2>{10s, 24h * 400});
+  cluster_.GetNode(node).wall_clock_offset_ms = environment_.DrawDuration(-limit, limit) / 1ms;
+  return true;
+}
+
+bool FaultInjector::JoinNode(int /*node*/) {
+  const int last = cluster_.CountNodes() - 1;
+  if (cluster_.GetNode(last).has_joined) return false;
+  cluster_.Start(last);
+  return true;
+}
+
+bool FaultInjector::DrainNode(int node) {
+  cluster_.PostInput(node, MembershipInput(DrainRequested{true}));
+  ScheduleUndo([this, node] {
+    if (environment_.DrawPercent(50) || !cluster_.GetNode(node).process) {
+      cluster_.PostInput(node, MembershipInput(DrainRequested{false}));
+    } else {
+      cluster_.Crash(node, /*is_silent=*/false);
+      ScheduleRestart(node);
+    }
+  });
+  return true;
+}
+
+bool FaultInjector::TakeCpu(int node) {
+  const auto set_share = [this, node](double cpu_share) {
+    if (!cluster_.GetNode(node).process) return;
+    cluster_.GetNode(node).executor->SetCpuShare(cpu_share);
+    cluster_.PostInput(node, MembershipInput(CpuShareMeasured{cpu_share}));
+  };
+  set_share(environment_.DrawInteger(10, 50) / 100.0);
+  ScheduleUndo([=] { set_share(1); });
+  return true;
+}
+
+bool FaultInjector::FailTask(int node) {
+  FakeExecutor& executor = *cluster_.GetNode(node).executor;
+  const bool has_task = executor.CountTasks() > 0;
+  executor.FailRandomTask();
+  return has_task;
+}
+
+}  // namespace seqsplit::simulator

@@ -1,0 +1,275 @@
+#include "simulator/history_checker.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "simulator/fake_model.h"
+
+namespace seqsplit::simulator {
+namespace {
+
+// Connected nodes have exchanged their catalogs after this long.
+constexpr Duration kConvergenceTime = std::chrono::seconds(2);
+
+bool HasTokens(const FakeDisk::TokenCounts& counts, const std::string& response_id, int count) {
+  const auto found = counts.find(response_id);
+  return found != counts.end() && found->second >= count;
+}
+
+double LookUpPlanAccuracy(const Plan& plan, int prompt_token_count) {
+  if (plan.slices.size() == 1 || IsLossless(plan.compression)) return 1;
+  for (const CalibratedSettings& step : GetFakeModel().calibration.ladder) {
+    if (step.compression != plan.compression) continue;
+    return LookUpAccuracy(step, static_cast<int>(plan.slices.size()), prompt_token_count)
+        .value_or(0);
+  }
+  return 0;
+}
+
+}  // namespace
+
+CallHistory HistoryChecker::BeginCall(int node, ClientCall call) {
+  CallHistory history{.node = node, .call = std::move(call), .start_time = environment_.GetTime()};
+  std::visit(
+      [&](const auto& typed) {
+        if constexpr (requires { typed.response_id; }) history.response_id = typed.response_id;
+        if constexpr (requires { typed.principal; }) history.principal = typed.principal;
+        if constexpr (requires { typed.header; }) history.principal = typed.header.principal();
+      },
+      history.call);
+  if (history.response_id.empty()) return history;
+  ResponseHistory& response = responses_.at(history.response_id);
+  history.delivered_count_at_start = response.delivered_count;
+  if (history.principal == response.header->principal()) {
+    response.is_cancellation_requested |= std::holds_alternative<CancelCall>(history.call);
+    response.is_deletion_requested |= std::holds_alternative<DeleteCall>(history.call);
+  }
+  return history;
+}
+
+void HistoryChecker::CheckEvent(CallHistory& call, const ClientEvent& event) {
+  std::visit(Overloaded{[&](const StreamOpened& opened) { CheckOpening(call, opened.header); },
+                        [&](const TokensCommitted& next) { CheckTokens(call, next.tokens); },
+                        [&](const StreamEnded& ended) { CheckEnd(call, ended.state); },
+                        [&](const RecordRead& read) {
+                          CheckOpening(call, read.header);
+                          CheckTokens(call, read.tokens);
+                          if (read.state != RecordState::kInProgress) CheckEnd(call, read.state);
+                        },
+                        [&](const RecordsListed& listed) {
+                          for (const RecordListEntry& record : listed.records) {
+                            const auto known = responses_.find(record.response_id);
+                            if (known == responses_.end()) continue;
+                            CheckCatchUp(call, known->second.deletion, record.response_id);
+                            if (known->second.header->principal() == call.principal) continue;
+                            environment_.ReportViolation("privacy", "{} was listed for {}",
+                                                         record.response_id, call.principal);
+                          }
+                        },
+                        [&](const RegistryRead& read) {
+                          for (const auto& [key, value] : read.entries) {
+                            CheckCatchUp(call, revocations_[key], key);
+                          }
+                        },
+                        [&](const ChangeApplied& applied) { RecordChange(call, applied); },
+                        [&](const CallFailed& failure) { CheckFailure(call, failure); },
+                        [](const auto&) {}},
+             event);
+}
+
+void HistoryChecker::CheckOpening(CallHistory& call, const SharedHeader& header) {
+  const std::string& response_id = header->response_id();
+  if (std::exchange(call.is_opened, true) || ComputeResponseId(*header) != response_id ||
+      (!call.response_id.empty() && call.response_id != response_id)) {
+    environment_.ReportViolation("order", "a call was opened twice or with another header than {}",
+                                 response_id);
+  }
+  if (header->principal() != call.principal) {
+    environment_.ReportViolation("privacy", "{} was opened for {}", response_id, call.principal);
+  }
+  call.response_id = response_id;
+  const auto [entry, is_new] = responses_.try_emplace(response_id);
+  if (is_new) entry->second = {.header = header, .reference_tokens = GenerateReference(*header)};
+  CheckCatchUp(call, entry->second.deletion, response_id);
+  if (const auto* generate = std::get_if<GenerateCall>(&call.call)) {
+    CheckNewHeader(generate->header, *header);
+    CheckDurability(call, entry->second);
+  }
+}
+
+void HistoryChecker::CheckNewHeader(const wire::ResponseHeader& request,
+                                    const wire::ResponseHeader& header) {
+  if (!std::ranges::equal(request.prompt_tokens(), header.prompt_tokens()) ||
+      request.sampling().SerializeAsString() != header.sampling().SerializeAsString()) {
+    environment_.ReportViolation("reference", "{} is not for the request", header.response_id());
+  }
+  const Plan plan = DecodePlan(header.plan());
+  const double accuracy = LookUpPlanAccuracy(plan, header.prompt_tokens_size());
+  if (accuracy < GetFakeModel().accuracy_floor) {
+    environment_.ReportViolation("admission", "{} has accuracy {}", header.response_id(), accuracy);
+  }
+  if (request.nonce() != header.nonce()) environment_.Count("client: idempotency key matched");
+  if (header.cached_token_count() > 0) environment_.Count("plan: reuses cached context");
+  if (accuracy < 1) environment_.Count("plan: has compressed summaries");
+}
+
+void HistoryChecker::CheckTokens(CallHistory& call, const std::vector<wire::Token>& tokens) {
+  if (!call.is_opened) {
+    environment_.ReportViolation("order", "tokens arrived before StreamOpened");
+    return;
+  }
+  ResponseHistory& response = responses_.at(call.response_id);
+  for (const wire::Token& token : tokens) {
+    const int index = call.received_count++;
+    if (token.index() != index) {
+      environment_.ReportViolation("order", "{}: token {} arrived instead of token {}",
+                                   call.response_id, token.index(), index);
+    } else if (index >= std::ssize(response.reference_tokens) ||
+               token.SerializeAsString() != response.reference_tokens[index].SerializeAsString()) {
+      environment_.ReportViolation("reference", "{}: token {} differs from the reference",
+                                   call.response_id, index);
+    }
+  }
+  CheckDurability(call, response);
+  response.delivered_count = std::max(response.delivered_count, call.received_count);
+}
+
+// A lost disk counts while no message can have told the gateway of its loss. It also counts when a
+// client joins a stream that was already running at the gateway, whose commits may be older.
+void HistoryChecker::CheckDurability(const CallHistory& call, const ResponseHistory& response) {
+  const bool may_join_stream =
+      !std::holds_alternative<ReadRecordCall>(call.call) &&
+      !std::holds_alternative<CancelCall>(call.call) &&
+      (response.header->is_background() || call.received_count <= response.delivered_count);
+  const ClusterView& view = cluster_.GetNode(call.node).GetView();
+  std::set<std::string> machines;
+  for (int index = 0; index < cluster_.CountNodes(); ++index) {
+    const SimulatedNode& node = cluster_.GetNode(index);
+    if (!node.hardware.stores_records) continue;
+    bool has_copy = HasTokens(node.disk->GetWrittenCounts(), call.response_id, call.received_count);
+    for (const LostDisk& disk : node.lost_disks) {
+      const bool is_loss_unknown = view.IsReachable(GetNodeId(index)) &&
+                                   view.nodes.at(GetNodeId(index)).incarnation == disk.incarnation;
+      has_copy |= (is_loss_unknown || may_join_stream) &&
+                  HasTokens(disk.written_counts, call.response_id, call.received_count);
+    }
+    if (has_copy) machines.insert(node.hardware.machine_id);
+  }
+  if (machines.size() < 2) {
+    environment_.ReportViolation("durability", "n{} delivered {} tokens of {}, held by {} machines",
+                                 call.node, call.received_count, call.response_id, machines.size());
+  }
+}
+
+void HistoryChecker::CheckEnd(const CallHistory& call, RecordState state) {
+  if (!call.is_opened) {
+    environment_.ReportViolation("order", "StreamEnded arrived before StreamOpened");
+    return;
+  }
+  const ResponseHistory& response = responses_.at(call.response_id);
+  const bool is_cancelled = state == RecordState::kCancelled;
+  if (is_cancelled) environment_.Count("client: saw a cancelled response");
+  const bool is_valid = is_cancelled ? response.is_cancellation_requested &&
+                                           (call.received_count >= call.delivered_count_at_start ||
+                                            !KnowsEveryMember(call.node))
+                                     : call.received_count == std::ssize(response.reference_tokens);
+  if (!is_valid) {
+    environment_.ReportViolation("order", "{} ended as {} with {} tokens after {} were delivered",
+                                 call.response_id, is_cancelled ? "cancelled" : "completed",
+                                 call.received_count, response.delivered_count);
+  }
+}
+
+void HistoryChecker::CheckFailure(const CallHistory& call, const CallFailed& failure) {
+  const auto response = responses_.find(call.response_id);
+  const bool is_known = response != responses_.end();
+  const bool is_new_request = !call.is_opened && (std::holds_alternative<GenerateCall>(call.call) ||
+                                                  std::holds_alternative<PrefillCall>(call.call));
+  bool is_valid = false;
+  switch (failure.error.code) {
+    case ErrorCode::kNotFound:
+      // A GenerateCall can find a record by its idempotency key just before that is deleted.
+      is_valid = !is_known || response->second.is_deletion_requested ||
+                 response->second.header->principal() != call.principal ||
+                 !KnowsEveryMember(call.node);
+      environment_.Count("client: not found");
+      break;
+    case ErrorCode::kUnavailable:
+      is_valid = true;
+      environment_.Count("client: unavailable");
+      break;
+    case ErrorCode::kBusy:
+      is_valid = is_new_request && failure.retry_after > Duration(0);
+      environment_.Count("client: busy");
+      break;
+    case ErrorCode::kDeadlineUnreachable:
+    case ErrorCode::kLimitExceeded:
+      is_valid = is_new_request;
+      break;
+    case ErrorCode::kDataCorrupt:
+      is_valid = failure.error.message.contains("injected");
+      break;
+    default:
+      break;
+  }
+  if (is_valid) return;
+  environment_.ReportViolation(is_new_request ? "admission" : "order", "n{} answered for {}: {}",
+                               call.node, call.response_id, failure.error.message);
+}
+
+// A node must know of a change if it acknowledged it. It must also know if it has been connected to
+// such a node ever since it last had to catch up, or for kConvergenceTime.
+void HistoryChecker::CheckCatchUp(const CallHistory& call,
+                                  const std::optional<AppliedChange>& change,
+                                  const std::string& subject) {
+  if (!change || call.start_time <= change->time) return;
+  const SimulatedNode& node = cluster_.GetNode(call.node);
+  for (const int index : change->reached_nodes) {
+    const SimulatedNode& informed = cluster_.GetNode(index);
+    if (informed.disk_creation_time >= change->request_time) continue;
+    const Duration connected_time =
+        std::max({change->time, informed.active_time,
+                  cluster_.GetNetwork().GetUndisturbedTime(call.node, index)});
+    const bool is_connected =
+        informed.IsActive() &&
+        ((node.catch_up_time == node.active_time && connected_time <= node.catch_up_time) ||
+         std::max(connected_time, node.active_time) <= call.start_time - kConvergenceTime);
+    if (index == call.node || is_connected) {
+      environment_.ReportViolation("catch-up", "n{} served {}, whose deletion n{} had stored",
+                                   call.node, subject, index);
+    }
+  }
+  environment_.Count("client: stale answer across a partition");
+}
+
+void HistoryChecker::RecordChange(const CallHistory& call, const ChangeApplied& applied) {
+  AppliedChange change{.request_time = call.start_time, .time = environment_.GetTime()};
+  const ClusterView& view = cluster_.GetNode(call.node).GetView();
+  for (int index = 0; index < cluster_.CountNodes(); ++index) {
+    if (view.nodes.contains(GetNodeId(index)) &&
+        std::ranges::count(applied.unreached_nodes, GetNodeId(index)) == 0) {
+      change.reached_nodes.insert(index);
+    }
+  }
+  if (!applied.unreached_nodes.empty()) environment_.Count("client: change missed a node");
+  if (const auto* write = std::get_if<WriteRegistryCall>(&call.call)) {
+    if (!write->value) revocations_[write->key] = std::move(change);
+    return;
+  }
+  ResponseHistory& response = responses_.at(call.response_id);
+  if (response.header->principal() != call.principal) {
+    environment_.ReportViolation("privacy", "{} deleted {}", call.principal, call.response_id);
+  }
+  response.deletion = std::move(change);
+}
+
+// Quorums are over the members that a node knows; see "Limits" in docs/guarantees.md.
+bool HistoryChecker::KnowsEveryMember(int node) const {
+  const ClusterView& view = cluster_.GetNode(node).GetView();
+  for (int index = 0; index < cluster_.CountNodes(); ++index) {
+    if (cluster_.GetNode(index).has_joined && !view.nodes.contains(GetNodeId(index))) return false;
+  }
+  return true;
+}
+
+}  // namespace seqsplit::simulator

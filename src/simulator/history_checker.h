@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulator/simulated_cluster.h"
+
+namespace seqsplit::simulator {
+
+// A deletion or revocation that a client was told is applied.
+struct AppliedChange {
+  Duration request_time{0};
+  Duration time{0};
+  std::set<int> reached_nodes;
+};
+
+// What clients, taken together, have asked of and seen of one response.
+struct ResponseHistory {
+  SharedHeader header;
+  std::vector<wire::Token> reference_tokens;
+  int delivered_count = 0;
+  bool is_cancellation_requested = false;
+  bool is_deletion_requested = false;
+  std::optional<AppliedChange> deletion;
+};
+
+// One call, and what it has received.
+struct CallHistory {
+  int node = 0;
+  ClientCall call;
+  Duration start_time{0};
+  std::string response_id;  // Empty for a GenerateCall until its StreamOpened.
+  std::string principal;
+  int delivered_count_at_start = 0;
+  bool is_opened = false;
+  int received_count = 0;
+};
+
+// Checks each client event against the promises, with the disks' true contents at that instant. A
+// violation names its checker:
+//   reference   tokens equal the reference run of the plan in their header
+//   durability  a delivered token is on the disks of two machines
+//   order       streams have no gap or duplicate, and no delivered token is retracted or lost
+//   admission   no plan is below the accuracy floor, and every refusal is explicit
+//   catch-up    a node that can know of a deletion or revocation does not contradict it
+//   privacy     no call reads another principal's record
+class HistoryChecker {
+ public:
+  HistoryChecker(Environment& environment, const SimulatedCluster& cluster)
+      : environment_(environment), cluster_(cluster) {}
+
+  CallHistory BeginCall(int node, ClientCall call);
+  void CheckEvent(CallHistory& call, const ClientEvent& event);
+
+  const std::map<std::string, ResponseHistory>& GetResponses() const { return responses_; }
+
+ private:
+  void CheckOpening(CallHistory& call, const SharedHeader& header);
+  void CheckNewHeader(const wire::ResponseHeader& request, const wire::ResponseHeader& header);
+  void CheckTokens(CallHistory& call, const std::vector<wire::Token>& tokens);
+  void CheckDurability(const CallHistory& call, const ResponseHistory& response);
+  void CheckEnd(const CallHistory& call, RecordState state);
+  void CheckFailure(const CallHistory& call, const CallFailed& failure);
+  void CheckCatchUp(const CallHistory& call, const std::optional<AppliedChange>& change,
+                    const std::string& subject);
+  void RecordChange(const CallHistory& call, const ChangeApplied& applied);
+  bool KnowsEveryMember(int node) const;
+
+  Environment& environment_;
+  const SimulatedCluster& cluster_;
+  std::map<std::string, ResponseHistory> responses_;
+  std::map<std::string, std::optional<AppliedChange>> revocations_;
+};
+
+}  // namespace seqsplit::simulator

@@ -1,0 +1,201 @@
+#include "simulator/network.h"
+
+#include <algorithm>
+
+namespace seqsplit::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPropagationDelay = 150us;
+constexpr Duration kMaxConnectionTime = 200ms;
+constexpr Duration kMaxOrdinaryJitter = 10ms;
+
+}  // namespace
+
+Network::Network(Environment& environment, int node_count, InputHandler handler)
+    : environment_(environment), handler_(std::move(handler)), hosts_(node_count) {
+  for (int node = 0; node < node_count; ++node) directions_.emplace_back(node_count);
+}
+
+void Network::Send(int sender, OutgoingMessage message) {
+  const int receiver = std::stoi(message.destination.substr(1));
+  const Direction& direction = GetDirection(sender, receiver);
+  if (!direction.is_connected) return;
+  CountMessage(message.envelope);
+  Packet packet{sender, receiver, direction.generation, std::move(message)};
+  if (sender == receiver) {
+    environment_.Schedule(
+        10us, [this, packet = std::move(packet)]() mutable { Deliver(std::move(packet)); });
+  } else if (packet.message.lane == Lane::kControl) {
+    const Duration transmission_time = ComputeTransmissionTime(packet);
+    Propagate(std::move(packet), transmission_time);
+  } else {
+    Host& host = hosts_[sender];
+    host.queues[packet.message.lane == Lane::kBackground].push_back(std::move(packet));
+    if (!host.is_sending) SendNextQueued(sender);
+  }
+}
+
+void Network::CancelTransfer(int sender, uint64_t transfer_id) {
+  for (std::deque<Packet>& queue : hosts_[sender].queues) {
+    std::erase_if(queue,
+                  [&](const Packet& packet) { return packet.message.transfer_id == transfer_id; });
+  }
+}
+
+void Network::SendNextQueued(int sender) {
+  Host& host = hosts_[sender];
+  std::deque<Packet>& queue = host.queues[host.queues[0].empty()];
+  host.is_sending = !queue.empty();
+  if (queue.empty()) return;
+  const Duration transmission_time = ComputeTransmissionTime(queue.front());
+  Propagate(std::move(queue.front()), transmission_time);
+  queue.pop_front();
+  environment_.Schedule(transmission_time, [this, sender] { SendNextQueued(sender); });
+}
+
+Duration Network::ComputeTransmissionTime(const Packet& packet) const {
+  const size_t byte_count = packet.message.envelope.ByteSizeLong() +
+                            (packet.message.attachment ? packet.message.attachment->size() : 0);
+  const double bits_per_second = std::min(hosts_[packet.sender].link.bits_per_second,
+                                          hosts_[packet.receiver].link.bits_per_second);
+  return Duration(static_cast<int64_t>(static_cast<double>(byte_count) * 8e6 / bits_per_second));
+}
+
+void Network::Propagate(Packet packet, Duration delay) {
+  const Duration max_jitter =
+      std::max(hosts_[packet.sender].link.max_jitter, hosts_[packet.receiver].link.max_jitter);
+  const Duration now = environment_.GetTime();
+  Duration& arrival_time = GetDirection(packet.sender, packet.receiver)
+                               .last_arrival_times[static_cast<int>(packet.message.lane)];
+  arrival_time = std::max(
+      arrival_time, now + delay + kPropagationDelay + environment_.DrawDuration(0us, max_jitter));
+  environment_.Schedule(arrival_time - now, [this, packet = std::move(packet)]() mutable {
+    Deliver(std::move(packet));
+  });
+}
+
+void Network::Deliver(Packet packet) {
+  Direction& direction = GetDirection(packet.sender, packet.receiver);
+  if (packet.generation != direction.generation) return;
+  if (direction.block_count > 0) {
+    direction.held_packets.push_back(std::move(packet));
+    return;
+  }
+  handler_(packet.receiver,
+           MessageReceived{GetNodeId(packet.sender), std::move(packet.message.envelope),
+                           std::move(packet.message.attachment)});
+}
+
+void Network::StartNode(int node) {
+  hosts_[node].is_running = true;
+  GetDirection(node, node).is_connected = true;
+  for (int peer = 0; peer < std::ssize(hosts_); ++peer) {
+    if (peer != node && hosts_[peer].is_running) ScheduleConnection(node, peer);
+  }
+}
+
+void Network::StopNode(int node, bool is_silent) {
+  hosts_[node].is_running = false;
+  hosts_[node].queues = {};
+  for (int peer = 0; peer < std::ssize(hosts_); ++peer) {
+    const bool is_noticed = !is_silent && peer != node && GetDirection(node, peer).block_count == 0;
+    Disconnect(node, peer);
+    if (!is_noticed) continue;
+    environment_.Schedule(environment_.DrawDuration(1ms, 50ms), [this, node, peer] {
+      if (!hosts_[node].is_running) handler_(peer, MembershipInput(PeerRefused{GetNodeId(node)}));
+    });
+  }
+}
+
+void Network::ResetConnection(int first, int second) {
+  if (first == second || !GetDirection(first, second).is_connected) return;
+  Disconnect(first, second);
+  GetDirection(first, second).disturbance_end_time = environment_.GetTime() + kMaxConnectionTime;
+  ScheduleConnection(first, second);
+}
+
+void Network::Disconnect(int first, int second) {
+  for (Direction* direction : {&GetDirection(first, second), &GetDirection(second, first)}) {
+    ++direction->generation;
+    direction->is_connected = false;
+    direction->held_packets.clear();
+    direction->last_arrival_times = {};
+  }
+}
+
+void Network::ScheduleConnection(int first, int second) {
+  const uint64_t generation = GetDirection(first, second).generation;
+  environment_.Schedule(environment_.DrawDuration(1ms, kMaxConnectionTime), [=, this] {
+    Direction& forward = GetDirection(first, second);
+    Direction& backward = GetDirection(second, first);
+    if (forward.generation != generation) return;
+    if (forward.block_count > 0 || backward.block_count > 0) {
+      ScheduleConnection(first, second);
+      return;
+    }
+    forward.is_connected = backward.is_connected = true;
+    for (const auto& [node, peer] : {std::pair(first, second), std::pair(second, first)}) {
+      handler_(node, ConnectionReset{GetNodeId(peer)});
+      handler_(node, MembershipInput(PeerConnected{GetNodeId(peer)}));
+    }
+  });
+}
+
+void Network::Block(int sender, int receiver) { ++GetDirection(sender, receiver).block_count; }
+
+void Network::Unblock(int sender, int receiver) {
+  Direction& direction = GetDirection(sender, receiver);
+  if (--direction.block_count > 0) return;
+  direction.disturbance_end_time = environment_.GetTime() + kMaxConnectionTime;
+  for (Packet& packet : std::exchange(direction.held_packets, {})) Deliver(std::move(packet));
+}
+
+void Network::SetLink(int node, LinkSettings link) {
+  Host& host = hosts_[node];
+  if (link.max_jitter > kMaxOrdinaryJitter) {
+    host.jitter_end_time = Duration::max();
+  } else if (host.link.max_jitter > kMaxOrdinaryJitter) {
+    host.jitter_end_time = environment_.GetTime() + host.link.max_jitter;
+  }
+  host.link = link;
+}
+
+Duration Network::GetUndisturbedTime(int first, int second) const {
+  const Direction& forward = directions_[first][second];
+  const Direction& backward = directions_[second][first];
+  if (forward.block_count > 0 || backward.block_count > 0) return Duration::max();
+  return std::max({forward.disturbance_end_time, backward.disturbance_end_time,
+                   hosts_[first].jitter_end_time, hosts_[second].jitter_end_time});
+}
+
+void Network::CountMessage(const wire::Envelope& envelope) {
+  if (envelope.has_session()) {
+    const wire::SessionMessage& message = envelope.session();
+    if (message.plan_request().is_admitted()) environment_.Count("session: re-split requested");
+    if (message.has_move_advice_for_gateway()) environment_.Count("session: move advised");
+    if (!message.job_report().ready_standby().empty()) environment_.Count("session: standby ready");
+    if (message.job_report().state() == wire::JobReport::STATE_REFUSED) {
+      environment_.Count("session: grant refused");
+    }
+    if (message.lease_renewal().has_resend_from_token_index()) {
+      environment_.Count("session: lost tokens requested");
+    }
+  } else if (envelope.has_replication()) {
+    const wire::ReplicationMessage& message = envelope.replication();
+    if (message.has_write_request() && message.write_request().is_restoration()) {
+      environment_.Count(message.is_background() ? "replication: copy repaired"
+                                                 : "replication: tokens committed again");
+    }
+    if (message.has_write_reply() && message.write_reply().outcome() != wire::WriteReply::SYNCED) {
+      environment_.Count(message.catalog_entries().empty() ? "replication: write rejected"
+                                                           : "replication: write fenced");
+    }
+    if (message.has_sync_reply() && !message.catalog_entries().empty()) {
+      environment_.Count("replication: catalog entries pulled");
+    }
+  }
+}
+
+}  // namespace seqsplit::simulator

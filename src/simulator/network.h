@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/node_core.h"
+#include "simulator/environment.h"
+
+namespace seqsplit::simulator {
+
+inline NodeId GetNodeId(int index) { return fmt::format("n{}", index); }
+
+// Connections with the transport's guarantees: each lane is first in, first out, and loses messages
+// only together with a ConnectionReset at both ends. A blocked direction holds its messages, as TCP
+// does. Bulk and background messages queue for the sender's link; control messages do not.
+class Network {
+ public:
+  using InputHandler = std::function<void(int node, CoreInput)>;
+
+  struct LinkSettings {
+    double bits_per_second = 0;
+    Duration max_jitter{0};
+  };
+
+  Network(Environment& environment, int node_count, InputHandler handler);
+
+  void Send(int sender, OutgoingMessage message);
+  void CancelTransfer(int sender, uint64_t transfer_id);
+
+  void StartNode(int node);
+  // `is_silent`: peers get no sign, as after a power loss.
+  void StopNode(int node, bool is_silent);
+  void ResetConnection(int first, int second);
+
+  // Calls nest: a direction is open when each Block has had its Unblock.
+  void Block(int sender, int receiver);
+  void Unblock(int sender, int receiver);
+
+  const LinkSettings& GetLink(int node) const { return hosts_[node].link; }
+  void SetLink(int node, LinkSettings link);
+
+  // Returns the time since which no fault has delayed messages between the two nodes by more than
+  // milliseconds, or Duration::max().
+  Duration GetUndisturbedTime(int first, int second) const;
+
+ private:
+  struct Packet {
+    int sender = 0;
+    int receiver = 0;
+    uint64_t generation = 0;
+    OutgoingMessage message;
+  };
+
+  struct Direction {
+    uint64_t generation = 0;  // Packets of an earlier one are lost.
+    bool is_connected = false;
+    int block_count = 0;
+    std::array<Duration, 3> last_arrival_times{};
+    std::deque<Packet> held_packets;
+    Duration disturbance_end_time{0};
+  };
+
+  struct Host {
+    bool is_running = false;
+    LinkSettings link;
+    Duration jitter_end_time{0};
+    std::array<std::deque<Packet>, 2> queues;  // The bulk and the background lane.
+    bool is_sending = false;
+  };
+
+  Direction& GetDirection(int sender, int receiver) { return directions_[sender][receiver]; }
+  void Disconnect(int first, int second);
+  void ScheduleConnection(int first, int second);
+  void SendNextQueued(int sender);
+  Duration ComputeTransmissionTime(const Packet& packet) const;
+  void Propagate(Packet packet, Duration delay);
+  void Deliver(Packet packet);
+  void CountMessage(const wire::Envelope& envelope);
+
+  Environment& environment_;
+  InputHandler handler_;
+  std::deque<Host> hosts_;
+  std::vector<std::deque<Direction>> directions_;
+};
+
+}  // namespace seqsplit::simulator

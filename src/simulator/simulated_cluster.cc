@@ -1,0 +1,198 @@
+#include "simulator/simulated_cluster.h"
+
+#include "cluster/replication/catalog_sync.h"
+#include "simulator/fake_model.h"
+
+namespace seqsplit::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int64_t kStartUnixMs = 1'800'000'000'000;
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(Environment& environment)
+    : environment_(environment),
+      nodes_(environment.DrawElement(std::array{2, 3, 3, 4, 4, 5, 6}) + 1),
+      network_(environment, CountNodes(),
+               [this](int index, CoreInput input) { PostInput(index, std::move(input)); }) {
+  for (int index = 0; index < CountNodes(); ++index) DrawHardware(index);
+  for (int index = 0; index < CountNodes() - 1; ++index) Start(index);
+}
+
+void SimulatedCluster::DrawHardware(int index) {
+  SimulatedNode& node = nodes_[index];
+  // The first two nodes are storage nodes on distinct machines, so that commits are possible.
+  const bool shares_machine = index >= 2 && environment_.DrawPercent(12);
+  node.hardware.machine_id =
+      shares_machine ? nodes_[index - 1].hardware.machine_id : fmt::format("m{}", index);
+  node.hardware.stores_records = index < 2 || environment_.DrawPercent(85);
+  node.hardware.thread_count = 4;
+  // One node prefills 2,000 tokens in about a second, and decodes about 25 tokens a second.
+  node.hardware.operations_per_second = environment_.DrawInteger(25, 70) * 1e9;
+  node.hardware.memory_bytes_per_second = environment_.DrawInteger(300, 600) * 1e6;
+  node.hardware.memory_budget_bytes =
+      int64_t{environment_.DrawElement(std::array{48, 256, 256, 1024})} << 20;
+  const bool is_wireless = environment_.DrawPercent(30);
+  node.ordinary_link = {is_wireless ? 20e6 : 200e6, is_wireless ? Duration(10ms) : Duration(300us)};
+  network_.SetLink(index, node.ordinary_link);
+  node.disk = std::make_unique<FakeDisk>(environment_);
+}
+
+CoreSettings SimulatedCluster::BuildSettings(int index) {
+  const SimulatedNode& node = nodes_[index];
+  CoreSettings settings{.planner = GetFakeModel(), .random_seed = environment_.DrawBits()};
+  settings.joins_cluster = true;
+  MembershipSettings& membership = settings.membership;
+  membership.node_id = GetNodeId(index);
+  membership.machine_id = node.hardware.machine_id;
+  membership.incarnation = node.incarnation;
+  membership.stores_records = node.hardware.stores_records;
+  membership.model_hash = GetFakeModel().model.model_hash;
+  membership.known_members = node.stored_members;
+  membership.thread_count = node.hardware.thread_count;
+  membership.memory_budget_bytes = node.hardware.memory_budget_bytes;
+  membership.memory_bytes_per_second = node.hardware.memory_bytes_per_second;
+  membership.operations_per_second = node.hardware.operations_per_second;
+  membership.send_bits_per_second = node.ordinary_link.bits_per_second;
+  membership.receive_bits_per_second = node.ordinary_link.bits_per_second;
+  return settings;
+}
+
+void SimulatedCluster::Start(int index) {
+  environment_.Log("n{} starts", index);
+  SimulatedNode& node = nodes_[index];
+  if (!node.hardware.stores_records) ReplaceDisk(index);
+  node.has_joined = true;
+  node.incarnation = environment_.DrawBits() | 1;
+  node.monotonic_clock_offset = environment_.DrawDuration(0s, 100h);
+  node.active_time = node.catch_up_time = environment_.GetTime();
+  node.process = std::make_unique<Process>(environment_);
+  node.executor = std::make_unique<FakeExecutor>(
+      environment_, *node.process, node.hardware,
+      [this, index](ExecutorEvent event) { HandleInput(index, std::move(event)); });
+  StoreSnapshot snapshot = node.disk->Attach(
+      *node.process, [this, index](StoreEvent event) { HandleInput(index, std::move(event)); });
+  node.core = std::make_unique<NodeCore>(BuildSettings(index), std::move(snapshot),
+                                         GetMonotonicTime(index));
+  network_.StartNode(index);
+  node.process->Schedule(environment_.DrawDuration(0us, kTickInterval),
+                         [this, index] { RunTick(index); });
+  activation_handler_(index);
+}
+
+void SimulatedCluster::Crash(int index, bool is_silent) {
+  environment_.Log("n{} crashes{}", index, is_silent ? " silently" : "");
+  SimulatedNode& node = nodes_[index];
+  node.stored_members = node.core->GetMembership().ListMembers();
+  node.core.reset();
+  node.executor.reset();
+  node.process.reset();
+  network_.StopNode(index, is_silent);
+  std::erase_if(calls_, [&](const auto& entry) {
+    if (entry.second.node == index) entry.second.handler(std::nullopt);
+    return entry.second.node == index;
+  });
+}
+
+void SimulatedCluster::Pause(int index) {
+  environment_.Log("n{} pauses", index);
+  nodes_[index].pause_time = environment_.GetTime();
+  nodes_[index].process->Pause();
+}
+
+void SimulatedCluster::Resume(int index) {
+  environment_.Log("n{} resumes", index);
+  SimulatedNode& node = nodes_[index];
+  node.active_time = environment_.GetTime();
+  if (node.active_time - node.pause_time >= kLeaseDuration) node.catch_up_time = node.active_time;
+  node.process->Resume([&] { activation_handler_(index); });
+}
+
+void SimulatedCluster::ReplaceDisk(int index) {
+  environment_.Log("n{} gets an empty disk", index);
+  SimulatedNode& node = nodes_[index];
+  node.lost_disks.push_back({node.incarnation, node.disk->GetWrittenCounts()});
+  node.disk = std::make_unique<FakeDisk>(environment_);
+  node.disk_creation_time = environment_.GetTime();
+  node.stored_members.clear();
+}
+
+void SimulatedCluster::PostInput(int index, CoreInput input) {
+  Process* process = nodes_[index].process.get();
+  if (process == nullptr) return;
+  if (!process->IsPaused()) {
+    HandleInput(index, std::move(input));
+    return;
+  }
+  process->Run(
+      [this, index, input = std::move(input)]() mutable { HandleInput(index, std::move(input)); });
+}
+
+CallId SimulatedCluster::StartCall(int index, ClientCall call, CallHandler handler) {
+  const CallId call_id = ++last_call_id_;
+  calls_[call_id] = {index, std::move(handler)};
+  PostInput(index, CallStarted{call_id, std::move(call)});
+  return call_id;
+}
+
+void SimulatedCluster::CloseCall(CallId call_id) {
+  const auto call = calls_.extract(call_id);
+  if (!call.empty()) PostInput(call.mapped().node, CallClosed{call_id});
+}
+
+std::vector<int> SimulatedCluster::ListRunningNodes() const {
+  std::vector<int> indexes;
+  for (int index = 0; index < CountNodes(); ++index) {
+    if (nodes_[index].process) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+int64_t SimulatedCluster::GetUnixMs(int index) const {
+  return kStartUnixMs + environment_.GetTime() / 1ms + nodes_[index].wall_clock_offset_ms;
+}
+
+Instant SimulatedCluster::GetMonotonicTime(int index) const {
+  return Instant(environment_.GetTime() + nodes_[index].monotonic_clock_offset);
+}
+
+void SimulatedCluster::RunTick(int index) {
+  HandleInput(index, Tick{});
+  const ClusterView& view = nodes_[index].GetView();
+  const NodeView& self = view.nodes.at(view.self);
+  if (self.memory_reserved_bytes > self.memory_budget_bytes) {
+    environment_.ReportViolation("admission", "n{} reserved {} bytes of a budget of {}", index,
+                                 self.memory_reserved_bytes, self.memory_budget_bytes);
+  }
+  nodes_[index].process->Schedule(kTickInterval, [this, index] { RunTick(index); });
+}
+
+void SimulatedCluster::HandleInput(int index, CoreInput input) {
+  SimulatedNode& node = nodes_[index];
+  Outbox outbox =
+      node.core->HandleInput(std::move(input), GetMonotonicTime(index), GetUnixMs(index));
+  for (const LogEntry& entry : outbox.log_entries) environment_.Log("n{}: {}", index, entry.text);
+  for (OutgoingMessage& message : outbox.messages) network_.Send(index, std::move(message));
+  for (const uint64_t id : outbox.cancelled_transfers) network_.CancelTransfer(index, id);
+  for (auto& command : outbox.executor_commands) node.executor->Submit(std::move(command));
+  for (StoreCommand& command : outbox.store_commands) node.disk->Submit(std::move(command));
+  for (const auto& [call_id, event] : outbox.client_events) DispatchClientEvent(call_id, event);
+}
+
+void SimulatedCluster::DispatchClientEvent(CallId call_id, const ClientEvent& event) {
+  const auto call = calls_.find(call_id);
+  if (call == calls_.end()) return;
+  call->second.handler(event);
+  if (std::holds_alternative<StreamOpened>(event) ||
+      std::holds_alternative<TokensCommitted>(event)) {
+    return;
+  }
+  const int index = call->second.node;
+  calls_.erase(call);
+  nodes_[index].process->Schedule(
+      100us, [this, index, call_id] { HandleInput(index, CallClosed{call_id}); });
+}
+
+}  // namespace seqsplit::simulator

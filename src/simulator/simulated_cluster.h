@@ -1,0 +1,107 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "simulator/fake_disk.h"
+#include "simulator/fake_executor.h"
+#include "simulator/network.h"
+
+namespace seqsplit::simulator {
+
+// A disk that was emptied or corrupted, and the process that last wrote to it.
+struct LostDisk {
+  uint64_t incarnation = 0;
+  FakeDisk::TokenCounts written_counts;
+};
+
+struct SimulatedNode {
+  NodeView hardware;
+  Network::LinkSettings ordinary_link;
+  Duration monotonic_clock_offset{0};
+  int64_t wall_clock_offset_ms = 0;
+  bool has_joined = false;
+
+  std::unique_ptr<FakeDisk> disk;
+  std::vector<wire::Member> stored_members;
+  std::vector<LostDisk> lost_disks;
+  Duration disk_creation_time{0};
+
+  // Null while the node is off.
+  std::unique_ptr<Process> process;
+  std::unique_ptr<NodeCore> core;
+  std::unique_ptr<FakeExecutor> executor;
+  uint64_t incarnation = 0;
+  Duration active_time{0};    // Of the latest start or resumption.
+  Duration catch_up_time{0};  // Of the latest start, or resumption after the lease had ended.
+  Duration pause_time{0};
+
+  bool IsActive() const { return process && !process->IsPaused(); }
+  const ClusterView& GetView() const { return core->GetMembership().GetView(); }
+};
+
+// Real NodeCores with a simulated shell around each. The constructor draws the cluster's size and
+// hardware and starts every node but the last, which can join later.
+class SimulatedCluster {
+ public:
+  // Gets each event of a call, and nothing if the node crashes. It runs while the node's state is
+  // that of the event, so it must not call the cluster's non-const methods.
+  using CallHandler = std::function<void(const std::optional<ClientEvent>&)>;
+
+  explicit SimulatedCluster(Environment& environment);
+
+  void Start(int index);
+  void Crash(int index, bool is_silent);
+  void Pause(int index);
+  void Resume(int index);
+  // Requires that the node is off.
+  void ReplaceDisk(int index);
+
+  // Does nothing if the node is off.
+  void PostInput(int index, CoreInput input);
+
+  // Requires that the node is not off.
+  CallId StartCall(int index, ClientCall call, CallHandler handler);
+  void CloseCall(CallId call_id);
+  size_t CountOpenCalls() const { return calls_.size(); }
+
+  // `handler` runs when a node starts or resumes, before the node has handled any message.
+  void SetActivationHandler(std::function<void(int index)> handler) {
+    activation_handler_ = std::move(handler);
+  }
+
+  // Returns the nodes that are not off.
+  std::vector<int> ListRunningNodes() const;
+  int CountNodes() const { return static_cast<int>(nodes_.size()); }
+  SimulatedNode& GetNode(int index) { return nodes_[index]; }
+  const SimulatedNode& GetNode(int index) const { return nodes_[index]; }
+  int64_t GetUnixMs(int index) const;
+  Network& GetNetwork() { return network_; }
+  const Network& GetNetwork() const { return network_; }
+
+ private:
+  struct OpenCall {
+    int node = 0;
+    CallHandler handler;
+  };
+
+  void DrawHardware(int index);
+  CoreSettings BuildSettings(int index);
+  Instant GetMonotonicTime(int index) const;
+  void RunTick(int index);
+  void HandleInput(int index, CoreInput input);
+  void DispatchClientEvent(CallId call_id, const ClientEvent& event);
+
+  Environment& environment_;
+  std::deque<SimulatedNode> nodes_;
+  Network network_;
+  std::map<CallId, OpenCall> calls_;
+  CallId last_call_id_ = 0;
+  std::function<void(int)> activation_handler_ = [](int) {};
+};
+
+}  // namespace seqsplit::simulator

@@ -1,0 +1,90 @@
+#include "simulator/simulation.h"
+
+#include <mutex>
+#include <thread>
+
+#include "simulator/fault_injector.h"
+#include "simulator/final_state_checker.h"
+#include "simulator/workload.h"
+
+namespace seqsplit::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStartUpTime = 1s;
+constexpr Duration kFaultPhaseTime = 15s;
+constexpr Duration kCheckInterval = 250ms;
+
+thread_local uint64_t current_seed = 0;
+
+// Runs until `find_problem` returns nothing, and reports its result if that takes over `timeout`.
+template <typename ProblemFinder>
+void RunUntilResolved(Environment& environment, std::string_view checker, Duration timeout,
+                      ProblemFinder find_problem) {
+  const Duration end_time = environment.GetTime() + timeout;
+  while (!environment.GetViolation()) {
+    const std::optional<std::string> problem = find_problem();
+    if (!problem) return;
+    if (environment.GetTime() >= end_time) environment.ReportViolation(checker, "{}", *problem);
+    environment.RunFor(kCheckInterval);
+  }
+}
+
+void RunSimulation(Environment& environment) {
+  SimulatedCluster cluster(environment);
+  HistoryChecker checker(environment, cluster);
+  Workload workload(environment, cluster, checker);
+  FaultInjector faults(environment, cluster);
+
+  environment.RunFor(kStartUpTime);
+  workload.Run(kStartUpTime + kFaultPhaseTime);
+  faults.Run(kStartUpTime + kFaultPhaseTime);
+  environment.RunFor(kFaultPhaseTime + kCheckInterval);
+  environment.Log("all faults have ended");
+  if (environment.GetViolation()) return;
+
+  for (const int node : cluster.ListRunningNodes()) workload.AddProbeRequest(node);
+  RunUntilResolved(environment, "liveness", 90s, [&]() -> std::optional<std::string> {
+    if (auto request = workload.FindUnfinishedRequest()) return request;
+    if (cluster.CountOpenCalls() == 0) return std::nullopt;
+    return fmt::format("{} calls have had no last event", cluster.CountOpenCalls());
+  });
+  RunUntilResolved(environment, "leak", 30s, [&] { return FindLeak(cluster); });
+  RunUntilResolved(environment, "repair", 30s,
+                   [&] { return FindStorageProblem(cluster, checker.GetResponses()); });
+}
+
+}  // namespace
+
+SimulationResults RunSimulations(const SimulationOptions& options) {
+  SimulationResults results;
+  std::mutex mutex;
+  int next_index = 0;
+  const auto run_seeds = [&] {
+    std::unique_lock lock(mutex);
+    while (next_index < options.seed_count &&
+           (results.violations.empty() || !options.stops_at_first_violation)) {
+      current_seed = options.first_seed + next_index++;
+      lock.unlock();
+      Environment environment(current_seed, options.is_verbose);
+      try {
+        RunSimulation(environment);
+      } catch (const std::exception& exception) {
+        environment.ReportViolation("exception", "{}", exception.what());
+      }
+      lock.lock();
+      if (environment.GetViolation())
+        results.violations[current_seed] = *environment.GetViolation();
+      for (const auto& [name, count] : environment.GetCounters()) results.counters[name] += count;
+    }
+  };
+  std::vector<std::jthread> threads(options.thread_count);
+  for (std::jthread& thread : threads) thread = std::jthread(run_seeds);
+  threads.clear();
+  return results;
+}
+
+uint64_t GetCurrentSeed() { return current_seed; }
+
+}  // namespace seqsplit::simulator

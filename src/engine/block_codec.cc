@@ -14,139 +14,172 @@ namespace {
 
 static_assert(kBlockTokenCount == kKvBlockRowCount);
 
-// A key followed by a value.
-class FloatRow {
+// A constant head size lets the compiler unroll and vectorise the loops over a row.
+template <int kHeadSize>
+class BlockCodec {
  public:
-  void SetHeadSize(int head_size) { head_size_ = head_size; }
-  std::span<float> GetKey() { return {values_.data(), head_size_}; }
-  std::span<float> GetValue() { return {values_.data() + head_size_, head_size_}; }
-  std::span<float> GetBoth() { return {values_.data(), 2 * head_size_}; }
+  static void EncodeCacheRow(const QuantizedKvRow& row, char*& output) {
+    EncodeCacheVector(row.key_scale, row.key_codes, output);
+    EncodeCacheVector(row.value_scale, row.value_codes, output);
+  }
 
-  void Dequantize(const QuantizedKvRow& row, int head_size) {
-    head_size_ = head_size;
-    for (int index = 0; index < head_size; ++index) {
-      values_[index] = row.key_scale * row.key_codes[index];
-      values_[head_size + index] = row.value_scale * row.value_codes[index];
+  static bool DecodeCacheRow(const char*& input, QuantizedKvRow& row) {
+    return DecodeCacheVector(input, row.key_scale, row.key_codes) &&
+           DecodeCacheVector(input, row.value_scale, row.value_codes);
+  }
+
+  static void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, char* output) {
+    QuantizedKvRows rows;
+    block.ReadQuantizedRows(rows);
+    if (encoding.row_bit_count == kCacheBitCount) {
+      for (const QuantizedKvRow& row : rows) EncodeCacheRow(row, output);
+      return;
     }
+    for (int first = 0; first < kBlockTokenCount; first += encoding.segment_token_count) {
+      const auto segment = std::span(rows).subspan(first, encoding.segment_token_count);
+      const QuantizedKvRow mean = ComputeMean(segment);
+      EncodeCacheRow(mean, output);
+      if (encoding.row_bit_count != 0) {
+        EncodeDifferences(segment, Dequantize(mean), encoding.row_bit_count, output);
+      }
+    }
+  }
+
+  static bool DecodeBlock(const char* input, const BlockEncoding& encoding, const KvBlock& block,
+                          int first_row) {
+    if (encoding.row_bit_count == 0) {
+      return DecodeMeans(input, encoding.segment_token_count, block, first_row);
+    }
+    QuantizedKvRows rows;
+    const auto decode_cache_row = [&](QuantizedKvRow& row) { return DecodeCacheRow(input, row); };
+    const bool is_valid = encoding.row_bit_count == kCacheBitCount
+                              ? std::ranges::all_of(rows, decode_cache_row)
+                              : DecodeSegments(input, encoding, rows);
+    if (is_valid) block.WriteQuantizedRows(rows);
+    return is_valid;
   }
 
  private:
-  alignas(64) std::array<float, 2 * kMaxHeadSize> values_;
-  size_t head_size_;
+  struct alignas(64) FloatRow {
+    std::array<float, kHeadSize> key;
+    std::array<float, kHeadSize> value;
+  };
+
+  static void EncodeCacheVector(float scale, const int8_t* codes, char*& output) {
+    std::memcpy(output, &scale, sizeof(scale));
+    std::memcpy(output + sizeof(scale), codes, kHeadSize);
+    output += sizeof(scale) + kHeadSize;
+  }
+
+  static bool DecodeCacheVector(const char*& input, float& scale, int8_t* codes) {
+    std::memcpy(&scale, input, sizeof(scale));
+    std::memcpy(codes, input + sizeof(scale), kHeadSize);
+    input += sizeof(scale) + kHeadSize;
+    return IsValidScale(scale) && std::memchr(input - kHeadSize, INT8_MIN, kHeadSize) == nullptr;
+  }
+
+  static FloatRow Dequantize(const QuantizedKvRow& row) {
+    FloatRow result;
+    for (int index = 0; index < kHeadSize; ++index) {
+      result.key[index] = row.key_scale * row.key_codes[index];
+      result.value[index] = row.value_scale * row.value_codes[index];
+    }
+    return result;
+  }
+
+  static void Quantize(const FloatRow& row, QuantizedKvRow& result) {
+    result.key_scale = QuantizeRow(row.key, result.key_codes);
+    result.value_scale = QuantizeRow(row.value, result.value_codes);
+  }
+
+  static QuantizedKvRow ComputeMean(std::span<const QuantizedKvRow> segment) {
+    FloatRow mean = {};
+    for (const QuantizedKvRow& row : segment) {
+      const float key_scale = row.key_scale / segment.size();
+      const float value_scale = row.value_scale / segment.size();
+      for (int index = 0; index < kHeadSize; ++index) {
+        mean.key[index] += key_scale * row.key_codes[index];
+        mean.value[index] += value_scale * row.value_codes[index];
+      }
+    }
+    QuantizedKvRow result;
+    Quantize(mean, result);
+    return result;
+  }
+
+  static void EncodeDifferences(std::span<const QuantizedKvRow> segment, const FloatRow& mean,
+                                int bit_count, char*& output) {
+    const GaussianQuantizer& quantizer = GaussianQuantizer::Get(bit_count);
+    for (const QuantizedKvRow& row : segment) {
+      FloatRow difference = Dequantize(row);
+      for (int index = 0; index < kHeadSize; ++index) {
+        difference.key[index] -= mean.key[index];
+        difference.value[index] -= mean.value[index];
+      }
+      quantizer.EncodeRow(difference.key, output);
+      quantizer.EncodeRow(difference.value, output);
+    }
+  }
+
+  static bool DecodeMeans(const char* input, int segment_token_count, const KvBlock& block,
+                          int first_row) {
+    const auto logit_bias = static_cast<float>(ComputeLog(segment_token_count));
+    for (int index = 0; index < kBlockTokenCount / segment_token_count; ++index) {
+      QuantizedKvRow mean;
+      if (!DecodeCacheRow(input, mean)) return false;
+      block.WriteQuantizedRow(first_row + index, mean, logit_bias);
+    }
+    return true;
+  }
+
+  static bool DecodeSegments(const char* input, const BlockEncoding& encoding,
+                             QuantizedKvRows& rows) {
+    const GaussianQuantizer& quantizer = GaussianQuantizer::Get(encoding.row_bit_count);
+    std::array<FloatRow, kBlockTokenCount> segment;
+    for (int first = 0; first < kBlockTokenCount; first += encoding.segment_token_count) {
+      QuantizedKvRow quantized_mean;
+      if (!DecodeCacheRow(input, quantized_mean)) return false;
+      const FloatRow mean = Dequantize(quantized_mean);
+      for (FloatRow& row : std::span(segment).first(encoding.segment_token_count)) {
+        if (!quantizer.DecodeRow(input, mean.key, row.key) ||
+            !quantizer.DecodeRow(input, mean.value, row.value)) {
+          return false;
+        }
+      }
+      // A separate loop, because a wide load stalls on narrower stores that are still in flight.
+      for (int index = 0; index < encoding.segment_token_count; ++index) {
+        Quantize(segment[index], rows[first + index]);
+      }
+    }
+    return true;
+  }
 };
 
-QuantizedKvRow ComputeMean(std::span<FloatRow> rows) {
-  FloatRow mean = rows.front();
-  const std::span<float> sums = mean.GetBoth();
-  for (FloatRow& row : rows.subspan(1)) {
-    std::ranges::transform(sums, row.GetBoth(), sums.begin(), std::plus());
-  }
-  for (float& sum : sums) sum *= 1.0F / rows.size();
-  QuantizedKvRow quantized;
-  quantized.key_scale = QuantizeRow(mean.GetKey(), {quantized.key_codes, sums.size() / 2});
-  quantized.value_scale = QuantizeRow(mean.GetValue(), {quantized.value_codes, sums.size() / 2});
-  return quantized;
-}
-
-void EncodeSegment(std::span<FloatRow> rows, int row_bit_count, int head_size, char*& output) {
-  const QuantizedKvRow quantized_mean = ComputeMean(rows);
-  EncodeCacheRow(quantized_mean, head_size, output);
-  if (row_bit_count == 0) return;
-  const GaussianQuantizer& quantizer = GaussianQuantizer::Get(row_bit_count);
-  FloatRow mean;
-  mean.Dequantize(quantized_mean, head_size);
-  for (FloatRow& row : rows) {
-    std::ranges::transform(row.GetBoth(), mean.GetBoth(), row.GetBoth().begin(), std::minus());
-    quantizer.EncodeRow(row.GetKey(), output);
-    quantizer.EncodeRow(row.GetValue(), output);
-  }
-}
-
-// Decodes `row_count` cache rows, each of which represents `token_count` tokens.
-bool DecodeCacheRows(const char* input, int head_size, int token_count, const KvBlock& block,
-                     int first_row) {
-  const auto logit_bias = token_count == 1 ? 0.0F : static_cast<float>(ComputeLog(token_count));
-  for (int index = 0; index < kBlockTokenCount / token_count; ++index) {
-    QuantizedKvRow row;
-    if (!DecodeCacheRow(input, head_size, row)) return false;
-    block.WriteQuantizedRow(first_row + index, row, logit_bias);
-  }
-  return true;
-}
-
-bool DecodeDifferences(const char* input, const BlockEncoding& encoding, int head_size,
-                       const KvBlock& block) {
-  const GaussianQuantizer& quantizer = GaussianQuantizer::Get(encoding.row_bit_count);
-  FloatRow mean;
-  FloatRow row;
-  row.SetHeadSize(head_size);
-  for (int index = 0; index < kBlockTokenCount; ++index) {
-    if (index % encoding.segment_token_count == 0) {
-      QuantizedKvRow quantized_mean;
-      if (!DecodeCacheRow(input, head_size, quantized_mean)) return false;
-      mean.Dequantize(quantized_mean, head_size);
-    }
-    if (!quantizer.DecodeRow(input, mean.GetKey(), row.GetKey()) ||
-        !quantizer.DecodeRow(input, mean.GetValue(), row.GetValue())) {
-      return false;
-    }
-    block.WriteRow(index, row.GetKey(), row.GetValue());
-  }
-  return true;
-}
-
-void EncodeCacheVector(float scale, const int8_t* codes, int head_size, char*& output) {
-  std::memcpy(output, &scale, sizeof(scale));
-  std::memcpy(output + sizeof(scale), codes, head_size);
-  output += sizeof(scale) + head_size;
-}
-
-bool DecodeCacheVector(const char*& input, int head_size, float& scale, int8_t* codes) {
-  std::memcpy(&scale, input, sizeof(scale));
-  std::memcpy(codes, input + sizeof(scale), head_size);
-  input += sizeof(scale) + head_size;
-  return IsValidScale(scale) && std::memchr(codes, INT8_MIN, head_size) == nullptr;
+template <typename Function>
+auto SelectCodec(int head_size, const Function& function) {
+  return head_size == kMaxHeadSize ? function(BlockCodec<kMaxHeadSize>())
+                                   : function(BlockCodec<64>());
 }
 
 }  // namespace
 
 void EncodeCacheRow(const QuantizedKvRow& row, int head_size, char*& output) {
-  EncodeCacheVector(row.key_scale, row.key_codes, head_size, output);
-  EncodeCacheVector(row.value_scale, row.value_codes, head_size, output);
+  SelectCodec(head_size, [&](auto codec) { codec.EncodeCacheRow(row, output); });
 }
 
 bool DecodeCacheRow(const char*& input, int head_size, QuantizedKvRow& row) {
-  return DecodeCacheVector(input, head_size, row.key_scale, row.key_codes) &&
-         DecodeCacheVector(input, head_size, row.value_scale, row.value_codes);
+  return SelectCodec(head_size, [&](auto codec) { return codec.DecodeCacheRow(input, row); });
 }
 
 void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, int head_size, char* output) {
   if (encoding.role == BlockEncoding::Role::kAbsent) return;
-  if (encoding.row_bit_count == kCacheBitCount) {
-    for (int row = 0; row < kBlockTokenCount; ++row) {
-      EncodeCacheRow(block.ReadQuantizedRow(row), head_size, output);
-    }
-    return;
-  }
-  std::array<FloatRow, kBlockTokenCount> storage;
-  const std::span<FloatRow> rows(storage.data(), encoding.segment_token_count);
-  for (int first_row = 0; first_row < kBlockTokenCount; first_row += encoding.segment_token_count) {
-    for (int index = 0; index < encoding.segment_token_count; ++index) {
-      rows[index].Dequantize(block.ReadQuantizedRow(first_row + index), head_size);
-    }
-    EncodeSegment(rows, encoding.row_bit_count, head_size, output);
-  }
+  SelectCodec(head_size, [&](auto codec) { codec.EncodeBlock(block, encoding, output); });
 }
 
 bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,
                  const KvBlock& block, int first_row) {
-  if (encoding.row_bit_count == kCacheBitCount) {
-    return DecodeCacheRows(input, head_size, 1, block, first_row);
-  }
-  if (encoding.row_bit_count == 0) {
-    return DecodeCacheRows(input, head_size, encoding.segment_token_count, block, first_row);
-  }
-  return DecodeDifferences(input, encoding, head_size, block);
+  return SelectCodec(
+      head_size, [&](auto codec) { return codec.DecodeBlock(input, encoding, block, first_row); });
 }
 
 }  // namespace seqsplit

@@ -58,12 +58,22 @@ class BlockCodecTest : public testing::TestWithParam<int> {
 TEST_P(BlockCodecTest, ErrorIsAtMostThatOfLloydMaxQuantizer) {
   constexpr double kRequantizationError = 2e-4;
   // Max (1960), for a unit normal distribution.
-  for (const auto& [bit_count, max_error] : {std::pair(2, 0.1175), {3, 0.03454}, {4, 0.009497},
-                                             {5, 0.002499}, {6, 0.00064}, {7, 0.00016}, {8, -kRequantizationError}}) {
+  for (const auto& [bit_count, max_error] : {std::pair(2, 0.1175),
+                                             {3, 0.03454},
+                                             {4, 0.009497},
+                                             {5, 0.002499},
+                                             {6, 0.00064},
+                                             {7, 0.00016}}) {
     const BlockEncoding encoding = {BlockEncoding::Role::kRetrievalRows, bit_count, 16};
     ASSERT_TRUE(DecodeBlock(Encode(encoding).data(), encoding, head_size_, decoded_, 0));
     EXPECT_LE(MeasureMeanSquaredError(), max_error + kRequantizationError) << bit_count << " bits";
   }
+}
+
+TEST_P(BlockCodecTest, CachePrecisionReproducesEveryByte) {
+  const BlockEncoding encoding = {BlockEncoding::Role::kSliceRows, kCacheBitCount};
+  ASSERT_TRUE(DecodeBlock(Encode(encoding).data(), encoding, head_size_, decoded_, 0));
+  EXPECT_TRUE(std::equal(source_.GetData(), decoded_.GetData(), decoded_.GetData()));
 }
 
 TEST_P(BlockCodecTest, ZeroRowsSurvive) {

@@ -28,6 +28,32 @@ int8_t* FindValueRow(const KvBlockLayout& layout, int row, int panel) {
   return layout.values + panel * kValuePanelByteCount + GetPanelOffset(0, GetValueDepth(row));
 }
 
+void WriteKeyAndScales(const KvBlockLayout& layout, int head_size, int row,
+                       const QuantizedKvRow& source, float logit_bias) {
+  KvBlockHeader& header = *layout.header;
+  const std::span<const int8_t> key_codes(source.key_codes, head_size);
+  const float value_scale = std::max(source.value_scale, kMinValueScale);
+  header.keys.scales[row] = source.key_scale;
+  header.keys.offset_corrections[row] = ComputeOffsetCorrection(key_codes);
+  header.value_scales[row] = source.value_scale;
+  header.inverse_value_scales[row] = 1 / value_scale;
+  header.exponent_biases[row] =
+      logit_bias * std::numbers::log2e_v<float> + ComputeLog2(value_scale);
+  WritePanelColumn(key_codes, row, layout.keys);
+}
+
+void ReadKeyAndScales(const KvBlockLayout& layout, int head_size, int row,
+                      QuantizedKvRow& destination) {
+  destination.key_scale = layout.header->keys.scales[row];
+  destination.value_scale = layout.header->value_scales[row];
+  const int8_t* column = layout.keys + GetPanelOffset(row, 0);
+#pragma GCC unroll 16
+  for (int step = 0; step < head_size / kStepDepth; ++step) {
+    std::memcpy(&destination.key_codes[step * kStepDepth], column + step * kStepByteCount,
+                kStepDepth);
+  }
+}
+
 }  // namespace
 
 size_t KvBlock::GetByteCount(int head_size) {
@@ -49,16 +75,7 @@ void KvBlock::WriteRow(int row, std::span<const float> key, std::span<const floa
 
 void KvBlock::WriteQuantizedRow(int row, const QuantizedKvRow& source, float logit_bias) const {
   const KvBlockLayout layout(data_, head_size_);
-  KvBlockHeader& header = *layout.header;
-  const std::span<const int8_t> key_codes(source.key_codes, head_size_);
-  const float value_scale = std::max(source.value_scale, kMinValueScale);
-  header.keys.scales[row] = source.key_scale;
-  header.keys.offset_corrections[row] = ComputeOffsetCorrection(key_codes);
-  header.value_scales[row] = source.value_scale;
-  header.inverse_value_scales[row] = 1 / value_scale;
-  header.exponent_biases[row] =
-      logit_bias * std::numbers::log2e_v<float> + ComputeLog2(value_scale);
-  WritePanelColumn(key_codes, row, layout.keys);
+  WriteKeyAndScales(layout, head_size_, row, source, logit_bias);
   for (int panel = 0; panel < head_size_ / kPanelWidth; ++panel) {
     int8_t* destination = FindValueRow(layout, row, panel);
 #pragma GCC unroll 16
@@ -78,11 +95,8 @@ void KvBlock::ReadRow(int row, std::span<float> key, std::span<float> value) con
 
 QuantizedKvRow KvBlock::ReadQuantizedRow(int row) const {
   const KvBlockLayout layout(data_, head_size_);
-  QuantizedKvRow result{.key_scale = layout.header->keys.scales[row],
-                        .value_scale = layout.header->value_scales[row]};
-  for (int depth = 0; depth < head_size_; depth += kStepDepth) {
-    std::memcpy(&result.key_codes[depth], layout.keys + GetPanelOffset(row, depth), kStepDepth);
-  }
+  QuantizedKvRow result{};
+  ReadKeyAndScales(layout, head_size_, row, result);
   for (int panel = 0; panel < head_size_ / kPanelWidth; ++panel) {
     const int8_t* source = FindValueRow(layout, row, panel);
 #pragma GCC unroll 16
@@ -91,6 +105,47 @@ QuantizedKvRow KvBlock::ReadQuantizedRow(int row) const {
     }
   }
   return result;
+}
+
+// A step of values interleaves kStepDepth rows, which the compiler does with vector shuffles.
+void KvBlock::WriteQuantizedRows(const QuantizedKvRows& source) const {
+  const KvBlockLayout layout(data_, head_size_);
+  for (int row = 0; row < kKvBlockRowCount; ++row) {
+    WriteKeyAndScales(layout, head_size_, row, source[row], 0);
+  }
+  for (int panel = 0; panel < head_size_ / kPanelWidth; ++panel) {
+    for (int row = 0; row < kValueStepCount; ++row) {
+      int8_t* step = FindValueRow(layout, row, panel);
+#pragma GCC ivdep
+      for (int column = 0; column < kPanelWidth; ++column) {
+#pragma GCC unroll 4
+        for (int depth = 0; depth < kStepDepth; ++depth) {
+          step[column * kStepDepth + depth] =
+              source[row + depth * kValueStepCount].value_codes[panel * kPanelWidth + column];
+        }
+      }
+    }
+  }
+}
+
+void KvBlock::ReadQuantizedRows(QuantizedKvRows& destination) const {
+  const KvBlockLayout layout(data_, head_size_);
+  for (int row = 0; row < kKvBlockRowCount; ++row) {
+    ReadKeyAndScales(layout, head_size_, row, destination[row]);
+  }
+  for (int panel = 0; panel < head_size_ / kPanelWidth; ++panel) {
+    for (int row = 0; row < kValueStepCount; ++row) {
+      const int8_t* step = FindValueRow(layout, row, panel);
+#pragma GCC ivdep
+      for (int column = 0; column < kPanelWidth; ++column) {
+#pragma GCC unroll 4
+        for (int depth = 0; depth < kStepDepth; ++depth) {
+          destination[row + depth * kValueStepCount].value_codes[panel * kPanelWidth + column] =
+              step[column * kStepDepth + depth];
+        }
+      }
+    }
+  }
 }
 
 }  // namespace seqsplit

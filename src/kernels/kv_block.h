@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -17,6 +18,8 @@ struct QuantizedKvRow {
   int8_t key_codes[kMaxHeadSize];
   int8_t value_codes[kMaxHeadSize];
 };
+
+using QuantizedKvRows = std::array<QuantizedKvRow, kKvBlockRowCount>;
 
 // A view of kKvBlockRowCount keys and values of one KV head, in memory that it does not own. The
 // bytes hold no pointer and are the same on every instruction set. Different rows may be written
@@ -43,6 +46,10 @@ class KvBlock {
 
   void ReadRow(int row, std::span<float> key, std::span<float> value) const;
   QuantizedKvRow ReadQuantizedRow(int row) const;
+
+  // Equal to WriteQuantizedRow without a bias, and to ReadQuantizedRow, for every row, but faster.
+  void WriteQuantizedRows(const QuantizedKvRows& source) const;
+  void ReadQuantizedRows(QuantizedKvRows& destination) const;
 
   std::byte* GetData() const { return data_; }
 

@@ -45,6 +45,7 @@ inline int32_t ComputeOffsetCorrection(std::span<const int8_t> codes) {
 }
 
 inline void WritePanelColumn(std::span<const int8_t> codes, int column, int8_t* panel) {
+#pragma GCC unroll 16
   for (size_t step = 0; step < codes.size() / kStepDepth; ++step) {
     std::memcpy(panel + step * kStepByteCount + column * kStepDepth, &codes[step * kStepDepth],
                 kStepDepth);

@@ -9,12 +9,14 @@ namespace seqsplit {
 namespace {
 
 // Costs in operations of a linear layer; see journal/cost-model.md.
-constexpr double kAttentionProductWeight = 1.15;
-constexpr double kSoftmaxOperationsPerScore = 130;
-constexpr double kElementwiseOperationsPerValue = 200;
-constexpr double kConversionOperationsPerValue = 300;  // Encoding or decoding a chunk.
-// Reading the weights from memory takes as long as the linear layers of this many tokens.
-constexpr double kWeightReadTokenCount = 24;
+constexpr double kAttentionProductWeight = 0.85;
+constexpr double kSoftmaxOperationsPerScore = 150;
+constexpr double kElementwiseOperationsPerValue = 140;
+// Copying a value between a chunk and the cache, and the addition for one below cache precision.
+constexpr double kCopyOperationsPerValue = 350;
+constexpr double kQuantizationOperationsPerValue = 450;
+// A layer's fixed costs, mostly reading its weights, equal the linear layers of this many tokens.
+constexpr double kWeightReadTokenCount = 32;
 
 // A row in the engine's cache, relative to a row in a kRows chunk.
 constexpr double kCacheRowSizeFactor = 1.15;
@@ -34,6 +36,7 @@ double SumOperations(const LayerOperations& operations) {
 CostModel::LayerProfile& CostModel::LayerProfile::operator+=(const LayerProfile& other) {
   attended_share += other.attended_share;
   window_share += other.window_share;
+  quantized_share += other.quantized_share;
   prefix_extra_bytes += other.prefix_extra_bytes;
   for (size_t kind = 0; kind < bytes_per_token.size(); ++kind) {
     bytes_per_token[kind] += other.bytes_per_token[kind];
@@ -60,7 +63,8 @@ CostModel::CostModel(const ModelShape& shape, const CompressionSettings& compres
   attention_operations_per_row_ =
       shape.query_head_count *
       (4 * kAttentionProductWeight * shape.head_size + kSoftmaxOperationsPerScore);
-  conversion_operations_per_row_ = kConversionOperationsPerValue * kv_value_count;
+  copy_operations_per_row_ = kCopyOperationsPerValue * kv_value_count;
+  quantization_operations_per_row_ = kQuantizationOperationsPerValue * kv_value_count;
   logit_operations_ = 2 * kWeightReadTokenCount * shape.vocabulary_size * shape.hidden_size;
   activation_bytes_per_token_ = sizeof(float) * (2.0 * shape.hidden_size + projected_value_count);
 }
@@ -76,6 +80,9 @@ CostModel::LayerProfile CostModel::BuildLayerProfile(const ModelShape& shape,
     const double share = settings.row_bit_count == 0 ? 1.0 / settings.segment_token_count : 1.0;
     profile.attended_share += share / shape.kv_head_count;
     profile.window_share += (1 - share) / shape.kv_head_count;
+    if (settings.row_bit_count != 0 && settings.row_bit_count != kCacheBitCount) {
+      profile.quantized_share += 1.0 / shape.kv_head_count;
+    }
   }
   const auto count_bytes = [&](ContextKind kind, TokenRange range) {
     return static_cast<double>(
@@ -106,12 +113,15 @@ LayerOperations CostModel::CountWholeLayers(const TaskExtent& task, const LayerP
   const double input_row_count = CountInputRows(task, profile, layer_count);
   // Causal attention computes the diagonal block whole.
   const double own_row_count = layer_count * (token_count + kBlockTokenCount) / 2;
+  const double quantization_operations = profile.quantized_share * quantization_operations_per_row_;
   return {.before_send = linear_token_count * projection_operations_ +
-                         token_count * profile.attended_share * conversion_operations_per_row_,
+                         token_count * (profile.attended_share * copy_operations_per_row_ +
+                                        quantization_operations),
           .before_receive = token_count * own_row_count * attention_operations_per_row_,
           .after_receive = linear_token_count * feed_forward_operations_ +
                            input_row_count * (token_count * attention_operations_per_row_ +
-                                              conversion_operations_per_row_)};
+                                              copy_operations_per_row_) +
+                           task.slice_begin * quantization_operations};
 }
 
 LayerOperations CostModel::CountLayerOperations(const TaskExtent& task, int layer) const {
@@ -144,9 +154,13 @@ double CostModel::GetBytesPerToken(ContextKind kind) const {
   return total_.bytes_per_token[std::to_underlying(kind)];
 }
 
+double CostModel::EstimateSummaryBytes(TokenRange range, bool ends_slice) const {
+  return EstimateSpanBytes({ContextKind::kSummary, range}) +
+         (ends_slice ? GetBytesPerToken(ContextKind::kHalo) * halo_token_count_ : 0);
+}
+
 double CostModel::EstimateInputBytes(const TaskExtent& task) const {
-  return EstimateSpanBytes({ContextKind::kSummary, {0, task.slice_begin}}) +
-         GetBytesPerToken(ContextKind::kHalo) * std::min(halo_token_count_, task.slice_begin) +
+  return EstimateSummaryBytes({0, task.slice_begin}, task.slice_begin > 0) +
          GetRowBytesPerToken() * (task.range.begin - task.slice_begin);
 }
 

@@ -12,7 +12,7 @@ namespace seqsplit {
 
 // NodeView::operations_per_second as a share of the machine's int8 peak, until a prefill measures
 // it.
-inline constexpr double kPrefillShareOfPeak = 0.65;
+inline constexpr double kPrefillShareOfPeak = 0.75;
 
 // The positions that a task computes, and the start of the slice that holds them.
 struct TaskExtent {
@@ -46,6 +46,9 @@ class CostModel {
   double EstimateChunkBytes(const ContextSpan& span, int layer) const;
   double EstimateSpanBytes(const ContextSpan& span) const;
 
+  // Returns the size of the kSummary span of `range`, with the kHalo span if it ends a slice.
+  double EstimateSummaryBytes(TokenRange range, bool ends_slice) const;
+
   // Returns the size of ListRequiredContext for `task`.
   double EstimateInputBytes(const TaskExtent& task) const;
 
@@ -66,6 +69,7 @@ class CostModel {
   // Means over the layer's KV heads, or sums of those over layers.
   struct LayerProfile {
     double attended_share = 0;
+    double quantized_share = 0;               // Of the rows, which are sent below cache precision.
     double window_share = 0;                  // Of the prefix and halo rows, beyond attended_share.
     std::array<double, 3> bytes_per_token{};  // Indexed by ContextKind.
     double prefix_extra_bytes = 0;
@@ -91,7 +95,8 @@ class CostModel {
   double projection_operations_;
   double feed_forward_operations_;
   double attention_operations_per_row_;
-  double conversion_operations_per_row_;
+  double copy_operations_per_row_;
+  double quantization_operations_per_row_;
   double logit_operations_;
   double activation_bytes_per_token_;
 };

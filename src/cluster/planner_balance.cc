@@ -14,10 +14,10 @@ constexpr double kFinishTimeTolerance = 0.005;
 constexpr double kRelativePenaltyPerTask = 0.005;
 constexpr double kPenaltySecondsPerTask = 0.004;
 
-// The number of later requests that wait for a layout's work, on an idle and on a busy cluster.
-constexpr double kIdleWaitingRequestCount = 1;
-constexpr double kBusyWaitingRequestCount = 24;
-constexpr double kMinBusyBacklogSeconds = 0.05;
+// The number of later requests that wait for a layout's work: on an idle cluster, and for each
+// request's worth of backlog.
+constexpr double kIdleWaitingRequestCount = 0.25;
+constexpr double kWaitingRequestsPerQueuedRequest = 6;
 
 // Assigns tokens from the last position to the first. Each node takes as many as it can finish in
 // time, which only reduces what the nodes before it compute and receive.
@@ -95,12 +95,9 @@ class Balancer {
 
   std::optional<LayoutTask> FindLongestTask(const TaskExtent& extent, int end, int position,
                                             double limit_seconds) const {
-    const int min_length = CreatesSlices() ? cost_model_.GetMinSliceTokenCount() : 1;
-    // Accuracy is calibrated on equal slices, and a short last slice lowers it.
-    const int min_own_length =
-        CreatesSlices() && reversed_layout_.empty()
-            ? std::max(min_length, extent.range.GetLength() / static_cast<int>(2 * order_.size()))
-            : min_length;
+    const int task_count = static_cast<int>(order_.size());
+    const int min_length = workload_.GetMinTaskLength(false, task_count);
+    const int min_own_length = workload_.GetMinTaskLength(reversed_layout_.empty(), task_count);
     if (auto task = FitTask(extent, {extent.range.begin, end}, position, limit_seconds))
       return task;
     int low_block = (extent.range.begin + min_length + kBlockTokenCount - 1) / kBlockTokenCount;
@@ -138,8 +135,7 @@ class Balancer {
         CreatesSlices() ? later_task_count > 0 && indices_in_slice_[later_task_count - 1] > 0
                         : task.range.end < extent.range.end;
     const double sent_bytes =
-        (is_in_open_slice ? 0
-                          : cost_model_.EstimateSpanBytes({ContextKind::kSummary, task.range})) +
+        (is_in_open_slice ? 0 : cost_model_.EstimateSummaryBytes(task.range, !sends_rows)) +
         (sends_rows ? cost_model_.GetRowBytesPerToken() * task.range.GetLength() : 0);
     return start_seconds_[position] +
            std::max(cost_model_.CountOperations(task) / node.operations_per_second,
@@ -188,6 +184,13 @@ int Workload::CountTokens() const {
   return token_count;
 }
 
+int Workload::GetMinTaskLength(bool is_last_task, int task_count) const {
+  if (max_slice_count <= 1) return 1;
+  // Accuracy is calibrated on equal slices, and a short last slice lowers it.
+  return std::max(cost_model->GetMinSliceTokenCount(),
+                  is_last_task ? CountTokens() / (2 * task_count) : 0);
+}
+
 std::optional<Layout> BalanceWorkload(const Workload& workload, std::span<const NodeCapacity> nodes,
                                       std::span<const int> order) {
   Balancer balancer(workload, nodes, order);
@@ -216,18 +219,17 @@ double ScoreLayout(const Layout& layout, std::span<const NodeCapacity> nodes, do
   return score;
 }
 
-double ComputeLoadWeight(std::span<const NodeCapacity> nodes) {
+double ComputeLoadWeight(std::span<const NodeCapacity> nodes, double request_operation_count) {
   double total_rate = 0;
-  double busy_rate = 0;
+  double queued_operation_count = 0;
   for (const NodeCapacity& node : nodes) {
     if (!node.accepts_tasks) continue;
     total_rate += node.operations_per_second;
-    if (ConvertToSeconds(node.view->prefill_backlog) > kMinBusyBacklogSeconds) {
-      busy_rate += node.operations_per_second;
-    }
+    queued_operation_count +=
+        ConvertToSeconds(node.view->prefill_backlog) * node.operations_per_second;
   }
-  const double utilization = busy_rate / total_rate;
-  return std::lerp(kIdleWaitingRequestCount, kBusyWaitingRequestCount, utilization * utilization) /
+  return (kIdleWaitingRequestCount +
+          kWaitingRequestsPerQueuedRequest * queued_operation_count / request_operation_count) /
          total_rate;
 }
 

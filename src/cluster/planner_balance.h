@@ -3,6 +3,7 @@
 // Chooses nodes for a set of token ranges and divides the ranges among them, from closed-form
 // costs. PlacementGraph then predicts the time of the promising layouts exactly.
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -29,6 +30,7 @@ struct Workload {
   double transfer_time_factor = 1.3;
 
   int CountTokens() const;
+  int GetMinTaskLength(bool is_last_task, int task_count) const;
 };
 
 struct LayoutTask {
@@ -55,11 +57,17 @@ std::vector<std::vector<int>> ListNodeOrders(const Workload& workload,
 std::optional<Layout> BalanceWorkload(const Workload& workload, std::span<const NodeCapacity> nodes,
                                       std::span<const int> order);
 
+// Moves blocks between the tasks of `layout`, which covers one extent. It passes each variant to
+// `try_layout`, and continues from the variant if that returns true.
+void RefineLayout(const Workload& workload, std::span<const NodeCapacity> nodes, Layout layout,
+                  int max_trial_count, const std::function<bool(const Layout&)>& try_layout);
+
 // Returns the objective that the search minimises, in seconds: the finish time, plus the cost of
 // the layout to later requests and to the owner's streams. `load_weight` is from ComputeLoadWeight.
 double ScoreLayout(const Layout& layout, std::span<const NodeCapacity> nodes, double load_weight);
 
-// Returns the delay to later requests, in seconds, of each operation that a layout occupies.
-double ComputeLoadWeight(std::span<const NodeCapacity> nodes);
+// Returns the delay to later requests, in seconds, of each operation that a layout occupies. The
+// backlog counts as requests of `request_operation_count` operations.
+double ComputeLoadWeight(std::span<const NodeCapacity> nodes, double request_operation_count);
 
 }  // namespace seqsplit

@@ -91,8 +91,9 @@ std::vector<int> SelectNodes(std::span<const RankedNode> ranking,
   return selected;
 }
 
-// Appends the orders of `selected` that end with `last_node`: slow links first, because they
-// receive the least, and early starts first, because every later task waits for an earlier one.
+// Appends the orders of `selected` that end with `last_node`: slow links and slow processors first,
+// so that they receive the least, and early starts first, because every later task waits for an
+// earlier one.
 void AppendOrders(std::vector<int> selected, int last_node, int task_count,
                   std::span<const NodeCapacity> nodes, double share_bytes,
                   std::vector<std::vector<int>>& orders) {
@@ -104,7 +105,8 @@ void AppendOrders(std::vector<int> selected, int last_node, int task_count,
     order.push_back(last_node);
     if (std::ranges::find(orders, order) == orders.end()) orders.push_back(std::move(order));
   };
-  append_sorted(GetLinkRate);
+  append_sorted(
+      [](const NodeCapacity& node) { return GetLinkRate(node) * node.operations_per_second; });
   append_sorted([&](const NodeCapacity& node) {
     return node.start_seconds - share_bytes / GetLinkRate(node);
   });

@@ -1,5 +1,5 @@
 // The search for a new request's plan. Closed-form estimates rank every combination of reuse,
-// compression, node subset and order; the best few are then routed and simulated.
+// compression, node subset and order; the best few are then routed, simulated and refined.
 
 #include <algorithm>
 #include <deque>
@@ -16,8 +16,9 @@ namespace {
 constexpr int kMaxUnimprovedTaskCounts = 3;
 constexpr size_t kSimulatedByScoreCount = 8;
 constexpr size_t kSimulatedByTimeCount = 3;
-// The best layout is balanced again with each of these values of Workload::transfer_time_factor.
-constexpr std::array kTransferTimeFactors = {1.05, 1.6, 2.0, 2.6};
+constexpr size_t kRefinedCount = 2;
+// A simulation's cost is proportional to the square of its task count; this bounds their sum.
+constexpr int kRefinementFlowCount = 2200;
 // One point of accuracy is worth this share of the first-token time.
 constexpr double kTimeSharePerAccuracyPoint = 0.005;
 
@@ -32,7 +33,6 @@ struct Strategy {
 
 struct Candidate {
   const Strategy* strategy = nullptr;
-  std::vector<int> order;
   Layout layout;
   double score = 0;
 
@@ -48,7 +48,8 @@ class PlanSearch {
         nodes_(nodes),
         request_(request),
         limit_seconds_(limit_seconds),
-        load_weight_(ComputeLoadWeight(nodes)) {}
+        load_weight_(ComputeLoadWeight(nodes, models.options.front().cost_model.CountOperations(
+                                                  {{0, request.prompt_token_count}}))) {}
 
   std::optional<Proposal> FindBestProposal() {
     AddFreshStrategies();
@@ -60,17 +61,10 @@ class PlanSearch {
     KeepPromisingCandidates(candidates);
     for (Candidate& candidate : candidates) Simulate(candidate);
     const auto get_rank = [&](const Candidate& candidate) { return GetRank(candidate); };
-    Candidate best = *std::ranges::min_element(candidates, {}, get_rank);
-    for (const double factor : kTransferTimeFactors) {
-      Workload workload = best.strategy->workload;
-      workload.transfer_time_factor = factor;
-      std::optional<Layout> layout = BalanceWorkload(workload, best.strategy->nodes, best.order);
-      if (!layout) continue;
-      Candidate variant{best.strategy, best.order, *std::move(layout)};
-      Simulate(variant);
-      if (get_rank(variant) < get_rank(best)) best = std::move(variant);
-    }
-    return BuildProposal(best);
+    std::ranges::stable_sort(candidates, {}, get_rank);
+    candidates.resize(std::min(candidates.size(), kRefinedCount));
+    for (Candidate& candidate : candidates) Refine(candidate);
+    return BuildProposal(*std::ranges::min_element(candidates, {}, get_rank));
   }
 
  private:
@@ -191,7 +185,7 @@ class PlanSearch {
     int unimproved_count = 0;
     for (const int task_count : ListTaskCounts(strategy.workload, strategy.nodes)) {
       if (best_rank && ++unimproved_count > kMaxUnimprovedTaskCounts) return;
-      for (auto& order : ListNodeOrders(strategy.workload, strategy.nodes, task_count, {})) {
+      for (const auto& order : ListNodeOrders(strategy.workload, strategy.nodes, task_count, {})) {
         std::optional<Layout> layout = BalanceWorkload(strategy.workload, strategy.nodes, order);
         if (!layout) continue;
         // Compression has no effect on one slice, so the lossless option provides that plan.
@@ -203,8 +197,7 @@ class PlanSearch {
                                     &LayoutTask::node_index);
         };
         if (std::ranges::any_of(candidates, is_duplicate)) continue;
-        Candidate& candidate =
-            candidates.emplace_back(Candidate{&strategy, std::move(order), *std::move(layout)});
+        Candidate& candidate = candidates.emplace_back(Candidate{&strategy, *std::move(layout)});
         UpdateScore(candidate);
         if (best_rank && GetRank(candidate) >= *best_rank) continue;
         best_rank = GetRank(candidate);
@@ -249,6 +242,20 @@ class PlanSearch {
   void Simulate(Candidate& candidate) const {
     candidate.layout = BuildGraph(BuildPlan(candidate), candidate).GetLayout();
     UpdateScore(candidate);
+  }
+
+  void Refine(Candidate& candidate) const {
+    const Strategy& strategy = *candidate.strategy;
+    const auto try_layout = [&](const Layout& layout) {
+      Candidate variant{&strategy, layout};
+      Simulate(variant);
+      if (GetRank(variant) >= GetRank(candidate)) return false;
+      candidate = std::move(variant);
+      return true;
+    };
+    const int task_count = static_cast<int>(candidate.layout.size());
+    RefineLayout(strategy.workload, strategy.nodes, candidate.layout,
+                 kRefinementFlowCount / (task_count * task_count), try_layout);
   }
 
   Proposal BuildProposal(const Candidate& candidate) const {

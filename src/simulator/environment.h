@@ -76,6 +76,7 @@ class Environment {
                fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  bool IsVerbose() const { return is_verbose_; }
   const std::optional<std::string>& GetViolation() const { return violation_; }
   const Counters& GetCounters() const { return counters_; }
 

@@ -11,6 +11,14 @@ constexpr Duration kPropagationDelay = 150us;
 constexpr Duration kMaxConnectionTime = 200ms;
 constexpr Duration kMaxOrdinaryJitter = 10ms;
 
+std::string DescribeMessage(wire::SessionMessage message) {
+  if (message.has_job_assignment()) {
+    message.mutable_job_assignment()->clear_header();
+    message.mutable_job_assignment()->clear_known_tokens();
+  }
+  return message.ShortDebugString();
+}
+
 }  // namespace
 
 Network::Network(Environment& environment, int node_count, InputHandler handler)
@@ -23,6 +31,10 @@ void Network::Send(int sender, OutgoingMessage message) {
   const Direction& direction = GetDirection(sender, receiver);
   if (!direction.is_connected) return;
   CountMessage(message.envelope);
+  if (environment_.IsVerbose() && message.envelope.has_session()) {
+    environment_.Log("n{} to n{}: {:.600}", sender, receiver,
+                     DescribeMessage(message.envelope.session()));
+  }
   Packet packet{sender, receiver, direction.generation, std::move(message)};
   if (sender == receiver) {
     environment_.Schedule(

@@ -51,7 +51,7 @@ void Gateway::HandleResumeCall(CallId call_id, const ResumeCall& call) {
         call_id, CallFailed{{ErrorCode::kNotFound, "the response ID is empty"}});
     return;
   }
-  OpenStream(call.response_id).AddClient(call_id, call.principal);
+  OpenStream(call.response_id).AddClient(call_id, call.principal, /*knows_id=*/true);
 }
 
 void Gateway::ResumeInBackground(const std::string& response_id) { OpenStream(response_id); }
@@ -90,7 +90,7 @@ void Gateway::FinishLookup(const IdempotentResponseFound& outcome) {
   if (lookup.empty()) return;
   if (outcome.response_id) {
     CloseCall(outcome.call_id);
-    return HandleResumeCall(outcome.call_id, {*outcome.response_id, lookup.mapped().principal});
+    return OpenStream(*outcome.response_id).AddClient(outcome.call_id, lookup.mapped().principal);
   }
   for (ClientEvent& event : lookup.mapped().withheld_events) {
     context_.core.outbox.client_events.emplace_back(outcome.call_id, std::move(event));

@@ -62,8 +62,8 @@ ResponseStream::~ResponseStream() {
   PublishSummary();
 }
 
-void ResponseStream::AddClient(CallId call_id, const std::string& principal) {
-  clients_[call_id] = {.principal = principal};
+void ResponseStream::AddClient(CallId call_id, const std::string& principal, bool knows_id) {
+  clients_[call_id] = {.principal = principal, .knows_id = knows_id};
   AdvanceState();
 }
 
@@ -185,6 +185,7 @@ void ResponseStream::DeliverTokens() {
                               (committed_token_count_ && (is_background_ || cancelled_tokens_));
   if (!has_visible_id) return;
   for (auto& [call_id, client] : clients_) {
+    if (!committed_token_count_ && !client.knows_id) continue;
     if (!std::exchange(client.is_opened, true)) {
       has_opened_client_ = true;
       events.emplace_back(call_id,

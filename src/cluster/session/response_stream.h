@@ -25,8 +25,9 @@ class ResponseStream {
   ResponseStream(const ResponseStream&) = delete;
   ResponseStream& operator=(const ResponseStream&) = delete;
 
-  // A client of another principal than the record's gets kNotFound.
-  void AddClient(CallId call_id, const std::string& principal);
+  // A client of another principal than the record's gets kNotFound. One that does not know
+  // the response's ID learns it only after the header is committed.
+  void AddClient(CallId call_id, const std::string& principal, bool knows_id = false);
   void RemoveClient(CallId call_id) { clients_.erase(call_id); }
 
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
@@ -43,6 +44,7 @@ class ResponseStream {
  private:
   struct Client {
     std::string principal;
+    bool knows_id = false;
     bool is_opened = false;
     int delivered_token_count = 0;
   };

@@ -1,6 +1,7 @@
 #include "cluster/session/worker_job.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace seqsplit {
@@ -54,7 +55,30 @@ Status WorkerJob::StartTasks(const wire::JobAssignment& assignment) {
   for (const wire::PlacedTask& placed : assignment.tasks()) {
     SEQSPLIT_RETURN_IF_ERROR(StartPlacedTask(placed, priority));
   }
+  SEQSPLIT_RETURN_IF_ERROR(CheckLocalInputs());
   ImportChunks();
+  return {};
+}
+
+// A placement is made from reports of caches, and a span can have been evicted or erased since.
+Status WorkerJob::CheckLocalInputs() const {
+  std::set<SpanPin> arriving_spans;
+  std::vector<SpanPin> local_inputs;
+  for (const auto& [span, output] : outputs_) arriving_spans.insert(output);
+  for (const auto& [task_id, task] : tasks_) {
+    for (const Input& input : task.inputs) {
+      if (input.fetch->source == context_.view.self) {
+        local_inputs.push_back(input.fetch->span);
+      } else {
+        arriving_spans.insert(input.fetch->span);
+      }
+    }
+  }
+  for (const SpanPin& span : local_inputs) {
+    if (cache_.IsComplete(*span) || arriving_spans.contains(span)) continue;
+    return MakeError(ErrorCode::kNotFound, "input [{}, {}) is no longer cached",
+                     span->identity.range().begin(), span->identity.range().end());
+  }
   return {};
 }
 

@@ -60,6 +60,7 @@ class WorkerJob {
   };
 
   Status StartPlacedTask(const wire::PlacedTask& placed, int64_t priority);
+  Status CheckLocalInputs() const;
   Result<Input> OpenInput(const wire::TaskInput& input);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;

@@ -66,6 +66,12 @@ TEST_F(WorkerTest, RefusesAnInputFromAnotherPlan) {
   EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_REFUSED);
 }
 
+TEST_F(WorkerTest, RefusesALocalInputThatIsNoLongerCached) {
+  wire::JobAssignment assignment = MakeAssignment(1);
+  assignment.mutable_tasks(0)->mutable_inputs(0)->set_source("n0");
+  EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_REFUSED);
+}
+
 TEST_F(WorkerTest, RefusesAnotherNumericsVersion) {
   wire::JobAssignment assignment = MakeAssignment(1);
   assignment.mutable_header()->mutable_plan()->set_numerics_version(kNumericsVersion + 1);

@@ -16,7 +16,7 @@ namespace seqsplit {
 namespace {
 
 // Raise it with any change to the order or the contents of the sections.
-constexpr int kLayoutVersion = 1;
+constexpr int kLayoutVersion = 2;
 
 size_t AlignToCacheLine(size_t byte_count) {
   return (byte_count + kCacheLineByteCount - 1) / kCacheLineByteCount * kCacheLineByteCount;
@@ -41,16 +41,20 @@ int64_t WeightConverter::Source::MapIndex(int64_t index) const {
 
 WeightConverter::WeightConverter(const Checkpoint& checkpoint, WeightFormat format,
                                  ModelWeights& weights)
-    : format_(format), weights_(weights) {
+    : checkpoint_(checkpoint),
+      format_(format),
+      weights_(weights),
+      channel_scales_(checkpoint.layers.size()) {
   const int head_size = checkpoint.has_interleaved_rope ? checkpoint.config.shape.head_size : 0;
   AddEmbedding(checkpoint.embedding, weights.embedding);
   weights.layers.resize(checkpoint.layers.size());
   for (size_t index = 0; index < checkpoint.layers.size(); ++index) {
     const LayerTensors& source = checkpoint.layers[index];
     LayerWeights& layer = weights.layers[index];
-    AddVector({{&source.attention_norm}}, layer.attention_norm);
+    const ChannelScales& scales = channel_scales_[index];
+    AddVector({{&source.attention_norm, 0, &scales.attention_input}}, layer.attention_norm);
     AddMatrix({{&source.query, head_size}, {&source.key, head_size}, {&source.value}}, format,
-              layer.qkv);
+              layer.qkv, &scales.attention_input);
     AddVector(
         {{&source.query_bias, head_size}, {&source.key_bias, head_size}, {&source.value_bias}},
         layer.qkv_bias);
@@ -58,10 +62,11 @@ WeightConverter::WeightConverter(const Checkpoint& checkpoint, WeightFormat form
     AddVector({{&source.key_norm, head_size}}, layer.key_norm);
     AddMatrix({{&source.attention_output}}, format, layer.attention_output);
     AddVector({{&source.attention_output_bias}}, layer.attention_output_bias);
-    AddVector({{&source.feed_forward_norm}}, layer.feed_forward_norm);
-    AddMatrix({{&source.gate}}, format, layer.gate);
-    AddMatrix({{&source.up}}, format, layer.up);
-    AddMatrix({{&source.down}}, format, layer.down);
+    AddVector({{&source.feed_forward_norm, 0, &scales.feed_forward_input}},
+              layer.feed_forward_norm);
+    AddMatrix({{&source.gate}}, format, layer.gate, &scales.feed_forward_input);
+    AddMatrix({{&source.up, 0, &scales.down_input}}, format, layer.up, &scales.feed_forward_input);
+    AddMatrix({{&source.down}}, format, layer.down, &scales.down_input);
   }
   AddVector({{&checkpoint.output_norm}}, weights.output_norm);
   AddMatrix({{&checkpoint.output_head}}, WeightFormat::kInt8, weights.output_head);
@@ -85,6 +90,9 @@ Status WeightConverter::Allocate() {
 }
 
 Status WeightConverter::Convert(ThreadPool& pool) {
+  for (size_t index = 0; index < channel_scales_.size(); ++index) {
+    channel_scales_[index] = ComputeChannelScales(pool, checkpoint_.layers[index]);
+  }
   for (const Section& section : sections_) {
     std::byte* data = &weights_.memory[section.offset];
     if (!section.write(pool, {data, section.byte_count})) {
@@ -159,7 +167,7 @@ void WeightConverter::AddVector(const std::vector<Source>& sources,
       source.tensor->ReadRow(0, values);
       if (!AreAllFinite(values)) return false;
       for (int64_t index = 0; index < std::ssize(values); ++index) {
-        *destination++ = values[source.MapIndex(index)];
+        *destination++ = values[source.MapIndex(index)] / source.GetDivisor(index);
       }
     }
     return true;
@@ -168,16 +176,24 @@ void WeightConverter::AddVector(const std::vector<Source>& sources,
 }
 
 void WeightConverter::AddMatrix(const std::vector<Source>& sources, WeightFormat format,
-                                PackedMatrix& matrix) {
+                                PackedMatrix& matrix,
+                                const std::vector<float>* column_multipliers) {
   matrix.shape = {.input_count = static_cast<int>(sources.front().tensor->shape[1]),
                   .format = format};
   for (const Source& source : sources) matrix.shape.output_count += source.tensor->shape[0];
-  const auto write = [sources, shape = matrix.shape](ThreadPool& pool, std::span<std::byte> bytes) {
+  const auto write = [sources, column_multipliers, shape = matrix.shape](
+                         ThreadPool& pool, std::span<std::byte> bytes) {
     std::atomic<bool> is_finite = true;
     const auto read_row = [&](int64_t index, std::span<float> row) {
       auto source = sources.begin();
       for (; index >= source->tensor->shape[0]; ++source) index -= source->tensor->shape[0];
       source->tensor->ReadRow(source->MapIndex(index), row);
+      if (column_multipliers != nullptr) {
+        const float factor = 1 / source->GetDivisor(index);
+        for (size_t column = 0; column < row.size(); ++column) {
+          row[column] *= (*column_multipliers)[column] * factor;
+        }
+      }
       if (AreAllFinite(row)) return;
       is_finite = false;
       std::ranges::fill(row, 0);  // Quantising such a value is undefined.

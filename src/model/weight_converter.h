@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "kernels/thread_pool.h"
+#include "model/channel_scales.h"
 #include "model/checkpoint.h"
 #include "model/model.h"
 
@@ -42,18 +43,24 @@ class WeightConverter {
   struct Source {
     const Tensor* tensor = nullptr;
     int interleaved_head_size = 0;
+    // If set, each row of a matrix or each value of a vector is divided by its element.
+    const std::vector<float>* divisors = nullptr;
 
     int64_t MapIndex(int64_t index) const;
+    float GetDivisor(int64_t index) const { return divisors == nullptr ? 1 : (*divisors)[index]; }
   };
 
   void AddSection(Section section);
   void AddEmbedding(const Tensor& source, Tensor& embedding);
   // These concatenate `sources` along the first dimension.
   void AddVector(const std::vector<Source>& sources, std::span<const float>& vector);
-  void AddMatrix(const std::vector<Source>& sources, WeightFormat format, PackedMatrix& matrix);
+  void AddMatrix(const std::vector<Source>& sources, WeightFormat format, PackedMatrix& matrix,
+                 const std::vector<float>* column_multipliers = nullptr);
 
+  const Checkpoint& checkpoint_;
   WeightFormat format_;
   ModelWeights& weights_;
+  std::vector<ChannelScales> channel_scales_;  // Of each layer. Convert computes them.
   std::vector<Section> sections_;
   size_t byte_count_ = 0;
 };

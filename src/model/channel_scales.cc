@@ -1,0 +1,100 @@
+#include "model/channel_scales.h"
+
+#include <algorithm>
+#include <cmath>
+#include <initializer_list>
+#include <numeric>
+
+namespace seqsplit {
+namespace {
+
+constexpr int kTaskRowCount = 256;
+constexpr float kMaxScale = 16;
+constexpr float kFixedPointOne = 0x1p30F;
+
+struct MatrixNorms {
+  std::vector<float> row_norms;
+  // Of the matrix after each row is divided by its norm, as quantisation does. In fixed
+  // point, so that the sums do not depend on the order of the rows, which differs between formats.
+  std::vector<int64_t> squared_column_norms;
+};
+
+// Measures the rows of all `matrices` as one matrix. A row that is zero or not finite is ignored.
+MatrixNorms MeasureNorms(ThreadPool& pool, std::initializer_list<const Tensor*> matrices) {
+  std::vector<std::pair<const Tensor*, int64_t>> rows;
+  for (const Tensor* matrix : matrices) {
+    for (int64_t row = 0; row < matrix->shape[0]; ++row) rows.emplace_back(matrix, row);
+  }
+  const size_t column_count = (*matrices.begin())->shape[1];
+  MatrixNorms norms{std::vector<float>(rows.size()), std::vector<int64_t>(column_count)};
+  std::vector task_sums((rows.size() + kTaskRowCount - 1) / kTaskRowCount,
+                        norms.squared_column_norms);
+  pool.ParallelFor(std::ssize(task_sums), [&](int task) {
+    std::vector<float> squares(column_count);
+    const size_t end = std::min<size_t>(rows.size(), (task + 1) * kTaskRowCount);
+    for (size_t index = task * kTaskRowCount; index < end; ++index) {
+      rows[index].first->ReadRow(rows[index].second, squares);
+      for (float& value : squares) value *= value;
+      const float sum = std::accumulate(squares.begin(), squares.end(), 0.0F);
+      if (!std::isnormal(sum)) continue;
+      norms.row_norms[index] = std::sqrt(sum);
+      const float inverse_sum = 1 / sum;
+      for (size_t column = 0; column < column_count; ++column) {
+        task_sums[task][column] +=
+            static_cast<int32_t>(squares[column] * inverse_sum * kFixedPointOne);
+      }
+    }
+  });
+  for (const std::vector<int64_t>& sums : task_sums) {
+    for (size_t column = 0; column < column_count; ++column) {
+      norms.squared_column_norms[column] += sums[column];
+    }
+  }
+  return norms;
+}
+
+// The error is least at sqrt(input magnitude / column norm). `input_estimates` is one estimate of
+// the input magnitude and 1 / column norm is another, so this takes their geometric mean.
+std::vector<float> BalanceChannels(std::span<const float> input_estimates,
+                                   std::span<const int64_t> squared_column_norms) {
+  std::vector<float> scales(input_estimates.size());
+  for (size_t channel = 0; channel < scales.size(); ++channel) {
+    const double column_norm = std::sqrt(static_cast<double>(squared_column_norms[channel]));
+    const double input_magnitude = std::sqrt(std::abs(input_estimates[channel]) / column_norm);
+    const auto scale = static_cast<float>(std::sqrt(input_magnitude / column_norm));
+    scales[channel] = std::isnan(scale) ? 0 : scale;
+  }
+  std::vector<float> ordered = scales;
+  const auto median = ordered.begin() + std::ssize(ordered) / 2;
+  std::ranges::nth_element(ordered, median);
+  for (float& scale : scales) {
+    scale = std::isnormal(*median) ? std::clamp(scale / *median, 1 / kMaxScale, kMaxScale) : 1;
+  }
+  return scales;
+}
+
+std::vector<float> ReadVector(const Tensor& tensor) {
+  std::vector<float> values(tensor.shape[0]);
+  tensor.ReadRow(0, values);
+  return values;
+}
+
+}  // namespace
+
+ChannelScales ComputeChannelScales(ThreadPool& pool, const LayerTensors& layer) {
+  const MatrixNorms attention = MeasureNorms(pool, {&layer.query, &layer.key, &layer.value});
+  const MatrixNorms feed_forward = MeasureNorms(pool, {&layer.gate, &layer.up});
+  std::vector<float> gated_estimates(layer.gate.shape[0]);
+  for (size_t row = 0; row < gated_estimates.size(); ++row) {
+    gated_estimates[row] =
+        feed_forward.row_norms[row] * feed_forward.row_norms[gated_estimates.size() + row];
+  }
+  return {.attention_input =
+              BalanceChannels(ReadVector(layer.attention_norm), attention.squared_column_norms),
+          .feed_forward_input = BalanceChannels(ReadVector(layer.feed_forward_norm),
+                                                feed_forward.squared_column_norms),
+          .down_input = BalanceChannels(gated_estimates,
+                                        MeasureNorms(pool, {&layer.down}).squared_column_norms)};
+}
+
+}  // namespace seqsplit

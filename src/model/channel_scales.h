@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "kernels/thread_pool.h"
+#include "model/checkpoint.h"
+
+namespace seqsplit {
+
+// Scales that balance the input channels of a layer's matrices, which lowers the rounding error of
+// both weights and activations (journal/channel-scales.md). Each column of a matrix is multiplied
+// by its scale, and the weights that produce that input are divided by it, so the function that the
+// layer computes is unchanged.
+struct ChannelScales {
+  std::vector<float> attention_input;     // Between attention_norm and query, key and value.
+  std::vector<float> feed_forward_input;  // Between feed_forward_norm and gate and up.
+  std::vector<float> down_input;          // Between the rows of up and down.
+};
+
+// Every scale is in [1/16, 16]. It depends on the weights alone, with the same bits on any machine
+// and thread count.
+ChannelScales ComputeChannelScales(ThreadPool& pool, const LayerTensors& layer);
+
+}  // namespace seqsplit

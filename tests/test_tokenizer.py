@@ -12,9 +12,9 @@ from pathlib import Path
 
 import pytest
 from huggingface_hub import snapshot_download
+from local_cluster import BINARY_PATH
 from transformers import PreTrainedTokenizerFast, Qwen2Tokenizer
 
-BINARY_PATH = Path(__file__).parent.parent / "build/bin/seqsplit"
 GRANITE = "ibm-granite/granite-4.0-350m"
 SMOLLM = "HuggingFaceTB/SmolLM2-135M-Instruct"
 FRAGMENTS = [

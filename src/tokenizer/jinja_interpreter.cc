@@ -14,8 +14,8 @@ constexpr size_t kWorkBytesPerExpression = 16;
 
 // Names that `transformers` can define and that have no value here. Reading one is an error, where
 // any other unknown name is undefined.
-constexpr std::string_view kUnavailableVariables[] = {"pad_token", "unk_token", "sep_token",
-                                                      "cls_token", "mask_token"};
+constexpr std::string_view kUnavailableVariables[] = {
+    "bos_token", "eos_token", "pad_token", "unk_token", "sep_token", "cls_token", "mask_token"};
 
 enum class ControlFlow : uint8_t { kNext, kBreak, kContinue };
 
@@ -77,9 +77,9 @@ class Interpreter {
                           {"length", length},
                           {"previtem", index > 0 ? elements[index - 1] : JinjaValue{}},
                           {"nextitem", index < length - 1 ? elements[index + 1] : JinjaValue{}}};
+      const JinjaValue loop_value = runtime_.CreateMap({std::move(loop), true});
       // Each iteration has its own scope.
-      scopes_.push_back({{"loop", runtime_.CreateMap({std::move(loop), true})},
-                         {statement.targets[0], elements[index]}});
+      scopes_.push_back({{"loop", loop_value}, {statement.targets[0], elements[index]}});
       flow = Execute(statement.body);
       scopes_.pop_back();
     }

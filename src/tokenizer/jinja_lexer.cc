@@ -95,7 +95,10 @@ class Lexer {
   }
 
   JinjaToken ScanToken() {
-    if (rest_[0] == '\'' || rest_[0] == '"') return {JinjaTokenKind::kString, ScanString()};
+    if (rest_[0] == '\'' || rest_[0] == '"') {
+      std::string text = ScanString();
+      return {JinjaTokenKind::kString, std::move(text)};
+    }
     if (kNameCharacters.contains(rest_[0])) {
       const auto kind =
           kDigits.contains(rest_[0]) ? JinjaTokenKind::kInteger : JinjaTokenKind::kSymbol;

@@ -7,8 +7,13 @@ namespace seqsplit {
 namespace {
 
 JinjaValue GetEntry(const JinjaMap& map, const JinjaValue& key) {
-  const auto entry = map.entries.find(GetJinjaText(key).GetBytes());
-  return entry == map.entries.end() ? JinjaValue{} : entry->second;
+  const std::string_view name = GetJinjaText(key).GetBytes();
+  if (const auto entry = map.entries.find(name); entry != map.entries.end()) return entry->second;
+  // Jinja would find these attributes of a dictionary or of `loop`.
+  for (const char* attribute : {"get", "items", "keys", "values", "depth", "depth0"}) {
+    if (name == attribute) ThrowUnsupportedJinja(fmt::format("attribute \"{}\"", name));
+  }
+  return {};
 }
 
 JinjaValue GetItem(const JinjaValue& subject, const JinjaValue& key) {

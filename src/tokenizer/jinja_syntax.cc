@@ -39,6 +39,9 @@ JinjaExpression MakeExpression(Kind kind, std::string name, Operands... operands
 }
 
 // A recursive-descent parser with the grammar and precedence of Jinja 3.
+//
+// No aggregate initializer calls a function that throws: g++ 12 would destroy members that it has
+// not constructed.
 class Parser {
  public:
   explicit Parser(std::vector<JinjaToken> tokens) : tokens_(std::move(tokens)) {}
@@ -89,9 +92,9 @@ class Parser {
     std::vector<JinjaStatement> statements;
     while (Peek().kind != JinjaTokenKind::kEnd) {
       if (Peek().kind == JinjaTokenKind::kText) {
-        statements.push_back({.expression = MakeLiteral(MakeJinjaText(TakeText()))});
+        statements.emplace_back().expression = MakeLiteral(MakeJinjaText(TakeText()));
       } else if (Skip("{{")) {
-        statements.push_back({.expression = ParseExpression()});
+        statements.emplace_back().expression = ParseExpression();
         Expect("}}");
       } else {
         Expect("{%");
@@ -109,14 +112,16 @@ class Parser {
     if (Skip("break")) return JinjaStatement{.kind = JinjaStatementKind::kBreak};
     if (Skip("continue")) return JinjaStatement{.kind = JinjaStatementKind::kContinue};
     if (Skip("set")) {
-      JinjaStatement statement{.kind = JinjaStatementKind::kSet, .targets = {ExpectName()}};
+      JinjaStatement statement{.kind = JinjaStatementKind::kSet};
+      statement.targets.push_back(ExpectName());
       if (Skip(".")) statement.attribute = ExpectName();
       Expect("=");
       statement.expression = ParseExpression();
       return statement;
     }
     if (!Skip("for")) return std::nullopt;
-    JinjaStatement statement{.kind = JinjaStatementKind::kFor, .targets = {ExpectName()}};
+    JinjaStatement statement{.kind = JinjaStatementKind::kFor};
+    statement.targets.push_back(ExpectName());
     while (Skip(",")) statement.targets.push_back(ExpectName());
     Expect("in");
     statement.expression = ParseBinary(0);
@@ -127,7 +132,8 @@ class Parser {
   }
 
   JinjaStatement ParseIf() {
-    JinjaStatement statement{.kind = JinjaStatementKind::kIf, .expression = ParseBinary(0)};
+    JinjaStatement statement{.kind = JinjaStatementKind::kIf};
+    statement.expression = ParseBinary(0);
     Expect("%}");
     statement.body = ParseBody();
     if (Skip("elif")) {

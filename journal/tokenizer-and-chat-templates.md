@@ -1,0 +1,71 @@
+# Tokenizer and chat templates
+
+## Problem
+
+A prompt must have the token IDs that the model was trained on, and a contract must not be able to
+forge a turn with text such as `<|end_of_text|>`. A wrong prompt raises no error; it only makes the
+answers worse. Tokenization is also serial work before every first token.
+
+## Templates: recognised families or an interpreter
+
+| Option | For | Against |
+|---|---|---|
+| One C++ function a family, selected by substring | Short | A fine-tune that edits its default system prompt still matches, and silently gets the wrong prompt |
+| The same, selected by a hash of the template | Never wrong | Refuses every revision that we have not seen. One template collection alone has 12 variants for Qwen2 and Qwen3 |
+| inja | A library | Cannot parse these templates |
+| An interpreter for a subset of Jinja (chosen) | Runs the model's own file | The largest part of the module |
+
+Two rules keep the interpreter small and exact. An operation follows Python or fails by name; none
+approximates. Filters and methods are resolved when evaluated, so the tool-calling branches, which
+hold most of the difficult features, need only parse.
+
+Check: the 118 templates in the `trl` package that are not training variants, on five conversations
+each, against `transformers`. 36 gave equal IDs, 82 were refused by name (55 for macros), and none
+differed. The 36 include all those of Llama 3, 3.1 and 3.2, SmolLM2, Qwen2, Qwen2.5 and Qwen3, except
+Qwen3-Coder, which uses macros. Granite 4's is in the test suite. Granite 3.3's was only read against
+the subset, not run.
+
+## Control tokens in messages
+
+| Option | Result |
+|---|---|
+| Render, then match control tokens everywhere, as `transformers` does | A contract can end its turn and start a system turn |
+| Render with placeholders and encode the contents separately | Breaks templates that trim or split the content, and merges across the boundary |
+| Mark control tokens in the template's source | Misses those that a template assembles, as in `'<\|' + role + '\|>'` |
+| Record the origin of every byte through rendering (chosen) | A control token matches only if all its bytes are the template's |
+
+Only tokens marked `special` are withheld. `<think>` must survive in an earlier answer that a client
+sends back, and `split_special_tokens` in `transformers` draws the same line.
+
+## AutoTokenizer is not the oracle
+
+The first comparison failed on SmolLM2, where `AutoTokenizer` (5.27.1) rebuilds the pre-tokenizer from
+the class name and drops the digit split. It disagrees with the model's own `tokenizer.json` on 53 of
+55 CUAD contracts. Upstream treated the same fault in Granite as a bug
+(huggingface/transformers#45812). The tests therefore use `PreTrainedTokenizerFast`.
+
+Against that, there is no difference on the 55 contracts or on any of the 144,762 assigned code points
+outside private use (Unicode 14), with the Granite, SmolLM2 and Qwen2 pre-tokenizers. PCRE2's `\s`
+includes U+180E and Oniguruma's does not, so patterns are rewritten to `\p{White_Space}`. Characters
+newer than the Unicode tables of PCRE2 and utf8proc were not compared. They can change only how a
+gateway splits a prompt, not its verification, because a record stores token IDs.
+
+## Speed
+
+One core of a shared AMD EPYC host, default model:
+
+| Input | Time |
+|---|---|
+| A contract of 10,459 tokens, template included | 3.0 ms; the `tokenizers` library took 29.6 ms in the same run |
+| 1 MiB of one letter, of spaces, of newlines or of `<` | 295, 403, 361 and 296 ms |
+| Loading `tokenizer.json` | 339 ms |
+
+Merges use a heap over a linked list, so one huge piece costs O(n log n). Each distinct piece is merged
+once a call; that gain was not measured by itself. At under 1% of the first-token time, no more was tried.
+
+## A fault that only the sanitizer showed
+
+The test that mutates a template 20,000 times passed in the release build and failed under
+`-fsanitize=undefined`. With g++ 12, an exception inside a nested aggregate initializer, as in
+`{.expression = ParseExpression()}`, ran the destructor of a variant that had not been constructed.
+The parser now assigns such members after construction.

@@ -15,7 +15,7 @@ constexpr milliseconds kCheckInterval(800);
 constexpr size_t kCheckBytes = 128 << 10;
 constexpr size_t kMaxProbeBytes = 8 << 20;
 constexpr milliseconds kMinProbeDuration(60);
-constexpr milliseconds kTargetProbeDuration(100);
+constexpr int kMinProbeRoundTripCount = 7;
 constexpr milliseconds kProbeTimeout(500);
 constexpr milliseconds kSchedulingAllowance(4);
 constexpr std::chrono::seconds kMaxMeasurementInterval(60);
@@ -112,33 +112,40 @@ asio::awaitable<bool> LinkProber::ConfirmEstimate(Direction& direction,
   co_return !has_sample;
 }
 
+asio::awaitable<double> LinkProber::MeasurePath(Direction& direction, const NodeId& partner) {
+  double best_rate = 0;
+  for (size_t byte_count = kCheckBytes;;) {
+    const Sample sample = co_await RunProbe(direction, partner, byte_count);
+    if (!view_.IsReachable(partner) || sample.bit_count < kMinSampleBitCount) co_return best_rate;
+    const double rate =
+        sample.bit_count /
+        std::max(sample.elapsed - sample.round_trip_time, 0.75 * sample.elapsed).count();
+    // TCP takes several round trips to reach the link's rate.
+    const Seconds min_duration = std::clamp<Seconds>(
+        kMinProbeRoundTripCount * sample.round_trip_time, kMinProbeDuration, kProbeTimeout / 3);
+    if (sample.elapsed >= min_duration || byte_count == kMaxProbeBytes) {
+      best_rate = std::max(best_rate, rate);
+      // The first probe can be slow from one delay spike.
+      if (byte_count > kCheckBytes || sample.elapsed >= 2 * min_duration) co_return best_rate;
+    }
+    byte_count = std::min<size_t>(std::max(rate / 8 * 1.6 * min_duration.count(), 1.5 * byte_count),
+                                  kMaxProbeBytes);
+  }
+}
+
 asio::awaitable<void> LinkProber::MeasureRate(Direction& direction,
                                               const std::vector<NodeId>& partners) {
+  const double old_rate = direction.bits_per_second;
   double best_rate = 0;
   for (const NodeId& partner : partners) {
-    for (size_t byte_count = kCheckBytes;;) {
-      const Sample sample = co_await RunProbe(direction, partner, byte_count);
-      if (!view_.IsReachable(partner) || sample.bit_count < kMinSampleBitCount) break;
-      const double rate =
-          sample.bit_count /
-          std::max(sample.elapsed - sample.round_trip_time, 0.75 * sample.elapsed).count();
-      if (sample.elapsed >= kMinProbeDuration || byte_count == kMaxProbeBytes) {
-        best_rate = std::max(best_rate, rate);
-        // A short probe can be slow from one delay spike, so a low result is tried at a larger
-        // size.
-        if (byte_count > kCheckBytes || sample.elapsed >= 2 * kMinProbeDuration) break;
-      }
-      byte_count = std::min<size_t>(
-          std::max(rate / 8 * Seconds(kTargetProbeDuration).count(), 1.5 * byte_count),
-          kMaxProbeBytes);
-    }
-    if (direction.measurement_interval.count() > 0 &&
-        AreRatesClose(best_rate, direction.bits_per_second)) {
-      break;
-    }
+    const double rate = co_await MeasurePath(direction, partner);
+    best_rate = std::max(best_rate, rate);
+    // Every sample is a lower bound, so only a decrease needs all partners.
+    if (best_rate > direction.bits_per_second) SetEstimate(direction, best_rate);
+    if (direction.measurement_interval.count() > 0 && AreRatesClose(best_rate, old_rate)) break;
   }
   if (best_rate == 0) co_return;
-  const bool is_stable = AreRatesClose(best_rate, direction.bits_per_second);
+  const bool is_stable = AreRatesClose(best_rate, old_rate);
   direction.measurement_interval = std::clamp<Clock::duration>(
       is_stable ? 4 * direction.measurement_interval : Clock::duration(0), kCheckInterval,
       kMaxMeasurementInterval);

@@ -46,6 +46,7 @@ class LinkProber {
   asio::awaitable<void> ObserveTraffic(Direction& direction);
   asio::awaitable<bool> ConfirmEstimate(Direction& direction, const std::vector<NodeId>& partners);
   asio::awaitable<void> MeasureRate(Direction& direction, const std::vector<NodeId>& partners);
+  asio::awaitable<double> MeasurePath(Direction& direction, const NodeId& partner);
   asio::awaitable<Sample> RunProbe(Direction& direction, const NodeId& partner, size_t byte_count);
   void SendProbeData(const NodeId& peer, uint64_t probe_id, size_t byte_count, bool is_requested);
   std::vector<NodeId> SelectPartners(const Direction& direction);

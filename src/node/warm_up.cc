@@ -6,19 +6,18 @@
 
 #include "engine/executor.h"
 #include "kernels/hardware_limits.h"
+#include "node/host_resources.h"
 
 namespace seqsplit {
 namespace {
 
-// Enough rows to keep every thread busy, as a slice does.
-constexpr int kTokenCountPerThread = 192;
-constexpr int kMinTokenCount = 512;
-constexpr int kMaxTokenCount = 2048;
+// The length of a typical slice, because the rate depends on it. Only the first layers are run.
+constexpr int kTokenCount = 2048;
+constexpr size_t kMinLayerCount = 4;
+constexpr std::chrono::milliseconds kMinDuration(400);
 
-StartTask BuildWarmUpTask(const ModelShape& shape, int thread_count) {
-  const int token_count =
-      std::min(std::clamp(kTokenCountPerThread * thread_count, kMinTokenCount, kMaxTokenCount),
-               shape.max_position_count - 1);
+StartTask BuildWarmUpTask(const ModelShape& shape) {
+  const int token_count = std::min(kTokenCount, shape.max_position_count - 1);
   auto header = std::make_shared<wire::ResponseHeader>();
   for (int position = 0; position < token_count; ++position) {
     header->add_prompt_tokens(position % shape.vocabulary_size);
@@ -30,30 +29,45 @@ StartTask BuildWarmUpTask(const ModelShape& shape, int thread_count) {
   return {.task_id = 1, .header = header, .range = {0, token_count}, .generates = true};
 }
 
+// Returns the compute times of the first layers; never that of the last, which does less.
+Result<std::vector<int64_t>> TimeLayers(const Model& model, const StartTask& task,
+                                        int thread_count) {
+  const size_t max_layer_count = std::max(model.config.shape.layer_count - 1, 1);
+  const auto end_time = std::chrono::steady_clock::now() + kMinDuration;
+  std::vector<int64_t> times_us;
+  std::promise<Status> outcome;
+  bool is_finished = false;
+  Executor executor(model, thread_count, [&](const ExecutorEvent& event) {
+    if (is_finished) return;
+    if (const auto* layer = std::get_if<LayerCompleted>(&event)) {
+      times_us.push_back(std::max<int64_t>(layer->compute_us, 1));
+      is_finished =
+          times_us.size() == max_layer_count ||
+          (times_us.size() >= kMinLayerCount && std::chrono::steady_clock::now() > end_time);
+      if (is_finished) outcome.set_value({});
+    } else if (const auto* end = std::get_if<TaskEnded>(&event)) {
+      is_finished = true;
+      outcome.set_value(end->status);
+    }
+  });
+  executor.Submit(task);
+  SEQSPLIT_RETURN_IF_ERROR(outcome.get_future().get());
+  return times_us;
+}
+
 }  // namespace
 
 Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& planner,
                                          int thread_count) {
-  const StartTask task = BuildWarmUpTask(model.config.shape, thread_count);
-  std::vector<int64_t> layer_times_us;
-  {
-    std::promise<Status> outcome;
-    Executor executor(model, thread_count, [&](const ExecutorEvent& event) {
-      if (const auto* layer = std::get_if<LayerCompleted>(&event)) {
-        layer_times_us.push_back(std::max<int64_t>(layer->compute_us, 1));
-      } else if (const auto* end = std::get_if<TaskEnded>(&event)) {
-        outcome.set_value(end->status);
-      }
-    });
-    executor.Submit(task);
-    SEQSPLIT_RETURN_IF_ERROR(outcome.get_future().get());
-  }
-  // The lower quartile leaves out page faults and other programs' bursts. The last layer computes
-  // only keys and values.
-  if (layer_times_us.size() > 1) layer_times_us.pop_back();
-  std::ranges::sort(layer_times_us);
-  const double seconds =
-      1e-6 * layer_times_us.at(layer_times_us.size() / 4) * layer_times_us.size();
+  const ModelShape& shape = model.config.shape;
+  const StartTask task = BuildWarmUpTask(shape);
+  CpuShareMeter cpu_meter(thread_count);
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<int64_t> times_us, TimeLayers(model, task, thread_count));
+  const double cpu_share = cpu_meter.MeasureShare();
+  // The lower median leaves out the first layer's page faults.
+  std::ranges::sort(times_us);
+  const double seconds = 1e-6 * times_us.at((times_us.size() - 1) / 2) *
+                         std::max(shape.layer_count - 1, 1) * cpu_share;
   ThreadPool pool(thread_count);
   return ComputeRates{
       planner.CountOperations(DecodePlan(task.header->plan()), task.range) / seconds,

@@ -11,7 +11,8 @@ struct ComputeRates {
   double memory_bytes_per_second = 0;
 };
 
-// Times a short prefill, which also pages the weights in, and a memory scan. Blocks meanwhile.
+// Times a short prefill and a memory scan, and blocks meanwhile. The prefill rate is corrected to
+// what it would be without other programs.
 Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& planner,
                                          int thread_count);
 

@@ -1,0 +1,96 @@
+"""What nodes report about shaped, saturated and cut links, in the testbed."""
+
+import contextlib
+import os
+import subprocess
+import time
+import uuid
+
+import pytest
+from local_cluster import BINARY_PATH, LocalNode, run_seqsplit, wait_until
+from testbed import Testbed
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+@contextlib.contextmanager
+def start_testbed(model, node_count):
+    options = {"thread_count": 1, "pins_cpus": False, "binary_directory": BINARY_PATH.parent}
+    name = f"test-{uuid.uuid4().hex}"
+    with Testbed.start(name, model=model, node_count=node_count, **options) as testbed:
+        with testbed.enter_host():
+            yield testbed
+
+
+@pytest.fixture(scope="module")
+def testbed():
+    with start_testbed("random:tiny", 3) as running_testbed:
+        yield running_testbed
+
+
+def get_node(testbed, index):
+    cluster = testbed.describe_cluster()
+    node = cluster["nodes"][index]
+    return LocalNode(node["id"], node["url"], node["pid"], "", [], cluster["api_key"])
+
+
+def read_link_rates(testbed):
+    """Returns the send and receive rates in Mbit/s that `seqsplit status` prints."""
+    lines = run_seqsplit("status", "--cluster", testbed.get_cluster_path()).stdout.splitlines()
+    rows = [line.split() for line in lines if line.startswith("node")]
+    return {row[0]: (int(row[4]), int(row[5])) for row in rows}
+
+
+def read_logs(testbed):
+    return "".join(path.read_text() for path in testbed.get_cluster_path().parent.glob("node?.log"))
+
+
+def test_status_names_a_degraded_link_and_its_recovery(testbed):
+    wait_until(lambda: min(map(min, read_link_rates(testbed).values())) > 150)
+    original = testbed.set_link("node1", rate_mbit=20)
+    wait_until(lambda: all(14 <= rate <= 26 for rate in read_link_rates(testbed)["node1"]), 10)
+    rates = read_link_rates(testbed)
+    assert min(*rates["node0"], *rates["node2"]) > 60
+    doctor = run_seqsplit("doctor", "--cluster", testbed.get_cluster_path()).stdout
+    assert "node node1: its link sends only" in doctor
+    testbed.set_link("node1", rate_mbit=original.rate_mbit)
+    wait_until(lambda: min(read_link_rates(testbed)["node1"]) > 150, 10)
+
+
+def test_one_way_partition_is_seen_at_both_ends_and_heals(testbed):
+    def list_unreachable():
+        views = [get_node(testbed, index).get_members() for index in range(3)]
+        return [[name for name, node in view.items() if not node["is_reachable"]] for view in views]
+
+    testbed.partition_network(["node0"], ["node2"], is_one_way=True)
+    wait_until(lambda: list_unreachable() == [["node2"], [], ["node0"]], 5)
+    # By now, TCP's own retransmissions would be over 3 s apart.
+    time.sleep(4)
+    testbed.heal_network()
+    wait_until(lambda: list_unreachable() == [[], [], []], 2.5)
+
+
+def test_model_copy_that_saturates_a_link_kills_no_node(tmp_path):
+    with start_testbed("HuggingFaceTB/SmolLM2-135M-Instruct", 2) as testbed:
+        for name in ("node0", "node1"):
+            testbed.set_link(name, rate_mbit=20)
+        directory = testbed.get_cluster_path().parent
+        seed = testbed.describe_cluster()["nodes"][0]["command"]
+        command = [BINARY_PATH, "serve", "--node-id", "joiner", "--data-dir", tmp_path / "data"]
+        command += ["--cache-dir", tmp_path / "cache", "--secret-file", directory / "secret"]
+        command += ["--seed", seed[seed.index("--peer-listen") + 1], "--threads", "1"]
+        nodes = [get_node(testbed, index) for index in range(2)]
+
+        def count_copied_bytes():
+            name = "seqsplit_link_sent_bytes_total"
+            return sum(node.get_metric(name, peer="joiner", lane="background") for node in nodes)
+
+        joiner = subprocess.Popen(command)
+        try:
+            wait_until(lambda: count_copied_bytes() > 5e6)
+            nodes[0].complete_chat()
+            wait_until(lambda: count_copied_bytes() > 12e6)
+        finally:
+            joiner.kill()
+            joiner.wait()
+        assert "unreachable" not in read_logs(testbed)

@@ -160,8 +160,16 @@ void WorkerJob::HandleChunk(ChunkProduced event) {
 }
 
 void WorkerJob::HandleToken(const TokenProduced& event) {
-  tokens_.push_back(event.token);
-  block_keys_.AppendToken(event.token.token_id());
+  if (event.token.finish_reason() != wire::FINISH_REASON_NONE) {
+    last_token_ = event.token;
+    return;
+  }
+  AppendToken(event.token);
+}
+
+void WorkerJob::AppendToken(const wire::Token& token) {
+  tokens_.push_back(token);
+  block_keys_.AppendToken(token.token_id());
   SendTokens(static_cast<int>(tokens_.size()) - 1);
 }
 
@@ -173,7 +181,12 @@ void WorkerJob::SendTokens(int first_index) {
 }
 
 void WorkerJob::HandleTaskEnd(const TaskEnded& event) {
-  tasks_.at(event.task_id).has_ended = true;
+  Task& task = tasks_.at(event.task_id);
+  task.has_ended = true;
+  if (event.status && task.placed.generates() && last_token_) {
+    cache_.PublishChanges();
+    AppendToken(*last_token_);
+  }
   if (event.status) return;
   error_ = event.status.error();
   // The inputs may be the cause, so no later placement may use them from this node.

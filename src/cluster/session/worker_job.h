@@ -64,6 +64,7 @@ class WorkerJob {
   Result<Input> OpenInput(const wire::TaskInput& input);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;
+  void AppendToken(const wire::Token& token);
   void SendTokens(int first_index);
 
   SessionContext& context_;
@@ -77,6 +78,9 @@ class WorkerJob {
   BlockKeyChain block_keys_;
   SpanOrigin origin_;
   std::vector<wire::Token> tokens_;
+  // Withheld until the task has ended and the scheduler has been sent its spans, so that the
+  // client's next request can reuse them.
+  std::optional<wire::Token> last_token_;
   std::map<TaskId, Task> tasks_;
   std::map<ContextSpan, SpanPin> outputs_;
   std::vector<SpanPin> session_spans_;  // The generating task's inputs and outputs.

@@ -33,8 +33,9 @@ def native_digests():
     return read_digests(BINARY_DIRECTORY / "numerics_digest")
 
 
-def test_native_paths_give_equal_bits(native_digests):
-    assert set(native_digests.values()) == {native_digests["scalar"]}
+def test_native_paths_give_the_bits_of_this_numerics_version(native_digests):
+    """A change to these digests must also raise kNumericsVersion, the first field."""
+    assert set(native_digests.values()) == {"1 208f005228443682 88ec3f89182b30d1"}
 
 
 @requires_x86

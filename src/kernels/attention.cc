@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <numbers>
+#include <numeric>
 #include <vector>
 
 #include "kernels/kernel_table.h"
@@ -14,16 +16,84 @@ namespace {
 // block of unused rows does not.
 constexpr float kInitialReference = kMaskedLogit / 2;
 
-constexpr size_t kPartialTaskBlockCount = 16;
+// One fold that several threads share. Its first thread folds blocks from the front. Other threads
+// compute partials from the back, which costs more, and whichever thread finishes last folds those.
+class alignas(kCacheLineByteCount) SharedFold {
+ public:
+  // `partials` has room for every block.
+  void Start(const QueryArrays& queries, const SoftmaxArrays& softmax,
+             std::span<const KvBlock> blocks, float* partials) {
+    queries_ = queries;
+    softmax_ = softmax;
+    blocks_ = blocks;
+    partials_ = partials;
+    unclaimed_ = {0, static_cast<int>(blocks.size())};
+    unfinished_count_ = static_cast<int>(blocks.size());
+  }
 
-struct PartialTask {
-  size_t fold_index;
-  size_t first_block;
-};
+  int CountUnclaimedBlocks() const { return unclaimed_.load().GetCount(); }
 
-struct PartialProgress {
-  size_t first_float = 0;
-  std::atomic<int> unfinished_task_count = 0;
+  void FoldFromFront() {
+    for (BlockRange range; (range = Claim(End::kFront)).GetCount() > 0;) {
+      GetKernelTable().fold_blocks(queries_, GetBlocks(range), softmax_);
+      Finish(range);
+    }
+  }
+
+  void ComputeFromBack() {
+    const BlockRange range = Claim(End::kBack);
+    if (range.GetCount() == 0) return;
+    GetKernelTable().compute_partials(queries_, GetBlocks(range), GetPartial(range.begin));
+    Finish(range);
+  }
+
+ private:
+  static constexpr int kMinClaimBlockCount = 4;
+  static constexpr int kClaimDivisor = 4;
+
+  enum class End { kFront, kBack };
+
+  struct alignas(8) BlockRange {
+    int begin = 0;
+    int end = 0;
+
+    int GetCount() const { return end - begin; }
+  };
+
+  // Claims shrink with the remaining work, so that the threads finish together after few claims.
+  BlockRange Claim(End end) {
+    for (BlockRange range = unclaimed_;;) {
+      const int count = std::min(range.GetCount(),
+                                 std::max(kMinClaimBlockCount, range.GetCount() / kClaimDivisor));
+      const bool is_front = end == End::kFront;
+      const int middle = is_front ? range.begin + count : range.end - count;
+      const BlockRange front{range.begin, middle};
+      const BlockRange back{middle, range.end};
+      if (unclaimed_.compare_exchange_weak(range, is_front ? back : front)) {
+        return is_front ? front : back;
+      }
+    }
+  }
+
+  void Finish(BlockRange range) {
+    if ((unfinished_count_ -= range.GetCount()) > 0) return;
+    GetKernelTable().fold_partials(
+        queries_, {GetPartial(unclaimed_.load().end), GetPartial(blocks_.size())}, softmax_);
+  }
+
+  std::span<const KvBlock> GetBlocks(BlockRange range) const {
+    return blocks_.subspan(range.begin, range.GetCount());
+  }
+  float* GetPartial(size_t block) const {
+    return partials_ + block * GetPartialFloatCount(queries_);
+  }
+
+  QueryArrays queries_{};
+  SoftmaxArrays softmax_{};
+  std::span<const KvBlock> blocks_;
+  float* partials_ = nullptr;
+  std::atomic<BlockRange> unclaimed_;
+  std::atomic<int> unfinished_count_ = 0;
 };
 
 }  // namespace
@@ -81,40 +151,32 @@ void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds) {
   const bool has_large_fold = std::ranges::any_of(folds, [](const AttentionFold& fold) {
     return fold.state->queries_.query_count > kQueryPadding;
   });
-  // Whole folds do less work, because they skip negligible blocks. Prefer them if they balance.
-  if (has_large_fold || fold_count % thread_count == 0 || fold_count >= 4 * thread_count) {
+  if (has_large_fold || thread_count == 1 || fold_count == 0) {
     pool.ParallelFor(fold_count, [&](int index) { folds[index].state->Fold(folds[index].blocks); });
     return;
   }
 
-  std::vector<PartialTask> tasks;
-  std::vector<PartialProgress> progress(folds.size());
-  size_t float_count = 0;
-  for (size_t index = 0; index < folds.size(); ++index) {
-    const size_t block_count = folds[index].blocks.size();
-    progress[index].first_float = float_count;
-    float_count += block_count * GetPartialFloatCount(folds[index].state->queries_);
-    for (size_t block = 0; block < block_count; block += kPartialTaskBlockCount) {
-      tasks.push_back({.fold_index = index, .first_block = block});
-      ++progress[index].unfinished_task_count;
-    }
-  }
+  const auto count_floats = [](const AttentionFold& fold) {
+    return fold.blocks.size() * GetPartialFloatCount(fold.state->queries_);
+  };
   thread_local AlignedBuffer<float> partial_buffer;
-  partial_buffer.Reset(float_count);
-  float* const all_partials = partial_buffer.data();
+  partial_buffer.Reset(
+      std::transform_reduce(folds.begin(), folds.end(), size_t{0}, std::plus(), count_floats));
+  std::vector<SharedFold> shared_folds(folds.size());
+  float* partials = partial_buffer.data();
+  for (int index = 0; index < fold_count; ++index) {
+    const auto [state, blocks] = folds[index];
+    shared_folds[index].Start(state->queries_, state->softmax_, blocks, partials);
+    partials += count_floats(folds[index]);
+  }
 
-  const KernelTable& kernels = GetKernelTable();
-  pool.ParallelFor(static_cast<int>(tasks.size()), [&](int index) {
-    const auto [fold_index, first_block] = tasks[index];
-    const auto [state, blocks] = folds[fold_index];
-    float* partials = all_partials + progress[fold_index].first_float;
-    const size_t block_count = std::min(kPartialTaskBlockCount, blocks.size() - first_block);
-    kernels.compute_partials(state->queries_, blocks.subspan(first_block, block_count),
-                             partials + first_block * GetPartialFloatCount(state->queries_));
-    if (--progress[fold_index].unfinished_task_count == 0) {
-      kernels.fold_partials(state->queries_,
-                            {partials, blocks.size() * GetPartialFloatCount(state->queries_)},
-                            state->softmax_);
+  pool.ParallelFor(fold_count + thread_count - 1, [&](int index) {
+    if (index < fold_count) return shared_folds[index].FoldFromFront();
+    while (true) {
+      SharedFold& longest =
+          *std::ranges::max_element(shared_folds, {}, &SharedFold::CountUnclaimedBlocks);
+      if (longest.CountUnclaimedBlocks() == 0) return;
+      longest.ComputeFromBack();
     }
   });
 }

@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kQuantizeTaskRowCount = 16;
 // More tasks than threads let fast threads take over the work of slow ones.
-constexpr int kTasksPerThread = 4;
+constexpr int kTasksPerThread = 16;
 
 int DivideRoundingUp(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
 

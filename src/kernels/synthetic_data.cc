@@ -34,7 +34,7 @@ OwnedKvBlocks::OwnedKvBlocks(MatrixView<const float> keys, MatrixView<const floa
   const int block_count = (keys.row_count + kKvBlockRowCount - 1) / kKvBlockRowCount;
   const size_t block_byte_count = KvBlock::GetByteCount(keys.column_count);
   bytes_.Reset(block_count * block_byte_count);
-  for (int index = block_count - 1; index >= 0; --index) {
+  for (int index = 0; index < block_count; ++index) {
     newest_first_.emplace_back(&bytes_[index * block_byte_count], keys.column_count).Clear();
   }
   for (int row = 0; row < keys.row_count; ++row) {

@@ -9,6 +9,9 @@ namespace {
 
 // A chunk of a panel stays in the first-level cache while every row is multiplied by it.
 constexpr int kChunkStepCount = 128;
+// For one tile of rows. The chunk is also the prefetch distance, and what a task prefetches past
+// its end is usually another thread's work.
+constexpr int kStreamingChunkStepCount = 32;
 
 struct alignas(kCacheLineByteCount) LinearScratch {
   int32_t sums[kMaxTaskRowCount][kPanelWidth];
@@ -162,9 +165,8 @@ void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& ma
   const int stored_step_size = is_int4 ? sizeof(Int4GroupPair) / kPairStepCount : kStepByteCount;
   const int total_step_count = matrix.shape.input_count / kStepDepth;
   const int tile_count = CountTiles(input.row_count);
-  // A short chunk alternates expansion and prefetching often enough to keep the memory busy.
   const int chunk_step_count =
-      is_int4 && input.row_count <= kTileRowCount ? kChunkStepCount / 4 : kChunkStepCount;
+      input.row_count <= kTileRowCount ? kStreamingChunkStepCount : kChunkStepCount;
   for (int first_step = 0; first_step < total_step_count; first_step += chunk_step_count) {
     const int step_count = std::min(chunk_step_count, total_step_count - first_step);
     const auto* chunk =
@@ -177,7 +179,7 @@ void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& ma
         .initial_sums = first_step == 0 ? GetInitialSums(columns) : sums,
         .initial_stride = first_step == 0 ? 0 : kPanelWidth,
         .sums = sums,
-        .prefetch = chunk + kChunkStepCount * stored_step_size,
+        .prefetch = chunk + chunk_step_count * stored_step_size,
         .prefetch_stride = (stored_step_size + tile_count - 1) / tile_count,
         .writer = first_step + step_count == total_step_count ? writer : nullptr};
     if (is_int4) {

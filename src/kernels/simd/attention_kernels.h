@@ -31,7 +31,7 @@ class BlockPrefetcher {
  public:
   BlockPrefetcher(int head_size, int batch_count)
       : byte_count_(KvBlock::GetByteCount(head_size)),
-        portion_byte_count_(byte_count_ / (kStageCount * batch_count)) {}
+        portion_line_count_(byte_count_ / kCacheLineByteCount / (kStageCount * batch_count) + 1) {}
 
   // Does nothing if `index` is past the end.
   void StartBlock(std::span<const KvBlock> blocks, size_t index) {
@@ -41,23 +41,17 @@ class BlockPrefetcher {
   }
 
   SEQSPLIT_INLINE void PrefetchPortion() {
-    const std::byte* const end = std::min(end_, next_ + portion_byte_count_);
-    const std::byte* line = next_;
-    for (; line < end; line += kGroupByteCount) {
-      SEQSPLIT_UNROLL for (size_t offset = 0; offset < kGroupByteCount;
-                           offset += kCacheLineByteCount) {
-        PrefetchLine(line + offset);
-      }
+    for (size_t line = 0; line < portion_line_count_ && next_ < end_; ++line) {
+      PrefetchLine(next_);
+      next_ += kCacheLineByteCount;
     }
-    next_ = line;
   }
 
  private:
   static constexpr int kStageCount = 4;
-  static constexpr size_t kGroupByteCount = 4 * kCacheLineByteCount;
 
   size_t byte_count_;
-  size_t portion_byte_count_;
+  size_t portion_line_count_;
   const std::byte* next_ = nullptr;
   const std::byte* end_ = nullptr;
 };

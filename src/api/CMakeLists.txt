@@ -5,3 +5,20 @@ seqsplit_add_module(api DEPENDS seqsplit_base seqsplit_documents seqsplit_plan s
                                 spdlog::spdlog)
 # g++ 12 reports a false positive for the frame allocator of Asio's coroutines.
 target_compile_options(seqsplit_api PUBLIC $<$<CXX_COMPILER_ID:GNU>:-Wno-mismatched-new-delete>)
+
+file(GLOB asset_paths CONFIGURE_DEPENDS web/*)
+foreach(asset_path IN LISTS asset_paths)
+  cmake_path(GET asset_path FILENAME asset_name)
+  string(MAKE_C_IDENTIFIER "GetWebAsset_${asset_name}" asset_function)
+  seqsplit_embed_file(seqsplit_api ${asset_function} ${asset_path})
+  string(APPEND asset_declarations "std::string_view ${asset_function}();\n")
+  string(APPEND asset_entries "{\"${asset_name}\", ${asset_function}()},")
+endforeach()
+file(CONFIGURE OUTPUT web_assets.cc @ONLY CONTENT [[
+#include "api/web_assets.h"
+namespace seqsplit {
+@asset_declarations@
+std::map<std::string_view, std::string_view> ListWebAssets() { return {@asset_entries@}; }
+}  // namespace seqsplit
+]])
+target_sources(seqsplit_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/web_assets.cc)

@@ -1,7 +1,5 @@
 #include "api/http_server.h"
 
-#include <sys/resource.h>
-
 #include <thread>
 
 #include "api/authentication.h"
@@ -26,14 +24,6 @@ using asio::ip::tcp;
 constexpr int kMaxRefusedConnectionCount = 128;
 constexpr auto kRefusedReadTimeout = std::chrono::seconds(2);
 constexpr auto kAcceptRetryInterval = std::chrono::milliseconds(50);
-
-// The usual soft limit of 1,024 descriptors is below the connection limit.
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 Result<std::unique_ptr<asio::ssl::context>> LoadTlsContext(const HttpServerSettings& settings) {
   if (settings.certificate_chain_file.empty()) return nullptr;
@@ -149,7 +139,6 @@ class AsioHttpServer final : public HttpServer {
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(const HttpServerSettings& settings,
                                                       ClusterService& cluster,
                                                       const Tokenizer& tokenizer) {
-  RaiseOpenFileLimit();
   SEQSPLIT_ASSIGN_OR_RETURN(auto tls_context, LoadTlsContext(settings));
   auto server =
       std::make_unique<AsioHttpServer>(settings, cluster, tokenizer, std::move(tls_context));

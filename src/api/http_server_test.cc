@@ -1,3 +1,5 @@
+#include <boost/algorithm/string/case_conv.hpp>
+
 #include "api/router.h"
 #include "api/server_test_support.h"
 
@@ -35,6 +37,15 @@ TEST(HttpServerTest, EveryApiRouteNeedsAKeyAndEveryAdminRouteAnAdminKey) {
   EXPECT_FALSE(
       json::parse(node.Send("GET", "/v1/cluster", "", user_key).body).contains("requests"));
   EXPECT_TRUE(json::parse(node.Send("GET", "/v1/cluster").body).contains("requests"));
+}
+
+TEST(HttpServerTest, TheOpenApiFileListsEveryRouteWithItsAccess) {
+  const json paths = json::parse(TestNode().Send("GET", "/openapi.json", "", "").body).at("paths");
+  for (const Route& route : BuildRoutes({})) {
+    const json& operation = paths.at(route.path_pattern).at(boost::to_lower_copy(route.method));
+    EXPECT_EQ(operation.contains("security"), route.access == Access::kPublic)
+        << route.path_pattern;
+  }
 }
 
 TEST(HttpServerTest, TheInitialKeyStaysRevokedAfterARestart) {

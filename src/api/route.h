@@ -75,6 +75,7 @@ std::vector<Route> BuildRecordRoutes();
 std::vector<Route> BuildPromptRoutes();
 std::vector<Route> BuildDocumentRoutes();
 std::vector<Route> BuildStatusRoutes();
+std::vector<Route> BuildPageRoutes();
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes);
 
 // Returns {"unreached_nodes": [...]} merged into `body`.

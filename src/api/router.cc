@@ -81,7 +81,7 @@ std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
        {BuildGenerationRoutes(), BuildRecordRoutes(), BuildPromptRoutes(), BuildDocumentRoutes(),
-        BuildStatusRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
+        BuildStatusRoutes(), BuildPageRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

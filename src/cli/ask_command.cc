@@ -5,7 +5,7 @@
 
 #include "api/failover_client.h"
 #include "base/file.h"
-#include "base/json_fields.h"
+#include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "documents/document.h"
 
@@ -18,8 +18,7 @@ using Clock = std::chrono::steady_clock;
 struct AskOptions {
   std::string document_path;
   std::string question;
-  std::string cluster_path;
-  FailoverOptions failover;
+  ClientOptions client;
   ConversionOptions conversion;
   std::optional<int> max_tokens;
   std::optional<int> deadline_ms;
@@ -29,31 +28,6 @@ struct AskOptions {
   bool prints_json = false;
   bool is_quiet = false;
 };
-
-// Fills what the command line leaves unset from the cluster file.
-Result<FailoverOptions> ResolveCluster(const AskOptions& options) {
-  FailoverOptions failover = options.failover;
-  failover.retry_timeout = std::chrono::seconds(options.retry_timeout_s);
-  if (!options.cluster_path.empty()) {
-    std::filesystem::path path = options.cluster_path;
-    if (std::filesystem::is_directory(path)) path /= "cluster.json";
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
-    const json cluster = json::parse(text, nullptr, false);
-    const JsonFields fields(cluster, path);
-    if (failover.api_key.empty()) failover.api_key = fields.Get<std::string>("api_key");
-    if (failover.ca_file.empty()) failover.ca_file = fields.Get<std::string>("ca_file", "");
-    for (const JsonFields& node : fields.GetObjects("nodes")) {
-      failover.node_urls.push_back(node.Get<std::string>("url"));
-    }
-    SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
-  }
-  if (failover.node_urls.empty() || failover.api_key.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "name the cluster with --cluster DIRECTORY/cluster.json, or with --url and "
-                     "the environment variable SEQSPLIT_API_KEY");
-  }
-  return failover;
-}
 
 // The document precedes the question, so that a second question reuses the document's context.
 json BuildRequestBody(const AskOptions& options, const Document& document) {
@@ -122,7 +96,11 @@ class AnswerPrinter {
 };
 
 Status AskQuestion(const AskOptions& options) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const FailoverOptions failover, ResolveCluster(options));
+  SEQSPLIT_ASSIGN_OR_RETURN(const ClusterEndpoints endpoints, options.client.ResolveEndpoints());
+  const FailoverOptions failover{.node_urls = endpoints.urls,
+                                 .api_key = endpoints.api_key,
+                                 .ca_file = endpoints.ca_file,
+                                 .retry_timeout = std::chrono::seconds(options.retry_timeout_s)};
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(options.document_path));
   const Result<Document> document = ConvertDocument(bytes, options.conversion);
   if (!document) {
@@ -146,17 +124,7 @@ CommandAction DefineAskCommand(CLI::App& parser) {
   const auto options = std::make_shared<AskOptions>();
   parser.add_option("FILE", options->document_path, "A PDF, DOCX or text file")->required();
   parser.add_option("QUESTION", options->question, "The question about the file")->required();
-  parser
-      .add_option("--cluster", options->cluster_path, "The cluster.json that `seqsplit up` wrote")
-      ->envname("SEQSPLIT_CLUSTER");
-  parser.add_option("--url", options->failover.node_urls, "Node URLs, separated by commas")
-      ->envname("SEQSPLIT_URL")
-      ->delimiter(',')
-      ->allow_extra_args(false);
-  parser.add_option("--api-key", options->failover.api_key, "The API key")
-      ->envname("SEQSPLIT_API_KEY");
-  parser.add_option("--ca-file", options->failover.ca_file, "The cluster's CA certificate")
-      ->envname("SEQSPLIT_CA_FILE");
+  options->client.AddOptions(parser);
   parser.add_option("--encoding", options->conversion.text_encoding, "The encoding of a text file")
       ->capture_default_str();
   parser.add_option("--max-tokens", options->max_tokens, "The longest answer, in tokens");

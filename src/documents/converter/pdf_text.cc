@@ -13,7 +13,23 @@ namespace {
 
 // A scan often has a line of real text on each page, such as a signing service's stamp.
 constexpr size_t kMaxStampBytesPerPage = 100;
+constexpr size_t kMinWrappedLineBytes = 40;
 constexpr size_t kMaxListedPageCount = 20;
+
+// Joins the lines of a sentence, because each line break costs a token. A break stays unless a long
+// line ends inside a sentence and the next starts with a lower-case word, which no clause label is.
+void JoinWrappedLines(std::string& text) {
+  const auto is_lower = [&](size_t offset) { return text[offset] >= 'a' && text[offset] <= 'z'; };
+  size_t line_begin = 0;
+  for (size_t end = text.find('\n'); end != std::string::npos; end = text.find('\n', end + 1)) {
+    if (end - line_begin >= kMinWrappedLineBytes && end + 2 < text.size() &&
+        !std::string_view(".:;").contains(text[end - 1]) && is_lower(end + 1) &&
+        is_lower(end + 2)) {
+      text[end] = ' ';
+    }
+    line_begin = end + 1;
+  }
+}
 
 // Content order keeps a clause's number with its text and a table's cells in rows, which Poppler's
 // reading order does not; see journal/document-conversion.md.
@@ -28,6 +44,7 @@ std::string ExtractPageText(const poppler::document& pdf, int page_index) {
     boost::replace_all(text, ligature, letters);
   }
   boost::trim(text);
+  JoinWrappedLines(text);
   return text;
 }
 

@@ -1,0 +1,149 @@
+// Sign-in, and the view that the URL's fragment selects.
+
+import { ClusterClient } from "./client.js";
+import { Conversation } from "./conversation.js";
+import { runDashboard } from "./dashboard.js";
+import { createNotice, createUnreachedNotices, getElement } from "./dom.js";
+import { createHistoryItem, deleteConversation, listConversations } from "./history.js";
+import { showKeys } from "./keys.js";
+
+const KEY_STORAGE_NAME = "seqsplit_api_key";
+
+let client = null;
+let isAdmin = false;
+let conversation = null;
+let storedConversations = [];
+let viewController = new AbortController();
+
+function forgetKey() {
+  sessionStorage.removeItem(KEY_STORAGE_NAME);
+  localStorage.removeItem(KEY_STORAGE_NAME);
+}
+
+// The reload removes every document and answer from the page.
+function signOut() {
+  forgetKey();
+  conversation?.close();
+  viewController.abort();
+  getElement("app").remove();
+  history.replaceState(null, "", "/");
+  location.reload();
+}
+
+async function signIn(apiKey, storage) {
+  try {
+    if (!/^[!-~]+$/.test(apiKey)) throw new Error("A key has no spaces or accented letters.");
+    client = new ClusterClient(apiKey, forgetKey);
+    const person = await client.requestJson("GET", "/v1/me");
+    await client.readCluster();
+    client.onUnauthenticated = signOut;
+    storage.setItem(KEY_STORAGE_NAME, apiKey);
+    isAdmin = person.admin;
+    getElement("account-name").textContent = person.name;
+  } catch (error) {
+    getElement("sign-in").hidden = false;
+    getElement("sign-in-notices").replaceChildren(createNotice("error", error.message));
+    return;
+  }
+  getElement("sign-in").remove();
+  getElement("admin-links").hidden = !isAdmin;
+  getElement("app").hidden = false;
+  window.onhashchange = showView;
+  await showView();
+}
+
+function openNewConversation() {
+  conversation?.close();
+  conversation = new Conversation(getElement("chat-view"), client, ({ id }) => {
+    if (!getElement("chat-view").hidden) history.replaceState(null, "", `#conversation/${id}`);
+    refreshHistory();
+  });
+}
+
+function showNewConversation() {
+  history.pushState(null, "", "/");
+  return showView();
+}
+
+async function showView() {
+  const [name, id] = location.hash.slice(1).split("/");
+  const view = isAdmin && ["dashboard", "keys"].includes(name) ? name : "chat";
+  for (const other of ["chat", "dashboard", "keys"]) {
+    getElement(`${other}-view`).hidden = other !== view;
+  }
+  for (const link of getElement("admin-links").children) {
+    link.classList.toggle("current", link.hash === `#${view}`);
+  }
+  viewController.abort();
+  const { signal } = (viewController = new AbortController());
+  if (view === "dashboard") runDashboard(client, signal);
+  if (view === "keys") showKeys(client);
+  const opensConversation = view === "chat" && (!id || id !== conversation?.id);
+  if (opensConversation || !conversation) openNewConversation();
+  conversation.input.disabled = opensConversation && Boolean(id);
+  conversation.input.focus();
+  const isListed = await refreshHistory();
+  if (!opensConversation || !id || signal.aborted) return;
+  conversation.input.disabled = false;
+  const stored = storedConversations.find((candidate) => candidate.id === id);
+  if (stored) conversation.restore(stored);
+  else if (isListed) conversation.showNotices(createNotice("info", "That conversation is gone."));
+  renderHistory();
+}
+
+/** Returns whether the list is current. */
+async function refreshHistory() {
+  try {
+    storedConversations = await listConversations(client);
+  } catch (error) {
+    conversation.showNotices(createNotice("error", error.message));
+    return false;
+  }
+  renderHistory();
+  return true;
+}
+
+function renderHistory() {
+  const items = storedConversations.map((stored) =>
+    createHistoryItem(stored, location.hash === `#conversation/${stored.id}`, () =>
+      confirmDeletion(stored),
+    ),
+  );
+  getElement("conversations").replaceChildren(...items);
+}
+
+async function confirmDeletion({ id, title }) {
+  if (!confirm(`Delete “${title}” and its document from every machine?`)) return;
+  if (id === conversation.id) showNewConversation();
+  try {
+    conversation.showNotices(...createUnreachedNotices(await deleteConversation(client, id)));
+  } catch (error) {
+    alert(`The conversation was not deleted. ${error.message}`);
+  }
+  await refreshHistory();
+}
+
+getElement("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  const storage = getElement("remember-key").checked ? localStorage : sessionStorage;
+  signIn(getElement("api-key").value.trim(), storage);
+};
+getElement("sign-out").onclick = signOut;
+getElement("new-conversation").onclick = showNewConversation;
+
+// A file dropped anywhere is attached. The browser would otherwise leave the page to open it.
+for (const type of ["dragover", "dragleave", "drop"]) {
+  document.addEventListener(type, (event) => {
+    if (!event.dataTransfer.types.includes("Files")) return;
+    event.preventDefault();
+    document.body.classList.toggle("dragging", type === "dragover");
+    if (type !== "drop" || !conversation) return;
+    if (conversation.documentPanel.isLocked || getElement("chat-view").hidden) showNewConversation();
+    conversation.documentPanel.attachFiles([...event.dataTransfer.files]);
+    conversation.input.focus();
+  });
+}
+
+const keyStorage = [sessionStorage, localStorage].find((store) => store.getItem(KEY_STORAGE_NAME));
+if (keyStorage) signIn(keyStorage.getItem(KEY_STORAGE_NAME), keyStorage);
+else getElement("sign-in").hidden = false;

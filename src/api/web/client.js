@@ -1,0 +1,167 @@
+// The HTTP API, with failover to the cluster's other nodes.
+
+const SILENCE_TIMEOUT_MS = 1500; // An open stream sends a comment every 250 ms.
+const PROBE_INTERVAL_MS = 500;
+const ROUND_DELAY_MS = 300;
+const RETRY_TIMEOUT_MS = 15000;
+const RETRYABLE_CODES = ["unavailable", "too_many_connections"];
+
+/** A refusal from a node, or the code "unavailable" if none could be reached. */
+export class ApiError extends Error {
+  constructor({ message, code }, retryAfterSeconds = 1) {
+    super(message);
+    Object.assign(this, { code, retryAfterSeconds });
+  }
+}
+
+export function generateId() {
+  const words = crypto.getRandomValues(new Uint32Array(4));
+  return Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("");
+}
+
+/** Resolves after `delayMs`, or rejects when `signal` aborts. */
+export function waitForDelay(delayMs, signal) {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const abort = () => reject(signal.reason);
+    signal?.addEventListener("abort", abort, { once: true });
+    setTimeout(() => {
+      signal?.removeEventListener("abort", abort);
+      resolve();
+    }, delayMs);
+  });
+}
+
+/** One request to one node. It is aborted when the node falls silent. */
+class Attempt {
+  #controller = new AbortController();
+  #silenceTimer;
+
+  constructor(nodeUrl, apiKey, signal) {
+    Object.assign(this, { nodeUrl, apiKey });
+    this.signal = AbortSignal.any([this.#controller.signal, ...(signal ? [signal] : [])]);
+    this.#probeWhileWaiting().catch(() => this.#silenceTimer ?? this.close());
+  }
+
+  /** Returns the response, or throws an ApiError for a refusal. */
+  async send(method, path, body, headers = {}) {
+    const isJson = body !== undefined && !(body instanceof ArrayBuffer);
+    const response = await fetch(this.nodeUrl + path, {
+      method,
+      headers: { Authorization: `Bearer ${this.apiKey}`, ...headers },
+      body: isJson ? JSON.stringify(body) : body,
+      signal: this.signal,
+    });
+    if (response.ok) return response;
+    throw new ApiError((await response.json()).error, Number(response.headers.get("Retry-After")));
+  }
+
+  /** Yields the data of each event. The server puts it on one line. */
+  async *readEvents(response) {
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let partialLine = ""; ; ) {
+      clearTimeout(this.#silenceTimer);
+      this.#silenceTimer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
+      const { value, done } = await reader.read();
+      if (done) return;
+      const lines = (partialLine + value).split("\n");
+      partialLine = lines.pop();
+      for (const line of lines) if (line.startsWith("data: ")) yield JSON.parse(line.slice(6));
+    }
+  }
+
+  close() {
+    this.#controller.abort();
+  }
+
+  // A node sends nothing before the first token, so a second request tests that it is alive.
+  async #probeWhileWaiting() {
+    for (;;) {
+      await waitForDelay(PROBE_INTERVAL_MS, this.signal);
+      if (this.#silenceTimer) return;
+      await fetch(`${this.nodeUrl}/health`, { signal: AbortSignal.timeout(SILENCE_TIMEOUT_MS) });
+    }
+  }
+}
+
+export class ClusterClient {
+  #nodeUrls = [location.origin];
+  #currentUrl = location.origin;
+
+  /** `onUnauthenticated` runs when a node rejects the key. */
+  constructor(apiKey, onUnauthenticated) {
+    Object.assign(this, { apiKey, onUnauthenticated });
+  }
+
+  /** Returns the body of GET /v1/cluster, and learns the nodes' URLs from it. */
+  async readCluster() {
+    const cluster = await this.requestJson("GET", "/v1/cluster");
+    const urls = cluster.nodes.map((node) => node.url).filter(Boolean);
+    this.#nodeUrls = [...new Set([location.origin, ...urls])];
+    return cluster;
+  }
+
+  /** `body` is an ArrayBuffer, or a value to send as JSON. */
+  requestJson(method, path, body, signal) {
+    const run = async (attempt) => (await attempt.send(method, path, body)).json();
+    return this.#runWithFailover(run, { signal, shouldRetry: createRetryTimeout() });
+  }
+
+  /**
+   * Streams a new response for `body`, or the stored one with `responseId`, and returns the final
+   * response object. `onEvent` receives each event once. Once the response has an ID, retries
+   * continue until `signal` aborts.
+   */
+  streamResponse({ body, responseId, signal, onEvent, onRetry }) {
+    const headers = { "Idempotency-Key": generateId() };
+    const isWithinTimeout = createRetryTimeout();
+    let sequenceNumber = -1;
+    const run = async (attempt) => {
+      const resumePath = `/v1/responses/${responseId}?stream=true&starting_after=${sequenceNumber}`;
+      const response = await (responseId
+        ? attempt.send("GET", resumePath)
+        : attempt.send("POST", "/v1/responses", { ...body, stream: true }, headers));
+      for await (const event of attempt.readEvents(response)) {
+        if (event.type === "error") throw new ApiError(event);
+        responseId ??= event.response.id;
+        sequenceNumber = event.sequence_number;
+        onEvent(event);
+        if (event.response && event.response.status !== "in_progress") return event.response;
+      }
+      throw new Error("The stream ended early.");
+    };
+    const shouldRetry = () => {
+      onRetry();
+      return responseId || isWithinTimeout();
+    };
+    return this.#runWithFailover(run, { signal, shouldRetry });
+  }
+
+  async #runWithFailover(run, { signal, shouldRetry }) {
+    for (let attemptCount = 1; ; attemptCount++) {
+      const attempt = new Attempt(this.#currentUrl, this.apiKey, signal);
+      try {
+        return await run(attempt);
+      } catch (error) {
+        signal?.throwIfAborted();
+        if (error.code === "invalid_api_key") this.onUnauthenticated(error);
+        if (error instanceof ApiError && !RETRYABLE_CODES.includes(error.code)) throw error;
+        if (!shouldRetry()) {
+          const message = "None of the office's machines can be reached.";
+          throw error instanceof ApiError ? error : new ApiError({ message, code: "unavailable" });
+        }
+      } finally {
+        attempt.close();
+      }
+      const urls = this.#nodeUrls;
+      this.#currentUrl = urls[(urls.indexOf(attempt.nodeUrl) + 1) % urls.length];
+      if (attemptCount % urls.length === 0) await waitForDelay(ROUND_DELAY_MS, signal);
+    }
+  }
+}
+
+/** Returns a function that is true until RETRY_TIMEOUT_MS after its first call. */
+function createRetryTimeout() {
+  let firstFailureTime;
+  return () => performance.now() - (firstFailureTime ??= performance.now()) < RETRY_TIMEOUT_MS;
+}

@@ -1,0 +1,131 @@
+// The administrator's live view of GET /v1/cluster.
+
+import { waitForDelay } from "./client.js";
+import { createButton, createElement, createNotice, createRow, createTable, getElement } from "./dom.js";
+import { formatCount, formatDuration, formatGibibytes, formatPercent, formatRate } from "./format.js";
+import { createRequestDetails, createSliceBar } from "./timeline.js";
+
+const REFRESH_INTERVAL_MS = 1000;
+const KIND_LABELS = { new: "Question", resume: "Resume", prefill: "Prefill" };
+const NODE_HEADINGS = ["Node", "State", "Threads", "Compute", "Send", "Receive", "Round trip", "Backlog", "Sessions", "Memory, GiB"];
+const REQUEST_HEADINGS = ["Time", "Kind", "Outcome", "Tokens", "Cached", "Slices", "Owner", "First token", "Predicted", ""];
+
+// Whether a request's details are shown. Without an entry, only those of the newest request are.
+const expandedStates = new Map();
+
+/** Refreshes the dashboard until `signal` aborts. */
+export async function runDashboard(client, signal) {
+  while (!signal.aborted) {
+    try {
+      if (!document.hidden) renderCluster(await client.readCluster());
+    } catch (error) {
+      getElement("dashboard-notices").replaceChildren(createNotice("error", error.message));
+    }
+    await waitForDelay(REFRESH_INTERVAL_MS);
+  }
+}
+
+function renderCluster(cluster) {
+  getElement("cluster-summary").textContent =
+    `As ${cluster.self} sees the cluster, since it started · deadline ` +
+    `${formatDuration(cluster.deadline_ms)} · accuracy floor ${formatPercent(cluster.accuracy_floor)}`;
+  const warnings = listWarnings(cluster).map((warning) => createNotice("warning", warning));
+  getElement("dashboard-notices").replaceChildren(...warnings);
+  getElement("tiles").replaceChildren(...createTiles(cluster));
+  const nodeRows = cluster.nodes.map((node) => createNodeRow(cluster, node));
+  getElement("nodes").replaceChildren(createTable(NODE_HEADINGS, nodeRows));
+  renderRequests(cluster.requests);
+}
+
+function listWarnings({ is_ready: isReady, self, storage }) {
+  const count = storage.under_replicated_record_count;
+  return [
+    !isReady && `${self} cannot admit requests.`,
+    storage.storage_failure && `${self} stores no records: ${storage.storage_failure}`,
+    count > 0 && `${count} records have too few copies.`,
+  ].filter(Boolean);
+}
+
+function createTiles({ nodes, requests, totals }) {
+  const offeredCount = totals.on_time_count + totals.late_count + totals.refused_count;
+  const firstTokenTimes = requests
+    .filter((request) => request.kind === "new" && request.first_token_ms)
+    .map((request) => request.first_token_ms)
+    .sort((left, right) => left - right);
+  const tiles = {
+    "On time": offeredCount ? formatPercent(totals.on_time_count / offeredCount) : "–",
+    Questions: formatCount(offeredCount),
+    Late: formatCount(totals.late_count),
+    Refused: formatCount(totals.refused_count),
+    "Median first token": formatDuration(firstTokenTimes[firstTokenTimes.length >> 1]),
+    "Nodes up": `${nodes.filter((node) => node.is_reachable).length} of ${nodes.length}`,
+  };
+  return Object.entries(tiles).map(([label, value]) => {
+    const caption = createElement("span", { className: "muted small" }, label);
+    return createElement("div", { className: "tile card" }, caption, createElement("strong", {}, value));
+  });
+}
+
+const createBadge = (kind, label) => createElement("span", { className: `badge ${kind}` }, label);
+
+function createNodeBadge(node) {
+  if (!node.is_reachable) return createBadge("error", "Down");
+  if (node.is_draining) return createBadge("warning", "Draining");
+  if (!node.can_compute) return createBadge("warning", "Not computing");
+  return createBadge("success", node.stores_records ? "Up" : "Up, no storage");
+}
+
+function createNodeRow(cluster, node) {
+  const name = node.id + (node.id === cluster.scheduler ? " (scheduler)" : "");
+  const budget = node.memory_budget_bytes ? ` of ${formatGibibytes(node.memory_budget_bytes)}` : "";
+  const measurements = [
+    formatCount(node.thread_count),
+    formatRate(node.operations_per_second, 1e9, "GOP/s"),
+    formatRate(node.send_bits_per_second, 1e6, "Mbit/s"),
+    formatRate(node.receive_bits_per_second, 1e6, "Mbit/s"),
+    formatDuration(node.round_trip_ms),
+    formatDuration(node.prefill_backlog_ms),
+    formatCount(node.generating_session_count),
+    `${formatGibibytes(node.memory_reserved_bytes)}${budget}`,
+  ];
+  const cells = measurements.map((text) => (node.is_reachable ? text : "–"));
+  return createRow([name, createNodeBadge(node), ...cells]);
+}
+
+function createRequestBadge(request) {
+  if (request.error) return createBadge("error", request.first_token_ms ? "Failed" : "Refused");
+  if (request.is_active) return createBadge("info", request.first_token_ms ? "Answering" : "Reading");
+  if (request.kind !== "new") return createBadge("info", "Ended");
+  if (!request.first_token_ms) return createBadge("info", "Abandoned");
+  const isOnTime = request.first_token_ms <= request.deadline_ms;
+  return isOnTime ? createBadge("success", "On time") : createBadge("warning", "Late");
+}
+
+function renderRequests(requests) {
+  const rows = requests.flatMap((request, index) => {
+    const key = `${request.gateway} ${request.kind} ${request.created_unix_ms}`;
+    const isExpanded = expandedStates.get(key) ?? index === 0;
+    const toggleDetails = () => {
+      expandedStates.set(key, !isExpanded);
+      renderRequests(requests);
+    };
+    const row = createRow([
+      new Date(request.created_unix_ms).toLocaleTimeString(),
+      KIND_LABELS[request.kind],
+      createRequestBadge(request),
+      formatCount(request.prompt_token_count),
+      formatCount(request.cached_token_count),
+      createSliceBar(request),
+      request.owner || "–",
+      formatDuration(request.first_token_ms),
+      formatDuration(request.predicted_first_token_ms),
+      createButton(isExpanded ? "Hide" : "Details", toggleDetails),
+    ]);
+    if (!isExpanded) return [row];
+    const properties = { colSpan: REQUEST_HEADINGS.length, className: "details small" };
+    const details = createElement("td", properties, ...createRequestDetails(request));
+    return [row, createElement("tr", {}, details)];
+  });
+  const emptyText = createElement("p", { className: "muted empty" }, "No requests yet.");
+  getElement("requests").replaceChildren(rows.length ? createTable(REQUEST_HEADINGS, rows) : emptyText);
+}

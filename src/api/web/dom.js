@@ -1,0 +1,49 @@
+// DOM construction. Strings always become text nodes, so no model output or file name is markup.
+
+export const getElement = (id) => document.getElementById(id);
+
+/** Returns a new element with `properties` assigned and `children` appended. */
+export function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export function createButton(label, onclick, className = "link") {
+  return createElement("button", { type: "button", className, onclick }, label);
+}
+
+/** `kind` is "error", "warning" or "info". */
+export function createNotice(kind, ...children) {
+  return createElement("div", { className: `notice ${kind}` }, ...children);
+}
+
+export function createCopyButton(getText) {
+  const button = createButton("Copy", async () => {
+    try {
+      await navigator.clipboard.writeText(getText());
+      button.textContent = "Copied";
+    } catch {
+      button.textContent = "The browser refused to copy";
+    }
+    setTimeout(() => (button.textContent = "Copy"), 2000);
+  });
+  button.classList.add("copy");
+  return button;
+}
+
+export function createRow(cells, cellTag = "td") {
+  return createElement("tr", {}, ...cells.map((cell) => createElement(cellTag, {}, cell)));
+}
+
+export function createTable(headings, rows) {
+  const head = createElement("thead", {}, createRow(headings, "th"));
+  return createElement("table", {}, head, createElement("tbody", {}, ...rows));
+}
+
+/** Returns a notice about the nodes that a deletion or revocation has not reached, if any. */
+export function createUnreachedNotices(nodeIds) {
+  if (nodeIds.length === 0) return [];
+  const names = [...new Set(nodeIds)].join(", ");
+  return [createNotice("info", `Done. These machines follow when they reconnect: ${names}.`)];
+}

@@ -1,0 +1,17 @@
+// Numbers for the dashboard. A time or rate of 0 means that nothing was measured.
+
+export const formatCount = (count) => count.toLocaleString();
+
+export const formatPercent = (share) => `${Number((share * 100).toFixed(1))}%`;
+
+export function formatDuration(milliseconds) {
+  if (!milliseconds) return "–";
+  if (milliseconds >= 1000) return `${(milliseconds / 1000).toFixed(2)} s`;
+  return `${milliseconds.toFixed(milliseconds < 10 ? 1 : 0)} ms`;
+}
+
+export function formatRate(rate, unitSize, unit) {
+  return rate ? `${formatCount(Math.round(rate / unitSize))} ${unit}` : "–";
+}
+
+export const formatGibibytes = (byteCount) => (byteCount / 2 ** 30).toFixed(1);

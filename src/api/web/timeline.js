@@ -1,0 +1,90 @@
+// The details of one request: its slices, each task's timeline, and its moves.
+
+import { createElement } from "./dom.js";
+import { formatCount, formatDuration, formatPercent } from "./format.js";
+
+const formatRange = ({ begin, end }) => `${formatCount(begin)}–${formatCount(end)}`;
+
+function createSegment(className, title, beginShare, endShare) {
+  const segment = createElement("span", { className: `segment ${className}`, title });
+  segment.style.left = `${100 * beginShare}%`;
+  segment.style.width = `${100 * (endShare - beginShare)}%`;
+  return segment;
+}
+
+/** Returns a bar with one segment for each slice. */
+export function createSliceBar(request) {
+  const total = request.prompt_token_count;
+  const segments = request.slices.map((slice) => {
+    const kind = slice.end <= request.cached_token_count ? "cached" : "compute";
+    return createSegment(kind, formatRange(slice), slice.begin / total, slice.end / total);
+  });
+  return createElement("div", { className: "track slices" }, ...segments);
+}
+
+/** Returns when the task finished, or how far it has come. */
+function getFinishMs(request, task) {
+  return task.finish_ms || request.assignment_ms + task.wait_ms + task.compute_ms;
+}
+
+// A task reports only its totals, so its waiting time is drawn as one piece before its computation.
+function createTaskRow(request, task, scaleMs) {
+  const finishMs = getFinishMs(request, task);
+  const computeStartMs = Math.max(finishMs - task.compute_ms, 0);
+  const waitStartMs = Math.max(computeStartMs - task.wait_ms, 0);
+  const createInterval = (kind, label, beginMs, endMs) =>
+    createSegment(kind, `${label}: ${formatDuration(endMs - beginMs)}`, beginMs / scaleMs, endMs / scaleMs);
+  const track = createElement(
+    "div",
+    { className: "track" },
+    createInterval("wait", "Waiting for context", waitStartMs, computeStartMs),
+    createInterval("compute", "Computing", computeStartMs, finishMs),
+  );
+  if (request.first_token_ms) {
+    const share = request.first_token_ms / scaleMs;
+    track.append(createSegment("marker", "First token", share, share));
+  }
+  const progress = task.finish_ms ? formatDuration(finishMs) : `layer ${task.completed_layer_count}`;
+  const cells = [task.node, formatRange(task), track, progress];
+  return cells.map((cell) => createElement("div", {}, cell));
+}
+
+function describeMove(subject, move) {
+  const route = `from ${move.source} to ${move.target}`;
+  return `${subject} moved ${route} at token ${move.token_index}: ${move.reason}`;
+}
+
+function describeRequest(request) {
+  const standby = request.standby + (request.is_standby_ready ? "" : " (copying)");
+  const facts = [
+    request.response_id,
+    request.plan_id && `accuracy ${formatPercent(request.calibrated_accuracy)}`,
+    `gateway ${request.gateway}`,
+    request.standby && `standby ${standby}`,
+    request.resplit_count && `re-split ${request.resplit_count} times`,
+  ];
+  return [
+    facts.filter(Boolean).join(" · "),
+    request.error,
+    ...request.moves.map((move) => describeMove("The session", move)),
+    ...(request.head_moves ?? []).map((move) => describeMove(`${move.head_count} KV heads`, move)),
+    ...request.rebuilt_tasks.map((task) => `${task.node} rebuilt tokens ${formatRange(task)}`),
+  ].filter(Boolean);
+}
+
+function createLegend() {
+  const entries = { wait: "waiting for context", compute: "computing", marker: "first token" };
+  const items = Object.entries(entries).map(([kind, label]) =>
+    createElement("span", {}, createElement("i", { className: kind }), label),
+  );
+  return createElement("div", { className: "legend muted" }, ...items);
+}
+
+export function createRequestDetails(request) {
+  const finishTimes = request.tasks.map((task) => getFinishMs(request, task));
+  const scaleMs = 1.02 * Math.max(request.first_token_ms || request.predicted_first_token_ms, ...finishTimes, 1);
+  const rows = request.tasks.flatMap((task) => createTaskRow(request, task, scaleMs));
+  const lines = describeRequest(request).map((line) => createElement("p", {}, line));
+  const timeline = createElement("div", { className: "timeline" }, ...rows);
+  return [...lines, ...(rows.length > 0 ? [timeline, createLegend()] : [])];
+}

@@ -173,6 +173,12 @@ void NodeOptions::AddOptions(CLI::App& parser) {
   parser
       .add_option("--retention-days", retention_days, "Age at which records are deleted; 0: never")
       ->check(CLI::Range(0, 36500));
+  const std::map<std::string, Balancing> balancing_names = {{"auto", Balancing::kAuto},
+      {"off", Balancing::kOff}, {"sessions", Balancing::kSessions}, {"heads", Balancing::kHeads}};
+  parser.add_option_function<std::string>("--balancing",
+      [this, balancing_names](const std::string& name) { settings.balancing = balancing_names.at(name); },
+      "For benchmarks: move only sessions, always move heads, or move nothing")
+      ->check(CLI::IsMember(balancing_names))->default_str("auto");
   parser.add_option("--log-level", log_level, "Lowest level that is logged")
       ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error"}));
 }

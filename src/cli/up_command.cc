@@ -234,7 +234,7 @@ CommandAction DefineUp(CLI::App& parser) {
                   "MiB for keys and values, shared by the nodes; default: half of the memory")
       ->check(CLI::Range(256, 1 << 30));
   for (const char* name : {"--deadline-ms", "--accuracy-floor", "--calibration-file",
-                           "--retention-days", "--log-level"}) {
+                           "--retention-days", "--balancing", "--log-level"}) {
     const auto forward = [options, name](const std::string& value) {
       const bool is_path = std::string_view(name).ends_with("-file");
       options->serve_arguments.insert(options->serve_arguments.end(),

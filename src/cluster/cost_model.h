@@ -60,6 +60,8 @@ class CostModel {
   double GetAttendedShare() const { return total_.attended_share / GetLayerCount(); }
   double GetSummaryBytesPerToken() const { return GetBytesPerToken(ContextKind::kSummary); }
   double GetRowBytesPerToken() const { return GetBytesPerToken(ContextKind::kRows); }
+  // For one query position and all heads of a layer.
+  double GetAttentionOperationsPerRow() const { return attention_operations_per_row_; }
   int GetLayerCount() const { return static_cast<int>(layers_.size()); }
 
   // Returns the length below which a slice other than the last is invalid.

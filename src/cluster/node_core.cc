@@ -30,7 +30,7 @@ struct NodeCore::Components {
                      .joins_cluster = settings.joins_cluster},
                     std::move(snapshot)),
         session{core, membership.GetView(), planner, settings.default_deadline,
-                (settings.random_seed * 0x9e3779b97f4a7c15) >> 1},
+                (settings.random_seed * 0x9e3779b97f4a7c15) >> 1, settings.balancing},
         scheduler(session),
         worker(session),
         gateway(session, replication) {

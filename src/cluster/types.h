@@ -16,6 +16,15 @@ using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 // The interval between Tick inputs, which drive every timeout in the core.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds(20);
 
+// How load is moved off a slow node. Only kAuto suits a real cluster; the others exist to measure
+// each mechanism alone (journal/head-scheduling.md).
+enum class Balancing : uint8_t {
+  kAuto,      // Sessions or heads, whichever the cost model prefers.
+  kOff,
+  kSessions,  // Sessions only.
+  kHeads,     // Half of the heads, whenever a node is idle, even at a loss.
+};
+
 // The class of a message. Each lane to a peer is first in, first out, and loses messages only
 // together with a ConnectionReset input. Nothing waits behind a lane that is later in this list.
 enum class Lane : uint8_t {

@@ -60,6 +60,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
                                        const wire::NodeState& state) {
   CoreSettings core;
   core.default_deadline = settings.deadline;
+  core.balancing = settings.balancing;
   core.retention_period = settings.retention_period;
   core.joins_cluster = !settings.seed_addresses.empty();
   core.random_seed = GenerateRandomNumber();

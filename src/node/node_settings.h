@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/types.h"
 #include "net/address.h"
 
 namespace seqsplit {
@@ -35,6 +36,7 @@ struct NodeSettings {
 
   std::chrono::milliseconds deadline{4000};
   double accuracy_floor = 0.95;
+  Balancing balancing = Balancing::kAuto;
   std::chrono::days retention_period{30};
 };
 

@@ -26,7 +26,10 @@ void FakeExecutor::Submit(ExecutorCommand command) {
                           if (task == tasks_.end()) return;
                           task->second.GetCommand().priority = change.priority;
                         },
-                        [&](StopTask& stop) { tasks_.erase(stop.task_id); }, [](auto&) {}},
+                        // A head server only has to start: no output bit depends on it.
+ [&](StartHeadServer& start) { Emit({HeadServerReady{start.task_id}}); },
+ [&](DelegateHeads&) { environment_.Count("task: heads move or return"); },
+ [&](StopTask& stop) { tasks_.erase(stop.task_id); }, [](auto&) {}},
              command);
   StartSteps();
 }

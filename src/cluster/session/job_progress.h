@@ -22,6 +22,7 @@ class JobProgress {
 
   void SetReport(const NodeId& node, const wire::JobReport& report) { reports_[node] = report; }
 
+  const std::map<NodeId, wire::JobReport>& GetReports() const { return reports_; }
   const wire::Placement& GetPlacement() const { return placement_; }
   const wire::PlacedTask& GetGeneratingTask() const { return *placement_.tasks().rbegin(); }
 

@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "cluster/session/head_scheduler.h"
+
 namespace seqsplit {
 namespace {
 
@@ -56,6 +58,14 @@ json FormatList(const auto& items, auto format_item) {
 
 json FormatRequest(const NodeId& gateway, const wire::RequestSummary& summary) {
   constexpr std::array kKindNames = {"new", "resume", "prefill"};
+  const auto format_head_move = [&](const wire::HeadMove& move) {
+    return json{{"source", move.source()},
+                {"target", move.target()},
+                {"head_count", move.head_count()},
+                {"phase", move.is_decode() ? "decode" : "prefill"},
+                {"is_active", move.is_active() && summary.is_active()},
+                {"end_reason", move.end_reason()}};
+  };
   return {{"kind", kKindNames[std::clamp<int>(summary.kind(), 0, 2)]},
           {"response_id", summary.response_id()},
           {"plan_id", summary.plan_id()},
@@ -77,6 +87,7 @@ json FormatRequest(const NodeId& gateway, const wire::RequestSummary& summary) {
           {"slices", FormatList(summary.slices(), FormatRange)},
           {"tasks", FormatList(summary.tasks(), FormatTask)},
           {"moves", FormatList(summary.moves(), FormatMove)},
+          {"head_moves", FormatList(summary.head_moves(), format_head_move)},
           {"rebuilt_tasks", FormatList(summary.rebuilt_tasks(), FormatPlacedTask)}};
 }
 
@@ -102,6 +113,13 @@ void SummarizeJob(const GatewayJob& job, wire::RequestSummary& summary) {
   summary.set_owner(job.GetOwner());
   summary.set_standby(job.GetStandby());
   summary.set_is_standby_ready(job.IsStandbyReady());
+  // The moves of a replaced job are over.
+  for (wire::HeadMove& move : *summary.mutable_head_moves()) move.set_is_active(false);
+  for (const auto& [node, report] : job.GetProgress().GetReports()) {
+    for (const wire::HeadMove& move : report.head_moves()) {
+      UpdateHeadMoves(move, *summary.mutable_head_moves());
+    }
+  }
   // The timeline stays that of the first prefill.
   if (!summary.moves().empty()) return;
   summary.clear_tasks();

@@ -178,6 +178,7 @@ void Scheduler::HandleTick() {
 }
 
 void Scheduler::BalanceSessions() {
+  if (context_.balancing == Balancing::kOff || context_.balancing == Balancing::kHeads) return;
   std::set<NodeId> moving_nodes;
   for (const auto& [node, time] : last_move_times_) moving_nodes.insert(node);
   const std::optional<SessionMove> move =

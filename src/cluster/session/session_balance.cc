@@ -3,8 +3,6 @@
 namespace seqsplit {
 namespace {
 
-// Decode gets a third of a node's time during a prefill, so a faster step still gives 10 tokens/s.
-constexpr Duration kMinBalancedStepTime = std::chrono::milliseconds(33);
 // A session is tens of megabytes, which a slower link would take too long to copy.
 constexpr double kMinMoveBitsPerSecond = 60e6;
 

@@ -8,6 +8,9 @@
 
 namespace seqsplit {
 
+// Decode gets a third of a node's time during a prefill, so a faster step still gives 10 tokens/s.
+inline constexpr Duration kMinBalancedStepTime = std::chrono::milliseconds(33);
+
 struct SessionMove {
   NodeId source;
   NodeId target;

@@ -19,6 +19,7 @@ struct SessionContext {
   Duration default_deadline;
   // Starts at a random value, so that a restarted node does not repeat an ID.
   uint64_t last_id;
+  Balancing balancing = Balancing::kAuto;
 
   Instant GetTime() const { return core.now; }
   const ModelShape& GetModel() const { return planner.GetSettings().model; }

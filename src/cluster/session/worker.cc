@@ -19,6 +19,9 @@ Worker::Worker(SessionContext& context)
       cache_(context),
       exchange_(context, cache_),
       standby_copies_(context, cache_, exchange_),
+      head_service_(context, cache_, exchange_),
+      head_scheduler_(context, {std::bind_front(&Worker::ListHeadCandidates, this),
+                                std::bind_front(&Worker::RecordHeadMove, this)}),
       next_eviction_time_(context.GetTime()) {}
 
 void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& message,
@@ -49,6 +52,15 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       return;
     case wire::SessionMessage::kMoveAdviceForOwner:
       return ForwardMoveAdvice(message.move_advice_for_owner().target());
+    case wire::SessionMessage::kHeadLease:
+      return head_service_.HandleLease(sender, message.head_lease(), CountAvailableBytes());
+    case wire::SessionMessage::kHeadLeaseStatus:
+      return head_scheduler_.HandleStatus(sender, message.head_lease_status());
+    case wire::SessionMessage::kHeadRelease:
+      return head_service_.HandleRelease(sender, message.head_release().lease_id());
+    case wire::SessionMessage::kHeadMessage:
+      head_service_.HandleQuery(sender, message.head_message(), attachment);
+      return head_scheduler_.HandleReply(sender, message.head_message(), std::move(attachment));
     case wire::SessionMessage::kDocumentErasure:
       cache_.EraseDocument(message.document_erasure().document_key());
       return EvictSpans();
@@ -127,7 +139,19 @@ void Worker::ForwardMoveAdvice(const NodeId& target) {
   advice.set_target(target);
 }
 
+std::vector<HeadCandidate> Worker::ListHeadCandidates() const {
+  std::vector<HeadCandidate> candidates;
+  for (const auto& [key, job] : jobs_) job.AddHeadCandidates(candidates);
+  return candidates;
+}
+
+void Worker::RecordHeadMove(TaskId task_id, const wire::HeadMove& move) {
+  if (WorkerJob* job = FindJob(task_id)) job->RecordHeadMove(move);
+}
+
 void Worker::HandleExecutorEvent(ExecutorEvent event) {
+  head_service_.HandleExecutorEvent(event);
+  head_scheduler_.HandleExecutorEvent(event);
   if (auto* chunk = std::get_if<ChunkProduced>(&event)) {
     if (WorkerJob* job = FindJob(chunk->task_id)) job->HandleChunk(std::move(*chunk));
     ImportChunks();
@@ -152,6 +176,7 @@ WorkerJob* Worker::FindJob(TaskId task_id) {
 
 void Worker::ImportChunks() {
   for (auto& [key, job] : jobs_) job.ImportChunks();
+  head_service_.ImportChunks();
 }
 
 void Worker::HandleConnectionReset(const NodeId& peer) {
@@ -163,6 +188,8 @@ void Worker::HandleTick() {
   std::erase_if(jobs_, [](const auto& entry) { return entry.second.HasLeaseExpired(); });
   for (auto& [key, job] : jobs_) job.HandleTick();
   standby_copies_.HandleTick();
+  head_service_.HandleTick();
+  head_scheduler_.HandleTick();
   exchange_.HandleTick();
   if (context_.GetTime() >= next_eviction_time_) EvictSpans();
   cache_.PublishChanges();
@@ -178,6 +205,7 @@ void Worker::HandleRecordDeletion(const std::string& response_id) {
   std::erase_if(jobs_,
                 [&](const auto& entry) { return entry.second.GetResponseId() == response_id; });
   standby_copies_.RemoveResponse(response_id);
+  head_service_.RemoveResponse(response_id);
   // Other nodes can hold the document's spans for a speculative prefill or a replaced plan.
   for (const std::string& document_key : cache_.FindDocumentKeys(response_id)) {
     cache_.EraseDocument(document_key);
@@ -189,7 +217,7 @@ void Worker::HandleRecordDeletion(const std::string& response_id) {
 
 WorkerLoad Worker::GetLoad(wire::WorkClass last_class) const {
   WorkerLoad load{.operations_per_second = operations_per_second_,
-                  .memory_reserved_bytes = standby_copies_.CountReservedBytes()};
+                  .memory_reserved_bytes = standby_copies_.CountReservedBytes() + head_service_.CountReservedBytes()};
   for (const auto& [key, job] : jobs_) job.AddLoad(load, last_class);
   return load;
 }

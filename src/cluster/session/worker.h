@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "cluster/session/head_service.h"
 #include "cluster/session/worker_job.h"
 
 namespace seqsplit {
@@ -27,7 +28,7 @@ class Worker {
   WorkerLoad GetLoad(wire::WorkClass last_class = wire::WORK_CLASS_DEADLINE) const;
 
   const SpanCache& GetCache() const { return cache_; }
-  bool IsIdle() const { return jobs_.empty(); }
+  bool IsIdle() const { return jobs_.empty() && head_service_.IsIdle(); }
 
  private:
   using JobKey = std::pair<NodeId, uint64_t>;  // The gateway and its job ID.
@@ -37,6 +38,8 @@ class Worker {
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
   void ForwardMoveAdvice(const NodeId& target);
   void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause);
+  std::vector<HeadCandidate> ListHeadCandidates() const;
+  void RecordHeadMove(TaskId task_id, const wire::HeadMove& move);
   void ImportChunks();
   void EvictSpans();
   WorkerJob* FindJob(TaskId task_id);
@@ -46,6 +49,8 @@ class Worker {
   SpanCache cache_;
   SpanExchange exchange_;
   StandbyCopies standby_copies_;
+  HeadService head_service_;
+  HeadScheduler head_scheduler_;
   std::map<JobKey, WorkerJob> jobs_;
   double operations_per_second_ = 0;
   Instant next_eviction_time_;

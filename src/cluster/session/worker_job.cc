@@ -66,7 +66,7 @@ Status WorkerJob::CheckLocalInputs() const {
   std::vector<SpanPin> local_inputs;
   for (const auto& [span, output] : outputs_) arriving_spans.insert(output);
   for (const auto& [task_id, task] : tasks_) {
-    for (const Input& input : task.inputs) {
+    for (const SpanInput& input : task.inputs) {
       if (input.fetch->source == context_.view.self) {
         local_inputs.push_back(input.fetch->span);
       } else {
@@ -92,7 +92,7 @@ Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priori
   Task task{.placed = placed};
   *task.progress.mutable_range() = placed.range();
   for (const wire::TaskInput& encoded_input : placed.inputs()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(Input input, OpenInput(encoded_input));
+    SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input));
     if (placed.generates()) session_spans_.push_back(input.fetch->span);
     task.inputs.push_back(std::move(input));
   }
@@ -113,7 +113,7 @@ Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priori
   return {};
 }
 
-Result<WorkerJob::Input> WorkerJob::OpenInput(const wire::TaskInput& input) {
+Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input) {
   const ContextSpan span = DecodeSpan(input.span());
   const wire::SpanIdentity identity = input.span().block_keys().empty() && span.range.begin >= 0
                                           ? IdentifySpan(plan_, block_keys_.GetKeys(), span)
@@ -124,7 +124,7 @@ Result<WorkerJob::Input> WorkerJob::OpenInput(const wire::TaskInput& input) {
                      "input [{}, {}) belongs to another plan or prompt", span.range.begin,
                      span.range.end);
   }
-  return Input{.fetch = exchange_.StartFetch(
+  return SpanInput{.fetch = exchange_.StartFetch(
                    {.span = cache_.PinSpan(identity, origin_), .source = input.source()}),
                .usable_end = usable_end};
 }
@@ -135,19 +135,7 @@ SpanPin WorkerJob::PinOutput(const ContextSpan& span) {
 
 void WorkerJob::ImportChunks() {
   for (auto& [task_id, task] : tasks_) {
-    // Each pass imports one layer of each input, so that the first layer can start early.
-    for (bool has_imported = !task.has_ended; std::exchange(has_imported, false);) {
-      for (Input& input : task.inputs) {
-        const CachedSpan& span = *input.fetch->span;
-        if (input.imported_layer_count == std::ssize(span.chunks)) continue;
-        const int layer = input.imported_layer_count++;
-        ImportChunk command{.task_id = task_id, .span = DecodeSpan(span.identity), .layer = layer};
-        command.bytes = span.chunks[layer];
-        command.usable_end = input.usable_end;
-        context_.core.outbox.executor_commands.emplace_back(std::move(command));
-        has_imported = true;
-      }
-    }
+    if (!task.has_ended) ImportArrivedChunks(context_, task_id, task.inputs);
   }
 }
 
@@ -230,6 +218,7 @@ void WorkerJob::SendReport() {
   report.set_state(error_ ? wire::JobReport::STATE_FAILED : wire::JobReport::STATE_GRANTED);
   if (error_) report.set_error_message(error_->message);
   report.set_token_count(static_cast<int>(tokens_.size()));
+  *report.mutable_head_moves() = head_moves_;
   if (standby_feed_.IsReady()) report.set_ready_standby(standby_feed_.GetStandby());
 
   const auto add_span = [&](const CachedSpan& span, const NodeId& source) {
@@ -244,7 +233,7 @@ void WorkerJob::SendReport() {
     *report.add_tasks() = task.progress;
     if (HasPassedAllLayers(task)) continue;
     is_in_prefill = true;
-    for (const Input& input : task.inputs) add_span(*input.fetch->span, input.fetch->source);
+    for (const SpanInput& input : task.inputs) add_span(*input.fetch->span, input.fetch->source);
   }
   if (!is_in_prefill) return;
   for (const auto& [span, output] : outputs_) add_span(*output, {});
@@ -265,6 +254,40 @@ void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
       load.generating_context_token_count += header_->prompt_tokens_size() + std::ssize(tokens_);
     }
   }
+}
+
+void WorkerJob::AddHeadCandidates(std::vector<HeadCandidate>& candidates) const {
+  for (const auto& [task_id, task] : tasks_) {
+    const int layer_count = task.progress.completed_layer_count();
+    if (task.has_ended || layer_count == 0) continue;
+    const TokenRange range = DecodeRange(task.placed.range());
+    HeadCandidate& candidate = candidates.emplace_back(HeadCandidate{
+        .task_id = task_id,
+        .header = header_,
+        .work = {.plan = plan_, .range = range, .first_layer = layer_count + 1},
+        .measured_layer_time = Duration(task.progress.compute_us() / layer_count),
+        .predicted_layer_time =
+            Duration(task.placed.predicted_compute_us() / context_.GetModel().layer_count),
+        .ready_standby = standby_feed_.IsReady() ? standby_feed_.GetStandby() : NodeId(),
+        .context_end = range.begin,
+        .block_keys = block_keys_.GetKeys()});
+    for (const SpanInput& input : task.inputs) candidate.spans.push_back(input.fetch->span);
+    if (!task.placed.generates() || !HasPassedAllLayers(task)) continue;
+
+    const int token_count = header_->prompt_tokens_size() + static_cast<int>(tokens_.size());
+    candidate.work = {.plan = plan_, .range = {token_count - 1, token_count}, .is_decode = true};
+    candidate.remaining_token_count = CountRemainingTokens();
+    for (const auto& [span, output] : outputs_) {
+      if (span.kind != ContextKind::kRows || span.range.begin != candidate.context_end) continue;
+      candidate.spans.push_back(output);
+      candidate.context_end = span.range.end;
+    }
+  }
+}
+
+void WorkerJob::RecordHeadMove(const wire::HeadMove& move) {
+  UpdateHeadMoves(move, head_moves_);
+  SendReport();
 }
 
 bool WorkerJob::HasLeaseExpired() const {

@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "cluster/session/head_scheduler.h"
 #include "cluster/session/span_identity.h"
+#include "cluster/session/span_input.h"
 #include "cluster/session/standby_copies.h"
 
 namespace seqsplit {
@@ -40,6 +42,11 @@ class WorkerJob {
   // Adds this job's reservations. The backlog counts work of `last_class` and earlier classes.
   void AddLoad(WorkerLoad& load, wire::WorkClass last_class) const;
 
+  // Appends the tasks that are decoding, or that have completed some layers of a prefill.
+  void AddHeadCandidates(std::vector<HeadCandidate>& candidates) const;
+  // Adds or updates the move, and reports it.
+  void RecordHeadMove(const wire::HeadMove& move);
+
   bool HasLeaseExpired() const;
   bool IsDecoding() const;
   int CountRemainingTokens() const;
@@ -47,21 +54,16 @@ class WorkerJob {
   StandbyFeed& GetStandbyFeed() { return standby_feed_; }
 
  private:
-  struct Input {
-    SpanExchange::FetchHandle fetch;
-    int usable_end = 0;
-    int imported_layer_count = 0;
-  };
   struct Task {
     wire::PlacedTask placed;
-    std::vector<Input> inputs;
+    std::vector<SpanInput> inputs;
     wire::TaskProgress progress;
     bool has_ended = false;
   };
 
   Status StartPlacedTask(const wire::PlacedTask& placed, int64_t priority);
   Status CheckLocalInputs() const;
-  Result<Input> OpenInput(const wire::TaskInput& input);
+  Result<SpanInput> OpenInput(const wire::TaskInput& input);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;
   void AppendToken(const wire::Token& token);
@@ -85,6 +87,7 @@ class WorkerJob {
   std::map<ContextSpan, SpanPin> outputs_;
   std::vector<SpanPin> session_spans_;  // The generating task's inputs and outputs.
   StandbyFeed standby_feed_;
+  HeadMoves head_moves_;
   Instant start_time_;
   Instant renewal_time_;
   std::optional<Error> error_;

@@ -102,13 +102,7 @@ Result<CalibrationTable> SelectCalibration(const CapacityOptions& options,
   if (options.calibration_path.empty()) {
     return FindBuiltInCalibrationTable(shape.model_hash).value_or(CalibrationTable{});
   }
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(options.calibration_path));
-  SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable table, ParseCalibrationTable(text));
-  if (table.model_hash != shape.model_hash || table.numerics_version != kNumericsVersion) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} is for another model or numerics version",
-                     options.calibration_path);
-  }
-  return table;
+  return ReadCalibrationTable(options.calibration_path, shape);
 }
 
 Json DescribeTasks(const ClusterView& view, const Placement& placement) {

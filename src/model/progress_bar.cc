@@ -9,23 +9,25 @@
 
 namespace seqsplit {
 
-ProgressBar::ProgressBar(std::string label, uint64_t total_byte_count)
+ProgressBar::ProgressBar(std::string label, uint64_t total_count, ProgressUnit unit)
     : label_(std::move(label)),
-      total_byte_count_(std::max<uint64_t>(total_byte_count, 1)),
+      total_count_(std::max<uint64_t>(total_count, 1)),
+      unit_(unit),
       is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 ProgressBar::~ProgressBar() {
   if (is_terminal_ && shown_step_ >= 0) std::fputc('\n', stderr);
 }
 
-void ProgressBar::Update(uint64_t finished_byte_count) {
+void ProgressBar::Update(uint64_t finished_count) {
   constexpr int kBarWidth = 16;
-  const double share = std::min(1.0, static_cast<double>(finished_byte_count) / total_byte_count_);
+  const double share = std::min(1.0, static_cast<double>(finished_count) / total_count_);
   const int step = static_cast<int>(share * (is_terminal_ ? 1000 : 10));
   if (std::exchange(shown_step_, step) == step) return;
-  const std::string line = fmt::format(
-      "{} [{:<{}}] {:.0f}/{:.0f} MB{}", label_, std::string(share * kBarWidth, '#'), kBarWidth,
-      finished_byte_count / 1e6, total_byte_count_ / 1e6, is_terminal_ ? '\r' : '\n');
+  const std::string line =
+      fmt::format("{} [{:<{}}] {:.0f}/{:.0f} {}{}", label_, std::string(share * kBarWidth, '#'),
+                  kBarWidth, finished_count / unit_.size, total_count_ / unit_.size, unit_.name,
+                  is_terminal_ ? '\r' : '\n');
   std::fputs(line.c_str(), stderr);
 }
 

@@ -66,6 +66,10 @@ std::string FormatCalibrationTable(const CalibrationTable& table);
 // Fails with kInvalidArgument, or with kUnsupported for a later format version.
 Result<CalibrationTable> ParseCalibrationTable(std::string_view json_text);
 
+// Reads a table from a file. Fails as ReadFile and ParseCalibrationTable do, and with
+// kInvalidArgument if it is for another model or numerics version.
+Result<CalibrationTable> ReadCalibrationTable(const std::string& path, const ModelShape& shape);
+
 // Returns the table that ships with the program for this model and kNumericsVersion, if any.
 std::optional<CalibrationTable> FindBuiltInCalibrationTable(const std::string& model_hash);
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/file.h"
 #include "plan/calibration.h"
 
 namespace seqsplit {
@@ -135,6 +136,16 @@ Result<CalibrationTable> ParseCalibrationTable(std::string_view json_text) {
     return MakeError(ErrorCode::kInvalidArgument, "malformed calibration table: {}",
                      exception.what());
   }
+}
+
+Result<CalibrationTable> ReadCalibrationTable(const std::string& path, const ModelShape& shape) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
+  SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable table, ParseCalibrationTable(text));
+  if (table.model_hash != shape.model_hash || table.numerics_version != kNumericsVersion) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is for another model or numerics version",
+                     path);
+  }
+  return table;
 }
 
 std::vector<CalibrationTable> ListBuiltInCalibrationTables() {

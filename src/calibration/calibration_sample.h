@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <vector>
+
+#include "calibration/corpus.h"
+#include "engine/runtime.h"
+
+namespace seqsplit {
+
+enum class CalibrationTask : uint8_t { kLookup, kQuotation, kSummary };
+inline constexpr std::array<std::string_view, 3> kCalibrationTaskNames = {"lookup", "quotation",
+                                                                          "summary"};
+
+// A prompt and its answer are at most this much longer than the nominal prompt length.
+inline constexpr int kCalibrationAnswerReserve = 192;
+
+// How a plan's predictions of some answer tokens compare with those of exact attention.
+struct Agreement {
+  int token_count = 0;
+  int same_token_count = 0;
+  double kl_divergence_sum = 0;  // Of KL(exact || plan), in nats.
+
+  Agreement& operator+=(const Agreement& other);
+};
+using TaskAgreements = std::array<Agreement, kCalibrationTaskNames.size()>;
+
+// A question about the sample's text, and exact attention's greedy answer.
+struct CalibrationExchange {
+  CalibrationTask task = CalibrationTask::kLookup;
+  int prompt_token_count = 0;
+  std::vector<TokenId> tokens;             // The prompt, then the answer without its last token.
+  std::vector<std::vector<float>> logits;  // For each answer token.
+};
+
+// One text with lookup, quotation and summary questions, which need no labels. It holds about 500
+// rows of logits. `runtime` must outlive it, and one thread at a time may use it.
+class CalibrationSample {
+ public:
+  // Generates the answers. The prompts have about `prompt_token_count` tokens, at least 256.
+  static Result<CalibrationSample> Create(Runtime& runtime, const Corpus& corpus, int sample_index,
+                                          int prompt_token_count);
+
+  std::span<const CalibrationExchange> GetExchanges() const { return exchanges_; }
+
+  // Teacher-forces the answers under a plan.
+  Result<TaskAgreements> MeasureAgreement(const std::vector<TokenRange>& slices,
+                                          const CompressionSettings& compression) const;
+
+ private:
+  explicit CalibrationSample(Runtime& runtime) : runtime_(&runtime) {}
+
+  Runtime* runtime_;
+  std::vector<CalibrationExchange> exchanges_;
+};
+
+// Returns KL(softmax(expected) || softmax(actual)) in nats.
+double ComputeKlDivergence(std::span<const float> expected, std::span<const float> actual);
+
+}  // namespace seqsplit

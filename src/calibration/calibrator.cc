@@ -1,0 +1,196 @@
+#include "calibration/calibrator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "calibration/generation.h"
+#include "calibration/statistics.h"
+
+namespace seqsplit {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeadErrors, answer, question, document)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Agreement, token_count, same_token_count, kl_divergence_sum)
+
+namespace {
+
+using nlohmann::json;
+
+// Raise it with any change to the questions or to what a stored result means.
+constexpr int kProcedureVersion = 1;
+constexpr int kMinPromptTokenCount = 512;
+constexpr int kMinSliceTokenCount = 128;
+// The main job.
+constexpr int kRankingTokenCount = 12000;
+constexpr int kRankingSliceCount = 6;
+
+// Attention takes about as long as the linear layers at 12,000 tokens.
+double EstimateRunCost(int token_count) { return (token_count + 2000) * (1 + token_count / 12e3); }
+
+double RoundToFiveDecimals(double value) { return std::round(value * 1e5) / 1e5; }
+
+void AddScaled(const std::vector<double>& values, double weight, std::vector<double>& sums) {
+  sums.resize(values.size());
+  for (size_t index = 0; index < values.size(); ++index) sums[index] += weight * values[index];
+}
+
+// `documents` has the totals of the samples that start in each document.
+AccuracyMeasurement SummarizeAgreements(std::span<const Agreement> documents) {
+  std::vector<DocumentTotals> totals;
+  Agreement total;
+  for (const Agreement& document : documents) {
+    totals.push_back({static_cast<double>(document.same_token_count),
+                      static_cast<double>(document.token_count)});
+    total += document;
+  }
+  const Estimate accuracy = EstimateMean(totals);
+  return {
+      .accuracy = RoundToFiveDecimals(accuracy.mean),
+      .accuracy_lower_bound = RoundToFiveDecimals(std::max(accuracy.mean - accuracy.margin, 0.0)),
+      .accuracy_upper_bound = RoundToFiveDecimals(std::min(accuracy.mean + accuracy.margin, 1.0)),
+      .kl_divergence =
+          RoundToFiveDecimals(total.kl_divergence_sum / std::max(total.token_count, 1))};
+}
+
+}  // namespace
+
+Result<Calibrator> Calibrator::Create(Runtime& runtime, WorkLog& log,
+                                      std::span<const CorpusDocument> documents) {
+  SEQSPLIT_ASSIGN_OR_RETURN(Corpus corpus, Corpus::Create(runtime.model.tokenizer, documents));
+  Sha256 hash;
+  for (const CorpusDocument& document : documents) hash.Update(ComputeSha256(document.text));
+  Calibrator calibrator(runtime, log, std::move(corpus), EncodeHex(hash.Finish()));
+  if (calibrator.LimitPromptLength(kMinPromptTokenCount) < kMinPromptTokenCount) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "calibration needs prompts of {} tokens, but the documents have {} tokens and "
+                     "the model has {} positions",
+                     kMinPromptTokenCount, calibrator.corpus_.GetTokenCount(),
+                     runtime.shape.max_position_count);
+  }
+  return calibrator;
+}
+
+Result<std::optional<std::vector<HeadErrors>>> Calibrator::RankHeads(
+    std::span<const CompressionSettings> candidates, int sample_count) {
+  const int token_count = LimitPromptLength(kRankingTokenCount);
+  const std::vector<TokenRange> slices =
+      SplitUnevenly(token_count, std::clamp(token_count / 512, 2, kRankingSliceCount));
+  std::vector<WorkUnit> units;
+  for (int sample_index = 0; sample_index < sample_count; ++sample_index) {
+    std::string description = "rank";
+    for (const CompressionSettings& candidate : candidates) {
+      description += DescribeRun(sample_index, slices, candidate);
+    }
+    // One exchange of each task, a different one in each sample.
+    for (size_t task = 0; task < kCalibrationTaskNames.size(); ++task) {
+      const auto compute = [&, sample_index, task]() -> Result<json> {
+        SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample, GetSample(sample_index, token_count));
+        const auto exchanges = sample->GetExchanges();
+        const auto exchange = std::ranges::find(exchanges, static_cast<CalibrationTask>(task),
+                                                &CalibrationExchange::task);
+        if (exchange == exchanges.end()) return json::array();
+        return MeasureHeadErrors(runtime_, *exchange, slices, candidates);
+      };
+      units.push_back({fmt::format("{} {}", description, task), compute});
+    }
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log_.RunStage("Ranking heads", units));
+  if (!results) return std::nullopt;
+  std::vector<HeadErrors> means(candidates.size());
+  for (const std::vector<HeadErrors> errors : *results) {
+    for (size_t index = 0; index < errors.size(); ++index) {
+      AddScaled(errors[index].answer, 1.0 / results->size(), means[index].answer);
+      AddScaled(errors[index].document, 1.0 / results->size(), means[index].document);
+    }
+  }
+  return means;
+}
+
+Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTable table,
+                                                                  const CalibrationGrid& grid) {
+  const std::vector<GridPoint> points = ListGridPoints(table, grid);
+  std::vector<WorkUnit> units;
+  for (int sample_index = 0; sample_index < grid.sample_count; ++sample_index) {
+    for (const GridPoint& point : points) {
+      const CalibratedSettings& step = table.ladder[point.step];
+      const auto compute = [&, sample_index]() -> Result<json> {
+        SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample,
+                                  GetSample(sample_index, point.prompt_token_count));
+        SEQSPLIT_ASSIGN_OR_RETURN(const TaskAgreements tasks,
+                                  sample->MeasureAgreement(point.slices, step.compression));
+        return json{{"step", step.name},
+                    {"sample", sample_index},
+                    {"prompt_token_count", point.prompt_token_count},
+                    {"slice_count", point.slices.size()},
+                    {"tasks", tasks}};
+      };
+      units.push_back({DescribeRun(sample_index, point.slices, step.compression), compute,
+                       EstimateRunCost(point.prompt_token_count)});
+    }
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log_.RunStage("Measuring plans", units));
+  if (!results) return std::nullopt;
+
+  for (CalibratedSettings& step : table.ladder) step.measurements.clear();
+  for (size_t index = 0; index < points.size(); ++index) {
+    std::vector<Agreement> documents(corpus_.GetDocumentCount());
+    for (int sample_index = 0; sample_index < grid.sample_count; ++sample_index) {
+      for (const Agreement task : (*results)[sample_index * points.size() + index]["tasks"]) {
+        documents[sample_index % documents.size()] += task;
+      }
+    }
+    AccuracyMeasurement measurement = SummarizeAgreements(documents);
+    measurement.slice_count = std::ssize(points[index].slices);
+    measurement.prompt_token_count = points[index].prompt_token_count;
+    table.ladder[points[index].step].measurements.push_back(measurement);
+  }
+  return table;
+}
+
+int Calibrator::LimitPromptLength(int prompt_token_count) const {
+  return std::min({std::max(prompt_token_count, kMinPromptTokenCount), corpus_.GetTokenCount(),
+                   runtime_.shape.max_position_count - kCalibrationAnswerReserve});
+}
+
+std::vector<Calibrator::GridPoint> Calibrator::ListGridPoints(const CalibrationTable& table,
+                                                              const CalibrationGrid& grid) const {
+  std::set<int> token_counts;
+  for (const int count : grid.prompt_token_counts) token_counts.insert(LimitPromptLength(count));
+  std::vector<GridPoint> points;
+  for (const int token_count : token_counts) {
+    for (const int slice_count : std::set(grid.slice_counts.begin(), grid.slice_counts.end())) {
+      const std::vector<TokenRange> slices = SplitUnevenly(token_count, slice_count);
+      if (slices.back().GetLength() < kMinSliceTokenCount) continue;
+      for (size_t step = 0; step < table.ladder.size(); ++step) {
+        const Plan plan =
+            BuildPlan(runtime_.shape, slices, token_count, table.ladder[step].compression);
+        if (ValidatePlan(plan, token_count, std::ssize(table.head_scores))) {
+          points.push_back({step, token_count, slices});
+        }
+      }
+    }
+  }
+  return points;
+}
+
+Result<const CalibrationSample*> Calibrator::GetSample(int sample_index, int prompt_token_count) {
+  const std::pair key(sample_index, prompt_token_count);
+  if (!sample_ || sample_key_ != key) {
+    sample_.reset();
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        sample_, CalibrationSample::Create(runtime_, corpus_, sample_index, prompt_token_count));
+    sample_key_ = key;
+  }
+  return &*sample_;
+}
+
+std::string Calibrator::DescribeRun(int sample_index, const std::vector<TokenRange>& slices,
+                                    const CompressionSettings& compression) const {
+  const Plan plan = BuildPlan(runtime_.shape, slices, slices.back().end, compression);
+  return fmt::format("{} {} {} {} ", kProcedureVersion, context_, sample_index,
+                     ComputePlanId(plan));
+}
+
+}  // namespace seqsplit

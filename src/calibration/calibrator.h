@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "calibration/calibration_sample.h"
+#include "calibration/head_errors.h"
+#include "calibration/work_log.h"
+#include "plan/calibration.h"
+
+namespace seqsplit {
+
+struct CalibrationGrid {
+  // Lengths that the documents or the model's context cannot fill are replaced by the longest that
+  // they can.
+  std::vector<int> prompt_token_counts;
+  std::vector<int> slice_counts;
+  int sample_count = 0;  // Texts for each length.
+};
+
+// Ranks heads and measures plans on a set of documents. Each method returns nothing while results
+// of other shards are missing. `runtime` and `log` must outlive it. Not thread-safe.
+class Calibrator {
+ public:
+  static Result<Calibrator> Create(Runtime& runtime, WorkLog& log,
+                                   std::span<const CorpusDocument> documents);
+
+  // Returns the mean errors under each of `candidates`, over `sample_count` texts.
+  Result<std::optional<std::vector<HeadErrors>>> RankHeads(
+      std::span<const CompressionSettings> candidates, int sample_count);
+
+  // Returns `table` with the measurements of each step replaced. Grid points whose slices would be
+  // too short for a step's prefix or halo are left out.
+  Result<std::optional<CalibrationTable>> MeasureLadder(CalibrationTable table,
+                                                        const CalibrationGrid& grid);
+
+ private:
+  struct GridPoint {
+    size_t step = 0;
+    int prompt_token_count = 0;
+    std::vector<TokenRange> slices;
+  };
+
+  Calibrator(Runtime& runtime, WorkLog& log, Corpus corpus, std::string context)
+      : runtime_(runtime), log_(log), corpus_(std::move(corpus)), context_(std::move(context)) {}
+
+  int LimitPromptLength(int prompt_token_count) const;
+  std::vector<GridPoint> ListGridPoints(const CalibrationTable& table,
+                                        const CalibrationGrid& grid) const;
+  // Consecutive units share a sample, so the last one is kept.
+  Result<const CalibrationSample*> GetSample(int sample_index, int prompt_token_count);
+  std::string DescribeRun(int sample_index, const std::vector<TokenRange>& slices,
+                          const CompressionSettings& compression) const;
+
+  Runtime& runtime_;
+  WorkLog& log_;
+  Corpus corpus_;
+  std::string context_;  // A hash of the documents.
+  std::optional<CalibrationSample> sample_;
+  std::pair<int, int> sample_key_;
+};
+
+}  // namespace seqsplit

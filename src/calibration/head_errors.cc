@@ -1,0 +1,190 @@
+#include "calibration/head_errors.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "calibration/generation.h"
+#include "kernels/linear.h"
+
+namespace seqsplit {
+namespace {
+
+// A matrix that owns its values.
+class Matrix {
+ public:
+  Matrix() = default;
+  Matrix(int row_count, int column_count)
+      : values_(static_cast<size_t>(row_count) * column_count),
+        row_count_(row_count),
+        column_count_(column_count) {}
+  explicit Matrix(MatrixView<const float> source) : Matrix(source.row_count, source.column_count) {
+    for (int row = 0; row < row_count_; ++row) {
+      std::ranges::copy(source.GetRow(row), GetView().GetRow(row).begin());
+    }
+  }
+
+  MatrixView<float> GetView() { return {values_.data(), row_count_, column_count_}; }
+
+ private:
+  std::vector<float> values_;
+  int row_count_ = 0;
+  int column_count_ = 0;
+};
+
+double ComputeSquaredNorm(std::span<const float> values) {
+  return std::inner_product(values.begin(), values.end(), values.begin(), 0.0);
+}
+
+// Repeats one layer's attention for some positions under another plan, with the engine's own codec
+// and mask.
+class LayerProbe {
+ public:
+  // `qkv` is the layer's TensorKind::kQkv, and `hidden_norms` the squared norms of its input rows.
+  LayerProbe(Runtime& runtime, int layer, MatrixView<const float> qkv,
+             std::span<const double> hidden_norms)
+      : runtime_(runtime), layer_(layer), qkv_(qkv), hidden_norms_(hidden_norms) {}
+
+  // Returns the attention output of each of `ranges`, which each lie inside one slice.
+  Result<std::vector<Matrix>> Attend(const Plan& plan, std::span<const TokenRange> ranges) {
+    KvCache source(runtime_, plan, 0);
+    WriteRows(source, qkv_.row_count);
+    std::vector<Matrix> outputs;
+    for (const TokenRange& range : ranges) {
+      KvCache cache(runtime_, plan, range.begin / kBlockTokenCount * kBlockTokenCount);
+      WriteRows(cache, range.end);
+      for (const ContextSpan& span : ListRequiredContext(plan, cache.GetBegin())) {
+        SEQSPLIT_RETURN_IF_ERROR(cache.ImportChunk(span, layer_, source.EncodeChunk(span, layer_)));
+      }
+      SEQSPLIT_RETURN_IF_ERROR(cache.DecodeContext(layer_));
+      Matrix& output = outputs.emplace_back(
+          qkv_.SliceRows(range.begin, range.GetLength()).SliceColumns(0, GetQuerySize()));
+      AttentionBatch attention(runtime_, layer_, states_);
+      for (int kv_head = 0; kv_head < runtime_.shape.kv_head_count; ++kv_head) {
+        attention.AddQueries(cache, kv_head, range.begin, SelectHead(output.GetView(), kv_head));
+      }
+      while (!attention.Complete()) {
+      }
+    }
+    return outputs;
+  }
+
+  // Returns the mean relative error over the rows, whose first position is `first_position`.
+  double ComputeHeadError(Matrix& exact, Matrix& compressed, int kv_head, int first_position) {
+    const int row_count = exact.GetView().row_count;
+    Matrix difference(row_count, GetQuerySize());
+    for (int row = 0; row < row_count; ++row) {
+      std::ranges::transform(SelectHead(exact.GetView(), kv_head).GetRow(row),
+                             SelectHead(compressed.GetView(), kv_head).GetRow(row),
+                             SelectHead(difference.GetView(), kv_head).GetRow(row).begin(),
+                             std::minus());
+    }
+    Matrix change(row_count, runtime_.shape.hidden_size);
+    activations_.Quantize(runtime_.pool, difference.GetView(), {.is_rotated = true});
+    MultiplyLinear(runtime_.pool, activations_,
+                   runtime_.model.weights.layers[layer_].attention_output, change.GetView(),
+                   {.multiplier = runtime_.model.config.residual_multiplier});
+    double sum = 0;
+    for (int row = 0; row < row_count; ++row) {
+      const double hidden_norm = hidden_norms_[first_position + row];
+      if (hidden_norm > 0) sum += ComputeSquaredNorm(change.GetView().GetRow(row)) / hidden_norm;
+    }
+    return sum / row_count;
+  }
+
+ private:
+  int GetQuerySize() const { return runtime_.model.config.GetQuerySize(); }
+
+  MatrixView<float> SelectHead(MatrixView<float> queries, int kv_head) const {
+    const int column_count = GetQuerySize() / runtime_.shape.kv_head_count;
+    return queries.SliceColumns(kv_head * column_count, column_count);
+  }
+
+  void WriteRows(KvCache& cache, int end) const {
+    cache.ExtendRows(layer_, end);
+    const int head_size = runtime_.shape.head_size;
+    const int kv_size = runtime_.model.config.GetKvSize();
+    runtime_.pool.ParallelFor(runtime_.shape.kv_head_count, [&](int kv_head) {
+      for (int position = cache.GetBegin(); position < end; ++position) {
+        const auto row = qkv_.GetRow(position).subspan(GetQuerySize() + kv_head * head_size);
+        cache.GetBlocks(layer_, kv_head, position)
+            .front()
+            .WriteRow(position % kBlockTokenCount, row.first(head_size),
+                      row.subspan(kv_size, head_size));
+      }
+    });
+  }
+
+  Runtime& runtime_;
+  int layer_;
+  MatrixView<const float> qkv_;
+  std::span<const double> hidden_norms_;
+  std::vector<AttentionState> states_;
+  QuantizedActivations activations_;
+};
+
+// Returns the answer's positions, then the document's probed blocks.
+std::vector<TokenRange> ListProbedRanges(const CalibrationExchange& exchange, const Plan& plan) {
+  std::vector<TokenRange> ranges = {
+      {exchange.prompt_token_count - 1, static_cast<int>(exchange.tokens.size())},
+      {exchange.prompt_token_count - 24, exchange.prompt_token_count - 1}};
+  for (const TokenRange& slice : std::span(plan.slices).subspan(1)) {
+    const int begin = (slice.begin + slice.end) / 2 / kBlockTokenCount * kBlockTokenCount;
+    ranges.push_back({begin, std::min(begin + kBlockTokenCount, slice.end)});
+  }
+  return ranges;
+}
+
+// Appends the errors of the layer's heads to `errors`.
+Status ProbeLayer(LayerProbe probe, int kv_head_count, Plan plan,
+                  std::span<const TokenRange> ranges,
+                  std::span<const CompressionSettings> candidates, std::span<HeadErrors> errors) {
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<Matrix> exact, probe.Attend(plan, ranges));
+  for (size_t candidate = 0; candidate < candidates.size(); ++candidate) {
+    plan.compression = candidates[candidate];
+    SEQSPLIT_ASSIGN_OR_RETURN(std::vector<Matrix> compressed, probe.Attend(plan, ranges));
+    for (int kv_head = 0; kv_head < kv_head_count; ++kv_head) {
+      const auto compute_error = [&](size_t range) {
+        return probe.ComputeHeadError(exact[range], compressed[range], kv_head,
+                                      ranges[range].begin);
+      };
+      errors[candidate].answer.push_back(compute_error(0));
+      errors[candidate].question.push_back(compute_error(1));
+      double sum = 0;
+      for (size_t range = 2; range < ranges.size(); ++range) sum += compute_error(range);
+      errors[candidate].document.push_back(sum / (ranges.size() - 2));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<HeadErrors>> MeasureHeadErrors(Runtime& runtime,
+                                                  const CalibrationExchange& exchange,
+                                                  const std::vector<TokenRange>& slices,
+                                                  std::span<const CompressionSettings> candidates) {
+  const Plan lossless_plan = BuildPlan(runtime.shape, slices, exchange.prompt_token_count, {});
+  const std::vector<TokenRange> ranges = ListProbedRanges(exchange, lossless_plan);
+  std::vector<HeadErrors> errors(candidates.size());
+  std::vector<double> hidden_norms(exchange.tokens.size());
+  Status status;
+  const auto on_tensor = [&](TensorKind kind, int layer, int, MatrixView<const float> rows) {
+    if (kind == TensorKind::kLayerInput) {
+      for (const TokenRange& range : ranges) {
+        for (int row = range.begin; row < range.end; ++row) {
+          hidden_norms[row] = ComputeSquaredNorm(rows.GetRow(row));
+        }
+      }
+    } else if (kind == TensorKind::kQkv && status) {
+      status = ProbeLayer({runtime, layer, rows, hidden_norms}, runtime.shape.kv_head_count,
+                          lossless_plan, ranges, candidates, errors);
+    }
+  };
+  const Plan exact_plan = BuildPlan(runtime.shape, {{}}, exchange.prompt_token_count, {});
+  SEQSPLIT_RETURN_IF_ERROR(PlanRunner(runtime).RunTokens(
+      exact_plan, exchange.tokens, std::ssize(exchange.tokens) - 1, {}, on_tensor));
+  SEQSPLIT_RETURN_IF_ERROR(status);
+  return errors;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,71 @@
+#include "cli/measurement_options.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/file.h"
+#include "documents/document.h"
+
+namespace seqsplit {
+
+void MeasurementOptions::AddOptions(CLI::App& parser) {
+  model.AddOptions(parser);
+  parser
+      .add_option("--documents", documents_directory,
+                  "A directory of text, PDF and DOCX files; default: the sample contracts")
+      ->check(CLI::ExistingDirectory);
+  CLI::Option* work_option =
+      parser.add_option("--work-dir", work_directory,
+                        "Keeps each run's result, to resume or to combine several machines' work");
+  parser.add_option("--shard-count", shard_count, "Divide the runs among this many processes")
+      ->check(CLI::PositiveNumber)
+      ->needs(work_option);
+  parser.add_option("--shard-index", shard_index, "This process's part of the runs, from 0")
+      ->check(CLI::NonNegativeNumber);
+}
+
+Result<std::vector<CorpusDocument>> MeasurementOptions::ReadDocuments() const {
+  if (documents_directory.empty()) return ListBuiltInDocuments();
+  std::set<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(documents_directory, error), end; entry != end;
+       entry.increment(error)) {
+    std::string extension = entry->path().extension();
+    for (char& character : extension) character = std::tolower(static_cast<uint8_t>(character));
+    // Word and macOS leave such companions of a document.
+    const std::string name = entry->path().filename();
+    if (name.starts_with("~$") || name.starts_with(".")) continue;
+    if (extension == ".txt" || extension == ".pdf" || extension == ".docx") paths.insert(*entry);
+  }
+  if (paths.empty() || error) {
+    return MakeError(ErrorCode::kNotFound, "{}: {}", documents_directory,
+                     error ? error.message() : "no .txt, .pdf or .docx file");
+  }
+  std::vector<CorpusDocument> documents;
+  for (const std::filesystem::path& path : paths) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));
+    Result<Document> document = ConvertDocument(bytes, {});
+    if (!document) {
+      return MakeError(document.error().code, "{}: {}", path.string(), document.error().message);
+    }
+    documents.push_back({path.filename(), std::move(document->text)});
+  }
+  return documents;
+}
+
+Result<WorkLog> MeasurementOptions::OpenWorkLog() const {
+  if (shard_index >= shard_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "--shard-index {} is not below --shard-count {}",
+                     shard_index, shard_count);
+  }
+  return WorkLog::Open(work_directory, {shard_index, shard_count});
+}
+
+void MeasurementOptions::ReportMissingShards() const {
+  fmt::print(stderr,
+             "Shard {} of {} has finished this stage. Copy the other shards' files into {} and run "
+             "the command again.\n",
+             shard_index, shard_count, work_directory);
+}
+
+}  // namespace seqsplit

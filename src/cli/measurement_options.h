@@ -1,0 +1,35 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "calibration/corpus.h"
+#include "calibration/work_log.h"
+#include "cli/model_options.h"
+
+namespace seqsplit {
+
+// The options that `seqsplit calibrate` and `seqsplit evaluate` share.
+struct MeasurementOptions {
+  ModelOptions model;
+  std::string documents_directory;
+  std::string work_directory;
+  int shard_index = 0;
+  int shard_count = 1;
+
+  // This object must outlive the parsing.
+  void AddOptions(CLI::App& parser);
+
+  // Returns the directory's .txt, .pdf and .docx files by name, or the built-in documents. Fails if
+  // there are none or one cannot be converted.
+  Result<std::vector<CorpusDocument>> ReadDocuments() const;
+
+  Result<WorkLog> OpenWorkLog() const;
+
+  // Tells the user how to continue when the results of other shards are missing.
+  void ReportMissingShards() const;
+};
+
+}  // namespace seqsplit

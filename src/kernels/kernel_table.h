@@ -30,6 +30,8 @@ struct LinearTask {
 struct KernelTable {
   // The offset that the left-hand codes of signed products carry.
   int code_offset;
+  // Whether quantize_activations appends a list of PairOverflow to the codes.
+  bool lists_pair_overflows;
 
   void (*rotate_hadamard)(std::span<float> values);
   void (*normalize_rms)(std::span<float> values, const float* weights, float epsilon);

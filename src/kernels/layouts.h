@@ -52,6 +52,18 @@ inline void WritePanelColumn(std::span<const int8_t> codes, int column, int8_t* 
   }
 }
 
+// An element of the list that follows a row of activation codes (see simd/pair_overflows.h). In the
+// first element, `value` cancels the offset of the weights. In the others it holds four codes that
+// are missing from `step`. The last element only ends the list.
+struct PairOverflow {
+  int32_t step;
+  int32_t value;
+};
+
+constexpr int GetOverflowByteCount(int code_count) {
+  return (code_count / kStepDepth + 2) * sizeof(PairOverflow);
+}
+
 // 4-bit weights expand to int8 codes, nibble * multiplier + minimum, and then take the int8 path.
 // Each group of kInt4GroupDepth weights has its own multiplier and minimum.
 inline constexpr int kInt4GroupDepth = 32;

@@ -42,12 +42,16 @@ void RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
 
 void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> input,
                                     const QuantizeOptions& options) {
+  const KernelTable& kernels = GetKernelTable();
+  const int row_byte_count =
+      input.column_count +
+      (kernels.lists_pair_overflows ? GetOverflowByteCount(input.column_count) : 0);
   // An odd number of cache lines between rows keeps the rows of a tile in different cache sets.
-  const int row_stride = input.column_count | static_cast<int>(kCacheLineByteCount);
+  const int row_stride = (DivideRoundingUp(row_byte_count, kCacheLineByteCount) | 1) *
+                         static_cast<int>(kCacheLineByteCount);
   codes_.Reset(static_cast<size_t>(input.row_count) * row_stride);
   scales_.Reset(input.row_count);
   codes_view_ = {codes_.data(), input.row_count, input.column_count, row_stride};
-  const KernelTable& kernels = GetKernelTable();
   pool.ParallelFor(DivideRoundingUp(input.row_count, kQuantizeTaskRowCount), [&](int index) {
     thread_local AlignedBuffer<float> scratch;
     scratch.Reset(input.column_count);

@@ -144,6 +144,18 @@ TEST_P(LinearTest, DoesNotSaturateAtExtremeCodes) {
             shape_.format == WeightFormat::kInt8 ? 1e-6 : 0.01);
 }
 
+// With every weight code at 127, 16-bit sums overflow from activation pairs of 129 on.
+TEST_P(LinearTest, DoesNotSaturateNearThePairLimit) {
+  std::ranges::fill(weights_, 1.0F);
+  RotateHadamard(weights_);
+  for (size_t index = 0; index < input_.size(); ++index) {
+    const float code = index % 2 == 0 ? 127 : index / 2 % 4;
+    input_[index] = index / shape_.input_count % 2 == 0 ? code : -code;
+  }
+  RotateHadamard(input_);
+  EXPECT_LT(ComputeRelativeError(ComputeProduct(), MultiplyExactly(weights_)), 1e-6);
+}
+
 TEST_P(LinearTest, MapsZeroInputToZero) {
   std::ranges::fill(input_, 0.0F);
   EXPECT_THAT(ComputeProduct(), testing::Each(0.0F));

@@ -16,6 +16,7 @@ namespace {
 SEQSPLIT_DEFINE_VECTORS(4);
 constexpr int kTileRowCount = 5;
 constexpr int kTileVectorCount = 4;
+constexpr bool kSumsPairsIn16Bits = false;
 constexpr int kCodeOffset = 0;
 
 SEQSPLIT_INLINE Floats MultiplyAdd(Floats left, Floats right, Floats addend) {

@@ -13,9 +13,11 @@ namespace {
 
 constexpr int kTileRowCount = 4;
 constexpr int kTileVectorCount = 2;
+constexpr bool kSumsPairsIn16Bits = true;
 constexpr int kCodeOffset = 0;
 
-// A pair of products is at most 2 * 127 * 127, so the 16-bit sum of vpmaddubsw cannot saturate.
+// The 16-bit sums of vpmaddubsw cannot saturate: a pair of products is at most 2 * 127 * 127, or
+// 255 * 128 for the operands of pair_overflows.h.
 SEQSPLIT_INLINE Ints AddUnsignedProducts(Ints sums, Ints left, Ints right) {
   const __m256i pairs =
       _mm256_maddubs_epi16(reinterpret_cast<__m256i>(left), reinterpret_cast<__m256i>(right));

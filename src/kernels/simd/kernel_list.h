@@ -12,6 +12,7 @@ namespace {
 
 constexpr KernelTable kKernelList = {
     .code_offset = kCodeOffset,
+    .lists_pair_overflows = kSumsPairsIn16Bits,
     .rotate_hadamard = RotateRow,
     .normalize_rms = NormalizeRow,
     .exponentiate_row = ExponentiateValues,

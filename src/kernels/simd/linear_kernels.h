@@ -2,6 +2,8 @@
 
 // A linear layer, one panel of outputs at a time. Sums stay in 32-bit integers over a whole row.
 
+#include "kernels/simd/output_writer.h"
+#include "kernels/simd/pair_overflows.h"
 #include "kernels/simd/tile_product.h"
 
 namespace seqsplit {
@@ -14,96 +16,29 @@ constexpr int kChunkStepCount = 128;
 constexpr int kStreamingChunkStepCount = 32;
 
 struct alignas(kCacheLineByteCount) LinearScratch {
-  int32_t sums[kMaxTaskRowCount][kPanelWidth];
-  int32_t gate_sums[kMaxTaskRowCount][kPanelWidth];
+  PanelSums sums;
   int8_t expanded_steps[kChunkStepCount][kStepByteCount];
-};
-
-inline const ColumnScales& GetPanel(const PackedMatrix& matrix, int panel) {
-  return *reinterpret_cast<const ColumnScales*>(matrix.data +
-                                                panel * GetPanelByteCount(matrix.shape));
-}
-
-// Converts the integer sums of one panel to outputs.
-class OutputWriter {
- public:
-  OutputWriter(const LinearTask& task, int panel, const LinearScratch& scratch)
-      : task_(task),
-        scratch_(scratch),
-        first_output_(panel * kPanelWidth),
-        width_(std::min(kPanelWidth, task.weights->shape.output_count - first_output_)),
-        scales_(GetPanel(*task.weights, panel).scales),
-        gate_scales_(task.gate == nullptr ? nullptr : GetPanel(*task.gate, panel).scales) {}
-
-  void PrefetchRows(int first_row, int end_row) const {
-    for (int row = first_row; row < end_row; ++row) {
-      SEQSPLIT_UNROLL for (int column = 0; column < kPanelWidth; column += 16) {
-        PrefetchLine(GetOutput(row) + column);
-      }
-    }
-  }
-
-  [[gnu::noinline]] void WriteRows(int first_row, int end_row) const {
-    if (width_ == kPanelWidth) [[likely]]
-      return WriteColumns(first_row, end_row, kPanelWidth);
-    WriteColumns(first_row, end_row, width_);
-  }
-
- private:
-  float* GetOutput(int row) const { return task_.output.GetRow(row).data() + first_output_; }
-
-  SEQSPLIT_INLINE static Floats ScaleSums(const int32_t* sums, float row_scale,
-                                          const float* column_scales) {
-    return ConvertToFloats(Load<Ints>(sums)) * (Load(column_scales) * row_scale);
-  }
-
-  SEQSPLIT_INLINE void WriteColumns(int first_row, int end_row, int width) const {
-    const LinearOptions options = task_.options;
-    for (int row = first_row; row < end_row; ++row) {
-      float* output = GetOutput(row);
-      const float row_scale = task_.input_scales[row];
-      SEQSPLIT_PRAGMA(GCC unroll 4) for (int column = 0; column < width; column += kLaneCount) {
-        const int count = width - column;
-        Floats values = ScaleSums(&scratch_.sums[row][column], row_scale, scales_ + column);
-        if (gate_scales_ != nullptr) {
-          const Floats gates =
-              ScaleSums(&scratch_.gate_sums[row][column], row_scale, gate_scales_ + column);
-          values = gates * values / (1.0F + ComputeExp2(gates * -std::numbers::log2e_v<float>));
-        } else {
-          if (!options.bias.empty()) {
-            values += LoadPartial(&options.bias[first_output_ + column], count);
-          }
-          values *= options.multiplier;
-          if (options.accumulate) values += LoadPartial(output + column, count);
-        }
-        StorePartial(values, output + column, count);
-      }
-    }
-  }
-
-  const LinearTask& task_;
-  const LinearScratch& scratch_;
-  int first_output_;
-  int width_;
-  const float* scales_;
-  const float* gate_scales_;
+  const PairOverflow* next_overflows[kMaxTaskRowCount];
 };
 
 // Multiplies rows by one chunk. Meanwhile it prefetches the next chunk at an even rate, with
 // kPrefetchCount instructions in each step.
 template <int kPrefetchCount>
 struct ChunkProduct {
+  static constexpr LeftCodes kLeftCodes =
+      kSumsPairsIn16Bits ? LeftCodes::kPairLimited : LeftCodes::kSigned;
+
   template <int kRowCount>
   [[gnu::noinline]] void Multiply(int first_row) {
     if (writer != nullptr) writer->PrefetchRows(first_row, first_row + kRowCount);
     for (int column = 0; column < kPanelWidth; column += kTileWidth) {
       Tile<kRowCount> tile;
       tile.LoadSums(initial_sums + first_row * initial_stride + column, initial_stride);
-      const int8_t* left = codes + first_row * code_stride;
+      const int8_t* left = input.GetRow(first_row).data() + first_step * kStepDepth;
       const int8_t* step = steps + column * kStepDepth;
       const std::byte* line = prefetch;
       for (int index = 0; index < step_count; ++index) {
-        tile.template AddStep<LeftCodes::kSigned>(left, code_stride, step);
+        tile.template AddStep<kLeftCodes>(left, input.row_stride, step);
         SEQSPLIT_UNROLL for (int offset = 0; offset < kPrefetchCount; ++offset) {
           PrefetchLine(line + offset * kCacheLineByteCount);
         }
@@ -114,12 +49,19 @@ struct ChunkProduct {
       prefetch = line;
       tile.StoreSums(sums + first_row * kPanelWidth + column, kPanelWidth);
     }
+    if constexpr (kSumsPairsIn16Bits) {
+      for (int row = first_row; row < first_row + kRowCount; ++row) {
+        AddPairOverflows(input.GetRow(row), steps, first_step, first_step + step_count,
+                         next_overflows[row], sums + row * kPanelWidth);
+      }
+    }
     if (writer != nullptr) writer->WriteRows(first_row, first_row + kRowCount);
   }
 
-  const int8_t* codes;
-  ptrdiff_t code_stride;
+  MatrixView<const int8_t> input;
+  const PairOverflow** next_overflows;
   const int8_t* steps;
+  int first_step;
   int step_count;
   const int32_t* initial_sums;
   int initial_stride;
@@ -172,9 +114,10 @@ void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& ma
     const auto* chunk =
         reinterpret_cast<const std::byte*>(&columns + 1) + first_step * stored_step_size;
     ChunkProduct<kPrefetchCount> product{
-        .codes = input.data + first_step * kStepDepth,
-        .code_stride = input.row_stride,
+        .input = input,
+        .next_overflows = scratch.next_overflows,
         .steps = reinterpret_cast<const int8_t*>(chunk),
+        .first_step = first_step,
         .step_count = step_count,
         .initial_sums = first_step == 0 ? GetInitialSums(columns) : sums,
         .initial_stride = first_step == 0 ? 0 : kPanelWidth,
@@ -201,10 +144,11 @@ inline void MultiplyPanels(const LinearTask& task) {
   LinearScratch scratch;
   for (int panel = task.first_panel; panel < task.end_panel; ++panel) {
     if (task.gate != nullptr) {
-      multiply_panel(task.input_codes, *task.gate, panel, scratch.gate_sums[0], nullptr, scratch);
+      multiply_panel(task.input_codes, *task.gate, panel, scratch.sums.gate[0], nullptr, scratch);
     }
-    const OutputWriter writer(task, panel, scratch);
-    multiply_panel(task.input_codes, *task.weights, panel, scratch.sums[0], &writer, scratch);
+    const OutputWriter writer(task, panel, scratch.sums);
+    multiply_panel(task.input_codes, *task.weights, panel, scratch.sums.weights[0], &writer,
+                   scratch);
   }
 }
 

@@ -11,6 +11,7 @@
 // The layer:
 //   kLaneCount, Floats, Ints, Words   Vectors of float, int32_t and uint32_t.
 //   kTileRowCount, kTileVectorCount   The accumulators that fit in registers.
+//   kSumsPairsIn16Bits                Selects the product of pair_overflows.h for linear layers.
 //   kCodeOffset                       0 or kUnsignedCodeOffset.
 //   MultiplyAdd(a, b, c)              a * b + c, rounded once.
 //   Max(a, b)                         a > b ? a : b.

@@ -2,6 +2,7 @@
 
 // Rotation, normalisation and quantisation of one row.
 
+#include "kernels/simd/pair_overflows.h"
 #include "kernels/simd/vector_math.h"
 
 namespace seqsplit {
@@ -131,7 +132,9 @@ inline float QuantizeActivations(std::span<const float> values, const QuantizeOp
       Store(run[index], scratch + begin + index * kLaneCount);
     }
   }
-  return factor * QuantizeValues({scratch, values.size()}, kCodeOffset, codes);
+  factor *= QuantizeValues({scratch, values.size()}, kCodeOffset, codes);
+  if constexpr (kSumsPairsIn16Bits) MovePairOverflows(codes, static_cast<int>(values.size()));
+  return factor;
 }
 
 }  // namespace

@@ -9,7 +9,18 @@ namespace {
 
 constexpr int kTileWidth = kTileVectorCount * kLaneCount;
 
-enum class LeftCodes { kSigned, kUnsigned };
+enum class LeftCodes { kSigned, kUnsigned, kPairLimited };
+
+template <LeftCodes kLeftCodes>
+SEQSPLIT_INLINE Ints AddProducts(Ints sums, Ints left, Ints right) {
+  if constexpr (kLeftCodes == LeftCodes::kSigned) {
+    return AddSignedProducts(sums, left, right);
+  } else if constexpr (kLeftCodes == LeftCodes::kUnsigned) {
+    return AddUnsignedProducts(sums, left, right);
+  } else {
+    return AddUnsignedProducts(sums, right ^ static_cast<int32_t>(0x80808080), left);
+  }
+}
 
 // Integer sums for kRowCount rows and kTileWidth columns of a panel.
 template <int kRowCount>
@@ -41,9 +52,7 @@ struct Tile {
     SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
       const Ints codes = Load<int32_t>(left + row * left_stride) + Ints{};
       SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
-        Ints& sum = sums[row][vector];
-        sum = kLeftCodes == LeftCodes::kSigned ? AddSignedProducts(sum, codes, right[vector])
-                                               : AddUnsignedProducts(sum, codes, right[vector]);
+        sums[row][vector] = AddProducts<kLeftCodes>(sums[row][vector], codes, right[vector]);
       }
     }
   }

@@ -1,18 +1,42 @@
 #include "engine/attention_batch.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace seqsplit {
+
+namespace {
+
+// A short sequence is cut into tiles of this many queries, so that every thread gets some.
+constexpr int kSmallTileQueryCount = 48;
+
+}  // namespace
 
 void AttentionBatch::AddQueries(const KvCache& cache, int kv_head, int first_position,
                                 MatrixView<float> queries) {
   has_only_single_rows_ &= queries.row_count <= 1;
-  // The last block has the most work, so it goes first.
-  for (int end = first_position + queries.row_count; end > first_position;) {
-    const int begin = std::max(first_position, (end - 1) / kBlockTokenCount * kBlockTokenCount);
-    tiles_.push_back({&cache, kv_head, begin, queries.SliceRows(begin - first_position, end - begin)});
-    end = begin;
+  const int group_size = queries.column_count / runtime_.shape.head_size;
+  const bool is_short = queries.row_count < kBlockTokenCount * runtime_.pool.GetThreadCount();
+  const int max_row_count =
+      is_short ? std::max(1, kSmallTileQueryCount / group_size) : kBlockTokenCount;
+  const int context_row_count = cache.CountContextBlocks(layer_, kv_head) * kBlockTokenCount;
+  for (int row = 0; row < queries.row_count;) {
+    const int position = first_position + row;
+    const int row_count = std::min(
+        {max_row_count, queries.row_count - row, kBlockTokenCount - position % kBlockTokenCount});
+    tiles_.push_back({.cache = &cache,
+                      .kv_head = kv_head,
+                      .first_position = position,
+                      .queries = queries.SliceRows(row, row_count),
+                      .cost = row_count * (context_row_count + position - cache.GetBegin())});
+    row += row_count;
   }
+}
+
+void AttentionBatch::PrepareTiles() {
+  if (std::exchange(is_prepared_, true)) return;
+  // The cheapest tiles run last, so that the threads finish together.
+  std::ranges::sort(tiles_, std::greater(), &Tile::cost);
   if (states_.size() < tiles_.size()) states_.resize(tiles_.size());
 }
 
@@ -28,14 +52,16 @@ std::span<const KvBlock> AttentionBatch::TakeRemainingBlocks(Tile& tile,
 }
 
 bool AttentionBatch::FoldOwnRows() {
+  PrepareTiles();
   return runtime_.RunUntilYield(std::ssize(tiles_), started_tile_count_, [&](int index) {
     states_[index].Fold(TakeRemainingBlocks(tiles_[index], states_[index]));
   });
 }
 
 bool AttentionBatch::Complete() {
-  if (has_only_single_rows_ || std::ssize(tiles_) < 2 * runtime_.pool.GetThreadCount()) {
-    CompleteWithSharedTiles();
+  PrepareTiles();
+  if (has_only_single_rows_) {
+    CompleteSingleRows();
     return true;
   }
   return runtime_.RunUntilYield(std::ssize(tiles_), completed_tile_count_, [&](int index) {
@@ -47,7 +73,7 @@ bool AttentionBatch::Complete() {
   });
 }
 
-void AttentionBatch::CompleteWithSharedTiles() {
+void AttentionBatch::CompleteSingleRows() {
   std::vector<AttentionFold> folds(tiles_.size());
   runtime_.pool.ParallelFor(std::ssize(tiles_), [&](int index) {
     folds[index] = {&states_[index], TakeRemainingBlocks(tiles_[index], states_[index])};

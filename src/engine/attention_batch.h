@@ -36,20 +36,24 @@ class AttentionBatch {
     int kv_head = 0;
     int first_position = 0;
     MatrixView<float> queries;
+    int cost = 0;
     size_t folded_block_count = 0;
   };
+
+  void PrepareTiles();
 
   // Starts `state` if the tile has folded nothing, and returns the blocks that remain to be folded.
   std::span<const KvBlock> TakeRemainingBlocks(Tile& tile, AttentionState& state) const;
 
-  // For tiles that are too few or too small to be the unit of parallelism.
-  void CompleteWithSharedTiles();
+  // For decoding, where several threads share a tile.
+  void CompleteSingleRows();
 
   Runtime& runtime_;
   const int layer_;
   std::vector<AttentionState>& states_;
   std::vector<Tile> tiles_;
   bool has_only_single_rows_ = true;
+  bool is_prepared_ = false;
   int started_tile_count_ = 0;
   int completed_tile_count_ = 0;
 };

@@ -10,12 +10,13 @@ namespace {
 constexpr int kMaxLogitRowCount = 32;
 constexpr size_t kMaxRetainedQkvBytes = size_t{64} << 20;
 
-// A thread takes whole rows if a layer's weights stay in the processor's caches and there are enough
-// rows. Otherwise the threads share the rows and divide the weights.
+// A thread takes whole rows if a layer's weights stay in the processor's caches and there are
+// enough rows. Otherwise the threads share the rows and divide the weights. See
+// journal/forward-pass.md for the sizes.
 constexpr size_t kMaxCachedWeightBytes = size_t{8} << 20;  // Of one feed-forward matrix.
 constexpr int kMinRowsPerThread = 48;
-constexpr int kMaxRowsPerThreadTile = 128;
-constexpr int kMaxRowsPerSharedTile = 384;
+constexpr int kMaxRowsPerThreadTile = 72;
+constexpr int kSharedTileRowsPerThread = 144;
 
 int DivideRoundingUp(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
 
@@ -129,7 +130,7 @@ bool ForwardPass::ApplyToRowTiles(void (*operation)(Runtime&, int, const BatchRo
   const int tile_count =
       has_tile_per_thread
           ? DivideRoundingUp(row_count, kMaxRowsPerThreadTile * thread_count) * thread_count
-          : DivideRoundingUp(row_count, kMaxRowsPerSharedTile);
+          : DivideRoundingUp(row_count, kSharedTileRowsPerThread * std::max(2, thread_count));
   const auto run_tile = [&](int tile) {
     const int begin = int64_t{row_count} * tile / tile_count;
     const int end = int64_t{row_count} * (tile + 1) / tile_count;

@@ -66,6 +66,10 @@ std::span<const KvBlock> KvCache::GetBlocks(int layer, int kv_head, int position
       .subspan((layer_blocks.allocated_end - 1 - position) / kBlockTokenCount);
 }
 
+int KvCache::CountContextBlocks(int layer, int kv_head) const {
+  return HeadMask(plan_, GetHeadIndex(layer, kv_head), begin_).GetBlockCount();
+}
+
 Status KvCache::DecodeContext(int layer) {
   if (std::exchange(layers_[layer].is_context_decoded, true)) return {};
   std::vector<HeadMask> masks;
@@ -116,7 +120,8 @@ SharedBytes KvCache::EncodeChunk(const ContextSpan& span, int layer) const {
       for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
         const BlockEncoding encoding = SelectBlockEncoding(plan_.compression, span.kind,
                                                            GetHeadIndex(layer, kv_head), position);
-        EncodeBlock(GetBlocks(layer, kv_head, position).front(), encoding, shape_.head_size, output);
+        EncodeBlock(GetBlocks(layer, kv_head, position).front(), encoding, shape_.head_size,
+                    output);
         output += ComputeEncodedBlockSize(encoding, shape_.head_size);
       }
     });

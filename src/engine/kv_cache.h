@@ -25,11 +25,15 @@ class KvCache {
   int GetBegin() const { return begin_; }
 
   // Stores the chunk for DecodeContext. Fails as ContextChunks::AddChunk does.
-  Status ImportChunk(const ContextSpan& span, int layer, const SharedBytes& bytes, int usable_end = std::numeric_limits<int>::max()) {
+  Status ImportChunk(const ContextSpan& span, int layer, const SharedBytes& bytes,
+                     int usable_end = std::numeric_limits<int>::max()) {
     return chunks_.AddChunk(span, layer, bytes, usable_end);
   }
   bool HasContext(int layer) const { return chunks_.IsLayerComplete(layer); }
   bool IsContextDecoded(int layer) const { return layers_[layer].is_context_decoded; }
+
+  // Returns how many blocks DecodeContext adds for the head.
+  int CountContextBlocks(int layer, int kv_head) const;
 
   // Converts the layer's chunks to attention blocks, once. Requires HasContext(layer). Fails with
   // kDataCorrupt, after which the cache is unusable.

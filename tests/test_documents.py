@@ -166,7 +166,7 @@ def test_pdf_that_opens_without_a_password_is_read(convert):
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be"])
 def test_text_with_a_byte_order_mark_and_crlf_equals_clean_text(convert, encoding):
-    file_bytes = ("\ufeff" + TEXT + "\n").replace("\n", "\r\n").encode(encoding)
+    file_bytes = ("\ufeff" + TEXT + "\n").replace("\n", " \r\n").encode(encoding)
     assert convert(file_bytes) == convert(TEXT.encode())
     assert convert(file_bytes)["text"] == TEXT
 

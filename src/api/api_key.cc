@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "base/json_fields.h"
 
 namespace seqsplit {
 
@@ -29,12 +30,12 @@ WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, std::string_vi
 }
 
 std::optional<Principal> ParseApiKeyEntry(std::string_view value) {
-  try {
-    const nlohmann::json json = nlohmann::json::parse(value);
-    return Principal{.id = json.at("id"), .name = json.at("name"), .is_admin = json.at("admin")};
-  } catch (const nlohmann::json::exception&) {
-    return std::nullopt;
-  }
+  const nlohmann::json json = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+  const JsonFields fields(json, "API key entry");
+  const Principal principal{.id = fields.Get<std::string>("id"),
+                            .name = fields.Get<std::string>("name"),
+                            .is_admin = fields.Get<bool>("admin")};
+  return fields.GetStatus() ? std::optional(principal) : std::nullopt;
 }
 
 }  // namespace seqsplit

@@ -32,8 +32,9 @@ struct AttemptFailure {
 // `error` is the value of "error" in a reply or an event.
 AttemptFailure ParseFailure(const json& error, milliseconds retry_after) {
   const std::string code = error.value("code", "");
+  const std::string message = error.value("message", code);
   const bool must_wait = code == "busy" || error.value("type", "") == "rate_limit_error";
-  return {.message = error.value("message", code),
+  return {.message = message,
           .is_retryable = must_wait || code == "unavailable" || code == "too_many_connections",
           .retry_after = must_wait ? std::max(retry_after, kRoundDelay) : milliseconds(0)};
 }

@@ -24,6 +24,7 @@ using boost::system::system_error;
 
 constexpr uint32_t kMaxHeaderBytes = 16 * 1024;
 constexpr size_t kReadBufferBytes = 64 * 1024;
+constexpr int kKeepAliveIntervalSeconds = 10;
 constexpr auto kLingerTimeout = std::chrono::seconds(5);
 constexpr auto kDisconnectPollInterval = std::chrono::milliseconds(20);
 constexpr auto kUseTuple = asio::as_tuple(asio::use_awaitable);
@@ -200,10 +201,15 @@ Awaitable<void> CloseGracefully(Connection& connection) {
 Awaitable<void> ServeConnection(asio::ip::tcp::socket socket, asio::ssl::context* tls_context,
                                 HttpLimits limits, ExchangeHandler handler) {
   socket.set_option(asio::ip::tcp::no_delay(true));
-  // Ends the connection to a client that has vanished or stopped reading before the socket's buffer
-  // is full.
-  const auto timeout_ms = static_cast<unsigned>(limits.write_timeout.count());
-  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
+  // Ends the connection to a client that has vanished, or has stopped reading while the socket's
+  // buffer still has room. Keep-alive probes cover the wait for an unstreamed answer.
+  using UserTimeoutMs = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_USER_TIMEOUT>;
+  using KeepAliveIdleSeconds = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_KEEPIDLE>;
+  using KeepAliveIntervalSeconds = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_KEEPINTVL>;
+  socket.set_option(UserTimeoutMs(static_cast<int>(limits.write_timeout.count())));
+  socket.set_option(asio::socket_base::keep_alive(true));
+  socket.set_option(KeepAliveIdleSeconds(kKeepAliveIntervalSeconds));
+  socket.set_option(KeepAliveIntervalSeconds(kKeepAliveIntervalSeconds));
 
   Connection connection{.tcp = beast::tcp_stream(std::move(socket)), .limits = limits};
   connection.buffer.reserve(kReadBufferBytes);  // Beast reads at most the buffer's free capacity.

@@ -41,11 +41,12 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
 RecordMetadata DecodeRecordMetadata(std::string_view text) {
   try {
     const json encoded = json::parse(text);
-    RecordMetadata metadata{.model_name = encoded.at("model"),
-                            .includes_usage = encoded.at("include_usage"),
-                            .is_background = encoded.at("background"),
-                            .user_metadata = encoded.at("metadata"),
-                            .messages = encoded.at("messages")};
+    RecordMetadata metadata;
+    encoded.at("model").get_to(metadata.model_name);
+    encoded.at("include_usage").get_to(metadata.includes_usage);
+    encoded.at("background").get_to(metadata.is_background);
+    encoded.at("metadata").get_to(metadata.user_metadata);
+    encoded.at("messages").get_to(metadata.messages);
     if (encoded.contains("instructions")) metadata.instructions = encoded["instructions"];
     if (encoded.contains("previous_response_id")) {
       metadata.previous_response_id = encoded["previous_response_id"];

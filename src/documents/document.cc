@@ -76,9 +76,13 @@ Result<std::string> ReadOutput(int descriptor, const ConversionOptions& options)
 Result<Document> ParseOutput(std::string_view output) {
   try {
     const nlohmann::json result = nlohmann::json::parse(output);
-    if (result.contains("code"))
-      return std::unexpected(Error{result["code"], result.at("message")});
-    return Document{.text = result.at("text"), .warnings = result.at("warnings")};
+    if (result.contains("code")) {
+      return MakeError(result["code"], "{}", result.at("message").get<std::string>());
+    }
+    Document document;
+    result.at("text").get_to(document.text);
+    result.at("warnings").get_to(document.warnings);
+    return document;
   } catch (const nlohmann::json::exception&) {
     return MakeError(ErrorCode::kDataCorrupt,
                      "The file is damaged, or reading it needs more than {} MiB of memory.",

@@ -11,7 +11,7 @@ const END_STATUSES = { cancelled: "Stopped.", incomplete: "The answer reached it
 
 export class Conversation {
   id = generateId();
-  #title = "";
+  #metadata = {}; // The title and the document, which every turn repeats.
   #turnCount = 0;
   #lastResponseId = null;
   #active = null; // The running turn: {controller, responseId}.
@@ -39,10 +39,11 @@ export class Conversation {
   }
 
   /** Shows a stored conversation, and continues its last answer if that is unfinished. */
-  restore({ id, title, turnCount, lastRecord }) {
+  restore({ id, turnCount, lastRecord }) {
     this.id = id;
-    this.#title = title;
-    this.#turnCount = turnCount - 1;
+    this.#metadata = lastRecord.metadata;
+    this.#turnCount = turnCount;
+    this.#lastResponseId = lastRecord.id;
     this.documentPanel.setLocked(true);
     return this.#runExclusively(async (signal) => {
       const path = `/v1/responses/${lastRecord.id}/input_items?order=asc&limit=10000`;
@@ -95,18 +96,16 @@ export class Conversation {
     const stopped = new Promise((resolve) => signal.addEventListener("abort", () => resolve(false)));
     const isFirst = this.#turnCount === 0;
     if (isFirst && !(await Promise.race([this.documentPanel.ready, stopped]))) return;
-    if (isFirst) this.#title = [...question].slice(0, MAX_TITLE_CHARACTERS).join("");
+    if (isFirst) {
+      const title = [...question].slice(0, MAX_TITLE_CHARACTERS).join("");
+      this.#metadata = { conversation: this.id, title, ...this.documentPanel.buildMetadata() };
+    }
     const body = {
       input: isFirst ? this.documentPanel.buildFirstMessage(question) : question,
       previous_response_id: this.#lastResponseId,
       temperature: 0,
       deadline_ms: deadlineMs,
-      metadata: {
-        conversation: this.id,
-        turn_index: String(this.#turnCount),
-        title: this.#title,
-        ...this.documentPanel.buildMetadata(),
-      },
+      metadata: { ...this.#metadata, turn_index: String(this.#turnCount) },
     };
     for (;;) {
       try {
@@ -124,10 +123,11 @@ export class Conversation {
   async #streamAnswer(turn, source) {
     turn.setStatus("Waiting for the answer…");
     const onEvent = (event) => {
-      if (event.type === "response.created") {
-        this.#active.responseId = this.#lastResponseId = event.response.id;
+      this.#active.responseId ??= event.response.id;
+      if (event.type === "response.created" && source.body) {
+        this.#lastResponseId = event.response.id;
         this.#turnCount++;
-        if (source.body) this.onTurnStored(this);
+        this.onTurnStored(this);
       }
       turn.setStatus("");
       if (event.delta) turn.appendText(event.delta);

@@ -17,7 +17,8 @@ const expandedStates = new Map();
 export async function runDashboard(client, signal) {
   while (!signal.aborted) {
     try {
-      if (!document.hidden) renderCluster(await client.readCluster());
+      // A refresh would discard the selection of somebody who is copying an ID.
+      if (!document.hidden && getSelection().isCollapsed) renderCluster(await client.readCluster());
     } catch (error) {
       getElement("dashboard-notices").replaceChildren(createNotice("error", error.message));
     }

@@ -3,10 +3,6 @@
 // Prints {"text", "warnings"} or {"code", "message"}. ConvertDocument runs it, so that a damaged
 // file can crash or exhaust only this process.
 
-#include <sys/prctl.h>
-#include <sys/resource.h>
-
-#include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <iostream>
@@ -14,29 +10,14 @@
 #include <sstream>
 
 #include "documents/converter/formats.h"
+#include "documents/converter/sandbox.h"
 
 namespace seqsplit {
 namespace {
 
 using namespace std::string_view_literals;
 
-constexpr rlim_t kMaxCpuSeconds = 60;  // Ends this process if its parent has died.
 constexpr size_t kMaxPdfHeaderOffset = 1024;
-
-void LimitResources() {
-  const auto set_limit = [](int resource, rlim_t value) {
-    const rlimit limit{value, value};
-    setrlimit(resource, &limit);
-  };
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // Both reserve terabytes.
-  set_limit(RLIMIT_AS, kMaxConverterMemoryBytes);
-#endif
-  set_limit(RLIMIT_CPU, kMaxCpuSeconds);
-  set_limit(RLIMIT_NPROC, 0);
-  set_limit(RLIMIT_CORE, 0);
-  prctl(PR_SET_DUMPABLE, 0);
-  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-}
 
 // Returns why a file with a known signature cannot be read, or an empty string.
 std::string_view DescribeUnsupportedFormat(std::string_view bytes) {
@@ -68,13 +49,23 @@ Result<Document> ExtractText(std::string_view bytes, const std::string& text_enc
   return DecodePlainText(bytes, text_encoding);
 }
 
+// Returns `text` with "\n" line ends, and without white space at the end of a line or the text.
+std::string NormalizeLines(std::string text) {
+  boost::replace_all(text, "\r\n", "\n");
+  std::string normalized;
+  for (const char character : text) {
+    const bool ends_line = std::string_view("\n\r\f").contains(character);
+    if (ends_line) normalized.erase(normalized.find_last_not_of(" \t") + 1);
+    normalized += ends_line ? '\n' : character;
+  }
+  return boost::trim_copy(normalized);
+}
+
 Result<Document> ConvertStandardInput(const std::string& text_encoding) try {
   std::ostringstream bytes;
   bytes << std::cin.rdbuf();
   SEQSPLIT_ASSIGN_OR_RETURN(Document document, ExtractText(bytes.view(), text_encoding));
-  boost::replace_all(document.text, "\r\n", "\n");
-  std::ranges::replace_if(document.text, boost::is_any_of("\r\f"), '\n');
-  boost::trim(document.text);
+  document.text = NormalizeLines(std::move(document.text));
   if (document.text.empty()) return MakeError(ErrorCode::kDataCorrupt, "The file has no text.");
   if (document.text.size() > kMaxDocumentTextBytes) {
     return MakeError(ErrorCode::kLimitExceeded, "The file has more than {} MiB of text.",
@@ -91,7 +82,7 @@ Result<Document> ConvertStandardInput(const std::string& text_encoding) try {
 
 int main(int argument_count, char** arguments) {
   using nlohmann::json;
-  seqsplit::LimitResources();
+  seqsplit::EnterSandbox();
   std::ios::sync_with_stdio(false);
   const auto document = seqsplit::ConvertStandardInput(argument_count > 1 ? arguments[1] : "UTF-8");
   const json result =

@@ -39,7 +39,8 @@ class MockHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         server = self.server
         if self.path == "/health":
-            steps = ["freeze"] if server.is_frozen else [200]
+            server.probe_count += 1
+            steps = ["freeze"] if server.is_frozen else [1.5 * (server.probe_count == 1), 200]
         else:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             server.requests.append((self.command, self.path, self.headers, body))
@@ -70,6 +71,7 @@ def start_node():
     def start_server(*scripts, tls_context=None):
         server = ThreadingHTTPServer(("127.0.0.1", 0), MockHandler)
         server.scripts, server.requests = list(scripts), []
+        server.probe_count = 0
         server.is_frozen, server.is_stopped = False, threading.Event()
         server.url = f"http{'s' if tls_context else ''}://127.0.0.1:{server.server_port}"
         if tls_context:
@@ -130,9 +132,9 @@ def test_failure_before_first_token_repeats_the_idempotency_key(start_node, fail
     assert len(first.requests) == 1
 
 
-def test_long_prefill_and_pause_with_comments_are_not_failures(start_node):
+def test_long_prefill_one_late_probe_and_a_pause_with_comments_are_not_failures(start_node):
     pause = [0.2, COMMENT] * 7
-    node = start_node([1.3, 200, format_tokens(0, 1), *pause, format_tokens(1, 4), DONE])
+    node = start_node([2.0, 200, format_tokens(0, 1), *pause, format_tokens(1, 4), DONE])
     stream = Client(node.url, "key").stream_chat(MESSAGES)
     assert len(list(stream)) == 4
     assert stream.failovers == []

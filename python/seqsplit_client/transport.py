@@ -6,6 +6,7 @@ import json
 import socket
 import ssl
 import threading
+import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -13,7 +14,7 @@ from urllib.parse import urlsplit
 
 from seqsplit_client.errors import ApiError, BusyError
 
-_PROBE_INTERVAL_S = 0.5
+_PROBE_INTERVAL_S = 0.25
 _DEFAULT_RETRY_AFTER_S = 1.0
 # The longest wait for the headers of a reply from a node that answers probes.
 _REPLY_TIMEOUT_S = 3600.0
@@ -93,21 +94,32 @@ class Transport:
 
     @contextlib.contextmanager
     def _monitor_node(self, url: str, node_socket: socket.socket) -> Iterator[None]:
-        """Shuts `node_socket` down if the node does not reply to a probe.
+        """Shuts `node_socket` down if the node replies to no probe for `silence_timeout_s`.
 
         A node sends nothing before the first token, so silence alone does not show a crash.
         """
         is_finished = threading.Event()
 
+        reply_times_s = [time.monotonic()]
+
         def probe_node() -> None:
+            if self._is_responsive(url):
+                reply_times_s.append(time.monotonic())
+
+        # Probes overlap, because one lost packet delays a new connection by a whole second.
+        def start_probes() -> None:
             while not is_finished.wait(_PROBE_INTERVAL_S):
-                if not self._is_responsive(url) and not is_finished.is_set():
+                if (
+                    time.monotonic() - reply_times_s[-1]
+                    > self._silence_timeout_s + _PROBE_INTERVAL_S
+                ):
                     with contextlib.suppress(OSError):
                         node_socket.shutdown(socket.SHUT_RDWR)
                     return
+                threading.Thread(target=probe_node, daemon=True).start()
 
         node_socket.settimeout(_REPLY_TIMEOUT_S)
-        threading.Thread(target=probe_node, daemon=True).start()
+        threading.Thread(target=start_probes, daemon=True).start()
         try:
             yield
         finally:

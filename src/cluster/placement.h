@@ -33,6 +33,8 @@ struct PlacedTask {
   // computing, with the share that the node's decode steps take meanwhile.
   Duration predicted_finish_time{0};
   Duration predicted_compute_time{0};
+  // The compute time and the waits for inputs between layers: what it adds to its node's backlog.
+  Duration predicted_busy_time{0};
   // How long its node's uplink is busy meanwhile. On a slow link this exceeds the compute time, and
   // the node can start the next request's task only afterwards.
   Duration predicted_send_time{0};

@@ -13,7 +13,7 @@ namespace {
 constexpr double kHopPenaltyShare = 0.05;
 
 // The commit of the first token on two machines, and its delivery.
-constexpr double kDeliverySeconds = 0.01;
+constexpr double kDeliverySeconds = 0.025;
 
 }  // namespace
 
@@ -51,7 +51,8 @@ PlacementGraph::PlacementGraph(const Plan& plan, const CostModel& cost_model,
   std::vector<double> free_seconds(nodes.size());
   for (int task_index = 0; task_index < std::ssize(layout_); ++task_index) {
     const int node_index = layout_[task_index].node_index;
-    SimulateTask(task_index, std::max(free_seconds[node_index], nodes[node_index].start_seconds));
+    start_seconds_.push_back(std::max(free_seconds[node_index], nodes[node_index].start_seconds));
+    SimulateTask(task_index);
     free_seconds[node_index] = layout_[task_index].finish_seconds;
   }
   const NodeCapacity& owner = nodes[layout_.back().node_index];
@@ -170,16 +171,22 @@ NodeId PlacementGraph::SelectStandby() const {
 
 Placement PlacementGraph::BuildPlacement(int answer_token_count) const {
   Placement placement{.standby = SelectStandby()};
+  // No task passes its first layer before every earlier task has started.
+  double start_seconds = 0;
   for (size_t task_index = 0; task_index < layout_.size(); ++task_index) {
     const LayoutTask& task = layout_[task_index];
     const NodeCapacity& node = nodes_[task.node_index];
+    start_seconds = std::max(start_seconds, start_seconds_[task_index]);
+    const double compute_seconds =
+        cost_model_->CountOperations(task.extent) / node.operations_per_second;
     const bool generates = task_index + 1 == layout_.size();
     PlacedTask& placed = placement.tasks.emplace_back(PlacedTask{
         .node = *node.id,
         .range = task.extent.range,
         .predicted_finish_time = ConvertToDuration(task.finish_seconds),
-        .predicted_compute_time = ConvertToDuration(cost_model_->CountOperations(task.extent) /
-                                                    node.operations_per_second),
+        .predicted_compute_time = ConvertToDuration(compute_seconds),
+        .predicted_busy_time =
+            ConvertToDuration(std::max(task.finish_seconds - start_seconds, compute_seconds)),
         .predicted_send_time = ConvertToDuration(
             link_loads_[task_rounds_[task_index] * nodes_.size() + task.node_index].sent_bytes /
             node.send_bytes_per_second),

@@ -79,7 +79,7 @@ class PlacementGraph {
   NodeId SelectStandby() const;
 
   // placement_timeline.cc
-  void SimulateTask(int task_index, double start_seconds);
+  void SimulateTask(int task_index);
   double PredictChunkDelayFactor(double flow_seconds, const Copy& source) const;
   int SimulateCopy(Span& span, int copy_index);
   int AllocateArrivals();
@@ -92,7 +92,8 @@ class PlacementGraph {
   std::vector<std::vector<int>> task_inputs_;  // Indices in spans_.
   // Tasks of one round are on different nodes and run concurrently.
   std::vector<int> task_rounds_;
-  std::vector<LinkLoad> link_loads_;  // Indexed by round * node count + node index.
+  std::vector<LinkLoad> link_loads_;   // Indexed by round * node count + node index.
+  std::vector<double> start_seconds_;  // When each task's node is free.
   std::vector<double> arrival_seconds_;
 };
 

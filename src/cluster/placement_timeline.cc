@@ -1,10 +1,18 @@
 // The layer-by-layer simulation of a PlacementGraph.
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/placement_graph.h"
 
 namespace seqsplit {
+namespace {
+
+// Nodes' speeds vary and the slowest sets the pace. Each doubling of the task count adds this
+// share.
+constexpr double kSlowestTaskShare = 0.02;
+
+}  // namespace
 
 int PlacementGraph::AllocateArrivals() {
   const int offset = static_cast<int>(arrival_seconds_.size());
@@ -51,7 +59,7 @@ int PlacementGraph::SimulateCopy(Span& span, int copy_index) {
   return copy.arrival_offset;
 }
 
-void PlacementGraph::SimulateTask(int task_index, double start_seconds) {
+void PlacementGraph::SimulateTask(int task_index) {
   LayoutTask& task = layout_[task_index];
   const int layer_count = cost_model_->GetLayerCount();
   std::vector<double> input_seconds(layer_count);
@@ -65,8 +73,9 @@ void PlacementGraph::SimulateTask(int task_index, double start_seconds) {
   }
 
   const int output_offset = AllocateArrivals();
-  const double seconds_per_operation = 1 / nodes_[task.node_index].operations_per_second;
-  double seconds = start_seconds;
+  const double seconds_per_operation = (1 + kSlowestTaskShare * std::log2(layout_.size())) /
+                                       nodes_[task.node_index].operations_per_second;
+  double seconds = start_seconds_[task_index];
   for (int layer = 0; layer < layer_count; ++layer) {
     const LayerOperations operations = cost_model_->CountLayerOperations(task.extent, layer);
     seconds += operations.before_send * seconds_per_operation;

@@ -13,9 +13,10 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A request that waits behind others is admitted only if its prediction leaves this share of the
-// deadline unused; see journal/cost-model.md.
-constexpr double kDeadlineMarginShare = 0.12;
+// A request that waits behind others must meet its deadline even if it takes this many times its
+// prediction, and this many times the recent error; see journal/admission-margin.md.
+constexpr double kMinMarginFactor = 1.14;
+constexpr double kErrorMarginFactor = 1.05;
 // A prediction within this factor of the idle cluster's has no waiting that a retry could avoid.
 constexpr double kIdleTimeFactor = 1.02;
 constexpr Duration kMinRetryAfter = milliseconds(500);
@@ -79,8 +80,9 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
     return std::unexpected(Refusal{status.error(), kMinRetryAfter});
   }
   const double deadline_seconds = ConvertToSeconds(request.deadline);
-  const auto time_limit =
-      request.deadline - ConvertToDuration(kDeadlineMarginShare * deadline_seconds);
+  const Duration time_limit = ConvertToDuration(
+      deadline_seconds /
+      std::max(kMinMarginFactor, kErrorMarginFactor * request.prediction_error_factor));
   std::optional<Proposal> proposal = SearchPlans(settings_, *models_, nodes, request, time_limit);
   if (proposal && proposal->predicted_first_token_time <= time_limit) return *std::move(proposal);
 

@@ -34,6 +34,8 @@ struct NewRequest {
   Duration deadline{0};  // From now.
   std::vector<ReusableContext> reusable;
   std::set<NodeId> excluded_nodes;
+  // How many times their predictions recent requests took; see PredictionErrors.
+  double prediction_error_factor = 1;
 };
 
 struct Proposal {

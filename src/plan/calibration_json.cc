@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "base/json_fields.h"
 #include "plan/calibration.h"
 
 namespace seqsplit {
@@ -41,62 +42,61 @@ Json EncodeStep(const CalibratedSettings& step) {
           {"measurements", measurements}};
 }
 
-// The Decode functions throw Json::exception for a missing or mistyped field.
-Result<AccuracyMeasurement> DecodeMeasurement(const Json& json) {
-  const AccuracyMeasurement measurement{.slice_count = json.at("slice_count"),
-                                        .prompt_token_count = json.at("prompt_token_count"),
-                                        .accuracy = json.at("accuracy"),
-                                        .accuracy_lower_bound = json.at("accuracy_lower_bound"),
-                                        .accuracy_upper_bound = json.at("accuracy_upper_bound"),
-                                        .kl_divergence = json.at("kl_divergence")};
-  if (measurement.slice_count < 1 || measurement.prompt_token_count < 1 ||
-      measurement.accuracy < 0 || measurement.accuracy > 1) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "calibration measurement needs positive counts and an accuracy in [0, 1]: {}",
-                     json.dump());
+AccuracyMeasurement DecodeMeasurement(const JsonFields& fields) {
+  const AccuracyMeasurement measurement{
+      .slice_count = fields.Get<int>("slice_count"),
+      .prompt_token_count = fields.Get<int>("prompt_token_count"),
+      .accuracy = fields.Get<double>("accuracy"),
+      .accuracy_lower_bound = fields.Get<double>("accuracy_lower_bound"),
+      .accuracy_upper_bound = fields.Get<double>("accuracy_upper_bound"),
+      .kl_divergence = fields.Get<double>("kl_divergence")};
+  if (measurement.accuracy < 0 || measurement.accuracy > 1) {
+    fields.Reject("accuracy", "must be in [0, 1]");
   }
   return measurement;
 }
 
-Result<CalibratedSettings> DecodeStep(const Json& json, size_t head_count) {
-  CalibratedSettings step{.name = json.at("name"),
-                          .compression = {.prefix_token_count = json.at("prefix_token_count"),
-                                          .halo_token_count = json.at("halo_token_count"),
-                                          .window_bit_count = json.at("window_bit_count")}};
-  const auto row_bit_counts = json.at("row_bit_counts").get<std::vector<int>>();
-  const auto segment_token_counts = json.at("segment_token_counts").get<std::vector<int>>();
+CalibratedSettings DecodeStep(const JsonFields& fields, size_t head_count) {
+  CalibratedSettings step;
+  step.name = fields.Get<std::string>("name");
+  step.compression.prefix_token_count = fields.Get<int>("prefix_token_count");
+  step.compression.halo_token_count = fields.Get<int>("halo_token_count");
+  step.compression.window_bit_count = fields.Get<int>("window_bit_count");
+  const auto row_bit_counts = fields.Get<std::vector<int>>("row_bit_counts");
+  const auto segment_token_counts = fields.Get<std::vector<int>>("segment_token_counts");
   if (row_bit_counts.size() != segment_token_counts.size()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "calibration step \"{}\" has {} row_bit_counts but {} segment_token_counts",
-                     step.name, row_bit_counts.size(), segment_token_counts.size());
+    fields.Reject("row_bit_counts", "must be as long as segment_token_counts");
+    return step;
   }
   for (size_t head = 0; head < row_bit_counts.size(); ++head) {
     step.compression.heads.push_back({row_bit_counts[head], segment_token_counts[head]});
   }
-  const Plan one_slice_plan{.model_hash = "0", .slices = {{0, 1}}, .compression = step.compression};
-  if (auto status = ValidatePlan(one_slice_plan, 1, static_cast<int>(head_count)); !status) {
-    return MakeError(ErrorCode::kInvalidArgument, "calibration step \"{}\": {}", step.name,
-                     status.error().message);
+  const Plan one_slice_plan{.slices = {{0, 1}}, .compression = step.compression};
+  if (const Status status = ValidatePlan(one_slice_plan, 1, static_cast<int>(head_count));
+      !status) {
+    fields.Reject("compression", "is invalid: " + status.error().message);
   }
-  for (const Json& measurement : json.at("measurements")) {
-    SEQSPLIT_ASSIGN_OR_RETURN(step.measurements.emplace_back(), DecodeMeasurement(measurement));
+  for (const JsonFields& measurement : fields.GetObjects("measurements")) {
+    step.measurements.push_back(DecodeMeasurement(measurement));
   }
   return step;
 }
 
-Result<CalibrationTable> DecodeTable(const Json& json) {
-  if (const int version = json.at("format_version"); version != kFormatVersion) {
-    return MakeError(ErrorCode::kUnsupported,
-                     "calibration table has format_version {}; this program reads version {}",
-                     version, kFormatVersion);
+Result<CalibrationTable> DecodeTable(const nlohmann::json& json) {
+  const JsonFields fields(json, "calibration table");
+  if (const int version = fields.Get<int>("format_version"); version != kFormatVersion) {
+    fields.Reject("format_version",
+                  fmt::format("is {}; this program reads version {}", version, kFormatVersion),
+                  ErrorCode::kUnsupported);
   }
-  CalibrationTable table{.model_hash = json.at("model_hash"),
-                         .numerics_version = json.at("numerics_version"),
-                         .head_scores = json.at("head_scores").get<std::vector<double>>()};
-  for (const Json& step : json.at("ladder")) {
-    SEQSPLIT_ASSIGN_OR_RETURN(table.ladder.emplace_back(),
-                              DecodeStep(step, table.head_scores.size()));
+  CalibrationTable table;
+  table.model_hash = fields.Get<std::string>("model_hash");
+  table.numerics_version = fields.Get<int>("numerics_version");
+  table.head_scores = fields.Get<std::vector<double>>("head_scores");
+  for (const JsonFields& step : fields.GetObjects("ladder")) {
+    table.ladder.push_back(DecodeStep(step, table.head_scores.size()));
   }
+  SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
   return table;
 }
 
@@ -130,12 +130,7 @@ std::string FormatCalibrationTable(const CalibrationTable& table) {
 }
 
 Result<CalibrationTable> ParseCalibrationTable(std::string_view json_text) {
-  try {
-    return DecodeTable(Json::parse(json_text));
-  } catch (const Json::exception& exception) {
-    return MakeError(ErrorCode::kInvalidArgument, "malformed calibration table: {}",
-                     exception.what());
-  }
+  return DecodeTable(nlohmann::json::parse(json_text, nullptr, /*allow_exceptions=*/false));
 }
 
 Result<CalibrationTable> ReadCalibrationTable(const std::string& path, const ModelShape& shape) {
@@ -150,7 +145,7 @@ Result<CalibrationTable> ReadCalibrationTable(const std::string& path, const Mod
 
 std::vector<CalibrationTable> ListBuiltInCalibrationTables() {
   std::vector<CalibrationTable> tables;
-  for (const Json& json : Json::parse(GetBuiltInCalibrationTablesJson())) {
+  for (const auto& json : nlohmann::json::parse(GetBuiltInCalibrationTablesJson())) {
     if (json.at("numerics_version") == kNumericsVersion)
       tables.push_back(DecodeTable(json).value());
   }

@@ -80,11 +80,12 @@ TEST(CalibrationTest, ParserNamesTheInvalidField) {
     const auto result = ParseCalibrationTable(json.dump());
     return result ? "" : result.error().message;
   };
-  EXPECT_THAT(parse_with("/format_version", 2), HasSubstr("format_version 2"));
+  EXPECT_THAT(parse_with("/format_version", 2), HasSubstr("format_version is 2"));
   EXPECT_THAT(parse_with("/ladder/0/measurements/0/accuracy", 1.5), HasSubstr("[0, 1]"));
-  EXPECT_THAT(parse_with("/ladder/0/row_bit_counts", {5}), HasSubstr("1 row_bit_counts"));
-  EXPECT_THAT(parse_with("/ladder/0/segment_token_counts/0", 0), HasSubstr("step \"half\""));
-  EXPECT_THAT(parse_with("/model_hash", 3), HasSubstr("malformed"));
+  EXPECT_THAT(parse_with("/ladder/0/row_bit_counts", {5}), HasSubstr("ladder[0].row_bit_counts"));
+  EXPECT_THAT(parse_with("/ladder/0/segment_token_counts/0", 0),
+              HasSubstr("segment_token_count is 0"));
+  EXPECT_THAT(parse_with("/model_hash", 3), HasSubstr("model_hash has the wrong type"));
   EXPECT_FALSE(ParseCalibrationTable("{"));
 }
 

@@ -154,9 +154,8 @@ void Admission::HedgeLateJob() {
   for (const wire::PlacedTask& task : progress.GetPlacement().tasks()) {
     wire::PlacedTask& replaced = *request_.add_replaced_tasks();
     replaced.set_node(task.node());
-    replaced.set_predicted_compute_us(task.predicted_compute_us() *
-                                      progress.CountRemainingLayers(task) /
-                                      context_.GetModel().layer_count);
+    replaced.set_predicted_busy_us(task.predicted_busy_us() * progress.CountRemainingLayers(task) /
+                                   context_.GetModel().layer_count);
   }
   lateness->bottleneck.nodes.insert(excluded_nodes_.begin(), excluded_nodes_.end());
   RequestPlan(lateness->bottleneck.nodes);

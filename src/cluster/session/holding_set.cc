@@ -68,6 +68,7 @@ wire::Placement HoldingSet::EncodePlacement(const Placement& placement) const {
     encoded_task.set_exports_rows(encoded_task.generates() ||
                                   consumed_row_positions.contains(task.range.begin));
     encoded_task.set_predicted_finish_us(task.predicted_finish_time.count());
+    encoded_task.set_predicted_busy_us(task.predicted_busy_time.count());
     encoded_task.set_predicted_compute_us(task.predicted_compute_time.count());
     encoded_task.set_memory_bytes(task.memory_bytes);
   }

@@ -28,6 +28,19 @@ Instant GetPrefillEndTime(Instant start_time, const wire::PlanReply& reply) {
 void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
   if (message.has_plan_request()) HandlePlanRequest(sender, message.plan_request());
   if (message.has_cache_update()) directory_.ApplyUpdate(sender, message.cache_update());
+  if (message.has_request_summary()) RecordOutcome(sender, message.request_summary());
+}
+
+// Fixed delays dominate the error of a short request, and a fault that of a re-split one.
+void Scheduler::RecordOutcome(const NodeId& gateway, const wire::RequestSummary& summary) {
+  if (summary.kind() != wire::RequestSummary::KIND_NEW || summary.first_token_us() <= 0 ||
+      summary.resplit_count() > 0 || Duration(summary.deadline_us()) > context_.default_deadline ||
+      Duration(summary.predicted_first_token_us()) <= context_.default_deadline / 3) {
+    return;
+  }
+  prediction_errors_.RecordOutcome(context_.GetTime(), gateway, summary.request_number(),
+                                   static_cast<double>(summary.first_token_us()) /
+                                       static_cast<double>(summary.predicted_first_token_us()));
 }
 
 void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest& request) {
@@ -57,7 +70,7 @@ void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest
   for (const wire::PlacedTask& task : reply.proposal().placement().tasks()) {
     const Instant start_time = now + view.nodes.at(task.node()).prefill_backlog;
     recent.backlog_end_times.try_emplace(task.node(), start_time).first->second +=
-        Duration(task.predicted_compute_us());
+        Duration(task.predicted_busy_us());
   }
   recent_proposals_.push_back(std::move(recent));
 }
@@ -94,7 +107,7 @@ ClusterView Scheduler::PredictView(const wire::PlanRequest& request) const {
   for (const wire::PlacedTask& task : request.replaced_tasks()) {
     if (!view.nodes.contains(task.node())) continue;
     Duration& backlog = view.nodes.at(task.node()).prefill_backlog;
-    backlog = std::max(Duration(), backlog - Duration(task.predicted_compute_us()));
+    backlog = std::max(Duration(), backlog - Duration(task.predicted_busy_us()));
   }
   return view;
 }
@@ -105,7 +118,8 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
       .prompt_token_count = request.prompt_token_count(),
       .max_answer_token_count = request.max_answer_token_count(),
       .deadline = request.is_admitted() ? kUnlimitedDeadline : Duration(request.deadline_us()),
-      .excluded_nodes = {request.excluded_nodes().begin(), request.excluded_nodes().end()}};
+      .excluded_nodes = {request.excluded_nodes().begin(), request.excluded_nodes().end()},
+      .prediction_error_factor = prediction_errors_.GetErrorFactor(context_.GetTime())};
   const std::vector<SpanDirectory::Match> matches =
       directory_.FindMatches(view, request.block_keys(), new_request.excluded_nodes);
   for (const SpanDirectory::Match& match : matches) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/planner_margin.h"
 #include "cluster/session/session_context.h"
 #include "cluster/session/span_directory.h"
 
@@ -38,10 +39,12 @@ class Scheduler {
                                                                 const wire::PlanRequest& request);
   ClusterView PredictView(const wire::PlanRequest& request) const;
   bool ExceedsFairShare(const wire::PlanRequest& request, const Proposal& proposal) const;
+  void RecordOutcome(const NodeId& gateway, const wire::RequestSummary& summary);
   void BalanceSessions();
 
   SessionContext& context_;
   SpanDirectory directory_;
+  PredictionErrors prediction_errors_;
   std::deque<RecentProposal> recent_proposals_;
   std::map<std::string, Instant> last_request_times_;  // By principal.
   std::map<NodeId, Instant> last_move_times_;

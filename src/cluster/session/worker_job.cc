@@ -247,7 +247,7 @@ void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
     if (work_class_ <= last_class) {
       const int remaining_layer_count = layer_count - task.progress.completed_layer_count();
       load.prefill_backlog +=
-          Duration(task.placed.predicted_compute_us()) * remaining_layer_count / layer_count;
+          Duration(task.placed.predicted_busy_us()) * remaining_layer_count / layer_count;
     }
     if (task.placed.generates() && CountRemainingTokens() > 1) {
       ++load.generating_session_count;

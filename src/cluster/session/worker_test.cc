@@ -18,6 +18,7 @@ class WorkerTest : public SessionTest {
     *task.mutable_range() = EncodeRange({64, 128});
     task.set_generates(true);
     task.set_predicted_compute_us(3'000'000);
+    task.set_predicted_busy_us(3'000'000);
     wire::TaskInput& input = *task.add_inputs();
     input.set_source("n2");
     *input.mutable_span()->mutable_range() = EncodeRange({0, 64});

@@ -51,6 +51,7 @@ Result<ClusterView> ReadMeasuredMachines(const std::string& path) {
         .thread_count = node.Get<int>("thread_count"),
         .operations_per_second = node.Get<double>("operations_per_second"),
         .memory_bytes_per_second = node.Get<double>("memory_bytes_per_second"),
+        .decode_time_factor = node.Get<double>("decode_time_factor", 1),
         .send_bits_per_second = node.Get<double>("send_bits_per_second"),
         .receive_bits_per_second = node.Get<double>("receive_bits_per_second"),
         .round_trip_time = ConvertToDuration(node.Get<double>("round_trip_ms") / 1e3),

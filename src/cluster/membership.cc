@@ -53,6 +53,7 @@ void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeVi
   view.thread_count = report.thread_count();
   view.operations_per_second = report.operations_per_second();
   view.memory_bytes_per_second = report.memory_bytes_per_second();
+  view.decode_time_factor = report.decode_time_factor() > 0 ? report.decode_time_factor() : 1;
   view.send_bits_per_second = report.send_bits_per_second();
   view.receive_bits_per_second = report.receive_bits_per_second();
   view.prefill_backlog = Duration(report.prefill_backlog_us());
@@ -200,6 +201,7 @@ void Membership::SetWorkerLoad(const WorkerLoad& load) {
   has_unreported_load_ |= load.generating_session_count != report_.generating_session_count() ||
                           load.memory_reserved_bytes != report_.memory_reserved_bytes() ||
                           load.prefill_backlog.count() > report_.prefill_backlog_us();
+  report_.set_decode_time_factor(load.decode_time_factor);
   report_.set_prefill_backlog_us(load.prefill_backlog.count());
   report_.set_generating_session_count(load.generating_session_count);
   report_.set_generating_context_token_count(load.generating_context_token_count);

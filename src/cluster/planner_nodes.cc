@@ -14,8 +14,9 @@ constexpr double kDefaultBitsPerSecond = 1e8;
 constexpr double kDecodeMemoryEfficiency = 0.8;
 constexpr double kDecodeSecondsPerLayer = 30e-6;
 
-// While a prefill runs, decode gets what this step time takes, up to kMaxDecodeShare.
-constexpr double kTargetStepSeconds = 0.1;
+// While a prefill runs, decode gets what this step time takes, up to kMaxDecodeShare; see
+// engine/decode_throttle.h.
+constexpr double kTargetStepSeconds = 0.09;
 constexpr double kMaxDecodeShare = 1.0 / 3;
 // A node takes no session that makes its step this many times the target.
 constexpr double kMaxStepFactor = 3;
@@ -81,8 +82,9 @@ double DecodeModel::PredictStepSeconds(const NodeView& node, int session_count,
   const double linear_seconds =
       std::max(weight_bytes_ / bytes_per_second,
                session_count * operations_per_session_ / GetOperationRate(node));
-  return fixed_seconds_ + linear_seconds +
-         static_cast<double>(context_token_count) * bytes_per_context_token_ / bytes_per_second;
+  return node.decode_time_factor *
+         (fixed_seconds_ + linear_seconds +
+          static_cast<double>(context_token_count) * bytes_per_context_token_ / bytes_per_second);
 }
 
 double ComputeDecodeShare(double step_seconds) {

@@ -108,6 +108,17 @@ TEST_F(PlannerTest, WellConnectedNodesTakeTurnsAsOwner) {
   EXPECT_EQ(view_.nodes["n5"].generating_session_count, 0);
 }
 
+TEST_F(PlannerTest, SlowDecodeStepsReduceTheNodesSlice) {
+  view_.nodes["n1"].generating_session_count = 1;
+  const auto count_tokens = [&] {
+    const Placement placement = Propose(MakeRequest(12000)).placement;
+    return std::ranges::find(placement.tasks, "n1", &PlacedTask::node)->range.GetLength();
+  };
+  const int token_count = count_tokens();
+  view_.nodes["n1"].decode_time_factor = 4;
+  EXPECT_LT(count_tokens(), token_count);
+}
+
 TEST_F(PlannerTest, ShortPromptRunsOnOneFreeNode) {
   view_.nodes["n0"].prefill_backlog = milliseconds(500);
   const Proposal proposal = Propose(MakeRequest(300));

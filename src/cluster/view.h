@@ -23,6 +23,8 @@ struct NodeView {
   // The rate of int8 operations of its prefills now, after other programs take their share.
   double operations_per_second = 0;
   double memory_bytes_per_second = 0;
+  // How many times the time that these rates imply its recent decode steps took.
+  double decode_time_factor = 1;
   // The rates of its link to the network, and its round-trip time from this node.
   double send_bits_per_second = 0;
   double receive_bits_per_second = 0;
@@ -50,6 +52,7 @@ struct ClusterView {
 // What a node's worker reports about itself in heartbeats.
 struct WorkerLoad {
   double operations_per_second = 0;  // Measured on recent prefills; 0 before the first.
+  double decode_time_factor = 1;
   Duration prefill_backlog{0};
   int generating_session_count = 0;
   int64_t generating_context_token_count = 0;

@@ -17,6 +17,7 @@ nlohmann::json FormatViewJson(const ClusterView& view) {
                      {"thread_count", node.thread_count},
                      {"operations_per_second", node.operations_per_second},
                      {"memory_bytes_per_second", node.memory_bytes_per_second},
+                     {"decode_time_factor", node.decode_time_factor},
                      {"send_bits_per_second", node.send_bits_per_second},
                      {"receive_bits_per_second", node.receive_bits_per_second},
                      {"round_trip_ms", static_cast<double>(node.round_trip_time.count()) / 1e3},

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kEvictionInterval = std::chrono::milliseconds(200);
 // Unpinned spans take at most this part of the memory budget, and only what no job has reserved.
 constexpr int kCacheBudgetDivisor = 4;
+constexpr double kDecodeSampleWeight = 0.05;
+constexpr double kMinDecodeTimeFactor = 0.25;
+constexpr double kMaxDecodeTimeFactor = 8;
 constexpr double kRateSampleWeight = 0.4;
 // A session with fewer tokens left ends before a move would pay.
 constexpr int kMinMovedTokenCount = 64;
@@ -159,6 +162,8 @@ void Worker::HandleExecutorEvent(ExecutorEvent event) {
     if (WorkerJob* job = FindJob(token->task_id)) job->HandleToken(*token);
   } else if (const auto* end = std::get_if<TaskEnded>(&event)) {
     if (WorkerJob* job = FindJob(end->task_id)) job->HandleTaskEnd(*end);
+  } else if (const auto* step = std::get_if<DecodeStepCompleted>(&event)) {
+    RecordDecodeStep(*step);
   } else if (const auto* layer = std::get_if<LayerCompleted>(&event)) {
     WorkerJob* job = FindJob(layer->task_id);
     const std::optional<double> rate = job != nullptr ? job->HandleLayer(*layer) : std::nullopt;
@@ -166,6 +171,21 @@ void Worker::HandleExecutorEvent(ExecutorEvent event) {
     const double weight = operations_per_second_ > 0 ? kRateSampleWeight : 1;
     operations_per_second_ += weight * (*rate - operations_per_second_);
   }
+}
+
+void Worker::RecordDecodeStep(const DecodeStepCompleted& step) {
+  NodeView self = context_.GetSelf();
+  if (self.generating_session_count == 0) return;
+  self.decode_time_factor = 1;
+  // The reported sessions include those that are still in prefill.
+  const Duration predicted_time = context_.planner.PredictDecodeStepTime(
+      self, step.session_count,
+      self.generating_context_token_count * step.session_count / self.generating_session_count);
+  const double factor =
+      static_cast<double>(step.compute_us) / static_cast<double>(predicted_time.count());
+  decode_time_factor_ +=
+      kDecodeSampleWeight *
+      (std::clamp(factor, kMinDecodeTimeFactor, kMaxDecodeTimeFactor) - decode_time_factor_);
 }
 
 WorkerJob* Worker::FindJob(TaskId task_id) {
@@ -217,7 +237,9 @@ void Worker::HandleRecordDeletion(const std::string& response_id) {
 
 WorkerLoad Worker::GetLoad(wire::WorkClass last_class) const {
   WorkerLoad load{.operations_per_second = operations_per_second_,
-                  .memory_reserved_bytes = standby_copies_.CountReservedBytes() + head_service_.CountReservedBytes()};
+                  .decode_time_factor = decode_time_factor_,
+                  .memory_reserved_bytes =
+                      standby_copies_.CountReservedBytes() + head_service_.CountReservedBytes()};
   for (const auto& [key, job] : jobs_) job.AddLoad(load, last_class);
   return load;
 }

@@ -42,6 +42,7 @@ class Worker {
   void RecordHeadMove(TaskId task_id, const wire::HeadMove& move);
   void ImportChunks();
   void EvictSpans();
+  void RecordDecodeStep(const DecodeStepCompleted& step);
   WorkerJob* FindJob(TaskId task_id);
   int64_t CountAvailableBytes() const;
 
@@ -53,6 +54,7 @@ class Worker {
   HeadScheduler head_scheduler_;
   std::map<JobKey, WorkerJob> jobs_;
   double operations_per_second_ = 0;
+  double decode_time_factor_ = 1;
   Instant next_eviction_time_;
 };
 

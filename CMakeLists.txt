@@ -33,3 +33,5 @@ foreach(module_file IN LISTS module_files)
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+include(cmake/packaging.cmake)

@@ -46,7 +46,9 @@ def parse_join_arguments(text):
 
 def test_init_and_join_give_a_cluster_on_https(create_machine):
     first, second, third = map(create_machine, ["first", "second", "third"])
-    output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
+    output = run_seqsplit(
+        "init", *first.flags, "--model", "random:tiny", "--retention-days", 0
+    ).stdout
     api_key = re.search(r"sk-\w+", output)[0]
     assert "already set up" in run_seqsplit("init", *first.flags, check=False).stderr
     first.start_node()
@@ -56,6 +58,7 @@ def test_init_and_join_give_a_cluster_on_https(create_machine):
     assert not (second.directory / "seqsplit.toml").exists()
     run_seqsplit("join", address, secret, *second.flags)
     run_seqsplit("join", address, "-", *third.flags, input=secret + "\n")
+    assert "\nretention_days = 0\n" in (second.directory / "seqsplit.toml").read_text()
     second.start_node()
     third.start_node()
 
@@ -87,6 +90,17 @@ def test_init_and_join_give_a_cluster_on_https(create_machine):
         )
     )
     run_seqsplit(*new_join, *create_machine("fourth").flags)
+
+    # The first machine is lost, and the CA's key with it.
+    first.processes[0].kill()
+    run_seqsplit("create-ca", *second.config)
+    fifth = create_machine("fifth")
+    run_seqsplit(
+        *parse_join_arguments(run_seqsplit("join-command", *second.config).stdout), *fifth.flags
+    )
+    new_authority = (second.directory / "data/ca.crt").read_text()
+    assert (fifth.directory / "data/ca.crt").read_text() == new_authority
+    assert (first.directory / "data/ca.crt").read_text() != new_authority
 
 
 def test_keys_are_created_listed_and_revoked(cluster):

@@ -1,6 +1,7 @@
 """What nodes report about shaped, saturated and cut links, in the testbed."""
 
 import contextlib
+import json
 import os
 import subprocess
 import time
@@ -94,3 +95,33 @@ def test_model_copy_that_saturates_a_link_kills_no_node(tmp_path):
             joiner.kill()
             joiner.wait()
         assert "unreachable" not in read_logs(testbed)
+
+
+def test_node_follows_a_change_of_its_address(tmp_path):
+    with start_testbed("random:tiny", 2) as testbed:
+        cluster = testbed.describe_cluster()
+        seed = cluster["nodes"][0]["command"]
+        command = [BINARY_PATH, "serve", "--node-id", "laptop", "--data-dir", tmp_path / "data"]
+        command += ["--secret-file", testbed.get_cluster_path().parent / "secret", "--threads", "1"]
+        command += ["--seed", seed[seed.index("--peer-listen") + 1]]
+        command += ["--http-listen", "0.0.0.0:7400", "--plain-http"]
+
+        def is_reachable_at(address):
+            member = get_node(testbed, 1).get_members().get("laptop", {})
+            return member.get("is_reachable") and member["url"] == f"http://{address}:7400"
+
+        # The laptop runs on the client's host.
+        interfaces = json.loads(subprocess.check_output(["ip", "-json", "-4", "address"]))
+        [interface] = [entry for entry in interfaces if entry["ifname"] != "lo"]
+        old_address = interface["addr_info"][0]["local"]
+        new_address = old_address.rsplit(".", 1)[0] + ".200"
+        laptop = subprocess.Popen(command)
+        try:
+            wait_until(lambda: is_reachable_at(old_address))
+            for action, address in [("delete", old_address), ("add", new_address)]:
+                arguments = [action, f"{address}/24", "dev", interface["ifname"]]
+                subprocess.run(testbed.build_command(["ip", "address", *arguments]), check=True)
+            wait_until(lambda: is_reachable_at(new_address))
+        finally:
+            laptop.kill()
+            laptop.wait()

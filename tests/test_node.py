@@ -1,9 +1,12 @@
 """`seqsplit serve` and `seqsplit up`: configuration, admission, failure detection and shutdown."""
 
+import os
+import re
 import shutil
 import signal
 import socket
 import stat
+import subprocess
 import time
 from pathlib import Path
 
@@ -181,3 +184,32 @@ def test_lend_only_node_keeps_no_record_on_disk(start_cluster):
     sizes = {path.name: path.stat().st_size for path in Path(laptop.data_dir).iterdir()}
     assert sorted(sizes) == ["node.key", "state"]
     assert sum(sizes.values()) < 1000
+
+
+def test_idle_node_reports_that_other_programs_take_its_cpu(start_cluster):
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[1]
+    processor = max(os.sched_getaffinity(0))
+    os.sched_setaffinity(node.pid, {processor})
+    log_line = re.search(r"\[node1\].* prefill at ([\d.]+) TOP/s", cluster.log_path.read_text())
+    with subprocess.Popen(["sh", "-c", "while :; do :; done"]) as busy_loop:
+        try:
+            os.sched_setaffinity(busy_loop.pid, {processor})
+            wait_until(
+                lambda: (
+                    cluster.nodes[0].get_members()["node1"]["operations_per_second"]
+                    < 0.6e12 * float(log_line[1])
+                )
+            )
+        finally:
+            busy_loop.kill()
+
+
+def test_cluster_that_cannot_meet_its_deadline_says_so(start_cluster):
+    cluster = start_cluster(node_count=2, deadline_ms=1)
+    warning = wait_until(
+        lambda: cluster.nodes[0].request_json("/v1/cluster").get("deadline_warning")
+    )
+    assert "deadline" in warning
+    assert warning in cluster.run_command("status").stdout
+    assert warning in cluster.log_path.read_text()

@@ -37,7 +37,8 @@ Result<ClusterEndpoints> ReadClusterFile(std::filesystem::path path) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
   try {
     const json cluster = json::parse(text);
-    ClusterEndpoints endpoints{.api_key = cluster.at("api_key")};
+    ClusterEndpoints endpoints;
+    endpoints.api_key = cluster.at("api_key");
     for (const json& node : cluster.at("nodes")) endpoints.urls.push_back(node.at("url"));
     return endpoints;
   } catch (const json::exception& error) {
@@ -70,8 +71,10 @@ void ClientOptions::AddOptions(CLI::App& parser) {
   parser.add_option("--api-key", endpoints.api_key, "API key")->envname("SEQSPLIT_API_KEY");
   parser.add_option("--ca-file", endpoints.ca_file, "The cluster CA's certificate, for HTTPS")
       ->envname("SEQSPLIT_CA_FILE");
-  parser.add_option("--cluster", cluster_file,
-                    "The data directory of `seqsplit up`, or its cluster.json");
+  parser
+      .add_option("--cluster", cluster_file,
+                  "The data directory of `seqsplit up`, or its cluster.json")
+      ->envname("SEQSPLIT_CLUSTER");
   parser.add_option("--config", config_file, "The TOML file of this machine's node");
 }
 

@@ -174,11 +174,18 @@ void NodeOptions::AddOptions(CLI::App& parser) {
       .add_option("--retention-days", retention_days, "Age at which records are deleted; 0: never")
       ->check(CLI::Range(0, 36500));
   const std::map<std::string, Balancing> balancing_names = {{"auto", Balancing::kAuto},
-      {"off", Balancing::kOff}, {"sessions", Balancing::kSessions}, {"heads", Balancing::kHeads}};
-  parser.add_option_function<std::string>("--balancing",
-      [this, balancing_names](const std::string& name) { settings.balancing = balancing_names.at(name); },
-      "For benchmarks: move only sessions, always move heads, or move nothing")
-      ->check(CLI::IsMember(balancing_names))->default_str("auto");
+                                                            {"off", Balancing::kOff},
+                                                            {"sessions", Balancing::kSessions},
+                                                            {"heads", Balancing::kHeads}};
+  parser
+      .add_option_function<std::string>(
+          "--balancing",
+          [this, balancing_names](const std::string& name) {
+            settings.balancing = balancing_names.at(name);
+          },
+          "For benchmarks: move only sessions, always move heads, or move nothing")
+      ->check(CLI::IsMember(balancing_names))
+      ->default_str("auto");
   parser.add_option("--log-level", log_level, "Lowest level that is logged")
       ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error"}));
 }
@@ -252,6 +259,8 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
   result.peer_listen_address = *ParseHostPort(peer_listen_address);
   result.peer_address = peer_address.empty() ? FindPublicAddress(result.peer_listen_address)
                                              : *ParseHostPort(peer_address);
+  result.is_peer_address_detected =
+      peer_address.empty() && IsWildcardHost(result.peer_listen_address.host);
   std::erase(result.seed_addresses, FormatHostPort(result.peer_address));
   result.url = GetUrl();
   if (UsesHttps() && certificate_file.empty()) {

@@ -52,7 +52,12 @@ Result<HttpServerSettings> BuildHttpSettings(const NodeOptions& options) {
     http.certificate_chain_file = is_supplied ? options.certificate_file : files.server_certificate;
     http.private_key_file = is_supplied ? options.private_key_file : files.server_key;
   }
-  if (!options.initial_api_key_file.empty()) {
+  // Once the cluster has the key's hash, an administrator may delete the file.
+  if (!options.initial_api_key_file.empty() &&
+      !std::filesystem::exists(options.initial_api_key_file)) {
+    spdlog::warn("{} does not exist, so no initial API key is added",
+                 options.initial_api_key_file.string());
+  } else if (!options.initial_api_key_file.empty()) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string key,
                               ReadCredentialFile(options.initial_api_key_file));
     if (key.empty()) {

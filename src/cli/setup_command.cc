@@ -1,4 +1,4 @@
-// The subcommands that set a machine up: init, join and join-command.
+// The subcommands that set a machine up: init, join, join-command and create-ca.
 
 #include <fmt/format.h>
 #include <pwd.h>
@@ -83,16 +83,15 @@ Status WriteConfigFile(const CLI::App& parser, const fs::path& path) {
   return {};
 }
 
-// Hands the data directory to the packaged service if this is its configuration, and says how to
-// start the node.
-Status FinishSetup(const NodeOptions& options) {
-  const passwd* user = geteuid() == 0 ? getpwnam(kServiceUser) : nullptr;
-  fmt::print("Wrote {}. Start this node with:\n\n", options.config_file.string());
-  if (user == nullptr || options.config_file != GetDefaultConfigFile()) {
-    fmt::print("    seqsplit serve --config {}\n\n", options.config_file.string());
-    return {};
-  }
-  fmt::print("    sudo systemctl enable --now seqsplit\n\n");
+// Returns the packaged service's user if `options` are that service's, and else null.
+const passwd* FindServiceUser(const NodeOptions& options) {
+  return geteuid() == 0 && options.config_file == GetDefaultConfigFile() ? getpwnam(kServiceUser)
+                                                                         : nullptr;
+}
+
+Status TransferToServiceUser(const NodeOptions& options) {
+  const passwd* user = FindServiceUser(options);
+  if (user == nullptr) return {};
   std::vector<fs::path> paths{options.settings.data_directory};
   paths.insert(paths.end(), fs::recursive_directory_iterator(options.settings.data_directory), {});
   for (const fs::path& path : paths) {
@@ -101,6 +100,15 @@ Status FinishSetup(const NodeOptions& options) {
                        kServiceUser);
     }
   }
+  return {};
+}
+
+Status FinishSetup(const NodeOptions& options) {
+  SEQSPLIT_RETURN_IF_ERROR(TransferToServiceUser(options));
+  fmt::print("Wrote {}. Start this node with:\n\n    {}\n\n", options.config_file.string(),
+             FindServiceUser(options) != nullptr
+                 ? "sudo systemctl enable --now seqsplit"
+                 : "seqsplit serve --config " + options.config_file.string());
   return {};
 }
 
@@ -134,7 +142,8 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
   SEQSPLIT_RETURN_IF_ERROR(FinishSetup(options));
   fmt::print(
-      "Answers need two machines. Run this on each of the others, and keep it secret:\n\n    ");
+      "Answers need two machines. Run this on each of the others, and keep it secret:\n\n    {}",
+      geteuid() == 0 ? "sudo " : "");
   SEQSPLIT_RETURN_IF_ERROR(PrintJoinCommand(options));
   fmt::print("\nThen open {} and sign in with the admin key, which is also in {}:\n\n    {}\n",
              options.GetUrl(), options.initial_api_key_file.string(), api_key);
@@ -143,6 +152,17 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
                CertificateFiles(directory).authority_certificate.string());
   }
   return {};
+}
+
+Status AdoptSharedOptions(CLI::App& parser, const wire::SharedOptions& shared,
+                          const fs::path& data_directory) {
+  SetOptionUnlessGiven(parser, "--deadline-ms", fmt::to_string(shared.deadline_ms()));
+  SetOptionUnlessGiven(parser, "--accuracy-floor", fmt::to_string(shared.accuracy_floor()));
+  SetOptionUnlessGiven(parser, "--retention-days", fmt::to_string(shared.retention_days()));
+  if (shared.calibration_table().empty()) return {};
+  const fs::path path = data_directory / "calibration.json";
+  SetOptionUnlessGiven(parser, "--calibration-file", path);
+  return WriteFileAtomically(path, shared.calibration_table());
 }
 
 Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& seed,
@@ -157,16 +177,17 @@ Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& se
   SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
                             StateFile::Open(directory, options.settings.node_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings(secret));
-  SEQSPLIT_ASSIGN_OR_RETURN(const NodeId seed_id, IdentifySeed(settings));
+  SEQSPLIT_ASSIGN_OR_RETURN(const SeedDescription member, QuerySeed(settings));
   const wire::NodeState state = state_file->GetState();
   if (state.members_size() > 0 &&
-      std::ranges::count(state.members(), seed_id, &wire::Member::node_id) == 0) {
+      std::ranges::count(state.members(), member.node_id, &wire::Member::node_id) == 0) {
     return MakeError(ErrorCode::kConflict,
                      "{} holds the data of a cluster without node {}; move it away, or join "
                      "through a node that it knows",
-                     directory.string(), seed_id);
+                     directory.string(), member.node_id);
   }
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(options.GetSecretFile(), secret + "\n"));
+  SEQSPLIT_RETURN_IF_ERROR(AdoptSharedOptions(parser, member.options, directory));
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
   SEQSPLIT_RETURN_IF_ERROR(PrepareNodeAssets(settings, *state_file));
   return FinishSetup(options);
@@ -200,6 +221,26 @@ CommandAction DefineJoinCommand(CLI::App& parser) {
   };
 }
 
+CommandAction DefineCreateAuthority(CLI::App& parser) {
+  const auto* config_file = parser.add_option("--config", "The TOML file of this machine's node");
+  return [config_file]() -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const NodeOptions options,
+                              ReadNodeOptions(config_file->as<std::string>()));
+    const CertificateFiles files(options.settings.data_directory);
+    if (fs::exists(files.authority_key)) {
+      return MakeError(ErrorCode::kConflict, "this node already has a CA: {}",
+                       files.authority_key.string());
+    }
+    SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(options.settings.data_directory));
+    fmt::print("Created {}. On each node, this one first, delete {} and restart the node.\n",
+               files.authority_certificate.string(), files.server_certificate.string());
+    return TransferToServiceUser(options);
+  };
+}
+
+const CommandRegistration kCreateAuthority({"create-ca",
+                                            "Replace a cluster CA whose machine is gone",
+                                            DefineCreateAuthority});
 const CommandRegistration kInit({"init", "Set up the first machine of a new cluster", DefineInit});
 const CommandRegistration kJoin({"join", "Set up this machine as a member of a cluster",
                                  DefineJoin});

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <thread>
 
+#include "base/file.h"
 #include "net/certificate.h"
 #include "node/https_certificate.h"
 #include "node/model_updater.h"
@@ -12,7 +13,8 @@
 namespace seqsplit {
 namespace {
 
-constexpr std::chrono::seconds kSeedTimeout(8);
+constexpr std::chrono::seconds kSeedTimeout(15);
+constexpr std::chrono::milliseconds kSeedQueryPeriod(100);
 
 Result<std::string> LoadNodeKey(const NodeSettings& settings) {
   return LoadOrGeneratePrivateKey(settings.data_directory / "node.key");
@@ -115,15 +117,18 @@ Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& st
   return assets;
 }
 
-Result<NodeId> IdentifySeed(const NodeSettings& settings) {
+Result<SeedDescription> QuerySeed(const NodeSettings& settings) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string private_key, LoadNodeKey(settings));
-  NodeId seed;
+  wire::PeerMessage request;
+  request.set_shared_options_request(true);
+  SeedDescription seed;
   SEQSPLIT_RETURN_IF_ERROR(
       RunWithPeers(settings, {}, private_key, [&](PeerClient& client) -> Status {
         const auto deadline = std::chrono::steady_clock::now() + kSeedTimeout;
         while (std::chrono::steady_clock::now() < deadline) {
-          if (const auto replies = CollectModelOffers(client, {}); !replies.empty()) {
-            seed = replies.front().sender;
+          if (const auto replies = client.QueryPeers(request, kSeedQueryPeriod, {});
+              !replies.empty()) {
+            seed = {replies.front().sender, replies.front().message.shared_options()};
             return {};
           }
           SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
@@ -135,6 +140,20 @@ Result<NodeId> IdentifySeed(const NodeSettings& settings) {
             fmt::join(settings.seed_addresses, ", "), FormatHostPort(settings.peer_address));
       }));
   return seed;
+}
+
+void ServeSharedOptions(PeerNetwork& network, const NodeSettings& settings) {
+  network.SubscribeToMessages(
+      [&](const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
+        if (!message.has_shared_options_request()) return;
+        wire::PeerMessage reply;
+        wire::SharedOptions& options = *reply.mutable_shared_options();
+        options.set_deadline_ms(settings.deadline.count());
+        options.set_accuracy_floor(settings.accuracy_floor);
+        options.set_retention_days(settings.retention_period.count());
+        options.set_calibration_table(ReadFile(settings.calibration_file).value_or(""));
+        network.Send(sender, Channel::kControl, reply);
+      });
 }
 
 }  // namespace seqsplit

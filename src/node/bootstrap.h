@@ -21,8 +21,16 @@ struct NodeAssets {
 // peers, for which it listens on the peer address until it returns.
 Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& state_file);
 
-// Returns the node ID of a seed. Fails with kUnauthenticated unless it and this node accept each
-// other, and with kUnavailable if no seed answers within a few seconds.
-Result<NodeId> IdentifySeed(const NodeSettings& settings);
+struct SeedDescription {
+  NodeId node_id;
+  wire::SharedOptions options;
+};
+
+// Fails with kUnauthenticated unless a seed and this node accept each other, and with kUnavailable
+// if no seed answers within a few seconds.
+Result<SeedDescription> QuerySeed(const NodeSettings& settings);
+
+// Answers other nodes' QuerySeed. `settings` must outlive the network.
+void ServeSharedOptions(PeerNetwork& network, const NodeSettings& settings);
 
 }  // namespace seqsplit

@@ -20,6 +20,7 @@ using std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kOfferPeriod(100);
 constexpr std::chrono::seconds kBlockTimeout(10);
 constexpr std::chrono::seconds kWarningInterval(30);
+constexpr uint64_t kLargeFileBytes = 20'000'000;
 constexpr uint64_t kWindowBytes = 8 * kModelBlockBytes;
 
 fs::path GetModelsDirectory(const NodeSettings& settings) {
@@ -50,7 +51,8 @@ Status AppendBlocks(PeerClient& client, const NodeId& peer, const wire::ModelFil
   std::ofstream output(path, std::ios::binary | std::ios::app);
   wire::PeerMessage request;
   request.mutable_model_block_request()->set_sha256(file.sha256());
-  ProgressBar progress_bar(file.name(), file.byte_count());
+  std::optional<ProgressBar> progress_bar;
+  if (file.byte_count() > kLargeFileBytes) progress_bar.emplace(file.name(), file.byte_count());
   auto deadline = steady_clock::now() + kBlockTimeout;
   for (uint64_t requested = offset; offset < file.byte_count() && output;) {
     for (; requested < std::min(file.byte_count(), offset + kWindowBytes);
@@ -70,7 +72,7 @@ Status AppendBlocks(PeerClient& client, const NodeId& peer, const wire::ModelFil
     hash.Update(*reply->attachment);
     offset += reply->attachment->size();
     deadline = steady_clock::now() + kBlockTimeout;
-    progress_bar.Update(offset);
+    if (progress_bar) progress_bar->Update(offset);
   }
   if (output.flush()) return {};
   return MakeError(ErrorCode::kIoFailure, "cannot write {}: {}", path.string(),

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
@@ -26,6 +27,7 @@ using std::chrono::steady_clock;
 
 constexpr milliseconds kHousekeepingInterval(200);
 constexpr milliseconds kCpuMeasurementInterval(700);
+constexpr std::chrono::seconds kAddressCheckInterval(2);
 constexpr std::chrono::hours kCertificateCheckInterval(24);
 // The minimum lets the peers learn of the drain, and lets work that they already assigned arrive.
 constexpr milliseconds kMinDrainTime(300);
@@ -59,6 +61,7 @@ class RunningNode final : public Node {
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
     ServeCertificates(*network_, settings_.data_directory);
+    ServeSharedOptions(*network_, settings_);
     StartModelServices();
     return {};
   }
@@ -79,6 +82,9 @@ class RunningNode final : public Node {
     StartPeriodicTask(kCertificateCheckInterval, [this] {
       if (IsCertificateDue(settings_)) StartDrain(NodeExit::kRestartNeeded);
     });
+    if (settings_.is_peer_address_detected) {
+      StartPeriodicTask(kAddressCheckInterval, [this] { CheckAddress(); });
+    }
     driver_->ApplyInput(Tick{});
     event_loop_.run();
     driver_->GetCallTable().Shutdown();
@@ -156,9 +162,20 @@ class RunningNode final : public Node {
     });
   }
 
+  // A laptop that moves to another network gets another address, and its peers cannot reach it.
+  void CheckAddress() {
+    const std::vector<std::string> hosts = ListLocalAddresses();
+    if (hosts.empty() || std::ranges::count(hosts, settings_.peer_address.host) > 0) return;
+    spdlog::warn("restarting, because this machine no longer has the address {}",
+                 settings_.peer_address.host);
+    if (!outcome_) outcome_ = NodeExit::kRestartNeeded;
+    event_loop_.stop();
+  }
+
   std::string DescribeShell() {
     ApplyModelChange();
     nlohmann::json fields = {{"model", GetModelName()},
+                             {"retention_days", settings_.retention_period.count()},
                              {"model_change", model_updater_->DescribeChange()}};
     if (const auto& warning = deadline_check_->GetWarning()) fields["deadline_warning"] = *warning;
     return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

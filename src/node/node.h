@@ -17,7 +17,7 @@ namespace seqsplit {
 
 enum class NodeExit : uint8_t {
   kStopped,
-  kRestartNeeded,  // To load another model or to renew the HTTPS certificate.
+  kRestartNeeded,  // For another model, another address or a new HTTPS certificate.
 };
 
 // One member of a cluster: its core, with the network, the store and the executor around it.

@@ -20,6 +20,7 @@ struct NodeSettings {
 
   HostPort peer_listen_address;
   HostPort peer_address;
+  bool is_peer_address_detected = false;  // It is an interface's address, which can change.
   std::vector<std::string> seed_addresses;
   std::string secret;
   std::string url;

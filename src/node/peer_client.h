@@ -11,7 +11,7 @@
 
 namespace seqsplit {
 
-// Lets one thread other than the event loop's request models and certificates from peers, and block
+// Lets one thread other than the event loop's request what it needs from peers, and block
 // on the replies. It is constructed on the event loop's thread, or before the loop runs.
 class PeerClient {
  public:

@@ -1,0 +1,17 @@
+# Runs at install time: copies the copyright file of the Debian package of each bundled library.
+set(prefix $ENV{DESTDIR}${CMAKE_INSTALL_PREFIX})
+file(GLOB libraries RELATIVE ${prefix}/lib/seqsplit ${prefix}/lib/seqsplit/*)
+list(TRANSFORM libraries PREPEND */)
+execute_process(COMMAND dpkg-query --search ${libraries} OUTPUT_VARIABLE owners
+                COMMAND_ERROR_IS_FATAL ANY)
+string(REGEX MATCHALL "[^\n]+" owners "${owners}")
+list(TRANSFORM owners REPLACE ":.*" "")
+list(REMOVE_DUPLICATES owners)
+set(directory ${prefix}/share/doc/seqsplit/library-licenses)
+file(MAKE_DIRECTORY ${directory})
+foreach(package IN LISTS owners)
+  file(COPY_FILE /usr/share/doc/${package}/copyright ${directory}/${package} RESULT result)
+  if(result)
+    file(WRITE ${directory}/${package} "See https://packages.debian.org/bookworm/${package}\n")
+  endif()
+endforeach()

@@ -63,7 +63,10 @@ class RecordService {
  public:
   virtual ~RecordService() = default;
 
-  // True if this node has caught up, holds its lease and reaches storage on two machines.
+  // True if this node has caught up and may answer clients.
+  virtual bool HasLease() const = 0;
+
+  // True if this node holds its lease and reaches storage on two machines.
   virtual bool CanCommit() const = 0;
 
   // Opens a new record. `compute_nodes` (owner and standby) are avoided as replicas where possible.

@@ -45,9 +45,6 @@ class Replication : public RecordService {
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
 
-  // True if this node has caught up and may answer clients.
-  bool HasLease() const;
-
   // True if no record that was written here is still being copied to its replicas.
   bool IsIdle() const;
 
@@ -55,6 +52,7 @@ class Replication : public RecordService {
   // "under_replicated_record_count"}.
   nlohmann::json DescribeStatus() const;
 
+  bool HasLease() const override;
   bool CanCommit() const override;
   void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) override;
   void OpenRecord(const std::string& response_id) override;

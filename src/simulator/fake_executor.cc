@@ -1,5 +1,7 @@
 #include "simulator/fake_executor.h"
 
+#include <cstring>
+
 #include "base/overloaded.h"
 #include "simulator/fake_model.h"
 
@@ -26,10 +28,23 @@ void FakeExecutor::Submit(ExecutorCommand command) {
                           if (task == tasks_.end()) return;
                           task->second.GetCommand().priority = change.priority;
                         },
-                        // A head server only has to start: no output bit depends on it.
- [&](StartHeadServer& start) { Emit({HeadServerReady{start.task_id}}); },
- [&](DelegateHeads&) { environment_.Count("task: heads move or return"); },
- [&](StopTask& stop) { tasks_.erase(stop.task_id); }, [](auto&) {}},
+                        [&](StartHeadServer& start) {
+                          head_servers_.try_emplace(start.task_id, DecodePlan(start.header->plan()),
+                                                    start.begin);
+                          ReportIfReady(start.task_id);
+                        },
+                        [&](DelegateHeads& delegation) {
+                          const auto task = tasks_.find(delegation.task_id);
+                          if (task == tasks_.end()) return;
+                          task->second.SetDelegation(delegation.heads.empty()
+                                                         ? std::nullopt
+                                                         : std::optional(delegation.begin));
+                        },
+                        [&](ImportHeadMessage& message) { AnswerHeadQuery(message); },
+                        [&](StopTask& stop) {
+                          tasks_.erase(stop.task_id);
+                          head_servers_.erase(stop.task_id);
+                        }},
              command);
   StartSteps();
 }
@@ -58,12 +73,35 @@ void FakeExecutor::AddTask(StartTask command) {
 }
 
 void FakeExecutor::Import(const ImportChunk& chunk) {
-  const auto task = tasks_.find(chunk.task_id);
-  if (task == tasks_.end()) return;
-  if (chunk.usable_end < chunk.span.range.end) environment_.Count("task: uses part of a span");
-  if (const Status status = task->second.GetContext().Import(chunk); !status) {
-    environment_.ReportViolation("reference", "{}", status.error().message);
+  Status status;
+  if (const auto task = tasks_.find(chunk.task_id); task != tasks_.end()) {
+    if (chunk.usable_end < chunk.span.range.end) environment_.Count("task: uses part of a span");
+    status = task->second.GetContext().Import(chunk);
+  } else if (const auto server = head_servers_.find(chunk.task_id); server != head_servers_.end()) {
+    const bool was_complete = server->second.IsComplete();
+    status = server->second.Import(chunk);
+    if (!was_complete) ReportIfReady(chunk.task_id);
   }
+  if (!status) environment_.ReportViolation("reference", "{}", status.error().message);
+}
+
+void FakeExecutor::ReportIfReady(TaskId server_id) {
+  if (head_servers_.at(server_id).IsComplete()) Emit({HeadServerReady{server_id}});
+}
+
+// A real server's output would change the tokens if its context differed from the home task's.
+void FakeExecutor::AnswerHeadQuery(const ImportHeadMessage& message) {
+  const auto server = head_servers_.find(message.task_id);
+  if (server == head_servers_.end()) return;
+  HeadQuery query;
+  std::memcpy(&query, message.bytes->data(), sizeof(query));
+  if (!server->second.IsComplete(static_cast<int>(query.layer))) return;
+  if (server->second.SumRows(static_cast<int>(query.layer)) != query.context_sum) {
+    environment_.ReportViolation("reference",
+                                 "a head server has another context than its home task");
+  }
+  environment_.Count("task: head server answered");
+  Emit({HeadMessageProduced{message.task_id, message.bytes}});
 }
 
 void FakeExecutor::FailRandomTask() {

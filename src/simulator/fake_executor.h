@@ -24,11 +24,13 @@ class FakeExecutor {
   // Ends one task with kDataCorrupt, as a memory error would.
   void FailRandomTask();
 
-  size_t CountTasks() const { return tasks_.size(); }
+  size_t CountTasks() const { return tasks_.size() + head_servers_.size(); }
 
  private:
   void AddTask(StartTask command);
   void Import(const ImportChunk& chunk);
+  void ReportIfReady(TaskId server_id);
+  void AnswerHeadQuery(const ImportHeadMessage& message);
   void StartSteps();
   void StartLayer();
   void StartDecodeStep();
@@ -42,6 +44,7 @@ class FakeExecutor {
   Planner planner_;
   double cpu_share_ = 1;
   std::map<TaskId, FakeTask> tasks_;
+  std::map<TaskId, ImportedContext> head_servers_;
   bool is_running_layer_ = false;
   bool is_running_decode_step_ = false;
 };

@@ -42,6 +42,11 @@ Status ImportedContext::Import(const ImportChunk& chunk) {
                    chunk.span.range.begin, chunk.span.range.end, chunk.bytes->size());
 }
 
+bool ImportedContext::IsComplete() const {
+  return std::ranges::all_of(
+      rows_, [&](const auto& rows) { return std::ssize(rows) == required_block_count_; });
+}
+
 uint64_t ImportedContext::SumRows(int layer) const {
   uint64_t sum = 0;
   for (const auto& [block, row] : rows_[layer]) sum += row;
@@ -78,6 +83,7 @@ void FakeTask::CompleteLayer(Duration compute_time, std::vector<ExecutorEvent>& 
     states.push_back(ApplyLayer(states[layer_], sum));
     sum += EncodeRow(plan_, ContextKind::kRows, 0, layer_, states[layer_]);
   }
+  EmitHeadQuery(layer_, events);
   events.emplace_back(LayerCompleted{command_.task_id, layer_++, compute_time.count(), 0});
   if (layer_ < GetLayerCount()) {
     ProjectLayer(events);
@@ -110,6 +116,7 @@ void FakeTask::FinishPrefill(std::vector<ExecutorEvent>& events) {
 
 void FakeTask::DecodeToken(std::vector<ExecutorEvent>& events) {
   const int end = static_cast<int>(sequence_.size());
+  EmitHeadQuery(end % GetLayerCount(), events);
   EmitToken(events);
   if (end % kBlockTokenCount == 0) {
     blocks_.push_back(ComputeLastBlock(end));
@@ -122,16 +129,27 @@ void FakeTask::DecodeToken(std::vector<ExecutorEvent>& events) {
 
 FakeTask::States FakeTask::ComputeLastBlock(int end) const {
   const int block_index = (end - 1 - command_.range.begin) / kBlockTokenCount;
-  States states = {EmbedBlock(GetBlockTokens(block_index, end),
-                              command_.range.begin + block_index * kBlockTokenCount)};
+  const int position = command_.range.begin + block_index * kBlockTokenCount;
+  States states = {EmbedBlock(GetBlockTokens(block_index, end), position)};
   for (int layer = 0; layer < GetLayerCount(); ++layer) {
-    uint64_t sum = context_.SumRows(layer);
-    for (int earlier = 0; earlier < block_index; ++earlier) {
-      sum += EncodeRow(plan_, ContextKind::kRows, 0, layer, blocks_[earlier][layer]);
-    }
-    states.push_back(ApplyLayer(states.back(), sum));
+    states.push_back(ApplyLayer(states.back(), SumVisibleRows(layer, position)));
   }
   return states;
+}
+
+uint64_t FakeTask::SumVisibleRows(int layer, int position) const {
+  uint64_t sum = context_.SumRows(layer);
+  for (int index = 0; index < (position - command_.range.begin) / kBlockTokenCount; ++index) {
+    sum += EncodeRow(plan_, ContextKind::kRows, 0, layer, blocks_.at(index).at(layer));
+  }
+  return sum;
+}
+
+void FakeTask::EmitHeadQuery(int layer, std::vector<ExecutorEvent>& events) const {
+  if (!delegation_begin_) return;
+  const HeadQuery query{layer, SumVisibleRows(layer, *delegation_begin_)};
+  events.emplace_back(HeadMessageProduced{
+      command_.task_id, ShareBytes(std::string(ViewAsBytes(std::span(&query, 1))))});
 }
 
 void FakeTask::EmitToken(std::vector<ExecutorEvent>& events) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/types.h"
@@ -17,6 +18,7 @@ class ImportedContext {
   Status Import(const ImportChunk& chunk);
 
   bool IsComplete(int layer) const { return std::ssize(rows_[layer]) == required_block_count_; }
+  bool IsComplete() const;
   uint64_t SumRows(int layer) const;
 
  private:
@@ -24,6 +26,13 @@ class ImportedContext {
   std::vector<ContextSpan> required_spans_;
   int required_block_count_ = 0;
   std::vector<std::map<std::pair<ContextKind, int>, uint64_t>> rows_;  // For each layer.
+};
+
+// What a task sends to its head server, which checks it against its own context. The task does not
+// wait for the reply.
+struct HeadQuery {
+  int64_t layer = 0;
+  uint64_t context_sum = 0;  // Of the rows before the delegation's `begin`.
 };
 
 // The computation of one StartTask under the fake model, from exactly the chunks that it imported.
@@ -39,6 +48,8 @@ class FakeTask {
   // Requires IsDecoding.
   void DecodeToken(std::vector<ExecutorEvent>& events);
 
+  void SetDelegation(std::optional<int> begin) { delegation_begin_ = begin; }
+
   bool CanCompleteLayer() const { return !IsDecoding() && context_.IsComplete(layer_); }
   bool IsDecoding() const;
   bool HasEnded() const { return has_ended_; }
@@ -53,6 +64,8 @@ class FakeTask {
   // Returns the states of the block that ends with position `end` - 1.
   States ComputeLastBlock(int end) const;
   void EmitChunk(const ContextSpan& span, int layer, std::vector<ExecutorEvent>& events) const;
+  uint64_t SumVisibleRows(int layer, int position) const;
+  void EmitHeadQuery(int layer, std::vector<ExecutorEvent>& events) const;
   void FinishPrefill(std::vector<ExecutorEvent>& events);
   void EmitToken(std::vector<ExecutorEvent>& events);
   void End(Status status, std::vector<ExecutorEvent>& events);
@@ -62,6 +75,7 @@ class FakeTask {
   ImportedContext context_;
   std::vector<TokenId> sequence_;
   std::vector<States> blocks_;  // The whole blocks from range.begin on.
+  std::optional<int> delegation_begin_;
   int layer_ = 0;
   bool has_ended_ = false;
 };

@@ -16,7 +16,8 @@ SimulatedCluster::SimulatedCluster(Environment& environment)
     : environment_(environment),
       nodes_(environment.DrawElement(std::array{2, 3, 3, 4, 4, 5, 6}) + 1),
       network_(environment, CountNodes(),
-               [this](int index, CoreInput input) { PostInput(index, std::move(input)); }) {
+               [this](int index, CoreInput input) { PostInput(index, std::move(input)); }),
+      balancing_(environment.DrawPercent(20) ? Balancing::kHeads : Balancing::kAuto) {
   for (int index = 0; index < CountNodes(); ++index) DrawHardware(index);
   for (int index = 0; index < CountNodes() - 1; ++index) Start(index);
 }
@@ -43,6 +44,7 @@ void SimulatedCluster::DrawHardware(int index) {
 CoreSettings SimulatedCluster::BuildSettings(int index) {
   const SimulatedNode& node = nodes_[index];
   CoreSettings settings{.planner = GetFakeModel(), .random_seed = environment_.DrawBits()};
+  settings.balancing = balancing_;
   settings.joins_cluster = true;
   MembershipSettings& membership = settings.membership;
   membership.node_id = GetNodeId(index);

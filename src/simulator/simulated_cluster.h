@@ -99,6 +99,7 @@ class SimulatedCluster {
   Environment& environment_;
   std::deque<SimulatedNode> nodes_;
   Network network_;
+  Balancing balancing_;
   std::map<CallId, OpenCall> calls_;
   CallId last_call_id_ = 0;
   std::function<void(int)> activation_handler_ = [](int) {};

@@ -67,6 +67,7 @@ void CatalogSync::SendRequest(const NodeId& node, Peer& peer, std::optional<int>
   message.set_request_id(*peer.request_id);
   wire::SyncRequest& request = *message.mutable_sync_request();
   *request.mutable_status() = BuildStatus();
+  request.set_asks_for_repair_state(asks_for_repair_state_);
   request.set_digest(context_.catalog.GetDigest());
   if (first_bucket) {
     request.set_first_bucket(*first_bucket);
@@ -78,13 +79,18 @@ void CatalogSync::SendRequest(const NodeId& node, Peer& peer, std::optional<int>
 }
 
 void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request) {
-  Peer& peer = peers_[address.node];
-  MergeStatus(address.node, peer, request.status());
+  MergeStatus(address.node, request.status());
   wire::ReplicationMessage message;
   wire::SyncReply& reply = *message.mutable_sync_reply();
   *reply.mutable_status() = BuildStatus();
-  reply.set_is_repair_complete(!request.status().state().is_restored() &&
-                               is_repaired_up_to_(peer.disk_change_time));
+  if (request.asks_for_repair_state()) {
+    Peer& peer = peers_[address.node];
+    const uint64_t process_id = request.status().process_id();
+    if (std::exchange(peer.asking_process_id, process_id) != process_id) {
+      peer.first_ask_time = context_.core.now;
+    }
+    reply.set_is_repair_complete(is_repaired_up_to_(peer.first_ask_time));
+  }
   if (request.digest() == context_.catalog.GetDigest()) {
     reply.set_is_complete(true);
   } else if (request.bucket_digests_size() == Catalog::kBucketCount) {
@@ -106,7 +112,7 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
   Peer& peer = found->second;
   const wire::SyncReply& reply = message.sync_reply();
   peer.request_id.reset();
-  MergeStatus(sender, peer, reply.status());
+  MergeStatus(sender, reply.status());
   peer.has_restored_own_copies |= reply.is_repair_complete();
   if (!reply.is_complete()) {
     SendRequest(sender, peer, reply.next_bucket());
@@ -116,12 +122,9 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
   UpdateLease();
 }
 
-void CatalogSync::MergeStatus(const NodeId& node, Peer& peer, const wire::StoreStatus& status) {
+void CatalogSync::MergeStatus(const NodeId& node, const wire::StoreStatus& status) {
   context_.clock.MergeTime(status.state().cluster_time_ms());
   context_.directory.Update(node, status);
-  if (std::exchange(peer.disk_id, status.state().disk_id()) != status.state().disk_id()) {
-    peer.disk_change_time = context_.core.now;
-  }
 }
 
 wire::StoreStatus CatalogSync::BuildStatus() const {
@@ -159,12 +162,24 @@ void CatalogSync::UpdateLease() {
 }
 
 void CatalogSync::UpdateRestoredState() {
-  if (context_.store.GetStatus().state().is_restored() || peers_.empty()) return;
-  const bool is_restored = std::ranges::all_of(peers_, [&](const auto& entry) {
-    return entry.second.has_restored_own_copies ||
-           !context_.view.nodes.at(entry.first).stores_records;
-  });
-  if (is_restored && HasLease()) context_.store.MarkRestored();
+  if (context_.store.GetStatus().state().is_restored()) return;
+  bool has_storage_peer = false;
+  bool have_all_answered = true;
+  bool have_all_repaired = true;
+  for (const auto& [node, peer] : peers_) {
+    const NodeView& member = context_.view.nodes.at(node);
+    has_storage_peer |= member.stores_records;
+    if (member.stores_records || member.is_reachable)
+      have_all_answered &= peer.synced_time.has_value();
+    if (member.stores_records) have_all_repaired &= peer.has_restored_own_copies;
+  }
+  if (!has_storage_peer || !have_all_answered) return;
+  if (have_all_repaired) {
+    asks_for_repair_state_ = false;
+    context_.store.MarkRestored();
+  } else if (!std::exchange(asks_for_repair_state_, true)) {
+    for (auto& [node, peer] : peers_) peer.next_exchange_time = context_.core.now;
+  }
 }
 
 }  // namespace seqsplit

@@ -22,6 +22,10 @@ inline Error MakeLeaseError() {
 // A complete exchange with any peer renews a lease. To acquire one, the node needs a recent
 // exchange with every member; or with every reachable member, after the others have had time to
 // connect. Exchanges also carry store statuses and cluster time.
+//
+// A new store becomes restored in two rounds. After the first, no gateway still counts an
+// acknowledgement from the previous store. In the second, every storage node reports that the
+// records that it held at that point have their replicas.
 class CatalogSync {
  public:
   // Tells whether the repairs that were pending here at the given time are complete.
@@ -44,14 +48,15 @@ class CatalogSync {
     Instant next_exchange_time;
     std::optional<Instant> synced_time;  // This node has everything that the peer had then.
     uint64_t announced_sequence = 0;     // Of this node's status.
-    uint64_t disk_id = 0;
-    Instant disk_change_time;
+    // The process that asked whether its store is restored, and when it first did.
+    uint64_t asking_process_id = 0;
+    Instant first_ask_time;
     bool has_restored_own_copies = false;  // The copies of this node's previous store.
   };
 
   void PollPeer(const NodeId& node, Peer& peer);
   void SendRequest(const NodeId& node, Peer& peer, std::optional<int> first_bucket);
-  void MergeStatus(const NodeId& node, Peer& peer, const wire::StoreStatus& status);
+  void MergeStatus(const NodeId& node, const wire::StoreStatus& status);
   wire::StoreStatus BuildStatus() const;
   void UpdateLease();
   void UpdateRestoredState();
@@ -60,6 +65,7 @@ class CatalogSync {
   bool joins_cluster_;
   RepairPredicate is_repaired_up_to_;
   std::map<NodeId, Peer> peers_;
+  bool asks_for_repair_state_ = false;
   std::optional<Instant> lease_end_time_;
   std::optional<Instant> first_contact_time_;  // Of the current attempt to acquire the lease.
 };

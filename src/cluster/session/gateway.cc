@@ -51,6 +51,12 @@ void Gateway::HandleResumeCall(CallId call_id, const ResumeCall& call) {
         call_id, CallFailed{{ErrorCode::kNotFound, "the response ID is empty"}});
     return;
   }
+  // Opening a record waits for the lease, but a stream that is already open here would not.
+  if (!records_.HasLease() &&
+      std::ranges::count(streams_, call.response_id, &ResponseStream::GetResponseId) > 0) {
+    RefuseIfUnavailable(call_id);
+    return;
+  }
   OpenStream(call.response_id).AddClient(call_id, call.principal, /*knows_id=*/true);
 }
 

@@ -1,0 +1,59 @@
+#include "simulator/simulation.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace seqsplit::simulator {
+namespace {
+
+// The seeds together must reach each of these, or the checkers prove nothing about it.
+constexpr std::array kRequiredCounters = {
+    "client: busy",
+    "client: change missed a node",
+    "client: idempotency key matched",
+    "client: left its connection open",
+    "client: not found",
+    "client: resumed",
+    "client: saw a cancelled response",
+    "client: stale answer across a partition",
+    "client: unavailable",
+    "disk: unsynced writes dropped",
+    "disk: write failed for lack of space",
+    "fault: corrupt disk",
+    "fault: empty disk",
+    "fault: join",
+    "fault: one-way partition",
+    "fault: task failure",
+    "plan: has compressed summaries",
+    "plan: reuses cached context",
+    "replication: catalog entries pulled",
+    "replication: copy repaired",
+    "replication: tokens committed again",
+    "replication: write fenced",
+    "replication: write rejected",
+    "session: grant refused",
+    "session: lost tokens requested",
+    "session: move advised",
+    "session: re-split requested",
+    "session: standby ready",
+    "task: continues a response",
+    "task: head server answered",
+    "task: rebuilds context",
+    "task: uses part of a span",
+};
+
+TEST(SimulationTest, KeepsEveryPromiseAndReachesRareBranches) {
+  const SimulationResults results = RunSimulations({.seed_count = 200, .thread_count = 2});
+  for (const auto& [seed, violation] : results.violations) {
+    ADD_FAILURE() << violation << "\nReplay it with: build/bin/simulate --verbose --seed " << seed;
+  }
+  for (const char* name : kRequiredCounters) EXPECT_TRUE(results.counters.contains(name)) << name;
+}
+
+TEST(SimulationTest, ResultsDependOnlyOnTheSeeds) {
+  EXPECT_EQ(RunSimulations({.seed_count = 4, .thread_count = 1}).counters,
+            RunSimulations({.seed_count = 4, .thread_count = 2}).counters);
+}
+
+}  // namespace
+}  // namespace seqsplit::simulator

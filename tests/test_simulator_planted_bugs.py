@@ -1,0 +1,113 @@
+"""Plants one bug at a time in a copy of a source file, and expects the simulator to report it.
+
+The copy is compiled with the build's own command and linked ahead of the static libraries, so it
+replaces the original object file.
+"""
+
+import json
+import re
+import shlex
+import subprocess
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
+BUILD_DIRECTORY = ROOT_DIRECTORY / "build"
+MAX_SEED_COUNT = 300
+
+
+class PlantedBug(NamedTuple):
+    path: str
+    original: str
+    replacement: str
+    expected_checker: str
+
+
+PLANTED_BUGS = {
+    "delivery after one copy": PlantedBug(
+        "cluster/replication/record_writer.cc",
+        "counts[kCommitMachineCount - 1]",
+        "counts[0]",
+        "durability",
+    ),
+    "mask off by one block": PlantedBug(
+        "plan/context.cc",
+        "{slice_begin - plan.compression.halo_token_count, slice_begin}",
+        "{slice_begin - plan.compression.halo_token_count + kBlockTokenCount, slice_begin}",
+        "reference",
+    ),
+    "reused context one block too long": PlantedBug(
+        "cluster/session/span_identity.cc",
+        "(mismatch - own_keys.begin()) / kKeyByteCount",
+        "(mismatch - own_keys.begin()) / kKeyByteCount + (mismatch != own_keys.end())",
+        "reference",
+    ),
+    "summary from another plan": PlantedBug(
+        "cluster/session/span_identity.cc",
+        "return ComputeKey(ComputePlanId(plan));",
+        "return ComputeKey(plan.model_hash);",
+        "reference",
+    ),
+    "answer before catch-up": PlantedBug(
+        "cluster/replication/catalog_sync.cc",
+        "return lease_end_time_ && context_.core.now < *lease_end_time_;",
+        "return true;",
+        "catch-up",
+    ),
+    "not found without a quorum": PlantedBug(
+        "cluster/replication/record_lookup.cc",
+        "return reply_count > 0 && missing_count < kCommitMachineCount;",
+        "return reply_count > 0;",
+        "order",
+    ),
+    "emptied disk is taken for the old one": PlantedBug(
+        "cluster/replication/record_repair.cc",
+        " && live->second == location.disk_id()",
+        "",
+        "repair|order",
+    ),
+}
+
+
+def compile_patched_copy(bug, directory):
+    source_path = ROOT_DIRECTORY / "src" / bug.path
+    text = source_path.read_text()
+    assert text.count(bug.original) == 1, f"update the planted bug: {bug.path} has changed"
+    copy_path = directory / source_path.name
+    copy_path.write_text(text.replace(bug.original, bug.replacement))
+
+    entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
+    command = shlex.split(next(e for e in entries if e["file"] == str(source_path))["command"])
+    object_path = directory / "patched.o"
+    command[command.index("-o") + 1] = str(object_path)
+    command[command.index("-c") + 1] = str(copy_path)
+    subprocess.run([*command, "-O0"], cwd=BUILD_DIRECTORY, check=True)
+    return object_path
+
+
+def link_simulator(object_path):
+    build_commands = subprocess.check_output(
+        ["ninja", "-t", "commands", "-s", "bin/simulate"], cwd=BUILD_DIRECTORY, text=True
+    )
+    executable_path = object_path.with_name("simulate")
+    link_command = build_commands.replace(
+        "-o bin/simulate", shlex.join([str(object_path), "-o", str(executable_path)])
+    )
+    subprocess.run(link_command, shell=True, cwd=BUILD_DIRECTORY, check=True)
+    return executable_path
+
+
+@pytest.mark.parametrize("bug_name", PLANTED_BUGS)
+def test_simulator_reports_planted_bug(bug_name, tmp_path):
+    bug = PLANTED_BUGS[bug_name]
+    executable_path = link_simulator(compile_patched_copy(bug, tmp_path))
+    result = subprocess.run(
+        [executable_path, "--count", str(MAX_SEED_COUNT), "--fail-fast"],
+        capture_output=True,
+        text=True,
+    )
+    violation = re.search(rf"^seed \d+: \[({bug.expected_checker})\].*", result.stdout, re.M)
+    assert violation, result.stdout
+    print(violation.group())

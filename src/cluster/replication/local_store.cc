@@ -13,14 +13,16 @@ constexpr int64_t kClockSaveIntervalMs = 60'000;
 
 LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
                        const StoreSnapshot& snapshot, bool stores_records, uint64_t random_id)
-    : context_(context), clock_(clock), stores_records_(stores_records) {
+    : context_(context),
+      clock_(clock),
+      stores_records_(stores_records),
+      is_loaded_(!snapshot.failure) {
   *status_.mutable_state() = snapshot.state;
   status_.set_process_id(random_id);
   status_.set_accepts_writes(stores_records);
   if (snapshot.state.disk_id() == 0) status_.mutable_state()->set_disk_id(random_id);
   if (snapshot.failure) {
-    // The store's content was not loaded, so no probe can make it usable.
-    SetFailure(Error{ErrorCode::kDataCorrupt, snapshot.failure->message});
+    SetFailure(snapshot.failure);
   } else if (snapshot.state.disk_id() == 0) {
     SaveState();
   }
@@ -46,7 +48,7 @@ void LocalStore::HandleEvent(StoreEvent event) {
 bool LocalStore::HandleTick() {
   if (!failure_) {
     if (clock_.GetTimeMs() - status_.state().cluster_time_ms() >= kClockSaveIntervalMs) SaveState();
-  } else if (failure_->code != ErrorCode::kDataCorrupt && pending_.empty() &&
+  } else if (is_loaded_ && failure_->code != ErrorCode::kDataCorrupt && pending_.empty() &&
              context_.now >= next_probe_time_) {
     next_probe_time_ = context_.now + kProbeInterval;
     Submit(ProbeStore{}, [this](const StoreEvent& event) {
@@ -79,7 +81,8 @@ void LocalStore::SetFailure(std::optional<Error> failure) {
   }
   const char* remedy = failure_->code == ErrorCode::kDataCorrupt
                            ? "Check the disk, move records.db* aside and restart this node"
-                           : "Duty resumes when the disk accepts writes";
+                       : is_loaded_ ? "Duty resumes when the disk accepts writes"
+                                    : "Remove the cause and restart this node";
   context_.outbox.log_entries.push_back(
       {LogEntry::Level::kError,
        fmt::format("This node leaves storage duty, and other nodes restore its copies: {}. {}.",

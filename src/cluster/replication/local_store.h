@@ -11,7 +11,7 @@ namespace seqsplit {
 
 // The core's side of this node's store: pending commands, the store's identity and storage duty.
 // Any failed command ends storage duty. After an I/O failure, duty resumes when a probe succeeds;
-// after corruption, it does not.
+// after corruption, or if the store could not be loaded, it does not.
 class LocalStore {
  public:
   using Continuation = std::function<void(StoreEvent)>;
@@ -42,6 +42,7 @@ class LocalStore {
   CoreContext& context_;
   const ClusterClock& clock_;
   bool stores_records_;
+  bool is_loaded_;
   wire::StoreStatus status_;
   std::optional<Error> failure_;
   std::map<uint64_t, Continuation> pending_;

@@ -7,6 +7,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
+// Bounds the time of one tick, which every heartbeat and token of this node waits for.
+constexpr int kScanStepRecordCount = 1000;
 constexpr size_t kMaxRunningRepairCount = 4;
 // A record without locations has a writer, unless no token has arrived for this long.
 constexpr Duration kWriterIdleTimeout = milliseconds(2000);
@@ -29,7 +31,7 @@ void RecordRepair::Poll() {
     const bool has_ended = session.GetFailure() || now >= entry.second.deadline ||
                            (session.GetWriter() && session.GetWriter()->PublishLocations());
     // After a success, this node's own LocationUpdate removes the record from `pending_`.
-    if (has_ended && pending_.contains(entry.first)) Schedule(entry.first, kRetryDelay);
+    if (has_ended && pending_.contains(entry.first)) Schedule(entry.first, kRetryDelay, now);
     return has_ended;
   });
   while (running_.size() < kMaxRunningRepairCount && !queue_.empty() &&
@@ -45,19 +47,16 @@ void RecordRepair::Poll() {
 
 bool RecordRepair::IsRepairedUpTo(Instant time) {
   UpdatePendingRepairs();
-  return std::ranges::none_of(
-      pending_, [&](const auto& entry) { return entry.second.detection_time <= time; });
+  return !scan_cursor_ && std::ranges::none_of(pending_, [&](const auto& entry) {
+    return entry.second.detection_time <= time;
+  });
 }
 
 int RecordRepair::CountUnderReplicatedRecords() const {
-  return static_cast<int>(std::ranges::count_if(pending_, [&](const auto& entry) {
-    const auto record = replica_.GetRecords().find(entry.first);
-    if (record == replica_.GetRecords().end()) return false;
-    const bool has_writer = record->second.locations().empty() &&
-                            context_.core.now < entry.second.due_time &&
-                            !running_.contains(entry.first);
-    return !has_writer;
-  }));
+  const auto written_count = std::ranges::count_if(awaiting_writer_, [&](const std::string& id) {
+    return context_.core.now < pending_.at(id).due_time;
+  });
+  return static_cast<int>(std::ssize(pending_) - written_count);
 }
 
 void RecordRepair::UpdatePendingRepairs() {
@@ -70,13 +69,21 @@ void RecordRepair::UpdatePendingRepairs() {
     live_disk_ids_ = std::move(live_disk_ids);
     target_replica_count_ =
         std::max(kCommitMachineCount, context_.directory.GetTargetReplicaCount());
-    for (const auto& [response_id, summary] : replica_.GetRecords()) {
-      EvaluateRecord(response_id, /*was_written=*/false);
-    }
+    scan_cursor_ = "";
   }
+  if (scan_cursor_) ContinueScan();
   for (const std::string& response_id : replica_.TakeChangedRecords()) {
     EvaluateRecord(response_id, /*was_written=*/true);
   }
+}
+
+void RecordRepair::ContinueScan() {
+  const auto& records = replica_.GetRecords();
+  auto record = records.lower_bound(*scan_cursor_);
+  for (int count = 0; count < kScanStepRecordCount && record != records.end(); ++count, ++record) {
+    EvaluateRecord(record->first, /*was_written=*/false);
+  }
+  scan_cursor_ = record == records.end() ? std::nullopt : std::optional(record->first);
 }
 
 int RecordRepair::CountLiveReplicas(const wire::RecordSummary& summary) const {
@@ -93,25 +100,32 @@ int RecordRepair::CountLiveReplicas(const wire::RecordSummary& summary) const {
 void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_written) {
   const auto record = replica_.GetRecords().find(response_id);
   const auto pending = pending_.find(response_id);
+  // What a scan finds can be of any age.
+  const Instant detection_time = was_written ? context_.core.now : Instant::min();
   const int live_count =
       record == replica_.GetRecords().end() ? kReplicaCount : CountLiveReplicas(record->second);
   if (live_count >= target_replica_count_) {
     if (pending == pending_.end()) return;
     queue_.erase({pending->second.due_time, response_id});
     pending_.erase(pending);
+    awaiting_writer_.erase(response_id);
   } else if (record->second.locations().empty()) {
-    if (was_written || pending == pending_.end()) Schedule(response_id, kWriterIdleTimeout);
+    if (!was_written && pending != pending_.end()) return;
+    Schedule(response_id, kWriterIdleTimeout, detection_time);
+    awaiting_writer_.insert(response_id);
   } else {
-    Schedule(response_id, live_count < kCommitMachineCount ? Duration(0) : kRestartGracePeriod);
+    Schedule(response_id, live_count < kCommitMachineCount ? Duration(0) : kRestartGracePeriod,
+             detection_time);
   }
 }
 
-void RecordRepair::Schedule(const std::string& response_id, Duration delay) {
-  const Instant now = context_.core.now;
+void RecordRepair::Schedule(const std::string& response_id, Duration delay,
+                            Instant detection_time) {
+  awaiting_writer_.erase(response_id);
   PendingRepair& pending =
-      pending_.try_emplace(response_id, PendingRepair{.detection_time = now}).first->second;
+      pending_.try_emplace(response_id, PendingRepair{detection_time}).first->second;
   queue_.erase({pending.due_time, response_id});
-  pending.due_time = now + delay + context_.DrawDuration(kStartJitter);
+  pending.due_time = context_.core.now + delay + context_.DrawDuration(kStartJitter);
   queue_.emplace(pending.due_time, response_id);
 }
 

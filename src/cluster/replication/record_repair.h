@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -39,16 +40,20 @@ class RecordRepair {
     Instant deadline;
   };
 
+  void ContinueScan();
   // Returns the number of machines among the record's locations that are long-term replicas.
   int CountLiveReplicas(const wire::RecordSummary& summary) const;
   void EvaluateRecord(const std::string& response_id, bool was_written);
-  void Schedule(const std::string& response_id, Duration delay);
+  void Schedule(const std::string& response_id, Duration delay, Instant detection_time);
 
   ReplicationContext& context_;
   Replica& replica_;
   std::map<NodeId, uint64_t> live_disk_ids_;  // Of the long-term replicas.
   int target_replica_count_ = kCommitMachineCount;
+  // Every record is evaluated again when `live_disk_ids_` changes. This is the next one.
+  std::optional<std::string> scan_cursor_ = "";
   std::map<std::string, PendingRepair> pending_;
+  std::set<std::string> awaiting_writer_;  // Those of `pending_` that are probably still open.
   std::set<std::pair<Instant, std::string>> queue_;  // By due time.
   std::map<std::string, RunningRepair> running_;
 };

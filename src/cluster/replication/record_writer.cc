@@ -52,6 +52,7 @@ RecordWriter::ReplicaState& RecordWriter::AddReplica(const NodeId& node) {
 }
 
 void RecordWriter::HandleReply(ReplicaState& replica, const wire::WriteReply& reply) {
+  next_poll_time_ = Instant::min();
   has_conflict_ |= reply.outcome() == wire::WriteReply::CONFLICT;
   replica.has_failed |= reply.outcome() != wire::WriteReply::SYNCED ||
                         replica.pending_writes.empty() ||
@@ -62,8 +63,15 @@ void RecordWriter::HandleReply(ReplicaState& replica, const wire::WriteReply& re
   replica.synced_count = reply.end_index();
 }
 
+void RecordWriter::AppendToken(const wire::Token& token) {
+  *record_.add_tokens() = token;
+  next_poll_time_ = Instant::min();
+}
+
 void RecordWriter::Poll() {
-  if (has_conflict_) return;
+  // Most inputs concern other records. Skipping a poll can only delay a commit, by one tick.
+  if (has_conflict_ || context_.core.now < next_poll_time_) return;
+  next_poll_time_ = context_.core.now + kTickInterval / 2;
   DropInvalidReplicas();
   UpdateCommittedCount();
   AddMissingReplicas();
@@ -191,7 +199,7 @@ bool RecordWriter::PublishLocations() {
   update.set_token_count(record_.tokens_size());
   std::set<std::string_view> long_term_machines;
   for (const auto& [node, replica] : replicas_) {
-    if (replica.synced_count != record_.tokens_size()) continue;
+    if (replica.synced_count != record_.tokens_size() || !context_.view.IsReachable(node)) continue;
     wire::ReplicaLocation& location = *update.add_locations();
     location.set_node(node);
     location.set_disk_id(replica.disk_id);

@@ -22,7 +22,7 @@ class RecordWriter {
   RecordWriter(const RecordWriter&) = delete;
   RecordWriter& operator=(const RecordWriter&) = delete;
 
-  void AppendToken(const wire::Token& token) { *record_.add_tokens() = token; }
+  void AppendToken(const wire::Token& token);
   void Poll();
 
   const wire::RecordCopy& GetRecord() const { return record_; }
@@ -70,6 +70,7 @@ class RecordWriter {
   std::set<NodeId> holders_;  // Every node that has or had a copy.
   std::map<NodeId, Instant> retry_times_;
   std::optional<int> committed_count_;
+  Instant next_poll_time_ = Instant::min();
   bool has_conflict_ = false;
 };
 

@@ -20,6 +20,7 @@ bool HasSameLocations(const wire::RecordSummary& summary, const wire::LocationUp
 Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records)
     : context_(context) {
   for (wire::RecordSummary& summary : stored_records) IndexRecord(std::move(summary));
+  changed_records_.clear();
 }
 
 void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request) {

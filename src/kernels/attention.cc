@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "kernels/kernel_table.h"
+#include "kernels/prefetch.h"
 
 namespace seqsplit {
 namespace {
@@ -15,6 +16,12 @@ namespace {
 // Far below every real logit, so the first used row sets the reference; above kMaskedLogit, so a
 // block of unused rows does not.
 constexpr float kInitialReference = kMaskedLogit / 2;
+
+// The rows of a tile are short and far apart, so the processor does not prefetch them itself.
+void PrefetchLaterRow(MatrixView<const float> rows, int row) {
+  constexpr int kRowDistance = 3;
+  if (row + kRowDistance < rows.row_count) PrefetchValues(rows.GetRow(row + kRowDistance));
+}
 
 // One fold that several threads share. Its first thread folds blocks from the front. Other threads
 // compute partials from the back, which costs more, and whichever thread finishes last folds those.
@@ -114,6 +121,7 @@ void AttentionState::Start(MatrixView<const float> queries, int head_size, float
   const KernelTable& kernels = GetKernelTable();
   const float base2_scale = logit_scale * std::numbers::log2e_v<float>;
   for (int query = 0; query < query_count; ++query) {
+    if (query % group_size == 0) PrefetchLaterRow(queries, query / group_size);
     const auto values =
         queries.GetRow(query / group_size).subspan(query % group_size * head_size, head_size);
     queries_.scales[query] =
@@ -132,6 +140,7 @@ void AttentionState::Fold(std::span<const KvBlock> blocks) {
 void AttentionState::Finish(MatrixView<float> output) const {
   const int head_size = queries_.head_size;
   for (int query = 0; query < queries_.query_count; ++query) {
+    if (query % queries_.group_size == 0) PrefetchLaterRow(output, query / queries_.group_size);
     const float factor = 1 / softmax_.denominators[query];
     float* destination =
         &output.GetRow(query / queries_.group_size)[query % queries_.group_size * head_size];

@@ -38,10 +38,11 @@ struct KernelTable {
   void (*exponentiate_row)(std::span<float> values);
   void (*rotate_heads)(const float* coarse_row, const float* fine_row, int head_size,
                        std::span<float> heads);
-  // Both return the scale. `scratch` has the size of `values`.
+  // Both return the scale. `scratch` and `next_values`, which is prefetched, have the size of
+  // `values`.
   float (*quantize_row)(std::span<const float> values, int code_offset, int8_t* codes);
-  float (*quantize_activations)(std::span<const float> values, const QuantizeOptions& options,
-                                float* scratch, int8_t* codes);
+  float (*quantize_activations)(std::span<const float> values, const float* next_values,
+                                const QuantizeOptions& options, float* scratch, int8_t* codes);
 
   void (*multiply_panels)(const LinearTask& task);
 

@@ -57,8 +57,9 @@ void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> in
     scratch.Reset(input.column_count);
     const int end_row = std::min(input.row_count, (index + 1) * kQuantizeTaskRowCount);
     for (int row = index * kQuantizeTaskRowCount; row < end_row; ++row) {
-      scales_[row] = kernels.quantize_activations(input.GetRow(row), options, scratch.data(),
-                                                  codes_view_.GetRow(row).data());
+      const float* next_values = input.GetRow(std::min(row + 1, input.row_count - 1)).data();
+      scales_[row] = kernels.quantize_activations(input.GetRow(row), next_values, options,
+                                                  scratch.data(), codes_view_.GetRow(row).data());
     }
   });
 }

@@ -30,11 +30,7 @@ class OutputWriter {
         gate_scales_(task.gate == nullptr ? nullptr : GetPanel(*task.gate, panel).scales) {}
 
   void PrefetchRows(int first_row, int end_row) const {
-    for (int row = first_row; row < end_row; ++row) {
-      SEQSPLIT_UNROLL for (int column = 0; column < kPanelWidth; column += 16) {
-        PrefetchLine(GetOutput(row) + column);
-      }
-    }
+    for (int row = first_row; row < end_row; ++row) PrefetchValues({GetOutput(row), kPanelWidth});
   }
 
   [[gnu::noinline]] void WriteRows(int first_row, int end_row) const {

@@ -34,6 +34,7 @@
 
 #include "kernels/aligned_buffer.h"
 #include "kernels/kernel_table.h"
+#include "kernels/prefetch.h"
 #include "kernels/row_operations.h"
 
 #define SEQSPLIT_PRAGMA(text) _Pragma(#text)

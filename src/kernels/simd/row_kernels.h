@@ -113,8 +113,8 @@ inline float QuantizeValues(std::span<const float> values, int code_offset, int8
 }
 
 // Factors that are common to the row go into its scale, not into its values.
-inline float QuantizeActivations(std::span<const float> values, const QuantizeOptions& options,
-                                 float* scratch, int8_t* codes) {
+inline float QuantizeActivations(std::span<const float> values, const float* next_values,
+                                 const QuantizeOptions& options, float* scratch, int8_t* codes) {
   const float* weights = options.norm_weights.empty() ? nullptr : options.norm_weights.data();
   const bool is_rotated = options.is_rotated;
   float factor = is_rotated ? 1 : kHadamardNormalizer;
@@ -122,6 +122,7 @@ inline float QuantizeActivations(std::span<const float> values, const QuantizeOp
   for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
     Run run;
     LoadVectors(&values[begin], run);
+    PrefetchValues({next_values + begin, kRunLength});
     if (weights != nullptr) {
       SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
         run[index] *= Load(weights + begin + index * kLaneCount);

@@ -78,8 +78,5 @@ SEQSPLIT_INLINE void ForEachRowTile(Kernel& kernel, int first_row, int end_row) 
   }
 }
 
-// Starts loading a cache line. `address` need not be valid.
-SEQSPLIT_INLINE void PrefetchLine(const void* address) { __builtin_prefetch(address); }
-
 }  // namespace
 }  // namespace seqsplit

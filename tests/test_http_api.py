@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -202,6 +203,32 @@ def test_paused_stream_keeps_the_openai_client_waiting(start_cluster):
             cluster.nodes[1].send_signal(signal.SIGCONT)
         indexes += [chunk.seqsplit["index"] for chunk in rest.result()]
     assert indexes == list(range(400))
+
+
+def test_https_with_a_supplied_certificate(start_cluster, tmp_path):
+    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test"
+    command += " -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*command.split(), "-out", certificate, "-keyout", key], check=True)
+    cluster = start_cluster(node_count=2)
+    flags = ["--certificate-file", certificate, "--private-key-file", key]
+    node = cluster.describe_new_node("secure", "--model", cluster.model, *flags)
+    node.url = node.url.replace("http:", "https:")
+    cluster.start_node(node, wait_until_ready=False)
+    options = {"tls_context": ssl.create_default_context(cafile=certificate)}
+    wait_until(lambda: node.open_url("/health", **options).status == 200)
+
+    body = build_chat_body(token_count=30000, stream=True)
+    with node.open_url(CHAT_PATH, body, **options) as response:
+        path = f"/v1/records/{next(read_events(response))['id']}"
+    wait_until(lambda: count_active_requests(cluster.nodes[0]) == 0)
+    assert node.request_json(path, **options)["state"] == "in_progress"
+    node.request_json(CHAT_PATH, b" " * (5 << 20), expected_status=413, **options)
+
+    ask = ["ask", SAMPLES_DIRECTORY / "office-lease.txt", "Rent?", "--max-tokens", 5, "--json"]
+    ask += ["--url", node.url, "--api-key", cluster.api_key]
+    assert "certificate" in run_seqsplit(*ask, check=False).stderr
+    assert len(run_seqsplit(*ask, "--ca-file", certificate).stdout.splitlines()) == 6
 
 
 def test_one_key_holds_100_open_streams(cluster):

@@ -41,8 +41,7 @@ std::string BuildContentSecurityPolicy(std::string_view cluster_json) {
 }
 
 RouteResult GetPage(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead status,
-                               (co_await context.RunCall<StatusRead, ReadStatusCall>()));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead status, co_await context.ReadStatus());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(HttpResponse response, BuildAssetResponse("index.html"));
   response.headers["Content-Security-Policy"] = BuildContentSecurityPolicy(status.json);
   co_return response;

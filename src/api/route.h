@@ -46,6 +46,11 @@ struct RequestContext {
     return CallCluster<Reply>(services.cluster, CallType{std::forward<Arguments>(arguments)...});
   }
 
+  // Reads the cluster's status, by default without the list of requests.
+  Awaitable<ApiResult<StatusRead>> ReadStatus(bool includes_requests = false) const {
+    return RunCall<StatusRead, ReadStatusCall>(includes_requests);
+  }
+
   // Reads the principal's record with the ID in the path.
   Awaitable<ApiResult<RecordRead>> ReadRecord() const {
     return RunCall<RecordRead, ReadRecordCall>(id, principal.id);

@@ -37,7 +37,7 @@ std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_
 Awaitable<void> AddCorsHeaders(RequestContext& context) {
   const std::string origin = context.GetRequest().GetHeader("origin");
   if (origin.empty() || origin.ends_with("//" + context.GetRequest().GetHeader("host"))) co_return;
-  const ApiResult<StatusRead> status = co_await context.RunCall<StatusRead, ReadStatusCall>();
+  const ApiResult<StatusRead> status = co_await context.ReadStatus();
   if (!status || !IsNodeOrigin(status->json, origin)) co_return;
   context.exchange.AddResponseHeader("Access-Control-Allow-Origin", origin);
   context.exchange.AddResponseHeader("Access-Control-Expose-Headers", "Retry-After");

@@ -19,7 +19,7 @@ json FormatModel(const HttpServerSettings& settings) {
 }
 
 RouteResult GetHealth(RequestContext& context) {
-  const ApiResult<StatusRead> status = co_await context.RunCall<StatusRead, ReadStatusCall>();
+  const ApiResult<StatusRead> status = co_await context.ReadStatus();
   if (!status || !status->is_ready || !context.services.is_initial_key_registered) {
     co_return MakeApiError(503, "unavailable", "This node is not ready to admit requests.");
   }
@@ -47,7 +47,7 @@ RouteResult GetModel(RequestContext& context) {
 // Without the admin role, the reply has only what failover needs, and no other person's requests.
 RouteResult GetCluster(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(StatusRead status,
-                               (co_await context.RunCall<StatusRead, ReadStatusCall>()));
+                               co_await context.ReadStatus(context.principal.is_admin));
   HttpResponse response = BuildJsonResponse({{"nodes", ExtractNodeUrls(status.json)}});
   if (context.principal.is_admin) response.body = std::move(status.json);
   co_return response;

@@ -79,7 +79,9 @@ struct ReadRegistryCall {
 };
 
 // Event: StatusRead.
-struct ReadStatusCall {};
+struct ReadStatusCall {
+  bool includes_requests = true;  // Formatting them takes milliseconds of the core's thread.
+};
 
 using ClientCall =
     std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall, DeleteCall,

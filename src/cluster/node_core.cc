@@ -29,8 +29,12 @@ struct NodeCore::Components {
                      .random_seed = settings.random_seed,
                      .joins_cluster = settings.joins_cluster},
                     std::move(snapshot)),
-        session{core, membership.GetView(), planner, settings.default_deadline,
-                (settings.random_seed * 0x9e3779b97f4a7c15) >> 1, settings.balancing},
+        session{core,
+                membership.GetView(),
+                planner,
+                settings.default_deadline,
+                (settings.random_seed * 0x9e3779b97f4a7c15) >> 1,
+                settings.balancing},
         scheduler(session),
         worker(session),
         gateway(session, replication) {
@@ -85,14 +89,16 @@ struct NodeCore::Components {
 
   void HandleInput(CallStarted started) {
     const CallId call_id = started.call_id;
-    std::visit(
-        Overloaded{
-            [&](GenerateCall& call) { gateway.HandleGenerateCall(call_id, std::move(call)); },
-            [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
-            [&](PrefillCall& call) { gateway.HandlePrefillCall(call_id, call); },
-            [&](ReadStatusCall&) { core.outbox.client_events.emplace_back(call_id, ReadStatus()); },
-            [&](auto&) { replication.HandleCall(call_id, started.call); }},
-        started.call);
+    std::visit(Overloaded{[&](GenerateCall& call) {
+                            gateway.HandleGenerateCall(call_id, std::move(call));
+                          },
+                          [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
+                          [&](PrefillCall& call) { gateway.HandlePrefillCall(call_id, call); },
+                          [&](ReadStatusCall& call) {
+                            core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
+                          },
+                          [&](auto&) { replication.HandleCall(call_id, started.call); }},
+               started.call);
   }
 
   void HandleInput(CallClosed closed) {
@@ -139,7 +145,7 @@ struct NodeCore::Components {
     }
   }
 
-  StatusRead ReadStatus() const {
+  StatusRead ReadStatus(const ReadStatusCall& call) const {
     const ClusterView& view = session.view;
     const bool is_ready = replication.CanCommit() && view.IsReachable(view.scheduler) &&
                           !session.GetSelf().is_draining;
@@ -152,7 +158,7 @@ struct NodeCore::Components {
     status["storage"] = replication.DescribeStatus();
     status["cache_bytes"] = worker.GetCache().CountBytes();
     status["totals"] = request_log.FormatTotals();
-    status["requests"] = request_log.FormatRequests();
+    if (call.includes_requests) status["requests"] = request_log.FormatRequests();
     return {is_ready, status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
   }
 

@@ -102,6 +102,12 @@ function createRequestBadge(request) {
   return isOnTime ? createBadge("success", "On time") : createBadge("warning", "Late");
 }
 
+function describeOwner({ owner, head_moves: headMoves }) {
+  const moves = headMoves.filter((move) => move.is_active);
+  const suffixes = moves.map((move) => `, ${move.head_count} heads on ${move.target}`);
+  return (owner || "–") + suffixes.join("");
+}
+
 function renderRequests(requests) {
   const rows = requests.flatMap((request, index) => {
     const key = `${request.gateway} ${request.kind} ${request.created_unix_ms}`;
@@ -117,7 +123,7 @@ function renderRequests(requests) {
       formatCount(request.prompt_token_count),
       formatCount(request.cached_token_count),
       createSliceBar(request),
-      request.owner || "–",
+      describeOwner(request),
       formatDuration(request.first_token_ms),
       formatDuration(request.predicted_first_token_ms),
       createButton(isExpanded ? "Hide" : "Details", toggleDetails),

@@ -49,9 +49,13 @@ function createTaskRow(request, task, scaleMs) {
   return cells.map((cell) => createElement("div", {}, cell));
 }
 
-function describeMove(subject, move) {
-  const route = `from ${move.source} to ${move.target}`;
-  return `${subject} moved ${route} at token ${move.token_index}: ${move.reason}`;
+function describeSessionMove({ source, target, token_index: tokenIndex, reason }) {
+  return `The session moved from ${source} to ${target} at token ${tokenIndex}: ${reason}`;
+}
+
+function describeHeadMove(move) {
+  const route = `${move.head_count} KV heads moved from ${move.source} to ${move.target}`;
+  return `${route} in ${move.phase}` + (move.end_reason ? `, and returned: ${move.end_reason}` : "");
 }
 
 function describeRequest(request) {
@@ -66,8 +70,8 @@ function describeRequest(request) {
   return [
     facts.filter(Boolean).join(" · "),
     request.error,
-    ...request.moves.map((move) => describeMove("The session", move)),
-    ...(request.head_moves ?? []).map((move) => describeMove(`${move.head_count} KV heads`, move)),
+    ...request.moves.map(describeSessionMove),
+    ...request.head_moves.map(describeHeadMove),
     ...request.rebuilt_tasks.map((task) => `${task.node} rebuilt tokens ${formatRange(task)}`),
   ].filter(Boolean);
 }

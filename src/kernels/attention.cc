@@ -83,7 +83,7 @@ class alignas(kCacheLineByteCount) SharedFold {
   }
 
   void Finish(BlockRange range) {
-    if ((unfinished_count_ -= range.GetCount()) > 0) return;
+    if (unfinished_count_.fetch_sub(range.GetCount()) > range.GetCount()) return;
     GetKernelTable().fold_partials(
         queries_, {GetPartial(unclaimed_.load().end), GetPartial(blocks_.size())}, softmax_);
   }

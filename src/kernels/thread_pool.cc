@@ -96,7 +96,8 @@ void ThreadPool::RunUnclaimedTasks() {
     function_(context_, task_count_ - remaining);
     ++finished_count;
   }
-  if (finished_count > 0 && (unfinished_count_ -= finished_count) == 0 && is_caller_sleeping_) {
+  if (finished_count > 0 && unfinished_count_.fetch_sub(finished_count) == finished_count &&
+      is_caller_sleeping_) {
     WakeFutex(unfinished_count_, 1);
   }
 }

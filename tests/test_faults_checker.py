@@ -1,0 +1,264 @@
+"""The checker accepts a correct history, and names the promise that each planted defect breaks."""
+
+import copy
+import gzip
+import json
+import math
+import sys
+
+import pytest
+from faults.history import build_history, read_history
+from faults.recorder import hash_tokens
+from faults.reference import compare_with_reference, select_records
+from faults.safety import find_violations
+from faults.targets import measure_slow_link_admission, measure_trial
+
+PROMPT = list(range(100))
+PARAMETERS = {"max_tokens": 4, "min_tokens": 4, "temperature": 0}
+
+
+def build_request(request_id, time_s, kind="new", key_index=0, prompt_name="contract"):
+    fields = {"kind": kind, "key_index": key_index, "prompt_name": prompt_name}
+    fields["parameters"] = dict(PARAMETERS)
+    return {"type": "request", "time_s": time_s, "request_id": request_id, **fields}
+
+
+def build_token(request_id, time_s, index, node_id="node0"):
+    fields = {"node_id": node_id, "response_id": f"resp_{request_id}", "token_index": index}
+    fields.update(
+        token_id=50 + index, plan_id="plan", logits_hash=f"hash{index}", text="abcd"[index % 4]
+    )
+    return {"type": "token", "time_s": time_s, "request_id": request_id, **fields}
+
+
+def build_end(request_id, time_s, outcome="completed", **fields):
+    if outcome == "completed":
+        fields["usage"] = {"prompt_tokens_details": {"cached_tokens": 0}}
+    return {"type": "end", "time_s": time_s, "request_id": request_id, "outcome": outcome, **fields}
+
+
+def build_record(request_id, token_count=4):
+    return {
+        "id": f"resp_{request_id}",
+        "plan_id": "plan",
+        "plan": {"slices": [{"begin": 0, "end": 64}, {"begin": 64, "end": 100}]},
+        "calibrated_accuracy": 0.96,
+        "prompt_tokens": list(PROMPT),
+        "sampling": dict(PARAMETERS),
+        "nonce": "nonce",
+        "state": "completed" if token_count == 4 else "in_progress",
+        "text": "abcd"[:token_count],
+        "tokens": [
+            {"index": i, "token_id": 50 + i, "plan_id": "plan", "logits_hash": f"hash{i}"}
+            for i in range(token_count)
+        ],
+    }
+
+
+def build_read(request_id, time_s, token_count=4, **changes):
+    fields = {"start_time_s": time_s - 0.1, "node_id": None, "key_index": 0, "is_final": False}
+    fields.update(status=200, record=build_record(request_id, token_count), message="")
+    return {"type": "read", "time_s": time_s, "request_id": request_id, **fields, **changes}
+
+
+def build_correct_events():
+    """Request 0 is witnessed across a crash, 1 is deleted and 2 is refused."""
+    deletion = {"start_time_s": 9.9, "status": 200, "reply": {"unreached_nodes": ["node2"]}}
+    return {
+        "settings": {"type": "settings", "time_s": 0, "accuracy_floor": 0.95},
+        "request": build_request(0, 0),
+        "token0": build_token(0, 1.0, 0),
+        "token1": build_token(0, 1.1, 1),
+        "read_after_crash": build_read(0, 2, token_count=2),
+        "resume": {"type": "resume", "time_s": 2, "request_id": 0, "starting_after": 0},
+        "replayed_token1": build_token(0, 3.0, 1),
+        "token2": build_token(0, 3.1, 2),
+        "token3": build_token(0, 3.2, 3),
+        "end": build_end(0, 4),
+        "foreign_read": build_read(0, 5, key_index=1, status=404),
+        "read_of_dead_node": build_read(0, 5.5, node_id="node1", status=0),
+        "other_request": build_request(1, 6, key_index=1),
+        **{f"other_token{index}": build_token(1, 7 + index / 10, index) for index in range(4)},
+        "other_end": build_end(1, 8),
+        "other_read": build_read(1, 9, key_index=1),
+        "delete": {"type": "delete", "time_s": 10, "request_id": 1, **deletion},
+        "partitioned_read": build_read(1, 11, key_index=1, node_id="node2"),
+        "refused_request": build_request(2, 12),
+        "refusal": build_end(2, 12.1, "error", status=503, code="busy"),
+        "prompt": {
+            "type": "prompt",
+            "time_s": 13,
+            "request_id": 0,
+            "prompt_hash": hash_tokens(PROMPT),
+        },
+        "final_read": build_read(0, 14, is_final=True),
+        "deleted_read": build_read(1, 15, key_index=1, status=404, is_final=True),
+        "audited": {"type": "audited", "time_s": 16},
+    }
+
+
+def list_broken_promises(events):
+    return {violation.promise for violation in find_violations(build_history(events.values()))}
+
+
+def test_correct_history_has_no_violation():
+    assert list_broken_promises(build_correct_events()) == set()
+
+
+@pytest.mark.parametrize(
+    ("path", "value", "expected_promise"),
+    [
+        ("token2.token_index", 1, "order"),
+        ("token2.response_id", "resp_9", "order"),
+        ("resume.starting_after", 1, "order"),
+        ("end.outcome", "protocol_error", "order"),
+        ("token2.plan_id", "", "plan_id"),
+        ("token3.plan_id", "other", "plan_id"),
+        ("final_read.record.plan_id", "other", "plan_id"),
+        ("replayed_token1.token_id", 7, "immutability"),
+        ("replayed_token1.text", "x", "immutability"),
+        ("token3.logits_hash", "other", "immutability"),
+        ("final_read.record.nonce", "other", "immutability"),
+        ("final_read.record", build_record(0, 1), "immutability"),
+        ("read_after_crash.record", build_record(0, 1), "durability"),
+        ("read_after_crash.status", 404, "durability"),
+        ("read_of_dead_node.status", 404, "durability"),
+        ("final_read.status", 0, "durability"),
+        ("end.outcome", "unavailable", "resumption"),
+        ("end", build_end(0, 4, "error", status=503, code="busy"), "resumption"),
+        ("request.parameters.min_tokens", 5, "completeness"),
+        ("final_read.record", build_record(0, 5), "completeness"),
+        ("final_read.record.text", "abc", "record"),
+        ("final_read.record.sampling.temperature", 1, "record"),
+        ("other_read.record.plan.slices", [{"begin": 0, "end": 64}], "record"),
+        ("other_token0.response_id", "resp_0", "record"),
+        ("prompt.prompt_hash", hash_tokens(PROMPT[:-1]), "record"),
+        ("final_read.record.calibrated_accuracy", 0.949, "floor"),
+        ("refusal.code", "internal_error", "refusal"),
+        ("refusal", build_end(2, 12, "unavailable"), "refusal"),
+        ("foreign_read.status", 200, "isolation"),
+        ("other_end.usage.prompt_tokens_details.cached_tokens", 64, "isolation"),
+        ("deleted_read.status", 200, "deletion"),
+        ("partitioned_read.node_id", "node1", "deletion"),
+        ("read_after_crash.is_cancel", True, "cancellation"),
+    ],
+)
+def test_changed_field_breaks_its_promise(path, value, expected_promise):
+    events = parent = build_correct_events()
+    *parent_names, name = path.split(".")
+    for parent_name in parent_names:
+        parent = parent[parent_name]
+    parent[name] = value
+    assert expected_promise in list_broken_promises(events)
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_promise"),
+    [
+        ("token0", "order"),
+        ("token2", "order"),
+        ("resume", "order"),
+        ("token3", "completeness"),
+        ("end", "resumption"),
+        ("refusal", "refusal"),
+        ("delete", "durability"),
+        ("final_read", "harness"),
+        ("audited", "harness"),
+    ],
+)
+def test_missing_event_breaks_its_promise(name, expected_promise):
+    events = build_correct_events()
+    del events[name]
+    assert expected_promise in list_broken_promises(events)
+
+
+def test_reordered_tokens_break_the_order():
+    events = build_correct_events()
+    events["token2"], events["token3"] = events["token3"], events["token2"]
+    assert list_broken_promises(events) == {"order"}
+
+
+def test_compressed_history_with_a_partial_last_line_is_read(tmp_path):
+    events = list(build_correct_events().values())
+    text = "".join(json.dumps(event) + "\n" for event in events) + '{"type": "tok'
+    (tmp_path / "history.jsonl.gz").write_bytes(gzip.compress(text.encode()))
+    assert read_history(tmp_path / "history.jsonl.gz") == build_history(events)
+
+
+def test_shards_cover_the_longest_version_of_each_record_once():
+    history = build_history(build_correct_events().values())
+    shards = [select_records(history, index, 3) for index in range(3)]
+    assert shards == [[build_record(0)], [build_record(1)], []]
+
+
+def test_reference_comparison_finds_a_changed_or_missing_token():
+    record = build_record(0)
+    output = "\n".join(map(json.dumps, record["tokens"]))
+    command = [sys.executable, "-c", f"print({output!r})"]
+    assert compare_with_reference(record, command) is None
+    assert compare_with_reference(build_record(0, 2), command) is None
+    assert "reference None" in compare_with_reference(build_record(0, 5), command)
+    changed_record = copy.deepcopy(record)
+    changed_record["tokens"][3]["logits_hash"] = "other"
+    assert "'other'" in compare_with_reference(changed_record, command)
+
+
+def build_timed_history(pauses_s, session_count=25, outcome="abandoned"):
+    """Each session has 10 tokens/s for 20 s. Session N pauses for pauses_s[N] at 10 s."""
+    events = [{"type": "settings", "time_s": 0, "deadline_ms": 4000}]
+    for request_id in range(session_count):
+        events.append(build_request(request_id, 0, "session", prompt_name=str(request_id)))
+        pause_end_s = 10 + pauses_s.get(request_id, 0)
+        times_s = [step / 10 for step in range(200) if not 10 < step / 10 < pause_end_s]
+        node_id = f"node{request_id % 6}"
+        events += [build_token(request_id, t, i, node_id) for i, t in enumerate(times_s)]
+        events.append(build_end(request_id, 20, outcome if pause_end_s > 20 else "abandoned"))
+    for request_id, kind, start_s, end_s in [
+        (100, "idle", 0, 1),
+        (101, "loaded", 2, 3.5),
+        (102, "probe", 9.5, 9.5 + pauses_s.get("probe", 1.5)),
+        (103, "new", 1, 3),
+        (104, "new", 11, 11 + pauses_s.get("new", 2)),
+    ]:
+        events += [build_request(request_id, start_s, kind), build_token(request_id, end_s, 0)]
+        events.append(build_end(request_id, end_s))
+    return build_history(events)
+
+
+def build_trial(row):
+    placements = {f"resp_{i}": {"owner": "node0", "is_standby_ready": i != 2} for i in range(25)}
+    fields = {"node_ids": ["node0"], "placements": placements, "probe_request_id": 102}
+    fields["control_window"] = [0, 5]
+    return {"row": row, "start_time_s": 10, "time_s": 15, "is_complete": True, **fields}
+
+
+@pytest.mark.parametrize(
+    ("row", "pauses_s", "expected_misses"),
+    [
+        ("kill", {0: 3.9, 1: 1.4, 2: 3.9, "probe": 3.4}, []),
+        ("kill", {1: 1.6}, ["gap (s)"]),
+        ("kill", {0: 4.1}, ["gap (s), gateway lost or no standby"]),
+        ("kill", {2: 8}, ["gap (s), gateway lost or no standby"]),
+        ("kill", {"probe": 3.6}, ["first token of a prefill, delay (s)"]),
+        ("slow-link", {0: 3, 1: 0.9}, []),
+        ("slow-link", {1: 1.1}, ["gap (s), client on another node"]),
+        ("slow-link", dict.fromkeys(range(13), 0.8), ["median rate, share of that"]),
+        ("slow-link", {"new": 4.1}, ["on time under the fault (%)"]),
+        ("partition", {3: 8}, []),
+    ],
+)
+def test_trial_misses_exactly_the_exceeded_targets(row, pauses_s, expected_misses):
+    history, trial = build_timed_history(pauses_s), build_trial(row)
+    figures = [*measure_trial(history, trial), *measure_slow_link_admission(history, [trial])]
+    assert [figure.name for figure in figures if figure.is_missed()] == expected_misses
+
+
+def test_fault_under_24_sessions_does_not_count():
+    figures = measure_trial(build_timed_history({}, session_count=24), build_trial("kill"))
+    assert [figure.name for figure in figures if figure.is_missed()] == ["sessions generating"]
+
+
+def test_stream_that_never_continues_is_a_miss():
+    history = build_timed_history({3: math.inf}, outcome="unavailable")
+    figures = measure_trial(history, build_trial("partition"))
+    assert [f.name for f in figures if f.is_missed()] == ["streams that did not resume"]

@@ -1,0 +1,163 @@
+"""Records what clients send and receive under faults, and checks it. See docs/faults.md."""
+
+import argparse
+import dataclasses
+import json
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from loadgen.documents import read_documents
+from seqsplit_client import ClientError
+from testbed import Testbed, TestbedError
+from testbed.cluster import DEFAULT_BINARY_DIRECTORY, DEFAULT_MODEL
+
+from faults.history import HistoryWriter, read_history
+from faults.injection import Injector
+from faults.recorder import Recorder
+from faults.reference import compare_with_reference, select_records
+from faults.report import print_report
+from faults.runs import pin_to_support_cpus, run_table, run_workload
+from faults.scenarios import ROWS
+from faults.workload import WorkloadOptions
+
+SAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "samples"
+KEY_COUNT = 8
+RUN_DEFAULTS = WorkloadOptions(session_count=6, follow_up_probability=0.3, reuse_probability=0.3)
+# One more than a trial needs, because a session pauses between two of its responses.
+TABLE_DEFAULTS = WorkloadOptions(session_count=26)
+
+
+def add_workload_arguments(parser: argparse.ArgumentParser, defaults: WorkloadOptions) -> None:
+    parser.add_argument("--documents", type=Path, default=SAMPLES_DIRECTORY, help="*.txt files")
+    parser.add_argument("--tokens", type=int, default=12000, help="contract length; 0 keeps it")
+    for name, value in dataclasses.asdict(defaults).items():
+        value_type = int if name.endswith(("count", "seed")) else float
+        flag = "--" + name.replace("_", "-")
+        parser.add_argument(flag, type=value_type, default=value, help="default: %(default)s")
+
+
+def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
+    names = [field.name for field in dataclasses.fields(WorkloadOptions)]
+    return WorkloadOptions(**{name: getattr(arguments, name) for name in names})
+
+
+def run_run_command(arguments: argparse.Namespace) -> bool:
+    if arguments.cluster:
+        cluster = json.loads(arguments.cluster.read_text())
+        urls, api_key = [node["url"] for node in cluster["nodes"]], cluster["api_key"]
+    elif arguments.url and arguments.api_key_file:
+        urls, api_key = arguments.url.split(","), arguments.api_key_file.read_text().strip()
+    else:
+        raise ValueError("pass --cluster, or --url and --api-key-file")
+    documents = read_documents(arguments.documents)
+    options = get_workload_options(arguments)
+    writer = HistoryWriter(arguments.history)
+    recorder = Recorder(writer, urls, api_key, KEY_COUNT, arguments.ca_file)
+    with run_workload(recorder, documents, arguments.tokens, options) as workload:
+        workload.start_sessions()
+        print("The sessions are generating; faults may start.", file=sys.stderr)
+        workload.restart_arrivals(options.seed)
+        time.sleep(options.duration_s)
+    return run_check_command(arguments)
+
+
+def run_table_command(arguments: argparse.Namespace) -> bool:
+    row_names = arguments.rows.split(",")
+    if unknown_names := set(row_names) - ROWS.keys():
+        raise ValueError(f"unknown rows {sorted(unknown_names)}; the rows are {', '.join(ROWS)}")
+    documents = read_documents(arguments.documents)
+    options = get_workload_options(arguments)
+    writer = HistoryWriter(arguments.history)
+    testbed = Testbed.start(
+        arguments.name,
+        model=arguments.model,
+        thread_count=arguments.threads,
+        data_directory=arguments.data_dir,
+        serve_arguments=arguments.serve_argument,
+        binary_directory=arguments.binary_directory,
+    )
+    with testbed, testbed.enter_host():
+        pin_to_support_cpus(testbed)
+        cluster = testbed.describe_cluster()
+        urls = [node["url"] for node in cluster["nodes"]]
+        recorder = Recorder(writer, urls, cluster["api_key"], KEY_COUNT)
+        with run_workload(recorder, documents, arguments.tokens, options) as workload:
+            injector = Injector(testbed, workload, arguments.slow_link_duration_s)
+            node_ids = arguments.nodes.split(",") if arguments.nodes else injector.node_ids
+            run_table(injector, row_names, node_ids)
+    return run_check_command(arguments)
+
+
+def run_check_command(arguments: argparse.Namespace) -> bool:
+    return print_report(read_history(arguments.history))
+
+
+def run_verify_command(arguments: argparse.Namespace) -> bool:
+    if not 0 <= arguments.shard_index < arguments.shard_count:
+        raise ValueError("--shard-index must be at least 0 and less than --shard-count")
+    history = read_history(arguments.history)
+    records = select_records(history, arguments.shard_index, arguments.shard_count)
+    command = [str(arguments.binary_directory / "seqsplit"), "reference"]
+    command += ["--model", arguments.model or history.settings["model"]]
+    command += ["--threads", str(arguments.threads)]
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = executor.map(lambda record: compare_with_reference(record, command), records)
+        differences = list(filter(None, results))
+    token_count = sum(len(record["tokens"]) for record in records)
+    print(f"{len(records)} records, {token_count:,} tokens: {len(differences)} differ")
+    print(*differences, sep="\n")
+    return bool(records) and not differences
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="scripts/faults", description=__doc__)
+    subparsers = parser.add_subparsers(required=True)
+    commands = {
+        "run": (run_run_command, "run the workload on any cluster, under faults from outside"),
+        "table": (run_table_command, "run the table of faults on the office-local testbed"),
+        "check": (run_check_command, "check a history again"),
+        "verify": (run_verify_command, "compare a history's records with `seqsplit reference`"),
+    }
+    run, table, _, verify = [subparsers.add_parser(n, help=c[1]) for n, c in commands.items()]
+    for name, (function, _) in commands.items():
+        subparsers.choices[name].set_defaults(function=function)
+        subparsers.choices[name].add_argument("history", type=Path, help="the history file")
+    add_workload_arguments(run, RUN_DEFAULTS)
+    run.add_argument("--cluster", type=Path, help="cluster.json")
+    run.add_argument("--url", help="comma-separated URLs of the nodes")
+    run.add_argument("--api-key-file", type=Path, help="an admin key")
+    run.add_argument("--ca-file")
+    add_workload_arguments(table, TABLE_DEFAULTS)
+    table.add_argument("--rows", default=",".join(ROWS), help="default: %(default)s")
+    table.add_argument("--nodes", help="comma-separated node IDs; default: each in turn")
+    table.add_argument("--slow-link-duration-s", type=float, default=12)
+    table.add_argument("--name", default="faults", help="the testbed's name")
+    table.add_argument("--model", default=DEFAULT_MODEL)
+    table.add_argument("--threads", type=int, help="threads of each node")
+    table.add_argument("--data-dir", type=Path, help="keeps the nodes' logs and data")
+    table.add_argument("--serve-argument", action="append", default=[])
+    verify.add_argument("--model", help="default: the cluster's")
+    verify.add_argument("--jobs", type=int, default=1, help="reference runs at a time")
+    verify.add_argument("--threads", type=int, default=4, help="threads of each reference run")
+    verify.add_argument("--shard-index", type=int, default=0)
+    verify.add_argument("--shard-count", type=int, default=1)
+    for subparser in (table, verify):
+        subparser.add_argument("--binary-directory", type=Path, default=DEFAULT_BINARY_DIRECTORY)
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the testbed too.
+    try:
+        return 0 if arguments.function(arguments) else 1
+    except (ClientError, OSError, TestbedError, ValueError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2
+
+
+if __name__ == "__main__":
+    sys.exit(main())

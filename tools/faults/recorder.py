@@ -1,0 +1,207 @@
+"""Calls to the cluster, each written to the history with its result."""
+
+import hashlib
+import itertools
+import json
+import threading
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from seqsplit_client import (
+    ApiError,
+    Client,
+    ClientError,
+    ProtocolError,
+    Stream,
+    UnavailableError,
+)
+
+from faults.history import Event, HistoryWriter
+
+FAILOVER_TIMEOUT_S = 300
+# A witness resumes this many tokens early, so that the history shows what a replay delivers.
+REPLAYED_TOKEN_COUNT = 5
+
+
+def hash_tokens(token_ids: Sequence[int]) -> str:
+    return hashlib.sha256(json.dumps(list(token_ids)).encode()).hexdigest()[:16]
+
+
+@dataclass
+class Call:
+    """A chat completion, and its progress, which other threads may read."""
+
+    kind: str
+    key_index: int
+    prompt_name: str  # Calls with different names share no cacheable prefix.
+    messages: list[dict[str, str]]
+    parameters: dict[str, Any]
+    # If set, the call uses this node alone, and reads its record before it resumes elsewhere. A
+    # resume would regenerate lost tokens, so only such a read can show a loss.
+    witnessed_node_id: str | None = None
+    abandon_after_count: int | None = None
+    request_id: int = -1
+    response_id: str | None = None
+    texts: list[str] = field(default_factory=list)
+    last_token_time_s: float = -1
+    outcome: str | None = None
+
+
+class Recorder:
+    """Thread-safe. Creates `key_count` API keys, which stand for as many people."""
+
+    def __init__(
+        self,
+        writer: HistoryWriter,
+        urls: Sequence[str],
+        admin_key: str,
+        key_count: int,
+        ca_file: str | None = None,
+    ) -> None:
+        self.writer = writer
+        self.admin_key = admin_key
+        self.ca_file = ca_file
+        self.admin_client = Client(urls, admin_key, ca_file=ca_file)
+        self.is_stopping = threading.Event()
+        self.calls: list[Call] = []
+        views = [
+            Client(url, admin_key, ca_file=ca_file).request_json("GET", "/v1/cluster")
+            for url in urls
+        ]
+        self.node_urls = {v["self"]: url.rstrip("/") for v, url in zip(views, urls, strict=True)}
+        self._node_ids = {url: node_id for node_id, url in self.node_urls.items()}
+        self.keys: list[Event] = [
+            self.admin_client.request_json("POST", "/v1/admin/keys", {"name": f"faults-{index}"})
+            for index in range(key_count)
+        ]
+        self._clients = [self._create_client(index) for index in range(key_count)]
+        self._request_ids = itertools.count()
+        settings = {name: views[0][name] for name in ("model", "accuracy_floor", "deadline_ms")}
+        writer.append_event("settings", node_urls=self.node_urls, **settings)
+
+    def _create_client(self, key_index: int, node_id: str | None = None) -> Client:
+        """With `node_id`, the client makes one attempt, on that node."""
+        urls = list(self.node_urls.values())
+        first_index = key_index % len(urls)
+        return Client(
+            self.node_urls[node_id] if node_id else urls[first_index:] + urls[:first_index],
+            self.keys[key_index]["api_key"],
+            ca_file=self.ca_file,
+            failover_timeout_s=0 if node_id else FAILOVER_TIMEOUT_S,
+            busy_timeout_s=0,
+        )
+
+    def _get_client(self, key_index: int, node_id: str | None) -> Client:
+        return self._create_client(key_index, node_id) if node_id else self._clients[key_index]
+
+    def run_call(self, call: Call) -> None:
+        """Returns when the call has an outcome."""
+        call.request_id = next(self._request_ids)
+        self.calls.append(call)
+        names = ("request_id", "kind", "key_index", "prompt_name", "parameters")
+        self.writer.append_event("request", **{name: getattr(call, name) for name in names})
+        client = self._get_client(call.key_index, call.witnessed_node_id)
+        try:
+            end = self._read_stream(call, client.stream_chat(call.messages, **call.parameters))
+            if call.witnessed_node_id and end["outcome"] == "unavailable" and call.response_id:
+                end = self._resume_witness(call, call.response_id)
+        except ProtocolError as error:
+            end = {"outcome": "protocol_error", "message": str(error)}
+        self.writer.append_event("end", request_id=call.request_id, **end)
+        call.outcome = end["outcome"]
+
+    def _resume_witness(self, call: Call, response_id: str) -> Event:
+        self.read_record(call)
+        starting_after = max(-1, len(call.texts) - 1 - REPLAYED_TOKEN_COUNT)
+        del call.texts[starting_after + 1 :]
+        self.writer.append_event(
+            "resume", request_id=call.request_id, starting_after=starting_after
+        )
+        client = self._clients[call.key_index]
+        return self._read_stream(call, client.resume_stream(response_id, starting_after))
+
+    def _read_stream(self, call: Call, stream: Stream) -> Event:
+        """Returns the fields of the "end" event."""
+        try:
+            with stream:
+                for token in stream:
+                    self.writer.append_event(
+                        "token",
+                        request_id=call.request_id,
+                        node_id=self._node_ids[token.node_url],
+                        response_id=token.response_id,
+                        token_index=token.index,
+                        token_id=token.token_id,
+                        plan_id=token.plan_id,
+                        logits_hash=token.logits_hash,
+                        text=token.text,
+                    )
+                    call.response_id = token.response_id
+                    call.texts.append(token.text)
+                    call.last_token_time_s = self.writer.get_time()
+                    if self.is_stopping.is_set() or len(call.texts) == call.abandon_after_count:
+                        return {"outcome": "abandoned"}
+        except ApiError as error:
+            details = {"status": error.status, "code": error.code, "message": error.message}
+            return {"outcome": "error", **details}
+        except UnavailableError as error:
+            return {"outcome": "unavailable", "message": str(error)}
+        finally:
+            self._write_failovers(call, stream)
+        return {"outcome": "completed", "usage": stream.usage}
+
+    def _write_failovers(self, call: Call, stream: Stream) -> None:
+        for failover in stream.failovers:
+            self.writer.append_event(
+                "failover",
+                time_s=self.writer.convert_time(failover.time_s),
+                request_id=call.request_id,
+                node_id=self._node_ids[failover.node_url],
+                reason=failover.reason,
+            )
+
+    def _record_request(
+        self, event_type: str, call: Call, client: Client, method: str, path: str, **fields: Any
+    ) -> None:
+        """Status 0 stands for no reply, or a reply of "unavailable"."""
+        fields.update(request_id=call.request_id, start_time_s=self.writer.get_time())
+        try:
+            reply = client.request_json(method, f"/v1/records/{call.response_id}{path}")
+            fields.update({"status": 200, "reply" if method == "DELETE" else "record": reply})
+        except ClientError as error:
+            fields.update(status=error.status if isinstance(error, ApiError) else 0)
+            fields.update(message=str(error))
+        self.writer.append_event(event_type, **fields)
+
+    def read_record(
+        self,
+        call: Call,
+        node_id: str | None = None,
+        key_index: int | None = None,
+        is_final: bool = False,
+    ) -> None:
+        """By default, reads with the call's key through any node, until one replies."""
+        key_index = call.key_index if key_index is None else key_index
+        client = self._get_client(key_index, node_id)
+        fields = {"node_id": node_id, "key_index": key_index, "is_final": is_final}
+        self._record_request("read", call, client, "GET", "", **fields)
+
+    def cancel_response(self, call: Call) -> None:
+        """The reply is the record, so the history shows it as a read."""
+        fields = {"node_id": None, "key_index": call.key_index, "is_final": False}
+        client = self._clients[call.key_index]
+        self._record_request("read", call, client, "POST", "/cancel", is_cancel=True, **fields)
+
+    def delete_record(self, call: Call) -> None:
+        self._record_request("delete", call, self._clients[call.key_index], "DELETE", "")
+
+    def record_prompt(self, call: Call) -> None:
+        """Writes the hash of the tokens of the messages that the call sent."""
+        reply = self.admin_client.request_json("POST", "/v1/tokenize", {"messages": call.messages})
+        prompt_hash = hash_tokens(reply["tokens"])
+        self.writer.append_event("prompt", request_id=call.request_id, prompt_hash=prompt_hash)
+
+    def revoke_keys(self) -> None:
+        for key in self.keys:
+            self.admin_client.request_json("DELETE", f"/v1/admin/keys/{key['id']}")

@@ -1,0 +1,81 @@
+"""The two kinds of run: under faults from outside, and under the table of faults on a testbed."""
+
+import contextlib
+import os
+import sys
+import time
+import traceback
+from collections.abc import Iterator, Sequence
+
+from loadgen.documents import Document, resize_documents
+from testbed import Testbed, TestbedError
+
+from faults.injection import Injector, wait_for_reply
+from faults.recorder import FAILOVER_TIMEOUT_S, Recorder
+from faults.sampling import sample_node
+from faults.scenarios import ROWS
+from faults.workload import Workload, WorkloadOptions
+
+SAMPLE_INTERVAL_S = 5
+CALIBRATION_REQUEST_COUNT = 3
+
+
+@contextlib.contextmanager
+def run_workload(
+    recorder: Recorder, documents: list[Document], token_count: int | None, options: WorkloadOptions
+) -> Iterator[Workload]:
+    """Samples the nodes during the block. After it, stops the clients and reads every record."""
+
+    def count_tokens(text: str) -> int:
+        reply = recorder.admin_client.request_json("POST", "/v1/tokenize", {"text": text})
+        return int(reply["count"])
+
+    if token_count:
+        documents = resize_documents(documents, token_count, count_tokens)
+    workload = Workload(recorder, documents, options)
+    for node_id in recorder.node_urls:
+        workload.start_thread(sample_node, recorder, node_id, SAMPLE_INTERVAL_S)
+    yield workload
+    workload.stop_clients(FAILOVER_TIMEOUT_S)
+    workload.audit_records()
+    recorder.revoke_keys()
+
+
+def measure_first_token_time(workload: Workload, kind: str) -> float:
+    """Sends unseen contracts one at a time, and returns the shortest time to a reply."""
+    times_s = []
+    for _ in range(CALIBRATION_REQUEST_COUNT):
+        start_time_s = time.monotonic()
+        wait_for_reply(workload.start_probe(kind, token_count=1))
+        times_s.append(time.monotonic() - start_time_s)
+        time.sleep(0.5)
+    return min(times_s)
+
+
+def run_table(injector: Injector, row_names: Sequence[str], node_ids: Sequence[str]) -> None:
+    """Stops at the first trial from which the cluster does not recover."""
+    workload = injector.workload
+    measure_first_token_time(workload, "warm_up")
+    injector.idle_first_token_s = measure_first_token_time(workload, "idle")
+    workload.start_sessions()
+    try:
+        injector.wait_for_recovery()
+        measure_first_token_time(workload, "loaded")
+        workload.restart_arrivals(workload.options.seed)
+        for row_name in row_names:
+            injector.row_name = row_name
+            run_trial, max_trial_count = ROWS[row_name]
+            for node_id in node_ids[:max_trial_count]:
+                time_s = injector.writer.get_time()
+                print(f"{time_s:4.0f} s: {row_name} {node_id}", file=sys.stderr)
+                injector.trial_index += 1
+                run_trial(injector, node_id)
+                injector.wait_for_recovery()
+    except TestbedError:
+        injector.writer.append_event("exception", message=traceback.format_exc())
+
+
+def pin_to_support_cpus(testbed: Testbed) -> None:
+    """Keeps the calling thread, and the threads that it starts, off the nodes' CPUs."""
+    if cpus := testbed.get_state().support_cpus:
+        os.sched_setaffinity(0, cpus)

@@ -67,6 +67,7 @@ void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeVi
 
 Membership::Membership(CoreContext& context, MembershipSettings settings)
     : context_(context),
+      unshared_memory_bytes_per_second_(settings.memory_bytes_per_second),
       initial_operations_per_second_(settings.operations_per_second),
       unshared_operations_per_second_(settings.operations_per_second) {
   view_.self = settings.node_id;
@@ -87,7 +88,6 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
   report_.set_engine_hash(HashBytes(fmt::format("{}/{}", settings.model_hash, kNumericsVersion)));
   report_.set_is_well_connected(true);
   report_.set_thread_count(settings.thread_count);
-  report_.set_memory_bytes_per_second(settings.memory_bytes_per_second);
   report_.set_send_bits_per_second(settings.send_bits_per_second);
   report_.set_receive_bits_per_second(settings.receive_bits_per_second);
   report_.set_memory_budget_bytes(settings.memory_budget_bytes);
@@ -315,6 +315,7 @@ void Membership::UpdateConnectivity() {
 }
 
 void Membership::UpdateOwnView() {
+  report_.set_memory_bytes_per_second(unshared_memory_bytes_per_second_ * cpu_share_);
   report_.set_operations_per_second(unshared_operations_per_second_ * cpu_share_);
   CopyReport(report_, report_.engine_hash(), view_.nodes[view_.self]);
 }

@@ -133,6 +133,8 @@ class Membership {
   std::optional<Instant> last_tick_time_;
   std::optional<Instant> connectivity_change_time_;
   bool has_unreported_load_ = false;
+  // A thread that is descheduled reads no memory, so the CPU share scales this rate too.
+  const double unshared_memory_bytes_per_second_;
   // The reported prefill rate is the unshared rate, with no other program running, times the share.
   const double initial_operations_per_second_;
   double unshared_operations_per_second_;

@@ -59,7 +59,9 @@ TEST_F(HeadServerTest, ServesFromTheMiddleOfTheAnswer) {
 }
 
 TEST_F(HeadServerTest, HeadsReturnWhenRepliesAreLost) {
-  edit_message_ = [](bool is_reply, SharedBytes bytes) { return is_reply ? nullptr : bytes; };
+  edit_message_ = [](bool is_reply, const SharedBytes& bytes) {
+    return is_reply ? nullptr : bytes;
+  };
   RunResponse(512, 10'000);
   EXPECT_EQ(harness_.ListEvents<HeadsReturned>().size(), 1);
 }

@@ -46,8 +46,8 @@ Status VerifyRecord(Runtime& runtime, const Record& record) {
   wire::Token expected;
   SEQSPLIT_RETURN_IF_ERROR(RunReference(runtime, record.header, [&](const wire::Token& token) {
     expected = token;
-    return IsSameToken(record.tokens[matched_count], token) &&
-           ++matched_count < record.tokens.size();
+    if (!IsSameToken(record.tokens[matched_count], token)) return false;
+    return ++matched_count < record.tokens.size();
   }));
   if (matched_count == record.tokens.size()) return {};
   if (static_cast<size_t>(expected.index()) < matched_count) {

@@ -24,8 +24,8 @@ Status ValidateRange(const StartTask& command, const Plan& plan, int token_count
   for (const ContextSpan& output : command.outputs) {
     if (std::ranges::count(producible, output) == 0) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "the range [{}, {}) cannot produce the span [{}, {}) of kind {}", range.begin,
-                       range.end, output.range.begin, output.range.end,
+                       "the range [{}, {}) cannot produce the span [{}, {}) of kind {}",
+                       range.begin, range.end, output.range.begin, output.range.end,
                        static_cast<int>(output.kind));
     }
   }
@@ -54,7 +54,8 @@ SequenceTask::SequenceTask(Runtime& runtime, StartTask command, std::vector<Toke
       tokens_(std::move(tokens)),
       cache_(runtime, DecodePlan(command_.header->plan()), command_.range.begin),
       delegation_(command_.task_id, runtime.shape, cache_, emit_event) {
-  if (command_.generates) generator_.emplace(runtime.model, *command_.header, command_.known_tokens);
+  if (command_.generates)
+    generator_.emplace(runtime.model, *command_.header, command_.known_tokens);
 }
 
 Status SequenceTask::AcceptHeadMessage(const SharedBytes& bytes) {
@@ -110,10 +111,8 @@ Resumable SequenceTask::RunPrefill() {
   EmitToken();
   pass.reset();
   // No task waits for a generating task's rows, so they do not delay its first token.
-  for (int layer = 0; layer < runtime_.shape.layer_count; ++layer) {
-    EmitOutputs(layer);
-    co_yield Progress::kRunnable;
-  }
+  // It does not yield here, because a preempting prefill would then stall the stream.
+  for (int layer = 0; layer < runtime_.shape.layer_count; ++layer) EmitOutputs(layer);
   co_return Status();
 }
 

@@ -231,6 +231,21 @@ def test_https_with_a_supplied_certificate(start_cluster, tmp_path):
     assert len(run_seqsplit(*ask, "--ca-file", certificate).stdout.splitlines()) == 6
 
 
+def test_stored_answer_stays_readable_after_a_change_of_vocabulary(start_cluster):
+    cluster = start_cluster(node_count=2, model="HuggingFaceTB/SmolLM2-135M-Instruct")
+    node, question = cluster.nodes[0], "What is a lease?"
+    first = node.request_json("/v1/responses", {"input": question, "max_output_tokens": 12})
+    cluster.run_command("set-model", "random:tiny")
+    for member in cluster.nodes:
+        wait_until(lambda m=member: m.is_ready() and b"tiny" in m.open_url("/v1/models").read())
+    assert node.request_json(f"/v1/responses/{first['id']}")["output"] == first["output"]
+    body = {"input": "Why?", "previous_response_id": first["id"], "max_output_tokens": 1}
+    second = node.request_json("/v1/responses", body)
+    items = node.request_json(f"/v1/responses/{second['id']}/input_items?order=asc")["data"]
+    answer = first["output"][0]["content"][0]["text"]
+    assert [item["content"][0]["text"] for item in items] == [question, answer, "Why?"]
+
+
 def test_one_key_holds_100_open_streams(cluster):
     body = build_chat_body(token_count=20, stream=True)
     with ThreadPoolExecutor(100) as executor:

@@ -22,19 +22,28 @@ json FormatTokenLogprob(const Tokenizer& tokenizer, TokenId token_id, float logp
 
 }  // namespace
 
-Answer::Answer(const Tokenizer& tokenizer, const StreamOpened& opened)
-    : tokenizer_(tokenizer),
+ApiResult<Answer> Answer::Create(VocabularyArchive& vocabularies, const StreamOpened& opened) {
+  RecordMetadata metadata = DecodeRecordMetadata(opened.header->api_metadata());
+  SEQSPLIT_ASSIGN_OR_RETURN(const Tokenizer decoder,
+                            vocabularies.FindDecoder(metadata.vocabulary_id));
+  return Answer(decoder, opened, std::move(metadata));
+}
+
+ApiResult<Answer> Answer::Create(VocabularyArchive& vocabularies, const RecordRead& record) {
+  SEQSPLIT_ASSIGN_OR_RETURN(Answer answer,
+                            Create(vocabularies, StreamOpened{.header = record.header}));
+  for (const wire::Token& token : record.tokens) answer.AppendToken(token);
+  answer.SetState(record.state);
+  return answer;
+}
+
+Answer::Answer(const Tokenizer& decoder, const StreamOpened& opened, RecordMetadata metadata)
+    : tokenizer_(decoder),
       header_(opened.header),
       predicted_first_token_time_(opened.predicted_first_token_time),
-      metadata_(DecodeRecordMetadata(header_->api_metadata())),
+      metadata_(std::move(metadata)),
       plan_id_(ComputePlanId(DecodePlan(header_->plan()))),
-      response_text_(tokenizer, GetStopConditions(header_->sampling())) {}
-
-Answer::Answer(const Tokenizer& tokenizer, const RecordRead& record)
-    : Answer(tokenizer, StreamOpened{.header = record.header}) {
-  for (const wire::Token& token : record.tokens) AppendToken(token);
-  state_ = record.state;
-}
+      response_text_(decoder, GetStopConditions(header_->sampling())) {}
 
 void Answer::AppendToken(wire::Token token) {
   text_ += response_text_.AppendToken(token.token_id()).text;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "api/record_metadata.h"
+#include "api/vocabulary_archive.h"
 #include "cluster/client_call.h"
 #include "tokenizer/response_text.h"
 
@@ -13,8 +14,9 @@ namespace seqsplit {
 // A response's header, its committed tokens so far and their text. Not thread-safe.
 class Answer {
  public:
-  Answer(const Tokenizer& tokenizer, const StreamOpened& opened);
-  Answer(const Tokenizer& tokenizer, const RecordRead& record);
+  // Both fail as VocabularyArchive::FindDecoder does.
+  static ApiResult<Answer> Create(VocabularyArchive& vocabularies, const StreamOpened& opened);
+  static ApiResult<Answer> Create(VocabularyArchive& vocabularies, const RecordRead& record);
 
   void AppendToken(wire::Token token);
   void SetState(RecordState state) { state_ = state; }
@@ -46,6 +48,8 @@ class Answer {
   nlohmann::json FormatLogprobs(int begin, int end) const;
 
  private:
+  Answer(const Tokenizer& decoder, const StreamOpened& opened, RecordMetadata metadata);
+
   nlohmann::json FormatPlanSummary() const;
 
   Tokenizer tokenizer_;

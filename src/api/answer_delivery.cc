@@ -99,7 +99,7 @@ class Delivery {
       return MakeApiError(422, "idempotency_key_reused",
                           "The Idempotency-Key belongs to a request with other parameters.");
     }
-    answer_.emplace(context_.services.tokenizer, opened);
+    SEQSPLIT_ASSIGN_OR_RETURN(answer_, Answer::Create(context_.services.vocabularies, opened));
     if (options_.is_streamed) {
       output_ += format_.FormatStartEvents(*answer_);
       comment_time_ = Clock::now() + kCommentInterval;

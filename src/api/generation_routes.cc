@@ -28,6 +28,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   const DeliveryOptions options{.is_streamed = request.is_streamed,
                                 .deletes_record = !request.is_stored};
   request.metadata.model_name = services.settings.model_name;
+  request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
   SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerateCall call,
                                BuildGenerateCall(std::move(request), services.tokenizer,
                                                  services.settings.context_token_limit));
@@ -76,7 +77,8 @@ Awaitable<ApiResult<std::vector<ChatMessage>>> ReadConversation(const RequestCon
                            "The previous response is unfinished. Resume it or cancel it first.",
                            "previous_response_id");
   }
-  const Answer answer(context.services.tokenizer, *record);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, *record));
   std::vector<ChatMessage> messages = answer.RestorePromptMessages();
   messages.push_back({.role = "assistant", .content = answer.GetText()});
   co_return messages;
@@ -116,7 +118,9 @@ RouteResult RetrieveResponse(RequestContext& context) {
     co_return co_await ResumeAnswer(context, format);
   }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  co_return BuildJsonResponse(format.FormatBody(Answer(context.services.tokenizer, record)));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, record));
+  co_return BuildJsonResponse(format.FormatBody(answer));
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "api/http_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "api/authentication.h"
@@ -52,6 +54,10 @@ class AsioHttpServer final : public HttpServer {
 
   Status StartListening() {
     const HttpServerSettings& settings = services_.settings;
+    // A node with a full disk must still serve.
+    if (const Status status = services_.vocabularies.SaveCurrentVocabulary(); !status) {
+      spdlog::warn("{}", status.error().message);
+    }
     try {
       tcp::acceptor acceptor(io_context_,
                              {asio::ip::make_address(settings.listen_address), settings.port});

@@ -53,6 +53,8 @@ struct HttpServerSettings {
 
   std::string model_name;
   int context_token_limit = 0;  // For the prompt and the answer together.
+  // Keeps each served model's vocabulary, which stored responses need after a model change.
+  std::filesystem::path vocabulary_directory;
   std::chrono::milliseconds default_deadline = std::chrono::seconds(4);
 
   // HashApiKey of the cluster's first admin key, or empty. The server writes its registry entry

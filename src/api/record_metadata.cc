@@ -27,6 +27,7 @@ std::optional<size_t> FindContent(std::string_view text, size_t begin, std::stri
 std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
   json encoded = {{"version", kMetadataVersion},
                   {"model", metadata.model_name},
+                  {"vocabulary_id", metadata.vocabulary_id},
                   {"include_usage", metadata.includes_usage},
                   {"background", metadata.is_background},
                   {"metadata", metadata.user_metadata},
@@ -43,6 +44,7 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     const json encoded = json::parse(text);
     RecordMetadata metadata;
     encoded.at("model").get_to(metadata.model_name);
+    encoded.at("vocabulary_id").get_to(metadata.vocabulary_id);
     encoded.at("include_usage").get_to(metadata.includes_usage);
     encoded.at("background").get_to(metadata.is_background);
     encoded.at("metadata").get_to(metadata.user_metadata);

@@ -24,6 +24,7 @@ struct MessageLocation {
 
 struct RecordMetadata {
   std::string model_name;
+  std::string vocabulary_id;    // See VocabularyArchive.
   bool includes_usage = false;  // stream_options.include_usage, which applies to a resume too.
   bool is_background = false;
   std::optional<std::string> instructions;

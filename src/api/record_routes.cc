@@ -13,7 +13,8 @@ using nlohmann::json;
 HttpResponse BuildRecordResponse(const RequestContext& context, const RecordRead& record) {
   json body = FormatRecordJson(*record.header, record.tokens);
   body["state"] = GetStateName(record.state);
-  body["text"] = Answer(context.services.tokenizer, record).GetText();
+  const ApiResult<Answer> answer = Answer::Create(context.services.vocabularies, record);
+  body["text"] = answer ? json(answer->GetText()) : json();
   return BuildJsonResponse(body);
 }
 
@@ -33,7 +34,8 @@ RouteResult CancelRecord(RequestContext& context) {
 
 RouteResult CancelResponse(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await CancelGeneration(context));
-  const Answer answer(context.services.tokenizer, record);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, record));
   co_return BuildJsonResponse(ResponsesFormat().FormatBody(answer));
 }
 
@@ -62,7 +64,9 @@ RouteResult ListRecords(RequestContext& context) {
 
 RouteResult ListInputItems(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  json items = FormatInputItems(Answer(context.services.tokenizer, record));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, record));
+  json items = FormatInputItems(answer);
   if (context.GetRequest().GetQueryValue("order") != "asc")
     std::reverse(items.begin(), items.end());
   co_return BuildListResponse(context.GetRequest(), items, 20);

@@ -13,6 +13,7 @@
 #include "api/http_server.h"
 #include "api/pending_call.h"
 #include "api/request_fields.h"
+#include "api/vocabulary_archive.h"
 
 namespace seqsplit {
 
@@ -22,6 +23,7 @@ struct ApiServices {
   ClusterService& cluster;
   const Tokenizer& tokenizer;
   ApiMetrics metrics;
+  VocabularyArchive vocabularies{settings.vocabulary_directory, tokenizer};
   std::atomic<bool> is_initial_key_registered = false;
 };
 

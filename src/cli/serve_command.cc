@@ -45,6 +45,7 @@ Result<HttpServerSettings> BuildHttpSettings(const NodeOptions& options) {
   const HostPort address = *ParseHostPort(options.http_listen_address);
   http.listen_address = address.host;
   http.port = address.port;
+  http.vocabulary_directory = options.settings.data_directory / "vocabularies";
   http.default_deadline = std::chrono::milliseconds(options.deadline_ms);
   if (options.UsesHttps()) {
     const CertificateFiles files(options.settings.data_directory);

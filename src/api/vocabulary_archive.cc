@@ -1,0 +1,84 @@
+#include "api/vocabulary_archive.h"
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "base/file.h"
+#include "base/json_fields.h"
+#include "tokenizer/byte_alphabet.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kFileVersion = 1;
+constexpr size_t kIdBytes = 16;
+
+std::string SerializeVocabulary(const Tokenizer& tokenizer) {
+  json tokens = json::array();
+  json control_ids = json::array();
+  for (TokenId id = 0; id < tokenizer.GetVocabularySize(); ++id) {
+    tokens.push_back(EncodeByteAlphabet(tokenizer.GetTokenBytes(id)));
+    if (tokenizer.IsControlToken(id)) control_ids.push_back(id);
+  }
+  return json{{"version", kFileVersion},
+              {"tokens", std::move(tokens)},
+              {"control_ids", std::move(control_ids)},
+              {"end_of_sequence_ids", tokenizer.GetEndOfSequenceTokens()}}
+      .dump();
+}
+
+std::string ComputeVocabularyId(std::string_view file) {
+  return EncodeHex(ComputeSha256(file).substr(0, kIdBytes));
+}
+
+}  // namespace
+
+VocabularyArchive::VocabularyArchive(std::filesystem::path directory, const Tokenizer& tokenizer)
+    : directory_(std::move(directory)),
+      current_file_(SerializeVocabulary(tokenizer)),
+      current_id_(ComputeVocabularyId(current_file_)),
+      decoders_{{current_id_, tokenizer}} {}
+
+Status VocabularyArchive::SaveCurrentVocabulary() const {
+  const std::filesystem::path path = directory_ / (current_id_ + ".json");
+  if (directory_.empty() || ReadFile(path).value_or("") == current_file_) return {};
+  std::error_code ignored_error;  // The write then fails and names the path.
+  std::filesystem::create_directories(directory_, ignored_error);
+  return WriteFileAtomically(path, current_file_);
+}
+
+ApiResult<Tokenizer> VocabularyArchive::FindDecoder(const std::string& vocabulary_id) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = decoders_.find(vocabulary_id); entry != decoders_.end()) {
+    return entry->second;
+  }
+  const Result<Tokenizer> decoder = LoadDecoder(vocabulary_id);
+  if (!decoder) {
+    return MakeApiError(409, "vocabulary_missing",
+                        "The response is from an earlier model, whose vocabulary this node lacks. "
+                        "Read it through a node that served that model.");
+  }
+  return decoders_.emplace(vocabulary_id, *decoder).first->second;
+}
+
+Result<Tokenizer> VocabularyArchive::LoadDecoder(const std::string& vocabulary_id) const {
+  const std::filesystem::path path = directory_ / (vocabulary_id + ".json");
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string file, ReadFile(path));
+  if (ComputeVocabularyId(file) != vocabulary_id) {
+    return MakeError(ErrorCode::kDataCorrupt, "{} has another hash", path.string());
+  }
+  const json parsed = json::parse(file, nullptr, /*allow_exceptions=*/false);
+  const JsonFields fields(parsed, path);
+  TokenizerData data;
+  data.vocabulary = fields.Get<std::vector<std::string>>("tokens");
+  data.end_of_sequence_tokens = fields.Get<std::vector<TokenId>>("end_of_sequence_ids");
+  for (const TokenId id : fields.Get<std::vector<TokenId>>("control_ids")) {
+    const std::string text = DecodeByteAlphabet(data.vocabulary.at(id)).value_or("");
+    data.added_tokens.push_back({.token_id = id, .text = text, .is_control = true});
+  }
+  SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  return Tokenizer::Create(data);
+}
+
+}  // namespace seqsplit

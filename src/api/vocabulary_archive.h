@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "api/api_error.h"
+#include "tokenizer/tokenizer.h"
+
+namespace seqsplit {
+
+// The vocabulary of each model that this node has served. A record holds token IDs, so it needs its
+// own model's vocabulary to stay readable after the model is changed. Thread-safe.
+class VocabularyArchive {
+ public:
+  // With an empty `directory`, the archive has only the vocabulary of `tokenizer`.
+  VocabularyArchive(std::filesystem::path directory, const Tokenizer& tokenizer);
+
+  // Writes the current vocabulary to the directory, unless it is there. Fails with kIoFailure.
+  Status SaveCurrentVocabulary() const;
+
+  // Returns a hash of the current vocabulary.
+  const std::string& GetCurrentId() const { return current_id_; }
+
+  // Returns a tokenizer that can decode the vocabulary with this ID. Fails with status 409.
+  ApiResult<Tokenizer> FindDecoder(const std::string& vocabulary_id);
+
+ private:
+  Result<Tokenizer> LoadDecoder(const std::string& vocabulary_id) const;
+
+  const std::filesystem::path directory_;
+  const std::string current_file_;
+  const std::string current_id_;
+  std::mutex mutex_;
+  std::map<std::string, Tokenizer> decoders_;
+};
+
+}  // namespace seqsplit

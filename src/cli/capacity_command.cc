@@ -1,4 +1,5 @@
 #include <chrono>
+#include <future>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -144,16 +145,18 @@ Result<Json> BuildReport(const CapacityOptions& options, const Planner& planner,
                  {"on_time_share", outcome.on_time_share},
                  {"median_first_token_seconds", ConvertToSeconds(outcome.median_first_token_time)},
                  {"p99_first_token_seconds", ConvertToSeconds(outcome.p99_first_token_time)},
-                 {"mean_planning_ms", elapsed.count() / traffic.simulated_request_count}};
+                 {"mean_planning_ms", elapsed.count() / outcome.planner_call_count}};
   if (options.skips_search) return report;
   const auto count_machines = [&] {
     const std::optional<int> count = CountRequiredMachines(planner, machines, traffic);
     return count ? Json(*count) : Json();
   };
-  report["max_requests_per_hour"] = FindMaxRequestsPerHour(planner, view, traffic);
+  auto max_rate = std::async(std::launch::async, FindMaxRequestsPerHour, std::cref(planner),
+                             std::cref(view), traffic);
   report["machine_count_for_traffic"] = count_machines();
   traffic.requests_per_hour = 0;
   report["machine_count_for_deadline"] = count_machines();
+  report["max_requests_per_hour"] = max_rate.get();
   return report;
 }
 

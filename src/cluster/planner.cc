@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "cluster/planner_nodes.h"
@@ -17,8 +18,6 @@ using std::chrono::milliseconds;
 // prediction, and this many times the recent error; see journal/admission-margin.md.
 constexpr double kMinMarginFactor = 1.14;
 constexpr double kErrorMarginFactor = 1.05;
-// A prediction within this factor of the idle cluster's has no waiting that a retry could avoid.
-constexpr double kIdleTimeFactor = 1.02;
 constexpr Duration kMinRetryAfter = milliseconds(500);
 // Memory and decode capacity become free when a session ends, which cannot be predicted.
 constexpr Duration kSessionRetryAfter = milliseconds(5000);
@@ -98,7 +97,11 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
   const double idle_seconds =
       ConvertToSeconds((idle_proposal ? idle_proposal : proposal)->predicted_first_token_time);
   const double seconds = proposal ? ConvertToSeconds(proposal->predicted_first_token_time) : 0;
-  if (proposal && seconds <= std::min(deadline_seconds, kIdleTimeFactor * idle_seconds)) {
+  // Where even the idle cluster has little slack, the margin is half of that slack.
+  const double limit_seconds =
+      std::max(ConvertToSeconds(time_limit),
+               std::min(deadline_seconds, std::midpoint(idle_seconds, deadline_seconds)));
+  if (proposal && seconds <= limit_seconds) {
     return *std::move(proposal);
   }
   if (idle_seconds > deadline_seconds) {
@@ -113,8 +116,7 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
                        "another session of {} tokens",
                        token_count);
   }
-  const Duration excess =
-      proposal->predicted_first_token_time - std::max(time_limit, ConvertToDuration(idle_seconds));
+  const Duration excess = ConvertToDuration(seconds - limit_seconds);
   return MakeRefusal(ErrorCode::kBusy, std::max(excess, kMinRetryAfter),
                      "the cluster is busy: the first token is predicted after {:.2f} s, too late "
                      "for the deadline of {:.2f} s",

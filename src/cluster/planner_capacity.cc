@@ -25,6 +25,8 @@ class SimulatedCluster {
 
   const ClusterView& GetView() const { return view_; }
 
+  bool IsIdle() const { return tasks_.empty(); }
+
   void StartTasks(const Placement& placement) {
     for (const PlacedTask& task : placement.tasks) {
       const bool generates = &task == &placement.tasks.back();
@@ -89,6 +91,8 @@ TrafficOutcome RunTraffic(const Planner& planner, const ClusterView& view, const
   std::mt19937 random;
   std::vector<Duration> times;
   double task_count = 0;
+  const auto idle_proposal = planner.ProposePlan(view, BuildRequest(traffic));
+  int planner_call_count = 1;
   for (int index = 0;
        index < traffic.simulated_request_count && index - std::ssize(times) <= max_miss_count;
        ++index) {
@@ -96,17 +100,20 @@ TrafficOutcome RunTraffic(const Planner& planner, const ClusterView& view, const
     const double uniform = (random() + 0.5) / (std::mt19937::max() + 1.0);
     cluster.AdvanceTime(
         ConvertToDuration(-std::log(uniform) * kSecondsPerHour / traffic.requests_per_hour));
-    const auto proposal = planner.ProposePlan(cluster.GetView(), BuildRequest(traffic));
+    planner_call_count += cluster.IsIdle() ? 0 : 1;
+    const auto proposal = cluster.IsIdle()
+                              ? idle_proposal
+                              : planner.ProposePlan(cluster.GetView(), BuildRequest(traffic));
     if (!proposal) continue;
     cluster.StartTasks(proposal->placement);
     times.push_back(proposal->predicted_first_token_time);
     task_count += static_cast<double>(proposal->placement.tasks.size());
   }
-  if (times.empty()) return {};
+  if (times.empty()) return {.planner_call_count = planner_call_count};
   std::ranges::sort(times);
   const auto admitted_count = static_cast<double>(times.size());
   return {admitted_count / traffic.simulated_request_count, times[times.size() / 2],
-          times[times.size() * 99 / 100], task_count / admitted_count};
+          times[times.size() * 99 / 100], task_count / admitted_count, planner_call_count};
 }
 
 bool CanServe(const Planner& planner, const ClusterView& view, const Traffic& traffic) {

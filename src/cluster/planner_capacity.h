@@ -31,6 +31,7 @@ struct TrafficOutcome {
   Duration median_first_token_time{0};
   Duration p99_first_token_time{0};
   double mean_task_count = 0;
+  int planner_call_count = 0;  // Arrivals at an idle cluster share one call.
 };
 
 // Returns the fastest plan on the idle cluster, regardless of the deadline.

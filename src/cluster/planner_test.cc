@@ -173,6 +173,15 @@ TEST_F(PlannerTest, RecentErrorsWidenTheMarginOnlyForWaitingRequests) {
   EXPECT_EQ(Refuse(request).error.code, ErrorCode::kBusy);
 }
 
+TEST_F(PlannerTest, TightDeadlineAdmitsWithinHalfOfTheIdleSlack) {
+  NewRequest request = MakeRequest(12000);
+  request.deadline = Propose(request).predicted_first_token_time + milliseconds(100);
+  for (auto& [id, node] : view_.nodes) node.prefill_backlog = milliseconds(30);
+  EXPECT_TRUE(planner_.ProposePlan(view_, request));
+  for (auto& [id, node] : view_.nodes) node.prefill_backlog = milliseconds(90);
+  EXPECT_EQ(Refuse(request).error.code, ErrorCode::kBusy);
+}
+
 TEST_F(PlannerTest, LongPromptIsUnreachableEvenWhileBusy) {
   for (auto& [id, node] : view_.nodes) node.prefill_backlog = milliseconds(5000);
   const Refusal refusal = Refuse(MakeRequest(32000, 1));

@@ -58,8 +58,8 @@ PLANTED_BUGS = {
     ),
     "not found without a quorum": PlantedBug(
         "cluster/replication/record_lookup.cc",
-        "return reply_count > 0 && missing_count < kCommitMachineCount;",
-        "return reply_count > 0;",
+        "if (!counts) ++missing_count;",
+        "",
         "order",
     ),
     "emptied disk is taken for the old one": PlantedBug(

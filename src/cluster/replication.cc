@@ -26,6 +26,9 @@ struct Replication::Components {
   }
 
   void Poll() {
+    if (std::exchange(member_count, context.view.nodes.size()) > context.view.nodes.size()) {
+      sync.ForgetRemovedMembers();
+    }
     calls.Poll();
     ApplyDeletions();
     open_records.Poll();
@@ -38,6 +41,7 @@ struct Replication::Components {
   CatalogSync sync;
   OpenRecords open_records;
   RecordCalls calls;
+  size_t member_count = 0;
 };
 
 Replication::Replication(CoreContext& context, const ClusterView& view,

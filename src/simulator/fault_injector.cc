@@ -26,6 +26,7 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
       {"fault: one link cut", &FaultInjector::CutOneLink},
       {"fault: clock jump", &FaultInjector::JumpClock},
       {"fault: join", &FaultInjector::JoinNode},
+      {"fault: removal", &FaultInjector::RemoveNode},
       {"fault: drain", &FaultInjector::DrainNode},
       {"fault: busy CPU", &FaultInjector::TakeCpu},
       {"fault: task failure", &FaultInjector::FailTask}};
@@ -62,7 +63,7 @@ void FaultInjector::ScheduleUndo(Action undo) {
 
 void FaultInjector::ScheduleRestart(int node) {
   ScheduleUndo([this, node] {
-    if (!cluster_.GetNode(node).process) cluster_.Start(node);
+    if (!cluster_.GetNode(node).process && node != removed_node_) cluster_.Start(node);
   });
 }
 
@@ -91,7 +92,8 @@ bool FaultInjector::PauseNode(int node) {
 }
 
 bool FaultInjector::CanLoseDisk(int node) const {
-  if (has_corrupt_disk_ || !cluster_.GetNode(node).hardware.stores_records) return false;
+  if (has_corrupt_disk_ || removed_node_ || !cluster_.GetNode(node).hardware.stores_records)
+    return false;
   for (int index = 0; index < cluster_.CountNodes(); ++index) {
     const SimulatedNode& other = cluster_.GetNode(index);
     if (index != node && other.hardware.stores_records && !other.lost_disks.empty() &&
@@ -219,6 +221,27 @@ bool FaultInjector::JoinNode(int /*node*/) {
   if (cluster_.GetNode(last).has_joined) return false;
   cluster_.Start(last);
   return true;
+}
+
+// The first two nodes stay, so that commits remain possible.
+bool FaultInjector::RemoveNode(int node) {
+  if (node < 2 || !CanLoseDisk(node)) return false;
+  removed_node_ = node;
+  cluster_.Crash(node, environment_.DrawPercent(50));
+  cluster_.ReplaceDisk(node);
+  WriteRemoval(node);
+  return true;
+}
+
+void FaultInjector::WriteRemoval(int node) {
+  environment_.Schedule(environment_.DrawDuration(1ms, 500ms), [this, node] {
+    if (!cluster_.GetNode(0).process) return WriteRemoval(node);
+    cluster_.StartCall(0, WriteRegistryCall{"removed/" + GetNodeId(node), "1"},
+                       [this, node](const std::optional<ClientEvent>& event) {
+                         if (!event || !std::holds_alternative<ChangeApplied>(*event))
+                           WriteRemoval(node);
+                       });
+  });
 }
 
 bool FaultInjector::DrainNode(int node) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <optional>
 #include <vector>
 
 #include "simulator/simulated_cluster.h"
@@ -26,6 +26,7 @@ class FaultInjector {
   void ScheduleUndo(Action undo);
   void ScheduleRestart(int node);
   bool CanLoseDisk(int node) const;
+  void WriteRemoval(int node);
   void BlockLinks(const std::vector<std::pair<int, int>>& directions);
 
   bool CrashNode(int node);
@@ -43,6 +44,7 @@ class FaultInjector {
   bool CutOneLink(int node);
   bool JumpClock(int node);
   bool JoinNode(int node);
+  bool RemoveNode(int node);
   bool DrainNode(int node);
   bool TakeCpu(int node);
   bool FailTask(int node);
@@ -53,6 +55,7 @@ class FaultInjector {
   Duration mean_interval_;
   Duration end_time_{0};
   bool has_corrupt_disk_ = false;
+  std::optional<int> removed_node_;
 };
 
 }  // namespace seqsplit::simulator

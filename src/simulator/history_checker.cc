@@ -267,7 +267,11 @@ void HistoryChecker::RecordChange(const CallHistory& call, const ChangeApplied& 
 bool HistoryChecker::KnowsEveryMember(int node) const {
   const ClusterView& view = cluster_.GetNode(node).GetView();
   for (int index = 0; index < cluster_.CountNodes(); ++index) {
-    if (cluster_.GetNode(index).has_joined && !view.nodes.contains(GetNodeId(index))) return false;
+    const NodeId member = GetNodeId(index);
+    if (cluster_.GetNode(index).has_joined && !view.nodes.contains(member) &&
+        cluster_.GetNode(node).core->ListRegistryEntries("removed/" + member).empty()) {
+      return false;
+    }
   }
   return true;
 }

@@ -23,6 +23,7 @@ constexpr std::array kRequiredCounters = {
     "fault: empty disk",
     "fault: join",
     "fault: one-way partition",
+    "fault: removal",
     "fault: task failure",
     "plan: has compressed summaries",
     "plan: reuses cached context",

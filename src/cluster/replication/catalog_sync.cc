@@ -29,13 +29,30 @@ bool CatalogSync::HasLease() const {
 }
 
 void CatalogSync::HandleTick() {
-  std::erase_if(peers_,
-                [&](const auto& entry) { return !context_.view.nodes.contains(entry.first); });
+  ForgetRemovedMembers();
   for (const auto& [node, member] : context_.view.nodes) {
-    if (node != context_.view.self) PollPeer(node, peers_[node]);
+    if (node == context_.view.self) continue;
+    peers_[node].stores_records = member.stores_records;
+    PollPeer(node, peers_[node]);
   }
   UpdateLease();
   UpdateRestoredState();
+}
+
+void CatalogSync::ForgetRemovedMembers() {
+  bool has_lost_copies = false;
+  std::erase_if(peers_, [&](const auto& entry) {
+    const bool is_removed = !context_.view.nodes.contains(entry.first);
+    has_lost_copies |= is_removed && entry.second.stores_records;
+    return is_removed;
+  });
+  if (!has_lost_copies) return;
+  context_.store.SetRestored(false);
+  restoration_id_ = 0;
+  for (auto& [node, peer] : peers_) {
+    peer.has_completed_repairs = false;
+    peer.request_id.reset();
+  }
 }
 
 void CatalogSync::PollPeer(const NodeId& node, Peer& peer) {
@@ -67,7 +84,7 @@ void CatalogSync::SendRequest(const NodeId& node, Peer& peer, std::optional<int>
   message.set_request_id(*peer.request_id);
   wire::SyncRequest& request = *message.mutable_sync_request();
   *request.mutable_status() = BuildStatus();
-  request.set_asks_for_repair_state(asks_for_repair_state_);
+  request.set_restoration_id(restoration_id_);
   request.set_digest(context_.catalog.GetDigest());
   if (first_bucket) {
     request.set_first_bucket(*first_bucket);
@@ -83,16 +100,17 @@ void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncReq
   wire::ReplicationMessage message;
   wire::SyncReply& reply = *message.mutable_sync_reply();
   *reply.mutable_status() = BuildStatus();
-  if (request.asks_for_repair_state()) {
-    Peer& peer = peers_[address.node];
-    const uint64_t process_id = request.status().process_id();
-    if (std::exchange(peer.asking_process_id, process_id) != process_id) {
-      peer.first_ask_time = context_.core.now;
-    }
-    reply.set_is_repair_complete(is_repaired_up_to_(peer.first_ask_time));
-  }
   if (request.digest() == context_.catalog.GetDigest()) {
     reply.set_is_complete(true);
+    // With equal catalogs, this node knows of every removal that the requester does.
+    if (request.restoration_id() != 0) {
+      Peer& peer = peers_[address.node];
+      if (std::exchange(peer.restoration_id, request.restoration_id()) !=
+          request.restoration_id()) {
+        peer.restoration_start_time = context_.core.now;
+      }
+      reply.set_is_repair_complete(is_repaired_up_to_(peer.restoration_start_time));
+    }
   } else if (request.bucket_digests_size() == Catalog::kBucketCount) {
     int bucket = std::max(0, request.first_bucket());
     for (; bucket < Catalog::kBucketCount && message.catalog_entries_size() < kPageEntryCount;
@@ -113,7 +131,7 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
   const wire::SyncReply& reply = message.sync_reply();
   peer.request_id.reset();
   MergeStatus(sender, reply.status());
-  peer.has_restored_own_copies |= reply.is_repair_complete();
+  peer.has_completed_repairs |= reply.is_repair_complete();
   if (!reply.is_complete()) {
     SendRequest(sender, peer, reply.next_bucket());
     return;
@@ -171,13 +189,14 @@ void CatalogSync::UpdateRestoredState() {
     has_storage_peer |= member.stores_records;
     if (member.stores_records || member.is_reachable)
       have_all_answered &= peer.synced_time.has_value();
-    if (member.stores_records) have_all_repaired &= peer.has_restored_own_copies;
+    if (member.stores_records) have_all_repaired &= peer.has_completed_repairs;
   }
   if (!has_storage_peer || !have_all_answered) return;
   if (have_all_repaired) {
-    asks_for_repair_state_ = false;
-    context_.store.MarkRestored();
-  } else if (!std::exchange(asks_for_repair_state_, true)) {
+    restoration_id_ = 0;
+    context_.store.SetRestored(true);
+  } else if (restoration_id_ == 0) {
+    restoration_id_ = context_.random() | 1;
     for (auto& [node, peer] : peers_) peer.next_exchange_time = context_.core.now;
   }
 }

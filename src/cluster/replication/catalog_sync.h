@@ -25,7 +25,8 @@ inline Error MakeLeaseError() {
 //
 // A new store becomes restored in two rounds. After the first, no gateway still counts an
 // acknowledgement from the previous store. In the second, every storage node reports that the
-// records that it held at that point have their replicas.
+// records that it held at that point have their replicas. Removing a storage node loses its
+// copies too, so every store then goes through the same rounds.
 class CatalogSync {
  public:
   // Tells whether the repairs that were pending here at the given time are complete.
@@ -34,6 +35,7 @@ class CatalogSync {
   CatalogSync(ReplicationContext& context, bool joins_cluster, RepairPredicate is_repaired_up_to);
 
   void HandleTick();
+  void ForgetRemovedMembers();
   void HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request);
   void HandleReply(const NodeId& sender, const wire::ReplicationMessage& message);
 
@@ -48,10 +50,11 @@ class CatalogSync {
     Instant next_exchange_time;
     std::optional<Instant> synced_time;  // This node has everything that the peer had then.
     uint64_t announced_sequence = 0;     // Of this node's status.
-    // The process that asked whether its store is restored, and when it first did.
-    uint64_t asking_process_id = 0;
-    Instant first_ask_time;
-    bool has_restored_own_copies = false;  // The copies of this node's previous store.
+    bool stores_records = false;
+    // The peer's latest restoration, and when this node learned of it.
+    uint64_t restoration_id = 0;
+    Instant restoration_start_time;
+    bool has_completed_repairs = false;  // For this node's restoration.
   };
 
   void PollPeer(const NodeId& node, Peer& peer);
@@ -65,7 +68,7 @@ class CatalogSync {
   bool joins_cluster_;
   RepairPredicate is_repaired_up_to_;
   std::map<NodeId, Peer> peers_;
-  bool asks_for_repair_state_ = false;
+  uint64_t restoration_id_ = 0;  // Not 0 during the second round.
   std::optional<Instant> lease_end_time_;
   std::optional<Instant> first_contact_time_;  // Of the current attempt to acquire the lease.
 };

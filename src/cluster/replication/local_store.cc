@@ -63,8 +63,8 @@ bool LocalStore::HandleTick() {
 
 bool LocalStore::IsOverloaded() const { return pending_.size() >= kMaxPendingCommandCount; }
 
-void LocalStore::MarkRestored() {
-  status_.mutable_state()->set_is_restored(true);
+void LocalStore::SetRestored(bool is_restored) {
+  status_.mutable_state()->set_is_restored(is_restored);
   status_.set_sequence(status_.sequence() + 1);
   if (!failure_) SaveState();
 }

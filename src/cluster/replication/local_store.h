@@ -30,7 +30,7 @@ class LocalStore {
   // True if so many commands are pending that requests from peers should be rejected.
   bool IsOverloaded() const;
 
-  void MarkRestored();
+  void SetRestored(bool is_restored);
 
   const wire::StoreStatus& GetStatus() const { return status_; }
   const std::optional<Error>& GetFailure() const { return failure_; }

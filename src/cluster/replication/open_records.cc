@@ -22,20 +22,19 @@ void OpenRecords::Create(SharedHeader header, std::vector<NodeId> compute_nodes)
 
 void OpenRecords::Open(const std::string& response_id) {
   Close(response_id);
-  records_[response_id] = {
-      .session = std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kClient),
-      .open_deadline = context_.core.now + kLeaseWaitTimeout};
+  records_[response_id].open_deadline = context_.core.now + kLeaseWaitTimeout;
+  Poll();
 }
 
 void OpenRecords::AppendToken(const std::string& response_id, const wire::Token& token) {
   const auto found = records_.find(response_id);
-  if (found != records_.end()) found->second.session->AppendToken(token);
+  if (found != records_.end() && found->second.session) found->second.session->AppendToken(token);
 }
 
 void OpenRecords::Close(const std::string& response_id) {
   const auto closed = records_.extract(response_id);
   if (closed.empty()) return;
-  FinishInBackground(std::move(closed.mapped().session));
+  if (closed.mapped().session) FinishInBackground(std::move(closed.mapped().session));
   std::erase_if(events_, [&](const RecordEvent& event) {
     return std::visit(
         Overloaded{[](const RecordDeleted&) { return false; },
@@ -82,12 +81,17 @@ void OpenRecords::Poll() {
 }
 
 std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, OpenRecord& record) {
-  RecordSession& session = *record.session;
-  session.Poll();
   if (!record.has_reported_opening && !sync_.HasLease()) {
+    // Without a lease even the member list can be stale, so no lookup result is kept.
+    record.session.reset();
     if (context_.core.now < record.open_deadline) return std::nullopt;
     return MakeLeaseError();
   }
+  if (!record.session) {
+    record.session = std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kClient);
+  }
+  RecordSession& session = *record.session;
+  session.Poll();
   const RecordWriter* writer = session.GetWriter();
   if (writer == nullptr) return session.GetFailure();
 

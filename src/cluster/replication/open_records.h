@@ -35,7 +35,7 @@ class OpenRecords {
 
  private:
   struct OpenRecord {
-    std::unique_ptr<RecordSession> session;
+    std::unique_ptr<RecordSession> session;  // Null while the opening waits for the lease.
     Instant open_deadline;
     bool has_reported_opening = false;
     bool has_reported_cancellation = false;

@@ -98,8 +98,7 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
   if (cancels && session.GetState() == RecordState::kInProgress) {
     // The session's next lookup carries the marker to the replicas. This tells the other nodes.
     const CatalogChange announcement(
-        context_,
-        context_.catalog.Write(wire::CatalogEntry::CANCELLATION, response_id, std::nullopt));
+        context_, context_.catalog.Write(wire::CatalogEntry::CANCELLATION, response_id, ""));
     session.Poll();
     return std::nullopt;
   }

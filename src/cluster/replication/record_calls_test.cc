@@ -69,6 +69,33 @@ TEST(RecordCallsTest, CancelWithoutQuorumDoesNotTruncate) {
   EXPECT_THAT(read.tokens, SizeIs(6));
 }
 
+TEST(RecordCallsTest, SurvivingPairReadsRecordThatWasCancelledOnAllNodes) {
+  TestCluster cluster(6);
+  const std::string id = cluster.CreateRecord(0, 5);
+  cluster.Call(3, CancelCall{id, "ann"});
+  cluster.RunFor(1s);
+  for (int index = 2; index < 6; ++index) cluster.Crash(index);
+  const auto read = std::get<RecordRead>(cluster.Call(1, ReadRecordCall{id, "ann"}));
+  EXPECT_EQ(read.state, RecordState::kCancelled);
+  EXPECT_THAT(read.tokens, SizeIs(5));
+}
+
+TEST(RecordCallsTest, RemovedNodeCountsAsMissingUntilItsCopiesAreRestored) {
+  TestCluster cluster(4);
+  cluster.Partition({0, 0, 1, 1});
+  const std::string id = cluster.CreateClosedRecord(2, 3);
+  cluster.Crash(2);
+  cluster.RemoveLastNode();
+  cluster.RunFor(5s);
+  EXPECT_EQ(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})), ErrorCode::kUnavailable);
+  cluster.Partition({0, 0, 0});
+  cluster.Start(2);
+  cluster.RunFor(5s);
+  cluster.Crash(2);
+  EXPECT_THAT(std::get<RecordRead>(cluster.Call(0, ReadRecordCall{id, "ann"})).tokens, SizeIs(3));
+  EXPECT_EQ(GetErrorCode(cluster.Call(0, ReadRecordCall{"resp_x", "ann"})), ErrorCode::kNotFound);
+}
+
 TEST(RecordCallsTest, DeletionReachesNodeThatWasOff) {
   TestCluster cluster(4);
   const std::string id = cluster.CreateClosedRecord(0, 3);

@@ -1,5 +1,8 @@
 #include "cluster/replication/record_lookup.h"
 
+#include <algorithm>
+#include <charconv>
+
 namespace seqsplit {
 namespace {
 
@@ -54,9 +57,10 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
   if (longest_copy != nullptr) {
     if (context_.clock.IsExpired(longest_copy->metadata())) return not_found();
     if (purpose_ == RecordPurpose::kDeletion) return FoundRecord{.longest_copy = *longest_copy};
-    if (!is_cancelled_ || is_repair || IsFinished(*longest_copy) || HasQuorum()) {
-      return CollectCopies(*longest_copy);
-    }
+    const std::optional<int> token_count = is_cancelled_ && !is_repair
+                                               ? DetermineFinalLength(*longest_copy)
+                                               : longest_copy->tokens_size();
+    if (token_count) return CollectCopies(*longest_copy, *token_count);
   } else if (HasQuorum()) {
     return not_found();
   }
@@ -65,8 +69,32 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
                    "Too few storage nodes are reachable to read response {}.", response_id_);
 }
 
+std::optional<int> RecordLookup::DetermineFinalLength(const wire::RecordCopy& longest_copy) {
+  const int longest_count = longest_copy.tokens_size();
+  const wire::CatalogEntry* marker =
+      context_.catalog.Find(wire::CatalogEntry::CANCELLATION, response_id_);
+  if (marker != nullptr && !marker->value().empty()) {
+    int final_count = 0;
+    std::from_chars(marker->value().data(), marker->value().data() + marker->value().size(),
+                    final_count);
+    if (final_count >= 0 && final_count <= longest_count) return final_count;
+    return std::nullopt;
+  }
+  if (CountMissingReplies() == 0) {
+    context_.catalog.Write(wire::CatalogEntry::CANCELLATION, response_id_,
+                           std::to_string(longest_count));
+  }
+  if (HasQuorum() || IsFinished(longest_copy)) return longest_count;
+  return std::nullopt;
+}
+
 bool RecordLookup::HasQuorum() const {
-  int reply_count = 0;
+  const auto storage_node_count = std::ranges::count_if(
+      context_.view.nodes, [](const auto& entry) { return entry.second.stores_records; });
+  return CountMissingReplies() < std::min<int64_t>(kCommitMachineCount, storage_node_count);
+}
+
+int RecordLookup::CountMissingReplies() const {
   int missing_count = 0;
   for (const auto& [node, member] : context_.view.nodes) {
     if (!member.stores_records) continue;
@@ -74,10 +102,11 @@ bool RecordLookup::HasQuorum() const {
     const auto restored = restored_disk_ids_.find(node);
     const bool counts = reply != broadcast_->GetReplies().end() &&
                         restored != restored_disk_ids_.end() &&
+                        context_.directory.GetStatus(node).state().is_restored() &&
                         reply->second.lookup_reply().disk_id() == restored->second;
-    ++(counts ? reply_count : missing_count);
+    if (!counts) ++missing_count;
   }
-  return reply_count > 0 && missing_count < kCommitMachineCount;
+  return missing_count;
 }
 
 const wire::RecordCopy* RecordLookup::FindLongestCopy() const {
@@ -91,8 +120,11 @@ const wire::RecordCopy* RecordLookup::FindLongestCopy() const {
   return longest;
 }
 
-Result<FoundRecord> RecordLookup::CollectCopies(const wire::RecordCopy& longest_copy) const {
+Result<FoundRecord> RecordLookup::CollectCopies(const wire::RecordCopy& longest_copy,
+                                                int token_count) const {
   FoundRecord found{.longest_copy = longest_copy, .is_cancelled = is_cancelled_};
+  found.longest_copy.mutable_tokens()->DeleteSubrange(token_count,
+                                                      longest_copy.tokens_size() - token_count);
   for (const auto& [node, message] : broadcast_->GetReplies()) {
     const wire::LookupReply& reply = message.lookup_reply();
     if (!reply.has_copy()) continue;
@@ -103,7 +135,7 @@ Result<FoundRecord> RecordLookup::CollectCopies(const wire::RecordCopy& longest_
                          response_id_, index);
       }
     }
-    found.copies[node] = {reply.disk_id(), reply.copy().tokens_size()};
+    found.copies[node] = {reply.disk_id(), std::min(token_count, reply.copy().tokens_size())};
   }
   return found;
 }

@@ -39,6 +39,9 @@ bool IsFinished(const wire::RecordCopy& copy);
 // store was emptied and is not yet restored. That quorum is required to conclude that a record does
 // not exist, and to fix the length of a cancelled one. Otherwise any copy will do, because missing
 // tokens are generated again, identically.
+//
+// Once every storage node has replied, a cancelled record's length can never change. It is then
+// written to the marker, and later lookups need no quorum.
 class RecordLookup {
  public:
   RecordLookup(ReplicationContext& context, std::string response_id, RecordPurpose purpose);
@@ -48,9 +51,12 @@ class RecordLookup {
 
  private:
   void SendRequest();
+  int CountMissingReplies() const;
   bool HasQuorum() const;
+  // Returns nothing if the replies do not determine the length of the cancelled record.
+  std::optional<int> DetermineFinalLength(const wire::RecordCopy& longest_copy);
   const wire::RecordCopy* FindLongestCopy() const;
-  Result<FoundRecord> CollectCopies(const wire::RecordCopy& longest_copy) const;
+  Result<FoundRecord> CollectCopies(const wire::RecordCopy& longest_copy, int token_count) const;
 
   ReplicationContext& context_;
   std::string response_id_;

@@ -12,7 +12,7 @@ constexpr int kScanStepRecordCount = 1000;
 constexpr size_t kMaxRunningRepairCount = 4;
 // A record without locations has a writer, unless no token has arrived for this long.
 constexpr Duration kWriterIdleTimeout = milliseconds(2000);
-// A record that still has two replicas waits for a restarting node. One that has fewer does not.
+// A record that still has two replicas waits this long for a node that may be restarting.
 constexpr Duration kRestartGracePeriod = milliseconds(3000);
 constexpr Duration kStartJitter = milliseconds(500);
 constexpr Duration kRepairTimeout = milliseconds(30'000);
@@ -114,8 +114,13 @@ void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_writt
     Schedule(response_id, kWriterIdleTimeout, detection_time);
     awaiting_writer_.insert(response_id);
   } else {
-    Schedule(response_id, live_count < kCommitMachineCount ? Duration(0) : kRestartGracePeriod,
-             detection_time);
+    const bool awaits_restart =
+        live_count >= kCommitMachineCount &&
+        std::ranges::any_of(record->second.locations(), [&](const auto& location) {
+          return context_.view.nodes.contains(location.node()) &&
+                 !context_.directory.IsWritable(location.node());
+        });
+    Schedule(response_id, awaits_restart ? kRestartGracePeriod : Duration(0), detection_time);
   }
 }
 

@@ -79,6 +79,11 @@ class TestCluster {
     Start(index);
   }
 
+  void RemoveLastNode() {
+    nodes_.pop_back();
+    for (TestNode& node : nodes_) node.view.nodes.erase(GetName(static_cast<int>(nodes_.size())));
+  }
+
   // Nodes with different values cannot reach each other.
   void Partition(std::vector<int> sides) {
     sides_ = std::move(sides);

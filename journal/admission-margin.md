@@ -13,8 +13,8 @@ of 8 s, against an idle first token of 2.3 s. One run each, and the times are th
 
 | Version | Late of admitted | Measured over predicted: median | Range |
 |---|---|---|---|
-| Fixed margin of 1.14; backlog is the sum of compute times | 1 of 29 | 1.07 | 0.82 to 1.26 |
-| Backlog also counts the waits for inputs | 7 of 29 | 1.24 | 0.84 to 1.74 |
+| Fixed margin of 1.14; backlog is the sum of compute times | 1 of 29 | 1.08 | 0.82 to 1.26 |
+| Backlog also counts the waits for inputs | 7 of 29 | 1.27 | 0.84 to 1.74 |
 | Margin follows recent errors | 5 of 28 | 1.18 | 0.92 to 1.42 |
 | Decode corrected by measured steps; a calibrated plan with fewer bytes | 3 of 28 | 1.04 | 0.83 to 1.45 |
 

@@ -107,6 +107,7 @@ class PlanSearch {
   void AddFreshStrategies() {
     const int node_count = static_cast<int>(nodes_.size());
     std::vector<int> slice_counts;
+    slice_counts.reserve(models_.options.size());
     for (const CompressionOption& option : models_.options) {
       slice_counts.push_back(std::min(CountAllowedSlices(option, 0), node_count));
     }

@@ -3,14 +3,17 @@
 Usage, as root: PYTHONPATH=tools:python python3 -m head_benchmark
 
 Each `--balancing` mode gets its own cluster of two pinned nodes. For every condition, one session
-decodes after a cached prompt, and the rate of the second half of its answer is printed.
+decodes after a cached prompt, and the rate of the second half of its answer is printed. Then a new
+prompt starts on one node while the other's link is slow, the link recovers, and the first-token
+time is printed. The gateway can re-split that request in every mode.
 """
 
 import argparse
 import itertools
 import os
-import statistics
+import threading
 import time
+import uuid
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -23,6 +26,8 @@ CHARACTERS_PER_TOKEN = 5
 NODE_IDS = ("node0", "node1")
 # Link and CPU measurements reach every node's view within this time.
 SETTLING_TIME_S = 4
+WIRED_RATE_MBIT = 900
+UNUSABLE_RATE_MBIT = 5
 
 
 @dataclass(frozen=True)
@@ -63,15 +68,49 @@ def measure_stream(
     return rate, get_request_status(client, response_id)
 
 
-def describe_moves(requests: list[dict[str, Any]]) -> str:
-    reasons = [move["end_reason"] or "kept" for item in requests for move in item["head_moves"]]
-    session_move_count = sum(len(item["moves"]) for item in requests)
-    return f"{session_move_count} session moves, head moves: {', '.join(reasons) or 'none'}"
+def measure_first_token(
+    testbed: Testbed, client: Client, prompt: str, condition: Condition
+) -> tuple[float, dict[str, Any]]:
+    """Return the seconds to the first token of an uncached prompt, and the request's status."""
+    testbed.set_link(NODE_IDS[1], rate_mbit=UNUSABLE_RATE_MBIT, delay_ms=0)
+    time.sleep(2 * SETTLING_TIME_S)
+
+    def apply_condition() -> None:
+        testbed.set_link(NODE_IDS[1], rate_mbit=WIRED_RATE_MBIT)
+        testbed.set_cpu_load(NODE_IDS[0], condition.owner_busy_loop_count)
+
+    timer = threading.Timer(1, apply_condition)
+    timer.start()
+    start_time_s = time.monotonic()
+    messages = [{"role": "user", "content": f"{uuid.uuid4()} {prompt}"}]
+    (token,) = client.stream_chat(messages, max_tokens=1)
+    timer.join()
+    testbed.set_cpu_load(NODE_IDS[0], 0)
+    return token.arrival_time_s - start_time_s, get_request_status(client, token.response_id)
+
+
+def print_results(label: str, unit: str, results: list[tuple[float, dict[str, Any]]]) -> None:
+    values, requests = zip(*results, strict=True)
+    head_moves = [
+        f"{move['phase']} {move['end_reason'] or 'kept'}"
+        for request in requests
+        for move in request["head_moves"]
+    ]
+    move_count = sum(len(request["moves"]) + request["resplit_count"] for request in requests)
+    print(
+        f"{label}, {requests[0]['prompt_token_count']} tokens: "
+        f"{' '.join(f'{value:.1f}' for value in values)} {unit}; "
+        f"moves or re-splits: {move_count}; heads: {', '.join(head_moves) or 'none'}",
+        flush=True,
+    )
+
+
+def build_prompt(token_count: int) -> str:
+    characters = itertools.cycle(DOCUMENT_PATH.read_text(encoding="utf-8"))
+    return "".join(itertools.islice(characters, token_count * CHARACTERS_PER_TOKEN))
 
 
 def measure_mode(mode: str, arguments: argparse.Namespace) -> None:
-    characters = itertools.cycle(DOCUMENT_PATH.read_text(encoding="utf-8"))
-    prompt = "".join(itertools.islice(characters, arguments.tokens * CHARACTERS_PER_TOKEN))
     testbed = Testbed.start(
         f"head-benchmark-{os.getpid()}",
         model=arguments.model,
@@ -86,23 +125,25 @@ def measure_mode(mode: str, arguments: argparse.Namespace) -> None:
     with testbed, testbed.enter_host():
         cluster = testbed.describe_cluster()
         client = Client([cluster["nodes"][0]["url"]], cluster["api_key"], silence_timeout_s=30)
-        measure_stream(testbed, client, prompt, CONDITIONS[0], arguments.answer_tokens)
+        prompt = build_prompt(arguments.tokens)
+        list(client.stream_chat([{"role": "user", "content": prompt}], max_tokens=1))
         for condition in CONDITIONS:
             testbed.set_link(NODE_IDS[1], delay_ms=condition.link_delay_ms)
-            rates, requests = [], []
+            results = []
             for _ in range(arguments.repeats):
                 time.sleep(SETTLING_TIME_S)
-                rate, request = measure_stream(
-                    testbed, client, prompt, condition, arguments.answer_tokens
+                results.append(
+                    measure_stream(testbed, client, prompt, condition, arguments.answer_tokens)
                 )
-                rates.append(rate)
-                requests.append(request)
-            print(
-                f"{requests[0]['prompt_token_count']} tokens, {condition.name}, {mode}: "
-                f"{statistics.median(rates):.1f} tokens/s ({min(rates):.1f} to {max(rates):.1f}); "
-                f"{describe_moves(requests)}",
-                flush=True,
-            )
+            print_results(f"{mode}, decode, {condition.name}", "tokens/s", results)
+        prompt = build_prompt(arguments.prefill_tokens)
+        for condition in CONDITIONS if prompt else ():
+            if condition.link_delay_ms == 0:
+                results = [
+                    measure_first_token(testbed, client, prompt, condition)
+                    for _ in range(arguments.repeats)
+                ]
+                print_results(f"{mode}, prefill, {condition.name}", "s", results)
 
 
 def main() -> None:
@@ -110,6 +151,7 @@ def main() -> None:
     parser.add_argument("--model", default="ibm-granite/granite-4.0-350m")
     parser.add_argument("--threads", type=int, default=1, help="of each node")
     parser.add_argument("--tokens", type=int, default=30000, help="approximate prompt length")
+    parser.add_argument("--prefill-tokens", type=int, default=8000, help="0 skips the prefill")
     parser.add_argument("--accuracy-floor", type=float, default=1, help="1 gives exact attention")
     parser.add_argument("--answer-tokens", type=int, default=200)
     parser.add_argument("--repeats", type=int, default=3)

@@ -107,8 +107,8 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
   if (idle_seconds > deadline_seconds) {
     return MakeRefusal(ErrorCode::kDeadlineUnreachable, {},
                        "the first token of a prompt of {} tokens is predicted after {:.2f} s on "
-                       "the idle cluster, but the deadline is {:.2f} s",
-                       token_count, idle_seconds, deadline_seconds);
+                       "the idle cluster, but {:.2f} s of the deadline remain; raise deadline_ms",
+                       token_count, idle_seconds, std::max(deadline_seconds, 0.0));
   }
   if (!proposal) {
     return MakeRefusal(ErrorCode::kBusy, kSessionRetryAfter,
@@ -119,7 +119,7 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
   const Duration excess = ConvertToDuration(seconds - limit_seconds);
   return MakeRefusal(ErrorCode::kBusy, std::max(excess, kMinRetryAfter),
                      "the cluster is busy: the first token is predicted after {:.2f} s, too late "
-                     "for the deadline of {:.2f} s",
+                     "for the {:.2f} s that remain of the deadline",
                      seconds, deadline_seconds);
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/session/request_log.h"
@@ -15,6 +16,8 @@ constexpr Duration kHedgeInterval = std::chrono::milliseconds(600);
 constexpr Duration kRetryAfter = std::chrono::seconds(1);
 // An admitted request waits this long past its deadline for a scheduler to re-split it.
 constexpr Duration kResplitTimeout = std::chrono::seconds(10);
+// Even a request with a shorter deadline waits this long, to get the scheduler's own refusal.
+constexpr Duration kMinSchedulerTimeout = std::chrono::seconds(1);
 constexpr int kMaxRefusedGrantCount = 3;
 constexpr int kMaxFailureCount = 8;
 constexpr int kMaxHedgeCount = 2;
@@ -26,6 +29,7 @@ Admission::Admission(SessionContext& context, wire::ResponseHeader header, Insta
     : context_(context),
       header_(std::move(header)),
       deadline_(deadline),
+      reply_timeout_time_(std::max(deadline, context.GetTime() + kMinSchedulerTimeout)),
       summary_(summary),
       next_hedge_time_(context.GetTime()) {
   request_.set_principal(header_.principal());
@@ -85,6 +89,10 @@ void Admission::HandlePlanReply(const wire::PlanReply& reply) {
               .retry_after = Duration(refusal.retry_after_us())};
   // The nodes that were excluded for refusing a grant can take the request later.
   if (!excluded_nodes_.empty()) RefuseAsBusy("a node has no capacity left");
+  const Duration spent_time(summary_.deadline_us() - request_.deadline_us());
+  if (refusal_->error.code == ErrorCode::kDeadlineUnreachable && spent_time >= kResendInterval) {
+    RefuseAsBusy("too much of the deadline passed before a scheduler answered");
+  }
 }
 
 void Admission::StartJob(const wire::PlanReply::Proposal& proposal) {
@@ -174,7 +182,7 @@ void Admission::HandleTick() {
   if (job_) {
     HedgeLateJob();
   } else if (!refusal_ &&
-             now > deadline_ + (request_.is_admitted() ? kResplitTimeout : Duration())) {
+             now > reply_timeout_time_ + (request_.is_admitted() ? kResplitTimeout : Duration())) {
     RefuseAsBusy("no scheduler answered within the deadline");
   }
 }

@@ -27,6 +27,9 @@ class Admission {
   // Ends the admission. The caller supervises the job from then on.
   std::unique_ptr<GatewayJob> TakeJob() { return std::move(job_); }
 
+  // True once every node of a job has granted, or a job has been lost.
+  bool IsAdmitted() const { return request_.is_admitted(); }
+
   // Set once the request is refused.
   const std::optional<CallFailed>& GetRefusal() const { return refusal_; }
 
@@ -42,6 +45,7 @@ class Admission {
   SessionContext& context_;
   wire::ResponseHeader header_;
   Instant deadline_;
+  Instant reply_timeout_time_;
   wire::RequestSummary& summary_;
   wire::PlanRequest request_;
   std::optional<Instant> resend_time_;  // Set while request_ awaits its reply.

@@ -219,10 +219,11 @@ bool ResponseStream::IsDone() const {
 
 void ResponseStream::PublishSummary() {
   next_summary_time_ = context_.GetTime() + kSummaryInterval;
-  // A resume is of interest only if it generates, and a new request once it has an outcome.
-  const bool is_of_interest = summary_.kind() == wire::RequestSummary::KIND_RESUME
-                                  ? !summary_.owner().empty()
-                                  : !admission_ || !summary_.is_active();
+  // A resume is of interest only if it generates, and a new request once it is admitted or ended.
+  const bool is_of_interest =
+      summary_.kind() == wire::RequestSummary::KIND_RESUME
+          ? !summary_.owner().empty()
+          : !admission_ || admission_->IsAdmitted() || !summary_.is_active();
   std::string serialized = summary_.SerializeAsString();
   if (!is_of_interest || serialized == published_summary_) return;
   published_summary_ = std::move(serialized);

@@ -50,3 +50,15 @@ more: they skip nothing, and they cross between cores.
 
 Partials for every block on 4 threads gave 40%, against 53% for whole heads. Prefetching the partials
 in the fold gained nothing. Stealing also needs no rule for heads of unequal length.
+
+## Waiting on a busy machine
+
+Threads spin for 200 microseconds before they sleep. Tokens per second at 1,024 tokens, two runs each,
+on a host with other load:
+
+| While spinning | 4 threads and 4 busy processes on 4 cores | 8 threads on 2 cores |
+|---|---|---|
+| Every thread yields | 33, 28 | 82, 55 |
+| No thread yields | 41, 38 | 32, 38 |
+| No thread yields, 40 microseconds | 41, 45 | 41, 49 |
+| **Workers yield, the caller does not** | 45, 42 | 78, 110 |

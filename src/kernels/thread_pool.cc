@@ -32,10 +32,13 @@ void PauseProcessor() {
 #endif
 }
 
-// Returns whether `condition` became true within kSpinDuration. Yields, because the thread that
-// makes it true may be waiting for this core.
+// A worker yields while it spins, because the thread with the next work may need its core. The
+// caller does not: on a busy machine each yield would cost the loop a whole time slice.
+enum class SpinPolicy { kYield, kKeepCore };
+
+// Returns whether `condition` became true within kSpinDuration.
 template <typename Condition>
-bool SpinUntil(const Condition& condition) {
+bool SpinUntil(SpinPolicy policy, const Condition& condition) {
   if (condition()) return true;
   const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
   do {
@@ -43,7 +46,7 @@ bool SpinUntil(const Condition& condition) {
       PauseProcessor();
       if (condition()) return true;
     }
-    std::this_thread::yield();
+    if (policy == SpinPolicy::kYield) std::this_thread::yield();
   } while (std::chrono::steady_clock::now() < deadline);
   return false;
 }
@@ -81,7 +84,7 @@ void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction funct
     WakeFutex(generation_, task_count - 1);
   }
   RunUnclaimedTasks();
-  if (!SpinUntil([this] { return unfinished_count_ == 0; })) {
+  if (!SpinUntil(SpinPolicy::kKeepCore, [this] { return unfinished_count_ == 0; })) {
     is_caller_sleeping_ = true;
     while (const int count = unfinished_count_) WaitOnFutex(unfinished_count_, count);
     is_caller_sleeping_ = false;
@@ -106,7 +109,7 @@ void ThreadPool::RunWorker() {
   LowerThreadPriority();
   const auto has_work = [this] { return unclaimed_count_ > 0 || is_stopping_; };
   while (!is_stopping_) {
-    if (SpinUntil(has_work)) {
+    if (SpinUntil(SpinPolicy::kYield, has_work)) {
       RunUnclaimedTasks();
       continue;
     }

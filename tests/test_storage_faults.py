@@ -3,6 +3,7 @@
 import errno
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -39,6 +40,24 @@ def test_records_survive_the_loss_of_every_disk_in_turn(start_cluster):
         cluster.start_node(node)
         wait_until(lambda node=node: get_storage_status(node)["is_restored"])
     assert_records_equal(cluster.nodes[0], records)
+
+
+def test_records_missing_from_a_backup_are_restored(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[1]
+    create_records(cluster, 1)
+    node.stop()
+    backup = {path: path.read_bytes() for path in get_database_files(node)}
+    cluster.start_node(node)
+    create_records(cluster, 3)
+    wait_until(lambda: get_storage_status(node)["record_count"] == 4)
+    time.sleep(2)  # Peers learn the store's version at their next catalog exchange.
+    node.stop()
+    for path, content in backup.items():
+        path.write_bytes(content)
+    cluster.start_node(node)
+    wait_until(lambda: get_storage_status(node)["record_count"] == 4)
+    assert "older than" in cluster.log_path.read_text()
 
 
 def test_corrupt_database_ends_storage_duty_and_loses_nothing(start_cluster):

@@ -68,7 +68,7 @@ void FakeExecutor::AddTask(StartTask command) {
   }
   std::vector<ExecutorEvent> events;
   const TaskId task_id = command.task_id;
-  tasks_.try_emplace(task_id, std::move(command)).first->second.ProjectLayer(events);
+  tasks_.emplace(task_id, FakeTask(std::move(command))).first->second.ProjectLayer(events);
   Emit(std::move(events));
 }
 

@@ -49,10 +49,7 @@ void CatalogSync::ForgetRemovedMembers() {
   if (!has_lost_copies) return;
   context_.store.SetRestored(false);
   restoration_id_ = 0;
-  for (auto& [node, peer] : peers_) {
-    peer.has_completed_repairs = false;
-    peer.request_id.reset();
-  }
+  for (auto& [node, peer] : peers_) peer.request_id.reset();
 }
 
 void CatalogSync::PollPeer(const NodeId& node, Peer& peer) {
@@ -100,6 +97,10 @@ void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncReq
   wire::ReplicationMessage message;
   wire::SyncReply& reply = *message.mutable_sync_reply();
   *reply.mutable_status() = BuildStatus();
+  const wire::StoreState& previous_state = context_.directory.GetPreviousState(address.node);
+  if (previous_state.disk_id() == request.status().state().disk_id()) {
+    *reply.mutable_previous_state() = previous_state;
+  }
   if (request.digest() == context_.catalog.GetDigest()) {
     reply.set_is_complete(true);
     // With equal catalogs, this node knows of every removal that the requester does.
@@ -131,6 +132,9 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
   const wire::SyncReply& reply = message.sync_reply();
   peer.request_id.reset();
   MergeStatus(sender, reply.status());
+  if (reply.has_previous_state()) {
+    context_.store.DetectRollback(reply.previous_state(), context_.random() | 1);
+  }
   peer.has_completed_repairs |= reply.is_repair_complete();
   if (!reply.is_complete()) {
     SendRequest(sender, peer, reply.next_bucket());
@@ -192,12 +196,15 @@ void CatalogSync::UpdateRestoredState() {
     if (member.stores_records) have_all_repaired &= peer.has_completed_repairs;
   }
   if (!has_storage_peer || !have_all_answered) return;
-  if (have_all_repaired) {
+  if (restoration_id_ != 0 && have_all_repaired) {
     restoration_id_ = 0;
     context_.store.SetRestored(true);
   } else if (restoration_id_ == 0) {
     restoration_id_ = context_.random() | 1;
-    for (auto& [node, peer] : peers_) peer.next_exchange_time = context_.core.now;
+    for (auto& [node, peer] : peers_) {
+      peer.has_completed_repairs = false;
+      peer.next_exchange_time = context_.core.now;
+    }
   }
 }
 

@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kMaxPendingCommandCount = 4096;
 constexpr Duration kProbeInterval = std::chrono::seconds(5);
-constexpr int64_t kClockSaveIntervalMs = 60'000;
+constexpr int64_t kIdleSaveIntervalMs = 60'000;
+constexpr int64_t kBusySaveIntervalMs = 500;
 
 }  // namespace
 
@@ -16,19 +17,22 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
     : context_(context),
       clock_(clock),
       stores_records_(stores_records),
-      is_loaded_(!snapshot.failure) {
+      is_loaded_(!snapshot.failure),
+      loaded_version_(snapshot.state.version()),
+      submitted_version_(loaded_version_) {
   *status_.mutable_state() = snapshot.state;
   status_.set_process_id(random_id);
   status_.set_accepts_writes(stores_records);
   if (snapshot.state.disk_id() == 0) status_.mutable_state()->set_disk_id(random_id);
   if (snapshot.failure) {
     SetFailure(snapshot.failure);
-  } else if (snapshot.state.disk_id() == 0) {
+  } else {
     SaveState();
   }
 }
 
 void LocalStore::Submit(StoreOperation operation, Continuation continuation) {
+  has_unversioned_write_ |= std::holds_alternative<WriteStoredRecord>(operation);
   pending_[next_command_id_] = std::move(continuation);
   context_.outbox.store_commands.push_back({next_command_id_++, std::move(operation)});
 }
@@ -47,7 +51,8 @@ void LocalStore::HandleEvent(StoreEvent event) {
 
 bool LocalStore::HandleTick() {
   if (!failure_) {
-    if (clock_.GetTimeMs() - status_.state().cluster_time_ms() >= kClockSaveIntervalMs) SaveState();
+    const int64_t interval_ms = has_unversioned_write_ ? kBusySaveIntervalMs : kIdleSaveIntervalMs;
+    if (clock_.GetTimeMs() - status_.state().cluster_time_ms() >= interval_ms) SaveState();
   } else if (is_loaded_ && failure_->code != ErrorCode::kDataCorrupt && pending_.empty() &&
              context_.now >= next_probe_time_) {
     next_probe_time_ = context_.now + kProbeInterval;
@@ -62,6 +67,17 @@ bool LocalStore::HandleTick() {
 }
 
 bool LocalStore::IsOverloaded() const { return pending_.size() >= kMaxPendingCommandCount; }
+
+void LocalStore::DetectRollback(const wire::StoreState& state, uint64_t new_disk_id) {
+  if (state.disk_id() != status_.state().disk_id() || state.version() <= loaded_version_) return;
+  context_.outbox.log_entries.push_back(
+      {LogEntry::Level::kWarning,
+       fmt::format("The store has version {}, older than version {} that a peer saw; other nodes "
+                   "restore the records that it lacks",
+                   loaded_version_, state.version())});
+  status_.mutable_state()->set_disk_id(new_disk_id);
+  SetRestored(false);
+}
 
 void LocalStore::SetRestored(bool is_restored) {
   status_.mutable_state()->set_is_restored(is_restored);
@@ -91,7 +107,13 @@ void LocalStore::SetFailure(std::optional<Error> failure) {
 
 void LocalStore::SaveState() {
   status_.mutable_state()->set_cluster_time_ms(clock_.GetTimeMs());
-  Submit(SaveStoreState{status_.state()});
+  has_unversioned_write_ = false;
+  wire::StoreState state = status_.state();
+  state.set_version(++submitted_version_);
+  Submit(SaveStoreState{std::move(state)},
+         [this, version = submitted_version_](const StoreEvent& event) {
+           if (event.status) status_.mutable_state()->set_version(version);
+         });
 }
 
 }  // namespace seqsplit

@@ -30,6 +30,10 @@ class LocalStore {
   // True if so many commands are pending that requests from peers should be rejected.
   bool IsOverloaded() const;
 
+  // `state` is what an earlier process of this node reported. If the store was loaded at an older
+  // version, it has lost writes, and takes `new_disk_id` as an emptied store would.
+  void DetectRollback(const wire::StoreState& state, uint64_t new_disk_id);
+
   void SetRestored(bool is_restored);
 
   const wire::StoreStatus& GetStatus() const { return status_; }
@@ -48,6 +52,9 @@ class LocalStore {
   std::map<uint64_t, Continuation> pending_;
   uint64_t next_command_id_ = 1;
   Instant next_probe_time_;
+  uint64_t loaded_version_;
+  uint64_t submitted_version_;  // `status_` has the latest synced one.
+  bool has_unversioned_write_ = false;
   bool has_recovered_ = false;
 };
 

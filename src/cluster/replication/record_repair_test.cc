@@ -20,6 +20,20 @@ TEST(RecordRepairTest, ClosedRecordsSurviveTheLossOfEveryDiskInTurn) {
   }
 }
 
+TEST(RecordRepairTest, StoreWithOlderVersionCountsAsEmptied) {
+  TestCluster cluster(3);
+  const wire::StoreState old_state = cluster.GetNode(0).store->LoadSnapshot().state;
+  const std::string id = cluster.CreateClosedRecord(0, 4);
+  cluster.RunFor(2s);
+  cluster.Crash(0);
+  cluster.GetNode(0).store = RecordStore::OpenInMemory();
+  cluster.GetNode(0).store->ExecuteBatch(std::vector<StoreCommand>{{1, SaveStoreState{old_state}}});
+  cluster.Start(0);
+  cluster.RunFor(2s);
+  EXPECT_THAT(cluster.ListHolders(id, 4), SizeIs(3));
+  EXPECT_EQ(cluster.GetReplication(0).DescribeStatus()["is_restored"], true);
+}
+
 TEST(RecordRepairTest, RecordOfCrashedGatewayIsRestored) {
   TestCluster cluster(6);
   const std::string id = cluster.CreateRecord(0, 4);

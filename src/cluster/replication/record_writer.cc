@@ -101,6 +101,7 @@ void RecordWriter::UpdateCommittedCount() {
     count = std::max(count, replica.synced_count);
   }
   std::vector<std::optional<int>> counts;
+  counts.reserve(counts_by_machine.size());
   for (const auto& [machine, count] : counts_by_machine) counts.push_back(count);
   if (std::ssize(counts) < kCommitMachineCount) return;
   std::ranges::sort(counts, std::greater());

@@ -6,9 +6,13 @@ namespace seqsplit {
 
 void StoreDirectory::Update(const NodeId& node, const wire::StoreStatus& status) {
   wire::StoreStatus& known = statuses_[node];
-  if (known.process_id() != status.process_id() || known.sequence() < status.sequence()) {
-    known = status;
+  if (known.process_id() != status.process_id()) {
+    previous_states_[node] = known.state();
+  } else if (std::pair(status.sequence(), status.state().version()) <=
+             std::pair(known.sequence(), known.state().version())) {
+    return;
   }
+  known = status;
 }
 
 const wire::StoreStatus& StoreDirectory::GetStatus(const NodeId& node) const {

@@ -25,6 +25,9 @@ class StoreDirectory {
   // Returns an empty status for a node that has not reported one.
   const wire::StoreStatus& GetStatus(const NodeId& node) const;
 
+  // Returns the last state that an earlier process of `node` reported, or an empty one.
+  const wire::StoreState& GetPreviousState(const NodeId& node) { return previous_states_[node]; }
+
   // True if `node` is reachable and on storage duty.
   bool IsWritable(const NodeId& node) const;
 
@@ -42,6 +45,7 @@ class StoreDirectory {
   const ClusterView& view_;
   const LocalStore& local_store_;
   std::map<NodeId, wire::StoreStatus> statuses_;
+  std::map<NodeId, wire::StoreState> previous_states_;
 };
 
 }  // namespace seqsplit

@@ -1,0 +1,54 @@
+# What the spin models and the simulator found
+
+## Problem
+
+The protocol had been argued, not checked. Its first implementation passed 35 scripted tests at the
+first run, which showed only that the scripts were the cases I had thought of.
+
+## The spin models
+
+The first replication model had a slot for each message in flight. It passed 18.6 million states and
+6 GB without finishing. Two reductions, neither of which removes a behaviour that matters for safety,
+brought it to 0.42 million states (4.8 million with a second token): a write and its acknowledgement
+are one step, after which delivery can come at any time; and connection resets are left out unless the
+disk changed, because they only take acknowledgements away. The catch-up model has 0.11 million states
+with two faults and 1.1 million with five. Neither has a violation.
+
+The model found one flaw in the design. "Not found" must not count an emptied disk until its copies are
+restored, and my first rule was that every peer reports its repairs complete. The counterexample:
+
+1. A syncs the header and acknowledges, then loses its disk and restarts.
+2. B and C have no copy yet, so both report to A that nothing needs repair.
+3. B syncs the header. The gateway has not noticed A's restart, counts two copies and delivers.
+4. A and C answer a lookup with "no copy". That is all but one node, so the client gets 404.
+
+Restoration now has two rounds: every node first sees the new disk, and only reports after that count.
+The one-round rule stays in the tests as a planted bug. A gateway that only lends compute and is
+unreachable during the first round is not waited for, or an absent laptop would block restoration.
+
+The models leave out node removal, the recorded length of a cancelled response and backups.
+
+## The simulator
+
+It runs the real store in memory behind a queue, not a fake one, so conflict and gap checks are not
+written twice, and a full disk is SQLite's own error. The model's rows are hashes of the imported
+context, and the reference states the attention rule separately, so a wrong span changes the tokens.
+A seed takes about 0.2 s of one core.
+
+| Bug | Seeds that showed it | Fix |
+|---|---|---|
+| A retry with an idempotency key learned the ID of a header that had one copy | 17 of 1,500 | Such a client waits for the header's commit |
+| A job waited forever for a span that its own node had just evicted or erased. The stall detector took it for a busy CPU | 6 of 1,500 | The worker refuses the job |
+| After a pause, a new client joined a stream that was still open, and read a deleted response before the lease was renewed | 4 of 5,000 | Joining needs the lease |
+| An emptied node whose only peer lent compute took itself for restored, and answered 404 | 1 of 5,000 | Restoration needs a storage peer |
+| A restarted node finished a lookup on its stale member list, and reported the 404 after it got its lease | 1 of 400 | A lookup starts under the lease |
+
+No seed has shown a wrong token. Every bug was in what a node may conclude from missing information.
+Writing the removal fault exposed one more before any seed ran: removing a node shrank the quorum while
+its copies were still missing. All stores now repeat restoration after a removal.
+
+I first expected the durability checker to be "two disks hold the token at delivery". No protocol can
+meet that, because a disk can be emptied while its acknowledgement is in flight. The checker counts a
+lost disk only while the gateway's view still shows the process that wrote to it.
+
+Each of the seven planted bugs is reported within the first 12 seeds.

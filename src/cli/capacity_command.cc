@@ -7,9 +7,9 @@
 #include "base/json_fields.h"
 #include "cli/command.h"
 #include "cli/model_options.h"
-#include "cluster/cost_model.h"
-#include "cluster/planner_capacity.h"
-#include "cluster/planner_nodes.h"
+#include "cluster/planner/capacity.h"
+#include "cluster/planner/cost_model.h"
+#include "cluster/planner/node_capacity.h"
 #include "kernels/hardware_limits.h"
 
 namespace seqsplit {

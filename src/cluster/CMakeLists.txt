@@ -2,3 +2,4 @@ seqsplit_add_module(cluster DEPENDS seqsplit_base seqsplit_plan nlohmann_json::n
                                     PkgConfig::xxhash)
 add_subdirectory(session)
 add_subdirectory(replication)
+add_subdirectory(planner)

@@ -5,8 +5,8 @@
 #include <numeric>
 #include <utility>
 
-#include "cluster/planner_nodes.h"
-#include "cluster/planner_search.h"
+#include "cluster/planner/node_capacity.h"
+#include "cluster/planner/search.h"
 #include "plan/chunk_layout.h"
 
 namespace seqsplit {

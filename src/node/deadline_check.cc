@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/planner_capacity.h"
+#include "cluster/planner/capacity.h"
 #include "kernels/thread_pool.h"
 
 namespace seqsplit {

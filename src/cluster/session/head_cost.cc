@@ -4,7 +4,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "cluster/cost_model.h"
+#include "cluster/planner/cost_model.h"
 #include "plan/mask.h"
 
 namespace seqsplit {
@@ -43,17 +43,19 @@ class LayerTimes {
     home_row_seconds_ = compute_row_seconds(home);
     server_row_seconds_ = compute_row_seconds(server);
 
-    const double send_rate = std::min(home.send_bits_per_second, server.receive_bits_per_second) / 8;
+    const double send_rate =
+        std::min(home.send_bits_per_second, server.receive_bits_per_second) / 8;
     const double reply_rate =
         std::min(server.send_bits_per_second, home.receive_bits_per_second) / 8;
     const double query_bytes =
         1.0 * sizeof(float) * shape_.head_size * shape_.query_head_count / shape_.kv_head_count;
-    head_transfer_seconds_ =
-        query_count * ((query_bytes + GetRowByteCount(shape_)) / send_rate + query_bytes / reply_rate);
+    head_transfer_seconds_ = query_count * ((query_bytes + GetRowByteCount(shape_)) / send_rate +
+                                            query_bytes / reply_rate);
     latency_seconds_ = kExchangeSeconds + static_cast<double>(server.round_trip_time.count()) / 1e6;
     if (work.is_decode) return;
     const int slice_begin = work.plan.slices[FindSliceIndex(work.plan, work.range.begin)].begin;
-    context_transfer_seconds_ = cost_model.EstimateInputBytes({work.range, slice_begin}) / send_rate;
+    context_transfer_seconds_ =
+        cost_model.EstimateInputBytes({work.range, slice_begin}) / send_rate;
   }
 
   // The last layer of a prefill attends for one position at most.
@@ -122,7 +124,8 @@ HeadSplit FindBestHeadSplit(const Planner& planner, const AttentionWork& work, c
   const LayerTimes times(planner, work, home, server);
   return times.JoinLayers([&](int layer) {
     std::vector<int> heads = times.ListHeads(layer);
-    std::ranges::stable_sort(heads, {}, [&](int head_index) { return times.CountRows(head_index); });
+    std::ranges::stable_sort(heads, {},
+                             [&](int head_index) { return times.CountRows(head_index); });
     HeadSplit best;
     for (auto begin = heads.begin(); begin != heads.end(); ++begin) {
       for (auto last = begin; last != heads.end(); ++last) {
@@ -134,8 +137,8 @@ HeadSplit FindBestHeadSplit(const Planner& planner, const AttentionWork& work, c
   });
 }
 
-HeadSplit BuildEvenHeadSplit(const Planner& planner, const AttentionWork& work, const NodeView& home,
-                             const NodeView& server) {
+HeadSplit BuildEvenHeadSplit(const Planner& planner, const AttentionWork& work,
+                             const NodeView& home, const NodeView& server) {
   const LayerTimes times(planner, work, home, server);
   return times.JoinLayers([&](int layer) {
     const std::vector<int> heads = times.ListHeads(layer);

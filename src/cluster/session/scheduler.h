@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "cluster/planner_margin.h"
+#include "cluster/planner/admission_margin.h"
 #include "cluster/session/session_context.h"
 #include "cluster/session/span_directory.h"
 

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/planner_test_support.h"
+#include "cluster/planner/planner_test_support.h"
 #include "cluster/session/session_context.h"
 #include "cluster/session/span_identity.h"
 

@@ -1,8 +1,8 @@
-// The local search over a layout's boundaries; see planner_balance.h.
+// The local search over a layout's boundaries; see workload_balance.h.
 
 #include <algorithm>
 
-#include "cluster/planner_balance.h"
+#include "cluster/planner/workload_balance.h"
 
 namespace seqsplit {
 namespace {

@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "cluster/cost_model.h"
 #include "cluster/planner.h"
-#include "cluster/planner_nodes.h"
+#include "cluster/planner/cost_model.h"
+#include "cluster/planner/node_capacity.h"
 
 namespace seqsplit {
 

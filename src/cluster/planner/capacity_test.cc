@@ -1,8 +1,8 @@
-#include "cluster/planner_capacity.h"
+#include "cluster/planner/capacity.h"
 
 #include <gmock/gmock.h>
 
-#include "cluster/planner_test_support.h"
+#include "cluster/planner/planner_test_support.h"
 
 namespace seqsplit::planner_test {
 namespace {

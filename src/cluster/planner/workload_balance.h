@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "cluster/cost_model.h"
-#include "cluster/planner_nodes.h"
+#include "cluster/planner/cost_model.h"
+#include "cluster/planner/node_capacity.h"
 
 namespace seqsplit {
 

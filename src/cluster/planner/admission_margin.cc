@@ -1,4 +1,4 @@
-#include "cluster/planner_margin.h"
+#include "cluster/planner/admission_margin.h"
 
 #include <algorithm>
 #include <vector>

@@ -1,4 +1,4 @@
-#include "cluster/planner_balance.h"
+#include "cluster/planner/workload_balance.h"
 
 #include <algorithm>
 #include <cmath>

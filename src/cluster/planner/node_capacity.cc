@@ -1,4 +1,4 @@
-#include "cluster/planner_nodes.h"
+#include "cluster/planner/node_capacity.h"
 
 #include <algorithm>
 #include <limits>

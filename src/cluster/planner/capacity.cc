@@ -1,10 +1,10 @@
-#include "cluster/planner_capacity.h"
+#include "cluster/planner/capacity.h"
 
 #include <algorithm>
 #include <cmath>
 #include <random>
 
-#include "cluster/planner_nodes.h"
+#include "cluster/planner/node_capacity.h"
 
 namespace seqsplit {
 namespace {

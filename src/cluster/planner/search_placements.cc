@@ -4,9 +4,9 @@
 #include <limits>
 #include <utility>
 
-#include "cluster/placement_graph.h"
-#include "cluster/planner_balance.h"
-#include "cluster/planner_search.h"
+#include "cluster/planner/placement_graph.h"
+#include "cluster/planner/search.h"
+#include "cluster/planner/workload_balance.h"
 
 namespace seqsplit {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/cost_model.h"
-#include "cluster/planner_margin.h"
-#include "cluster/planner_test_support.h"
+#include "cluster/planner/admission_margin.h"
+#include "cluster/planner/cost_model.h"
+#include "cluster/planner/planner_test_support.h"
 #include "plan/chunk_layout.h"
 
 namespace seqsplit::planner_test {

@@ -1,4 +1,4 @@
-#include "cluster/cost_model.h"
+#include "cluster/planner/cost_model.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,6 +1,6 @@
 #include <random>
 
-#include "cluster/planner_test_support.h"
+#include "cluster/planner/planner_test_support.h"
 
 namespace seqsplit::planner_test {
 namespace {

@@ -3,10 +3,10 @@
 #include <span>
 #include <vector>
 
-#include "cluster/cost_model.h"
 #include "cluster/placement.h"
-#include "cluster/planner_balance.h"
-#include "cluster/planner_nodes.h"
+#include "cluster/planner/cost_model.h"
+#include "cluster/planner/node_capacity.h"
+#include "cluster/planner/workload_balance.h"
 
 namespace seqsplit {
 

@@ -1,9 +1,9 @@
-// The choice of nodes and of their order; see planner_balance.h.
+// The choice of nodes and of their order; see workload_balance.h.
 
 #include <algorithm>
 #include <utility>
 
-#include "cluster/planner_balance.h"
+#include "cluster/planner/workload_balance.h"
 
 namespace seqsplit {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/placement_graph.h"
+#include "cluster/planner/placement_graph.h"
 
 namespace seqsplit {
 namespace {

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/cost_model.h"
+#include "cluster/planner/cost_model.h"
 #include "cluster/view.h"
 
 namespace seqsplit {

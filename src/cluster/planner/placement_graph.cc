@@ -1,4 +1,4 @@
-#include "cluster/placement_graph.h"
+#include "cluster/planner/placement_graph.h"
 
 #include <algorithm>
 #include <cmath>

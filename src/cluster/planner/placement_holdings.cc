@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "cluster/placement_graph.h"
+#include "cluster/planner/placement_graph.h"
 
 namespace seqsplit {
 

@@ -62,3 +62,9 @@ on a host with other load:
 | No thread yields | 41, 38 | 32, 38 |
 | No thread yields, 40 microseconds | 41, 45 | 41, 49 |
 | **Workers yield, the caller does not** | 45, 42 | 78, 110 |
+
+## What remains
+
+The default model decodes at 71% to 80% of the bandwidth on 4 threads, and the 8B shape at 83% or more.
+A layer of the default model takes about 0.3 ms and has about nine parallel loops. The waits at their
+ends and the serial quantisation between them are 18% of the threads' time.

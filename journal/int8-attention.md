@@ -72,3 +72,6 @@ size 64 and peaked logits.
 Only the first was kept. On the sample contract the kernel's time divides into the key product (42%),
 its conversion to logits (14%), exponentials (12%), the value product and its accumulation (18%), and
 reductions and selection (7%). The key product is never skipped, so it bounds any further gain.
+
+Converting the previous tile's sums inside the next tile's product loop, so that the two overlap,
+gave 85.4% against 85.8%. The conversion is limited by throughput, not by its dependency chain.

@@ -146,6 +146,14 @@ def test_docx_has_tables_notes_and_text_boxes(convert):
     assert [line for line in lines if line] == expected
 
 
+def test_docx_has_check_boxes(convert):
+    box = '<w:checkBox><w:default w:val="1"/><w:checked w:val="0"/></w:checkBox>'
+    field = f"<w:r><w:fldChar><w:ffData>{box}</w:ffData></w:fldChar></w:r>"
+    symbol = '<w:r><w:sym w:font="Wingdings" w:char="F0FE"/></w:r>'
+    body = build_paragraph(field, " Monthly ", symbol, " Yearly")
+    assert convert(build_docx(body))["text"] == "☐ Monthly ☒ Yearly"
+
+
 def test_pdf_has_its_pages_in_order_and_names_scanned_pages(convert):
     document = convert(build_pdf(["§ 1 “Fee”: €5", "", "Last page"]))
     assert document["text"] == "§ 1 “Fee”: €5\n\nLast page"

@@ -21,7 +21,7 @@ from selenium.webdriver.common.keys import Keys
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:2000]
 MARKUP = "<img src=x onerror=alert(1)>"
 
-# Adds fields to the page's requests for answers, so that the random model's answer has a set length.
+# Adds fields to the page's requests, so that the random model's answer has a set length.
 # While `window.refusal` is set, it stands in for the reply to one request.
 FETCH_WRAPPER = """
 const originalFetch = window.fetch;

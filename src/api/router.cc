@@ -103,7 +103,7 @@ Awaitable<void> Router::HandleExchange(HttpExchange& exchange) {
     result = std::unexpected(route.error());
   }
 
-  HttpResponse response = result ? *std::move(result) : BuildErrorResponse(result.error());
+  HttpResponse response = result ? std::move(*result) : BuildErrorResponse(result.error());
   const int status = exchange.GetSentStatus() != 0 ? exchange.GetSentStatus() : response.status;
   const std::string route_name = route ? (*route)->method + " " + (*route)->path_pattern : "none";
   services_.metrics.requests.Add({{"route", route_name}, {"status", std::to_string(status)}})

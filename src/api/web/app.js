@@ -138,7 +138,8 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     event.preventDefault();
     document.body.classList.toggle("dragging", type === "dragover");
     if (type !== "drop" || !conversation) return;
-    if (conversation.documentPanel.isLocked || getElement("chat-view").hidden) showNewConversation();
+    const acceptsFile = !conversation.documentPanel.isLocked && !getElement("chat-view").hidden;
+    if (!acceptsFile) showNewConversation();
     conversation.documentPanel.attachFiles([...event.dataTransfer.files]);
     conversation.input.focus();
   });

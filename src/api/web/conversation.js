@@ -93,7 +93,9 @@ export class Conversation {
   async #askQuestion(turn, question, deadlineMs, signal) {
     // A question that overtakes the prefill would compute the document's context a second time.
     turn.setStatus("Reading the document…");
-    const stopped = new Promise((resolve) => signal.addEventListener("abort", () => resolve(false)));
+    const stopped = new Promise((resolve) => {
+      signal.addEventListener("abort", () => resolve(false));
+    });
     const isFirst = this.#turnCount === 0;
     if (isFirst && !(await Promise.race([this.documentPanel.ready, stopped]))) return;
     if (isFirst) {

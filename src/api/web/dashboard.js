@@ -1,14 +1,49 @@
 // The administrator's live view of GET /v1/cluster.
 
 import { waitForDelay } from "./client.js";
-import { createButton, createElement, createNotice, createRow, createTable, getElement } from "./dom.js";
-import { formatCount, formatDuration, formatGibibytes, formatPercent, formatRate } from "./format.js";
+import {
+  createButton,
+  createElement,
+  createNotice,
+  createRow,
+  createTable,
+  getElement,
+} from "./dom.js";
+import {
+  formatCount,
+  formatDuration,
+  formatGibibytes,
+  formatPercent,
+  formatRate,
+} from "./format.js";
 import { createRequestDetails, createSliceBar } from "./timeline.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const KIND_LABELS = { new: "Question", resume: "Resume", prefill: "Prefill" };
-const NODE_HEADINGS = ["Node", "State", "Threads", "Compute", "Send", "Receive", "Round trip", "Backlog", "Sessions", "Memory, GiB"];
-const REQUEST_HEADINGS = ["Time", "Kind", "Outcome", "Tokens", "Cached", "Slices", "Owner", "First token", "Predicted", ""];
+const NODE_HEADINGS = [
+  "Node",
+  "State",
+  "Threads",
+  "Compute",
+  "Send",
+  "Receive",
+  "Round trip",
+  "Backlog",
+  "Sessions",
+  "Memory, GiB",
+];
+const REQUEST_HEADINGS = [
+  "Time",
+  "Kind",
+  "Outcome",
+  "Tokens",
+  "Cached",
+  "Slices",
+  "Owner",
+  "First token",
+  "Predicted",
+  "",
+];
 
 // Whether a request's details are shown. Without an entry, only those of the newest request are.
 const expandedStates = new Map();
@@ -29,7 +64,8 @@ export async function runDashboard(client, signal) {
 function renderCluster(cluster) {
   getElement("cluster-summary").textContent =
     `As ${cluster.self} sees the cluster, since it started · deadline ` +
-    `${formatDuration(cluster.deadline_ms)} · accuracy floor ${formatPercent(cluster.accuracy_floor)}`;
+    `${formatDuration(cluster.deadline_ms)} · ` +
+    `accuracy floor ${formatPercent(cluster.accuracy_floor)}`;
   const warnings = listWarnings(cluster).map((warning) => createNotice("warning", warning));
   getElement("dashboard-notices").replaceChildren(...warnings);
   getElement("tiles").replaceChildren(...createTiles(cluster));
@@ -63,7 +99,8 @@ function createTiles({ nodes, requests, totals }) {
   };
   return Object.entries(tiles).map(([label, value]) => {
     const caption = createElement("span", { className: "muted small" }, label);
-    return createElement("div", { className: "tile card" }, caption, createElement("strong", {}, value));
+    const figure = createElement("strong", {}, value);
+    return createElement("div", { className: "tile card" }, caption, figure);
   });
 }
 
@@ -95,7 +132,8 @@ function createNodeRow(cluster, node) {
 
 function createRequestBadge(request) {
   if (request.error) return createBadge("error", request.first_token_ms ? "Failed" : "Refused");
-  if (request.is_active) return createBadge("info", request.first_token_ms ? "Answering" : "Reading");
+  const phase = request.first_token_ms ? "Answering" : "Reading";
+  if (request.is_active) return createBadge("info", phase);
   if (request.kind !== "new") return createBadge("info", "Ended");
   if (!request.first_token_ms) return createBadge("info", "Abandoned");
   const isOnTime = request.first_token_ms <= request.deadline_ms;
@@ -134,5 +172,6 @@ function renderRequests(requests) {
     return [row, createElement("tr", {}, details)];
   });
   const emptyText = createElement("p", { className: "muted empty" }, "No requests yet.");
-  getElement("requests").replaceChildren(rows.length ? createTable(REQUEST_HEADINGS, rows) : emptyText);
+  const content = rows.length > 0 ? createTable(REQUEST_HEADINGS, rows) : emptyText;
+  getElement("requests").replaceChildren(content);
 }

@@ -4,7 +4,7 @@ import { createButton, createNotice } from "./dom.js";
 
 const MAX_FILE_BYTES = 32 * 2 ** 20;
 
-// The document precedes the question, so that its context is reusable. `seqsplit ask` does the same.
+// The document precedes the question, as in `seqsplit ask`, so that its context is reusable.
 const QUESTION_LABEL = "\n\nQuestion:";
 
 export class DocumentPanel {

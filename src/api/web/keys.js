@@ -28,7 +28,8 @@ async function applyChange(client, change) {
     notices.replaceChildren(...(await change()));
     const keys = await client.requestJson("GET", KEYS_PATH);
     const rows = keys.data.map((key) => {
-      const revoke = createButton("Revoke", () => applyChange(client, () => revokeKey(client, key)));
+      const onRevoke = () => applyChange(client, () => revokeKey(client, key));
+      const revoke = createButton("Revoke", onRevoke);
       return createRow([key.name, key.admin ? "Administrator" : "Staff", key.id, revoke]);
     });
     getElement("keys").replaceChildren(createTable(["Name", "Role", "ID", ""], rows));

@@ -12,12 +12,15 @@ function createSegment(className, title, beginShare, endShare) {
   return segment;
 }
 
-/** Returns a bar with one segment for each slice. */
+/** Returns a bar with one segment for each slice, whose cached part has its own colour. */
 export function createSliceBar(request) {
   const total = request.prompt_token_count;
   const segments = request.slices.map((slice) => {
-    const kind = slice.end <= request.cached_token_count ? "cached" : "compute";
-    return createSegment(kind, formatRange(slice), slice.begin / total, slice.end / total);
+    const title = formatRange(slice);
+    const segment = createSegment("compute", title, slice.begin / total, slice.end / total);
+    const cachedShare = (request.cached_token_count - slice.begin) / (slice.end - slice.begin);
+    if (cachedShare > 0) segment.append(createSegment("cached", "", 0, Math.min(cachedShare, 1)));
+    return segment;
   });
   return createElement("div", { className: "track slices" }, ...segments);
 }
@@ -32,8 +35,10 @@ function createTaskRow(request, task, scaleMs) {
   const finishMs = getFinishMs(request, task);
   const computeStartMs = Math.max(finishMs - task.compute_ms, 0);
   const waitStartMs = Math.max(computeStartMs - task.wait_ms, 0);
-  const createInterval = (kind, label, beginMs, endMs) =>
-    createSegment(kind, `${label}: ${formatDuration(endMs - beginMs)}`, beginMs / scaleMs, endMs / scaleMs);
+  const createInterval = (kind, label, beginMs, endMs) => {
+    const title = `${label}: ${formatDuration(endMs - beginMs)}`;
+    return createSegment(kind, title, beginMs / scaleMs, endMs / scaleMs);
+  };
   const track = createElement(
     "div",
     { className: "track" },
@@ -44,7 +49,8 @@ function createTaskRow(request, task, scaleMs) {
     const share = request.first_token_ms / scaleMs;
     track.append(createSegment("marker", "First token", share, share));
   }
-  const progress = task.finish_ms ? formatDuration(finishMs) : `layer ${task.completed_layer_count}`;
+  const layer = `layer ${task.completed_layer_count}`;
+  const progress = task.finish_ms ? formatDuration(finishMs) : layer;
   const cells = [task.node, formatRange(task), track, progress];
   return cells.map((cell) => createElement("div", {}, cell));
 }
@@ -55,7 +61,8 @@ function describeSessionMove({ source, target, token_index: tokenIndex, reason }
 
 function describeHeadMove(move) {
   const route = `${move.head_count} KV heads moved from ${move.source} to ${move.target}`;
-  return `${route} in ${move.phase}` + (move.end_reason ? `, and returned: ${move.end_reason}` : "");
+  const ending = move.end_reason ? `, and returned: ${move.end_reason}` : "";
+  return `${route} in ${move.phase}${ending}`;
 }
 
 function describeRequest(request) {
@@ -86,7 +93,8 @@ function createLegend() {
 
 export function createRequestDetails(request) {
   const finishTimes = request.tasks.map((task) => getFinishMs(request, task));
-  const scaleMs = 1.02 * Math.max(request.first_token_ms || request.predicted_first_token_ms, ...finishTimes, 1);
+  const firstTokenMs = request.first_token_ms || request.predicted_first_token_ms;
+  const scaleMs = 1.02 * Math.max(firstTokenMs, ...finishTimes, 1);
   const rows = request.tasks.flatMap((task) => createTaskRow(request, task, scaleMs));
   const lines = describeRequest(request).map((line) => createElement("p", {}, line));
   const timeline = createElement("div", { className: "timeline" }, ...rows);

@@ -17,6 +17,22 @@ const std::set<std::string_view> kSkippedElements = {"del",   "moveFrom", "pPr",
 const std::map<std::string_view, std::string_view> kCharacterElements = {
     {"tab", "\t"}, {"ptab", "\t"}, {"br", "\n"}, {"cr", "\n"}, {"noBreakHyphen", "-"}};
 
+// A symbol is a code in its font. Those that mark a contract's choices are the boxes of Wingdings.
+std::string FormatSymbol(pugi::xml_node symbol) {
+  static const std::map<std::string, const char*> kSymbols = {{"Wingdings F06F", "☐"},
+                                                              {"Wingdings F0A8", "☐"},
+                                                              {"Wingdings F078", "☒"},
+                                                              {"Wingdings F0FD", "☒"},
+                                                              {"Wingdings F0FE", "☒"}};
+  const auto entry = kSymbols.find(
+      fmt::format("{} {}", symbol.attribute("font").value(), symbol.attribute("char").value()));
+  return entry == kSymbols.end() ? "\uFFFD" : entry->second;
+}
+
+std::string FormatCheckBox(pugi::xml_node box) {
+  return IsPropertyOn(box, box.child("checked") ? "checked" : "default") ? "☒" : "☐";
+}
+
 std::string JoinLines(std::string text) {
   boost::trim(text);
   std::ranges::replace(text, '\n', ' ');
@@ -71,6 +87,8 @@ class DocxTextExtractor {
     if (kCharacterElements.contains(name)) return std::string(kCharacterElements.at(name));
     if (name == "t") return element.text().get();
     if (name == "r" && IsPropertyOn(element.child("rPr"), "vanish")) return {};
+    if (name == "sym") return FormatSymbol(element);
+    if (name == "checkBox") return FormatCheckBox(element);
     if (name == "tr") return ExtractRow(element);
     if (name == "tc") return ExtractCell(element);
     if (name == "txbxContent") return "\n" + ExtractChildren(element);

@@ -88,6 +88,6 @@ int main(int argument_count, char** arguments) {
   const json result =
       document ? json{{"text", document->text}, {"warnings", document->warnings}}
                : json{{"code", document.error().code}, {"message", document.error().message}};
-  std::cout << result.dump(-1, ' ', false, json::error_handler_t::replace) << std::endl;
+  std::cout << result.dump(-1, ' ', false, json::error_handler_t::replace) << '\n';
   return document ? 0 : 1;
 }

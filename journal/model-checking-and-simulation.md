@@ -42,8 +42,9 @@ A seed takes about 0.2 s of one core.
 | After a pause, a new client joined a stream that was still open, and read a deleted response before the lease was renewed | 4 of 5,000 | Joining needs the lease |
 | An emptied node whose only peer lent compute took itself for restored, and answered 404 | 1 of 5,000 | Restoration needs a storage peer |
 | A restarted node finished a lookup on its stale member list, and reported the 404 after it got its lease | 1 of 400 | A lookup starts under the lease |
+| The same early lookup counted two copies, and delivered after one of those disks had been emptied | 1 of 10,000 | The same |
 
-No seed has shown a wrong token. Every bug was in what a node may conclude from missing information.
+No seed has shown a wrong token. Every bug was a conclusion from missing or stale information.
 Writing the removal fault exposed one more before any seed ran: removing a node shrank the quorum while
 its copies were still missing. All stores now repeat restoration after a removal.
 

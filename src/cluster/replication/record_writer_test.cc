@@ -106,6 +106,20 @@ TEST(RecordWriterTest, ResumeCommitsTokensThatOnlyOneReplicaHas) {
   EXPECT_THAT(cluster.ListHolders(id, 4), SizeIs(2));
 }
 
+TEST(RecordWriterTest, CopiesSeenBeforeTheLeaseDoNotCommit) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  for (int index = 0; index < 3; ++index) cluster.Crash(index);
+  cluster.Start(1);
+  cluster.Start(2);
+  cluster.GetReplication(1).OpenRecord(id);
+  cluster.RunFor(500ms);
+  cluster.Crash(2);
+  cluster.RunFor(1s);
+  EXPECT_TRUE(cluster.FindLastEvent<RecordOpened>(1));
+  EXPECT_EQ(cluster.GetCommittedCount(1), -1);
+}
+
 TEST(RecordWriterTest, FullDiskLeavesStorageDutyAndResumesIt) {
   TestCluster cluster(4);
   const std::string earlier_id = cluster.CreateClosedRecord(0, 3);

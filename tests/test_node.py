@@ -37,6 +37,17 @@ def test_files_are_private(cluster):
         assert path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO) == 0, path
 
 
+def test_metrics_report_the_process_and_its_links(cluster):
+    for name in [
+        "process_resident_memory_bytes",
+        "process_open_fds",
+        "seqsplit_data_directory_bytes",
+        "seqsplit_link_sent_bytes_total",
+        "seqsplit_peer_reachable",
+    ]:
+        wait_until(lambda name=name: cluster.nodes[0].get_metric(name) > 0)
+
+
 def test_node_without_the_secret_cannot_join(cluster, tmp_path):
     secret_file = tmp_path / "secret"
     secret_file.write_text("not the secret of this cluster")
@@ -181,7 +192,9 @@ def test_lend_only_node_keeps_no_record_on_disk(start_cluster):
     cluster.start_node(laptop)
     cluster.verify_response(laptop.complete_chat("confidential " * 300)["id"])
     laptop.stop(signal.SIGTERM)
-    sizes = {path.name: path.stat().st_size for path in Path(laptop.data_dir).iterdir()}
+    files = [path for path in Path(laptop.data_dir).rglob("*") if path.is_file()]
+    # The model's vocabulary is the same for every document.
+    sizes = {path.name: path.stat().st_size for path in files if path.parent.name != "vocabularies"}
     assert sorted(sizes) == ["node.key", "state"]
     assert sum(sizes.values()) < 1000
 

@@ -41,7 +41,7 @@ Result<std::string> ReadFile(const std::filesystem::path& path) {
 }
 
 Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents) {
-  std::string temporary_path = path.string() + ".XXXXXX";
+  std::string temporary_path = path.string() + ".tmp-XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
   if (descriptor < 0) return MakeSystemError("create", path);
   const File file(fdopen(descriptor, "wb"));

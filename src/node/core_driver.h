@@ -15,7 +15,7 @@ namespace seqsplit {
 
 // Feeds a NodeCore from the network, the executor, the store and the HTTP API, and carries out its
 // actions. It keeps the transport's peers and trust, and the state file, in step with the core.
-// Used on the event loop's thread only, except for GetCallTable.
+// Used on the event loop's thread only, except for PostInput and GetCallTable.
 class CoreDriver {
  public:
   // All of these must outlive the driver.
@@ -33,6 +33,7 @@ class CoreDriver {
              std::unique_ptr<RecordStore> store);
 
   void ApplyInput(CoreInput input);
+  void PostInput(CoreInput input);
 
   // Lets the core hear its peers. Until then their messages are held, so this node joins nothing.
   void OpenToPeers();
@@ -45,7 +46,6 @@ class CoreDriver {
   CallTable& GetCallTable() { return calls_; }
 
  private:
-  void PostInput(CoreInput input);
   void ApplyPeerInput(CoreInput input);
   void HandlePeerEvent(const NodeId& peer, PeerEvent event);
   void SendMessage(OutgoingMessage message);

@@ -1,11 +1,8 @@
 #include "node/host_resources.h"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdio>
-#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <limits>
@@ -19,9 +16,6 @@
 namespace seqsplit {
 namespace {
 
-// What the compute threads get from the kernel's scheduler beside one busy thread a processor.
-constexpr double kContendedShare = 0.4;
-
 // Returns this process's version 2 control group and its ancestors.
 std::vector<std::filesystem::path> ListControlGroups() {
   std::vector<std::filesystem::path> directories{"/sys/fs/cgroup"};
@@ -33,28 +27,6 @@ std::vector<std::filesystem::path> ListControlGroups() {
     }
   }
   return directories;
-}
-
-// Returns the idle time of the processors that this process may run on, plus its own CPU time.
-double ReadAvailableSeconds() {
-  cpu_set_t processors;
-  CPU_ZERO(&processors);
-  sched_getaffinity(0, sizeof(processors), &processors);
-  double idle_tick_count = 0;
-  std::ifstream file("/proc/stat");
-  std::string line;
-  std::getline(file, line);
-  while (std::getline(file, line) && line.starts_with("cpu")) {
-    int processor = 0;
-    double idle = 0;
-    double io_wait = 0;
-    if (std::sscanf(line.c_str(), "cpu%d %*f %*f %*f %lf %lf", &processor, &idle, &io_wait) == 3 &&
-        CPU_ISSET(processor, &processors)) {
-      idle_tick_count += idle + io_wait;
-    }
-  }
-  return idle_tick_count / sysconf(_SC_CLK_TCK) +
-         static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
 }
 
 }  // namespace
@@ -89,22 +61,6 @@ double ReadProcessorQuota() {
     }
   }
   return processor_count;
-}
-
-CpuShareMeter::CpuShareMeter(int thread_count)
-    : thread_count_(thread_count),
-      previous_time_(std::chrono::steady_clock::now()),
-      previous_available_seconds_(ReadAvailableSeconds()) {}
-
-double CpuShareMeter::MeasureShare() {
-  const auto now = std::chrono::steady_clock::now();
-  const std::chrono::duration<double> elapsed = now - std::exchange(previous_time_, now);
-  const double available_seconds = ReadAvailableSeconds();
-  const double processor_count =
-      (available_seconds - std::exchange(previous_available_seconds_, available_seconds)) /
-      elapsed.count();
-  return std::min(std::clamp(processor_count / thread_count_, kContendedShare, 1.0),
-                  ReadProcessorQuota() / thread_count_);
 }
 
 }  // namespace seqsplit

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace seqsplit {
 namespace {
@@ -11,18 +12,25 @@ using std::chrono::milliseconds;
 
 // A check is one small probe, which shows whether the rate is still near the estimate. A
 // measurement sends probes of growing size until one lasts long enough to time.
-constexpr milliseconds kCheckInterval(800);
+constexpr milliseconds kCheckInterval(1600);
+constexpr milliseconds kFirstMeasurementDelay(50);
 constexpr size_t kCheckBytes = 128 << 10;
-constexpr size_t kMaxProbeBytes = 8 << 20;
-constexpr milliseconds kMinProbeDuration(60);
-constexpr int kMinProbeRoundTripCount = 7;
+constexpr size_t kMaxProbeBytes = 6 << 20;
+constexpr milliseconds kMinProbeDuration(40);
+
 constexpr milliseconds kProbeTimeout(500);
 constexpr milliseconds kSchedulingAllowance(4);
-constexpr std::chrono::seconds kMaxMeasurementInterval(60);
+constexpr std::chrono::minutes kMaxMeasurementInterval(5);
 constexpr size_t kPartnerCount = 3;
 constexpr double kMinSampleBitCount = 8 * 16384;
 // Two rates agree if the lower is at least this share of the higher.
 constexpr double kAgreementRatio = 0.8;
+
+bool IsAnyPrefillRunning(const ClusterView& view) {
+  return std::ranges::any_of(view.nodes, [](const auto& entry) {
+    return entry.second.is_reachable && entry.second.prefill_backlog.count() > 0;
+  });
+}
 
 bool AreRatesClose(double first, double second) {
   return std::min(first, second) >= kAgreementRatio * std::max(first, second);
@@ -35,9 +43,11 @@ LinkProber::LinkProber(const asio::any_io_executor& executor, PeerNetwork& netwo
     : network_(network),
       view_(view),
       on_rates_(std::move(on_rates)),
-      send_{true, view.nodes.at(view.self).send_bits_per_second, asio::steady_timer(executor)},
+      send_{true, view.nodes.at(view.self).send_bits_per_second, asio::steady_timer(executor),
+            asio::steady_timer(executor)},
       receive_{false, view.nodes.at(view.self).receive_bits_per_second,
-               asio::steady_timer(executor)} {
+               asio::steady_timer(executor), asio::steady_timer(executor)},
+      phase_(milliseconds(random_() % kCheckInterval.count())) {
   network.SubscribeToMessages([this](const NodeId& sender, const wire::PeerMessage& message,
                                      const SharedBytes&) { HandleMessage(sender, message); });
   SpawnCoroutine(executor, MonitorDirection(send_));
@@ -69,85 +79,97 @@ asio::awaitable<void> LinkProber::MonitorDirection(Direction& direction) {
     co_await ObserveTraffic(direction);
     const std::vector<NodeId> partners = SelectPartners(direction);
     if (partners.empty()) continue;
-    bool is_confirmed = false;
-    if (Clock::now() < direction.next_measurement_time) {
-      is_confirmed = co_await ConfirmEstimate(direction, partners);
+    Verdict verdict = Verdict::kUnknown;
+    // A routine measurement would take the link from a prefill.
+    if (direction.IsMeasured() &&
+        (Clock::now() < direction.next_measurement_time || IsAnyPrefillRunning(view_))) {
+      verdict = co_await CheckEstimate(direction, partners);
     }
-    if (!is_confirmed) co_await MeasureRate(direction, partners);
+    if (verdict != Verdict::kUnchanged) co_await MeasureRate(direction, partners, verdict);
   }
 }
 
 asio::awaitable<void> LinkProber::ObserveTraffic(Direction& direction) {
   const double start_bit_count = CountBits(direction);
   const Clock::time_point start_time = Clock::now();
-  // Random intervals keep the nodes from probing each other at the same moments.
-  const bool is_measured = direction.measurement_interval.count() > 0;
-  co_await SleepFor(duration_cast<Clock::duration>(
-      kCheckInterval *
-      std::uniform_real_distribution(is_measured ? 0.75 : 0.1, is_measured ? 1.25 : 0.6)(random_)));
-  const double rate =
-      (CountBits(direction) - start_bit_count) / Seconds(Clock::now() - start_time).count();
-  if (rate > 1.1 * direction.bits_per_second) SetEstimate(direction, rate);
-  if (direction.measurement_interval == kMaxMeasurementInterval &&
-      AreRatesClose(rate, direction.bits_per_second)) {
-    direction.next_measurement_time = Clock::now() + kMaxMeasurementInterval;
-  }
+  // The two directions take turns, with an offset that keeps the nodes from probing in step.
+  const Clock::duration phase = direction.is_sending ? phase_ : phase_ + kCheckInterval / 2;
+  co_await WaitOnTimer(
+      direction.check_timer,
+      direction.IsMeasured()
+          ? kCheckInterval - (start_time.time_since_epoch() + phase) % kCheckInterval
+          : kFirstMeasurementDelay + phase_ / 4);
+  const Seconds elapsed = Clock::now() - start_time;
+  const double rate = (CountBits(direction) - start_bit_count) / elapsed.count();
+  if (elapsed > kCheckInterval / 4 && rate > 1.1 * direction.bits_per_second)
+    SetEstimate(direction, rate);
 }
 
-asio::awaitable<bool> LinkProber::ConfirmEstimate(Direction& direction,
-                                                  const std::vector<NodeId>& partners) {
-  bool has_sample = false;
+asio::awaitable<LinkProber::Verdict> LinkProber::CheckEstimate(
+    Direction& direction, const std::vector<NodeId>& partners) {
+  Verdict verdict = Verdict::kUnchanged;
   for (const NodeId& partner : partners) {
     const Sample sample = co_await RunProbe(direction, partner, kCheckBytes);
     if (!view_.IsReachable(partner)) continue;
-    has_sample = true;
     const Seconds expected(sample.bit_count / direction.bits_per_second);
-    if (1.6 * std::max(sample.elapsed - sample.round_trip_time, sample.elapsed / 2) < expected) {
-      co_return false;
+    if (1.5 * std::max(sample.elapsed - sample.round_trip_time, sample.elapsed / 2) +
+            kSchedulingAllowance <
+        expected) {
+      co_return Verdict::kFaster;
     }
     if (sample.elapsed < 1.5 * expected + 2 * sample.round_trip_time + kSchedulingAllowance) {
-      co_return true;
+      co_return Verdict::kUnchanged;
     }
+    verdict = Verdict::kSlower;
   }
-  co_return !has_sample;
+  co_return verdict;
 }
 
-asio::awaitable<double> LinkProber::MeasurePath(Direction& direction, const NodeId& partner) {
+asio::awaitable<double> LinkProber::MeasurePath(Direction& direction, const NodeId& partner,
+                                                double sufficient_rate) {
   double best_rate = 0;
-  for (size_t byte_count = kCheckBytes;;) {
+  // After slow checks, the path has had its first probe, which opened the congestion window.
+  const bool follows_check = std::isfinite(sufficient_rate);
+  for (size_t byte_count = follows_check ? 2 * kCheckBytes : kCheckBytes;;) {
     const Sample sample = co_await RunProbe(direction, partner, byte_count);
     if (!view_.IsReachable(partner) || sample.bit_count < kMinSampleBitCount) co_return best_rate;
     const double rate =
         sample.bit_count /
         std::max(sample.elapsed - sample.round_trip_time, 0.75 * sample.elapsed).count();
+    if (byte_count > kCheckBytes && rate >= sufficient_rate) co_return rate;
     // TCP takes several round trips to reach the link's rate.
     const Seconds min_duration = std::clamp<Seconds>(
-        kMinProbeRoundTripCount * sample.round_trip_time, kMinProbeDuration, kProbeTimeout / 3);
+        (follows_check ? 3 : 7) * sample.round_trip_time, kMinProbeDuration, kProbeTimeout / 3);
     if (sample.elapsed >= min_duration || byte_count == kMaxProbeBytes) {
       best_rate = std::max(best_rate, rate);
       // The first probe can be slow from one delay spike.
       if (byte_count > kCheckBytes || sample.elapsed >= 2 * min_duration) co_return best_rate;
     }
-    byte_count = std::min<size_t>(std::max(rate / 8 * 1.6 * min_duration.count(), 1.5 * byte_count),
-                                  kMaxProbeBytes);
+    byte_count = std::min<size_t>(
+        std::clamp(rate / 8 * 1.6 * min_duration.count(), 1.5 * byte_count, 6.0 * byte_count),
+        kMaxProbeBytes);
   }
 }
 
 asio::awaitable<void> LinkProber::MeasureRate(Direction& direction,
-                                              const std::vector<NodeId>& partners) {
+                                              const std::vector<NodeId>& partners,
+                                              Verdict verdict) {
   const double old_rate = direction.bits_per_second;
+  // Slow checks mostly come from busy processors, which one modest probe shows.
+  const double sufficient_rate = verdict == Verdict::kSlower ? old_rate / 2 : INFINITY;
   double best_rate = 0;
   for (const NodeId& partner : partners) {
-    const double rate = co_await MeasurePath(direction, partner);
+    const double rate = co_await MeasurePath(direction, partner, sufficient_rate);
+    if (rate >= sufficient_rate) co_return;
     best_rate = std::max(best_rate, rate);
     // Every sample is a lower bound, so only a decrease needs all partners.
     if (best_rate > direction.bits_per_second) SetEstimate(direction, best_rate);
-    if (direction.measurement_interval.count() > 0 && AreRatesClose(best_rate, old_rate)) break;
+    if (direction.IsMeasured() && AreRatesClose(best_rate, old_rate)) break;
   }
   if (best_rate == 0) co_return;
-  const bool is_stable = AreRatesClose(best_rate, old_rate);
+  const bool is_stable = direction.IsMeasured() && AreRatesClose(best_rate, old_rate);
   direction.measurement_interval = std::clamp<Clock::duration>(
-      is_stable ? 4 * direction.measurement_interval : Clock::duration(0), kCheckInterval,
+      is_stable ? 8 * direction.measurement_interval : Clock::duration(0), kCheckInterval / 2,
       kMaxMeasurementInterval);
   direction.next_measurement_time = Clock::now() + direction.measurement_interval;
   // Interference only ever lowers a sample, so a slightly lower one moves the estimate less.
@@ -231,6 +253,8 @@ void LinkProber::SetEstimate(Direction& direction, double bits_per_second) {
               "this node's link {} {:.0f} Mbit/s", direction.is_sending ? "sends" : "receives",
               bits_per_second / 1e6);
   direction.bits_per_second = bits_per_second;
+  // Most changes affect both directions.
+  if (is_large_change) (direction.is_sending ? receive_ : send_).check_timer.cancel();
   network_.GetTransport().SetLinkRates(send_.bits_per_second, receive_.bits_per_second);
   on_rates_({send_.bits_per_second, receive_.bits_per_second});
 }

@@ -27,13 +27,19 @@ class LinkProber {
 
   // The state of one direction of the link.
   struct Direction {
+    bool IsMeasured() const { return measurement_interval.count() > 0; }
+
     bool is_sending = false;
     double bits_per_second = 0;
+    asio::steady_timer check_timer;
     asio::steady_timer reply_timer;
     uint64_t pending_probe_id = 0;  // 0 once the reply has arrived.
     Clock::time_point next_measurement_time;
     Clock::duration measurement_interval{0};
   };
+
+  // How the rate compares with the estimate.
+  enum class Verdict : uint8_t { kUnknown, kUnchanged, kFaster, kSlower };
 
   struct Sample {
     double bit_count = 0;
@@ -44,9 +50,12 @@ class LinkProber {
   void HandleMessage(const NodeId& sender, const wire::PeerMessage& message);
   asio::awaitable<void> MonitorDirection(Direction& direction);
   asio::awaitable<void> ObserveTraffic(Direction& direction);
-  asio::awaitable<bool> ConfirmEstimate(Direction& direction, const std::vector<NodeId>& partners);
-  asio::awaitable<void> MeasureRate(Direction& direction, const std::vector<NodeId>& partners);
-  asio::awaitable<double> MeasurePath(Direction& direction, const NodeId& partner);
+  asio::awaitable<Verdict> CheckEstimate(Direction& direction, const std::vector<NodeId>& partners);
+  asio::awaitable<void> MeasureRate(Direction& direction, const std::vector<NodeId>& partners,
+                                    Verdict verdict);
+  // Returns 0 without a usable sample, and stops early at `sufficient_rate`.
+  asio::awaitable<double> MeasurePath(Direction& direction, const NodeId& partner,
+                                      double sufficient_rate);
   asio::awaitable<Sample> RunProbe(Direction& direction, const NodeId& partner, size_t byte_count);
   void SendProbeData(const NodeId& peer, uint64_t probe_id, size_t byte_count, bool is_requested);
   std::vector<NodeId> SelectPartners(const Direction& direction);
@@ -60,6 +69,7 @@ class LinkProber {
   Direction receive_;
   uint64_t last_probe_id_ = 0;
   std::minstd_rand random_{std::random_device()()};
+  const Clock::duration phase_;
 };
 
 }  // namespace seqsplit

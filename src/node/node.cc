@@ -12,7 +12,7 @@
 #include "node/core_driver.h"
 #include "node/core_settings.h"
 #include "node/deadline_check.h"
-#include "node/host_resources.h"
+#include "node/host_monitor.h"
 #include "node/https_certificate.h"
 #include "node/link_prober.h"
 #include "node/model_server.h"
@@ -26,7 +26,7 @@ using std::chrono::milliseconds;
 using std::chrono::steady_clock;
 
 constexpr milliseconds kHousekeepingInterval(200);
-constexpr milliseconds kCpuMeasurementInterval(700);
+
 constexpr std::chrono::seconds kAddressCheckInterval(2);
 constexpr std::chrono::hours kCertificateCheckInterval(24);
 // The minimum lets the peers learn of the drain, and lets work that they already assigned arrive.
@@ -75,10 +75,10 @@ class RunningNode final : public Node {
       deadline_check_->Update(driver_->GetView());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
     });
-    CpuShareMeter cpu_meter(settings_.thread_count);
-    StartPeriodicTask(kCpuMeasurementInterval, [&] {
-      driver_->ApplyInput(MembershipInput(CpuShareMeasured{cpu_meter.MeasureShare()}));
-    });
+    const std::jthread host_monitor =
+        StartHostMonitor(settings_, *metrics_.GetRegistry(), [this](double cpu_share) {
+          driver_->PostInput(MembershipInput(CpuShareMeasured{cpu_share}));
+        });
     StartPeriodicTask(kCertificateCheckInterval, [this] {
       if (IsCertificateDue(settings_)) StartDrain(NodeExit::kRestartNeeded);
     });

@@ -6,30 +6,32 @@ namespace {
 constexpr std::array<const char*, kChannelCount> kLaneNames{"control", "bulk", "background",
                                                             "probe"};
 
-auto& AddCounters(prometheus::Registry& registry, const char* name, const char* help) {
+auto& AddCounterFamily(prometheus::Registry& registry, const char* name, const char* help) {
   return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
-}
-
-auto& AddGauges(prometheus::Registry& registry, const char* name, const char* help) {
-  return prometheus::BuildGauge().Name(name).Help(help).Register(registry);
 }
 
 }  // namespace
 
+prometheus::Family<prometheus::Gauge>& AddGaugeFamily(prometheus::Registry& registry,
+                                                      const char* name, const char* help) {
+  return prometheus::BuildGauge().Name(name).Help(help).Register(registry);
+}
+
 NodeMetrics::NodeMetrics()
-    : sent_bytes_(AddCounters(*registry_, "seqsplit_link_sent_bytes_total",
-                              "Bytes sent to a peer, without TLS and TCP overhead")),
-      received_bytes_(AddCounters(*registry_, "seqsplit_link_received_bytes_total",
-                                  "Bytes received from a peer, without TLS and TCP overhead")),
-      link_rate_(AddGauges(*registry_, "seqsplit_link_bits_per_second",
-                           "The measured rate of this node's link")),
-      compute_rate_(AddGauges(*registry_, "seqsplit_compute_operations_per_second",
-                              "This node's prefill rate, after other programs take their share")),
+    : sent_bytes_(AddCounterFamily(*registry_, "seqsplit_link_sent_bytes_total",
+                                   "Bytes sent to a peer, without TLS and TCP overhead")),
+      received_bytes_(AddCounterFamily(*registry_, "seqsplit_link_received_bytes_total",
+                                       "Bytes received from a peer, without TLS and TCP overhead")),
+      link_rate_(AddGaugeFamily(*registry_, "seqsplit_link_bits_per_second",
+                                "The measured rate of this node's link")),
+      compute_rate_(
+          AddGaugeFamily(*registry_, "seqsplit_compute_operations_per_second",
+                         "This node's prefill rate, after other programs take their share")),
       is_reachable_(
-          AddGauges(*registry_, "seqsplit_peer_reachable",
-                    "1 if messages flow in both directions between this node and a peer")),
-      round_trip_time_(AddGauges(*registry_, "seqsplit_peer_round_trip_seconds",
-                                 "The median round-trip time of recent heartbeats")) {}
+          AddGaugeFamily(*registry_, "seqsplit_peer_reachable",
+                         "1 if messages flow in both directions between this node and a peer")),
+      round_trip_time_(AddGaugeFamily(*registry_, "seqsplit_peer_round_trip_seconds",
+                                      "The median round-trip time of recent heartbeats")) {}
 
 void NodeMetrics::UpdateValues(const ClusterView& view, const Transport& transport) {
   const NodeView& self = view.nodes.at(view.self);

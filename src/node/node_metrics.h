@@ -12,6 +12,9 @@
 
 namespace seqsplit {
 
+prometheus::Family<prometheus::Gauge>& AddGaugeFamily(prometheus::Registry& registry,
+                                                      const char* name, const char* help);
+
 // The Prometheus metrics of a node's links and of its view of the cluster. Not thread-safe; the
 // registry is.
 class NodeMetrics {

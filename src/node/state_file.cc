@@ -1,5 +1,6 @@
 #include "node/state_file.h"
 
+#include <fnmatch.h>
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -11,6 +12,17 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr const char* kFileName = "state";
+
+// Deletes what WriteFileAtomically leaves behind when its process is killed.
+void DeleteTemporaryFiles(const std::filesystem::path& data_directory) {
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory, ignored)) {
+    const std::string name = entry.path().filename();
+    if (fnmatch("*.tmp-??????", name.c_str(), 0) == 0) {
+      std::filesystem::remove(entry.path(), ignored);
+    }
+  }
+}
 
 }  // namespace
 
@@ -53,6 +65,7 @@ Result<std::unique_ptr<StateFile>> StateFile::Open(const std::filesystem::path& 
   auto file = std::make_unique<StateFile>();
   file->path_ = data_directory / kFileName;
   SEQSPLIT_ASSIGN_OR_RETURN(file->lock_, DirectoryLock::Acquire(data_directory));
+  DeleteTemporaryFiles(data_directory);
   SEQSPLIT_ASSIGN_OR_RETURN(file->state_, ReadNodeState(data_directory));
   if (!file->state_.node_id().empty() && file->state_.node_id() != node_id) {
     return MakeError(ErrorCode::kConflict, "the data directory {} belongs to node {}, not to {}",

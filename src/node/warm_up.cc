@@ -1,12 +1,13 @@
 #include "node/warm_up.h"
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <vector>
 
 #include "engine/executor.h"
 #include "kernels/hardware_limits.h"
-#include "node/host_resources.h"
+#include "node/cpu_share_meter.h"
 
 namespace seqsplit {
 namespace {
@@ -29,7 +30,8 @@ StartTask BuildWarmUpTask(const ModelShape& shape) {
   return {.task_id = 1, .header = header, .range = {0, token_count}, .generates = true};
 }
 
-// Returns the compute times of the first layers; never that of the last, which does less.
+// Returns the times that the first layers would take without other programs; never that of the last
+// layer, which does less.
 Result<std::vector<int64_t>> TimeLayers(const Model& model, const StartTask& task,
                                         int thread_count) {
   const size_t max_layer_count = std::max(model.config.shape.layer_count - 1, 1);
@@ -50,8 +52,11 @@ Result<std::vector<int64_t>> TimeLayers(const Model& model, const StartTask& tas
       outcome.set_value(end->status);
     }
   });
+  CpuShareMeter cpu_meter(thread_count);
   executor.Submit(task);
   SEQSPLIT_RETURN_IF_ERROR(outcome.get_future().get());
+  const double cpu_share = cpu_meter.MeasureShare();
+  for (int64_t& time_us : times_us) time_us = std::ceil(time_us * cpu_share);
   return times_us;
 }
 
@@ -61,13 +66,11 @@ Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& plan
                                          int thread_count) {
   const ModelShape& shape = model.config.shape;
   const StartTask task = BuildWarmUpTask(shape);
-  CpuShareMeter cpu_meter(thread_count);
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<int64_t> times_us, TimeLayers(model, task, thread_count));
-  const double cpu_share = cpu_meter.MeasureShare();
   // The lower median leaves out the first layer's page faults.
   std::ranges::sort(times_us);
-  const double seconds = 1e-6 * times_us.at((times_us.size() - 1) / 2) *
-                         std::max(shape.layer_count - 1, 1) * cpu_share;
+  const double seconds =
+      1e-6 * times_us.at((times_us.size() - 1) / 2) * std::max(shape.layer_count - 1, 1);
   ThreadPool pool(thread_count);
   return ComputeRates{
       planner.CountOperations(DecodePlan(task.header->plan()), task.range) / seconds,

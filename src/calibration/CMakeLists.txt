@@ -1,8 +1,7 @@
-seqsplit_add_module(calibration DEPENDS seqsplit_engine)
-foreach(sample SupplyAgreement:supply-agreement OfficeLease:office-lease
-               SoftwareSubscription:software-subscription)
-  string(REPLACE ":" ";" names ${sample})
-  list(GET names 0 identifier)
-  list(GET names 1 stem)
-  seqsplit_embed_file(seqsplit_calibration Get${identifier}Text ${PROJECT_SOURCE_DIR}/samples/${stem}.txt)
-endforeach()
+seqsplit_add_module(calibration DEPENDS seqsplit_engine Boost::headers PkgConfig::utf8proc)
+set(samples ${PROJECT_SOURCE_DIR}/samples)
+seqsplit_embed_file(seqsplit_calibration GetSupplyAgreementText ${samples}/supply-agreement.txt)
+seqsplit_embed_file(seqsplit_calibration GetOfficeLeaseText ${samples}/office-lease.txt)
+seqsplit_embed_file(seqsplit_calibration GetSoftwareSubscriptionText
+                    ${samples}/software-subscription.txt)
+seqsplit_embed_file(seqsplit_calibration GetSampleQuestionsText ${samples}/questions.jsonl)

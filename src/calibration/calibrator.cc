@@ -7,11 +7,12 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "calibration/generation.h"
+#include "calibration/head_effects.h"
 #include "calibration/statistics.h"
 
 namespace seqsplit {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeadErrors, answer, question, document)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeadErrors, answer, document)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Agreement, token_count, same_token_count, kl_divergence_sum)
 
 namespace {
@@ -21,7 +22,6 @@ using nlohmann::json;
 // Raise it with any change to the questions or to what a stored result means.
 constexpr int kProcedureVersion = 1;
 constexpr int kMinPromptTokenCount = 512;
-constexpr int kMinSliceTokenCount = 128;
 // The main job.
 constexpr int kRankingTokenCount = 12000;
 constexpr int kRankingSliceCount = 6;
@@ -32,7 +32,6 @@ double EstimateRunCost(int token_count) { return (token_count + 2000) * (1 + tok
 double RoundToFiveDecimals(double value) { return std::round(value * 1e5) / 1e5; }
 
 void AddScaled(const std::vector<double>& values, double weight, std::vector<double>& sums) {
-  sums.resize(values.size());
   for (size_t index = 0; index < values.size(); ++index) sums[index] += weight * values[index];
 }
 
@@ -72,11 +71,35 @@ Result<Calibrator> Calibrator::Create(Runtime& runtime, WorkLog& log,
   return calibrator;
 }
 
-Result<std::optional<std::vector<HeadErrors>>> Calibrator::RankHeads(
+Result<std::optional<HeadRanking>> Calibrator::RankHeads(int sample_count, int trial_count) {
+  const std::vector<double> equal_scores(runtime_.shape.layer_count * runtime_.shape.kv_head_count);
+  const std::array candidates = {
+      BuildCompressionSettings(equal_scores, {.retrieval_head_share = 0}),
+      BuildCompressionSettings(equal_scores, {.retrieval_head_share = 1,
+                                              .row_bit_count = 3,
+                                              .segment_token_count = kBlockTokenCount})};
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto errors, MeasureMeanErrors(candidates, sample_count));
+  if (!errors) return std::nullopt;
+  const HeadErrors& means = errors->front();
+  const HeadErrors& rows = errors->back();
+  HeadRanking ranking{.answer_errors = means.answer};
+  std::vector<double> scores;
+  for (size_t head = 0; head < equal_scores.size(); ++head) {
+    const double score = scores.emplace_back(means.answer[head] + means.document[head]);
+    ranking.quantization_shares.push_back(
+        score > 0 ? (rows.answer[head] + rows.document[head]) / score : 0);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto effects,
+                            MeasureHeadEffects(scores, sample_count, trial_count));
+  if (!effects) return std::nullopt;
+  ranking.effects = *effects;
+  return ranking;
+}
+
+Result<std::optional<std::vector<HeadErrors>>> Calibrator::MeasureMeanErrors(
     std::span<const CompressionSettings> candidates, int sample_count) {
-  const int token_count = LimitPromptLength(kRankingTokenCount);
-  const std::vector<TokenRange> slices =
-      SplitUnevenly(token_count, std::clamp(token_count / 512, 2, kRankingSliceCount));
+  const std::vector<TokenRange> slices = GetRankingSlices();
+  const int token_count = slices.back().end;
   std::vector<WorkUnit> units;
   for (int sample_index = 0; sample_index < sample_count; ++sample_index) {
     std::string description = "rank";
@@ -98,7 +121,8 @@ Result<std::optional<std::vector<HeadErrors>>> Calibrator::RankHeads(
   }
   SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log_.RunStage("Ranking heads", units));
   if (!results) return std::nullopt;
-  std::vector<HeadErrors> means(candidates.size());
+  const std::vector<double> zeros(candidates.front().heads.size());
+  std::vector<HeadErrors> means(candidates.size(), {zeros, zeros});
   for (const std::vector<HeadErrors> errors : *results) {
     for (size_t index = 0; index < errors.size(); ++index) {
       AddScaled(errors[index].answer, 1.0 / results->size(), means[index].answer);
@@ -106,6 +130,38 @@ Result<std::optional<std::vector<HeadErrors>>> Calibrator::RankHeads(
     }
   }
   return means;
+}
+
+Result<std::optional<std::vector<double>>> Calibrator::MeasureHeadEffects(
+    std::span<const double> head_scores, int sample_count, int trial_count) {
+  const std::vector<TokenRange> slices = GetRankingSlices();
+  std::vector<HeadTrial> trials;
+  std::vector<WorkUnit> units;
+  for (int sample_index = 0; sample_index < sample_count; ++sample_index) {
+    for (int trial = 0; trial < trial_count; ++trial) {
+      const CompressionSettings compression =
+          DrawTrialSettings(head_scores, sample_index << 16 | trial);
+      const auto compute = [&, sample_index, compression]() -> Result<json> {
+        SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample, GetSample(sample_index, slices.back().end));
+        SEQSPLIT_ASSIGN_OR_RETURN(const TaskAgreements tasks,
+                                  sample->MeasureAgreement(slices, compression));
+        std::vector<int> bit_counts;
+        for (const HeadCompression& head : compression.heads)
+          bit_counts.push_back(head.row_bit_count);
+        return json{{"sample", sample_index}, {"row_bit_counts", bit_counts}, {"tasks", tasks}};
+      };
+      units.push_back({"trial " + DescribeRun(sample_index, slices, compression), compute});
+      trials.push_back({sample_index, compression});
+    }
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log_.RunStage("Trying head sets", units));
+  if (!results) return std::nullopt;
+  for (size_t index = 0; index < trials.size(); ++index) {
+    Agreement total;
+    for (const Agreement task : (*results)[index]["tasks"]) total += task;
+    trials[index].kl_divergence = total.kl_divergence_sum / std::max(total.token_count, 1);
+  }
+  return EstimateHeadEffects(head_scores, trials);
 }
 
 Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTable table,
@@ -149,6 +205,11 @@ Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTab
   return table;
 }
 
+std::vector<TokenRange> Calibrator::GetRankingSlices() const {
+  const int token_count = LimitPromptLength(kRankingTokenCount);
+  return SplitUnevenly(token_count, std::clamp(token_count / 512, 2, kRankingSliceCount));
+}
+
 int Calibrator::LimitPromptLength(int prompt_token_count) const {
   return std::min({std::max(prompt_token_count, kMinPromptTokenCount), corpus_.GetTokenCount(),
                    runtime_.shape.max_position_count - kCalibrationAnswerReserve});
@@ -161,13 +222,11 @@ std::vector<Calibrator::GridPoint> Calibrator::ListGridPoints(const CalibrationT
   std::vector<GridPoint> points;
   for (const int token_count : token_counts) {
     for (const int slice_count : std::set(grid.slice_counts.begin(), grid.slice_counts.end())) {
-      const std::vector<TokenRange> slices = SplitUnevenly(token_count, slice_count);
-      if (slices.back().GetLength() < kMinSliceTokenCount) continue;
       for (size_t step = 0; step < table.ladder.size(); ++step) {
-        const Plan plan =
-            BuildPlan(runtime_.shape, slices, token_count, table.ladder[step].compression);
-        if (ValidatePlan(plan, token_count, std::ssize(table.head_scores))) {
-          points.push_back({step, token_count, slices});
+        const CalibratedSettings& settings = table.ladder[step];
+        if (IsBaselineStep(settings) && slice_count != kRankingSliceCount) continue;
+        if (CanSplit(runtime_.shape, settings.compression, token_count, slice_count)) {
+          points.push_back({step, token_count, SplitUnevenly(token_count, slice_count)});
         }
       }
     }

@@ -5,6 +5,7 @@
 
 #include "calibration/calibration_sample.h"
 #include "calibration/head_errors.h"
+#include "calibration/ladder.h"
 #include "calibration/work_log.h"
 #include "plan/calibration.h"
 
@@ -25,9 +26,8 @@ class Calibrator {
   static Result<Calibrator> Create(Runtime& runtime, WorkLog& log,
                                    std::span<const CorpusDocument> documents);
 
-  // Returns the mean errors under each of `candidates`, over `sample_count` texts.
-  Result<std::optional<std::vector<HeadErrors>>> RankHeads(
-      std::span<const CompressionSettings> candidates, int sample_count);
+  // Measures HeadErrors on `sample_count` texts, then `trial_count` random head sets on each.
+  Result<std::optional<HeadRanking>> RankHeads(int sample_count, int trial_count);
 
   // Returns `table` with the measurements of each step replaced. Grid points whose slices would be
   // too short for a step's prefix or halo are left out.
@@ -44,6 +44,11 @@ class Calibrator {
   Calibrator(Runtime& runtime, WorkLog& log, Corpus corpus, std::string context)
       : runtime_(runtime), log_(log), corpus_(std::move(corpus)), context_(std::move(context)) {}
 
+  Result<std::optional<std::vector<HeadErrors>>> MeasureMeanErrors(
+      std::span<const CompressionSettings> candidates, int sample_count);
+  Result<std::optional<std::vector<double>>> MeasureHeadEffects(std::span<const double> head_scores,
+                                                                int sample_count, int trial_count);
+  std::vector<TokenRange> GetRankingSlices() const;
   int LimitPromptLength(int prompt_token_count) const;
   std::vector<GridPoint> ListGridPoints(const CalibrationTable& table,
                                         const CalibrationGrid& grid) const;

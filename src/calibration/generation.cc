@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "calibration/corpus.h"
+
 namespace seqsplit {
 
 Plan BuildPlan(const ModelShape& shape, std::vector<TokenRange> slices, int prompt_token_count,
@@ -10,6 +12,16 @@ Plan BuildPlan(const ModelShape& shape, std::vector<TokenRange> slices, int prom
   return {.model_hash = shape.model_hash,
           .slices = std::move(slices),
           .compression = std::move(compression)};
+}
+
+bool CanSplit(const ModelShape& shape, const CompressionSettings& compression, int token_count,
+              int slice_count) {
+  // The last slice must still hold the end of a prompt that is shorter than its nominal length.
+  constexpr int kMinLastSliceTokenCount = 128;
+  const Plan plan =
+      BuildPlan(shape, SplitUnevenly(token_count, slice_count), token_count, compression);
+  return plan.slices.back().GetLength() >= kMinLastSliceTokenCount &&
+         ValidatePlan(plan, token_count, shape.layer_count * shape.kv_head_count);
 }
 
 TokenId FindTopToken(std::span<const float> logits) {

@@ -12,6 +12,10 @@ namespace seqsplit {
 Plan BuildPlan(const ModelShape& shape, std::vector<TokenRange> slices, int prompt_token_count,
                CompressionSettings compression);
 
+// Returns whether SplitUnevenly gives slices that are long enough for `compression`.
+bool CanSplit(const ModelShape& shape, const CompressionSettings& compression, int token_count,
+              int slice_count);
+
 // Returns the index of the largest logit; the lowest on a tie.
 TokenId FindTopToken(std::span<const float> logits);
 

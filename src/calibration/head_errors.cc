@@ -125,8 +125,7 @@ class LayerProbe {
 // Returns the answer's positions, then the document's probed blocks.
 std::vector<TokenRange> ListProbedRanges(const CalibrationExchange& exchange, const Plan& plan) {
   std::vector<TokenRange> ranges = {
-      {exchange.prompt_token_count - 1, static_cast<int>(exchange.tokens.size())},
-      {exchange.prompt_token_count - 24, exchange.prompt_token_count - 1}};
+      {exchange.prompt_token_count - 1, static_cast<int>(exchange.tokens.size())}};
   for (const TokenRange& slice : std::span(plan.slices).subspan(1)) {
     const int begin = (slice.begin + slice.end) / 2 / kBlockTokenCount * kBlockTokenCount;
     ranges.push_back({begin, std::min(begin + kBlockTokenCount, slice.end)});
@@ -148,10 +147,9 @@ Status ProbeLayer(LayerProbe probe, int kv_head_count, Plan plan,
                                       ranges[range].begin);
       };
       errors[candidate].answer.push_back(compute_error(0));
-      errors[candidate].question.push_back(compute_error(1));
       double sum = 0;
-      for (size_t range = 2; range < ranges.size(); ++range) sum += compute_error(range);
-      errors[candidate].document.push_back(sum / (ranges.size() - 2));
+      for (size_t range = 1; range < ranges.size(); ++range) sum += compute_error(range);
+      errors[candidate].document.push_back(sum / (ranges.size() - 1));
     }
   }
   return {};

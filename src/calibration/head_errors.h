@@ -10,8 +10,7 @@ namespace seqsplit {
 // The mean of |W_o (exact - compressed)|^2 / |hidden|^2 over some tokens, when one KV head alone is
 // compressed and its inputs are exact. Indexed as CompressionSettings::heads.
 struct HeadErrors {
-  std::vector<double> answer;  // Over the positions that predict an answer token.
-  std::vector<double> question;
+  std::vector<double> answer;    // Over the positions that predict an answer token.
   std::vector<double> document;  // Over one block in the middle of each slice but the first.
 };
 

@@ -1,37 +1,84 @@
 #include "calibration/ladder.h"
 
-namespace seqsplit {
+#include <algorithm>
+#include <array>
+#include <cmath>
 
-std::vector<CompressionSettings> ListHeadCandidates(const ModelShape& shape) {
-  std::vector<CompressionSettings> candidates;
-  for (const HeadCompression head : std::initializer_list<HeadCompression>{{0, 16},
-                                                                           {0, 4},
-                                                                           {0, 8},
-                                                                           {0, 32},
-                                                                           {0, 64},
-                                                                           {2, 32},
-                                                                           {3, 32},
-                                                                           {4, 32},
-                                                                           {5, 32},
-                                                                           {6, 32},
-                                                                           {7, 32},
-                                                                           {4, 16},
-                                                                           {4, 64}}) {
-    candidates.push_back({.heads = std::vector(shape.layer_count * shape.kv_head_count, head),
-                          .prefix_token_count = 256,
-                          .halo_token_count = 256});
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kMeansOnlyName = "means-only";
+constexpr std::string_view kUniformName = "uniform-35";
+
+struct StepRecipe {
+  int retrieval_head_percent;
+  double mean_bit_count;
+  int prefix_token_count;
+  int halo_token_count;
+  int window_bit_count;
+};
+
+// journal/summary-compression.md has the measurements behind these values.
+constexpr std::array<StepRecipe, 5> kStepRecipes = {{
+    {27, 3.7, 64, 256, 3},
+    {36, 3.3, 64, 512, 3},
+    {41, 2.87, 64, 256, 3},
+    {45, 3.6, 64, 512, 4},
+    {60, 3.8, 128, 256, 4},
+}};
+
+// Keeps the table's file short.
+double RoundToFourDigits(double value) { return std::stod(fmt::format("{:.3e}", value)); }
+
+}  // namespace
+
+std::vector<HeadCompression> AllocateBits(const HeadRanking& ranking, int retrieval_head_count,
+                                          double mean_bit_count) {
+  const size_t head_count = ranking.effects.size();
+  std::vector<HeadCompression> heads =
+      BuildCompressionSettings(ranking.effects,
+                               {.retrieval_head_share = 1.0 * retrieval_head_count / head_count,
+                                .row_bit_count = kMinRowBitCount,
+                                .segment_token_count = kBlockTokenCount})
+          .heads;
+  std::vector<double> errors(head_count, -1);  // Negative if the head cannot take another bit.
+  for (size_t head = 0; head < head_count; ++head) {
+    if (heads[head].row_bit_count == 0) continue;
+    errors[head] = ranking.effects[head] * ranking.quantization_shares[head];
   }
-  return candidates;
+  for (long spare_count = std::lround((mean_bit_count - kMinRowBitCount) * retrieval_head_count);
+       spare_count > 0; --spare_count) {
+    const auto largest = std::ranges::max_element(errors);
+    if (*largest < 0) break;
+    // A bit divides the squared quantisation error by about 4.
+    const int bit_count = ++heads[largest - errors.begin()].row_bit_count;
+    *largest = bit_count + 1 < kCacheBitCount ? *largest / 4 : -1;
+  }
+  return heads;
 }
 
-CalibrationTable BuildLadder(const ModelShape& shape, std::span<const HeadErrors> errors) {
-  CalibrationTable table{.model_hash = shape.model_hash, .head_scores = errors.front().answer};
-  for (const int percent : {25, 35, 50, 65}) {
-    table.ladder.push_back(
-        {fmt::format("retrieval-{}", percent),
-         BuildCompressionSettings(table.head_scores, {.retrieval_head_share = percent / 100.0})});
+CalibrationTable BuildLadder(const ModelShape& shape, const HeadRanking& ranking) {
+  CalibrationTable table{.model_hash = shape.model_hash, .head_scores = ranking.effects};
+  std::ranges::transform(table.head_scores, table.head_scores.begin(), RoundToFourDigits);
+  table.ladder.push_back(
+      {std::string(kMeansOnlyName),
+       BuildCompressionSettings(ranking.answer_errors, {.retrieval_head_share = 0})});
+  table.ladder.push_back(
+      {std::string(kUniformName), BuildCompressionSettings(ranking.answer_errors, {})});
+  for (const StepRecipe& recipe : kStepRecipes) {
+    const int head_count =
+        std::lround(recipe.retrieval_head_percent * ranking.effects.size() / 100.0);
+    table.ladder.push_back({fmt::format("retrieval-{}", recipe.retrieval_head_percent),
+                            {.heads = AllocateBits(ranking, head_count, recipe.mean_bit_count),
+                             .prefix_token_count = recipe.prefix_token_count,
+                             .halo_token_count = recipe.halo_token_count,
+                             .window_bit_count = recipe.window_bit_count}});
   }
   return table;
+}
+
+bool IsBaselineStep(const CalibratedSettings& step) {
+  return step.name == kMeansOnlyName || step.name == kUniformName;
 }
 
 }  // namespace seqsplit

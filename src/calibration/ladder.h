@@ -3,16 +3,27 @@
 #include <span>
 #include <vector>
 
-#include "calibration/head_errors.h"
 #include "plan/calibration.h"
 
 namespace seqsplit {
 
-// Returns the settings whose per-head errors BuildLadder needs. Each treats every head alike.
-std::vector<CompressionSettings> ListHeadCandidates(const ModelShape& shape);
+// What calibration knows about each head. Indexed as CompressionSettings::heads.
+struct HeadRanking {
+  std::vector<double> answer_errors;  // HeadErrors::answer under segment means.
+  std::vector<double> effects;        // Proportional to the KL divergence that means cause.
+  // The head's error with rows at a fixed number of bits, divided by its error with means.
+  std::vector<double> quantization_shares;
+};
 
-// Returns a table with head scores and a ladder, but no measurements. `errors` has the mean errors
-// under each of ListHeadCandidates.
-CalibrationTable BuildLadder(const ModelShape& shape, std::span<const HeadErrors> errors);
+// Makes the `retrieval_head_count` heads with the largest effects retrieval heads, and gives them
+// `mean_bit_count` bits on average, each further bit to the head where it removes the most error.
+std::vector<HeadCompression> AllocateBits(const HeadRanking& ranking, int retrieval_head_count,
+                                          double mean_bit_count);
+
+// Returns a table with head scores and a ladder, but no measurements.
+CalibrationTable BuildLadder(const ModelShape& shape, const HeadRanking& ranking);
+
+// Returns whether the step exists for comparison only. Such a step is measured at one slice count.
+bool IsBaselineStep(const CalibratedSettings& step);
 
 }  // namespace seqsplit

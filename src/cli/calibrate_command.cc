@@ -17,6 +17,7 @@ struct CalibrateOptions {
   std::string output_path;
   std::string ladder_path;
   int ranking_sample_count = 4;
+  int trial_count = 0;
   CalibrationGrid grid{
       .prompt_token_counts = {1024, 4096, 12000, 16000}, .slice_counts = {3, 6}, .sample_count = 6};
 };
@@ -40,10 +41,9 @@ Result<std::optional<CalibrationTable>> ObtainLadder(const CalibrateOptions& opt
   }
   SEQSPLIT_ASSIGN_OR_RETURN(Calibrator calibrator, Calibrator::Create(runtime, log, documents));
   SEQSPLIT_ASSIGN_OR_RETURN(
-      const auto errors,
-      calibrator.RankHeads(ListHeadCandidates(runtime.shape), options.ranking_sample_count));
-  if (!errors) return std::nullopt;
-  return BuildLadder(runtime.shape, *errors);
+      const auto ranking, calibrator.RankHeads(options.ranking_sample_count, options.trial_count));
+  if (!ranking) return std::nullopt;
+  return BuildLadder(runtime.shape, *ranking);
 }
 
 void PrintTable(const CalibrationTable& table) {
@@ -103,6 +103,10 @@ CommandAction DefineCalibrate(CLI::App& parser) {
   parser
       .add_option("--ranking-samples", options->ranking_sample_count, "Texts that rank the heads")
       ->check(CLI::Range(1, 10000));
+  parser
+      .add_option("--trials", options->trial_count,
+                  "Random head sets to try on each ranking text, for a better ranking")
+      ->check(CLI::Range(0, 10000));
   parser.add_option("--ladder", options->ladder_path,
                     "Measure the settings of this table instead of ranking the heads");
   return [options] { return Calibrate(*options); };

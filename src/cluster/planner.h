@@ -19,7 +19,7 @@ struct PlannerSettings {
   // Without entries, or with another model_hash or numerics_version, only lossless plans are
   // proposed.
   CalibrationTable calibration;
-  double accuracy_floor = 0.95;
+  double accuracy_floor = kDefaultAccuracyFloor;
 };
 
 // Cached context whose tokens equal the start of a new request's.

@@ -55,7 +55,25 @@ class BlockCodecTest : public testing::TestWithParam<int> {
   const KvBlock decoded_{memory_.data() + KvBlock::GetByteCount(head_size_), head_size_};
 };
 
-TEST_P(BlockCodecTest, ErrorIsAtMostThatOfLloydMaxQuantizer) {
+TEST_P(BlockCodecTest, CoarseRowsAreNotShrunk) {
+  const BlockEncoding encoding = {BlockEncoding::Role::kRetrievalRows, 2, 64};
+  ASSERT_TRUE(DecodeBlock(Encode(encoding).data(), encoding, head_size_, decoded_, 0));
+  double projection = 0;
+  double squared_norm = 0;
+  for (int row = 0; row < kBlockTokenCount; ++row) {
+    std::array<std::vector<float>, 3> rows;
+    rows.fill(std::vector<float>(head_size_));
+    source_.ReadRow(row, rows[0], rows[2]);
+    decoded_.ReadRow(row, rows[1], rows[2]);
+    for (int index = 0; index < head_size_; ++index) {
+      projection += (rows[0][index] - 2) * (rows[1][index] - 2);
+      squared_norm += std::pow(rows[0][index] - 2, 2);
+    }
+  }
+  EXPECT_NEAR(projection / squared_norm, 1, 0.01);  // A least-squares scale gives 0.89.
+}
+
+TEST_P(BlockCodecTest, ErrorIsAtMostThatOfUnbiasedLloydMaxQuantizer) {
   constexpr double kRequantizationError = 2e-4;
   // Max (1960), for a unit normal distribution.
   for (const auto& [bit_count, max_error] : {std::pair(2, 0.1175),
@@ -66,7 +84,8 @@ TEST_P(BlockCodecTest, ErrorIsAtMostThatOfLloydMaxQuantizer) {
                                              {7, 0.00016}}) {
     const BlockEncoding encoding = {BlockEncoding::Role::kRetrievalRows, bit_count, 16};
     ASSERT_TRUE(DecodeBlock(Encode(encoding).data(), encoding, head_size_, decoded_, 0));
-    EXPECT_LE(MeasureMeanSquaredError(), max_error + kRequantizationError) << bit_count << " bits";
+    EXPECT_LE(MeasureMeanSquaredError(), max_error / (1 - max_error) + kRequantizationError)
+        << bit_count << " bits";
   }
 }
 

@@ -117,10 +117,11 @@ void GaussianQuantizer::EncodeRow(std::span<const float> values, char*& output) 
     std::memcpy(&packed[packed_size], &codes, sizeof(codes));
   }
 
-  // The least-squares scale. No level is 0, so the divisor is positive.
-  const float fitted_scale = ComputeDotProduct(values.data(), levels.data(), size) /
-                             ComputeDotProduct(levels.data(), levels.data(), size);
-  const uint16_t scale_bits = RoundToBfloat16(std::max(0.0F, fitted_scale));
+  // This scale makes the error orthogonal to the row. The least-squares scale would shrink the row,
+  // and so the largest attention logits (journal/summary-compression.md).
+  const float projection = ComputeDotProduct(values.data(), levels.data(), size);
+  const float fitted_scale = projection > 0 ? deviation * deviation * size / projection : 0;
+  const uint16_t scale_bits = RoundToBfloat16(fitted_scale);
   std::memcpy(output, &scale_bits, sizeof(scale_bits));
   output = std::copy_n(packed.data(), packed_size, output + sizeof(scale_bits));
 }

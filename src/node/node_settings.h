@@ -8,6 +8,7 @@
 
 #include "cluster/types.h"
 #include "net/address.h"
+#include "plan/calibration.h"
 
 namespace seqsplit {
 
@@ -36,7 +37,7 @@ struct NodeSettings {
   bool borrows_calibration = false;  // See BorrowCalibrationTable.
 
   std::chrono::milliseconds deadline{4000};
-  double accuracy_floor = 0.95;
+  double accuracy_floor = kDefaultAccuracyFloor;
   Balancing balancing = Balancing::kAuto;
   std::chrono::days retention_period{30};
 };

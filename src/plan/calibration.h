@@ -12,6 +12,10 @@
 
 namespace seqsplit {
 
+// At 0.95, the default model's cheapest plans lose over 3 points of correct answers
+// (journal/accuracy-floor.md).
+inline constexpr double kDefaultAccuracyFloor = 0.96;
+
 // The share of answer tokens at which a plan's top token equals that of exact attention.
 struct AccuracyMeasurement {
   int slice_count = 0;

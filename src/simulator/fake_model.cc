@@ -29,6 +29,7 @@ PlannerSettings BuildFakeModel() {
   CalibrationTable& table = settings.calibration;
   table.model_hash = settings.model.model_hash;
   table.head_scores = {8, 7, 1, 6, 2, 3, 5, 4};
+  settings.accuracy_floor = 0.95;
   for (const auto& [share, accuracy] : {std::pair{0.15, 0.92}, {0.35, 0.9535}, {0.6, 0.98}}) {
     CalibratedSettings& step = table.ladder.emplace_back();
     step.compression = BuildCompressionSettings(

@@ -18,6 +18,7 @@ inline ModelShape MakeLargeShape() { return {"large", 32, 4096, 14336, 32, 8, 12
 // Returns a ladder of three steps. Accuracy falls by 0.1 points a slice, up to `max_slice_count`.
 inline PlannerSettings MakeSettings(const ModelShape& shape, int max_slice_count = 24) {
   PlannerSettings settings{.model = shape, .calibration = {.model_hash = shape.model_hash}};
+  settings.accuracy_floor = 0.95;
   std::vector<double>& scores = settings.calibration.head_scores;
   for (int head = 0; head < shape.layer_count * shape.kv_head_count; ++head) {
     scores.push_back(std::sin(head * head));

@@ -57,7 +57,9 @@ void GatewayJob::SendRelease(const NodeId& node) {
 }
 
 void GatewayJob::SetStandby(const NodeId& standby) {
-  if (std::exchange(standby_, standby) != standby) SendRenewal(GetOwner());
+  if (standby == standby_) return;
+  standby_ = standby;
+  SendRenewal(GetOwner());
 }
 
 void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& report,

@@ -1,10 +1,12 @@
 """What every fault trial needs: the cluster's state before and after, and recovery."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
-from seqsplit_client import Client, ClientError
+from seqsplit_client import ClientError
 from testbed import Testbed
 from testbed.system import wait_until
 
@@ -41,19 +43,23 @@ class Injector:
         return [node_id for node_id in self.node_ids if node_id not in node_ids]
 
     def read_view(self, *excluded_node_ids: str) -> Event:
-        recorder = self.workload.recorder
-        urls = [recorder.node_urls[name] for name in self.list_other_nodes(*excluded_node_ids)]
-        return Client(urls, recorder.admin_key).request_json("GET", "/v1/cluster")
+        node_id = self.list_other_nodes(*excluded_node_ids)[0]
+        return self.workload.recorder.admin_clients[node_id].request_json("GET", "/v1/cluster")
 
     def read_placements(self, *excluded_node_ids: str) -> dict[str, Event]:
-        """Returns the entries of /v1/cluster by response ID. An active one replaces the others."""
-        entries = sorted(
-            self.read_view(*excluded_node_ids)["requests"], key=lambda e: e["is_active"]
-        )
+        """Returns each gateway's own entries by response ID. An active one replaces the others."""
+
+        def read_own_entries(node_id: str) -> list[Event]:
+            view = self.workload.recorder.admin_clients[node_id].request_json("GET", "/v1/cluster")
+            return [entry for entry in view["requests"] if entry["gateway"] == node_id]
+
+        with ThreadPoolExecutor(len(self.node_ids)) as executor:
+            groups = executor.map(read_own_entries, self.list_other_nodes(*excluded_node_ids))
+        entries = sorted(itertools.chain(*groups), key=lambda entry: entry["is_active"])
         return {entry["response_id"]: entry for entry in entries}
 
     def wait_for_placement(
-        self, call: Call, condition: Callable[[Event], bool] = bool, excluded: Sequence[str] = ()
+        self, call: Call, condition: Callable[[Event], bool], excluded: Sequence[str] = ()
     ) -> Event | None:
         """Returns the call's entry of /v1/cluster, or None if the call has no such entry."""
         wait_for_reply(call)

@@ -65,22 +65,26 @@ class Recorder:
         self.admin_client = Client(urls, admin_key, ca_file=ca_file)
         self.is_stopping = threading.Event()
         self.calls: list[Call] = []
-        views = [
-            Client(url, admin_key, ca_file=ca_file).request_json("GET", "/v1/cluster")
-            for url in urls
-        ]
-        self.node_urls = {v["self"]: url.rstrip("/") for v, url in zip(views, urls, strict=True)}
+        node_clients = [Client(url, admin_key, ca_file=ca_file) for url in urls]
+        views = [client.request_json("GET", "/v1/cluster") for client in node_clients]
+        node_ids = [view["self"] for view in views]
+        self.admin_clients = dict(zip(node_ids, node_clients, strict=True))
+        self.node_urls = dict(zip(node_ids, (url.rstrip("/") for url in urls), strict=True))
         self._node_ids = {url: node_id for node_id, url in self.node_urls.items()}
         self.keys: list[Event] = [
             self.admin_client.request_json("POST", "/v1/admin/keys", {"name": f"faults-{index}"})
             for index in range(key_count)
         ]
-        self._clients = [self._create_client(index) for index in range(key_count)]
+        self._clients = {
+            (key_index, node_id): self._create_client(key_index, node_id)
+            for key_index in range(key_count)
+            for node_id in [None, *self.node_urls]
+        }
         self._request_ids = itertools.count()
         settings = {name: views[0][name] for name in ("model", "accuracy_floor", "deadline_ms")}
         writer.append_event("settings", node_urls=self.node_urls, **settings)
 
-    def _create_client(self, key_index: int, node_id: str | None = None) -> Client:
+    def _create_client(self, key_index: int, node_id: str | None) -> Client:
         """With `node_id`, the client makes one attempt, on that node."""
         urls = list(self.node_urls.values())
         first_index = key_index % len(urls)
@@ -92,16 +96,13 @@ class Recorder:
             busy_timeout_s=0,
         )
 
-    def _get_client(self, key_index: int, node_id: str | None) -> Client:
-        return self._create_client(key_index, node_id) if node_id else self._clients[key_index]
-
     def run_call(self, call: Call) -> None:
         """Returns when the call has an outcome."""
         call.request_id = next(self._request_ids)
         self.calls.append(call)
         names = ("request_id", "kind", "key_index", "prompt_name", "parameters")
         self.writer.append_event("request", **{name: getattr(call, name) for name in names})
-        client = self._get_client(call.key_index, call.witnessed_node_id)
+        client = self._clients[call.key_index, call.witnessed_node_id]
         try:
             end = self._read_stream(call, client.stream_chat(call.messages, **call.parameters))
             if call.witnessed_node_id and end["outcome"] == "unavailable" and call.response_id:
@@ -118,7 +119,7 @@ class Recorder:
         self.writer.append_event(
             "resume", request_id=call.request_id, starting_after=starting_after
         )
-        client = self._clients[call.key_index]
+        client = self._clients[call.key_index, None]
         return self._read_stream(call, client.resume_stream(response_id, starting_after))
 
     def _read_stream(self, call: Call, stream: Stream) -> Event:
@@ -183,18 +184,18 @@ class Recorder:
     ) -> None:
         """By default, reads with the call's key through any node, until one replies."""
         key_index = call.key_index if key_index is None else key_index
-        client = self._get_client(key_index, node_id)
+        client = self._clients[key_index, node_id]
         fields = {"node_id": node_id, "key_index": key_index, "is_final": is_final}
         self._record_request("read", call, client, "GET", "", **fields)
 
     def cancel_response(self, call: Call) -> None:
         """The reply is the record, so the history shows it as a read."""
         fields = {"node_id": None, "key_index": call.key_index, "is_final": False}
-        client = self._clients[call.key_index]
+        client = self._clients[call.key_index, None]
         self._record_request("read", call, client, "POST", "/cancel", is_cancel=True, **fields)
 
     def delete_record(self, call: Call) -> None:
-        self._record_request("delete", call, self._clients[call.key_index], "DELETE", "")
+        self._record_request("delete", call, self._clients[call.key_index, None], "DELETE", "")
 
     def record_prompt(self, call: Call) -> None:
         """Writes the hash of the tokens of the messages that the call sent."""

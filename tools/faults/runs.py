@@ -71,6 +71,7 @@ def run_table(injector: Injector, row_names: Sequence[str], node_ids: Sequence[s
                 injector.trial_index += 1
                 run_trial(injector, node_id)
                 injector.wait_for_recovery()
+                injector.writer.append_event("recovery")
     except TestbedError:
         injector.writer.append_event("exception", message=traceback.format_exc())
 

@@ -21,23 +21,22 @@ RESOURCE_NAMES = (
 PERIOD_COUNT = 4
 
 
-def fetch_text(recorder: Recorder, node_id: str, path: str) -> str:
-    tls_context = ssl.create_default_context(cafile=recorder.ca_file) if recorder.ca_file else None
+def sample_node(recorder: Recorder, node_id: str, interval_s: float) -> None:
+    """Runs until the recorder stops. Keeps the metrics that have no labels."""
+    tls_context = ssl.create_default_context(cafile=recorder.ca_file)
     opener = urllib.request.build_opener(
         urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)
     )
-    headers = {"Authorization": f"Bearer {recorder.admin_key}"}
-    request = urllib.request.Request(recorder.node_urls[node_id] + path, headers=headers)
-    with opener.open(request, timeout=SAMPLE_TIMEOUT_S) as response:
-        return str(response.read().decode())
+    opener.addheaders = [("Authorization", f"Bearer {recorder.admin_key}")]
 
+    def fetch_text(path: str) -> str:
+        with opener.open(recorder.node_urls[node_id] + path, timeout=SAMPLE_TIMEOUT_S) as response:
+            return str(response.read().decode())
 
-def sample_node(recorder: Recorder, node_id: str, interval_s: float) -> None:
-    """Runs until the recorder stops. Keeps the metrics that have no labels."""
     while not recorder.is_stopping.wait(interval_s):
         try:
-            view = json.loads(fetch_text(recorder, node_id, "/v1/cluster"))
-            lines = fetch_text(recorder, node_id, "/metrics").splitlines()
+            view = json.loads(fetch_text("/v1/cluster"))
+            lines = fetch_text("/metrics").splitlines()
         except (OSError, http.client.HTTPException) as error:
             recorder.writer.append_event("sample_failure", node_id=node_id, message=str(error))
             continue

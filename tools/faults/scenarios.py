@@ -25,6 +25,7 @@ SATURATION_DURATION_S = 20
 SPIKE_MS = 250
 SPIKE_INTERVAL_MS = 2000
 SLICE_LOSS_TOKEN_COUNT = 300
+BULK_CONNECTION_COUNT = 3
 BULK_WRITE_BYTES = 1 << 18
 
 
@@ -44,6 +45,10 @@ def run_slow_link(injector: Injector, node_id: str) -> None:
     injector.testbed.set_link(node_id, rate_mbit=link.rate_mbit)
 
 
+def has_first_token(entry: Event) -> bool:
+    return bool(entry["first_token_ms"])
+
+
 def record_replanning(
     injector: Injector, trial: Event, node_id: str, is_reflected: Callable[[Event], bool]
 ) -> None:
@@ -52,8 +57,9 @@ def record_replanning(
     trial["view_delay_s"] = injector.measure_view_delay(node_id, is_reflected, REPLAN_LIMIT_S)
     time.sleep(max(0, limit_time_s - time.monotonic()))
     probe = injector.workload.start_probe("probe")
-    trial["probe_placement"] = injector.wait_for_placement(probe, excluded=[node_id])
-    placements = injector.read_placements(node_id)
+    excluded = [node_id] if trial["row"] == "leave" else []
+    trial["probe_placement"] = injector.wait_for_placement(probe, has_first_token, excluded)
+    placements = injector.read_placements(*excluded)
     trial["moved_count"] = sum(
         response_id in placements and placements[response_id]["owner"] != before["owner"]
         for response_id, before in trial["placements"].items()
@@ -109,7 +115,7 @@ def record_crash(injector: Injector, node_id: str) -> Iterator[None]:
         yield
         time.sleep(OUTAGE_DURATION_S)
         trial["probe_request_id"] = probe.request_id
-        trial["probe_placement"] = injector.wait_for_placement(probe, excluded=[node_id])
+        trial["probe_placement"] = injector.wait_for_placement(probe, has_first_token, [node_id])
 
 
 def run_kill(injector: Injector, node_id: str) -> None:
@@ -196,13 +202,16 @@ def transfer_bulk_data(connection: socket.socket, is_sender: bool) -> None:
 
 @contextlib.contextmanager
 def saturate_links(injector: Injector) -> Iterator[None]:
-    """Runs a TCP bulk transfer in each direction between each node's host and the switch."""
+    """Runs TCP bulk transfers in each direction between each node's host and the switch."""
     with enter_namespace(injector.testbed.get_state().get_namespace(SWITCH)):
         server = socket.create_server((SWITCH_ADDRESS, 0))
+    directions = [True, False] * BULK_CONNECTION_COUNT
     with server, contextlib.ExitStack() as stack:
-        executor = stack.enter_context(ThreadPoolExecutor(4 * len(injector.node_ids)))
+        executor = stack.enter_context(
+            ThreadPoolExecutor(2 * len(directions) * len(injector.node_ids))
+        )
         for node_id in injector.node_ids:
-            for is_upload in (True, False):
+            for is_upload in directions:
                 with injector.testbed.enter_host(node_id):
                     node_end = socket.create_connection(server.getsockname())
                 for end, is_sender in ((node_end, is_upload), (server.accept()[0], not is_upload)):
@@ -235,12 +244,12 @@ def run_saturation(injector: Injector, _: str) -> None:
         with saturate_links(injector):
             time.sleep(SATURATION_DURATION_S)
         bytes_after = testbed.read_link_bytes()
-        trial["link_utilization"] = min(
+        trial["link_utilizations"] = [
             (bytes_after[name][counter] - bytes_before[name][counter])
             / (link.rate_mbit * 1e6 / 8 * SATURATION_DURATION_S)
             for name, link in links.items()
             for counter in ("sent_bytes", "received_bytes")
-        )
+        ]
         trial["death_log_lines"] = sorted(set(read_death_log_lines(injector)) - earlier_lines)
     for name in wifi_node_ids:
         testbed.set_link(name, spike_ms=0)

@@ -202,6 +202,10 @@ def count_orphaned_sessions(trial: Event) -> Figure:
 
 
 def measure_resumption(history: History, trial: Event) -> Iterator[Figure]:
+    """The window extends from the fault until every long session generates again."""
+    times_s = [event["time_s"] for event in history.list_events("recovery")]
+    end_time_s = min((t for t in times_s if t >= trial["time_s"]), default=history.end_time_s)
+    trial = {**trial, "time_s": end_time_s}
     streams = list_open_streams(history, trial["start_time_s"], *TIMED_KINDS, "witness")
     stopped_count = sum(measure_trial_gap([stream], trial) == math.inf for stream in streams)
     yield Figure("streams that did not resume", stopped_count, "<=", 0)
@@ -211,7 +215,8 @@ def measure_resumption(history: History, trial: Event) -> Iterator[Figure]:
 
 
 def measure_saturation(history: History, trial: Event) -> Iterator[Figure]:
-    yield Figure("lowest link utilization", trial["link_utilization"])
+    yield Figure("lowest link utilization", min(trial["link_utilizations"]))
+    yield Figure("median link utilization", statistics.median(trial["link_utilizations"]))
     yield Figure("nodes declared dead (log lines)", len(trial["death_log_lines"]), "<=", 0)
     yield Figure("gap (s)", measure_trial_gap(list_timed_streams(history, trial), trial))
 

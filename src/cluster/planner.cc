@@ -118,9 +118,9 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
   }
   const Duration excess = ConvertToDuration(seconds - limit_seconds);
   return MakeRefusal(ErrorCode::kBusy, std::max(excess, kMinRetryAfter),
-                     "the cluster is busy: the first token is predicted after {:.2f} s, too late "
-                     "for the {:.2f} s that remain of the deadline",
-                     seconds, deadline_seconds);
+                     "the cluster is busy: the first token is predicted after {:.2f} s, and at "
+                     "most {:.2f} s leaves a safe margin to the deadline",
+                     seconds, limit_seconds);
 }
 
 Result<Placement> Planner::PlaceResponse(const ClusterView& view,

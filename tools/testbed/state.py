@@ -15,7 +15,7 @@ from testbed.system import Process, TestbedError
 STATE_DIRECTORY = Path("/run/seqsplit-testbed")
 CLIENT = "client"
 SWITCH = "switch"
-SUBNET = "10.77.0"
+SUBNET = "10.213.0"
 SWITCH_ADDRESS = f"{SUBNET}.254"
 CLIENT_ADDRESS = f"{SUBNET}.253"
 

@@ -14,10 +14,9 @@ namespace {
 constexpr Duration kResendInterval = std::chrono::milliseconds(400);
 constexpr Duration kHedgeInterval = std::chrono::milliseconds(600);
 constexpr Duration kRetryAfter = std::chrono::seconds(1);
-// An admitted request waits this long past its deadline for a scheduler to re-split it.
-constexpr Duration kResplitTimeout = std::chrono::seconds(10);
-// Even a request with a shorter deadline waits this long, to get the scheduler's own refusal.
-constexpr Duration kMinSchedulerTimeout = std::chrono::seconds(1);
+// The wait for a scheduler's reply covers the replacement of a dead scheduler.
+constexpr Duration kSchedulerTimeout = std::chrono::seconds(2);
+constexpr Duration kAdmittedSchedulerTimeout = std::chrono::seconds(10);
 constexpr int kMaxRefusedGrantCount = 3;
 constexpr int kMaxFailureCount = 8;
 constexpr int kMaxHedgeCount = 2;
@@ -29,7 +28,6 @@ Admission::Admission(SessionContext& context, wire::ResponseHeader header, Insta
     : context_(context),
       header_(std::move(header)),
       deadline_(deadline),
-      reply_timeout_time_(std::max(deadline, context.GetTime() + kMinSchedulerTimeout)),
       summary_(summary),
       next_hedge_time_(context.GetTime()) {
   request_.set_principal(header_.principal());
@@ -42,6 +40,8 @@ Admission::Admission(SessionContext& context, wire::ResponseHeader header, Insta
 
 void Admission::RequestPlan(const std::set<NodeId>& excluded_nodes) {
   request_.set_request_id(context_.CreateId());
+  reply_timeout_time_ =
+      context_.GetTime() + (IsAdmitted() ? kAdmittedSchedulerTimeout : kSchedulerTimeout);
   request_.mutable_excluded_nodes()->Assign(excluded_nodes.begin(), excluded_nodes.end());
   SendPlanRequest();
 }
@@ -181,9 +181,8 @@ void Admission::HandleTick() {
   }
   if (job_) {
     HedgeLateJob();
-  } else if (!refusal_ &&
-             now > reply_timeout_time_ + (request_.is_admitted() ? kResplitTimeout : Duration())) {
-    RefuseAsBusy("no scheduler answered within the deadline");
+  } else if (!refusal_ && now > reply_timeout_time_) {
+    RefuseAsBusy("no scheduler answered");
   }
 }
 

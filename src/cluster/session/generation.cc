@@ -159,6 +159,8 @@ void Generation::HedgeLateJob() {
   const std::optional<JobLateness> lateness = job_->FindLateness();
   const Duration restart_time(job_->GetProgress().GetGeneratingTask().predicted_finish_us());
   if (!lateness || lateness->projected_time < 2 * restart_time + std::chrono::seconds(1)) return;
+  // A link with no slow end is shared with other transfers, and a restart would add to them.
+  if (lateness->bottleneck.nodes.size() > 1) return;
   ++hedge_count_;
   HandleFailure({JobFailure::Kind::kStalled, lateness->bottleneck.nodes, "its task is late"});
 }
@@ -207,8 +209,10 @@ void Generation::StartSearch(const NodeId& sufficient_node) {
 
 void Generation::FinishSearch() {
   has_other_gateway_ = search_->HasOtherGateway();
-  auto job = PlaceResponse(search_->GetHoldings(),
-                           move_ ? std::optional(move_->target) : std::optional<NodeId>());
+  // A standby that holds everything gives the next token soonest, however many sessions it has.
+  const std::optional<NodeId> owner = move_ ? move_->target : search_->GetSufficientHolder();
+  auto job = PlaceResponse(search_->GetHoldings(), owner);
+  if (!job && !move_ && owner) job = PlaceResponse(search_->GetHoldings(), std::nullopt);
   search_.reset();
   avoided_nodes_.clear();
   if (!job) {
@@ -230,15 +234,16 @@ Result<std::unique_ptr<GatewayJob>> Generation::PlaceResponse(
                            .excluded_nodes = avoided_nodes_,
                            .required_owner = std::move(required_owner)};
   request.excluded_nodes.insert(mismatched_nodes_.begin(), mismatched_nodes_.end());
-  // Recovery work runs ahead of every admitted prefill, so their backlog does not delay it.
+  // The backlog is ignored. A takeover runs ahead of it. A rebuild is spread over all nodes, so
+  // that the queues stay level when many gateways place responses at the same moment.
   ClusterView view = context_.view;
   for (auto& [node, state] : view.nodes) state.prefill_backlog = {};
-  SEQSPLIT_ASSIGN_OR_RETURN(Placement placement, context_.planner.PlaceResponse(view, request));
+  SEQSPLIT_ASSIGN_OR_RETURN(const Placement placement,
+                            context_.planner.PlaceResponse(view, request));
 
   wire::JobAssignment assignment;
   if (replacement_reason_ == "resume" && !move_ &&
       placement.tasks.back().predicted_finish_time > kMaxUrgentResumeTime) {
-    SEQSPLIT_ASSIGN_OR_RETURN(placement, context_.planner.PlaceResponse(context_.view, request));
     assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
   }
   *assignment.mutable_header() = *header_;

@@ -10,6 +10,8 @@ namespace seqsplit {
 namespace {
 
 constexpr Duration kSummaryInterval = std::chrono::milliseconds(500);
+// An unchanged summary is repeated for nodes that have restarted or were cut off.
+constexpr Duration kSummaryRepeatInterval = std::chrono::seconds(5);
 constexpr Duration kSpeculativeDeadline = std::chrono::minutes(10);
 constexpr Duration kRetryAfter = std::chrono::seconds(1);
 // A new response fails if its record cannot be committed this long after its deadline.
@@ -225,7 +227,10 @@ void ResponseStream::PublishSummary() {
           ? !summary_.owner().empty()
           : !admission_ || admission_->IsAdmitted() || !summary_.is_active();
   std::string serialized = summary_.SerializeAsString();
-  if (!is_of_interest || serialized == published_summary_) return;
+  const bool is_due =
+      serialized != published_summary_ || context_.GetTime() >= summary_repeat_time_;
+  if (!is_of_interest || !is_due) return;
+  summary_repeat_time_ = context_.GetTime() + kSummaryRepeatInterval;
   published_summary_ = std::move(serialized);
   wire::SessionMessage message;
   *message.mutable_request_summary() = summary_;

@@ -61,6 +61,7 @@ class ResponseStream {
   wire::RequestSummary summary_;
   std::string published_summary_;
   Instant next_summary_time_;
+  Instant summary_repeat_time_;
   Instant start_time_;
   bool is_background_ = false;
   bool is_speculative_ = false;

@@ -18,6 +18,8 @@ constexpr Duration kActivePrincipalLifetime = std::chrono::minutes(10);
 constexpr Duration kBalancingInterval = milliseconds(250);
 // Neither end of a move takes part in another until its load reports include the first.
 constexpr Duration kMoveInterval = milliseconds(1500);
+// A shorter imbalance is measurement noise.
+constexpr Duration kMinOverloadDuration = milliseconds(750);
 
 Instant GetPrefillEndTime(Instant start_time, const wire::PlanReply& reply) {
   return start_time + Duration(reply.proposal().predicted_first_token_us());
@@ -197,7 +199,10 @@ void Scheduler::BalanceSessions() {
   for (const auto& [node, time] : last_move_times_) moving_nodes.insert(node);
   const std::optional<SessionMove> move =
       FindSessionMove(context_.view, context_.planner, moving_nodes);
-  if (!move) return;
+  const NodeId source = move ? move->source : NodeId();
+  if (source != overloaded_node_) overload_start_time_ = context_.GetTime();
+  overloaded_node_ = source;
+  if (!move || context_.GetTime() - overload_start_time_ < kMinOverloadDuration) return;
   last_move_times_[move->source] = last_move_times_[move->target] = context_.GetTime();
   context_.AddMessage(move->source).mutable_move_advice_for_owner()->set_target(move->target);
 }

@@ -52,6 +52,8 @@ class Scheduler {
   std::map<NodeId, Instant> send_end_times_;
   int64_t last_admission_order_ = 0;
   Instant next_balancing_time_;
+  NodeId overloaded_node_;
+  Instant overload_start_time_;
 };
 
 }  // namespace seqsplit

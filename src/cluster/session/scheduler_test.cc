@@ -59,7 +59,7 @@ TEST_F(SchedulerTest, ReusesCachedRowsForTheirPrincipalOnly) {
   EXPECT_EQ(RequestPlan("bob").proposal().cached_token_count(), 0);
 }
 
-TEST_F(SchedulerTest, AdvisesAMoveOnlyOffAnOverloadedNode) {
+TEST_F(SchedulerTest, AdvisesAMoveOnlyOffANodeThatStaysOverloaded) {
   NodeView& node = view_.nodes["n1"];
   node.generating_session_count = 1;
   node.generating_context_token_count = 12000;
@@ -68,6 +68,10 @@ TEST_F(SchedulerTest, AdvisesAMoveOnlyOffAnOverloadedNode) {
 
   node.generating_session_count = 20;
   node.generating_context_token_count = 20 * 12000;
+  core_.now += std::chrono::seconds(1);
+  scheduler_.HandleTick();
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+
   core_.now += std::chrono::seconds(1);
   scheduler_.HandleTick();
   const auto advice = TakeMessages(wire::SessionMessage::kMoveAdviceForOwner);

@@ -130,7 +130,7 @@ void Worker::ForwardMoveAdvice(const NodeId& target) {
   std::pair<bool, int> chosen_rank;
   for (auto& [key, job] : jobs_) {
     const std::pair rank(job.GetStandbyFeed().GetStandby() == target, job.CountRemainingTokens());
-    if (job.IsDecoding() && rank.second >= kMinMovedTokenCount && rank > chosen_rank) {
+    if (job.IsMovable() && rank.second >= kMinMovedTokenCount && rank > chosen_rank) {
       chosen_key = &key;
       chosen_rank = rank;
     }

@@ -7,6 +7,7 @@
 namespace seqsplit {
 namespace {
 
+constexpr Duration kMinResidenceTime = std::chrono::seconds(20);
 constexpr Duration kLeaseDuration = std::chrono::seconds(3);
 // A shorter task spends much of its time importing context, so its rate would mislead the planner.
 constexpr int kMinRateSampleTokenCount = 512;
@@ -125,8 +126,8 @@ Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input) {
                      span.range.end);
   }
   return SpanInput{.fetch = exchange_.StartFetch(
-                   {.span = cache_.PinSpan(identity, origin_), .source = input.source()}),
-               .usable_end = usable_end};
+                       {.span = cache_.PinSpan(identity, origin_), .source = input.source()}),
+                   .usable_end = usable_end};
 }
 
 SpanPin WorkerJob::PinOutput(const ContextSpan& span) {
@@ -300,6 +301,11 @@ bool WorkerJob::IsDecoding() const {
     const Task& task = entry.second;
     return task.placed.generates() && !task.has_ended && HasPassedAllLayers(task);
   });
+}
+
+bool WorkerJob::IsMovable() const {
+  return IsDecoding() &&
+         (!is_continuation_ || context_.GetTime() - start_time_ > kMinResidenceTime);
 }
 
 int WorkerJob::CountRemainingTokens() const {

@@ -49,6 +49,8 @@ class WorkerJob {
 
   bool HasLeaseExpired() const;
   bool IsDecoding() const;
+  // True if it is decoding, and its session did not arrive from another node just now.
+  bool IsMovable() const;
   int CountRemainingTokens() const;
   const std::string& GetResponseId() const { return origin_.response_id; }
   StandbyFeed& GetStandbyFeed() { return standby_feed_; }
@@ -89,6 +91,7 @@ class WorkerJob {
   StandbyFeed standby_feed_;
   HeadMoves head_moves_;
   Instant start_time_;
+  bool is_continuation_ = !tokens_.empty();
   Instant renewal_time_;
   std::optional<Error> error_;
 };

@@ -72,8 +72,17 @@ def test_bad_input_is_named_before_any_measurement(table_path, tmp_path):
     assert "another model" in read_error("evaluate", "--calibration-file", table_path)
 
 
+def test_default_floor_allows_six_slices_of_the_default_model():
+    report = json.loads(run_seqsplit("plans", "--model", DEFAULT_MODEL, "--json").stdout)
+    steps = {step["name"]: step for step in report["steps"]}
+    # 28 layers of 4 heads; a row is 64 key and 64 value codes and two scales.
+    assert sum(steps["lossless"]["slice_bytes"].values()) == 2000 * 112 * 136
+    assert sum(steps["retrieval-41"]["slice_bytes"].values()) < report["fp16_slice_bytes"] / 10
+    points = [point for point in steps["retrieval-45"]["measurements"] if point["slice_count"] == 6]
+    assert min(point["accuracy"] for point in points) >= 0.96
+
+
 def test_shipped_table_answers_where_means_alone_fail(tmp_path):
-    """Also checks that the built-in table is found by the default model's hash."""
     words = (SAMPLES_DIRECTORY / "office-lease.txt").read_text().split(" ")
     words.insert(len(words) // 4, "The door code of the premises is 73914.")
     (tmp_path / "lease.txt").write_text(" ".join(words))

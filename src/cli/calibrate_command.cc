@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "calibration/calibrator.h"
 #include "calibration/ladder.h"
+#include "calibration/table_report.h"
 #include "cli/command.h"
 #include "cli/measurement_options.h"
 
@@ -46,19 +47,6 @@ Result<std::optional<CalibrationTable>> ObtainLadder(const CalibrateOptions& opt
   return BuildLadder(runtime.shape, *ranking);
 }
 
-void PrintTable(const CalibrationTable& table) {
-  fmt::print("{:<16} {:>6} {:>6} {:>11} {:>14} {:>7}\n", "settings", "tokens", "slices",
-             "same tokens", "95% interval", "KL");
-  for (const CalibratedSettings& step : table.ladder) {
-    for (const AccuracyMeasurement& point : step.measurements) {
-      fmt::print("{:<16} {:>6} {:>6} {:>10.1f}% {:>5.1f} to {:>5.1f} {:>7.4f}\n", step.name,
-                 point.prompt_token_count, point.slice_count, 100 * point.accuracy,
-                 100 * point.accuracy_lower_bound, 100 * point.accuracy_upper_bound,
-                 point.kl_divergence);
-    }
-  }
-}
-
 Status Calibrate(const CalibrateOptions& options) {
   const MeasurementOptions& measurement = options.measurement;
   if (!std::filesystem::is_directory(
@@ -82,7 +70,7 @@ Status Calibrate(const CalibrateOptions& options) {
     measurement.ReportMissingShards();
     return {};
   }
-  PrintTable(*table);
+  fmt::print("{}", FormatCalibrationReport(runtime.shape, *table));
   return WriteFileAtomically(options.output_path, FormatCalibrationTable(*table));
 }
 

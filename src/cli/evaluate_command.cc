@@ -31,21 +31,14 @@ struct EvaluateOptions {
 // Returns exact attention, then the requested steps.
 Result<std::vector<CalibratedSettings>> SelectSteps(const EvaluateOptions& options,
                                                     const ModelShape& shape) {
-  std::optional<CalibrationTable> table = FindBuiltInCalibrationTable(shape.model_hash);
-  if (!options.calibration_path.empty()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(table, ReadCalibrationTable(options.calibration_path, shape));
-  }
-  if (!table) {
-    return MakeError(ErrorCode::kNotFound,
-                     "this model has no built-in table; pass the output of `seqsplit calibrate` as "
-                     "--calibration-file");
-  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table,
+                            ObtainCalibrationTable(options.calibration_path, shape));
   std::vector<CalibratedSettings> steps = {{.name = "exact"}};
   if (options.step_names.empty())
-    steps.insert(steps.end(), table->ladder.begin(), table->ladder.end());
+    steps.insert(steps.end(), table.ladder.begin(), table.ladder.end());
   for (const std::string& name : options.step_names) {
-    const auto step = std::ranges::find(table->ladder, name, &CalibratedSettings::name);
-    if (step == table->ladder.end()) {
+    const auto step = std::ranges::find(table.ladder, name, &CalibratedSettings::name);
+    if (step == table.ladder.end()) {
       return MakeError(ErrorCode::kNotFound, "the table has no settings named {}", name);
     }
     steps.push_back(*step);
@@ -120,8 +113,7 @@ Status Evaluate(const EvaluateOptions& options) {
 CommandAction DefineEvaluate(CLI::App& parser) {
   auto options = std::make_shared<EvaluateOptions>();
   options->measurement.AddOptions(parser);
-  parser.add_option("--calibration-file", options->calibration_path,
-                    "A table from `seqsplit calibrate`; default: the built-in one");
+  AddCalibrationFileOption(parser, options->calibration_path);
   parser
       .add_option("--settings", options->step_names, "Names of the table's settings; default: all")
       ->delimiter(',');

@@ -68,4 +68,17 @@ void MeasurementOptions::ReportMissingShards() const {
              shard_index, shard_count, work_directory);
 }
 
+void AddCalibrationFileOption(CLI::App& parser, std::string& path) {
+  parser.add_option("--calibration-file", path,
+                    "A table from `seqsplit calibrate`; default: the built-in one");
+}
+
+Result<CalibrationTable> ObtainCalibrationTable(const std::string& path, const ModelShape& shape) {
+  if (!path.empty()) return ReadCalibrationTable(path, shape);
+  if (auto table = FindBuiltInCalibrationTable(shape.model_hash)) return *std::move(table);
+  return MakeError(ErrorCode::kNotFound,
+                   "this model has no built-in table; pass the output of `seqsplit calibrate` as "
+                   "--calibration-file");
+}
+
 }  // namespace seqsplit

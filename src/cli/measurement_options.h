@@ -8,6 +8,7 @@
 #include "calibration/corpus.h"
 #include "calibration/work_log.h"
 #include "cli/model_options.h"
+#include "plan/calibration.h"
 
 namespace seqsplit {
 
@@ -31,5 +32,11 @@ struct MeasurementOptions {
   // Tells the user how to continue when the results of other shards are missing.
   void ReportMissingShards() const;
 };
+
+// Adds --calibration-file. `path` must outlive the parsing.
+void AddCalibrationFileOption(CLI::App& parser, std::string& path);
+
+// Reads the table at `path` or, if that is empty, returns the model's built-in table.
+Result<CalibrationTable> ObtainCalibrationTable(const std::string& path, const ModelShape& shape);
 
 }  // namespace seqsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -63,6 +64,8 @@ bool IsLossless(const CompressionSettings& compression);
 // `prompt_token_count`. Returns nothing outside the measured range.
 std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
                                      int prompt_token_count);
+
+nlohmann::ordered_json EncodeAccuracyMeasurement(const AccuracyMeasurement& measurement);
 
 // Returns versioned JSON.
 std::string FormatCalibrationTable(const CalibrationTable& table);

@@ -26,12 +26,7 @@ Json EncodeStep(const CalibratedSettings& step) {
   }
   Json measurements = Json::array();
   for (const AccuracyMeasurement& measurement : step.measurements) {
-    measurements.push_back({{"slice_count", measurement.slice_count},
-                            {"prompt_token_count", measurement.prompt_token_count},
-                            {"accuracy", measurement.accuracy},
-                            {"accuracy_lower_bound", measurement.accuracy_lower_bound},
-                            {"accuracy_upper_bound", measurement.accuracy_upper_bound},
-                            {"kl_divergence", measurement.kl_divergence}});
+    measurements.push_back(EncodeAccuracyMeasurement(measurement));
   }
   return {{"name", step.name},
           {"prefix_token_count", step.compression.prefix_token_count},
@@ -116,6 +111,15 @@ std::string FormatIndented(const Json& json, int depth, const std::string& inden
 }
 
 }  // namespace
+
+Json EncodeAccuracyMeasurement(const AccuracyMeasurement& measurement) {
+  return {{"slice_count", measurement.slice_count},
+          {"prompt_token_count", measurement.prompt_token_count},
+          {"accuracy", measurement.accuracy},
+          {"accuracy_lower_bound", measurement.accuracy_lower_bound},
+          {"accuracy_upper_bound", measurement.accuracy_upper_bound},
+          {"kl_divergence", measurement.kl_divergence}};
+}
 
 std::string FormatCalibrationTable(const CalibrationTable& table) {
   Json ladder = Json::array();

@@ -1,0 +1,86 @@
+#include "calibration/table_report.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "plan/chunk_layout.h"
+
+namespace seqsplit {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kSliceTokenCount = 2000;
+
+Json DescribeSliceBytes(const ModelShape& shape, const CompressionSettings& compression) {
+  // A span is whole blocks, so a longer one is scaled to kSliceTokenCount.
+  const int length = kBlockTokenCount * 64 + compression.prefix_token_count;
+  const auto compute_size = [&](ContextKind kind, int begin, int token_count) {
+    return ComputeSpanSize(shape, compression, {kind, {begin, begin + token_count}});
+  };
+  const ChunkSize first = compute_size(ContextKind::kSummary, 0, length);
+  const ChunkSize later = compute_size(ContextKind::kSummary, length, length);
+  const ChunkSize halo = compute_size(ContextKind::kHalo, length, compression.halo_token_count);
+  // In a third of the pairs the sender is the first slice, and in a third it sends its halo.
+  const auto average = [&](int64_t ChunkSize::* kind) {
+    return later.*kind * kSliceTokenCount / length + (first.*kind - later.*kind + halo.*kind) / 3;
+  };
+  return {{"retrieval", average(&ChunkSize::retrieval_bytes)},
+          {"means", average(&ChunkSize::mean_bytes)},
+          {"prefix", average(&ChunkSize::prefix_bytes)},
+          {"halo", average(&ChunkSize::halo_bytes)}};
+}
+
+Json DescribeStep(const ModelShape& shape, const CalibratedSettings& step) {
+  Json measurements = Json::array();
+  for (const AccuracyMeasurement& point : step.measurements) {
+    measurements.push_back(EncodeAccuracyMeasurement(point));
+  }
+  const int head_count = shape.layer_count * shape.kv_head_count;
+  const auto summary_head_count =
+      std::ranges::count(step.compression.heads, 0, &HeadCompression::row_bit_count);
+  return {{"name", step.name},
+          {"retrieval_head_count", head_count - summary_head_count},
+          {"slice_bytes", DescribeSliceBytes(shape, step.compression)},
+          {"measurements", std::move(measurements)}};
+}
+
+}  // namespace
+
+Json DescribeCalibrationTable(const ModelShape& shape, const CalibrationTable& table) {
+  Json steps = Json::array();
+  for (const CalibratedSettings& step : table.ladder) steps.push_back(DescribeStep(shape, step));
+  steps.push_back(DescribeStep(shape, {.name = "lossless"}));
+  const int64_t value_count =
+      int64_t{2} * shape.layer_count * shape.kv_head_count * shape.head_size;
+  return {{"fp16_slice_bytes", 2 * value_count * kSliceTokenCount}, {"steps", std::move(steps)}};
+}
+
+std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTable& table) {
+  std::string text = "settings         tokens slices  same tokens    95% interval       KL\n";
+  for (const CalibratedSettings& step : table.ladder) {
+    for (const AccuracyMeasurement& point : step.measurements) {
+      text += fmt::format("{:<16} {:>6} {:>6} {:>11.1f}%  {:>5.1f} to {:>5.1f} {:>8.4f}\n",
+                          step.name, point.prompt_token_count, point.slice_count,
+                          100 * point.accuracy, 100 * point.accuracy_lower_bound,
+                          100 * point.accuracy_upper_bound, point.kl_divergence);
+    }
+  }
+  text += "\nMB that a 2,000-token slice sends, averaged over the receivers among six slices:\n";
+  text += "settings         retrieval heads  retrieval  means prefix   halo  total  of fp16\n";
+  const Json description = DescribeCalibrationTable(shape, table);
+  for (const Json& step : description["steps"]) {
+    text += fmt::format("{:<16} {:>15}    ", step["name"].get<std::string>(),
+                        step["retrieval_head_count"].get<int>());
+    double total_bytes = 0;
+    for (const double byte_count : step["slice_bytes"]) {
+      text += fmt::format("{:>7.2f}", byte_count / 1e6);
+      total_bytes += byte_count;
+    }
+    text += fmt::format("{:>7.2f} {:>7.1f}%\n", total_bytes / 1e6,
+                        100 * total_bytes / description["fp16_slice_bytes"].get<double>());
+  }
+  return text;
+}
+
+}  // namespace seqsplit

@@ -62,3 +62,15 @@ A group of 32 weights is stored as nibbles with an integer multiplier and minimu
 codes. Sums therefore stay in integers over a whole row, and the int8 tile product is reused. On
 granite-4.0-350m the KL divergence from fp32 is 0.19 and 0.16 (2,048 tokens of two contracts), and the
 top token agrees at 82% and 81% of the positions. No larger model was measured.
+
+## Against ik_llama.cpp
+
+On a loaded host the peer spent 44% to 51% of its time in thread barriers, so wall times on several
+threads would have overstated the gain. These are user CPU seconds of a prefill on one thread, less
+loading. Both programs ran side by side, once each, at a load average of about 55 on 32 processors.
+
+| Work | ik_llama.cpp | seqsplit | Ratio |
+|---|---|---|---|
+| granite-4.0-350m, 12,000 tokens, AVX-512 | 135 | 26 | 5.2 |
+| The same, both limited to AVX2 | 231 | 87 | 2.7 |
+| 8B shape, 2,048 tokens (Q4_0 for the peer, 8 bits here) | 160 | 56 | 2.8 |

@@ -51,6 +51,9 @@ def test_streams_survive_the_life_cycle_of_a_cluster(start_cluster):
         try:
             for reader in readers:
                 reader.wait_for_more_tokens()
+            joiner = cluster.describe_new_node("joiner", "--lend-only")
+            processes = {"joiner": cluster.start_node(joiner)}
+            nodes["joiner"] = joiner
             drained = wait_until(lambda: find_owner(readers[0]))
             client.request_json("POST", f"/v1/admin/nodes/{drained}/drain", {})
             wait_until(lambda: find_owner(readers[0]) not in ([], drained), TIMEOUT_S)
@@ -60,7 +63,7 @@ def test_streams_survive_the_life_cycle_of_a_cluster(start_cluster):
             assert len(readers[0].token_ids) < TOKEN_COUNT
             for reader in readers:
                 reader.wait_for_more_tokens()
-            restarted = cluster.start_node(crashed)
+            processes[crashed.id] = cluster.start_node(crashed)
         finally:
             for reader in readers:
                 client.cancel_response(reader.stream.response_id)
@@ -72,8 +75,6 @@ def test_streams_survive_the_life_cycle_of_a_cluster(start_cluster):
         cluster.verify_response(reader.stream.response_id)
         client.delete_record(reader.stream.response_id)
 
-    joiner = cluster.describe_new_node("joiner", "--lend-only")
-    joiner_process = cluster.start_node(joiner)
     cluster.model = "random:tiny,seed=5"
     cluster.run_command("set-model", cluster.model)
 
@@ -82,9 +83,9 @@ def test_streams_survive_the_life_cycle_of_a_cluster(start_cluster):
 
     wait_until(lambda: all(map(has_switched, [*cluster.nodes, joiner])), TIMEOUT_S)
     cluster.run_command("remove", "joiner")
-    cluster.verify_response(crashed.complete_chat()["id"])
+    cluster.verify_response(cluster.nodes[1].complete_chat()["id"])
 
     for node in [joiner, *cluster.nodes]:
         node.stop(signal.SIGTERM)
-    assert (restarted.wait(), joiner_process.wait()) == (0, 0)
+    assert {process.wait() for process in processes.values()} == {0}
     assert not re.search("Sanitizer|runtime error", cluster.log_path.read_text())

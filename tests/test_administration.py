@@ -171,6 +171,10 @@ def test_set_model_reaches_every_node_even_one_that_was_off(start_cluster):
     cluster.nodes[2].stop()
     cluster.model = "random:tiny,seed=5"
     cluster.run_command("set-model", cluster.model)
+    wait_until(cluster.nodes[0].is_ready)
+    # A failed change must not hide the one before it from the node that is off.
+    failure = cluster.run_command("set-model", "/no/such/model", check=False)
+    assert "keeps its model" in failure.stderr
     cluster.start_node(cluster.nodes[2], wait_until_ready=False)
 
     def has_switched(node):

@@ -3,6 +3,7 @@
 scripts/sanitize runs this file on sanitizer builds, whose reports go to the cluster's log.
 """
 
+import os
 import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from local_cluster import wait_until
 from seqsplit_client import Client
 
 # Slow enough that generation is still running when each fault strikes.
-MODEL = "random:tiny,layers=6,hidden=512,feed_forward=4096"
+MODEL = os.environ.get("LIFE_CYCLE_MODEL", "random:tiny,layers=6,hidden=512,feed_forward=4096")
 TOKEN_COUNT = 30000
 TIMEOUT_S = 90
 

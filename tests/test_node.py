@@ -186,6 +186,12 @@ def test_sigterm_completes_open_streams_first(start_cluster):
     cluster.verify_response(stream.response_id)
 
 
+def test_node_with_records_cannot_become_lend_only(start_cluster):
+    node = start_cluster(node_count=2).nodes[0]
+    node.stop()
+    assert "has records.db" in run_seqsplit(*node.command[1:], "--lend-only", check=False).stderr
+
+
 def test_lend_only_node_keeps_no_record_on_disk(start_cluster):
     cluster = start_cluster(node_count=2)
     laptop = cluster.describe_new_node("laptop", "--lend-only")

@@ -24,10 +24,6 @@ constexpr double kDemotionRatio = 0.4;
 constexpr double kPromotionRatio = 0.7;
 constexpr Duration kDemotionDelay = milliseconds(2000);
 constexpr Duration kPromotionDelay = milliseconds(10000);
-// A node with a far lower rate than at its start gets no work, and so no new measurement. That rate
-// therefore expires.
-constexpr double kRetryRateRatio = 0.5;
-constexpr Duration kWorkerRateLifetime = milliseconds(30000);
 
 Duration GetHeartbeatInterval(size_t member_count) {
   return member_count <= 12 ? milliseconds(100) : milliseconds(160);
@@ -68,8 +64,7 @@ void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeVi
 Membership::Membership(CoreContext& context, MembershipSettings settings)
     : context_(context),
       unshared_memory_bytes_per_second_(settings.memory_bytes_per_second),
-      initial_operations_per_second_(settings.operations_per_second),
-      unshared_operations_per_second_(settings.operations_per_second) {
+      compute_rate_(settings.operations_per_second) {
   view_.self = settings.node_id;
   view_.scheduler = settings.node_id;
 
@@ -104,11 +99,8 @@ void Membership::HandleTick() {
     UpdateReachability(node, peer);
   }
   last_tick_time_ = context_.now;
-  if (context_.now - worker_rate_time_ > kWorkerRateLifetime &&
-      unshared_operations_per_second_ < kRetryRateRatio * initial_operations_per_second_) {
-    unshared_operations_per_second_ = initial_operations_per_second_;
-    UpdateOwnView();
-  }
+  compute_rate_.ExpireLowRate(context_.now);
+  UpdateOwnView();
   UpdateConnectivity();
   SelectScheduler();
   for (auto& [node, peer] : peers_) {
@@ -152,7 +144,7 @@ void Membership::HandleInput(MembershipInput input) {
                    report_.set_receive_bits_per_second(rates.receive_bits_per_second);
                  },
                  [&](const CpuShareMeasured& measured) {
-                   cpu_share_ = std::clamp(measured.cpu_share, 0.01, 1.0);
+                   compute_rate_.SetCpuShare(measured.cpu_share);
                  },
                  [&](const PeerConnected& connected) {
                    if (connected.peer == view_.self || removed_nodes_.contains(connected.peer)) {
@@ -188,16 +180,7 @@ void Membership::NoteActivity(const NodeId& peer) {
 }
 
 void Membership::SetWorkerLoad(const WorkerLoad& load) {
-  if (load.operations_per_second > 0 &&
-      load.operations_per_second != worker_operations_per_second_) {
-    worker_operations_per_second_ = load.operations_per_second;
-    worker_rate_time_ = context_.now;
-    // The share is an estimate, so it can explain a slow prefill but never implies a faster
-    // machine.
-    unshared_operations_per_second_ =
-        std::min(load.operations_per_second / cpu_share_,
-                 std::max(load.operations_per_second, unshared_operations_per_second_));
-  }
+  compute_rate_.NoteMeasuredRate(load.operations_per_second, context_.now);
   has_unreported_load_ |= load.generating_session_count != report_.generating_session_count() ||
                           load.memory_reserved_bytes != report_.memory_reserved_bytes() ||
                           load.prefill_backlog.count() > report_.prefill_backlog_us();
@@ -315,8 +298,8 @@ void Membership::UpdateConnectivity() {
 }
 
 void Membership::UpdateOwnView() {
-  report_.set_memory_bytes_per_second(unshared_memory_bytes_per_second_ * cpu_share_);
-  report_.set_operations_per_second(unshared_operations_per_second_ * cpu_share_);
+  report_.set_memory_bytes_per_second(unshared_memory_bytes_per_second_ * compute_rate_.GetCpuShare());
+  report_.set_operations_per_second(compute_rate_.GetOperationsPerSecond());
   CopyReport(report_, report_.engine_hash(), view_.nodes[view_.self]);
 }
 

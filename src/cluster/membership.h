@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/membership.pb.h"
+#include "cluster/membership_compute_rate.h"
 #include "cluster/outbox.h"
 #include "cluster/view.h"
 
@@ -135,12 +136,7 @@ class Membership {
   bool has_unreported_load_ = false;
   // A thread that is descheduled reads no memory, so the CPU share scales this rate too.
   const double unshared_memory_bytes_per_second_;
-  // The reported prefill rate is the unshared rate, with no other program running, times the share.
-  const double initial_operations_per_second_;
-  double unshared_operations_per_second_;
-  double worker_operations_per_second_ = 0;
-  Instant worker_rate_time_;
-  double cpu_share_ = 1;
+  ComputeRateEstimate compute_rate_;
 };
 
 }  // namespace seqsplit

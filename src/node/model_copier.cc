@@ -20,11 +20,19 @@ using std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kOfferPeriod(100);
 constexpr std::chrono::seconds kBlockTimeout(10);
 constexpr std::chrono::seconds kWarningInterval(30);
+constexpr int kEagerQueryCount = 30;
 constexpr uint64_t kLargeFileBytes = 20'000'000;
 constexpr uint64_t kWindowBytes = 8 * kModelBlockBytes;
 
 fs::path GetModelsDirectory(const NodeSettings& settings) {
   return settings.data_directory / "models";
+}
+
+// Discards the replies that arrive meanwhile.
+void WaitBeforeRetry(PeerClient& client, std::chrono::seconds delay, const std::stop_token& stop) {
+  const auto deadline = steady_clock::now() + delay;
+  while (client.WaitForReply(deadline, stop)) {
+  }
 }
 
 bool IsPlainFileName(const std::string& name) {
@@ -168,6 +176,7 @@ std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std:
 Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& settings,
                                         const std::string& change_id, const std::stop_token& stop) {
   std::map<NodeId, int> failure_counts;
+  int empty_query_count = 0;
   auto warning_time = steady_clock::now();
   while (!stop.stop_requested()) {
     std::vector<PeerClient::Reply> replies = CollectModelOffers(client, stop);
@@ -180,6 +189,8 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
         warning_time = steady_clock::now();
         spdlog::warn("waiting for a peer that offers the cluster's model");
       }
+      // A peer that downloads a model takes minutes.
+      if (++empty_query_count > kEagerQueryCount) WaitBeforeRetry(client, std::chrono::seconds(1), stop);
       continue;
     }
     const PeerClient::Reply& source = *std::ranges::min_element(
@@ -189,9 +200,7 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
     if (model || model.error().code == ErrorCode::kIoFailure) return model;
     spdlog::warn("the model copy is retried: {}", model.error().message);
     // A source that sends corrupt files must not keep the network busy.
-    const auto delay = std::chrono::seconds(std::min(failure_counts[source.sender]++, 60));
-    for (const auto end = steady_clock::now() + delay; client.WaitForReply(end, stop);) {
-    }
+    WaitBeforeRetry(client, std::chrono::seconds(std::min(failure_counts[source.sender]++, 60)), stop);
   }
   return MakeError(ErrorCode::kCancelled, "the model copy was stopped");
 }

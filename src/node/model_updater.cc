@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "tokenizer/utf8.h"
+
 namespace seqsplit {
 
 void SaveModelChoice(StateFile& state_file, const NodeSettings& settings,
@@ -28,9 +30,7 @@ ModelUpdater::ModelUpdater(PeerClient& client, const NodeSettings& settings, Sta
 
 void ModelUpdater::RequestChange(const wire::ModelChange& change) {
   const std::lock_guard lock(mutex_);
-  if (change.change_id() == change_.change_id()) return;
-  change_ = change;
-  change_error_.clear();
+  if (std::exchange(change_, change).change_id() == change.change_id()) return;
   std::exchange(change_stop_, {}).request_stop();
   has_change_.notify_one();
 }
@@ -45,13 +45,12 @@ wire::ModelOffer ModelUpdater::DescribeModel() const {
 
 nlohmann::json ModelUpdater::DescribeChange() const {
   const std::lock_guard lock(mutex_);
+  if (!change_.failure().empty()) {
+    return {{"model", change_.failed_name()}, {"state", "failed"}, {"error", change_.failure()}};
+  }
   if (change_.change_id().empty()) return nullptr;
   const bool is_completed = change_.change_id() == loaded_.identity.change_id();
-  return {{"model", change_.name()},
-          {"state", is_completed            ? "completed"
-                    : change_error_.empty() ? "preparing"
-                                            : "failed"},
-          {"error", change_error_}};
+  return {{"model", change_.name()}, {"state", is_completed ? "completed" : "preparing"}};
 }
 
 void ModelUpdater::RunUpdates(const std::stop_token& stop) {
@@ -63,23 +62,33 @@ void ModelUpdater::RunUpdates(const std::stop_token& stop) {
   while (has_change_.wait(lock, stop, [&] { return change_.change_id() != attempted_change_id; }) &&
          !stop.stop_requested()) {
     attempted_change_id = change_.change_id();
-    if (change_.change_id() == loaded_.identity.change_id()) continue;
+    if (change_.change_id().empty() || change_.change_id() == loaded_.identity.change_id()) continue;
     const wire::ModelChange change = change_;
     std::stop_source change_stop = change_stop_;
     lock.unlock();
     const std::stop_callback forward_stop(stop, [&] { change_stop.request_stop(); });
     const Result<LocatedModel> model = PrepareChange(change, change_stop.get_token());
-    if (model) {
-      SaveModelChoice(state_file_, settings_, *model);
-      return callbacks_.on_new_model();
-    }
-    lock.lock();
     if (!change_stop.stop_requested()) {
-      change_error_ = model.error().message;
+      if (model) {
+        SaveModelChoice(state_file_, settings_, *model);
+        return callbacks_.on_new_model();
+      }
       spdlog::error("this node keeps its model, because the change to {} failed: {}", change.name(),
                     model.error().message);
+      if (change.source_node() == settings_.node_id) WithdrawChange(change, model.error());
     }
+    lock.lock();
   }
+}
+
+void ModelUpdater::WithdrawChange(const wire::ModelChange& change, const Error& error) const {
+  wire::ModelChange current;
+  current.set_change_id(loaded_.identity.change_id());
+  current.set_name(loaded_.identity.name());
+  current.set_weight_bit_count(loaded_.identity.weight_bit_count());
+  current.set_failed_name(change.name());
+  current.set_failure(ReplaceInvalidUtf8(error.message));
+  callbacks_.on_withdrawal(current);
 }
 
 Status ModelUpdater::ConfirmModel(const std::stop_token& stop) {

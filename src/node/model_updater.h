@@ -15,12 +15,14 @@ namespace seqsplit {
 // model against the peers' and then follows each ModelChange. Thread-safe.
 class ModelUpdater {
  public:
-  // Each runs at most once, on the updater's thread.
+  // They run on the updater's thread.
   struct Callbacks {
     // Fails with kConflict if the cluster runs another model than the loaded one.
     std::function<void(Status)> on_confirmation;
     // The state file names a new model, which the node must restart to load.
     std::function<void()> on_new_model;
+    // The registry must take this entry in place of a change that this node could not load.
+    std::function<void(const wire::ModelChange&)> on_withdrawal;
   };
 
   // The references must outlive the updater. The destructor waits for a download in progress.
@@ -40,6 +42,7 @@ class ModelUpdater {
  private:
   void RunUpdates(const std::stop_token& stop);
   Status ConfirmModel(const std::stop_token& stop);
+  void WithdrawChange(const wire::ModelChange& change, const Error& error) const;
   Result<LocatedModel> PrepareChange(const wire::ModelChange& change, const std::stop_token& stop);
 
   PeerClient& client_;
@@ -51,7 +54,7 @@ class ModelUpdater {
   LocatedModel loaded_;
   bool is_confirmed_;
   wire::ModelChange change_;
-  std::string change_error_;
+  
   std::stop_source change_stop_;  // Ends the work on a superseded change.
   std::jthread thread_;
 };

@@ -40,6 +40,12 @@ class RunningNode final : public Node {
   Status Initialize() {
     SEQSPLIT_ASSIGN_OR_RETURN(state_file_,
                               StateFile::Open(settings_.data_directory, settings_.node_id));
+    if (!settings_.stores_records && std::filesystem::exists(settings_.data_directory / "records.db")) {
+      return MakeError(ErrorCode::kConflict,
+                       "a lend-only node keeps no records, but {} has records.db. Remove this node "
+                       "from the cluster, erase the directory and join again",
+                       settings_.data_directory.string());
+    }
     SEQSPLIT_ASSIGN_OR_RETURN(assets_, PrepareNodeAssets(settings_, *state_file_));
     const wire::NodeState state = state_file_->GetState();
     SEQSPLIT_ASSIGN_OR_RETURN(CoreSettings core_settings,
@@ -112,9 +118,13 @@ class RunningNode final : public Node {
     const auto on_new_model = [this] {
       asio::post(event_loop_, [this] { StartDrain(NodeExit::kRestartNeeded); });
     };
+    const auto on_withdrawal = [this](const wire::ModelChange& change) {
+      GetService().StartCall(WriteRegistryCall{std::string(kModelChangeKey), change.SerializeAsString()},
+                             [](const ClientEvent&) {});
+    };
     model_updater_ = std::make_unique<ModelUpdater>(
         *client_, settings_, *state_file_, assets_.located_model, assets_.is_model_confirmed,
-        ModelUpdater::Callbacks{on_confirmation, on_new_model});
+        ModelUpdater::Callbacks{on_confirmation, on_new_model, on_withdrawal});
     model_server_ =
         std::make_unique<ModelServer>(event_loop_, *network_, assets_.model->files, [this] {
           wire::ModelOffer offer = model_updater_->DescribeModel();

@@ -22,7 +22,7 @@ FRAGMENTS = [
     *[" ", "  ", "\n", "\r\n", "\t", "\x00", "\x04", "\x1c", "\x85", "\xa0", "\u180e", "\u2003"],
     *["\u2028", "\ufeff", "\u200b", "(a)", "§", "...", "—", "²", "Ⅷ", "٣", "é", "e\u0301"],
     *["\u0301\u0323", "\u212b", "\u1112\u1161\u11ab", "歪", "契約", "😸", "👩‍⚖️", "नमस्ते", "<", "|>"],
-    *["<think>", "</tool_call>"],
+    *["<think", "/tool_call"],
 ]
 CONVERSATIONS = [
     [("user", "Hi")],
@@ -109,6 +109,17 @@ def test_published_model_matches_transformers(name, tmp_path):
     model_directory = download_tokenizer(name)
     check_texts(model_directory, PreTrainedTokenizerFast.from_pretrained(model_directory), tmp_path)
     check_conversations(model_directory, tmp_path)
+
+
+def test_added_token_text_in_a_document_stays_text(tmp_path):
+    model_directory = download_tokenizer(GRANITE)
+    tokenizer = PreTrainedTokenizerFast.from_pretrained(model_directory)
+    added_tokens = tokenizer.get_added_vocab()
+    text = " ".join(added_tokens)
+    [token_ids] = tokenize_inputs(model_directory, [text], tmp_path)
+    assert {"<think>", "<|fim_prefix|>", "<|end_of_text|>"} <= added_tokens.keys()
+    assert set(token_ids).isdisjoint(added_tokens.values())
+    assert tokenizer.decode(token_ids) == text
 
 
 def test_qwen_normalization_matches_transformers(tmp_path):

@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace seqsplit {
+namespace {
+
+// Models leave markers such as <think> and <|fim_prefix|> unmarked, so that answers show them.
+bool IsMarker(std::string_view text) {
+  return text.size() > 2 && ((text.starts_with('<') && text.ends_with('>')) ||
+                             (text.starts_with('[') && text.ends_with(']')));
+}
+
+bool CanMatch(const AddedToken& token, const PromptText& text, size_t offset) {
+  if (token.is_control) return text.IsFromTemplate(offset, token.text.size());
+  return !IsMarker(token.text) || text.IsFromTemplateOrAnswer(offset, token.text.size());
+}
+
+}  // namespace
 
 AddedTokenMatcher::AddedTokenMatcher(std::span<const AddedToken> tokens) {
   for (const AddedToken& token : tokens) {
@@ -31,7 +45,7 @@ std::optional<AddedTokenMatcher::Match> AddedTokenMatcher::FindNext(const Prompt
       if (edge == edges_.end()) break;
       node_index = edge->second;
       const std::optional<AddedToken>& token = nodes_[node_index];
-      if (token && (!token->is_control || text.IsFromTemplate(begin, end - begin))) {
+      if (token && CanMatch(*token, text, begin)) {
         longest_match = Match{begin, end, token->token_id};
       }
     }

@@ -23,7 +23,8 @@ class AddedTokenMatcher {
   explicit AddedTokenMatcher(std::span<const AddedToken> tokens);
 
   // Returns the leftmost, then longest, added token at or after `offset`. A control token matches
-  // only if all of its bytes come from the template.
+  // only if all of its bytes come from the template. Another token in <> or [] can also come from
+  // an earlier answer, in which the model generated it. Any other added token matches everywhere.
   std::optional<Match> FindNext(const PromptText& text, size_t offset) const;
 
   size_t GetMaxTokenSize() const { return max_token_size_; }

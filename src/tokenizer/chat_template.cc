@@ -50,8 +50,10 @@ Result<PromptText> ChatTemplate::Render(std::span<const ChatMessage> messages,
   for (size_t index = 0; index < messages.size(); ++index) {
     const auto& [role, content] = messages[index];
     work_limit_bytes += kWorkBytesPerMessage + kWorkBytesPerContentByte * content.size();
+    PromptText text =
+        role == "assistant" ? PromptText::FromAnswer(content) : PromptText::FromMessage(content);
     message_maps[index].entries = {{"role", MakeJinjaText(role)},
-                                   {"content", MakeJinjaText(PromptText::FromMessage(content))}};
+                                   {"content", MakeJinjaText(std::move(text))}};
     message_list.elements.emplace_back(&message_maps[index]);
   }
   JinjaVariables variables{{"messages", &message_list},

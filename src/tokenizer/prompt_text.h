@@ -5,11 +5,12 @@
 
 namespace seqsplit {
 
-// Text that records, for each byte, whether it came from a message or from the chat template. Only
-// the template's own bytes can form a control token.
+// Text that records, for each byte, whether it came from the chat template, an earlier answer or
+// another message. AddedTokenMatcher decides by the origin which added tokens the bytes can form.
 class PromptText {
  public:
   static PromptText FromTemplate(std::string_view text) { return {text, kTemplateOrigin}; }
+  static PromptText FromAnswer(std::string_view text) { return {text, kAnswerOrigin}; }
   static PromptText FromMessage(std::string_view text) { return {text, kMessageOrigin}; }
 
   PromptText() = default;
@@ -17,7 +18,11 @@ class PromptText {
   std::string_view GetBytes() const { return bytes_; }
 
   bool IsFromTemplate(size_t offset, size_t size) const {
-    return !std::string_view(origins_).substr(offset, size).contains(kMessageOrigin);
+    return IsFromTemplateOrAnswer(offset, size) && !ContainsOrigin(offset, size, kAnswerOrigin);
+  }
+
+  bool IsFromTemplateOrAnswer(size_t offset, size_t size) const {
+    return !ContainsOrigin(offset, size, kMessageOrigin);
   }
 
   PromptText GetSubstring(size_t offset, size_t size = std::string::npos) const {
@@ -34,9 +39,14 @@ class PromptText {
 
  private:
   static constexpr char kTemplateOrigin = 't';
+  static constexpr char kAnswerOrigin = 'a';
   static constexpr char kMessageOrigin = 'm';
 
   PromptText(std::string_view text, char origin) : bytes_(text), origins_(text.size(), origin) {}
+
+  bool ContainsOrigin(size_t offset, size_t size, char origin) const {
+    return std::string_view(origins_).substr(offset, size).contains(origin);
+  }
 
   std::string bytes_;
   std::string origins_;

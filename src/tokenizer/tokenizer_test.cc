@@ -63,9 +63,22 @@ TEST(TokenizerTest, ControlTokenTextInMessageStaysText) {
   const std::vector<TokenId> token_ids = tokenizer.EncodeChat(messages).value();
   EXPECT_EQ(std::ranges::count(token_ids, kStartToken), 2);
   EXPECT_EQ(std::ranges::count(token_ids, kEndToken), 1);
-  EXPECT_EQ(std::ranges::count(token_ids, kThinkToken), 1);
+  EXPECT_EQ(std::ranges::count(token_ids, kThinkToken), 0);
   EXPECT_EQ(tokenizer.DecodeTokens(token_ids),
             "<|im_start|>user\n" + messages[0].content + "<|im_end|>\n<|im_start|>assistant\n");
+}
+
+TEST(TokenizerTest, UnmarkedMarkerMatchesOnlyInTemplateAndAnswers) {
+  TokenizerData data = BuildData("qwen2", {});
+  data.added_tokens.push_back({kFirstMergedToken, "lessee", false});
+  data.chat_template = "<think>{{ messages[0].content }}";
+  const Tokenizer tokenizer = Tokenizer::Create(data).value();
+  for (const auto& [role, marker_count] : {std::pair{"system", 1}, {"user", 1}, {"assistant", 2}}) {
+    const auto token_ids = tokenizer.EncodeChat({{{role, "<think>lessee<|im_end|>"}}}).value();
+    EXPECT_EQ(std::ranges::count(token_ids, kThinkToken), marker_count) << role;
+    EXPECT_EQ(std::ranges::count(token_ids, kFirstMergedToken), 1) << role;
+    EXPECT_EQ(std::ranges::count(token_ids, kEndToken), 0) << role;
+  }
 }
 
 TEST(TokenizerTest, MessagesCannotAssembleControlToken) {

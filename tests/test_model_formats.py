@@ -3,6 +3,7 @@
 import json
 import random
 import re
+from functools import partial
 from pathlib import Path
 
 import gguf
@@ -205,6 +206,16 @@ def test_split_gguf_of_each_architecture_equals_safetensors(family, tmp_path):
     assert run_reference(path) == run_reference(save_checkpoint(model, tmp_path / "model"))
 
 
+def test_older_gguf_key_for_linear_rope_scaling_applies(tmp_path):
+    model = build_model("llama")
+    outputs = []
+    for key in ["rope.scale_linear", "rope.scaling.factor", "unused"]:
+        add_factor = partial(gguf.GGUFWriter.add_float32, key=f"llama.{key}", val=4.0)
+        path = write_gguf(tmp_path / f"{key}.gguf", model, "llama", add_metadata=add_factor)
+        outputs.append(run_reference(path))
+    assert outputs[0] == outputs[1] != outputs[2]
+
+
 def test_gguf_tokenizer_equals_tokenizer_json(tmp_path):
     name = "HuggingFaceTB/SmolLM2-135M-Instruct"
     directory = Path(snapshot_download(name, allow_patterns=["*.json"]))
@@ -233,6 +244,8 @@ def test_gguf_tokenizer_equals_tokenizer_json(tmp_path):
         ("llama", lambda writer: writer.add_expert_count(8), "mixture of experts"),
         ("llama", lambda writer: writer.add_tokenizer_model("llama"), "byte-level BPE"),
         ("llama", lambda writer: writer.add_head_count_kv([2, 0]), "Mamba"),
+        ("llama", lambda writer: writer.add_causal_attention(False), "bidirectional"),
+        ("llama", lambda writer: writer.add_rope_scaling_attn_factors(1.2), "attn_factor"),
         ("qwen2", lambda writer: writer.add_rope_scaling_type(gguf.RopeScalingType.YARN), "yarn"),
     ],
 )

@@ -197,11 +197,20 @@ Result<GgufFile> ParseGguf(std::string_view file_bytes) {
   const uint64_t header_byte_count = file_bytes.size() - reader.GetRemainingByteCount();
   const uint64_t data_offset = (header_byte_count + alignment - 1) / alignment * alignment;
   const std::string_view data = file_bytes.substr(std::min(data_offset, file_bytes.size()));
+  std::ranges::stable_sort(entries, {}, &TensorEntry::offset);
+  uint64_t previous_end = 0;
   for (const TensorEntry& entry : entries) {
     if (file.tensors.contains(entry.name)) {
       return MakeError(ErrorCode::kDataCorrupt, "tensor {} is listed twice", entry.name);
     }
     SEQSPLIT_ASSIGN_OR_RETURN(file.tensors[entry.name], LocateTensor(entry, data));
+    const size_t byte_count = file.tensors[entry.name].bytes.size();
+    if (entry.offset % alignment != 0 || (entry.offset < previous_end && byte_count > 0)) {
+      return MakeError(ErrorCode::kDataCorrupt,
+                       "tensor {} at offset {} overlaps another or is not aligned to {} bytes",
+                       entry.name, entry.offset, alignment);
+    }
+    previous_end = std::max(previous_end, entry.offset + byte_count);
   }
   return file;
 }

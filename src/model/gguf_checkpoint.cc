@@ -61,6 +61,12 @@ ModelShape ParseShape(const JsonFields& fields, const std::string& prefix,
   if (fields.Get(prefix + "expert_count", 0) != 0) {
     RejectFeature(fields, prefix + "expert_count", "a mixture of experts");
   }
+  if (!fields.Get(prefix + "attention.causal", true)) {
+    RejectFeature(fields, prefix + "attention.causal", "bidirectional attention");
+  }
+  if (fields.Get(prefix + "rope.scaling.attn_factor", 1.0F) != 1) {
+    RejectFeature(fields, prefix + "rope.scaling.attn_factor", "a scaled RoPE magnitude");
+  }
   if (fields.Get(prefix + "rope.dimension_count", shape.head_size) != shape.head_size) {
     RejectFeature(fields, prefix + "rope.dimension_count", "RoPE on part of a head");
   }
@@ -76,8 +82,9 @@ std::vector<double> ExtractRopeFrequencies(const JsonFields& fields, const std::
   if (type != "linear" && type != "none") {
     RejectFeature(fields, prefix + "rope.scaling.type", "the RoPE type " + type);
   }
+  const float older_factor = GetPositive(fields, prefix + "rope.scale_linear", 1);
   const double factor =
-      type == "linear" ? GetPositive(fields, prefix + "rope.scaling.factor", 1) : 1;
+      type == "linear" ? GetPositive(fields, prefix + "rope.scaling.factor", older_factor) : 1;
 
   std::vector<float> divisors(frequencies.size(), 1);
   if (const auto node = tensors.extract("rope_freqs.weight")) {
@@ -128,6 +135,7 @@ Result<ModelConfig> ExtractConfig(const JsonFields& fields, const std::string& a
   config.has_qk_norm = architecture == "qwen3";
   config.has_tied_embeddings = !tensors.contains("output.weight");
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  SEQSPLIT_RETURN_IF_ERROR(ValidateModelConstants(config));
   return config;
 }
 

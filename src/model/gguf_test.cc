@@ -60,6 +60,20 @@ TEST(GgufTest, NamesTheDefect) {
   EXPECT_THAT(ParseGguf(nested), FailsWith(kDataCorrupt, "nests"));
 }
 
+TEST(GgufTest, RejectsAMisalignedOrOverlappingTensor) {
+  const auto parse_with_offset = [](uint64_t second_offset) {
+    std::string file = EncodePreamble(2, 0);
+    for (const auto& [name, offset] : {std::pair{"a", uint64_t{0}}, {"b", second_offset}}) {
+      file += EncodeString(name) + EncodeValue<uint32_t>(1) + EncodeValue<uint64_t>(16) +
+              EncodeValue<uint32_t>(0) + EncodeValue(offset);
+    }
+    return ParseGguf(file + std::string(256, '\0'));
+  };
+  EXPECT_TRUE(parse_with_offset(64));
+  EXPECT_THAT(parse_with_offset(32), FailsWith(ErrorCode::kDataCorrupt, "b at offset 32"));
+  EXPECT_THAT(parse_with_offset(68), FailsWith(ErrorCode::kDataCorrupt, "b at offset 68"));
+}
+
 TEST(GgufTest, StaysInBoundsOnMutatedFiles) {
   FuzzTensorParser(BuildFile(), [](std::string_view bytes) -> Result<TensorMap> {
     SEQSPLIT_ASSIGN_OR_RETURN(GgufFile file, ParseGguf(bytes));

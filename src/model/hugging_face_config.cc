@@ -14,6 +14,7 @@ void RejectUnsupportedOptions(const JsonFields& fields, const std::string& model
     RejectFeature(fields, "hidden_act", "the activation " + activation);
   }
   if (fields.Get("mlp_bias", false)) RejectFeature(fields, "mlp_bias", "a feed-forward bias");
+  if (!fields.Get("is_causal", true)) RejectFeature(fields, "is_causal", "bidirectional attention");
   if (fields.Contains("quantization_config")) {
     RejectFeature(fields, "quantization_config", "a quantized safetensors format");
   }
@@ -54,13 +55,11 @@ ModelShape ParseShape(const JsonFields& fields, const std::string& model_type) {
 }
 
 // Divides the low frequencies by the factor, keeps the high ones and interpolates between them.
-void ApplyLlama3Scaling(const JsonFields& rope, int max_position_count,
+void ApplyLlama3Scaling(const JsonFields& rope, double original_position_count,
                         std::vector<double>& frequencies) {
   const double factor = GetPositive(rope, "factor");
   const double low_turn_count = GetPositive(rope, "low_freq_factor");
   const double high_turn_count = GetPositive(rope, "high_freq_factor");
-  const double original_position_count =
-      GetPositive(rope, "original_max_position_embeddings", max_position_count);
   for (double& frequency : frequencies) {
     const double turn_count = original_position_count * frequency / (2 * std::numbers::pi);
     if (turn_count <= low_turn_count) {
@@ -87,7 +86,12 @@ std::vector<double> ParseRopeFrequencies(const JsonFields& fields, const ModelSh
 
   const auto type = rope.Get("rope_type", rope.Get<std::string>("type", "default"));
   if (type == "llama3") {
-    ApplyLlama3Scaling(rope, shape.max_position_count, frequencies);
+    // As in `transformers`, a top-level value takes precedence.
+    const std::string count_key = "original_max_position_embeddings";
+    ApplyLlama3Scaling(rope,
+                       GetPositive(fields.Contains(count_key) ? fields : rope, count_key,
+                                   shape.max_position_count),
+                       frequencies);
   } else if (type == "linear") {
     for (double& frequency : frequencies) frequency /= GetPositive(rope, "factor");
   } else if (type != "default") {
@@ -129,6 +133,7 @@ Result<ModelConfig> ParseHuggingFaceConfig(std::string_view json_text) {
   config.has_qk_norm = model_type == "qwen3";
   config.has_tied_embeddings = fields.Get("tie_word_embeddings", false);
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  SEQSPLIT_RETURN_IF_ERROR(ValidateModelConstants(config));
   return config;
 }
 

@@ -29,6 +29,12 @@ TEST(HuggingFaceConfigTest, ReadsBothSpellingsOfLlama3Rope) {
     "original_max_position_embeddings": 8192}})")
                              .value()
                              .rope_frequencies);
+  EXPECT_EQ(frequencies,
+            ParseWith(R"({"original_max_position_embeddings": 8192, "rope_parameters": {
+    "rope_theta": 500000.0, "rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0,
+    "high_freq_factor": 4.0}})")
+                .value()
+                .rope_frequencies);
   // transformers' values for a kept, an interpolated and a divided frequency.
   EXPECT_NEAR(frequencies[20] / 1.65604409e-02, 1, 1e-6);
   EXPECT_NEAR(frequencies[31] / 8.56751460e-04, 1, 1e-6);
@@ -56,6 +62,7 @@ TEST(HuggingFaceConfigTest, NamesWhatIsUnsupported) {
            {R"({"model_type": "gemma3"})", "gemma3"},
            {R"({"hidden_act": "gelu"})", "gelu"},
            {R"({"mlp_bias": true})", "mlp_bias"},
+           {R"({"is_causal": false})", "bidirectional"},
            {R"({"head_dim": 96})", "head size 96"},
            {R"({"num_key_value_heads": 5})", "KV head count 5"},
            {R"({"num_attention_heads": 0})", "query head count 0"},
@@ -77,6 +84,9 @@ TEST(HuggingFaceConfigTest, NamesAnInvalidField) {
   EXPECT_THAT(ParseWith(R"({"hidden_size": "4096"})"), FailsWith(kInvalidArgument, "hidden_size"));
   EXPECT_THAT(ParseWith(R"({"vocab_size": null})"), FailsWith(kInvalidArgument, "vocab_size"));
   EXPECT_THAT(ParseWith(R"({"rope_theta": -1})"), FailsWith(kInvalidArgument, "rope_theta"));
+  EXPECT_THAT(ParseWith(R"({"rope_theta": 1e-30})"), FailsWith(kInvalidArgument, "radians"));
+  EXPECT_THAT(ParseWith(R"({"model_type": "granite", "logits_scaling": 1e-44})"),
+              FailsWith(kInvalidArgument, "logit scale"));
   EXPECT_THAT(ParseHuggingFaceConfig("{"), FailsWith(kInvalidArgument, "config.json"));
 }
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <initializer_list>
+#include <numbers>
 #include <string_view>
 
 namespace seqsplit {
@@ -39,6 +40,17 @@ Status ValidateModelShape(const ModelShape& shape) {
                      shape.query_head_count, shape.kv_head_count);
   }
   return {};
+}
+
+Status ValidateModelConstants(const ModelConfig& config) {
+  for (const double frequency : config.rope_frequencies) {
+    if (frequency >= 0 && frequency <= std::numbers::pi) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the RoPE settings give {} radians per position; expected at most pi",
+                     frequency);
+  }
+  if (std::isfinite(config.logit_multiplier)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the logit scale has no finite reciprocal");
 }
 
 float ComputeDefaultAttentionMultiplier(int head_size) {

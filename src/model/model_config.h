@@ -38,6 +38,10 @@ struct ModelConfig {
 // Checks that the kernels can run `shape`. Fails with kUnsupported, naming the dimension.
 Status ValidateModelShape(const ModelShape& shape);
 
+// Checks that the RoPE frequencies and the logit multiplier are in range. Fails with
+// kInvalidArgument.
+Status ValidateModelConstants(const ModelConfig& config);
+
 // Returns 1 / sqrt(head_size).
 float ComputeDefaultAttentionMultiplier(int head_size);
 

@@ -60,10 +60,18 @@ wire::FinishReason Answer::GetFinishReason() const {
   return tokens_.empty() ? wire::FINISH_REASON_NONE : tokens_.back().finish_reason();
 }
 
-std::vector<ChatMessage> Answer::RestorePromptMessages() const {
+std::string Answer::DecodePrompt() const {
   const auto& prompt = header_->prompt_tokens();
-  return RestoreMessages(metadata_.messages,
-                         tokenizer_.DecodeTokens(std::span(prompt.data(), prompt.size())));
+  return tokenizer_.DecodeTokens(std::span(prompt.data(), prompt.size()));
+}
+
+std::vector<ChatMessage> Answer::RestorePromptMessages() const {
+  return RestoreMessages(metadata_.messages, DecodePrompt());
+}
+
+std::optional<std::string> Answer::RestoreInstructions() const {
+  if (!metadata_.instructions_location) return std::nullopt;
+  return RestoreMessages({&*metadata_.instructions_location, 1}, DecodePrompt())[0].content;
 }
 
 json Answer::FormatTokenExtension(int index) const {
@@ -84,6 +92,7 @@ json Answer::FormatLogprobs(int begin, int end) const {
   json entries = json::array();
   if (!header_->sampling().logprobs()) return entries;
   for (const wire::Token& token : std::span(tokens_).subspan(begin, end - begin)) {
+    if (tokenizer_.IsEndOfSequence(token.token_id())) continue;
     json entry = FormatTokenLogprob(tokenizer_, token.token_id(), token.logprob());
     json& alternatives = entry["top_logprobs"] = json::array();
     for (const wire::TokenLogprob& top : token.top_logprobs()) {

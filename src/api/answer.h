@@ -37,19 +37,22 @@ class Answer {
   // Returns the messages of the prompt, without its instructions.
   std::vector<ChatMessage> RestorePromptMessages() const;
 
+  std::optional<std::string> RestoreInstructions() const;
+
   // Returns the "seqsplit" object of a token's event. That of token 0 also describes the plan.
   nlohmann::json FormatTokenExtension(int index) const;
 
   // Returns the "seqsplit" object of an unstreamed body.
   nlohmann::json FormatBodyExtension() const;
 
-  // Returns an array with OpenAI's log probability object for each token in [begin, end). It is
-  // empty unless the request asked for them.
+  // Returns an array with OpenAI's log probability object for each token in [begin, end),
+  // except an end-of-sequence token. It is empty unless the request asked for them.
   nlohmann::json FormatLogprobs(int begin, int end) const;
 
  private:
   Answer(const Tokenizer& decoder, const StreamOpened& opened, RecordMetadata metadata);
 
+  std::string DecodePrompt() const;
   nlohmann::json FormatPlanSummary() const;
 
   Tokenizer tokenizer_;

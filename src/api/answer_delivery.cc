@@ -28,8 +28,17 @@ std::string SerializeRequestIdentity(const wire::ResponseHeader& header) {
 
 class Delivery {
  public:
-  Delivery(RequestContext& context, AnswerFormat& format, DeliveryOptions options)
-      : context_(context), format_(format), options_(options) {}
+  Delivery(RequestContext& context, AnswerFormat& format, bool is_streamed)
+      : context_(context), format_(format), is_streamed_(is_streamed) {}
+  Delivery(const Delivery&) = delete;
+  Delivery& operator=(const Delivery&) = delete;
+
+  ~Delivery() {
+    if (!answer_ || answer_->GetMetadata().is_stored) return;
+    const wire::ResponseHeader& header = answer_->GetHeader();
+    context_.services.cluster.StartCall(DeleteCall{header.response_id(), header.principal()},
+                                        [](const ClientEvent&) {});
+  }
 
   RouteResult Run(ClientCall call) {
     PrepareForCall(call);
@@ -45,12 +54,7 @@ class Delivery {
       if (!status) co_return std::unexpected(status.error());
       if (!output_.empty()) co_await FlushOutput();
     }
-    if (options_.deletes_record) {
-      const wire::ResponseHeader& header = answer_->GetHeader();
-      context_.services.cluster.StartCall(DeleteCall{header.response_id(), header.principal()},
-                                          [](const ClientEvent&) {});
-    }
-    if (!options_.is_streamed) co_return BuildJsonResponse(format_.FormatBody(*answer_));
+    if (!is_streamed_) co_return BuildJsonResponse(format_.FormatBody(*answer_));
     // A resume after the last event has sent nothing yet.
     if (context_.exchange.GetSentStatus() == 0) co_await FlushOutput();
     co_return HttpResponse();
@@ -61,14 +65,14 @@ class Delivery {
     Duration silence = kMinimumSilence;
     if (const auto* generate = std::get_if<GenerateCall>(&call)) {
       is_new_request_ = true;
-      ends_when_opened_ = generate->is_background && !options_.is_streamed;
+      ends_when_opened_ = generate->is_background && !is_streamed_;
       silence = std::max(silence,
                          generate->deadline.value_or(context_.services.settings.default_deadline));
       if (!generate->header.idempotency_key().empty()) {
         request_identity_ = SerializeRequestIdentity(generate->header);
       }
     }
-    if (options_.is_streamed) comment_time_ = context_.last_byte_time + silence;
+    if (is_streamed_) comment_time_ = context_.last_byte_time + silence;
   }
 
   bool IsFinished() const {
@@ -89,7 +93,7 @@ class Delivery {
       }
     } else {
       answer_->SetState(std::get<StreamEnded>(*event).state);
-      if (options_.is_streamed) output_ += format_.FormatEndEvents(*answer_);
+      if (is_streamed_) output_ += format_.FormatEndEvents(*answer_);
     }
     co_return ApiStatus();
   }
@@ -100,7 +104,7 @@ class Delivery {
                           "The Idempotency-Key belongs to a request with other parameters.");
     }
     SEQSPLIT_ASSIGN_OR_RETURN(answer_, Answer::Create(context_.services.vocabularies, opened));
-    if (options_.is_streamed) {
+    if (is_streamed_) {
       output_ += format_.FormatStartEvents(*answer_);
       comment_time_ = Clock::now() + kCommentInterval;
     }
@@ -115,7 +119,7 @@ class Delivery {
     }
     metrics.delivered_tokens.Increment();
     answer_->AppendToken(std::move(token));
-    if (options_.is_streamed) output_ += format_.FormatTokenEvent(*answer_);
+    if (is_streamed_) output_ += format_.FormatTokenEvent(*answer_);
   }
 
   Awaitable<void> FlushOutput() {
@@ -125,7 +129,7 @@ class Delivery {
 
   RequestContext& context_;
   AnswerFormat& format_;
-  const DeliveryOptions options_;
+  const bool is_streamed_;
   bool is_new_request_ = false;
   bool ends_when_opened_ = false;
   std::optional<std::string> request_identity_;
@@ -137,8 +141,8 @@ class Delivery {
 }  // namespace
 
 RouteResult DeliverAnswer(RequestContext& context, ClientCall call, AnswerFormat& format,
-                          DeliveryOptions options) {
-  Delivery delivery(context, format, options);
+                          bool is_streamed) {
+  Delivery delivery(context, format, is_streamed);
   co_return co_await delivery.Run(std::move(call));
 }
 

@@ -5,14 +5,10 @@
 
 namespace seqsplit {
 
-struct DeliveryOptions {
-  bool is_streamed = true;
-  bool deletes_record = false;  // Once the answer has ended.
-};
-
 // Runs `call`, a GenerateCall or a ResumeCall, and sends or returns its answer in `format`. A
-// failure before the first byte is an HTTP error; a later one is the stream's last event.
+// failure before the first byte is an HTTP error; a later one is the stream's last event. The
+// record of a request with `store: false` is deleted when the delivery ends, for any reason.
 RouteResult DeliverAnswer(RequestContext& context, ClientCall call, AnswerFormat& format,
-                          DeliveryOptions options);
+                          bool is_streamed);
 
 }  // namespace seqsplit

@@ -166,5 +166,44 @@ TEST(AnswerDeliveryTest, KeepsAPipelinedRequestThatArrivesDuringAStream) {
                                          EndsWith(R"({"status":"ok"})")));
 }
 
+TEST(AnswerDeliveryTest, DeletesAnUnstoredRecordAfterADisconnectAndAfterAResume) {
+  TestNode node;
+  auto client = node.Open(kChat, BuildChatBody({{"store", false}}));
+  const auto call = node.cluster.WaitForCall();
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens("a"));
+  client->ReadUntil("}\n\n");
+  client.reset();
+  EXPECT_EQ(std::get<DeleteCall>(node.cluster.WaitForCall().call).response_id, kTestResponseId);
+
+  client = node.Open("GET /v1/streams/resp_1");
+  EmitAnswer(node.cluster.WaitForCall(), BuildOpenedEvent(call.call), "ab");
+  EXPECT_EQ(std::get<DeleteCall>(node.cluster.WaitForCall().call).response_id, kTestResponseId);
+}
+
+TEST(AnswerDeliveryTest, DeclaresUtf8AndOmitsTheEndOfSequenceTokenFromLogprobs) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody({{"logprobs", true}}));
+  const auto call = node.cluster.WaitForCall();
+  TokensCommitted committed = BuildTokens("a?", 0, wire::FINISH_REASON_STOP);
+  committed.tokens[1].set_token_id(node.tokenizer.GetEndOfSequenceTokens()[0]);
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(committed);
+  call.emit(StreamEnded{});
+  const std::string stream = client->ReadUntil();
+  EXPECT_THAT(stream, HasSubstr("text/event-stream; charset=utf-8\r\n"));
+  EXPECT_EQ(ParseEvents(stream).at(0)["choices"][0]["logprobs"]["content"][0]["token"], "a");
+  EXPECT_EQ(ParseEvents(stream).at(1)["choices"][0]["logprobs"]["content"], json::array());
+}
+
+TEST(AnswerDeliveryTest, EchoesInstructionsWithoutACopyInTheRecordMetadata) {
+  TestNode node;
+  const auto client = node.Open("POST /v1/responses", R"({"input":"Hi","instructions":"secret"})");
+  const auto call = node.cluster.WaitForCall();
+  EXPECT_THAT(std::get<GenerateCall>(call.call).header.api_metadata(), Not(HasSubstr("secret")));
+  EmitAnswer(call, BuildOpenedEvent(call.call), "a");
+  EXPECT_THAT(client->ReadUntil(), HasSubstr(R"("instructions":"secret")"));
+}
+
 }  // namespace
 }  // namespace seqsplit

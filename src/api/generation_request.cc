@@ -87,6 +87,7 @@ ApiResult<GenerationRequest> ParseCommonFields(RequestFields& fields) {
     request.deadline = std::chrono::milliseconds(*deadline_ms);
   }
   request.is_streamed = fields.GetBool("stream").value_or(false);
+  request.metadata.is_stored = fields.GetBool("store").value_or(true);
   request.metadata.user_metadata = ParseUserMetadata(fields);
   SEQSPLIT_ASSIGN_OR_RETURN(request.chat_options, ParseChatOptions(fields));
 
@@ -94,7 +95,7 @@ ApiResult<GenerationRequest> ParseCommonFields(RequestFields& fields) {
   fields.RequireNeutralValue("tools", json::array({json::array()}));
   fields.RequireNeutralValue("tool_choice", {"none", "auto"});
   fields.IgnoreFields({"user", "safety_identifier", "service_tier", "parallel_tool_calls",
-                       "prompt_cache_key", "prompt_cache_retention"});
+                       "prompt_cache_key", "prompt_cache_options", "prompt_cache_retention"});
   return request;
 }
 
@@ -168,6 +169,8 @@ ApiResult<GenerationRequest> ParseChatRequest(const json& body) {
   if (request.sampling.top_logprob_count() > 0 && !request.sampling.logprobs()) {
     fields.RejectValue("logprobs", "true when 'top_logprobs' is set");
   }
+  fields.RequireNeutralValue("functions", json::array({json::array()}));
+  fields.RequireNeutralValue("function_call", {"none", "auto"});
   fields.RequireNeutralValue("n", json::array({1}));
   fields.RequireNeutralValue("frequency_penalty", json::array({0}));
   fields.RequireNeutralValue("presence_penalty", json::array({0}));
@@ -175,7 +178,7 @@ ApiResult<GenerationRequest> ParseChatRequest(const json& body) {
   fields.RequireNeutralValue("response_format", json::array({{{"type", "text"}}}));
   fields.RequireNeutralValue("modalities", json::array({json::array({"text"})}));
   fields.RequireNeutralValue("verbosity", json::array({"medium"}));
-  fields.IgnoreFields({"store", "prediction", "prompt_cache_options"});
+  fields.IgnoreFields({"prediction"});
   const json* messages = fields.GetJson("messages");
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
   SEQSPLIT_ASSIGN_OR_RETURN(request.messages, ParseMessages(messages, "messages"));
@@ -190,11 +193,10 @@ ApiResult<GenerationRequest> ParseResponsesRequest(const json& body) {
   request.sampling.set_max_tokens(
       fields.GetInteger("max_output_tokens", 1, kMaxInteger).value_or(0));
   request.sampling.set_logprobs(ParseInclude(fields) || request.sampling.top_logprob_count() > 0);
-  request.metadata.instructions = fields.GetString("instructions");
+  request.instructions = fields.GetString("instructions");
   request.metadata.previous_response_id = fields.GetString("previous_response_id");
   request.metadata.is_background = fields.GetBool("background").value_or(false);
-  request.is_stored = fields.GetBool("store").value_or(true);
-  if (request.metadata.is_background && !request.is_stored) {
+  if (request.metadata.is_background && !request.metadata.is_stored) {
     fields.RejectValue("store", "true when 'background' is true");
   }
   fields.RequireNeutralValue("truncation", json::array({"disabled"}));
@@ -224,15 +226,19 @@ ApiStatus CheckContextLength(size_t prompt_token_count, int answer_token_count,
 ApiResult<GenerateCall> BuildGenerateCall(GenerationRequest request, const Tokenizer& tokenizer,
                                           int context_token_limit) {
   std::vector<ChatMessage> prompt_messages = request.messages;
-  if (request.metadata.instructions) {
-    prompt_messages.insert(prompt_messages.begin(), {"system", *request.metadata.instructions});
+  if (request.instructions) {
+    prompt_messages.insert(prompt_messages.begin(), {"system", *request.instructions});
   }
   SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<TokenId> prompt_tokens,
                             tokenizer.EncodeChat(prompt_messages, request.chat_options));
   SEQSPLIT_RETURN_IF_ERROR(
       ResolveTokenLimits(request.sampling, prompt_tokens.size(), context_token_limit));
-  request.metadata.messages =
-      LocateMessages(request.messages, tokenizer.DecodeTokens(prompt_tokens));
+  std::vector<MessageLocation>& locations = request.metadata.messages;
+  locations = LocateMessages(prompt_messages, tokenizer.DecodeTokens(prompt_tokens));
+  if (request.instructions) {
+    request.metadata.instructions_location = std::move(locations.front());
+    locations.erase(locations.begin());
+  }
 
   GenerateCall call{.deadline = request.deadline, .is_background = request.metadata.is_background};
   call.header.mutable_prompt_tokens()->Add(prompt_tokens.begin(), prompt_tokens.end());

@@ -16,12 +16,12 @@ class RequestFields;
 
 // What a chat completion request and a Responses API request have in common.
 struct GenerationRequest {
-  std::vector<ChatMessage> messages;  // Without metadata.instructions.
+  std::optional<std::string> instructions;
+  std::vector<ChatMessage> messages;  // Without `instructions`.
   ChatOptions chat_options;
   wire::SamplingSettings sampling;  // max_tokens is 0 if the request sets none.
   std::optional<Duration> deadline;
   bool is_streamed = false;
-  bool is_stored = true;
   RecordMetadata metadata;
 };
 

@@ -61,7 +61,8 @@ TEST(GenerationRequestTest, NamesEachUnsupportedOrInvalidParameter) {
 TEST(GenerationRequestTest, AcceptsNeutralAndNullValues) {
   EXPECT_TRUE(BuildCall(R"({"n": 1, "frequency_penalty": 0.0, "presence_penalty": 0, "tools": [],
       "logit_bias": {}, "response_format": {"type": "text"}, "modalities": ["text"], "user": "u",
-      "top_k": null, "stop": null, "tool_choice": "none", "store": false})"));
+      "top_k": null, "stop": null, "tool_choice": "none", "store": false,
+      "functions": [], "function_call": "none"})"));
 }
 
 TEST(GenerationRequestTest, DrawsASeedOnlyIfNoneIsGiven) {
@@ -92,6 +93,12 @@ TEST(RecordMetadataTest, RestoresMessagesWithoutASecondCopyOfThem) {
   EXPECT_EQ(restored[0].content, "trimmed secret");
   EXPECT_EQ(restored[1].content, "rewritten");
   EXPECT_EQ(restored[2].content, "user");
+}
+
+TEST(RecordMetadataTest, LocatesAMessageThatTheTokenizerNormalized) {
+  const auto locations = LocateMessages({{{"user", "cafe\u0301"}}}, "<user>caf\u00e9");
+  EXPECT_EQ(locations[0].literal, "");
+  EXPECT_EQ(RestoreMessages(locations, "<user>caf\u00e9")[0].content, "caf\u00e9");
 }
 
 }  // namespace

@@ -25,8 +25,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
         400, "invalid_value",
         fmt::format("Idempotency-Key must be at most {} bytes of UTF-8.", kMaxIdempotencyKeyBytes));
   }
-  const DeliveryOptions options{.is_streamed = request.is_streamed,
-                                .deletes_record = !request.is_stored};
+  const bool is_streamed = request.is_streamed;
   request.metadata.model_name = services.settings.model_name;
   request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
   SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerateCall call,
@@ -36,11 +35,12 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   call.header.set_idempotency_key(idempotency_key);
   call.elapsed =
       std::chrono::floor<Duration>(std::chrono::steady_clock::now() - context.last_byte_time);
-  co_return co_await DeliverAnswer(context, std::move(call), format, options);
+  co_return co_await DeliverAnswer(context, std::move(call), format, is_streamed);
 }
 
 RouteResult ResumeAnswer(RequestContext& context, AnswerFormat& format) {
-  return DeliverAnswer(context, ResumeCall{context.id, context.principal.id}, format, {});
+  return DeliverAnswer(context, ResumeCall{context.id, context.principal.id}, format,
+                       /*is_streamed=*/true);
 }
 
 // Returns the number of the last event that the client has, or -1. A token's event has the number

@@ -117,7 +117,7 @@ class BeastExchange final : public HttpExchange {
     std::string bytes;
     if (sent_status_ == 0) {
       is_chunked_ = parser_.get().version() >= 11;
-      response_header_.set(http::field::content_type, "text/event-stream");
+      response_header_.set(http::field::content_type, "text/event-stream; charset=utf-8");
       response_header_.set("X-Accel-Buffering", "no");  // Disables nginx's response buffer.
       response_header_.chunked(is_chunked_);
       bytes = StartResponse(200, is_chunked_);

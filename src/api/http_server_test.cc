@@ -158,5 +158,20 @@ TEST(RateLimiterTest, DefaultsAllow15000RequestsAnHourWith100Open) {
   EXPECT_NE(permits.back(), nullptr);
 }
 
+TEST(HttpServerTest, RetrievesAModelWhoseNameHasASlash) {
+  EXPECT_EQ(TestNode().Send("GET", "/v1/models/owner/name").status, 200);
+}
+
+TEST(HttpServerTest, ListsRecordsPastATruncatedList) {
+  TestNode node;
+  const auto client = node.Open("GET /v1/records?after=resp_2");
+  node.cluster.WaitForCall().emit(RecordsListed{{{"resp_3", 30}, {"resp_2", 20}}, true});
+  const auto second = node.cluster.WaitForCall();
+  EXPECT_EQ(std::get<ListRecordsCall>(second.call).cursor_response_id, "resp_2");
+  EXPECT_EQ(std::get<ListRecordsCall>(second.call).cursor_created_unix_ms, 20);
+  second.emit(RecordsListed{{{"resp_1", 10}}});
+  EXPECT_THAT(client->ReadUntil(), testing::HasSubstr(R"("first_id":"resp_1","has_more":false)"));
+}
+
 }  // namespace
 }  // namespace seqsplit

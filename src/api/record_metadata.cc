@@ -4,6 +4,8 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "tokenizer/utf8.h"
+
 namespace seqsplit {
 
 using nlohmann::json;
@@ -32,7 +34,10 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
                   {"background", metadata.is_background},
                   {"metadata", metadata.user_metadata},
                   {"messages", metadata.messages}};
-  if (metadata.instructions) encoded["instructions"] = *metadata.instructions;
+  if (!metadata.is_stored) encoded["store"] = false;
+  if (metadata.instructions_location) {
+    encoded["instructions_location"] = *metadata.instructions_location;
+  }
   if (metadata.previous_response_id) {
     encoded["previous_response_id"] = *metadata.previous_response_id;
   }
@@ -49,7 +54,10 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     encoded.at("background").get_to(metadata.is_background);
     encoded.at("metadata").get_to(metadata.user_metadata);
     encoded.at("messages").get_to(metadata.messages);
-    if (encoded.contains("instructions")) metadata.instructions = encoded["instructions"];
+    metadata.is_stored = encoded.value("store", true);
+    if (encoded.contains("instructions_location")) {
+      encoded["instructions_location"].get_to(metadata.instructions_location.emplace());
+    }
     if (encoded.contains("previous_response_id")) {
       metadata.previous_response_id = encoded["previous_response_id"];
     }
@@ -66,8 +74,12 @@ std::vector<MessageLocation> LocateMessages(std::span<const ChatMessage> message
   for (const ChatMessage& message : messages) {
     std::string content = message.content;
     std::optional<size_t> offset = FindContent(prompt_text, search_offset, content);
+    if (!offset) {  // Qwen's tokenizer normalizes the text.
+      content = NormalizeToNfc(content);
+      offset = FindContent(prompt_text, search_offset, content);
+    }
     if (!offset) {  // Llama 3's template trims each message.
-      boost::trim(content);
+      content = boost::trim_copy(message.content);
       offset = FindContent(prompt_text, search_offset, content);
     }
     if (offset) {

@@ -27,10 +27,11 @@ struct RecordMetadata {
   std::string vocabulary_id;    // See VocabularyArchive.
   bool includes_usage = false;  // stream_options.include_usage, which applies to a resume too.
   bool is_background = false;
-  std::optional<std::string> instructions;
+  bool is_stored = true;
+  std::optional<MessageLocation> instructions_location;
   std::optional<std::string> previous_response_id;
   std::map<std::string, std::string> user_metadata;
-  std::vector<MessageLocation> messages;  // Without `instructions`.
+  std::vector<MessageLocation> messages;  // Without the instructions.
 };
 
 std::string EncodeRecordMetadata(const RecordMetadata& metadata);
@@ -42,7 +43,8 @@ RecordMetadata DecodeRecordMetadata(std::string_view text);
 std::vector<MessageLocation> LocateMessages(std::span<const ChatMessage> messages,
                                             std::string_view prompt_text);
 
-// The inverse of LocateMessages, except for white space that the chat template trimmed.
+// The inverse of LocateMessages, except for white space that the chat template trimmed and for
+// the tokenizer's normalization.
 std::vector<ChatMessage> RestoreMessages(std::span<const MessageLocation> locations,
                                          std::string_view prompt_text);
 

@@ -47,19 +47,27 @@ RouteResult DeleteRecord(RequestContext& context) {
                                 {{"id", context.id}, {"object", "response"}, {"deleted", true}});
 }
 
+// Reads the cluster's lists, newest first, until they hold the page and one more record.
 RouteResult ListRecords(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      const RecordsListed listed,
-      (co_await context.RunCall<RecordsListed, ListRecordsCall>(context.principal.id)));
   json items = json::array();
-  for (const RecordListEntry& entry : listed.records) {
-    const RecordMetadata metadata = DecodeRecordMetadata(entry.api_metadata);
-    items.push_back({{"id", entry.response_id},
-                     {"created_unix_ms", entry.created_unix_ms},
-                     {"model", metadata.model_name},
-                     {"metadata", metadata.user_metadata}});
+  ListRecordsCall call{context.principal.id};
+  while (true) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
+                                 (co_await context.RunCall<RecordsListed, ListRecordsCall>(call)));
+    for (const RecordListEntry& entry : listed.records) {
+      const RecordMetadata metadata = DecodeRecordMetadata(entry.api_metadata);
+      items.push_back({{"id", entry.response_id},
+                       {"created_unix_ms", entry.created_unix_ms},
+                       {"model", metadata.model_name},
+                       {"metadata", metadata.user_metadata}});
+    }
+    const ApiResult<json> page = BuildListPage(context.GetRequest(), items, 100);
+    if (page && ((*page)["has_more"] == true || !listed.is_truncated))
+      co_return BuildJsonResponse(*page);
+    if (!listed.is_truncated) co_return std::unexpected(page.error());
+    call.cursor_response_id = listed.records.back().response_id;
+    call.cursor_created_unix_ms = listed.records.back().created_unix_ms;
   }
-  co_return BuildListResponse(context.GetRequest(), items, 100);
 }
 
 RouteResult ListInputItems(RequestContext& context) {

@@ -72,7 +72,7 @@ json FormatResponse(const Answer& answer) {
                    {"status", GetStatus(answer)},
                    {"model", metadata.model_name},
                    {"background", metadata.is_background},
-                   {"instructions", FormatOptional(metadata.instructions)},
+                   {"instructions", FormatOptional(answer.RestoreInstructions())},
                    {"previous_response_id", FormatOptional(metadata.previous_response_id)},
                    {"metadata", metadata.user_metadata},
                    {"max_output_tokens", sampling.max_tokens()},

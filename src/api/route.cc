@@ -11,8 +11,7 @@ HttpResponse BuildChangeResponse(const ChangeApplied& change, json body) {
   return BuildJsonResponse(body);
 }
 
-ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json& items,
-                                          int default_limit) {
+ApiResult<json> BuildListPage(const HttpRequest& request, const json& items, int default_limit) {
   constexpr int kMaxLimit = 10'000;
   int limit = default_limit;
   if (const std::string text = request.GetQueryValue("limit"); !text.empty()) {
@@ -28,11 +27,17 @@ ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json
     ++begin;
   }
   const auto end = begin + std::min<ptrdiff_t>(limit, items.end() - begin);
-  return BuildJsonResponse({{"object", "list"},
-                            {"data", json::array_t(begin, end)},
-                            {"first_id", begin == end ? json() : (*begin)["id"]},
-                            {"last_id", begin == end ? json() : (*(end - 1))["id"]},
-                            {"has_more", end != items.end()}});
+  return json({{"object", "list"},
+               {"data", json::array_t(begin, end)},
+               {"first_id", begin == end ? json() : (*begin)["id"]},
+               {"last_id", begin == end ? json() : (*(end - 1))["id"]},
+               {"has_more", end != items.end()}});
+}
+
+ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json& items,
+                                          int default_limit) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json page, BuildListPage(request, items, default_limit));
+  return BuildJsonResponse(page);
 }
 
 }  // namespace seqsplit

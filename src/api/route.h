@@ -90,6 +90,8 @@ HttpResponse BuildChangeResponse(const ChangeApplied& change, nlohmann::json bod
 
 // Returns the page of `items`, which have an "id", that the query parameters `after` and `limit`
 // select, as OpenAI's list object. Fails with status 400.
+ApiResult<nlohmann::json> BuildListPage(const HttpRequest& request, const nlohmann::json& items,
+                                        int default_limit);
 ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const nlohmann::json& items,
                                           int default_limit);
 

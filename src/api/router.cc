@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kClientLeftStatus = 499;  // As in nginx's logs. It is never sent.
 constexpr size_t kMaxIdBytes = 256;
+constexpr std::string_view kModelPattern = "/v1/models/{id}";  // A model's name has slashes.
 
 // Returns the segment of `path` that matches "{id}" in `pattern`, which is empty if there is none.
 std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_view path) {
@@ -29,7 +30,8 @@ std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_
     return std::nullopt;
   }
   const std::string_view id = path.substr(offset, path.size() - offset - suffix.size());
-  if (id.contains('/') || id.size() > kMaxIdBytes || !IsValidUtf8(id)) return std::nullopt;
+  if ((id.contains('/') && pattern != kModelPattern) || id.size() > kMaxIdBytes || !IsValidUtf8(id))
+    return std::nullopt;
   return id;
 }
 

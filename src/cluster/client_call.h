@@ -63,6 +63,9 @@ struct DeleteCall {
 // Event: RecordsListed.
 struct ListRecordsCall {
   std::string principal;
+  // If set, only records older than the one with these values are listed.
+  std::string cursor_response_id;
+  int64_t cursor_created_unix_ms = 0;
 };
 
 // The registry is a small map that every node holds: API keys, removed nodes, cluster settings. The
@@ -122,6 +125,7 @@ struct RecordListEntry {
 
 struct RecordsListed {
   std::vector<RecordListEntry> records;  // Newest first.
+  bool is_truncated = false;             // A call with the last record as its cursor can list more.
 };
 
 struct ChangeApplied {

@@ -49,7 +49,8 @@ void OpenRecords::FindIdempotentResponse(CallId call_id, const std::string& prin
   if (idempotency_key.empty()) {
     events_.emplace_back(IdempotentResponseFound{call_id});
   } else {
-    idempotency_lookups_.try_emplace(call_id, context_, principal, idempotency_key);
+    idempotency_lookups_.try_emplace(call_id, context_, ListRecordsCall{principal},
+                                     idempotency_key);
   }
 }
 

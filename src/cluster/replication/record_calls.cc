@@ -1,6 +1,7 @@
 #include "cluster/replication/record_calls.h"
 
 #include "base/overloaded.h"
+#include "cluster/replication/replica.h"
 
 namespace seqsplit {
 namespace {
@@ -122,10 +123,10 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
 }
 
 RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, const ListRecordsCall& call) {
-  if (!pending.listing) pending.listing.emplace(context_, call.principal, "");
+  if (!pending.listing) pending.listing.emplace(context_, call, "");
   const auto summaries = pending.listing->Poll();
   if (!summaries) return std::nullopt;
-  RecordsListed listed;
+  RecordsListed listed{.is_truncated = std::ssize(*summaries) == kMaxListedRecordCount};
   for (const wire::RecordSummary& summary : *summaries) {
     const wire::RecordMetadata& metadata = summary.metadata();
     listed.records.push_back(

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/replication/replica.h"
 #include "cluster/replication/test_cluster.h"
 
 namespace seqsplit {
@@ -123,6 +124,21 @@ TEST(RecordCallsTest, ListsNewestFirstAndFindsIdempotencyKey) {
   cluster.GetReplication(5).FindIdempotentResponse(2, "bob", "key-1");
   cluster.DeliverAll();
   EXPECT_EQ(cluster.FindLastEvent<IdempotentResponseFound>(5).value().response_id, std::nullopt);
+}
+
+TEST(RecordCallsTest, CursorListsRecordsPastTheLimitOfOneList) {
+  TestCluster cluster(3);
+  const std::string oldest = cluster.CreateClosedRecord(0, 1);
+  for (int index = 0; index < kMaxListedRecordCount; ++index) cluster.CreateClosedRecord(0, 1);
+  const auto first = std::get<RecordsListed>(cluster.Call(1, ListRecordsCall{"ann"}));
+  ASSERT_THAT(first.records, SizeIs(kMaxListedRecordCount));
+  EXPECT_TRUE(first.is_truncated);
+  const RecordListEntry& last = first.records.back();
+  const auto second = std::get<RecordsListed>(
+      cluster.Call(1, ListRecordsCall{"ann", last.response_id, last.created_unix_ms}));
+  ASSERT_THAT(second.records, SizeIs(1));
+  EXPECT_EQ(second.records[0].response_id, oldest);
+  EXPECT_FALSE(second.is_truncated);
 }
 
 TEST(RecordCallsTest, RecordExpiresAfterRetentionPeriodButNotAfterClockJump) {

@@ -12,21 +12,23 @@ namespace {
 constexpr Duration kSingleStragglerTimeout = std::chrono::milliseconds(30);
 constexpr Duration kListingTimeout = std::chrono::seconds(1);
 
-wire::ReplicationMessage BuildRequest(const std::string& principal,
+wire::ReplicationMessage BuildRequest(const ListRecordsCall& call,
                                       const std::string& idempotency_key) {
   wire::ReplicationMessage message;
-  message.mutable_list_request()->set_principal(principal);
+  message.mutable_list_request()->set_principal(call.principal);
+  message.mutable_list_request()->set_cursor_response_id(call.cursor_response_id);
+  message.mutable_list_request()->set_cursor_created_unix_ms(call.cursor_created_unix_ms);
   message.mutable_list_request()->set_idempotency_key(idempotency_key);
   return message;
 }
 
 }  // namespace
 
-RecordListing::RecordListing(ReplicationContext& context, const std::string& principal,
+RecordListing::RecordListing(ReplicationContext& context, const ListRecordsCall& call,
                              const std::string& idempotency_key)
     : context_(context),
-      broadcast_(context, Broadcast::Audience::kStorageNodes,
-                 BuildRequest(principal, idempotency_key)) {}
+      broadcast_(context, Broadcast::Audience::kStorageNodes, BuildRequest(call, idempotency_key)) {
+}
 
 std::optional<std::vector<wire::RecordSummary>> RecordListing::Poll() {
   if (!broadcast_.Poll()) {

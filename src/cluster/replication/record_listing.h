@@ -12,7 +12,7 @@ namespace seqsplit {
 class RecordListing {
  public:
   // An empty `idempotency_key` matches every record.
-  RecordListing(ReplicationContext& context, const std::string& principal,
+  RecordListing(ReplicationContext& context, const ListRecordsCall& call,
                 const std::string& idempotency_key);
 
   // Returns nothing while it waits; then the records, newest first, each with its longest count.

@@ -1,7 +1,7 @@
 #include "cluster/replication/replica.h"
 
 #include <algorithm>
-#include <ranges>
+#include <iterator>
 
 namespace seqsplit {
 namespace {
@@ -67,8 +67,13 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   wire::ListReply& reply = *message.mutable_list_reply();
   if (const auto owned = records_by_principal_.find(request.principal());
       owned != records_by_principal_.end()) {
-    for (const auto& [created_unix_ms, response_id] : owned->second | std::views::reverse) {
-      const wire::RecordSummary& summary = records_.at(response_id);
+    const auto& keys = owned->second;
+    const auto end =
+        request.cursor_response_id().empty()
+            ? keys.end()
+            : keys.lower_bound({request.cursor_created_unix_ms(), request.cursor_response_id()});
+    for (auto key = std::make_reverse_iterator(end); key != keys.rend(); ++key) {
+      const wire::RecordSummary& summary = records_.at(key->second);
       if (!request.idempotency_key().empty() &&
           request.idempotency_key() != summary.metadata().idempotency_key()) {
         continue;

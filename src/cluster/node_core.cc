@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "cluster/envelope_validation.h"
 #include "cluster/replication.h"
 #include "cluster/session/gateway.h"
 #include "cluster/session/request_log.h"
@@ -53,6 +54,10 @@ struct NodeCore::Components {
 
   void HandleInput(MessageReceived message) {
     const wire::Envelope& envelope = message.envelope;
+    if (const Status status = ValidateEnvelope(envelope, session.GetModel()); !status) {
+      return session.AddLogEntry(LogEntry::Level::kError, "a message from node {} is dropped: {}",
+                                 message.sender, status.error().message);
+    }
     if (envelope.has_membership()) membership.HandleMessage(message.sender, envelope.membership());
     if (!session.view.nodes.contains(message.sender)) return;
     membership.NoteActivity(message.sender);

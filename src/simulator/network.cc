@@ -27,7 +27,10 @@ Network::Network(Environment& environment, int node_count, InputHandler handler)
 }
 
 void Network::Send(int sender, OutgoingMessage message) {
-  const int receiver = std::stoi(message.destination.substr(1));
+  int receiver = 0;
+  while (GetNodeId(receiver) != message.destination) {
+    if (++receiver == std::ssize(hosts_)) return;  // As the transport does for an unknown peer.
+  }
   const Direction& direction = GetDirection(sender, receiver);
   if (!direction.is_connected) return;
   CountMessage(message.envelope);

@@ -173,9 +173,16 @@ void SimulatedCluster::RunTick(int index) {
 
 void SimulatedCluster::HandleInput(int index, CoreInput input) {
   SimulatedNode& node = nodes_[index];
+  if (auto* message = std::get_if<MessageReceived>(&input); message && message_filter_)
+    message_filter_(*message);
   Outbox outbox =
       node.core->HandleInput(std::move(input), GetMonotonicTime(index), GetUnixMs(index));
-  for (const LogEntry& entry : outbox.log_entries) environment_.Log("n{}: {}", index, entry.text);
+  for (const LogEntry& entry : outbox.log_entries) {
+    environment_.Log("n{}: {}", index, entry.text);
+    if (!message_filter_ && entry.text.starts_with("a message from node")) {
+      environment_.ReportViolation("validation", "{}", entry.text);
+    }
+  }
   for (OutgoingMessage& message : outbox.messages) network_.Send(index, std::move(message));
   for (const uint64_t id : outbox.cancelled_transfers) network_.CancelTransfer(index, id);
   for (auto& command : outbox.executor_commands) node.executor->Submit(std::move(command));

@@ -74,6 +74,12 @@ class SimulatedCluster {
     activation_handler_ = std::move(handler);
   }
 
+  // `filter` can change each message before its receiver handles it. Without one, a message that
+  // fails ValidateEnvelope is a violation.
+  void SetMessageFilter(std::function<void(MessageReceived&)> filter) {
+    message_filter_ = std::move(filter);
+  }
+
   // Returns the nodes that are not off.
   std::vector<int> ListRunningNodes() const;
   int CountNodes() const { return static_cast<int>(nodes_.size()); }
@@ -103,6 +109,7 @@ class SimulatedCluster {
   std::map<CallId, OpenCall> calls_;
   CallId last_call_id_ = 0;
   std::function<void(int)> activation_handler_ = [](int) {};
+  std::function<void(MessageReceived&)> message_filter_;
 };
 
 }  // namespace seqsplit::simulator

@@ -1,0 +1,108 @@
+#include "cluster/envelope_validation.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/context.h"
+#include "plan/record.h"
+
+namespace seqsplit {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+constexpr int32_t kMaxInt32Value = 1 << 24;           // The largest position count.
+constexpr int64_t kMaxInt64Value = int64_t{1} << 50;  // 35 years in microseconds.
+constexpr int kMaxLayerCount = 1024;
+
+bool IsValidPlan(const wire::Plan& encoded, const ModelShape& model) {
+  const Plan plan = DecodePlan(encoded);
+  // During a change of model, peers send plans for another one.
+  const int head_count = plan.model_hash == model.model_hash
+                             ? model.layer_count * model.kv_head_count
+                             : static_cast<int>(plan.compression.heads.size());
+  return !plan.slices.empty() && ValidatePlan(plan, plan.slices.back().end, head_count);
+}
+
+bool IsValidSpan(const wire::SpanIdentity& span) {
+  return span.kind() <= static_cast<int>(ContextKind::kRows) &&
+         span.range().begin() % kBlockTokenCount == 0 && span.range().end() % kBlockTokenCount == 0;
+}
+
+bool IsValidReport(const wire::NodeReport& report) {
+  return std::ranges::all_of(
+      std::array{report.operations_per_second(), report.memory_bytes_per_second(),
+                 report.send_bits_per_second(), report.receive_bits_per_second(),
+                 report.decode_time_factor()},
+      [](float rate) { return std::isfinite(rate) && rate >= 0; });
+}
+
+// Returns true if `message` has another type than the parameter of `is_valid`.
+template <typename Type>
+bool CheckAs(const Message& message, const auto& is_valid) {
+  return message.GetDescriptor() != Type::descriptor() ||
+         is_valid(static_cast<const Type&>(message));
+}
+
+bool HasConsistentFields(const Message& message, const ModelShape& model) {
+  return CheckAs<wire::TokenRange>(message,
+                                   [](auto& range) { return range.begin() <= range.end(); }) &&
+         CheckAs<wire::Plan>(message, [&](auto& plan) { return IsValidPlan(plan, model); }) &&
+         CheckAs<wire::SpanIdentity>(message, IsValidSpan) &&
+         CheckAs<wire::NodeReport>(message, IsValidReport) &&
+         CheckAs<wire::TaskProgress>(
+             message, [](auto& task) { return task.completed_layer_count() <= kMaxLayerCount; }) &&
+         CheckAs<wire::SpanProgress>(
+             message, [](auto& span) { return span.layer_count() <= kMaxLayerCount; });
+}
+
+bool HasValuesInRange(const Message& message, const FieldDescriptor* field) {
+  const auto& reflection = *message.GetReflection();
+  const auto is_in_range = [](int32_t value) { return value >= 0 && value <= kMaxInt32Value; };
+  switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_INT32:
+      if (!field->is_repeated()) return is_in_range(reflection.GetInt32(message, field));
+      for (int index = reflection.FieldSize(message, field); index-- > 0;) {
+        if (!is_in_range(reflection.GetRepeatedInt32(message, field, index))) return false;
+      }
+      return true;
+    case FieldDescriptor::CPPTYPE_INT64: {
+      const int64_t value = field->is_repeated() ? 0 : reflection.GetInt64(message, field);
+      return value >= -kMaxInt64Value && value <= kMaxInt64Value;
+    }
+    case FieldDescriptor::CPPTYPE_ENUM:
+      return field->is_repeated() || is_in_range(reflection.GetEnumValue(message, field));
+    default:
+      return true;
+  }
+}
+
+Status ValidateMessage(const Message& message, const ModelShape& model) {
+  const auto& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  for (const FieldDescriptor* field : fields) {
+    if (!HasValuesInRange(message, field)) {
+      return MakeError(ErrorCode::kInvalidArgument, "{} is out of range", field->full_name());
+    }
+    if (field->cpp_type() != FieldDescriptor::CPPTYPE_MESSAGE) continue;
+    const int count = field->is_repeated() ? reflection.FieldSize(message, field) : 1;
+    for (int index = 0; index < count; ++index) {
+      SEQSPLIT_RETURN_IF_ERROR(ValidateMessage(
+          field->is_repeated() ? reflection.GetRepeatedMessage(message, field, index)
+                               : reflection.GetMessage(message, field),
+          model));
+    }
+  }
+  if (HasConsistentFields(message, model)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "a {} is malformed", message.GetTypeName());
+}
+
+}  // namespace
+
+Status ValidateEnvelope(const wire::Envelope& envelope, const ModelShape& model) {
+  return ValidateMessage(envelope, model);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/error.h"
+#include "cluster/envelope.pb.h"
+#include "plan/model_shape.h"
+
+namespace seqsplit {
+
+// Checks that every number in a peer's message is in a range in which the core's arithmetic cannot
+// overflow, and that every range, span and plan is well formed. So an int32 field must never be
+// negative. Fails with kInvalidArgument, naming the field. Thread-safe.
+Status ValidateEnvelope(const wire::Envelope& envelope, const ModelShape& model);
+
+}  // namespace seqsplit

@@ -1,0 +1,10 @@
+if(SEQSPLIT_BUILD_TESTS)
+  seqsplit_add_module(fuzz DEPENDS seqsplit_api seqsplit_engine seqsplit_simulator
+                      EXCLUDE "/main\\.cc$")
+  target_include_directories(seqsplit_fuzz PUBLIC ${PROJECT_SOURCE_DIR}/tools)
+  if(SEQSPLIT_SANITIZERS MATCHES fuzzer)
+    add_executable(fuzz main.cc)
+    target_link_libraries(fuzz PRIVATE seqsplit_fuzz)
+    target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
+  endif()
+endif()

@@ -1,0 +1,110 @@
+// Fuzzes records with their plans, calibration tables, and the decoding of context chunks.
+
+#include <nlohmann/json.hpp>
+
+#include "engine/kv_cache.h"
+#include "fuzz/fuzz_target.h"
+#include "plan/calibration.h"
+#include "plan/chunk_layout.h"
+#include "plan/record.h"
+
+namespace seqsplit::fuzz {
+namespace {
+
+const Model& GetModel() {
+  static const std::shared_ptr<const Model> kModel = LoadModel("random:tiny,positions=512").value();
+  return *kModel;
+}
+
+Plan BuildPlan() {
+  return {.model_hash = "fa4e",
+          .slices = {{0, 128}, {128, 256}, {256, 330}},
+          .compression = {{{0, 16}, {5, 8}, {8, 1}, {2, 64}}, 64, 64, 6}};
+}
+
+bool RunRecord(std::string_view input) {
+  const Result<Record> record = ParseRecordJson(nlohmann::json::parse(input, nullptr, false));
+  if (!record) return false;
+  const auto formatted =
+      nlohmann::json::parse(FormatRecordJson(record->header, record->tokens).dump());
+  CheckInvariant(ComputeResponseId(ParseRecordJson(formatted).value().header) ==
+                 ComputeResponseId(record->header));
+  const Plan plan = DecodePlan(record->header.plan());
+  const ModelShape& shape = GetModel().config.shape;
+  const int token_count = plan.slices.empty() ? 0 : plan.slices.back().end;
+  if (!ValidatePlan(plan, token_count, shape.layer_count * shape.kv_head_count)) return false;
+  for (const ContextSpan& span : ListRequiredContext(plan, plan.slices.back().begin)) {
+    CheckInvariant(ComputeSpanSize(shape, plan.compression, span).GetTotalBytes() >= 0);
+  }
+  return true;
+}
+
+bool RunCalibration(std::string_view input) {
+  const Result<CalibrationTable> table = ParseCalibrationTable(input);
+  if (!table) return false;
+  const std::string formatted = FormatCalibrationTable(*table);
+  CheckInvariant(FormatCalibrationTable(ParseCalibrationTable(formatted).value()) == formatted);
+  for (const auto& step : BorrowCalibrationTable(*table, GetModel().config.shape).ladder) {
+    const double accuracy = LookUpAccuracy(step, 3, 9000).value_or(0);
+    CheckInvariant(accuracy >= 0 && accuracy <= 1);
+  }
+  return true;
+}
+
+// Seven bytes select the compression. The other bytes are repeated to fill each chunk.
+bool RunChunk(std::string_view input) {
+  static Runtime runtime(GetModel(), 1);
+  Plan plan = BuildPlan();
+  for (const int head_index : {0, 1}) {
+    plan.compression.heads[head_index] = {TakeByte(input), TakeByte(input)};
+  }
+  plan.compression.prefix_token_count = TakeByte(input) % 3 * kBlockTokenCount;
+  plan.compression.halo_token_count = TakeByte(input) % 3 * kBlockTokenCount;
+  plan.compression.window_bit_count = TakeByte(input);
+  if (input.empty() || !ValidatePlan(plan, plan.slices.back().end, 4)) return false;
+  KvCache cache(runtime, plan, 320);
+  for (const ContextSpan& span : ListRequiredContext(plan, cache.GetBegin())) {
+    const size_t size = ComputeChunkSize(runtime.shape, plan.compression, span, 0).GetTotalBytes();
+    std::string bytes(input);
+    while (bytes.size() < size) bytes += bytes;
+    CheckInvariant(!cache.ImportChunk(span, 0, ShareBytes(bytes.substr(0, size) + '\0')));
+    CheckInvariant(cache.ImportChunk(span, 0, ShareBytes(bytes.substr(0, size))).has_value());
+  }
+  CheckInvariant(cache.HasContext(0));
+  return cache.DecodeContext(0).has_value();
+}
+
+std::string BuildRecordSeed() {
+  wire::ResponseHeader header;
+  *header.mutable_plan() = EncodePlan(BuildPlan());
+  header.add_prompt_tokens(7);
+  header.set_nonce("ab");
+  header.mutable_sampling()->set_logprobs(true);
+  header.mutable_sampling()->add_stop_strings("stop");
+  wire::Token token;
+  token.set_finish_reason(wire::FINISH_REASON_STOP);
+  token.add_top_logprobs()->set_logprob(-1.5F);
+  nlohmann::json record = FormatRecordJson(header, std::span(&token, 1));
+  record.erase("plan_id");  // It would reject every mutation of the plan.
+  return record.dump();
+}
+
+std::string BuildCalibrationSeed() {
+  const CalibratedSettings step{
+      "step", BuildPlan().compression, {{4, 8000, 0.96}, {4, 12000, 0.95}}};
+  return FormatCalibrationTable(
+      {.model_hash = "fa4e", .head_scores = {1, 2, 3, 4}, .ladder = {step}});
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> ListPlanTargets() {
+  const std::string rows(272, '\x20');
+  return {{"record", {BuildRecordSeed()}, RunRecord},
+          {"calibration", {BuildCalibrationSeed()}, RunCalibration},
+          {"chunk",
+           {std::string{0, 16, 5, 8, 1, 1, 6} + rows, std::string{8, 1, 2, 64, 0, 2, 8} + rows},
+           RunChunk}};
+}
+
+}  // namespace seqsplit::fuzz

@@ -1,0 +1,67 @@
+// Fuzzes the target and the JSON body of an HTTP request.
+
+#include "api/generation_request.h"
+#include "api/http_message.h"
+#include "api/request_fields.h"
+#include "fuzz/fuzz_target.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit::fuzz {
+namespace {
+
+constexpr int kMaxJsonDepth = 16;
+constexpr int kContextTokenLimit = 1024;
+
+ApiStatus CheckCall(ApiResult<GenerationRequest> request) {
+  static const Tokenizer kTokenizer = Tokenizer::CreateByteTokenizer();
+  SEQSPLIT_RETURN_IF_ERROR(request);
+  SEQSPLIT_ASSIGN_OR_RETURN(const GenerateCall call,
+                            BuildGenerateCall(*request, kTokenizer, kContextTokenLimit));
+  const auto& tokens = call.header.prompt_tokens();
+  const wire::SamplingSettings& sampling = call.header.sampling();
+  CheckInvariant(sampling.max_tokens() >= std::max(sampling.min_tokens(), 1));
+  CheckInvariant(sampling.max_tokens() <= kContextTokenLimit - tokens.size());
+  CheckInvariant(wire::ResponseHeader().ParseFromString(call.header.SerializeAsString()));
+  const std::vector<ChatMessage> restored =
+      RestoreMessages(DecodeRecordMetadata(call.header.api_metadata()).messages,
+                      kTokenizer.DecodeTokens(std::span(tokens.data(), tokens.size())));
+  CheckInvariant(std::ranges::equal(restored, request->messages, {}, &ChatMessage::content,
+                                    &ChatMessage::content));
+  return {};
+}
+
+bool RunRequest(std::string_view input) {
+  ParseRequestTarget(TakeField(input));
+  const ApiResult<nlohmann::json> body = ParseJsonBody(input, kMaxJsonDepth);
+  if (!body) return false;
+  bool is_accepted = false;
+  for (const auto parse : {ParseChatRequest, ParseResponsesRequest}) {
+    const ApiStatus status = CheckCall(parse(*body));
+    is_accepted = is_accepted || status;
+    if (status) continue;
+    const HttpResponse response = BuildErrorResponse(status.error());
+    CheckInvariant(response.status == 400 && IsValidUtf8(response.body));
+  }
+  return is_accepted;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> ListRequestTargets() {
+  const std::string target = std::string("/v1/responses?stream=true&limit=1") + '\0';
+  return {
+      {"http_request",
+       {target +
+            R"({"model":"m","messages":[{"role":"developer","content":"Be brief."},{"role":)"
+            R"("user","content":[{"type":"text","text":"\u6b6a\ud83d\ude38"}]}],"stop":["a"],)"
+            R"("seed":-1,"temperature":0.5,"top_p":1,"max_completion_tokens":5,"min_tokens":1,)"
+            R"("logprobs":true,"top_logprobs":2,"n":1,"stream":true,"deadline_ms":1e3,)"
+            R"("stream_options":{"include_usage":true},"response_format":{"type":"text"}})",
+        target + R"({"input":"Hi","instructions":"x","max_output_tokens":9,"background":true,)"
+                 R"("metadata":{"a":"b"},"include":["message.output_text.logprobs"],"store":true,)"
+                 R"("text":{"format":{"type":"text"}},"tools":[],"previous_response_id":"resp_1",)"
+                 R"("chat_template_kwargs":{"enable_thinking":false}})"},
+       RunRequest}};
+}
+
+}  // namespace seqsplit::fuzz

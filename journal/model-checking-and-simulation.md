@@ -43,10 +43,17 @@ A seed takes about 0.2 s of one core.
 | An emptied node whose only peer lent compute took itself for restored, and answered 404 | 1 of 5,000 | Restoration needs a storage peer |
 | A restarted node finished a lookup on its stale member list, and reported the 404 after it got its lease | 1 of 400 | A lookup starts under the lease |
 | The same early lookup counted two copies, and delivered after one of those disks had been emptied | 1 of 10,000 | The same |
+| A cancelled record's recorded length included tokens that one disk had. That disk was emptied, and the record stayed unreadable | 1 of 10,000 | A quorum overrides a length that no copy has |
+| An emptied node and a joining node, cut off from the rest, took themselves for a new cluster. The injector trusted `is_restored` and emptied the last copy | 1 of 10,000 | Restoration is repeated when they meet the rest. Until then it is a stated limit, and the injector does not count that disk as repaired |
 
 No seed has shown a wrong token. Every bug was a conclusion from missing or stale information.
 Writing the removal fault exposed one more before any seed ran: removing a node shrank the quorum while
 its copies were still missing. All stores now repeat restoration after a removal.
+
+The simulator missed one bug that a test on real nodes found: an emptied disk stayed unrestored for as
+long as any stream that was open at its restart kept generating, because an open record has no list of
+locations. The simulator's responses last seconds, and it checks restoration only at the end. A restoration now
+makes the holders repair their open records once.
 
 I first expected the durability checker to be "two disks hold the token at delivery". No protocol can
 meet that, because a disk can be emptied while its acknowledgement is in flight. The checker counts a

@@ -21,7 +21,9 @@ CatalogSync::CatalogSync(ReplicationContext& context, bool joins_cluster,
                          RepairPredicate is_repaired_up_to)
     : context_(context),
       joins_cluster_(joins_cluster),
-      is_repaired_up_to_(std::move(is_repaired_up_to)) {}
+      is_repaired_up_to_(std::move(is_repaired_up_to)) {
+  for (const auto& [node, member] : context.view.nodes) known_members_.insert(node);
+}
 
 bool CatalogSync::HasLease() const {
   if (context_.view.nodes.size() == 1) return !joins_cluster_;
@@ -46,7 +48,10 @@ void CatalogSync::ForgetRemovedMembers() {
     has_lost_copies |= is_removed && entry.second.stores_records;
     return is_removed;
   });
-  if (!has_lost_copies) return;
+  if (has_lost_copies) RestartRestoration();
+}
+
+void CatalogSync::RestartRestoration() {
   context_.store.SetRestored(false);
   restoration_id_ = 0;
   for (auto& [node, peer] : peers_) peer.request_id.reset();
@@ -147,6 +152,13 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
 void CatalogSync::MergeStatus(const NodeId& node, const wire::StoreStatus& status) {
   context_.clock.MergeTime(status.state().cluster_time_ms());
   context_.directory.Update(node, status);
+  // A joining node is restored only after this one has answered it. A new member that is restored
+  // already therefore comes from a part of the cluster that this node's restoration left out.
+  if (known_members_.insert(node).second && status.state().is_restored() &&
+      context_.view.nodes.at(node).stores_records &&
+      context_.store.GetStatus().state().is_restored()) {
+    RestartRestoration();
+  }
 }
 
 wire::StoreStatus CatalogSync::BuildStatus() const {

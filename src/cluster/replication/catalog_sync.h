@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "cluster/replication/replication_context.h"
 
@@ -62,13 +63,15 @@ class CatalogSync {
   void MergeStatus(const NodeId& node, const wire::StoreStatus& status);
   wire::StoreStatus BuildStatus() const;
   void UpdateLease();
+  void RestartRestoration();
   void UpdateRestoredState();
 
   ReplicationContext& context_;
   bool joins_cluster_;
   RepairPredicate is_repaired_up_to_;
   std::map<NodeId, Peer> peers_;
-  uint64_t restoration_id_ = 0;  // Not 0 during the second round.
+  std::set<NodeId> known_members_;  // Those at the start, and those that have sent a status since.
+  uint64_t restoration_id_ = 0;     // Not 0 during the second round.
   std::optional<Instant> lease_end_time_;
   std::optional<Instant> first_contact_time_;  // Of the current attempt to acquire the lease.
 };

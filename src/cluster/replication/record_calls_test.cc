@@ -81,6 +81,25 @@ TEST(RecordCallsTest, SurvivingPairReadsRecordThatWasCancelledOnAllNodes) {
   EXPECT_THAT(read.tokens, SizeIs(5));
 }
 
+TEST(RecordCallsTest, CancelledRecordSurvivesTheLossOfItsUncommittedTokens) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateRecord(0, 2);
+  cluster.GetNode(1).is_disk_stalled = cluster.GetNode(2).is_disk_stalled = true;
+  cluster.AppendTokens(0, id, 2, 4);
+  for (int index = 0; index < 3; ++index) cluster.Crash(index);
+  wire::CatalogEntry marker;
+  marker.set_kind(wire::CatalogEntry::CANCELLATION);
+  marker.set_key(id);
+  marker.set_value("4");
+  cluster.GetNode(1).store->ExecuteBatch(
+      std::vector<StoreCommand>{{1, SaveCatalogEntries{{marker}}}});
+  cluster.GetNode(1).is_disk_stalled = cluster.GetNode(2).is_disk_stalled = false;
+  cluster.RestartWithEmptyDisk(0);
+  cluster.Start(1);
+  cluster.Start(2);
+  EXPECT_THAT(std::get<RecordRead>(cluster.Call(1, ReadRecordCall{id, "ann"})).tokens, SizeIs(2));
+}
+
 TEST(RecordCallsTest, RemovedNodeCountsAsMissingUntilItsCopiesAreRestored) {
   TestCluster cluster(4);
   cluster.Partition({0, 0, 1, 1});

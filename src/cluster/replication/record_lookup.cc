@@ -78,9 +78,8 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::RecordCopy& lo
     std::from_chars(marker->value().data(), marker->value().data() + marker->value().size(),
                     final_count);
     if (final_count >= 0 && final_count <= longest_count) return final_count;
-    return std::nullopt;
-  }
-  if (CountMissingReplies() == 0) {
+    // The last tokens may have been on one disk only, which is gone. They were never delivered.
+  } else if (CountMissingReplies() == 0) {
     context_.catalog.Write(wire::CatalogEntry::CANCELLATION, response_id_,
                            std::to_string(longest_count));
   }

@@ -25,28 +25,46 @@ RecordRepair::RecordRepair(ReplicationContext& context, Replica& replica)
 
 void RecordRepair::Poll() {
   const Instant now = context_.core.now;
-  std::erase_if(running_, [&](const auto& entry) {
-    RecordSession& session = *entry.second.session;
-    session.Poll();
-    const bool has_ended = session.GetFailure() || now >= entry.second.deadline ||
-                           (session.GetWriter() && session.GetWriter()->PublishLocations());
-    // After a success, this node's own LocationUpdate removes the record from `pending_`.
-    if (has_ended && pending_.contains(entry.first)) Schedule(entry.first, kRetryDelay, now);
-    return has_ended;
-  });
+  std::erase_if(running_, [&](const auto& entry) { return PollRepair(entry.first, entry.second); });
   while (running_.size() < kMaxRunningRepairCount && !queue_.empty() &&
          queue_.begin()->first <= now &&
          context_.directory.GetTargetReplicaCount() >= kCommitMachineCount) {
     const std::string response_id = queue_.extract(queue_.begin()).value().second;
-    if (running_.contains(response_id)) continue;
+    const auto record = replica_.GetRecords().find(response_id);
+    if (running_.contains(response_id) || record == replica_.GetRecords().end()) continue;
     running_[response_id] = {
-        std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kRepair),
-        now + kRepairTimeout};
+        std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kRepair), now,
+        record->second.token_count()};
   }
+}
+
+bool RecordRepair::PollRepair(const std::string& response_id, const RunningRepair& repair) {
+  const Instant now = context_.core.now;
+  repair.session->Poll();
+  RecordWriter* writer = repair.session->GetWriter();
+  const bool has_succeeded = writer != nullptr && writer->PublishLocations();
+  if (!has_succeeded && !repair.session->GetFailure() && now < repair.start_time + kRepairTimeout) {
+    return false;
+  }
+  const auto pending = pending_.find(response_id);
+  if (pending == pending_.end()) return true;
+  if (has_succeeded && writer->GetCommittedCount() >= repair.held_token_count) {
+    pending->second.detection_time = repair.start_time;
+    pending->second.is_awaited = false;
+  }
+  // After a success, this node's own LocationUpdate cancels the retry, unless tokens were added.
+  Schedule(response_id, kRetryDelay, now);
+  return true;
 }
 
 bool RecordRepair::IsRepairedUpTo(Instant time) {
   UpdatePendingRepairs();
+  for (const std::string& response_id : std::set(awaiting_writer_)) {
+    PendingRepair& pending = pending_.at(response_id);
+    if (pending.detection_time > time) continue;
+    pending.is_awaited = true;
+    Schedule(response_id, Duration(0), time);
+  }
   return !scan_cursor_ && std::ranges::none_of(pending_, [&](const auto& entry) {
     return entry.second.detection_time <= time;
   });
@@ -110,7 +128,7 @@ void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_writt
     pending_.erase(pending);
     awaiting_writer_.erase(response_id);
   } else if (record->second.locations().empty()) {
-    if (!was_written && pending != pending_.end()) return;
+    if (pending != pending_.end() && (!was_written || pending->second.is_awaited)) return;
     Schedule(response_id, kWriterIdleTimeout, detection_time);
     awaiting_writer_.insert(response_id);
   } else {

@@ -24,7 +24,8 @@ class RecordRepair {
   void UpdatePendingRepairs();
   void Poll();
 
-  // True if no record that was under-replicated at `time` still is.
+  // True if what this node held at `time` has had its replicas since. A record that is still open
+  // has no locations to tell by, so this call schedules its repair.
   bool IsRepairedUpTo(Instant time);
 
   int CountUnderReplicatedRecords() const;
@@ -33,13 +34,17 @@ class RecordRepair {
   struct PendingRepair {
     Instant detection_time;
     Instant due_time;
+    bool is_awaited = false;  // By a store's restoration, so a writer does not postpone it.
   };
 
   struct RunningRepair {
     std::unique_ptr<RecordSession> session;
-    Instant deadline;
+    Instant start_time;
+    int held_token_count = 0;  // By this node at `start_time`.
   };
 
+  // Returns true when the repair has ended.
+  bool PollRepair(const std::string& response_id, const RunningRepair& repair);
   void ContinueScan();
   // Returns the number of machines among the record's locations that are long-term replicas.
   int CountLiveReplicas(const wire::RecordSummary& summary) const;

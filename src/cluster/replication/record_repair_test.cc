@@ -34,6 +34,19 @@ TEST(RecordRepairTest, StoreWithOlderVersionCountsAsEmptied) {
   EXPECT_EQ(cluster.GetReplication(0).DescribeStatus()["is_restored"], true);
 }
 
+TEST(RecordRepairTest, EmptiedDiskIsRestoredWhileRecordsAreOpen) {
+  TestCluster cluster(4);
+  const std::string id = cluster.CreateRecord(0, 1);
+  const int emptied = cluster.ListHolders(id)[1];
+  cluster.RestartWithEmptyDisk(emptied);
+  for (int index = 1; index < 125; ++index) {
+    cluster.AppendTokens(0, id, index, index + 1);
+    cluster.RunFor(kTickInterval);
+  }
+  EXPECT_EQ(cluster.GetReplication(emptied).DescribeStatus()["is_restored"], true);
+  EXPECT_THAT(cluster.ListHolders(id, 125), SizeIs(3));
+}
+
 TEST(RecordRepairTest, RecordOfCrashedGatewayIsRestored) {
   TestCluster cluster(6);
   const std::string id = cluster.CreateRecord(0, 4);

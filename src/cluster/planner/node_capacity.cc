@@ -1,6 +1,7 @@
 #include "cluster/planner/node_capacity.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 namespace seqsplit {
@@ -10,6 +11,11 @@ namespace {
 constexpr double kDefaultOperationsPerThreadSecond = 1e11;
 constexpr double kDefaultMemoryBytesPerSecond = 2e10;
 constexpr double kDefaultBitsPerSecond = 1e8;
+
+// The share of a link that a request gets once the nodes' mean backlog reaches this time; see
+// journal/links-under-load.md.
+constexpr double kLoadedLinkShare = 0.5;
+constexpr double kSharedLinkBacklogSeconds = 0.5;
 
 constexpr double kDecodeMemoryEfficiency = 0.8;
 constexpr double kDecodeSecondsPerLayer = 30e-6;
@@ -65,6 +71,18 @@ NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
           kSlowStepPenaltyWeight * std::max(0.0, next_step_seconds - target_seconds)};
 }
 
+// Returns the share of each link that a new request can count on. Once requests queue, the
+// transfers of one overlap those of the next, and a saturated link loses throughput to
+// retransmissions.
+double PredictLinkShare(std::span<const NodeCapacity> nodes) {
+  double backlog_seconds = 0;
+  for (const NodeCapacity& node : nodes)
+    backlog_seconds += ConvertToSeconds(node.view->prefill_backlog);
+  const double load =
+      backlog_seconds / (kSharedLinkBacklogSeconds * std::max<size_t>(nodes.size(), 1));
+  return std::lerp(1.0, kLoadedLinkShare, std::min(load, 1.0));
+}
+
 }  // namespace
 
 DecodeModel::DecodeModel(const ModelShape& shape, double attended_share)
@@ -111,6 +129,11 @@ std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
         nodes.emplace_back(DescribeNode(node, decode_model, context_token_count));
     capacity.id = &id;
     capacity.accepts_tasks = AcceptsTasks(node) && !excluded_nodes.contains(id);
+  }
+  const double link_share = PredictLinkShare(nodes);
+  for (NodeCapacity& node : nodes) {
+    node.send_bytes_per_second *= link_share;
+    node.receive_bytes_per_second *= link_share;
   }
   return nodes;
 }

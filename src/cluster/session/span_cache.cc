@@ -15,7 +15,11 @@ constexpr Duration kUnusedSpanLifetime = std::chrono::hours(1);
 SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin) {
   const std::string name = ComputeSpanName(identity);
   std::shared_ptr<CachedSpan>& span = spans_[name];
-  if (!span) span = std::make_shared<CachedSpan>(CachedSpan{.name = name, .identity = identity});
+  if (!span) {
+    span = std::make_shared<CachedSpan>(CachedSpan{.name = name, .identity = identity});
+    span->complete_byte_count =
+        context_.planner.CountSpanBytes(DecodePlan(origin.plan), DecodeSpan(identity));
+  }
   span->origin = origin;
   span->response_ids.insert(origin.response_id);
   span->last_use_time = context_.GetTime();

@@ -26,6 +26,7 @@ struct CachedSpan {
   std::set<std::string> response_ids;  // Of every pin.
   std::vector<SharedBytes> chunks;     // The first layers.
   int64_t byte_count = 0;
+  int64_t complete_byte_count = 0;  // Of all layers.
   Instant last_use_time;
   bool is_erased = false;  // Its document was deleted, so it is dropped with its last pin.
 };

@@ -7,7 +7,10 @@
 namespace seqsplit {
 namespace {
 
-constexpr Duration kRenewalInterval = std::chrono::milliseconds(500);
+constexpr Duration kRenewalInterval = std::chrono::milliseconds(200);
+// A measured rate is a peak; a link with several flows, losses and control messages carries less.
+constexpr double kUsableLinkShare = 0.8;
+constexpr double kMinBitsPerSecond = 1e6;
 constexpr Duration kSubscriptionLifetime = std::chrono::seconds(5);
 
 uint64_t ComputeChecksum(const std::string& bytes) {
@@ -103,6 +106,7 @@ void SpanExchange::HandleSubscription(const NodeId& sender,
                   .transfer_id = context_.CreateId()};
   }
   subscriber.next_layer = std::max(subscriber.next_layer, subscription.first_layer());
+  subscriber.received_layer_count = subscription.first_layer();
   subscriber.expiry_time = context_.GetTime() + kSubscriptionLifetime;
   SendChunks(sender, subscriber);
 }
@@ -125,6 +129,34 @@ void SpanExchange::HandleUnsubscription(const NodeId& sender,
 void SpanExchange::HandleConnectionReset(const NodeId& peer) {
   RemoveSubscribers([&](const auto& key, const Subscriber&) { return key.first == peer; });
   RestartSubscriptions(peer);
+}
+
+Duration SpanExchange::PredictTransferBacklog() const {
+  const auto count_missing_bits = [](const CachedSpan& span, int64_t received_layer_count) {
+    int64_t byte_count = span.complete_byte_count;
+    for (int layer = 0; layer < std::min(received_layer_count, std::ssize(span.chunks)); ++layer) {
+      byte_count -= std::ssize(*span.chunks[layer]);
+    }
+    return 8.0 * static_cast<double>(std::max<int64_t>(byte_count, 0));
+  };
+  double send_bit_count = 0;
+  for (const auto& [key, subscriber] : subscribers_) {
+    const SpanPin span =
+        subscriber.lane == Lane::kBulk ? cache_.FindSpan(subscriber.name) : nullptr;
+    if (span) send_bit_count += count_missing_bits(*span, subscriber.received_layer_count);
+  }
+  double receive_bit_count = 0;
+  for (const Subscription& subscription : subscriptions_) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    if (!fetch || fetch->is_background) continue;
+    receive_bit_count += count_missing_bits(*fetch->span, std::ssize(fetch->span->chunks));
+  }
+  const NodeView& self = context_.GetSelf();
+  const double seconds =
+      std::max(send_bit_count / std::max(self.send_bits_per_second, kMinBitsPerSecond),
+               receive_bit_count / std::max(self.receive_bits_per_second, kMinBitsPerSecond));
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(seconds / kUsableLinkShare));
 }
 
 void SpanExchange::HandleTick() {

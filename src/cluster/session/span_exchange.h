@@ -37,6 +37,10 @@ class SpanExchange {
   void HandleConnectionReset(const NodeId& peer);
   void HandleTick();
 
+  // Returns how long this node's link needs, in its busier direction, for the chunks that tasks
+  // here or elsewhere have subscribed to and not yet received.
+  Duration PredictTransferBacklog() const;
+
  private:
   struct Subscription {
     std::weak_ptr<const Fetch> fetch;
@@ -48,6 +52,7 @@ class SpanExchange {
     std::string name;
     Lane lane = Lane::kBulk;
     int next_layer = 0;
+    int received_layer_count = 0;  // As of the latest renewal.
     uint64_t transfer_id = 0;
     Instant expiry_time;
   };

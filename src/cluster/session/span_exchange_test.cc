@@ -55,6 +55,17 @@ TEST_F(SpanExchangeTest, ResumesAtTheFirstMissingLayerAfterAConnectionReset) {
   EXPECT_EQ(second.first_layer(), 1);
 }
 
+TEST_F(SpanExchangeTest, CountsSubscribedChunksAsBacklogUntilTheyAreReceived) {
+  const SpanPin span = PinSpan("alice");
+  view_.nodes["n0"].send_bits_per_second = 8.0 * static_cast<double>(span->complete_byte_count);
+  Subscribe(span->name);
+  EXPECT_EQ(exchange_.PredictTransferBacklog(), std::chrono::milliseconds(1250));
+  wire::SpanUnsubscription unsubscription;
+  unsubscription.set_subscription_id(1);
+  exchange_.HandleUnsubscription("n1", unsubscription);
+  EXPECT_EQ(exchange_.PredictTransferBacklog(), Duration());
+}
+
 TEST_F(SpanExchangeTest, RejectsAChunkWithAWrongChecksum) {
   const SpanPin span = PinSpan("alice");
   wire::SpanChunk chunk;

@@ -241,6 +241,8 @@ WorkerLoad Worker::GetLoad(wire::WorkClass last_class) const {
                   .memory_reserved_bytes =
                       standby_copies_.CountReservedBytes() + head_service_.CountReservedBytes()};
   for (const auto& [key, job] : jobs_) job.AddLoad(load, last_class);
+  // A new task needs the link as well as the CPU.
+  load.prefill_backlog = std::max(load.prefill_backlog, exchange_.PredictTransferBacklog());
   return load;
 }
 

@@ -1,12 +1,13 @@
 #include "cluster/session/generation.h"
 
 #include <fmt/ranges.h>
+#include <xxhash.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "cluster/session/request_log.h"
+#include "cluster/session/standby_selection.h"
 
 namespace seqsplit {
 namespace {
@@ -17,24 +18,8 @@ constexpr Duration kMoveTimeout = std::chrono::seconds(20);
 constexpr Duration kMaxUrgentResumeTime = std::chrono::milliseconds(500);
 constexpr size_t kMaxMismatchCount = 3;
 constexpr int kMaxHedgeCount = 2;
-
-bool CanTakeWork(const ClusterView& view, const NodeId& node) {
-  return view.IsReachable(node) && view.nodes.at(node).can_compute &&
-         !view.nodes.at(node).is_draining;
-}
-
-// Returns the node on another machine than the owner's with the most link rate for each session.
-NodeId SelectStandby(const ClusterView& view, const NodeId& owner) {
-  NodeId standby;
-  std::pair<bool, double> best_rank;
-  for (const auto& [node, state] : view.nodes) {
-    if (node == owner || !CanTakeWork(view, node)) continue;
-    const std::pair rank(state.machine_id != view.nodes.at(owner).machine_id,
-                         state.receive_bits_per_second / (1 + state.generating_session_count));
-    if (standby.empty() || rank > best_rank) std::tie(standby, best_rank) = std::pair(node, rank);
-  }
-  return standby;
-}
+constexpr int kMaxUnspreadSessionCount = 2;
+constexpr Duration kHandoverTokenInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -47,6 +32,7 @@ Generation::Generation(SessionContext& context, SharedHeader header,
       block_keys_(*header_),
       summary_(summary),
       job_(std::move(job)),
+      next_paced_time_(context.GetTime()),
       retry_time_(context.GetTime()) {
   for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
   const wire::Plan& plan = header_->plan();
@@ -59,6 +45,7 @@ Generation::Generation(SessionContext& context, SharedHeader header,
                        plan.model_hash(), plan.numerics_version(), model_hash, kNumericsVersion)
                  .error();
   }
+  if (job_) SpreadStandby();
   AdvanceState();
 }
 
@@ -72,7 +59,7 @@ void Generation::HandleMessage(const NodeId& sender, const wire::SessionMessage&
   } else if (message.has_job_report()) {
     for (GatewayJob* job : {job_.get(), move_ ? move_->job.get() : nullptr}) {
       if (job == nullptr || job->GetId() != message.job_report().job_id()) continue;
-      job->HandleReport(sender, message.job_report(), static_cast<int>(tokens_.size()));
+      job->HandleReport(sender, message.job_report(), CountReceivedTokens());
     }
   } else if (message.has_holdings_reply() && search_) {
     search_->HandleReply(sender, message.holdings_reply());
@@ -90,19 +77,36 @@ void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
   }
   if (!job_ || job_->GetId() != delivery.job_id()) return;
   for (const wire::Token& token : delivery.tokens()) {
-    if (token.index() == std::ssize(tokens_) && !IsFinished()) {
-      tokens_.push_back(token);
-      block_keys_.AppendToken(token.token_id());
-    } else if (token.index() >= 0 && token.index() < std::ssize(tokens_) &&
-               token.logits_hash() != tokens_[token.index()].logits_hash()) {
+    if (token.index() < 0 || token.index() > CountReceivedTokens()) continue;
+    if (token.index() == CountReceivedTokens()) paced_tokens_.push_back(token);
+    const int64_t paced_index = token.index() - std::ssize(tokens_);
+    const wire::Token& first_copy =
+        paced_index < 0 ? tokens_[token.index()] : paced_tokens_[paced_index];
+    if (token.logits_hash() != first_copy.logits_hash()) {
       return HandleFailure({JobFailure::Kind::kFailed,
                             {job_->GetOwner()},
                             fmt::format("the logits hash of token {} differs", token.index())});
     }
+    if (move_ && move_->job) continue;
+    while (std::ssize(tokens_) <= token.index() && !IsFinished()) ReleasePacedToken();
   }
 }
 
+int Generation::CountReceivedTokens() const {
+  return static_cast<int>(tokens_.size() + paced_tokens_.size());
+}
+
+void Generation::ReleasePacedToken() {
+  tokens_.push_back(std::move(paced_tokens_.front()));
+  paced_tokens_.pop_front();
+  block_keys_.AppendToken(tokens_.back().token_id());
+  next_paced_time_ = context_.GetTime() + kHandoverTokenInterval;
+}
+
 void Generation::HandleTick() {
+  if (!paced_tokens_.empty() && !IsFinished() && context_.GetTime() >= next_paced_time_) {
+    ReleasePacedToken();
+  }
   if (job_) job_->HandleTick();
   if (move_ && move_->job) move_->job->HandleTick();
   AdvanceState();
@@ -169,9 +173,23 @@ void Generation::MaintainStandby() {
   const ClusterView& view = context_.view;
   if (!view.IsReachable(job_->GetOwner())) return;
   if (!CanTakeWork(view, job_->GetStandby())) {
-    job_->SetStandby(SelectStandby(view, job_->GetOwner()));
+    job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetStandbyRank()));
   }
   if (!CanTakeWork(view, job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
+}
+
+// The planner's standby needs the smallest copy, but it would be the same for all of an owner's
+// sessions, and would take them over one after another.
+void Generation::SpreadStandby() {
+  const ClusterView& view = context_.view;
+  if (view.IsReachable(job_->GetOwner()) &&
+      view.nodes.at(job_->GetOwner()).generating_session_count > kMaxUnspreadSessionCount) {
+    job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetStandbyRank()));
+  }
+}
+
+size_t Generation::GetStandbyRank() const {
+  return XXH3_64bits(header_->response_id().data(), header_->response_id().size());
 }
 
 void Generation::StartMove(const NodeId& target, std::string reason) {
@@ -221,6 +239,7 @@ void Generation::FinishSearch() {
     move_->job = *std::move(job);
   } else {
     AdoptJob(*std::move(job), replacement_reason_);
+    SpreadStandby();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -43,10 +44,14 @@ class Generation {
   };
 
   void HandleTokens(const wire::TokenDelivery& delivery);
+  int CountReceivedTokens() const;
+  void ReleasePacedToken();
   void AdvanceState();
   void HandleFailure(const JobFailure& failure);
   void HedgeLateJob();
   void MaintainStandby();
+  void SpreadStandby();
+  size_t GetStandbyRank() const;
   void StartMove(const NodeId& target, std::string reason);
   void AdvanceMove();
   void AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason);
@@ -63,6 +68,10 @@ class Generation {
   std::unique_ptr<GatewayJob> job_;
   std::optional<HoldingsSearch> search_;
   std::optional<Move> move_;
+  // The old owner's tokens since a move's job was assigned. They are released slowly, so that the
+  // stream continues while the new owner starts and computes them again.
+  std::deque<wire::Token> paced_tokens_;
+  Instant next_paced_time_;
   std::string replacement_reason_ = "resume";
   std::set<NodeId> avoided_nodes_;  // Left out of the next placement, if one exists without them.
   std::set<NodeId> mismatched_nodes_;  // A task failed on them; never used for this response again.

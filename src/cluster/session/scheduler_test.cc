@@ -79,5 +79,16 @@ TEST_F(SchedulerTest, AdvisesAMoveOnlyOffANodeThatStaysOverloaded) {
   EXPECT_EQ(advice[0].destination, "n1");
 }
 
+TEST_F(SchedulerTest, AdvisesNoMoveAfterABriefOverload) {
+  NodeView& node = view_.nodes["n1"];
+  for (const int session_count : {20, 1, 20, 1}) {
+    node.generating_session_count = session_count;
+    node.generating_context_token_count = session_count * 12000;
+    core_.now += std::chrono::seconds(1);
+    scheduler_.HandleTick();
+  }
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+}
+
 }  // namespace
 }  // namespace seqsplit

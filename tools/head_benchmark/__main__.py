@@ -77,7 +77,9 @@ def measure_first_token(
 
     def apply_condition() -> None:
         testbed.set_link(NODE_IDS[1], rate_mbit=WIRED_RATE_MBIT)
-        testbed.set_cpu_load(NODE_IDS[0], condition.owner_busy_loop_count)
+        nodes = client.request_json("GET", "/v1/cluster")["nodes"]
+        owner = max(nodes, key=lambda node: node["prefill_backlog_ms"])
+        testbed.set_cpu_load(owner["id"], condition.owner_busy_loop_count)
 
     timer = threading.Timer(1, apply_condition)
     timer.start()
@@ -85,7 +87,8 @@ def measure_first_token(
     messages = [{"role": "user", "content": f"{uuid.uuid4()} {prompt}"}]
     (token,) = client.stream_chat(messages, max_tokens=1)
     timer.join()
-    testbed.set_cpu_load(NODE_IDS[0], 0)
+    for node_id in NODE_IDS:
+        testbed.set_cpu_load(node_id, 0)
     return token.arrival_time_s - start_time_s, get_request_status(client, token.response_id)
 
 

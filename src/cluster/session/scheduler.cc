@@ -15,6 +15,9 @@ constexpr Duration kReportDelay = milliseconds(250);
 constexpr Duration kReplyLifetime = std::chrono::seconds(2);
 constexpr Duration kUnlimitedDeadline = std::chrono::hours(1);
 constexpr Duration kActivePrincipalLifetime = std::chrono::minutes(10);
+constexpr size_t kOverloadRefusalCount = 6;
+constexpr Duration kOverloadWindow = std::chrono::seconds(5);
+constexpr double kOverloadErrorFactor = 1.3;
 constexpr Duration kBalancingInterval = milliseconds(250);
 // Neither end of a move takes part in another until its load reports include the first.
 constexpr Duration kMoveInterval = milliseconds(1500);
@@ -60,6 +63,7 @@ void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest
   wire::PlanReply& reply = *context_.AddMessage(gateway).mutable_plan_reply();
   reply.set_request_id(request.request_id());
   if (!proposal) {
+    if (proposal.error().error.code == ErrorCode::kBusy) RecordBusyRefusal();
     wire::PlanReply::Refusal& refusal = *reply.mutable_refusal();
     refusal.set_error_code(static_cast<int>(proposal.error().error.code));
     refusal.set_message(proposal.error().error.message);
@@ -121,7 +125,7 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
       .max_answer_token_count = request.max_answer_token_count(),
       .deadline = request.is_admitted() ? kUnlimitedDeadline : Duration(request.deadline_us()),
       .excluded_nodes = {request.excluded_nodes().begin(), request.excluded_nodes().end()},
-      .prediction_error_factor = prediction_errors_.GetErrorFactor(context_.GetTime())};
+      .prediction_error_factor = GetErrorFactor()};
   const std::vector<SpanDirectory::Match> matches =
       directory_.FindMatches(view, request.block_keys(), new_request.excluded_nodes);
   for (const SpanDirectory::Match& match : matches) {
@@ -174,6 +178,19 @@ bool Scheduler::ExceedsFairShare(const wire::PlanRequest& request, const Proposa
           .predicted_compute_time;
   return has_prefill &&
          proposal.predicted_first_token_time + compute_time * 3 / 2 > context_.default_deadline;
+}
+
+void Scheduler::RecordBusyRefusal() {
+  busy_refusal_times_.push_back(context_.GetTime());
+  if (busy_refusal_times_.size() > kOverloadRefusalCount) busy_refusal_times_.pop_front();
+}
+
+// Under sustained overload another request always follows, so a wider margin costs no throughput.
+double Scheduler::GetErrorFactor() const {
+  const Instant now = context_.GetTime();
+  const bool is_overloaded = busy_refusal_times_.size() == kOverloadRefusalCount &&
+                             now - busy_refusal_times_.front() < kOverloadWindow;
+  return std::max(prediction_errors_.GetErrorFactor(now), is_overloaded ? kOverloadErrorFactor : 1);
 }
 
 void Scheduler::HandleTick() {

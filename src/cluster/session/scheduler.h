@@ -40,6 +40,8 @@ class Scheduler {
   ClusterView PredictView(const wire::PlanRequest& request) const;
   bool ExceedsFairShare(const wire::PlanRequest& request, const Proposal& proposal) const;
   void RecordOutcome(const NodeId& gateway, const wire::RequestSummary& summary);
+  void RecordBusyRefusal();
+  double GetErrorFactor() const;
   void BalanceSessions();
 
   SessionContext& context_;
@@ -50,6 +52,7 @@ class Scheduler {
   std::map<NodeId, Instant> last_move_times_;
   // Of nodes whose uplink is slower than their prefill. Heartbeats report only the prefill.
   std::map<NodeId, Instant> send_end_times_;
+  std::deque<Instant> busy_refusal_times_;
   int64_t last_admission_order_ = 0;
   Instant next_balancing_time_;
   NodeId overloaded_node_;

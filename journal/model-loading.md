@@ -41,7 +41,10 @@ trusted only to find an existing conversion: before converting, the files are ha
 ## Checking the formats
 
 Each GGUF type is written with random bits by the `gguf` package and must give the same logits hashes
-as its decoded values in safetensors. Families are compared with `transformers` by how far the
+as its decoded values in safetensors. SmolLM2-135M in BF16 from the converter of ik_llama.cpp gave the
+same prompt tokens and logits hashes as its safetensors files.
+
+Families are compared with `transformers` by how far the
 engine's greedy tokens fall below the largest logit: 0.001 to 0.008 standard deviations when right,
 and 0.40 to 2.6 with a wrong multiplier or RoPE setting. libFuzzer with the address and
 undefined-behaviour sanitizers ran 1.26 million inputs through the GGUF, safetensors and

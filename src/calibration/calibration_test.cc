@@ -16,6 +16,7 @@ using testing::Gt;
 
 std::vector<int> GetBitCounts(const std::vector<HeadCompression>& heads) {
   std::vector<int> bit_counts;
+  bit_counts.reserve(heads.size());
   for (const HeadCompression& head : heads) bit_counts.push_back(head.row_bit_count);
   return bit_counts;
 }
@@ -28,8 +29,8 @@ TEST(LadderTest, GivesMoreBitsToHeadsWithLargerErrors) {
 }
 
 TEST(HeadEffectsTest, TrialsCorrectAMisleadingScore) {
-  std::vector<double> scores;
-  for (int head = 0; head < 20; ++head) scores.push_back(1.0 / (head + 1));
+  std::vector<double> scores(20);
+  for (int head = 0; head < 20; ++head) scores[head] = 1.0 / (head + 1);
   std::vector<double> true_effects = scores;
   std::swap(true_effects[5], true_effects[15]);
   std::mt19937 generator(1);

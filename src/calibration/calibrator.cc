@@ -145,10 +145,7 @@ Result<std::optional<std::vector<double>>> Calibrator::MeasureHeadEffects(
         SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample, GetSample(sample_index, slices.back().end));
         SEQSPLIT_ASSIGN_OR_RETURN(const TaskAgreements tasks,
                                   sample->MeasureAgreement(slices, compression));
-        std::vector<int> bit_counts;
-        for (const HeadCompression& head : compression.heads)
-          bit_counts.push_back(head.row_bit_count);
-        return json{{"sample", sample_index}, {"row_bit_counts", bit_counts}, {"tasks", tasks}};
+        return json{{"sample", sample_index}, {"tasks", tasks}};
       };
       units.push_back({"trial " + DescribeRun(sample_index, slices, compression), compute});
       trials.push_back({sample_index, compression});

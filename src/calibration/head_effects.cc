@@ -95,6 +95,7 @@ std::vector<double> EstimateHeadEffects(std::span<const double> head_scores,
                                         std::span<const HeadTrial> trials) {
   const std::vector<double> priors = ComputePriorEffects(head_scores);
   std::vector<std::vector<double>> predictors;
+  predictors.reserve(priors.size());
   for (size_t head = 0; head < priors.size(); ++head) {
     predictors.push_back(BuildPredictor(trials, head));
   }

@@ -24,7 +24,7 @@ std::u32string NormalizeText(std::string_view text) {
         utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()), text.size(), &character);
     text.remove_prefix(std::max<ptrdiff_t>(byte_count, 1));
     if (character > ' ' && utf8proc_category(character) != UTF8PROC_CATEGORY_ZS) {
-      normalized += utf8proc_tolower(character);
+      normalized += static_cast<char32_t>(utf8proc_tolower(character));
     } else if (!normalized.empty() && normalized.back() != ' ') {
       normalized += ' ';
     }

@@ -55,7 +55,7 @@ class HeaderReader {
   Value Read() {
     Value value{};
     const std::string_view bytes = ReadBytes(sizeof(value));
-    if (status_) std::memcpy(&value, bytes.data(), sizeof(value));
+    if (status_) std::memcpy(&value, bytes.data(), bytes.size());
     return value;
   }
 

@@ -234,7 +234,7 @@ Result<fs::path> FetchHubModel(const std::string& name, const fs::path& models_d
   // No name contains '@', so these paths belong to one model.
   const fs::path directory = models_directory / (is_gguf ? repository + "@" + gguf_name : name);
   const fs::path partial_directory = directory.string() + "@partial";
-  const fs::path model_path = is_gguf ? directory / gguf_name : directory;
+  fs::path model_path = is_gguf ? directory / gguf_name : directory;
   if (PathExists(directory)) return model_path;
   if (!settings.allows_download) {
     return MakeError(ErrorCode::kNotFound, "not in the cache {}", models_directory.string());

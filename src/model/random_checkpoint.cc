@@ -53,9 +53,9 @@ Status ApplyOverride(std::string_view key, std::string_view value, Specification
     return MakeError(ErrorCode::kInvalidArgument, "unknown key {}; the keys are {} and tokenizer",
                      key, fmt::join(std::views::keys(targets), ", "));
   }
-  const char* value_end = value.data() + value.size();
-  const auto [parsed_end, error] = std::from_chars(value.data(), value_end, *targets.at(key));
-  if (error != std::errc() || parsed_end != value_end) {
+  const auto [parsed_end, error] =
+      std::from_chars(value.data(), value.data() + value.size(), *targets.at(key));
+  if (error != std::errc() || parsed_end != value.data() + value.size()) {
     return MakeError(ErrorCode::kInvalidArgument, "{}={} is not a 32-bit integer", key, value);
   }
   return {};

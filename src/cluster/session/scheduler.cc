@@ -63,7 +63,6 @@ void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest
   wire::PlanReply& reply = *context_.AddMessage(gateway).mutable_plan_reply();
   reply.set_request_id(request.request_id());
   if (!proposal) {
-    if (proposal.error().error.code == ErrorCode::kBusy) RecordBusyRefusal();
     wire::PlanReply::Refusal& refusal = *reply.mutable_refusal();
     refusal.set_error_code(static_cast<int>(proposal.error().error.code));
     refusal.set_message(proposal.error().error.message);
@@ -132,7 +131,10 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
     new_request.reusable.push_back({match.plan, match.holdings.ListHoldings()});
   }
   const auto proposal = context_.planner.ProposePlan(view, new_request);
-  if (!proposal) return std::unexpected(proposal.error());
+  if (!proposal) {
+    if (proposal.error().error.code == ErrorCode::kBusy) RecordBusyRefusal();
+    return std::unexpected(proposal.error());
+  }
   if (ExceedsFairShare(request, *proposal)) {
     return std::unexpected(
         Refusal{{ErrorCode::kBusy, "the cluster is busy, and this key has requests in progress"},
@@ -177,7 +179,8 @@ bool Scheduler::ExceedsFairShare(const wire::PlanRequest& request, const Proposa
       std::ranges::max(proposal.placement.tasks, {}, &PlacedTask::predicted_compute_time)
           .predicted_compute_time;
   return has_prefill &&
-         proposal.predicted_first_token_time + compute_time * 3 / 2 > context_.default_deadline;
+         (proposal.predicted_first_token_time + compute_time * 3 / 2) * GetErrorFactor() >
+             context_.default_deadline;
 }
 
 void Scheduler::RecordBusyRefusal() {

@@ -1,6 +1,5 @@
-find_package(CURL REQUIRED)
 find_package(prometheus-cpp REQUIRED)
-seqsplit_add_module(api DEPENDS seqsplit_base seqsplit_documents seqsplit_plan seqsplit_tokenizer Boost::headers CURL::libcurl
+seqsplit_add_module(api DEPENDS seqsplit_base seqsplit_documents seqsplit_plan seqsplit_tokenizer Boost::headers seqsplit_http_client
                                 nlohmann_json::nlohmann_json OpenSSL::SSL prometheus-cpp::core
                                 spdlog::spdlog)
 # g++ 12 reports a false positive for the frame allocator of Asio's coroutines.

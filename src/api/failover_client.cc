@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "api/api_error.h"
-#include "api/http_client.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "http_client/http_client.h"
 
 namespace seqsplit {
 namespace {
@@ -27,6 +27,7 @@ struct AttemptFailure {
   std::string message;
   bool is_retryable = true;
   milliseconds retry_after{0};
+  ErrorCode permanent_code = ErrorCode::kInvalidArgument;  // Applies unless `is_retryable`.
 };
 
 // `error` is the value of "error" in a reply or an event.
@@ -36,7 +37,9 @@ AttemptFailure ParseFailure(const json& error, milliseconds retry_after) {
   const bool must_wait = code == "busy" || error.value("type", "") == "rate_limit_error";
   return {.message = message,
           .is_retryable = must_wait || code == "unavailable" || code == "too_many_connections",
-          .retry_after = must_wait ? std::max(retry_after, kRoundDelay) : milliseconds(0)};
+          .retry_after = must_wait ? std::max(retry_after, kRoundDelay) : milliseconds(0),
+          .permanent_code = code == "deadline_unreachable" ? ErrorCode::kDeadlineUnreachable
+                                                           : ErrorCode::kInvalidArgument};
 }
 
 AttemptFailure ParseRefusal(const std::string& url, const HttpClientReply& reply) {
@@ -63,9 +66,8 @@ class FailoverStream {
       const milliseconds delay =
           std::max(failure.retry_after, ends_round ? kRoundDelay : milliseconds(0));
       if (!failure.is_retryable || Clock::now() + delay > progress_time_ + options_.retry_timeout) {
-        return MakeError(
-            failure.is_retryable ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{}",
-            failure.message);
+        return MakeError(failure.is_retryable ? ErrorCode::kUnavailable : failure.permanent_code,
+                         "{}", failure.message);
       }
       observer_.on_retry(failure.message);
       std::this_thread::sleep_for(delay);
@@ -88,13 +90,14 @@ class FailoverStream {
     bool has_stream_started = false;
     std::string partial_line;
     stream_failure_.reset();
-    request.on_body = [&](std::string_view bytes) {
+    request.on_body = [&](int /*status*/, std::string_view bytes) {
       has_stream_started = true;
       partial_line += bytes;
       for (size_t end; (end = partial_line.find('\n')) != std::string::npos;) {
         HandleLine(std::string_view(partial_line).substr(0, end));
         partial_line.erase(0, end + 1);
       }
+      return Status();
     };
     // A node sends nothing before the first token, so a second connection tests that it is alive.
     probe_time_ = Clock::now() + kProbeInterval;

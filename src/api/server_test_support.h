@@ -18,8 +18,8 @@
 #include <thread>
 
 #include "api/api_key.h"
-#include "api/http_client.h"
 #include "api/http_server.h"
+#include "http_client/http_client.h"
 #include "tokenizer/tokenizer.h"
 
 namespace seqsplit {

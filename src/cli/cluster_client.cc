@@ -4,9 +4,9 @@
 
 #include <memory>
 
-#include "api/http_client.h"
 #include "base/file.h"
 #include "cli/node_options.h"
+#include "http_client/http_client.h"
 #include "node/https_certificate.h"
 #include "node/state_file.h"
 

@@ -13,8 +13,8 @@
 #include "base/crypto.h"
 #include "base/file.h"
 #include "base/json_fields.h"
+#include "http_client/http_client.h"
 #include "model/gguf_checkpoint.h"
-#include "model/http_client.h"
 #include "model/hugging_face_checkpoint.h"
 #include "model/hugging_face_config.h"
 #include "model/posix_file.h"
@@ -30,6 +30,17 @@ constexpr std::string_view kManifestName = "seqsplit-download.sha256";
 constexpr int kMaxFailureCount = 5;  // Consecutive, without progress.
 constexpr std::chrono::milliseconds kRetryDelay{500};
 constexpr size_t kMaxListingByteCount = 16 << 20;
+
+// Receives each piece of a body with its offset in the resource. The first offset is 0 if the
+// server ignores the requested range. An error stops the transfer.
+using BodyConsumer = std::function<Status(uint64_t offset, std::string_view bytes)>;
+
+ErrorCode ClassifyHttpStatus(int status) {
+  if (status == 404) return ErrorCode::kNotFound;
+  if (status == 401 || status == 403) return ErrorCode::kPermissionDenied;
+  return status >= 500 || status == 408 || status == 429 ? ErrorCode::kUnavailable
+                                                         : ErrorCode::kIoFailure;
+}
 
 struct RemoteFile {
   std::string name;
@@ -81,19 +92,38 @@ class ModelDownload {
   }
 
  private:
+  // Fails with kUnavailable if a retry can succeed.
+  Status GetRange(const std::string& path, uint64_t first_byte,
+                  const BodyConsumer& consume_body) const {
+    HttpClientRequest request{
+        .url = settings_.endpoint + path, .api_key = settings_.token, .is_internet_request = true};
+    if (first_byte > 0) request.headers.push_back(fmt::format("Range: bytes={}-", first_byte));
+    uint64_t received_byte_count = 0;
+    request.on_body = [&](int status, std::string_view bytes) {
+      const uint64_t offset = (status == 206 ? first_byte : 0) + received_byte_count;
+      received_byte_count += bytes.size();
+      return consume_body(offset, bytes);
+    };
+    request.should_continue = [&](std::chrono::milliseconds silence) {
+      return silence < std::chrono::seconds(settings_.idle_timeout_seconds);
+    };
+    SEQSPLIT_ASSIGN_OR_RETURN(const HttpClientReply reply, SendHttpRequest(request));
+    if (reply.status / 100 == 2) return {};
+    return MakeError(ClassifyHttpStatus(reply.status), "{} returned HTTP {}", request.url,
+                     reply.status);
+  }
+
   // Resumes after a transient failure. `first_byte` counts as already received.
   Status GetWithRetries(const std::string& path, uint64_t first_byte,
                         const BodyConsumer& consume_body) const {
-    HttpGet request{settings_.endpoint + path, settings_.token, settings_.idle_timeout_seconds,
-                    first_byte};
     uint64_t highest_offset = first_byte;
     for (int failure_count = 0;;) {
-      uint64_t end_offset = request.first_byte;
-      Status status = RunHttpGet(request, [&](uint64_t offset, std::string_view bytes) {
+      uint64_t end_offset = first_byte;
+      Status status = GetRange(path, first_byte, [&](uint64_t offset, std::string_view bytes) {
         end_offset = offset + bytes.size();
         return consume_body(offset, bytes);
       });
-      request.first_byte = end_offset;
+      first_byte = end_offset;
       failure_count = end_offset > highest_offset ? 1 : failure_count + 1;
       highest_offset = std::max(highest_offset, end_offset);
       if (status || status.error().code != ErrorCode::kUnavailable ||
@@ -253,6 +283,11 @@ Result<fs::path> FetchHubModel(const std::string& name, const fs::path& models_d
   if (!status && status.error().code == ErrorCode::kPermissionDenied) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "{}; check the name, or set HF_TOKEN for a gated or private model",
+                     status.error().message);
+  }
+  if (!status && status.error().code == ErrorCode::kUnavailable) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "{}; without internet access, give the path of a copy of the model",
                      status.error().message);
   }
   SEQSPLIT_RETURN_IF_ERROR(status);

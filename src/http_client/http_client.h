@@ -19,8 +19,14 @@ struct HttpClientRequest {
   std::string body;
   std::filesystem::path ca_file;  // Default: the system's certificate authorities.
 
-  // If set, receives the body of a reply with status 200 as it arrives, in place of `body`.
-  std::function<void(std::string_view)> on_body;
+  // Follows redirects, obeys the environment's proxy settings and has a longer connect timeout.
+  // False for a request to a node, because a document must not leave the office's network.
+  // `api_key` is not sent to the target of a redirect to another host.
+  bool is_internet_request = false;
+
+  // If set, receives the body of a reply with a 2xx status as it arrives, in place of the reply's
+  // `body`. An error ends the request and is its result.
+  std::function<Status(int status, std::string_view bytes)> on_body;
   // Runs about every 20 ms with the time since the last received byte. False ends the request.
   std::function<bool(std::chrono::milliseconds silence)> should_continue =
       [](std::chrono::milliseconds silence) { return silence < std::chrono::seconds(30); };
@@ -32,7 +38,7 @@ struct HttpClientReply {
   std::chrono::seconds retry_after{0};
 };
 
-// Sends one request on a new connection, without a proxy, and blocks until the reply ends. Fails
+// Sends one request on a new connection, and blocks until the reply ends. Fails
 // with kUnavailable if the connection fails or `should_continue` ends it, and with kInvalidArgument
 // if the URL or the server's certificate is invalid. Thread-safe.
 Result<HttpClientReply> SendHttpRequest(const HttpClientRequest& request);

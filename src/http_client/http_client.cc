@@ -1,7 +1,8 @@
-#include "api/http_client.h"
+#include "http_client/http_client.h"
 
 #include <curl/curl.h>
 
+#include <array>
 #include <memory>
 
 namespace seqsplit {
@@ -10,13 +11,19 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr int kPollIntervalMs = 20;
-constexpr long kConnectTimeoutMs = 2000;
+constexpr long kNodeConnectTimeoutMs = 2000;
+constexpr long kInternetConnectTimeoutMs = 15000;
+constexpr long kMaxRedirectCount = 10;
+constexpr long kReceiveBufferBytes = 512L << 10;
+constexpr size_t kMaxBufferedBodyBytes = size_t{256} << 20;
 
 struct Transfer {
   const HttpClientRequest& request;
   std::unique_ptr<CURL, void (*)(CURL*)> handle{curl_easy_init(), curl_easy_cleanup};
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers{nullptr, curl_slist_free_all};
   HttpClientReply reply;
+  Status body_status;
+  std::array<char, CURL_ERROR_SIZE> error_text{};
   Clock::time_point last_byte_time = Clock::now();
 
   int GetStatus() const {
@@ -32,13 +39,14 @@ struct Transfer {
 
 size_t ReceiveBody(char* data, size_t /*item_size*/, size_t byte_count, void* transfer_pointer) {
   Transfer& transfer = *static_cast<Transfer*>(transfer_pointer);
-  if (transfer.request.on_body && transfer.GetStatus() == 200) {
-    transfer.request.on_body({data, byte_count});
-  } else {
-    transfer.reply.body.append(data, byte_count);
+  if (transfer.request.on_body && transfer.GetStatus() / 100 == 2) {
+    transfer.body_status = transfer.request.on_body(transfer.GetStatus(), {data, byte_count});
+  } else if (transfer.reply.body.append(data, byte_count).size() > kMaxBufferedBodyBytes) {
+    transfer.body_status = MakeError(ErrorCode::kLimitExceeded, "{}: the reply exceeds {} bytes",
+                                     transfer.request.url, kMaxBufferedBodyBytes);
   }
   transfer.last_byte_time = Clock::now();
-  return byte_count;
+  return transfer.body_status ? byte_count : CURL_WRITEFUNC_ERROR;
 }
 
 void ConfigureTransfer(Transfer& transfer) {
@@ -54,9 +62,18 @@ void ConfigureTransfer(Transfer& transfer) {
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
-  curl_easy_setopt(handle, CURLOPT_PROXY, "");  // A document must not leave the office's network.
+  if (request.is_internet_request) {
+    curl_easy_setopt(handle, CURLOPT_FOLLOWLOCATION, 1L);
+    curl_easy_setopt(handle, CURLOPT_MAXREDIRS, kMaxRedirectCount);
+    curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kReceiveBufferBytes);
+    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, kInternetConnectTimeoutMs);
+  } else {
+    curl_easy_setopt(handle, CURLOPT_PROXY, "");
+    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, kNodeConnectTimeoutMs);
+  }
+  curl_easy_setopt(handle, CURLOPT_USERAGENT, "seqsplit");
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer.headers.get());
-  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error_text.data());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, ReceiveBody);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
@@ -87,12 +104,14 @@ Result<HttpClientReply> SendHttpRequest(const HttpClientRequest& request) {
   Transfer transfer{.request = request};
   ConfigureTransfer(transfer);
   const CURLcode code = RunTransfer(transfer);
+  SEQSPLIT_RETURN_IF_ERROR(transfer.body_status);
   if (code != CURLE_OK) {
     const bool is_permanent = code == CURLE_URL_MALFORMAT || code == CURLE_UNSUPPORTED_PROTOCOL ||
                               code == CURLE_PEER_FAILED_VERIFICATION ||
                               code == CURLE_SSL_CACERT_BADFILE;
-    return MakeError(is_permanent ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}: {}",
-                     request.url, curl_easy_strerror(code));
+    return MakeError(
+        is_permanent ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}: {}", request.url,
+        transfer.error_text[0] != '\0' ? transfer.error_text.data() : curl_easy_strerror(code));
   }
   curl_off_t retry_after_s = 0;
   curl_easy_getinfo(transfer.handle.get(), CURLINFO_RETRY_AFTER, &retry_after_s);

@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 from local_cluster import LocalCluster
+from machine import Machine
 
 
 @pytest.fixture
@@ -22,3 +23,12 @@ def cluster(tmp_path_factory):
     """Three nodes of random:tiny, shared by a module's tests, which must not harm it."""
     with LocalCluster(tmp_path_factory.mktemp("shared") / "cluster") as shared_cluster:
         yield shared_cluster
+
+
+@pytest.fixture
+def create_machine(tmp_path):
+    processes = []
+    yield lambda name: Machine(tmp_path / name, processes)
+    for process in processes:
+        process.kill()
+        process.wait()

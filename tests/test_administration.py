@@ -5,43 +5,12 @@ import re
 import shutil
 import signal
 import ssl
-import subprocess
 import urllib.error
 from pathlib import Path
 
 import pytest
-from local_cluster import BINARY_PATH, find_free_port, open_url, run_seqsplit, wait_until
-
-
-class Machine:
-    """The directory and the ports that stand for one machine."""
-
-    def __init__(self, directory, processes):
-        self.directory = directory
-        self.processes = processes
-        self.config = ["--config", directory / "seqsplit.toml"]
-        port = find_free_port()
-        self.url = f"https://127.0.0.1:{port}"
-        self.flags = [*self.config, "--data-dir", directory / "data", "--threads", 1]
-        self.flags += ["--machine-id", directory.name, "--url", self.url]
-        self.flags += ["--http-listen", f"0.0.0.0:{port}", "--deadline-ms", 60000]
-        self.flags += ["--peer-listen", f"127.0.0.1:{find_free_port()}"]
-
-    def start_node(self):
-        self.processes.append(subprocess.Popen([BINARY_PATH, "serve", *self.config]))
-
-
-@pytest.fixture
-def create_machine(tmp_path):
-    processes = []
-    yield lambda name: Machine(tmp_path / name, processes)
-    for process in processes:
-        process.kill()
-        process.wait()
-
-
-def parse_join_arguments(text):
-    return re.search(r"seqsplit (join \S+ \S+)", text)[1].split()
+from local_cluster import open_url, run_seqsplit, wait_until
+from machine import parse_join_arguments
 
 
 def test_init_and_join_give_a_cluster_on_https(create_machine):

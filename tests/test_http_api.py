@@ -20,7 +20,7 @@ from api_support import (
     create_openai_client,
     read_events,
 )
-from local_cluster import BINARY_PATH, run_seqsplit, wait_until
+from local_cluster import BINARY_PATH, open_url, run_seqsplit, wait_until
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:3000]
 
@@ -227,6 +227,10 @@ def test_https_with_a_supplied_certificate(start_cluster, tmp_path):
 
     ask = ["ask", SAMPLES_DIRECTORY / "office-lease.txt", "Rent?", "--max-tokens", 5, "--json"]
     ask += ["--url", node.url, "--api-key", cluster.api_key]
+    plain_url = node.url.replace("https:", "http:")
+    with open_url(plain_url + "/v1/me", cluster.api_key) as response:
+        assert json.load(response)["error"]["code"] == "https_required"
+    node.request_json("/ca.crt", expected_status=404, **options)
     assert "certificate" in run_seqsplit(*ask, check=False).stderr
     assert len(run_seqsplit(*ask, "--ca-file", certificate).stdout.splitlines()) == 6
 
@@ -277,8 +281,8 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
             with node.open_url(target, body, method=method.upper()) as response:
                 reply = response.read()
             if response.status != 200:
-                # The record's ID names no node, key or file.
-                assert "admin" in path or "assets" in path, (method, path, reply)
+                # The record's ID names no node, key or file, and `up` has no CA.
+                assert "admin" in path or path in ("/assets/{id}", "/ca.crt"), (method, path, reply)
                 assert json.loads(reply)["error"]["code"] in ("not_found", "invalid_request")
                 continue
             content = operation["responses"]["200"]["content"]

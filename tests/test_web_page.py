@@ -1,7 +1,8 @@
 """The web page in headless Chromium, against real clusters."""
 
-import base64
-import shutil
+import contextlib
+import http.client
+import json
 import signal
 
 import pytest
@@ -13,86 +14,13 @@ from api_support import (
     build_pdf,
     create_key,
 )
+from browser_support import Page, start_browser
 from local_cluster import wait_until
-from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:2000]
 MARKUP = "<img src=x onerror=alert(1)>"
-
-# Adds fields to the page's requests, so that the random model's answer has a set length.
-# While `window.refusal` is set, it stands in for the reply to one request.
-FETCH_WRAPPER = """
-const originalFetch = window.fetch;
-window.fetch = async (url, options) => {
-  if (!url.endsWith("/v1/responses")) return originalFetch(url, options);
-  const { refusal } = window;
-  window.refusal = null;
-  if (refusal) return new Response(JSON.stringify({ error: refusal }), refusal);
-  const limits = { min_tokens: window.tokenCount, max_output_tokens: window.tokenCount };
-  const body = JSON.stringify({ ...JSON.parse(options.body), ...limits });
-  return originalFetch(url, { ...options, body });
-};
-"""
-DROP_SCRIPT = """
-const dataTransfer = new DataTransfer();
-const bytes = Uint8Array.from(atob(arguments[1]), (character) => character.charCodeAt(0));
-dataTransfer.items.add(new File([bytes], arguments[0]));
-document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
-"""
-
-
-def start_browser(*flags):
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    # Chromium's sandbox does not start as root, which is the user in a container.
-    for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", *flags):
-        options.add_argument(flag)
-    options.add_argument("--window-size=1360,900")
-    options.add_argument("--no-proxy-server")
-    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    return webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver")))
-
-
-class Page:
-    def __init__(self, browser):
-        self.browser = browser
-
-    def find(self, selector):
-        def find_displayed():
-            script = "return [...document.querySelectorAll(arguments[0])]"
-            script += ".filter((element) => element.checkVisibility())"
-            return self.browser.execute_script(script, selector)
-
-        return wait_until(find_displayed)[0]
-
-    def get_texts(self, selector):
-        script = "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)"
-        return self.browser.execute_script(script, selector)
-
-    def wait_for_text(self, selector, expected):
-        wait_until(lambda: any(expected in text for text in self.get_texts(selector)))
-
-    def sign_in(self, url, api_key):
-        self.browser.get(url)
-        self.find("#api-key").send_keys(api_key, Keys.ENTER)
-
-    def drop_file(self, name, file_bytes):
-        self.find("textarea")
-        self.browser.execute_script(DROP_SCRIPT, name, base64.b64encode(file_bytes).decode())
-
-    def ask_question(self, question, token_count=30):
-        self.browser.execute_script("window.tokenCount = arguments[0]", token_count)
-        self.find("textarea").send_keys(question, Keys.ENTER)
-
-    def wait_for_answers(self, answer_count):
-        wait_until(lambda: len(self.get_texts(".turn:not(.pending)")) == answer_count, 90)
-        return self.get_texts(".answer")
-
-    def wait_for_first_text(self):
-        wait_until(lambda: any(self.get_texts(".pending .answer")))
 
 
 @pytest.fixture(scope="module")
@@ -106,8 +34,6 @@ def browser():
 @pytest.fixture
 def page(browser):
     """A new tab. A script error or a policy violation in it fails the test."""
-    browser.switch_to.new_window("tab")
-    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": FETCH_WRAPPER})
     yield Page(browser)
     entries = [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
     browser.close()
@@ -207,26 +133,71 @@ def test_answer_continues_when_the_pages_node_fails(start_cluster, page, signal_
             cluster.nodes[0].send_signal(signal.SIGCONT)
 
 
-def test_busy_refusal_shows_the_wait_and_retries(page, staff_key):
-    refusal = {"code": "busy", "status": 503, "headers": {"Retry-After": "3"}}
-    page.browser.execute_script("window.refusal = arguments[0]", refusal)
-    page.ask_question("Rent?")
-    page.wait_for_text(".turn .status", "busy. Trying again in")
-    assert page.wait_for_answers(1) != [""]
+def test_busy_refusal_shows_the_wait_and_retries(start_cluster, page):
+    cluster = start_cluster("--memory-budget-mb", 256, node_count=2, model=SLOW_MODEL)
+    page.sign_in(cluster.nodes[0].url, create_key(cluster, "Ada")["api_key"])
+    body = build_chat_body(token_count=8000, stream=True)
+    with contextlib.ExitStack() as streams:
+        # Each open stream reserves memory for its longest answer, until none is left.
+        while (response := cluster.nodes[1].open_url(CHAT_PATH, body)).status == 200:
+            streams.enter_context(response)
+        assert json.load(response)["error"]["code"] == "busy"
+        page.ask_question("Go on.", 8000)
+        page.wait_for_text(".turn .status", "busy. Trying again in")
+    page.wait_for_first_text()
 
 
-def test_unreachable_deadline_keeps_the_question_and_offers_to_wait(start_cluster, page):
+def test_unreachable_deadline_is_extended(start_cluster, page):
     cluster = start_cluster(node_count=2, deadline_ms=100)
     page.sign_in(cluster.nodes[0].url, cluster.api_key)
-    question = "a" * 30000
-    page.browser.execute_script(
-        "arguments[0].value = arguments[1]", page.find("textarea"), question
-    )
+    page.browser.execute_script("arguments[0].value = 'a'.repeat(30000)", page.find("textarea"))
     page.ask_question("?")
-    button = page.find(".notices button")
-    assert page.find("textarea").get_property("value") == question + "?"
-    button.click()
     assert page.wait_for_answers(1) != [""]
+    assert (
+        cluster.nodes[0].get_metric("seqsplit_http_errors_total", code="deadline_unreachable") == 1
+    )
+
+
+def test_question_overtakes_a_starved_prefill(start_cluster, page):
+    cluster = start_cluster(node_count=2, model=SLOW_MODEL)
+    node = cluster.nodes[0]
+    page.sign_in(node.url, create_key(cluster, "Ada")["api_key"])
+
+    def list_active_requests():
+        return [r for r in node.request_json("/v1/cluster")["requests"] if r["is_active"]]
+
+    # A long deadline ranks above a prefill, and below the page's question.
+    with contextlib.ExitStack() as stack:
+        for letter in "abcdef":
+            connection = http.client.HTTPConnection(node.url.removeprefix("http://"))
+            stack.callback(connection.close)
+            body = json.dumps(build_chat_body(letter * 32000, deadline_ms=3600000))
+            connection.request("POST", CHAT_PATH, body, {"Authorization": f"Bearer {node.api_key}"})
+        wait_until(lambda: len(list_active_requests()) == 6)
+        page.drop_file("lease.txt", LEASE.encode())
+        page.wait_for_text(".document-status", "Reading")
+        page.ask_question("Rent?")
+        page.wait_for_answers(1)
+        wait_until(lambda: {r["kind"] for r in list_active_requests()} == {"new"})
+
+
+def test_typing_in_a_reopened_conversation_caches_its_document(start_cluster, page):
+    cluster = start_cluster(node_count=2)
+    page.sign_in(cluster.nodes[0].url, cluster.api_key)
+    page.drop_file("lease.txt", LEASE.encode())
+    page.ask_question("Rent?")
+    page.wait_for_answers(1)
+    for node in cluster.nodes:
+        node.stop()
+    for node in cluster.nodes:
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
+    page.browser.refresh()
+    page.wait_for_answers(1)
+    page.ask_question("Term?")
+    page.wait_for_answers(2)
+    usage = read_responses(cluster.nodes[0], cluster.api_key)[1]["usage"]
+    assert usage["input_tokens_details"]["cached_tokens"] > len(LEASE) / 2
 
 
 def test_refused_files_name_their_cause(page, staff_key):

@@ -2,20 +2,14 @@
 
 #include <algorithm>
 
+#include "api/authentication.h"
+
 namespace seqsplit {
 namespace {
 
 using Clock = PendingCall::Clock;
 
-constexpr auto kCommentInterval = std::chrono::milliseconds(250);
-// Before the first token, comments start only after both the deadline and this time have passed, so
-// that a late refusal can still be a 503.
-constexpr Duration kMinimumSilence = std::chrono::seconds(10);
 constexpr size_t kMaxBufferedBytes = 64 * 1024;
-
-// No blank line follows: after an event with an ID, the `openai` package dispatches an empty event
-// for one, and fails to parse it.
-constexpr std::string_view kComment = ": keep-alive\n";
 
 // Returns bytes that are equal for retries of one request. A retry can draw another seed.
 std::string SerializeRequestIdentity(const wire::ResponseHeader& header) {
@@ -45,7 +39,9 @@ class Delivery {
     const auto strand = co_await boost::asio::this_coro::executor;
     PendingCall pending(strand, context_.services.cluster, std::move(call));
     while (!IsFinished()) {
-      std::optional<ClientEvent> event = co_await pending.WaitForEvent(comment_time_);
+      const Clock::time_point wake_time =
+          std::min(comment_time_, revocation_monitor_.GetNextCheckTime());
+      std::optional<ClientEvent> event = co_await pending.WaitForEvent(wake_time);
       const ApiStatus status = co_await HandleEvent(std::move(event));
       if (!status && context_.exchange.GetSentStatus() != 0) {
         output_ += format_.FormatErrorEvent(status.error());
@@ -62,17 +58,15 @@ class Delivery {
 
  private:
   void PrepareForCall(const ClientCall& call) {
-    Duration silence = kMinimumSilence;
     if (const auto* generate = std::get_if<GenerateCall>(&call)) {
       is_new_request_ = true;
       ends_when_opened_ = generate->is_background && !is_streamed_;
-      silence = std::max(silence,
-                         generate->deadline.value_or(context_.services.settings.default_deadline));
       if (!generate->header.idempotency_key().empty()) {
         request_identity_ = SerializeRequestIdentity(generate->header);
       }
     }
-    if (is_streamed_) comment_time_ = context_.last_byte_time + silence;
+    if (!is_streamed_) return;
+    comment_time_ = context_.last_byte_time + context_.services.settings.limits.max_initial_silence;
   }
 
   bool IsFinished() const {
@@ -80,8 +74,10 @@ class Delivery {
   }
 
   Awaitable<ApiStatus> HandleEvent(std::optional<ClientEvent> event) {
+    const ApiStatus key_status = co_await revocation_monitor_.CheckKey();
+    if (!key_status) co_return key_status;
     if (!event) {
-      output_ += kComment;
+      if (Clock::now() >= comment_time_) output_ += kKeepAliveComment;
     } else if (const auto* failure = std::get_if<CallFailed>(&*event)) {
       co_return std::unexpected(ConvertCallFailure(*failure));
     } else if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
@@ -106,7 +102,7 @@ class Delivery {
     SEQSPLIT_ASSIGN_OR_RETURN(answer_, Answer::Create(context_.services.vocabularies, opened));
     if (is_streamed_) {
       output_ += format_.FormatStartEvents(*answer_);
-      comment_time_ = Clock::now() + kCommentInterval;
+      comment_time_ = Clock::now() + kKeepAliveInterval;
     }
     return {};
   }
@@ -123,7 +119,7 @@ class Delivery {
   }
 
   Awaitable<void> FlushOutput() {
-    comment_time_ = Clock::now() + kCommentInterval;
+    comment_time_ = Clock::now() + kKeepAliveInterval;
     return context_.exchange.SendEvents(std::exchange(output_, {}));
   }
 
@@ -133,6 +129,8 @@ class Delivery {
   bool is_new_request_ = false;
   bool ends_when_opened_ = false;
   std::optional<std::string> request_identity_;
+  RevocationMonitor revocation_monitor_{context_.services.cluster,
+                                        context_.GetRequest().GetHeader("authorization")};
   Clock::time_point comment_time_ = Clock::time_point::max();
   std::optional<Answer> answer_;
   std::string output_;

@@ -75,6 +75,43 @@ TEST(AnswerDeliveryTest, SendsCommentsWithoutBlankLinesWhilePausedThenAnErrorEve
   EXPECT_EQ(ParseEvents(rest).at(0)["error"]["code"], "unavailable");
 }
 
+TEST(AnswerDeliveryTest, SendsCommentsBeforeTheFirstTokenOfALongDeadline) {
+  TestNode node({.max_initial_silence = std::chrono::milliseconds(100)});
+  const auto client = node.Open(kChat, BuildChatBody({{"deadline_ms", 600'000}}));
+  const auto call = node.cluster.WaitForCall();
+  EXPECT_THAT(client->ReadUntil(": keep-alive\n"), StartsWith("HTTP/1.1 200"));
+  EmitAnswer(call, BuildOpenedEvent(call.call), "a");
+  EXPECT_THAT(ExtractDeltas(client->ReadUntil()), ElementsAre("a"));
+}
+
+TEST(AnswerDeliveryTest, EndsAnOpenRequestWhenItsKeyIsRevoked) {
+  for (const bool is_streamed : {true, false}) {
+    TestNode node;
+    const auto client = node.Open(kChat, BuildChatBody({{"stream", is_streamed}}));
+    const auto call = node.cluster.WaitForCall();
+    call.emit(BuildOpenedEvent(call.call));
+    call.emit(BuildTokens("a"));
+    if (is_streamed) client->ReadUntil("}\n\n");
+    node.cluster.StartCall(WriteRegistryCall{GetApiKeyRegistryKey(HashApiKey(kTestKey))},
+                           [](const ClientEvent&) {});
+    const std::string rest = client->ReadUntil();
+    EXPECT_THAT(rest, AllOf(HasSubstr(R"("code":"invalid_api_key")"), Not(HasSubstr("content\""))));
+    EXPECT_TRUE(node.cluster.WaitUntilClosed(call.id));
+  }
+}
+
+TEST(AnswerDeliveryTest, ContinuesAnOpenStreamWithoutALease) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody());
+  const auto call = node.cluster.WaitForCall();
+  node.cluster.has_lease = false;
+  call.emit(BuildOpenedEvent(call.call));
+  for (int index = 0; index < 3; ++index) client->ReadUntil(": keep-alive\n");
+  call.emit(BuildTokens("a", 0, wire::FINISH_REASON_STOP));
+  call.emit(StreamEnded{});
+  EXPECT_THAT(ExtractDeltas(client->ReadUntil()), ElementsAre("a"));
+}
+
 TEST(AnswerDeliveryTest, ClosesTheCallWhenTheClientLeavesBeforeTheFirstToken) {
   TestNode node;
   for (const bool is_streamed : {true, false}) {

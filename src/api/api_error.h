@@ -37,4 +37,7 @@ nlohmann::json FormatErrorJson(const ApiError& error);
 // Returns `json` on one line. Invalid UTF-8 becomes U+FFFD.
 std::string SerializeJson(const nlohmann::json& json);
 
+// Returns a server-sent event with `data`.
+std::string FormatDataEvent(const nlohmann::json& data);
+
 }  // namespace seqsplit

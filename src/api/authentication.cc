@@ -5,13 +5,23 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "api/pending_call.h"
-
 namespace seqsplit {
 namespace {
 
 constexpr std::string_view kBearerPrefix = "Bearer ";
 constexpr auto kRegistrationRetryInterval = std::chrono::milliseconds(50);
+constexpr auto kRevocationCheckInterval = std::chrono::milliseconds(250);
+
+std::string HashBearerKey(const std::string& authorization) {
+  return HashApiKey(boost::trim_copy(authorization.substr(kBearerPrefix.size())));
+}
+
+ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
+  if (!registry.entries.empty()) {
+    if (auto principal = ParseApiKeyEntry(registry.entries[0].second)) return *principal;
+  }
+  return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
+}
 
 Awaitable<ApiResult<RegistryRead>> ReadKeyEntry(ClusterService& cluster,
                                                 std::string_view api_key_hash) {
@@ -36,12 +46,32 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
     co_return MakeError(ErrorCode::kUnauthenticated,
                         "The request has no API key. Send the header 'Authorization: Bearer KEY'.");
   }
-  const std::string hash = HashApiKey(boost::trim_copy(authorization.substr(kBearerPrefix.size())));
+  const std::string hash = HashBearerKey(authorization);
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry, co_await ReadKeyEntry(cluster, hash));
-  if (!registry.entries.empty()) {
-    if (auto principal = ParseApiKeyEntry(registry.entries[0].second)) co_return *principal;
+  co_return FindPrincipal(registry);
+}
+
+RevocationMonitor::RevocationMonitor(ClusterService& cluster, const std::string& authorization)
+    : cluster_(cluster),
+      registry_key_(GetApiKeyRegistryKey(HashBearerKey(authorization))),
+      next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {}
+
+Awaitable<ApiStatus> RevocationMonitor::CheckKey() {
+  const auto now = PendingCall::Clock::now();
+  if (pending_read_) {
+    const std::optional<ClientEvent> event = co_await pending_read_->WaitForEvent(now);
+    if (event) pending_read_.reset();
+    if (const auto* registry = event ? std::get_if<RegistryRead>(&*event) : nullptr) {
+      const ApiResult<Principal> principal = FindPrincipal(*registry);
+      if (!principal) co_return std::unexpected(principal.error());
+    }
   }
-  co_return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
+  if (now >= next_check_time_) {
+    next_check_time_ = now + kRevocationCheckInterval;
+    const auto strand = co_await boost::asio::this_coro::executor;
+    if (!pending_read_) pending_read_.emplace(strand, cluster_, ReadRegistryCall{registry_key_});
+  }
+  co_return ApiStatus();
 }
 
 Awaitable<void> RegisterInitialKey(ClusterService& cluster, std::string api_key_hash) {

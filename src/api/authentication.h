@@ -1,10 +1,12 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "api/api_error.h"
 #include "api/api_key.h"
 #include "api/awaitable.h"
+#include "api/pending_call.h"
 #include "cluster/cluster_service.h"
 
 namespace seqsplit {
@@ -14,6 +16,26 @@ namespace seqsplit {
 // this node may have missed a revocation.
 Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
                                                     std::string authorization);
+
+// Detects the revocation of an open request's key. It never waits for a registry read, because a
+// node without a lease delays that, and the request's stream must continue. Used on one strand
+// only.
+class RevocationMonitor {
+ public:
+  // `authorization` is a header value that AuthenticateRequest has accepted.
+  RevocationMonitor(ClusterService& cluster, const std::string& authorization);
+
+  // Fails with status 401 if a completed read shows the revocation. Starts a read if one is due.
+  Awaitable<ApiStatus> CheckKey();
+
+  PendingCall::Clock::time_point GetNextCheckTime() const { return next_check_time_; }
+
+ private:
+  ClusterService& cluster_;
+  std::string registry_key_;
+  std::optional<PendingCall> pending_read_;
+  PendingCall::Clock::time_point next_check_time_;
+};
 
 // Writes the entry of the cluster's first admin key unless it exists or was revoked. Retries until
 // the registry is available.

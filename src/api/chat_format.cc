@@ -7,10 +7,6 @@ namespace {
 
 using nlohmann::json;
 
-std::string FormatDataEvent(const json& data) {
-  return fmt::format("data: {}\n\n", SerializeJson(data));
-}
-
 // OpenAI has no finish reason for a cancelled answer; "length" is the one that means incomplete.
 json FormatFinishReason(const Answer& answer) {
   if (answer.GetFinishReason() == wire::FINISH_REASON_STOP) return "stop";

@@ -196,6 +196,33 @@ Awaitable<void> CloseGracefully(Connection& connection) {
   }
 }
 
+// A browser uses HTTP for an address that is typed without a scheme. Only the page is redirected,
+// because a program that followed a redirect would keep sending its key unencrypted.
+Awaitable<void> AnswerPlainRequest(HttpExchange& exchange) {
+  const HttpRequest& request = exchange.GetRequest();
+  HttpResponse response = BuildErrorResponse(
+      {400, "https_required", "This port serves HTTPS. Start the URL with https://."});
+  if (request.method == "GET" && request.path == "/") {
+    response.status = 307;
+    response.headers["Location"] = fmt::format("https://{}/", request.GetHeader("host"));
+  }
+  response.closes_connection = true;
+  return exchange.SendResponse(std::move(response));
+}
+
+// Returns false if the client speaks plain HTTP. Its bytes then stay in the connection's buffer.
+Awaitable<bool> AcceptTls(Connection& connection, asio::ssl::context& tls_context) {
+  connection.tcp.expires_after(connection.limits.read_timeout);
+  const bool is_tls =
+      co_await beast::async_detect_ssl(connection.tcp, connection.buffer, asio::use_awaitable);
+  if (!is_tls) co_return false;
+  connection.tls.emplace(connection.tcp, tls_context);
+  const size_t byte_count = co_await connection.tls->async_handshake(
+      asio::ssl::stream_base::server, connection.buffer.data(), asio::use_awaitable);
+  connection.buffer.consume(byte_count);
+  co_return true;
+}
+
 }  // namespace
 
 Awaitable<void> ServeConnection(asio::ip::tcp::socket socket, asio::ssl::context* tls_context,
@@ -214,9 +241,8 @@ Awaitable<void> ServeConnection(asio::ip::tcp::socket socket, asio::ssl::context
   Connection connection{.tcp = beast::tcp_stream(std::move(socket)), .limits = limits};
   connection.buffer.reserve(kReadBufferBytes);  // Beast reads at most the buffer's free capacity.
   if (tls_context != nullptr) {
-    connection.tls.emplace(connection.tcp, *tls_context);
-    connection.tcp.expires_after(limits.read_timeout);
-    co_await connection.tls->async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
+    const bool is_tls = co_await AcceptTls(connection, *tls_context);
+    if (!is_tls) handler = AnswerPlainRequest;
   }
   for (bool is_open = true; is_open;) {
     BeastExchange exchange(connection);

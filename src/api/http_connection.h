@@ -13,9 +13,9 @@ namespace seqsplit {
 // Must send a response unless the client has left.
 using ExchangeHandler = std::function<Awaitable<void>(HttpExchange&)>;
 
-// Serves HTTP/1.1 requests on `socket`, one at a time, until the connection ends. Uses TLS unless
-// `tls_context` is null. The socket's executor must be the strand that runs this coroutine. Throws
-// boost::system::system_error if the connection fails.
+// Serves HTTP/1.1 requests on `socket`, one at a time, until the connection ends. With a
+// `tls_context`, only requests over TLS reach `handler`. The socket's executor must be the strand
+// that runs this coroutine. Throws boost::system::system_error if the connection fails.
 Awaitable<void> ServeConnection(boost::asio::ip::tcp::socket socket,
                                 boost::asio::ssl::context* tls_context, HttpLimits limits,
                                 ExchangeHandler handler);

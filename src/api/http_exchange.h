@@ -1,11 +1,19 @@
 #pragma once
 
+#include <chrono>
 #include <string>
+#include <string_view>
 
 #include "api/awaitable.h"
 #include "api/http_message.h"
 
 namespace seqsplit {
+
+// An event stream sends this comment after each interval of silence. No blank line follows: after
+// an event with an ID, the `openai` package dispatches an empty event for one, and fails to parse
+// it.
+inline constexpr std::string_view kKeepAliveComment = ": keep-alive\n";
+inline constexpr std::chrono::milliseconds kKeepAliveInterval{250};
 
 // One request and its response. Used on the connection's strand only. A coroutine throws
 // boost::system::system_error if the connection fails or a timeout expires.

@@ -30,6 +30,9 @@ struct HttpLimits {
   int max_open_requests_per_key = 256;
   // For a TLS handshake, a request header, a request body and an idle connection.
   std::chrono::milliseconds read_timeout = std::chrono::seconds(60);
+  // A stream's header waits this long for the first event, so that a refusal can be a 503. Comments
+  // then keep a proxy from closing the connection.
+  std::chrono::milliseconds max_initial_silence = std::chrono::seconds(10);
   // A client that accepts no bytes for this long is disconnected, and can resume.
   std::chrono::milliseconds write_timeout = std::chrono::seconds(30);
 };
@@ -50,12 +53,12 @@ struct HttpServerSettings {
   // PEM files. The server speaks HTTPS if they are set, and else HTTP.
   std::filesystem::path certificate_chain_file;
   std::filesystem::path private_key_file;
+  std::filesystem::path authority_certificate_file;  // Served at /ca.crt if it is set.
 
   std::string model_name;
   int context_token_limit = 0;  // For the prompt and the answer together.
   // Keeps each served model's vocabulary, which stored responses need after a model change.
   std::filesystem::path vocabulary_directory;
-  std::chrono::milliseconds default_deadline = std::chrono::seconds(4);
 
   // HashApiKey of the cluster's first admin key, or empty. The server writes its registry entry
   // unless that exists or was revoked, and /health is not ready before then.

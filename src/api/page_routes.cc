@@ -1,4 +1,4 @@
-// The web page and the OpenAPI file, which the build embeds.
+// The public files: the web page, the OpenAPI file and the cluster CA's certificate.
 
 #include <algorithm>
 #include <filesystem>
@@ -6,6 +6,7 @@
 #include "api/node_urls.h"
 #include "api/route.h"
 #include "api/web_assets.h"
+#include "base/file.h"
 
 namespace seqsplit {
 namespace {
@@ -56,11 +57,23 @@ RouteResult GetOpenApiFile(RequestContext& /*context*/) {
   co_return BuildAssetResponse("openapi.json");
 }
 
+RouteResult GetAuthorityCertificate(RequestContext& context) {
+  const Result<std::string> certificate =
+      ReadFile(context.services.settings.authority_certificate_file);
+  if (!certificate) {
+    co_return MakeError(ErrorCode::kNotFound, "This node does not use the cluster's CA.");
+  }
+  HttpResponse response{.body = *certificate};
+  response.headers["Content-Type"] = "application/x-x509-ca-cert";
+  co_return response;
+}
+
 }  // namespace
 
 std::vector<Route> BuildPageRoutes() {
   return {{"GET", "/", Access::kPublic, GetPage},
           {"GET", "/assets/{id}", Access::kPublic, GetAsset},
+          {"GET", "/ca.crt", Access::kPublic, GetAuthorityCertificate},
           {"GET", "/openapi.json", Access::kPublic, GetOpenApiFile}};
 }
 

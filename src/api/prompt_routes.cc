@@ -25,10 +25,16 @@ ApiResult<std::vector<TokenId>> EncodeTokenizeRequest(const RequestContext& cont
   return context.services.tokenizer.EncodeChat(parsed_messages, options);
 }
 
-ApiResult<std::vector<TokenId>> EncodePrefillRequest(const RequestContext& context) {
+struct PrefillRequest {
+  std::vector<TokenId> tokens;
+  bool is_streamed = false;
+};
+
+ApiResult<PrefillRequest> ParsePrefillRequest(const RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
   RequestFields fields(body);
   fields.GetString("model");
+  const bool is_streamed = fields.GetBool("stream").value_or(false);
   SEQSPLIT_ASSIGN_OR_RETURN(const auto messages,
                             ParseMessages(fields.GetJson("messages"), "messages"));
   SEQSPLIT_ASSIGN_OR_RETURN(const ChatOptions options, ParseChatOptions(fields));
@@ -37,7 +43,18 @@ ApiResult<std::vector<TokenId>> EncodePrefillRequest(const RequestContext& conte
                             context.services.tokenizer.EncodeChatPrefix(messages, options));
   SEQSPLIT_RETURN_IF_ERROR(
       CheckContextLength(tokens.size(), 1, context.services.settings.context_token_limit));
-  return tokens;
+  return PrefillRequest{std::move(tokens), is_streamed};
+}
+
+json FormatPrefillEvent(const ClientEvent& event, size_t prompt_token_count) {
+  if (const auto* advanced = std::get_if<PrefillAdvanced>(&event)) {
+    return {{"progress", advanced->completed_share}};
+  }
+  if (const auto* failure = std::get_if<CallFailed>(&event)) {
+    return {{"error", FormatErrorJson(ConvertCallFailure(*failure))}};
+  }
+  return {{"prompt_tokens", prompt_token_count},
+          {"cached_tokens", std::get<PrefillCompleted>(event).cached_token_count}};
 }
 
 RouteResult TokenizePrompt(RequestContext& context) {
@@ -48,12 +65,29 @@ RouteResult TokenizePrompt(RequestContext& context) {
 }
 
 RouteResult PrefillPrompt(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<TokenId> tokens, EncodePrefillRequest(context));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      const PrefillCompleted completed,
-      (co_await context.RunCall<PrefillCompleted, PrefillCall>(tokens, context.principal.id)));
-  co_return BuildJsonResponse(
-      {{"prompt_tokens", tokens.size()}, {"cached_tokens", completed.cached_token_count}});
+  using Clock = PendingCall::Clock;
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const PrefillRequest request, ParsePrefillRequest(context));
+  const auto strand = co_await boost::asio::this_coro::executor;
+  PendingCall pending(strand, context.services.cluster,
+                      PrefillCall{request.tokens, context.principal.id});
+  while (true) {
+    const std::optional<ClientEvent> event = co_await pending.WaitForEvent(
+        request.is_streamed ? Clock::now() + kKeepAliveInterval : Clock::time_point::max());
+    const bool is_final = event && IsFinalEvent(*event);
+    json data;
+    if (event) {
+      const auto* failure = std::get_if<CallFailed>(&*event);
+      if (failure != nullptr && context.exchange.GetSentStatus() == 0) {
+        co_return std::unexpected(ConvertCallFailure(*failure));
+      }
+      data = FormatPrefillEvent(*event, request.tokens.size());
+    }
+    if (request.is_streamed) {
+      std::string output = event ? FormatDataEvent(data) : std::string(kKeepAliveComment);
+      co_await context.exchange.SendEvents(std::move(output));
+    }
+    if (is_final) co_return BuildJsonResponse(data);
+  }
 }
 
 }  // namespace

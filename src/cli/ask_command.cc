@@ -117,6 +117,10 @@ Status AskQuestion(const AskOptions& options) {
                            {.on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
                             .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer)});
   printer.PrintEnd();
+  if (!status && status.error().code == ErrorCode::kDeadlineUnreachable) {
+    return MakeError(status.error().code, "{} with the option --deadline-ms",
+                     status.error().message);
+  }
   return status;
 }
 

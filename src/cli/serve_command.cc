@@ -46,12 +46,12 @@ Result<HttpServerSettings> BuildHttpSettings(const NodeOptions& options) {
   http.listen_address = address.host;
   http.port = address.port;
   http.vocabulary_directory = options.settings.data_directory / "vocabularies";
-  http.default_deadline = std::chrono::milliseconds(options.deadline_ms);
   if (options.UsesHttps()) {
     const CertificateFiles files(options.settings.data_directory);
     const bool is_supplied = !options.certificate_file.empty();
     http.certificate_chain_file = is_supplied ? options.certificate_file : files.server_certificate;
     http.private_key_file = is_supplied ? options.private_key_file : files.server_key;
+    if (!is_supplied) http.authority_certificate_file = files.authority_certificate;
   }
   // Once the cluster has the key's hash, an administrator may delete the file.
   if (!options.initial_api_key_file.empty() &&

@@ -35,8 +35,8 @@ struct ResumeCall {
   std::string principal;
 };
 
-// Computes and caches the context of a prompt prefix, behind all other work. Event:
-// PrefillCompleted.
+// Computes and caches the context of a prompt prefix, behind all other work. Events: any number
+// of PrefillAdvanced, PrefillCompleted.
 struct PrefillCall {
   std::vector<TokenId> prompt_tokens;
   std::string principal;
@@ -106,6 +106,10 @@ struct StreamEnded {
   RecordState state = RecordState::kCompleted;
 };
 
+struct PrefillAdvanced {
+  double completed_share = 0;  // Of all tasks' layers. It decreases if the prefill is re-split.
+};
+
 struct PrefillCompleted {
   int cached_token_count = 0;
 };
@@ -148,7 +152,14 @@ struct CallFailed {
 };
 
 using ClientEvent =
-    std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillCompleted, RecordRead,
-                 RecordsListed, ChangeApplied, RegistryRead, StatusRead, CallFailed>;
+    std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillAdvanced, PrefillCompleted,
+                 RecordRead, RecordsListed, ChangeApplied, RegistryRead, StatusRead, CallFailed>;
+
+// Returns whether `event` is the last one of its call.
+inline bool IsFinalEvent(const ClientEvent& event) {
+  return !std::holds_alternative<StreamOpened>(event) &&
+         !std::holds_alternative<TokensCommitted>(event) &&
+         !std::holds_alternative<PrefillAdvanced>(event);
+}
 
 }  // namespace seqsplit

@@ -27,10 +27,7 @@ void CallTable::DeliverEvent(CallId call_id, ClientEvent event) {
   const auto entry = handlers_.find(call_id);
   if (entry == handlers_.end()) return;
   const std::shared_ptr<EventHandler> handler = entry->second;
-  if (!std::holds_alternative<StreamOpened>(event) &&
-      !std::holds_alternative<TokensCommitted>(event)) {
-    handlers_.erase(entry);
-  }
+  if (IsFinalEvent(event)) handlers_.erase(entry);
   lock.unlock();
   (*handler)(std::move(event));
 }

@@ -194,10 +194,7 @@ void SimulatedCluster::DispatchClientEvent(CallId call_id, const ClientEvent& ev
   const auto call = calls_.find(call_id);
   if (call == calls_.end()) return;
   call->second.handler(event);
-  if (std::holds_alternative<StreamOpened>(event) ||
-      std::holds_alternative<TokensCommitted>(event)) {
-    return;
-  }
+  if (!IsFinalEvent(event)) return;
   const int index = call->second.node;
   calls_.erase(call);
   nodes_[index].process->Schedule(

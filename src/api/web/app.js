@@ -4,6 +4,7 @@ import { ClusterClient } from "./client.js";
 import { Conversation } from "./conversation.js";
 import { runDashboard } from "./dashboard.js";
 import { createNotice, createUnreachedNotices, getElement } from "./dom.js";
+import { warnIfFailoverIsBlocked } from "./failover_notice.js";
 import { createHistoryItem, deleteConversation, listConversations } from "./history.js";
 import { showKeys } from "./keys.js";
 
@@ -35,7 +36,8 @@ async function signIn(apiKey, storage) {
     if (!/^[!-~]+$/.test(apiKey)) throw new Error("A key has no spaces or accented letters.");
     client = new ClusterClient(apiKey, forgetKey);
     const person = await client.requestJson("GET", "/v1/me");
-    await client.readCluster();
+    const { nodes } = await client.readCluster();
+    warnIfFailoverIsBlocked(client, nodes);
     client.onUnauthenticated = signOut;
     storage.setItem(KEY_STORAGE_NAME, apiKey);
     isAdmin = person.admin;

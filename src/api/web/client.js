@@ -2,6 +2,7 @@
 
 const SILENCE_TIMEOUT_MS = 1500; // An open stream sends a comment every 250 ms.
 const PROBE_INTERVAL_MS = 500;
+const FAILOVER_CHECK_TIMEOUT_MS = 5000;
 const ROUND_DELAY_MS = 300;
 const RETRY_TIMEOUT_MS = 15000;
 const RETRYABLE_CODES = ["unavailable", "too_many_connections"];
@@ -101,9 +102,35 @@ export class ClusterClient {
     return cluster;
   }
 
+  /**
+   * Returns whether this browser is cut off from every other node although the page's node is
+   * ready, which it can be only while another node runs.
+   */
+  async isFailoverBlocked() {
+    const signal = AbortSignal.timeout(FAILOVER_CHECK_TIMEOUT_MS);
+    const probe = (url) => fetch(`${url}/health`, { signal });
+    const [own, ...others] = await Promise.allSettled(this.#nodeUrls.map(probe));
+    const areOthersBlocked = others.every(({ status }) => status === "rejected");
+    return Boolean(own.value?.ok) && others.length > 0 && areOthersBlocked;
+  }
+
   /** `body` is an ArrayBuffer, or a value to send as JSON. */
   requestJson(method, path, body, signal) {
     const run = async (attempt) => (await attempt.send(method, path, body)).json();
+    return this.#runWithFailover(run, { signal, shouldRetry: createRetryTimeout() });
+  }
+
+  /** Caches the context of `messages`. `onProgress` receives the completed share, from 0 to 1. */
+  streamPrefill({ messages, signal, onProgress }) {
+    const run = async (attempt) => {
+      const response = await attempt.send("POST", "/v1/prefill", { messages, stream: true });
+      for await (const event of attempt.readEvents(response)) {
+        if (event.error) throw new ApiError(event.error);
+        if (event.progress === undefined) return;
+        onProgress(event.progress);
+      }
+      throw new Error("The stream ended early.");
+    };
     return this.#runWithFailover(run, { signal, shouldRetry: createRetryTimeout() });
   }
 

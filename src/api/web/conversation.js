@@ -2,11 +2,12 @@
 
 import { generateId, waitForDelay } from "./client.js";
 import { DocumentPanel } from "./document_panel.js";
-import { createButton, createNotice, getElement } from "./dom.js";
+import { createNotice, getElement } from "./dom.js";
 import { Turn } from "./turn.js";
 
 const LONG_DEADLINE_MS = 600000;
 const MAX_TITLE_CHARACTERS = 100;
+const WAITING_STATUS = "Waiting for the answer…";
 const END_STATUSES = { cancelled: "Stopped.", incomplete: "The answer reached its length limit." };
 
 export class Conversation {
@@ -31,6 +32,7 @@ export class Conversation {
       event.preventDefault();
       this.#submitQuestion();
     };
+    this.input.oninput = () => this.documentPanel.prefillRestoredDocument();
     this.find(".composer").onsubmit = (event) => {
       event.preventDefault();
       this.#submitQuestion();
@@ -70,7 +72,7 @@ export class Conversation {
     this.find(".notices").replaceChildren(...notices);
   }
 
-  #submitQuestion(deadlineMs) {
+  #submitQuestion() {
     const question = this.input.value.trim().toWellFormed();
     if (!question || this.#active) return;
     this.input.value = "";
@@ -78,7 +80,7 @@ export class Conversation {
     this.#runExclusively(async (signal) => {
       const turn = this.#appendTurn(question);
       try {
-        await this.#askQuestion(turn, question, deadlineMs, signal);
+        await this.#askQuestion(turn, question, signal);
       } finally {
         if (!this.#active.responseId) {
           // Nothing is stored, so the question returns to the input.
@@ -90,14 +92,10 @@ export class Conversation {
     });
   }
 
-  async #askQuestion(turn, question, deadlineMs, signal) {
-    // A question that overtakes the prefill would compute the document's context a second time.
+  async #askQuestion(turn, question, signal) {
     turn.setStatus("Reading the document…");
-    const stopped = new Promise((resolve) => {
-      signal.addEventListener("abort", () => resolve(false));
-    });
+    if (!(await this.documentPanel.waitForPrefill(signal))) return;
     const isFirst = this.#turnCount === 0;
-    if (isFirst && !(await Promise.race([this.documentPanel.ready, stopped]))) return;
     if (isFirst) {
       const title = [...question].slice(0, MAX_TITLE_CHARACTERS).join("");
       this.#metadata = { conversation: this.id, title, ...this.documentPanel.buildMetadata() };
@@ -106,13 +104,16 @@ export class Conversation {
       input: isFirst ? this.documentPanel.buildFirstMessage(question) : question,
       previous_response_id: this.#lastResponseId,
       temperature: 0,
-      deadline_ms: deadlineMs,
       metadata: { ...this.#metadata, turn_index: String(this.#turnCount) },
     };
     for (;;) {
       try {
         return await this.#streamAnswer(turn, { body });
       } catch (error) {
+        if (error.code === "deadline_unreachable" && !body.deadline_ms) {
+          body.deadline_ms = LONG_DEADLINE_MS;
+          continue;
+        }
         if (error.code !== "busy" || this.#active.responseId) throw error;
         for (let seconds = error.retryAfterSeconds; seconds > 0; seconds--) {
           turn.setStatus(`The office's machines are busy. Trying again in ${seconds} s.`);
@@ -123,12 +124,14 @@ export class Conversation {
   }
 
   async #streamAnswer(turn, source) {
-    turn.setStatus("Waiting for the answer…");
+    const isLong = Boolean(source.body?.deadline_ms);
+    turn.setStatus(isLong ? "The text is long, so this takes more time…" : WAITING_STATUS);
     const onEvent = (event) => {
       this.#active.responseId ??= event.response.id;
       if (event.type === "response.created" && source.body) {
         this.#lastResponseId = event.response.id;
         this.#turnCount++;
+        this.documentPanel.cancelPrefill();
         this.onTurnStored(this);
       }
       turn.setStatus("");
@@ -177,11 +180,7 @@ export class Conversation {
   }
 
   #showError(error) {
-    const notice = createNotice("error", error.message);
-    if (error.code === "deadline_unreachable") {
-      notice.append(createButton("Wait longer", () => this.#submitQuestion(LONG_DEADLINE_MS)));
-    }
-    this.showNotices(notice);
+    this.showNotices(createNotice("error", error.message));
   }
 
   #appendTurn(question) {

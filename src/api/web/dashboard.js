@@ -74,12 +74,13 @@ function renderCluster(cluster) {
   renderRequests(cluster.requests);
 }
 
-function listWarnings({ is_ready: isReady, self, storage }) {
+function listWarnings({ is_ready: isReady, deadline_warning: deadlineWarning, self, storage }) {
   const count = storage.under_replicated_record_count;
   return [
     !isReady && `${self} cannot admit requests.`,
     storage.storage_failure && `${self} stores no records: ${storage.storage_failure}`,
     count > 0 && `${count} records have too few copies.`,
+    deadlineWarning,
   ].filter(Boolean);
 }
 

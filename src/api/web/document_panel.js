@@ -1,8 +1,11 @@
 // The conversation's document: upload, conversion, and prefill while the person types.
 
+import { waitForDelay } from "./client.js";
 import { createButton, createNotice } from "./dom.js";
 
 const MAX_FILE_BYTES = 32 * 2 ** 20;
+const PREFILL_STALL_TIMEOUT_MS = 5000;
+const POLL_INTERVAL_MS = 250;
 
 // The document precedes the question, as in `seqsplit ask`, so that its context is reusable.
 const QUESTION_LABEL = "\n\nQuestion:";
@@ -10,10 +13,13 @@ const QUESTION_LABEL = "\n\nQuestion:";
 export class DocumentPanel {
   #controller = new AbortController();
   #text = "";
+  #sizeText = "";
   #isLocked = false;
+  #needsPrefill = false;
+  // Resolves to false if the file was refused, and else to true once its prefill has ended.
+  #loadResult = Promise.resolve(true);
+  #prefillProgressTime = null; // Null until the file is converted.
   name = "";
-  /** Resolves to false if the file was refused, and else to true once its prefill has ended. */
-  ready = Promise.resolve(true);
 
   constructor(root, client) {
     this.client = client;
@@ -40,7 +46,39 @@ export class DocumentPanel {
     if (files.length === 0) return;
     this.close();
     this.#controller = new AbortController();
-    this.ready = this.#loadFile(files, encoding, this.#controller.signal);
+    this.#prefillProgressTime = null;
+    this.#loadResult = this.#loadFile(files, encoding, this.#controller.signal);
+  }
+
+  /**
+   * Returns whether the file can be asked about, once its prefill has ended or stalled. An earlier
+   * question would compute the context a second time, but other requests can starve a prefill.
+   */
+  async waitForPrefill(signal) {
+    for (;;) {
+      const result = await Promise.race([this.#loadResult, waitForDelay(POLL_INTERVAL_MS, signal)]);
+      if (result !== undefined) return result;
+      const stallMs = performance.now() - (this.#prefillProgressTime ?? Infinity);
+      if (stallMs > PREFILL_STALL_TIMEOUT_MS) return true;
+    }
+  }
+
+  /** Caches a reopened conversation's document again, in case it was evicted. Acts only once. */
+  prefillRestoredDocument() {
+    if (!this.#needsPrefill) return;
+    this.#needsPrefill = false;
+    // The question reports any failure itself.
+    this.#loadResult = this.#prefillDocument(this.#controller.signal).then(
+      () => true,
+      () => true,
+    );
+  }
+
+  /** Ends a prefill that a question has overtaken. */
+  cancelPrefill() {
+    this.close();
+    this.#loadResult = Promise.resolve(true);
+    this.#setStatus("Ready");
   }
 
   buildFirstMessage(question) {
@@ -55,7 +93,8 @@ export class DocumentPanel {
   restoreFirstMessage(message, metadata) {
     const length = Number(metadata.document_length);
     if (!length) return message;
-    this.#show(metadata.document_name, "", message.slice(0, length));
+    this.#show(metadata.document_name, message.slice(0, length));
+    this.#needsPrefill = true;
     return message.slice(length + QUESTION_LABEL.length + 1);
   }
 
@@ -63,13 +102,18 @@ export class DocumentPanel {
     this.#controller.abort();
   }
 
-  #show(name, status, text = "") {
+  #setStatus(status) {
+    const parts = [this.#sizeText, status].filter(Boolean);
+    this.find("document-status").textContent = parts.join(" · ");
+  }
+
+  #show(name, text = "", sizeText = "") {
     this.name = name;
     this.#text = text;
+    this.#sizeText = sizeText;
     this.find("document").hidden = !name;
     this.find("drop-zone").classList.toggle("compact", Boolean(name));
     this.find("document-name").textContent = name;
-    this.find("document-status").textContent = status;
     this.find("document-text").textContent = text;
   }
 
@@ -77,28 +121,27 @@ export class DocumentPanel {
     const [file] = files;
     const notices = this.find("document-notices");
     notices.replaceChildren();
-    this.#show(file.name, "Opening…");
+    this.#show(file.name);
+    this.#setStatus("Opening…");
     try {
       if (files.length > 1) throw new Error("A conversation has one document. Drop one file.");
       if (file.size > MAX_FILE_BYTES) throw new Error("The file is larger than 32 MiB.");
       const path = `/v1/documents?encoding=${encoding}`;
       const result = await this.client.requestJson("POST", path, await file.arrayBuffer(), signal);
-      const size = `${result.token_count.toLocaleString()} tokens`;
-      this.#show(file.name, `${size} · Reading…`, result.text);
+      this.#show(file.name, result.text, `${result.token_count.toLocaleString()} tokens`);
       notices.append(...result.warnings.map((warning) => createNotice("warning", warning)));
       await this.#prefillDocument(signal);
-      this.find("document-status").textContent = `${size} · Ready`;
       return true;
     } catch (error) {
       if (signal.aborted) return false;
-      this.#show("", "");
+      this.#show("");
       const notice = createNotice("error", `${file.name}: ${error.message}`);
       if (error.code === "wrong_text_encoding") {
         const retry = () => this.attachFiles(files, "windows-1252");
         notice.append(createButton("Open as windows-1252", retry));
       }
       notices.replaceChildren(notice);
-      this.ready = Promise.resolve(true);
+      this.#loadResult = Promise.resolve(true);
       return false;
     }
   }
@@ -106,10 +149,16 @@ export class DocumentPanel {
   // Prefill only saves time, so the question can follow any failure but that of the length.
   async #prefillDocument(signal) {
     const messages = [{ role: "user", content: this.#text + QUESTION_LABEL }];
+    const onProgress = (share) => {
+      this.#prefillProgressTime = performance.now();
+      this.#setStatus(`Reading… ${Math.floor(share * 100)}%`);
+    };
+    onProgress(0);
     try {
-      await this.client.requestJson("POST", "/v1/prefill", { messages }, signal);
+      await this.client.streamPrefill({ messages, signal, onProgress });
     } catch (error) {
       if (signal.aborted || error.code === "context_length_exceeded") throw error;
     }
+    this.#setStatus("Ready");
   }
 }

@@ -40,6 +40,14 @@ int JobProgress::CountRemainingLayers(const wire::PlacedTask& task) const {
   return layer_count_ - GetTaskProgress(task).completed_layer_count();
 }
 
+double JobProgress::GetCompletedShare() const {
+  double completed_layer_count = 0;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    completed_layer_count += GetTaskProgress(task).completed_layer_count();
+  }
+  return completed_layer_count / (layer_count_ * placement_.tasks_size());
+}
+
 int JobProgress::CountSteps() const {
   int step_count = 0;
   for (const auto& [node, report] : reports_) {

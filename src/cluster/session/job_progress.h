@@ -29,6 +29,9 @@ class JobProgress {
   const wire::TaskProgress& GetTaskProgress(const wire::PlacedTask& task) const;
   int CountRemainingLayers(const wire::PlacedTask& task) const;
 
+  // Returns the completed share of all tasks' layers, from 0 to 1.
+  double GetCompletedShare() const;
+
   // Returns the sum of all reported layer counts, which grows whenever any work completes.
   int CountSteps() const;
 

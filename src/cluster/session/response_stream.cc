@@ -148,6 +148,7 @@ const std::vector<wire::Token>& ResponseStream::GetTokens() const {
 void ResponseStream::AdvanceState() {
   if (has_ended_) return;
   if (admission_ && admission_->GetRefusal()) return EndStream(*admission_->GetRefusal());
+  if (is_speculative_) ReportPrefillProgress();
   if (!header_) return;
 
   const std::vector<wire::Token>& tokens = GetTokens();
@@ -197,6 +198,16 @@ void ResponseStream::DeliverTokens() {
     events.emplace_back(call_id, TokensCommitted{{tokens.begin() + client.delivered_token_count,
                                                   tokens.begin() + token_count}});
     client.delivered_token_count = token_count;
+  }
+}
+
+void ResponseStream::ReportPrefillProgress() {
+  const GatewayJob* job = admission_->GetJob();
+  if (job == nullptr) return;
+  const double share = job->GetProgress().GetCompletedShare();
+  if (std::exchange(reported_prefill_share_, share) == share) return;
+  for (const auto& [call_id, client] : clients_) {
+    context_.core.outbox.client_events.emplace_back(call_id, PrefillAdvanced{share});
   }
 }
 

@@ -52,6 +52,7 @@ class ResponseStream {
   void FixPlan();
   void AdvanceState();
   void DeliverTokens();
+  void ReportPrefillProgress();
   void EndStream(const ClientEvent& last_event);
   void PublishSummary();
   const std::vector<wire::Token>& GetTokens() const;
@@ -65,6 +66,7 @@ class ResponseStream {
   Instant start_time_;
   bool is_background_ = false;
   bool is_speculative_ = false;
+  double reported_prefill_share_ = 0;
   std::string response_id_;
   SharedHeader header_;
   std::optional<Admission> admission_;

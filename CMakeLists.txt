@@ -20,7 +20,9 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # g++ 12 reports false positives for these in std::string and the AVX-512 intrinsic headers.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-psabi)
   # Asio's fences, which ThreadSanitizer ignores, are redundant with its locks.
-  add_compile_options($<$<STREQUAL:${SEQSPLIT_SANITIZERS},thread>:-Wno-tsan>)
+  if(SEQSPLIT_SANITIZERS STREQUAL "thread")
+    add_compile_options(-Wno-tsan)
+  endif()
 endif()
 if(SEQSPLIT_SANITIZERS)
   add_compile_options(-fsanitize=${SEQSPLIT_SANITIZERS} -fno-sanitize-recover=all -g1)

@@ -18,9 +18,11 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces ne
 def start_testbed(model, node_count):
     options = {"thread_count": 1, "pins_cpus": False, "binary_directory": BINARY_PATH.parent}
     name = f"test-{uuid.uuid4().hex}"
-    with Testbed.start(name, model=model, node_count=node_count, **options) as testbed:
-        with testbed.enter_host():
-            yield testbed
+    with (
+        Testbed.start(name, model=model, node_count=node_count, **options) as testbed,
+        testbed.enter_host(),
+    ):
+        yield testbed
 
 
 @pytest.fixture(scope="module")

@@ -73,7 +73,8 @@ RouteResult RevokeKey(RequestContext& context) {
   const auto revoked = std::ranges::find(entries, context.id,
                                          [](const KeyEntry& entry) { return entry.principal.id; });
   if (revoked == entries.end())
-    co_return MakeError(ErrorCode::kNotFound, "No API key has this ID.");
+    co_return MakeError(ErrorCode::kNotFound,
+                        "No API key has this ID. `seqsplit keys list` shows the IDs.");
   const auto is_admin = [](const KeyEntry& entry) { return entry.principal.is_admin; };
   if (is_admin(*revoked) && std::ranges::count_if(entries, is_admin) == 1) {
     co_return MakeApiError(400, "last_admin_key",

@@ -83,7 +83,7 @@ Result<ClusterEndpoints> ClientOptions::ResolveEndpoints() const {
       cluster_file.empty() ? ReadLocalNode(config_file) : ReadClusterFile(cluster_file);
   if (!defaults && (endpoints.urls.empty() || !cluster_file.empty() || !config_file.empty())) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "{}; name the cluster with --url, --cluster or --config",
+                     "{}; or name the cluster with --url, --cluster or --config",
                      defaults.error().message);
   }
   ClusterEndpoints resolved = defaults.value_or(ClusterEndpoints());
@@ -98,10 +98,12 @@ Result<ClusterEndpoints> ClientOptions::ResolveEndpoints() const {
   }
   if (!endpoints.api_key.empty()) resolved.api_key = endpoints.api_key;
   if (!endpoints.ca_file.empty()) resolved.ca_file = endpoints.ca_file;
-  if (resolved.urls.empty() || resolved.api_key.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "no {}",
-                     resolved.urls.empty() ? "node URL: pass --url"
-                                           : "API key: pass --api-key or set SEQSPLIT_API_KEY");
+  if (resolved.urls.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "no node URL: pass --url");
+  if (resolved.api_key.empty()) {
+    return MakeError(
+        ErrorCode::kUnauthenticated,
+        "no API key: pass --api-key or set SEQSPLIT_API_KEY (after sudo, if you use it)");
   }
   return resolved;
 }

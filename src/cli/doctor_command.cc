@@ -134,6 +134,9 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
 
 void CheckCluster(Report& report, const ClientOptions& options) {
   const Result<ClusterEndpoints> endpoints = options.ResolveEndpoints();
+  if (!endpoints && endpoints.error().code == ErrorCode::kUnauthenticated) {
+    return Report::Recommend(false, "cluster not checked", endpoints.error().message);
+  }
   const Result<json> status =
       endpoints ? ReadClusterStatus(*endpoints) : std::unexpected(endpoints.error());
   report.Require(status.has_value(), "cluster status", GetErrorMessage(status));

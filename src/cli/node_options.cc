@@ -279,6 +279,11 @@ Result<NodeOptions> ReadNodeOptions(const fs::path& config_file) {
   options.AddOptions(parser);
   options.config_file = fs::absolute(config_file.empty() ? GetDefaultConfigFile() : config_file);
   SEQSPLIT_RETURN_IF_ERROR(options.ApplyConfigFile(parser));
+  if (access(options.settings.data_directory.c_str(), R_OK | X_OK) != 0 && errno == EACCES) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "this user cannot read {}: run the command with sudo",
+                     options.settings.data_directory.string());
+  }
   return options;
 }
 

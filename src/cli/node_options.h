@@ -60,7 +60,8 @@ struct NodeOptions {
 std::filesystem::path GetDefaultConfigFile();
 std::filesystem::path GetDefaultDataDirectory();
 
-// Returns the options that `config_file` sets, or the default file if that is empty.
+// Returns the options that `config_file` sets, or the default file if that is empty. Fails with
+// kPermissionDenied if this user cannot read the node's data directory.
 Result<NodeOptions> ReadNodeOptions(const std::filesystem::path& config_file);
 
 // Returns the file's text without surrounding white space or a byte-order mark.

@@ -80,7 +80,7 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
   http.admin_routes = BuildAdminRoutes(*node);
   SEQSPLIT_ASSIGN_OR_RETURN(
       const std::unique_ptr<HttpServer> server,
-      HttpServer::Start(std::move(http), node->GetService(), node->GetModel().tokenizer));
+      HttpServer::Start(http, node->GetService(), node->GetModel().tokenizer));
   spdlog::info("serving at {}", options.GetUrl());
   return node->Run();
 }

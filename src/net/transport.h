@@ -14,7 +14,7 @@
 #include "net/address.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }  // namespace boost::asio
 
 namespace seqsplit {

@@ -23,6 +23,7 @@ struct TestNode {
 
   std::vector<std::string> ListHeaders() const {
     std::vector<std::string> headers;
+    headers.reserve(frames.size());
     for (const Frame& frame : frames) headers.push_back(frame.header);
     return headers;
   }
@@ -116,7 +117,8 @@ TEST_F(TransportTest, QueueOverflowResetsBothEndsAndTheChannelRecovers) {
   const SharedBytes attachment = ShareBytes(std::string(40 << 20, 'x'));
   first.transport->Send("second", Channel::kControl, {"lost", attachment});
   first.transport->Send("second", Channel::kControl, {"lost", attachment});
-  ASSERT_TRUE(RunUntil([&] { return std::ranges::count(first.events, PeerEvent::kConnected) == 2; }));
+  ASSERT_TRUE(
+      RunUntil([&] { return std::ranges::count(first.events, PeerEvent::kConnected) == 2; }));
   first.transport->Send("second", Channel::kControl, {"later"});
   ASSERT_TRUE(RunUntil([&] { return !second.frames.empty(); }));
   EXPECT_THAT(second.ListHeaders(), ElementsAre("later"));

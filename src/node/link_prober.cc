@@ -21,6 +21,15 @@ constexpr milliseconds kMinProbeDuration(40);
 constexpr milliseconds kProbeTimeout(500);
 constexpr milliseconds kSchedulingAllowance(4);
 constexpr std::chrono::minutes kMaxMeasurementInterval(5);
+// Acknowledgements come in bursts after a loss, so shorter observations overestimate the rate.
+constexpr std::chrono::seconds kMinObservationTime(1);
+// An estimate well below the highest recent one is measured this often, even during prefills.
+constexpr std::chrono::seconds kBelowPeakInterval(5);
+constexpr std::chrono::minutes kPeakLifetime(10);
+// Up to this rate, a check lasts long enough to show a recovery by itself.
+constexpr double kMaxCheckedBitsPerSecond = 50e6;
+// Other traffic and busy processors can explain a measurement down to this share of the estimate.
+constexpr double kInterferenceRatio = 0.3;
 constexpr size_t kPartnerCount = 3;
 constexpr double kMinSampleBitCount = 8 * 16384;
 // Two rates agree if the lower is at least this share of the higher.
@@ -80,13 +89,23 @@ asio::awaitable<void> LinkProber::MonitorDirection(Direction& direction) {
     const std::vector<NodeId> partners = SelectPartners(direction);
     if (partners.empty()) continue;
     Verdict verdict = Verdict::kUnknown;
-    // A routine measurement would take the link from a prefill.
-    if (direction.IsMeasured() &&
-        (Clock::now() < direction.next_measurement_time || IsAnyPrefillRunning(view_))) {
+    if (!IsMeasurementDue(direction)) {
       verdict = co_await CheckEstimate(direction, partners);
     }
     if (verdict != Verdict::kUnchanged) co_await MeasureRate(direction, partners, verdict);
   }
+}
+
+bool LinkProber::IsMeasurementDue(const Direction& direction) const {
+  if (!direction.IsMeasured()) return true;
+  const Clock::duration age = Clock::now() - direction.measurement_time;
+  const bool is_below_peak =
+      direction.bits_per_second > kMaxCheckedBitsPerSecond &&
+      Clock::now() - direction.peak_time < kPeakLifetime &&
+      !AreRatesClose(direction.bits_per_second, direction.peak_bits_per_second);
+  // A routine measurement would take the link from a prefill.
+  return (is_below_peak && age >= kBelowPeakInterval) ||
+         (age >= direction.measurement_interval && !IsAnyPrefillRunning(view_));
 }
 
 asio::awaitable<void> LinkProber::ObserveTraffic(Direction& direction) {
@@ -101,7 +120,7 @@ asio::awaitable<void> LinkProber::ObserveTraffic(Direction& direction) {
           : kFirstMeasurementDelay + phase_ / 4);
   const Seconds elapsed = Clock::now() - start_time;
   const double rate = (CountBits(direction) - start_bit_count) / elapsed.count();
-  if (elapsed > kCheckInterval / 4 && rate > 1.1 * direction.bits_per_second)
+  if (elapsed >= kMinObservationTime && rate > 1.1 * direction.bits_per_second)
     SetEstimate(direction, rate);
 }
 
@@ -133,9 +152,11 @@ asio::awaitable<double> LinkProber::MeasurePath(Direction& direction, const Node
   for (size_t byte_count = follows_check ? 2 * kCheckBytes : kCheckBytes;;) {
     const Sample sample = co_await RunProbe(direction, partner, byte_count);
     if (!view_.IsReachable(partner) || sample.bit_count < kMinSampleBitCount) co_return best_rate;
-    const double rate =
-        sample.bit_count /
-        std::max(sample.elapsed - sample.round_trip_time, 0.75 * sample.elapsed).count();
+    // Only a probe that has the link to itself leaves it idle for a round trip.
+    const bool is_alone = sample.bit_count < 8.0 * (byte_count + kCheckBytes);
+    const Seconds idle_time =
+        is_alone ? std::min(sample.round_trip_time, sample.elapsed / 6) : Seconds(0);
+    const double rate = sample.bit_count / (sample.elapsed - idle_time).count();
     if (byte_count > kCheckBytes && rate >= sufficient_rate) co_return rate;
     // TCP takes several round trips to reach the link's rate.
     const Seconds min_duration = std::clamp<Seconds>(
@@ -157,21 +178,35 @@ asio::awaitable<void> LinkProber::MeasureRate(Direction& direction,
   const double old_rate = direction.bits_per_second;
   // Slow checks mostly come from busy processors, which one modest probe shows.
   const double sufficient_rate = verdict == Verdict::kSlower ? old_rate / 2 : INFINITY;
+  const bool was_measured = direction.IsMeasured();
+  bool has_seen_prefill = false;
   double best_rate = 0;
   for (const NodeId& partner : partners) {
+    has_seen_prefill |= IsAnyPrefillRunning(view_);
     const double rate = co_await MeasurePath(direction, partner, sufficient_rate);
     if (rate >= sufficient_rate) co_return;
     best_rate = std::max(best_rate, rate);
     // Every sample is a lower bound, so only a decrease needs all partners.
     if (best_rate > direction.bits_per_second) SetEstimate(direction, best_rate);
-    if (direction.IsMeasured() && AreRatesClose(best_rate, old_rate)) break;
+    if (was_measured && AreRatesClose(best_rate, old_rate)) break;
   }
   if (best_rate == 0) co_return;
-  const bool is_stable = direction.IsMeasured() && AreRatesClose(best_rate, old_rate);
+  const bool is_stable = was_measured && AreRatesClose(best_rate, old_rate);
   direction.measurement_interval = std::clamp<Clock::duration>(
       is_stable ? 8 * direction.measurement_interval : Clock::duration(0), kCheckInterval / 2,
       kMaxMeasurementInterval);
-  direction.next_measurement_time = Clock::now() + direction.measurement_interval;
+  direction.measurement_time = Clock::now();
+  // A moderate decrease counts only when two successive measurements without prefills show it.
+  const double earlier_low_rate = std::exchange(direction.unconfirmed_low_rate, 0);
+  if (was_measured && !is_stable && best_rate < old_rate &&
+      best_rate > kInterferenceRatio * old_rate) {
+    if (has_seen_prefill) co_return;
+    if (earlier_low_rate == 0) {
+      direction.unconfirmed_low_rate = best_rate;
+      co_return;
+    }
+    best_rate = std::max(best_rate, earlier_low_rate);
+  }
   // Interference only ever lowers a sample, so a slightly lower one moves the estimate less.
   SetEstimate(direction, is_stable && best_rate < direction.bits_per_second
                              ? (best_rate + 2 * direction.bits_per_second) / 3
@@ -253,6 +288,11 @@ void LinkProber::SetEstimate(Direction& direction, double bits_per_second) {
               "this node's link {} {:.0f} Mbit/s", direction.is_sending ? "sends" : "receives",
               bits_per_second / 1e6);
   direction.bits_per_second = bits_per_second;
+  if (bits_per_second >= kAgreementRatio * direction.peak_bits_per_second ||
+      Clock::now() - direction.peak_time >= kPeakLifetime) {
+    direction.peak_bits_per_second = bits_per_second;
+    direction.peak_time = Clock::now();
+  }
   // Most changes affect both directions.
   if (is_large_change) (direction.is_sending ? receive_ : send_).check_timer.cancel();
   network_.GetTransport().SetLinkRates(send_.bits_per_second, receive_.bits_per_second);

@@ -34,8 +34,12 @@ class LinkProber {
     asio::steady_timer check_timer;
     asio::steady_timer reply_timer;
     uint64_t pending_probe_id = 0;  // 0 once the reply has arrived.
-    Clock::time_point next_measurement_time;
+    Clock::time_point measurement_time;
     Clock::duration measurement_interval{0};
+    double unconfirmed_low_rate = 0;
+    // The estimate before its last large decrease, or else the current one.
+    double peak_bits_per_second = 0;
+    Clock::time_point peak_time;
   };
 
   // How the rate compares with the estimate.
@@ -49,6 +53,7 @@ class LinkProber {
 
   void HandleMessage(const NodeId& sender, const wire::PeerMessage& message);
   asio::awaitable<void> MonitorDirection(Direction& direction);
+  bool IsMeasurementDue(const Direction& direction) const;
   asio::awaitable<void> ObserveTraffic(Direction& direction);
   asio::awaitable<Verdict> CheckEstimate(Direction& direction, const std::vector<NodeId>& partners);
   asio::awaitable<void> MeasureRate(Direction& direction, const std::vector<NodeId>& partners,

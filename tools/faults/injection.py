@@ -16,8 +16,9 @@ from faults.workload import Workload
 
 RECOVERY_TIMEOUT_S = 240
 SETTLING_TIME_S = 1.5
-STANDBY_TIMEOUT_S = 5
+PLACEMENT_TIMEOUT_S = 8
 VIEW_POLL_INTERVAL_S = 0.2
+PLACEMENT_FIELD_NAMES = ("owner", "standby", "is_standby_ready", "moves", "rebuilt_tasks")
 # A session counts as generating if it has had a token within this time.
 GENERATING_WINDOW_S = 1.0
 
@@ -58,12 +59,19 @@ class Injector:
         entries = sorted(itertools.chain(*groups), key=lambda entry: entry["is_active"])
         return {entry["response_id"]: entry for entry in entries}
 
+    def read_active_placements(self, *excluded_node_ids: str) -> dict[str, Event]:
+        return {
+            response_id: {name: entry[name] for name in PLACEMENT_FIELD_NAMES}
+            for response_id, entry in self.read_placements(*excluded_node_ids).items()
+            if entry["is_active"]
+        }
+
     def wait_for_placement(
         self, call: Call, condition: Callable[[Event], bool], excluded: Sequence[str] = ()
     ) -> Event | None:
         """Returns the call's entry of /v1/cluster, or None if the call has no such entry."""
         wait_for_reply(call)
-        deadline_s = time.monotonic() + STANDBY_TIMEOUT_S
+        deadline_s = time.monotonic() + PLACEMENT_TIMEOUT_S
         while call.response_id and time.monotonic() < deadline_s:
             entry = self.read_placements(*excluded).get(call.response_id)
             if entry and condition(entry):
@@ -104,18 +112,11 @@ class Injector:
     @contextlib.contextmanager
     def record_trial(self, *node_ids: str) -> Iterator[Event]:
         """The block injects the fault first, and may add fields to the "trial" event."""
-        placements = self.read_placements()
         trial: Event = {
             "row": self.row_name,
             "node_ids": node_ids,
             "is_complete": False,
-            "placements": {
-                response_id: {
-                    name: entry[name] for name in ("owner", "standby", "is_standby_ready")
-                }
-                for response_id, entry in placements.items()
-                if entry["is_active"]
-            },
+            "placements": self.read_active_placements(),
             "start_unix_s": time.time(),
             "start_time_s": self.writer.get_time(),
         }

@@ -1,12 +1,13 @@
 """One function for each fault. Each injects it, records a trial and undoes it."""
 
 import contextlib
+import itertools
 import signal
 import socket
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 from testbed.profiles import build_wifi_link
 from testbed.state import SWITCH, SWITCH_ADDRESS
@@ -25,8 +26,8 @@ SATURATION_DURATION_S = 20
 SPIKE_MS = 250
 SPIKE_INTERVAL_MS = 2000
 SLICE_LOSS_TOKEN_COUNT = 300
-BULK_CONNECTION_COUNT = 3
-BULK_WRITE_BYTES = 1 << 18
+MAX_PROBE_ATTEMPT_COUNT = 5
+BULK_DIRECTIONS = (True, True, False, False)  # Two uploads and two downloads on each link.
 
 
 def run_slow_link(injector: Injector, node_id: str) -> None:
@@ -59,14 +60,10 @@ def record_replanning(
     probe = injector.workload.start_probe("probe")
     excluded = [node_id] if trial["row"] == "leave" else []
     trial["probe_placement"] = injector.wait_for_placement(probe, has_first_token, excluded)
-    placements = injector.read_placements(*excluded)
-    trial["moved_count"] = sum(
-        response_id in placements and placements[response_id]["owner"] != before["owner"]
-        for response_id, before in trial["placements"].items()
-    )
+    trial["later_placements"] = injector.read_active_placements(*excluded)
 
 
-def run_laptop(injector: Injector, _: str) -> None:
+def run_laptop(injector: Injector, _node_id: str) -> None:
     link = build_wifi_link(LAPTOP_LINK_MBIT)
     with injector.record_trial() as trial:
         node_id = injector.testbed.add_node(link, serve_arguments=["--lend-only"])
@@ -116,6 +113,7 @@ def record_crash(injector: Injector, node_id: str) -> Iterator[None]:
         time.sleep(OUTAGE_DURATION_S)
         trial["probe_request_id"] = probe.request_id
         trial["probe_placement"] = injector.wait_for_placement(probe, has_first_token, [node_id])
+        trial["later_placements"] = injector.read_active_placements(node_id)
 
 
 def run_kill(injector: Injector, node_id: str) -> None:
@@ -130,13 +128,16 @@ def run_pause(injector: Injector, node_id: str) -> None:
     injector.testbed.signal_node(node_id, signal.SIGCONT)
 
 
-def run_slice_loss(injector: Injector, _: str) -> None:
+def run_slice_loss(injector: Injector, _node_id: str) -> None:
     """Only the owner and the standby of a new session hold its open slice.
 
     The connections are reset, so that the gap is the rebuild without the failure detection.
     """
-    probe = injector.workload.start_probe("probe", SLICE_LOSS_TOKEN_COUNT)
-    before = injector.wait_for_placement(probe, lambda entry: entry["is_standby_ready"])
+    for _ in range(MAX_PROBE_ATTEMPT_COUNT):  # The cluster may be busy.
+        probe = injector.workload.start_probe("probe", SLICE_LOSS_TOKEN_COUNT)
+        if before := injector.wait_for_placement(probe, lambda entry: entry["is_standby_ready"]):
+            break
+        time.sleep(injector.idle_first_token_s)
     node_ids = [before["owner"], before["standby"]] if before else []
     with injector.record_trial(*node_ids) as trial:
         injector.testbed.kill_nodes(*node_ids, resets_connections=True)
@@ -162,7 +163,7 @@ def run_double_kill(injector: Injector, node_id: str) -> None:
     injector.testbed.restart_nodes(*node_ids)
 
 
-def run_restart_all(injector: Injector, _: str) -> None:
+def run_restart_all(injector: Injector, _node_id: str) -> None:
     with injector.record_trial(*injector.node_ids):
         injector.testbed.restart_nodes(*injector.node_ids)
 
@@ -193,37 +194,30 @@ def run_one_way_partition(injector: Injector, node_id: str) -> None:
     injector.testbed.heal_network()
 
 
-def transfer_bulk_data(connection: socket.socket, is_sender: bool) -> None:
-    buffer = bytearray(BULK_WRITE_BYTES)
-    with contextlib.suppress(OSError):  # The connection was shut down.
-        while connection.send(buffer) if is_sender else connection.recv_into(buffer):
-            pass
-
-
 @contextlib.contextmanager
 def saturate_links(injector: Injector) -> Iterator[None]:
-    """Runs TCP bulk transfers in each direction between each node's host and the switch."""
+    """Runs TCP bulk transfers in both directions between each node's host and the switch.
+
+    They run in processes, because threads would delay the clients in this interpreter.
+    """
     with enter_namespace(injector.testbed.get_state().get_namespace(SWITCH)):
         server = socket.create_server((SWITCH_ADDRESS, 0))
-    directions = [True, False] * BULK_CONNECTION_COUNT
     with server, contextlib.ExitStack() as stack:
-        executor = stack.enter_context(
-            ThreadPoolExecutor(2 * len(directions) * len(injector.node_ids))
-        )
-        for node_id in injector.node_ids:
-            for is_upload in directions:
-                with injector.testbed.enter_host(node_id):
-                    node_end = socket.create_connection(server.getsockname())
-                for end, is_sender in ((node_end, is_upload), (server.accept()[0], not is_upload)):
-                    stack.enter_context(end)
-                    stack.callback(shut_down_connection, end)
-                    executor.submit(transfer_bulk_data, end, is_sender)
+        for node_id, is_upload in itertools.product(injector.node_ids, BULK_DIRECTIONS):
+            with injector.testbed.enter_host(node_id):
+                ends = [socket.create_connection(server.getsockname()), server.accept()[0]]
+            sender, receiver = ends if is_upload else reversed(ends)
+            for command, source, sink in [
+                (["cat", "/dev/zero"], subprocess.DEVNULL, sender.fileno()),
+                (["cat"], receiver.fileno(), subprocess.DEVNULL),
+            ]:
+                process = subprocess.Popen(
+                    command, stdin=source, stdout=sink, stderr=subprocess.DEVNULL
+                )
+                stack.callback(stack.enter_context(process).kill)
+            sender.close()
+            receiver.close()
         yield
-
-
-def shut_down_connection(connection: socket.socket) -> None:
-    with contextlib.suppress(OSError):  # The other end has reset it.
-        connection.shutdown(socket.SHUT_RDWR)
 
 
 def read_death_log_lines(injector: Injector) -> list[str]:
@@ -232,7 +226,7 @@ def read_death_log_lines(injector: Injector) -> list[str]:
     return [line for log in logs for line in log.splitlines() if "is unreachable" in line]
 
 
-def run_saturation(injector: Injector, _: str) -> None:
+def run_saturation(injector: Injector, _node_id: str) -> None:
     testbed = injector.testbed
     links = {name: testbed.get_state().hosts[name].link for name in injector.node_ids}
     wifi_node_ids = [name for name, link in links.items() if link.needs_relay()]

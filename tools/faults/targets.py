@@ -139,8 +139,14 @@ def measure_membership_change(history: History, trial: Event) -> Iterator[Figure
         overruns = [task["compute_ms"] / task["predicted_compute_ms"] for task in tasks]
         overrun = max(overruns, default=0) if placement else None
         yield Figure("its compute time over that plan's", overrun, "<=", MAX_COMPUTE_OVERRUN)
-    yield Figure("sessions moved", trial["moved_count"])
-    yield Figure("gap (s)", measure_trial_gap(list_timed_streams(history, trial), trial), "<=", 0.5)
+    moved_count = sum(
+        trial["later_placements"].get(response_id, before)["owner"] != before["owner"]
+        for response_id, before in trial["placements"].items()
+    )
+    yield Figure("sessions moved", moved_count)
+    streams, own_streams = split_by_gateway(history, trial)
+    yield Figure("gap (s), client on another node", measure_trial_gap(streams, trial), "<=", 0.5)
+    yield Figure("gap (s), client on that node", measure_trial_gap(own_streams, trial), "<=", 0.5)
 
 
 def get_median_first_token_time(requests: Sequence[Request]) -> float:
@@ -175,7 +181,7 @@ def measure_crash(history: History, trial: Event) -> Iterator[Figure]:
 
 def measure_slice_loss(history: History, trial: Event) -> Iterator[Figure]:
     before, after = trial["placement_before"], trial["probe_placement"]
-    yield Figure("a standby was ready within 5 s", bool(before), ">=", 1)
+    yield Figure("a new session had a ready standby", bool(before), ">=", 1)
     if not before:
         return
     tasks = after["rebuilt_tasks"] if after else []

@@ -1,0 +1,40 @@
+# Checking the promises from outside
+
+## Problem
+
+The simulator checks the core, but not sockets, SQLite on a real disk, the engine or the HTTP layer.
+The checker therefore uses only the public API, and judges only what clients sent and received.
+
+## A resume hides a lost token
+
+Tokens are a function of the header, so a cluster that lost a delivered token regenerates it on a
+resume. Reading the record at the end of the run then shows nothing.
+
+| Option | Result |
+|---|---|
+| Compare the record with the received tokens at the end | Finds changed tokens, but no loss |
+| Every stream reads its record before it resumes | Adds that read to every measured gap |
+| One witness stream on each node does so; the others fail over as usual | Chosen. Witnesses are left out of the timings |
+
+## Keeping 25 sessions generating
+
+A session that generated for the whole run would grow by about 12,000 tokens in ten minutes, and
+replacing sessions by unseen contracts would triple the arrival rate. Each session instead asks one
+question after another about its own contract, which is cached. There are 26, because a session
+pauses between two responses.
+
+## Wrong guesses
+
+- Bulk traffic for the saturation row first ran in 72 threads of the recording interpreter. They
+  starved the stream readers: the history showed a gap of 5.9 s, and then a backlog read at 130
+  tokens/s a stream during the next trial. With `cat` processes the gap was 1.0 s.
+- Placements were first read from one node's `/v1/cluster`. After a pause or restart, that node lacked
+  the other gateways' requests, which was a bug, and streams were put in the wrong class. Each gateway
+  is now asked for its own.
+- A faster model does not make the tests faster. Decode uses all the CPU that it gets, and the
+  reference run then costs at least as much again: a test of 53 s took 168 s to verify. Only short
+  tests are cheap.
+- A fault window of 10 s at 300 requests an hour is often empty: three windows in a row had no
+  arrival. The slow-link row replays the same arrivals with and without the fault, and pools its trials.
+- Timings on a shared host mislead. With other work running, the idle first token was 2.5 to 3.1 s, and
+  every new request was refused once the sessions were generating.

@@ -1,0 +1,111 @@
+"""Partitions and slow links in the testbed while answers stream."""
+
+import os
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+from api_support import SAMPLES_DIRECTORY
+from fault_support import MODEL, check_workload, start_call, wait_for_progress
+from local_cluster import BINARY_PATH, wait_until
+from testbed import Link, Testbed
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+NODE_IDS = ["node0", "node1", "node2", "node3"]
+SCRIPT_PATH = Path(__file__).parent.parent / "scripts/faults"
+
+
+@pytest.fixture(scope="module")
+def testbed():
+    with Testbed.start(
+        f"test-{uuid.uuid4().hex}",
+        profile_name="wired",
+        model=MODEL,
+        node_count=len(NODE_IDS),
+        thread_count=1,
+        pins_cpus=False,
+        serve_arguments=["--deadline-ms=60000"],
+        binary_directory=BINARY_PATH.parent,
+    ) as running_testbed:
+        yield running_testbed
+
+
+@pytest.fixture
+def workload(testbed, tmp_path):
+    cluster = testbed.describe_cluster()
+    urls = [node["url"] for node in cluster["nodes"][: len(NODE_IDS)]]
+    with testbed.enter_host(), check_workload(urls, cluster["api_key"], tmp_path) as running:
+        yield running
+
+
+def read_view(workload):
+    return workload.recorder.admin_client.request_json("GET", "/v1/cluster")
+
+
+@pytest.mark.parametrize(
+    ("sides", "is_one_way"),
+    [
+        ([NODE_IDS[:2], NODE_IDS[2:]], False),
+        ([NODE_IDS[:1], NODE_IDS[1:]], True),
+        ([NODE_IDS[1:], NODE_IDS[:1]], True),
+        ([["node0"], ["node1"]], False),
+    ],
+    ids=["halves", "node0-cannot-send", "node0-cannot-receive", "one-pair"],
+)
+def test_streams_resume_after_a_partition(testbed, workload, sides, is_one_way):
+    testbed.partition_network(*sides, is_one_way=is_one_way)
+    wait_until(lambda: not all(node["is_reachable"] for node in read_view(workload)["nodes"]))
+    time.sleep(1)  # Lets both sides act on the failure.
+    testbed.heal_network()
+    testbed.wait_until_ready()
+    wait_for_progress(workload)
+
+
+def test_no_token_is_delivered_without_a_second_machine(testbed, workload):
+    def count_tokens():
+        return sum(len(call.texts) for call in workload.recorder.calls)
+
+    def is_paused():
+        token_count = count_tokens()
+        time.sleep(1.5)
+        return count_tokens() == token_count
+
+    testbed.partition_network(*([node_id] for node_id in NODE_IDS))
+    wait_until(is_paused, 15)
+    call = start_call(workload, "Sent during the partition", token_count=4)
+    assert is_paused()
+    testbed.heal_network()
+    testbed.wait_until_ready()
+    wait_for_progress(workload, call)
+
+
+def test_command_line_records_checks_and_verifies_a_run(testbed, tmp_path):
+    history_path = tmp_path / "history.jsonl"
+    options = "--duration-s 3 --tokens 1000 --session-count 1 --rate-per-hour 10000"
+    options += " --answer-token-count 8 --delete-probability 0.5"
+    command = [SCRIPT_PATH, "run", history_path, "--cluster", testbed.get_cluster_path()]
+    subprocess.run(testbed.build_command([*command, *options.split()]), check=True, timeout=120)
+    assert '"type": "delete"' in history_path.read_text()
+    command = [SCRIPT_PATH, "verify", history_path, "--binary-directory", BINARY_PATH.parent]
+    subprocess.run([*command, "--threads=1", "--shard-count=4"], check=True, timeout=120)
+
+
+def test_node_on_a_slow_link_never_takes_the_last_slice(testbed, workload):
+    node_id = testbed.add_node(Link(rate_mbit=20))
+    testbed.wait_until_ready(node_id)
+
+    def is_link_measured():
+        nodes = [node for node in read_view(workload)["nodes"] if node["id"] == node_id]
+        return nodes and 0 < nodes[0]["receive_bits_per_second"] < 30e6
+
+    wait_until(is_link_measured)
+    call = start_call(workload, (SAMPLES_DIRECTORY / "office-lease.txt").read_text(), 4)
+    wait_until(lambda: call.outcome == "completed", 60)
+    [entry] = wait_until(
+        lambda: [e for e in read_view(workload)["requests"] if e["response_id"] == call.response_id]
+    )
+    assert entry["tasks"][-1]["node"] != node_id
+    wait_for_progress(workload)

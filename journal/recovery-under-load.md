@@ -1,0 +1,36 @@
+# Recovery and moves under load
+
+## Problem
+
+The simulator found no unsafe history in takeovers and moves, but it has no CPU contention. The fault
+table on `office-local`, with 26 sessions of 12,000 tokens on a host that had other load, showed long
+gaps with every token still correct.
+
+| Observation | Cause | Change |
+|---|---|---|
+| After a restart of all nodes, 26 sessions took over 220 s to return; their prefills cost 65 s | Each gateway placed its rebuild by a backlog that did not yet include the others' rebuilds, so late ones piled onto one node | Rebuilds ignore the backlog and use all nodes. With one queue order on every node, that keeps the queues level |
+| A rebuild of 4,084 tokens took 10.8 s | Several rebuilds shared the links, each looked late, and each was restarted without both ends of "its" slow link | A rebuild restarts only when one node is identified as slow |
+| One session moved 11 times in 3 minutes | Measured step times vary by more than the 25% threshold | The imbalance must last 750 ms, and a moved session stays 20 s |
+| A takeover took 1.6 to 1.8 s, of which 0.85 s is detection | The planner chose the node of the slice before as standby for all of an owner's sessions, and that node took them over in turn | From an owner's third session on, standbys are spread by a hash of the response ID |
+| A drain left gaps of 1.7 to 5.7 s | See below | The stream is paced during a handover |
+
+## The handover
+
+The first design released the old owner at the new owner's first token, on the guess that the new one
+would be a few tokens behind. But a draining node sheds sessions and speeds up, while the target gains
+them and slows down. The gap was the lag times the target's step: 23 tokens at 4 tokens/s.
+
+| Option | Gap |
+|---|---|
+| Release the old owner at the new one's first token (measured) | Start-up time, times the ratio of the two step times |
+| Release it at the assignment (not built) | The start-up time: decoding the spans and replaying up to 63 tokens |
+| Wait until the new owner is level (not built) | None if the target is faster; never ends if it is slower |
+| Deliver the old owner's further tokens one per 200 ms until the new one passes them (chosen) | 200 ms, at 5 tokens/s for the duration |
+
+The resulting figures are in `docs/faults.md`.
+
+## A bug that tests missed
+
+`std::exchange(standby_, standby)` was called with a reference to `standby_` itself. It moved from its
+own argument and cleared the standby, so a drain never moved a session. Every token stayed correct,
+because the exit was then handled as a crash. A test of the drain's reason in `/v1/cluster` covers it.

@@ -40,10 +40,12 @@ Status PrintReference(const RecordOptions& options) {
 Status VerifyRecords(const RecordOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto model, options.model.Load());
   Runtime runtime(*model, options.model.thread_count);
+  PlanRunner runner(runtime);
   int failure_count = 0;
   for (const std::string& path : options.record_paths) {
     const Result<Record> record = ReadRecord(path);
-    const Status status = record ? VerifyRecord(runtime, *record) : std::unexpected(record.error());
+    const Status status =
+        record ? VerifyRecord(*model, runner, *record) : std::unexpected(record.error());
     if (status) {
       fmt::print("OK {}: {} tokens equal the reference\n", path, record->tokens.size());
     } else {
@@ -76,8 +78,9 @@ CommandAction DefineVerify(CLI::App& parser) {
 const CommandRegistration kReferenceCommand(
     {"reference", "Generate a record's response in one process, one JSON line a token",
      DefineReference});
-const CommandRegistration kVerifyCommand(
-    {"verify", "Compare records with the single-process reference run", DefineVerify});
+const CommandRegistration kVerifyCommand({"verify",
+                                          "Compare records with the single-process reference run",
+                                          DefineVerify});
 
 }  // namespace
 }  // namespace seqsplit

@@ -1,6 +1,10 @@
 #include "engine/reference.h"
 
-#include "engine/plan_runner.h"
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <vector>
+
 #include "engine/token_generator.h"
 
 namespace seqsplit {
@@ -40,22 +44,41 @@ Status RunReference(Runtime& runtime, const wire::ResponseHeader& header,
   return {};
 }
 
-Status VerifyRecord(Runtime& runtime, const Record& record) {
+Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record) {
   if (record.tokens.empty()) return {};
-  size_t matched_count = 0;
-  wire::Token expected;
-  SEQSPLIT_RETURN_IF_ERROR(RunReference(runtime, record.header, [&](const wire::Token& token) {
-    expected = token;
-    if (!IsSameToken(record.tokens[matched_count], token)) return false;
-    return ++matched_count < record.tokens.size();
-  }));
-  if (matched_count == record.tokens.size()) return {};
-  if (static_cast<size_t>(expected.index()) < matched_count) {
+  SEQSPLIT_RETURN_IF_ERROR(ValidateGeneration(record.header));
+  const std::span<const TokenId> prompt = GetPromptTokens(record.header);
+  std::vector<TokenId> sequence(prompt.begin(), prompt.end());
+  for (const wire::Token& token : record.tokens) sequence.push_back(token.token_id());
+  sequence.pop_back();
+
+  // Logits arrive from several threads, a batch at a time, and the generator needs them in order.
+  TokenGenerator generator(model, record.header);
+  std::vector<wire::Token> expected;
+  std::map<int64_t, std::vector<float>> pending_logits;
+  std::mutex mutex;
+  const int first_position = std::ssize(prompt) - 1;
+  const auto generate_tokens = [&](int position, std::span<const float> logits) {
+    const std::lock_guard lock(mutex);
+    if (generator.IsFinished()) return;
+    pending_logits[position - first_position].assign(logits.begin(), logits.end());
+    while (!generator.IsFinished()) {
+      const auto next = pending_logits.extract(std::ssize(expected));
+      if (next.empty()) return;
+      expected.push_back(generator.GenerateToken(next.mapped()));
+    }
+  };
+  SEQSPLIT_RETURN_IF_ERROR(runner.RunTokens(DecodePlan(record.header.plan()), sequence,
+                                            first_position, generate_tokens));
+
+  const auto [recorded, reference] = std::ranges::mismatch(record.tokens, expected, IsSameToken);
+  if (recorded == record.tokens.end()) return {};
+  if (reference == expected.end()) {
     return MakeError(ErrorCode::kDataCorrupt, "the record has {} tokens, but the reference has {}",
-                     record.tokens.size(), matched_count);
+                     record.tokens.size(), expected.size());
   }
   return MakeError(ErrorCode::kDataCorrupt, "the record has {}, but the reference has {}",
-                   DescribeToken(record.tokens[matched_count]), DescribeToken(expected));
+                   DescribeToken(*recorded), DescribeToken(*reference));
 }
 
 }  // namespace seqsplit

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "engine/plan_runner.h"
 #include "engine/runtime.h"
 #include "plan/record.h"
 
@@ -16,6 +17,8 @@ Status RunReference(Runtime& runtime, const wire::ResponseHeader& header,
 
 // Compares each token of `record`, which may be unfinished, with the reference run. Fails with
 // kDataCorrupt, naming the first token that differs, or as RunReference does.
-Status VerifyRecord(Runtime& runtime, const Record& record);
+// The record's tokens run as one prefill, which has the same bits as decoding them, and `runner`
+// reuses the context that the previous record shares with this one.
+Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record);
 
 }  // namespace seqsplit

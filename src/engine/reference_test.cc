@@ -11,15 +11,18 @@ namespace {
 
 TEST(ReferenceTest, VerificationNamesTheFirstDifference) {
   Runtime runtime(GetTestModel(), 2);
+  PlanRunner runner(runtime);
   Record record = {*BuildHeader(BuildPlan({128, 200}, BuildMixedCompression()), 8)};
   record.tokens = GenerateReferenceTokens(record.header);
-  EXPECT_TRUE(VerifyRecord(runtime, record));
+  EXPECT_TRUE(VerifyRecord(GetTestModel(), runner, record));
   record.tokens.push_back(record.tokens.back());
-  EXPECT_THAT(VerifyRecord(runtime, record).error().message, testing::HasSubstr("has 9 tokens"));
+  EXPECT_THAT(VerifyRecord(GetTestModel(), runner, record).error().message,
+              testing::HasSubstr("has 9 tokens"));
   record.tokens.resize(5);
-  EXPECT_TRUE(VerifyRecord(runtime, record));
+  EXPECT_TRUE(VerifyRecord(GetTestModel(), runner, record));
   record.tokens[3].set_logits_hash(1);
-  EXPECT_THAT(VerifyRecord(runtime, record).error().message, testing::HasSubstr("index 3,"));
+  EXPECT_THAT(VerifyRecord(GetTestModel(), runner, record).error().message,
+              testing::HasSubstr("index 3,"));
 }
 
 class TokenGeneratorTest : public testing::Test {

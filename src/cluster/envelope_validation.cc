@@ -1,8 +1,5 @@
 #include "cluster/envelope_validation.h"
 
-#include <algorithm>
-#include <cmath>
-
 #include "plan/context.h"
 #include "plan/record.h"
 
@@ -30,14 +27,6 @@ bool IsValidSpan(const wire::SpanIdentity& span) {
          span.range().begin() % kBlockTokenCount == 0 && span.range().end() % kBlockTokenCount == 0;
 }
 
-bool IsValidReport(const wire::NodeReport& report) {
-  return std::ranges::all_of(
-      std::array{report.operations_per_second(), report.memory_bytes_per_second(),
-                 report.send_bits_per_second(), report.receive_bits_per_second(),
-                 report.decode_time_factor()},
-      [](float rate) { return std::isfinite(rate) && rate >= 0; });
-}
-
 // Returns true if `message` has another type than the parameter of `is_valid`.
 template <typename Type>
 bool CheckAs(const Message& message, const auto& is_valid) {
@@ -50,7 +39,6 @@ bool HasConsistentFields(const Message& message, const ModelShape& model) {
                                    [](auto& range) { return range.begin() <= range.end(); }) &&
          CheckAs<wire::Plan>(message, [&](auto& plan) { return IsValidPlan(plan, model); }) &&
          CheckAs<wire::SpanIdentity>(message, IsValidSpan) &&
-         CheckAs<wire::NodeReport>(message, IsValidReport) &&
          CheckAs<wire::TaskProgress>(
              message, [](auto& task) { return task.completed_layer_count() <= kMaxLayerCount; }) &&
          CheckAs<wire::SpanProgress>(

@@ -6,7 +6,7 @@
 
 namespace seqsplit {
 
-// Checks that every number in a peer's message is in a range in which the core's arithmetic cannot
+// Checks that every integer in a peer's message is in a range in which the core's arithmetic cannot
 // overflow, and that every range, span and plan is well formed. So an int32 field must never be
 // negative. Fails with kInvalidArgument, naming the field. Thread-safe.
 Status ValidateEnvelope(const wire::Envelope& envelope, const ModelShape& model);

@@ -31,7 +31,6 @@ TEST(EnvelopeValidationTest, NamesTheInvalidField) {
            {"session { holdings_query { plan { slices { begin: 64 end: 99 } } } }", "Plan"},
            {"session { standby_update { spans { kind: 3 } } }", "SpanIdentity"},
            {"session { standby_update { spans { range { end: 65 } } } }", "SpanIdentity"},
-           {"membership { report { operations_per_second: nan } }", "NodeReport"},
            {"replication { sync_reply { status { state { cluster_time_ms: 9223372036854775807 } } "
             "} }",
             "cluster_time_ms"}}) {

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "base/overloaded.h"
@@ -42,16 +43,20 @@ double GetLinkRate(const NodeView& node) {
   return std::min({node.send_bits_per_second, node.receive_bits_per_second, kAmpleBitsPerSecond});
 }
 
+// A faulty measurement counts as none, so that its node stays reachable.
+float SanitizeRate(float rate) { return std::isfinite(rate) && rate > 0 ? rate : 0; }
+
 void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeView& view) {
   view.incarnation = report.incarnation();
   view.is_draining = report.is_draining();
   view.can_compute = report.engine_hash() == own_engine_hash;
   view.thread_count = report.thread_count();
-  view.operations_per_second = report.operations_per_second();
-  view.memory_bytes_per_second = report.memory_bytes_per_second();
-  view.decode_time_factor = report.decode_time_factor() > 0 ? report.decode_time_factor() : 1;
-  view.send_bits_per_second = report.send_bits_per_second();
-  view.receive_bits_per_second = report.receive_bits_per_second();
+  view.operations_per_second = SanitizeRate(report.operations_per_second());
+  view.memory_bytes_per_second = SanitizeRate(report.memory_bytes_per_second());
+  view.decode_time_factor =
+      SanitizeRate(report.decode_time_factor()) > 0 ? report.decode_time_factor() : 1;
+  view.send_bits_per_second = SanitizeRate(report.send_bits_per_second());
+  view.receive_bits_per_second = SanitizeRate(report.receive_bits_per_second());
   view.prefill_backlog = Duration(report.prefill_backlog_us());
   view.generating_session_count = report.generating_session_count();
   view.generating_context_token_count = report.generating_context_token_count();
@@ -138,36 +143,35 @@ void Membership::HandleMessage(const NodeId& sender, const wire::MembershipMessa
 }
 
 void Membership::HandleInput(MembershipInput input) {
-  std::visit(Overloaded{
-                 [&](const LinkRatesMeasured& rates) {
-                   report_.set_send_bits_per_second(rates.send_bits_per_second);
-                   report_.set_receive_bits_per_second(rates.receive_bits_per_second);
-                 },
-                 [&](const CpuShareMeasured& measured) {
-                   compute_rate_.SetCpuShare(measured.cpu_share);
-                 },
-                 [&](const PeerConnected& connected) {
-                   if (connected.peer == view_.self || removed_nodes_.contains(connected.peer)) {
-                     return;
-                   }
-                   Peer stranger;
-                   const auto found = peers_.find(connected.peer);
-                   SendHeartbeat(connected.peer, found == peers_.end() ? stranger : found->second);
-                 },
-                 [&](const PeerActive& active) { NoteActivity(active.peer); },
-                 [&](const PeerRefused& refused) {
-                   const auto found = peers_.find(refused.peer);
-                   if (found == peers_.end()) return;
-                   found->second.last_activity_time.reset();
-                   found->second.hears_this_node = false;
-                   UpdateReachability(refused.peer, found->second);
-                 },
-                 [&](const DrainRequested& request) {
-                   report_.set_is_draining(request.is_draining);
-                   for (auto& [node, peer] : peers_) peer.next_heartbeat_time = context_.now;
-                 },
-             },
-             input);
+  std::visit(
+      Overloaded{
+          [&](const LinkRatesMeasured& rates) {
+            report_.set_send_bits_per_second(rates.send_bits_per_second);
+            report_.set_receive_bits_per_second(rates.receive_bits_per_second);
+          },
+          [&](const CpuShareMeasured& measured) { compute_rate_.SetCpuShare(measured.cpu_share); },
+          [&](const PeerConnected& connected) {
+            if (connected.peer == view_.self || removed_nodes_.contains(connected.peer)) {
+              return;
+            }
+            Peer stranger;
+            const auto found = peers_.find(connected.peer);
+            SendHeartbeat(connected.peer, found == peers_.end() ? stranger : found->second);
+          },
+          [&](const PeerActive& active) { NoteActivity(active.peer); },
+          [&](const PeerRefused& refused) {
+            const auto found = peers_.find(refused.peer);
+            if (found == peers_.end()) return;
+            found->second.last_activity_time.reset();
+            found->second.hears_this_node = false;
+            UpdateReachability(refused.peer, found->second);
+          },
+          [&](const DrainRequested& request) {
+            report_.set_is_draining(request.is_draining);
+            for (auto& [node, peer] : peers_) peer.next_heartbeat_time = context_.now;
+          },
+      },
+      input);
   UpdateOwnView();
 }
 
@@ -298,7 +302,8 @@ void Membership::UpdateConnectivity() {
 }
 
 void Membership::UpdateOwnView() {
-  report_.set_memory_bytes_per_second(unshared_memory_bytes_per_second_ * compute_rate_.GetCpuShare());
+  report_.set_memory_bytes_per_second(unshared_memory_bytes_per_second_ *
+                                      compute_rate_.GetCpuShare());
   report_.set_operations_per_second(compute_rate_.GetOperationsPerSecond());
   CopyReport(report_, report_.engine_hash(), view_.nodes[view_.self]);
 }

@@ -91,6 +91,16 @@ TEST_F(MembershipTest, OneSeedIsEnoughToReachEveryMember) {
   }
 }
 
+TEST_F(MembershipTest, NonFiniteRateCountsAsUnmeasured) {
+  StartCluster();
+  GetMembership("b").HandleInput(LinkRatesMeasured{std::numeric_limits<double>::quiet_NaN(),
+                                                   std::numeric_limits<double>::infinity()});
+  RunFor(milliseconds(500));
+  EXPECT_EQ(ListReachable("a"), "abcd");
+  EXPECT_EQ(GetView("a").nodes.at("b").send_bits_per_second, 0);
+  EXPECT_EQ(GetView("a").nodes.at("b").receive_bits_per_second, 0);
+}
+
 TEST_F(MembershipTest, FrozenSchedulerIsReplacedWithinOneSecond) {
   StartCluster();
   nodes_["a"].is_paused = true;

@@ -1,7 +1,9 @@
-// Fuzzes records with their plans, calibration tables, and the decoding of context chunks.
+// Fuzzes records with their plans, calibration tables, context chunks and head queries.
 
 #include <nlohmann/json.hpp>
 
+#include "engine/block_codec.h"
+#include "engine/head_server.h"
 #include "engine/kv_cache.h"
 #include "fuzz/fuzz_target.h"
 #include "plan/calibration.h"
@@ -14,6 +16,18 @@ namespace {
 const Model& GetModel() {
   static const std::shared_ptr<const Model> kModel = LoadModel("random:tiny,positions=512").value();
   return *kModel;
+}
+
+Runtime& GetRuntime() {
+  static Runtime runtime(GetModel(), 1);
+  return runtime;
+}
+
+// `pattern` is not empty.
+std::string RepeatBytes(std::string_view pattern, size_t size) {
+  std::string bytes(pattern);
+  while (bytes.size() < size) bytes += bytes;
+  return bytes.substr(0, size);
 }
 
 Plan BuildPlan() {
@@ -53,7 +67,7 @@ bool RunCalibration(std::string_view input) {
 
 // Seven bytes select the compression. The other bytes are repeated to fill each chunk.
 bool RunChunk(std::string_view input) {
-  static Runtime runtime(GetModel(), 1);
+  Runtime& runtime = GetRuntime();
   Plan plan = BuildPlan();
   for (const int head_index : {0, 1}) {
     plan.compression.heads[head_index] = {TakeByte(input), TakeByte(input)};
@@ -65,13 +79,38 @@ bool RunChunk(std::string_view input) {
   KvCache cache(runtime, plan, 320);
   for (const ContextSpan& span : ListRequiredContext(plan, cache.GetBegin())) {
     const size_t size = ComputeChunkSize(runtime.shape, plan.compression, span, 0).GetTotalBytes();
-    std::string bytes(input);
-    while (bytes.size() < size) bytes += bytes;
-    CheckInvariant(!cache.ImportChunk(span, 0, ShareBytes(bytes.substr(0, size) + '\0')));
-    CheckInvariant(cache.ImportChunk(span, 0, ShareBytes(bytes.substr(0, size))).has_value());
+    CheckInvariant(!cache.ImportChunk(span, 0, ShareBytes(RepeatBytes(input, size + 1))));
+    CheckInvariant(cache.ImportChunk(span, 0, ShareBytes(RepeatBytes(input, size))).has_value());
   }
   CheckInvariant(cache.HasContext(0));
   return cache.DecodeContext(0).has_value();
+}
+
+// Four bytes are the query's layer and positions. The other bytes are repeated to fill it.
+bool RunHeadQuery(std::string_view input) {
+  const ModelShape& shape = GetRuntime().shape;
+  auto header = std::make_shared<wire::ResponseHeader>();
+  header->add_prompt_tokens(1);
+  *header->mutable_plan() = EncodePlan({.model_hash = shape.model_hash, .slices = {{0, 1}}});
+  const StartHeadServer command{.header = header, .heads = {1}};
+  bool has_reply = false;
+  const Executor::EventCallback handle_event = [&](const ExecutorEvent& event) {
+    has_reply = has_reply || std::holds_alternative<HeadMessageProduced>(event);
+  };
+  const auto server = HeadServer::Create(GetRuntime(), command, handle_event).value();
+  const HeadMessageHeader query{BuildHeadAssignment(shape, *header, command.heads, 0).value().hash,
+                                TakeByte(input), TakeByte(input), TakeByte(input), TakeByte(input)};
+  if (input.empty()) return false;
+  const size_t size =
+      std::abs(query.end - query.row_begin) * GetCacheRowByteCount(shape.head_size) +
+      std::abs(query.end - query.query_begin) * sizeof(float) * GetGroupColumnCount(shape);
+  const std::string bytes =
+      std::string(ViewAsBytes(std::span(&query, 1))) + RepeatBytes(input, size);
+  if (!server->AcceptHeadMessage(ShareBytes(bytes))) return false;
+  while (server->Resume().value() == Progress::kRunnable) {
+  }
+  CheckInvariant(has_reply);
+  return true;
 }
 
 std::string BuildRecordSeed() {
@@ -104,7 +143,8 @@ std::vector<FuzzTarget> ListPlanTargets() {
           {"calibration", {BuildCalibrationSeed()}, RunCalibration},
           {"chunk",
            {std::string{0, 16, 5, 8, 1, 1, 6} + rows, std::string{8, 1, 2, 64, 0, 2, 8} + rows},
-           RunChunk}};
+           RunChunk},
+          {"head_query", {std::string{0, 0, 66, 70} + rows}, RunHeadQuery}};
 }
 
 }  // namespace seqsplit::fuzz

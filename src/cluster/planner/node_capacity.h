@@ -2,6 +2,7 @@
 
 // The planner's numeric view of the nodes. Times are in seconds from the decision.
 
+#include <cmath>
 #include <optional>
 #include <set>
 #include <span>
@@ -68,8 +69,11 @@ inline double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
+// Saturates, because a rate near zero gives a time that Duration cannot hold.
 inline Duration ConvertToDuration(double seconds) {
-  return std::chrono::ceil<Duration>(std::chrono::duration<double>(seconds));
+  constexpr double kMaxSeconds = 1e7;
+  const double bounded_seconds = std::fmax(std::fmin(seconds, kMaxSeconds), -kMaxSeconds);
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(bounded_seconds));
 }
 
 }  // namespace seqsplit

@@ -47,6 +47,12 @@ class PlannerTest : public ::testing::Test {
   ClusterView view_ = MakeOffice();
 };
 
+TEST_F(PlannerTest, RateNearZeroGivesALongTimeWithoutOverflow) {
+  NodeView node = view_.nodes.begin()->second;
+  node.memory_bytes_per_second = 1e-30;
+  EXPECT_GT(planner_.PredictDecodeStepTime(node, 1, 1000), std::chrono::hours(1));
+}
+
 TEST(CostModelTest, TotalsEqualTheSumOfLayersAndTheChunkLayout) {
   const PlannerSettings settings = MakeSettings(MakeSmallShape());
   const CompressionSettings& compression = settings.calibration.ladder[1].compression;

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "cluster/planner/cost_model.h"
+#include "cluster/planner/node_capacity.h"
 #include "plan/mask.h"
 
 namespace seqsplit {
@@ -16,8 +17,6 @@ constexpr double kExchangeSeconds = 150e-6;
 constexpr double kAttentionMemoryEfficiency = 0.8;
 // A row's two scales and the sums that the kernels precompute.
 constexpr int kRowOverheadBytes = 20;
-
-Duration ConvertSeconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e6)); }
 
 int CountAttendedRows(const Plan& plan, int head_index, int position) {
   const int offset = position % kBlockTokenCount;
@@ -83,14 +82,15 @@ class LayerTimes {
                                  static_cast<double>(remote_heads.size()) * head_transfer_seconds_;
     const double split_seconds =
         std::max(reply_seconds, (all_rows - remote_rows) * home_row_seconds_);
-    return {std::move(remote_heads), ConvertSeconds(all_rows * home_row_seconds_ - split_seconds),
-            ConvertSeconds(reply_seconds + context_transfer_seconds_)};
+    return {std::move(remote_heads),
+            ConvertToDuration(all_rows * home_row_seconds_ - split_seconds),
+            ConvertToDuration(reply_seconds + context_transfer_seconds_)};
   }
 
   // Joins select_split(layer) over the layers. A prefill's server must first fetch the context.
   template <typename SelectSplit>
   HeadSplit JoinLayers(const SelectSplit& select_split) const {
-    HeadSplit total = {.saved_time = -ConvertSeconds(context_transfer_seconds_)};
+    HeadSplit total = {.saved_time = -ConvertToDuration(context_transfer_seconds_)};
     for (const int layer : ListLayers()) {
       const HeadSplit split = select_split(layer);
       total.heads.insert(total.heads.end(), split.heads.begin(), split.heads.end());

@@ -94,6 +94,11 @@ TEST_F(HeadSchedulerTest, KeepsHeadsOfShortContext) {
   EXPECT_FALSE(RequestsLease());
 }
 
+TEST_F(HeadSchedulerTest, KeepsHeadsIfTheServerRateIsNearZero) {
+  standby_.memory_bytes_per_second = 1e-38;
+  EXPECT_FALSE(RequestsLease());
+}
+
 TEST_F(HeadSchedulerTest, KeepsHeadsOverWirelessRoundTrip) {
   standby_.round_trip_time = milliseconds(4);
   EXPECT_FALSE(RequestsLease());

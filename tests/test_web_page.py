@@ -136,13 +136,14 @@ def test_answer_continues_when_the_pages_node_fails(start_cluster, page, signal_
 def test_busy_refusal_shows_the_wait_and_retries(start_cluster, page):
     cluster = start_cluster("--memory-budget-mb", 256, node_count=2, model=SLOW_MODEL)
     page.sign_in(cluster.nodes[0].url, create_key(cluster, "Ada")["api_key"])
-    body = build_chat_body(token_count=8000, stream=True)
+    body = build_chat_body(token_count=20000, stream=True)
     with contextlib.ExitStack() as streams:
-        # Each open stream reserves memory for its longest answer, until none is left.
-        while (response := cluster.nodes[1].open_url(CHAT_PATH, body)).status == 200:
-            streams.enter_context(response)
-        assert json.load(response)["error"]["code"] == "busy"
-        page.ask_question("Go on.", 8000)
+        # A node's memory budget holds one session of this length.
+        for node in cluster.nodes:
+            wait_until(
+                lambda n=node: streams.enter_context(n.open_url(CHAT_PATH, body)).status == 200
+            )
+        page.ask_question("Go on.", 20000)
         page.wait_for_text(".turn .status", "busy. Trying again in")
     page.wait_for_first_text()
 
@@ -221,7 +222,7 @@ def test_wrong_key_is_refused_and_a_revoked_key_signs_out(cluster, page):
     page.wait_for_answers(1)
     cluster.nodes[0].request_json(f"/v1/admin/keys/{key['id']}", method="DELETE")
     page.browser.execute_script("document.getElementById('new-conversation').click()")
-    page.find("#api-key")
+    page.wait_for_text("#sign-in-notices", "was revoked")
     assert page.browser.execute_script("return sessionStorage.length + localStorage.length") == 0
 
 

@@ -9,6 +9,7 @@ import { createHistoryItem, deleteConversation, listConversations } from "./hist
 import { showKeys } from "./keys.js";
 
 const KEY_STORAGE_NAME = "seqsplit_api_key";
+const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
 
 let client = null;
 let isAdmin = false;
@@ -38,7 +39,10 @@ async function signIn(apiKey, storage) {
     const person = await client.requestJson("GET", "/v1/me");
     const { nodes } = await client.readCluster();
     warnIfFailoverIsBlocked(client, nodes);
-    client.onUnauthenticated = signOut;
+    client.onUnauthenticated = ({ message }) => {
+      sessionStorage.setItem(SIGN_OUT_REASON_STORAGE_NAME, message);
+      signOut();
+    };
     storage.setItem(KEY_STORAGE_NAME, apiKey);
     isAdmin = person.admin;
     getElement("account-name").textContent = person.name;
@@ -146,6 +150,10 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     conversation.input.focus();
   });
 }
+
+const signOutReason = sessionStorage.getItem(SIGN_OUT_REASON_STORAGE_NAME);
+sessionStorage.removeItem(SIGN_OUT_REASON_STORAGE_NAME);
+if (signOutReason) getElement("sign-in-notices").append(createNotice("error", signOutReason));
 
 const keyStorage = [sessionStorage, localStorage].find((store) => store.getItem(KEY_STORAGE_NAME));
 if (keyStorage) signIn(keyStorage.getItem(KEY_STORAGE_NAME), keyStorage);

@@ -180,7 +180,9 @@ export class Conversation {
   }
 
   #showError(error) {
-    this.showNotices(createNotice("error", error.message));
+    const isFull = error.code === "context_length_exceeded" && this.#turnCount > 0;
+    const remedy = isFull ? " Start a new conversation." : "";
+    this.showNotices(createNotice("error", error.message, remedy));
   }
 
   #appendTurn(question) {

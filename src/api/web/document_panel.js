@@ -136,6 +136,7 @@ export class DocumentPanel {
       if (signal.aborted) return false;
       this.#show("");
       const notice = createNotice("error", `${file.name}: ${error.message}`);
+      if (error.code === "context_length_exceeded") notice.append(" Split it into smaller files.");
       if (error.code === "wrong_text_encoding") {
         const retry = () => this.attachFiles(files, "windows-1252");
         notice.append(createButton("Open as windows-1252", retry));

@@ -1,0 +1,60 @@
+# What a first installation showed
+
+## Method
+
+Three minimal Debian 12 roots (`debootstrap --variant=minbase` with systemd), booted by `systemd-nspawn`,
+each with its own network namespace, host name, machine ID and 2 threads, and no route to the internet.
+A fourth root ran the archive without root as a lend-only laptop. Chromium ran in a fifth namespace.
+The model was `granite-4.0-350m`, downloaded beforehand. The host had 32 threads and a load average of
+about 60. A script typed the commands of docs/operations.md, so the times include no typing or walking.
+One run:
+
+| Step | Time |
+|---|---|
+| `apt install` of the package and 40 dependencies, on the three at once | 23 s |
+| `init` and the first start | 6 s |
+| Two joins in turn, each with a 705 MB model copy over an unshaped link | 17 s |
+| `doctor`, `keys create`, `ask` | 3 s |
+| CA import, sign-in, an 11,000-token PDF and its answer | 28 s, of which about 9 s from the drop |
+
+From choosing a 30-page PDF in Chromium to the assignment of its prefill, over HTTPS: 73, 74, 96 and
+101 ms. Cutting the link of the page's node in the middle of an answer left a gap of 1.9 s.
+
+## A question and an unfinished prefill
+
+The page held a question until its document's prefill had ended, because an earlier question computes
+the context again. A prefill ranks below all other work, so that wait had no limit.
+
+| Option | Result |
+|---|---|
+| Ask after a fixed time | Discards a healthy prefill on a slow cluster, where the prefill matters most |
+| Ask with a short deadline every few seconds | Each failed attempt counts as a refusal in the on-time share |
+| Promote the running prefill to the question's priority | The best result, but every worker must re-rank a running job. Not built |
+| Report progress, and ask when it stalls for 5 s | Chosen. The page also gets a percentage to show |
+
+Only the last was built. A prefill that advances by one layer every few seconds still holds the question.
+
+## A conversation that is reopened after a restart
+
+Its first follow-up was refused on this small cluster, with a message about `deadline_ms` and a button.
+The page now starts the document's prefill at the first keystroke, and extends an unreachable deadline
+by itself. For an 11,300-token conversation, Enter to first text took 4.8 s after the button on three
+nodes, and 1.5 s after the prefill on four. The earlier turns are not part of that prefill.
+
+## Revoking the key of an open response
+
+The first version awaited a registry read between events. Its unit tests passed, because the fake cluster
+answers at once. The test through nginx failed: a real node without a lease holds a read for up to 1.5 s,
+so the keep-alive comments stopped during the very pause that they exist for. The read now runs beside
+the stream, which only polls it.
+
+That test also prompted a look at the wait for the first token. Comments started after the longer of
+10 s and the deadline, so a request with a deadline of 10 minutes could be silent for that long. They
+now start after 10 s, at the cost that a later refusal is an error event instead of a 503.
+
+## Failover that is silently off
+
+A person who clicks through the certificate warning, or opens a node under another name than its
+advertised URL, has a page that works until that node fails. Allowing every origin would repair only the
+second case, and would let any site call the nodes through a browser in the office. The page instead
+probes the other nodes at sign-in and shows the remedy.

@@ -24,7 +24,7 @@ struct OutgoingMessage {
 };
 
 struct LogEntry {
-  enum class Level : uint8_t { kDebug, kInfo, kWarning, kError };
+  enum class Level : uint8_t { kInfo, kWarning, kError };
   Level level = Level::kInfo;
   std::string text;  // Never document text.
 };

@@ -116,13 +116,6 @@ void Replication::HandleCall(CallId call_id, const ClientCall& call) {
 
 void Replication::CloseCall(CallId call_id) { components_->calls.Close(call_id); }
 
-std::optional<std::string> Replication::FindRegistryValue(const std::string& key) const {
-  const wire::CatalogEntry* entry =
-      components_->context.catalog.Find(wire::CatalogEntry::REGISTRY, key);
-  if (entry == nullptr || entry->is_tombstone()) return std::nullopt;
-  return entry->value();
-}
-
 std::vector<std::pair<std::string, std::string>> Replication::ListRegistryEntries(
     const std::string& key_prefix) const {
   return components_->context.catalog.ListRegistry(key_prefix);

@@ -40,8 +40,7 @@ class Replication : public RecordService {
   void HandleCall(CallId call_id, const ClientCall& call);
   void CloseCall(CallId call_id);
 
-  // These two return the registry as this node last learned it, with or without a lease.
-  std::optional<std::string> FindRegistryValue(const std::string& key) const;
+  // Returns the registry as this node last learned it, with or without a lease.
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
 

@@ -49,11 +49,6 @@ struct ImportChunk {
   int usable_end = std::numeric_limits<int>::max();
 };
 
-struct SetTaskPriority {
-  TaskId task_id = 0;
-  int64_t priority = 0;
-};
-
 // Ends the task and frees its memory. Events that were already queued can still arrive.
 struct StopTask {
   TaskId task_id = 0;
@@ -92,8 +87,8 @@ struct ImportHeadMessage {
   SharedBytes bytes;
 };
 
-using ExecutorCommand = std::variant<StartTask, ImportChunk, SetTaskPriority, StopTask,
-                                     StartHeadServer, DelegateHeads, ImportHeadMessage>;
+using ExecutorCommand = std::variant<StartTask, ImportChunk, StopTask, StartHeadServer,
+                                     DelegateHeads, ImportHeadMessage>;
 
 // One layer of an output span. Each span's layers are emitted in ascending order.
 struct ChunkProduced {

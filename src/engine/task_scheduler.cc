@@ -48,8 +48,8 @@ void TaskScheduler::HandleCommand(ExecutorCommand command) {
   std::visit(
       Overloaded{
           [&](StartTask& start) {
-            AddTask(start.task_id, SequenceTask::Create(runtime_, start, emit_event_), start.priority,
-                    start.range.begin);
+            AddTask(start.task_id, SequenceTask::Create(runtime_, start, emit_event_),
+                    start.priority, start.range.begin);
           },
           [&](StartHeadServer& start) {
             AddTask(start.task_id, HeadServer::Create(runtime_, start, emit_event_), start.priority,
@@ -65,12 +65,6 @@ void TaskScheduler::HandleCommand(ExecutorCommand command) {
           [&](DelegateHeads& heads) {
             UpdateTask(heads.task_id, [&](Entry& entry) { return delegate_heads(entry, heads); });
           },
-          [&](SetTaskPriority& update) {
-            UpdateTask(update.task_id, [&](Entry& entry) {
-              entry.priority = update.priority;
-              return Status();
-            });
-          },
           [&](StopTask& stop) {
             // A decode step that includes the task must not wait for its head server.
             UpdateTask(stop.task_id, [&](Entry& entry) { return delegate_heads(entry, {}); });
@@ -85,7 +79,8 @@ ExecutorClock::time_point TaskScheduler::GetWakeTime() const {
     if (entry.is_blocked) wake_time = std::min(wake_time, entry.task->GetWakeTime());
   }
   if (decode_step_ && decode_step_->is_blocked) {
-    for (const auto& task : decode_step_->tasks) wake_time = std::min(wake_time, task->GetWakeTime());
+    for (const auto& task : decode_step_->tasks)
+      wake_time = std::min(wake_time, task->GetWakeTime());
   }
   return wake_time;
 }

@@ -27,8 +27,7 @@ int64_t ReadUnixMilliseconds() {
 }
 
 void WriteLogEntry(const LogEntry& entry) {
-  constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
-                               spdlog::level::err};
+  constexpr std::array kLevels{spdlog::level::info, spdlog::level::warn, spdlog::level::err};
   spdlog::log(kLevels[std::to_underlying(entry.level)], "{}", entry.text);
 }
 

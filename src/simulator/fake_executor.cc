@@ -23,11 +23,6 @@ FakeExecutor::FakeExecutor(Environment& environment, Process& process, NodeView 
 void FakeExecutor::Submit(ExecutorCommand command) {
   std::visit(Overloaded{[&](StartTask& start) { AddTask(std::move(start)); },
                         [&](ImportChunk& chunk) { Import(chunk); },
-                        [&](SetTaskPriority& change) {
-                          const auto task = tasks_.find(change.task_id);
-                          if (task == tasks_.end()) return;
-                          task->second.GetCommand().priority = change.priority;
-                        },
                         [&](StartHeadServer& start) {
                           head_servers_.try_emplace(start.task_id, DecodePlan(start.header->plan()),
                                                     start.begin);

@@ -53,7 +53,7 @@ class FakeTask {
   bool CanCompleteLayer() const { return !IsDecoding() && context_.IsComplete(layer_); }
   bool IsDecoding() const;
   bool HasEnded() const { return has_ended_; }
-  StartTask& GetCommand() { return command_; }
+  const StartTask& GetCommand() const { return command_; }
   const Plan& GetPlan() const { return plan_; }
   ImportedContext& GetContext() { return context_; }
 

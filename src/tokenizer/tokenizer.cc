@@ -118,11 +118,6 @@ Status Tokenizer::State::EncodeSegment(std::string_view segment, Encoding& encod
   return {};
 }
 
-Result<Tokenizer> Tokenizer::Load(const std::filesystem::path& model_directory) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const TokenizerData data, ReadTokenizerData(model_directory));
-  return Create(data);
-}
-
 Result<Tokenizer> Tokenizer::Create(const TokenizerData& data) {
   SEQSPLIT_ASSIGN_OR_RETURN(BytePairEncoder encoder, BytePairEncoder::Create(data));
   State state{.encoder = std::move(encoder),

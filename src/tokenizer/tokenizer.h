@@ -19,9 +19,6 @@ namespace seqsplit {
 // kInvalidArgument.
 class Tokenizer {
  public:
-  // Equivalent to Create(ReadTokenizerData(model_directory)).
-  static Result<Tokenizer> Load(const std::filesystem::path& model_directory);
-
   // Fails with kDataCorrupt if `data` is inconsistent. A missing or unsupported chat template fails
   // only the chat functions.
   static Result<Tokenizer> Create(const TokenizerData& data);

@@ -20,7 +20,9 @@ constexpr TokenId kThinkTokenId = 258;
 bool RunTokenizerFiles(std::string_view input) {
   const std::filesystem::path path = WriteInputFile("tokenizer.json", TakeField(input));
   WriteInputFile("tokenizer_config.json", TakeField(input));
-  const Result<Tokenizer> tokenizer = Tokenizer::Load(path.parent_path());
+  const Result<TokenizerData> data = ReadTokenizerData(path.parent_path());
+  if (!data) return false;
+  const Result<Tokenizer> tokenizer = Tokenizer::Create(*data);
   if (!tokenizer) return false;
   const std::vector<ChatMessage> messages = {{"user", std::string(input)}};
   const auto tokens = tokenizer->EncodeChat(messages);

@@ -59,7 +59,7 @@ Result<ClusterView> ReadMeasuredMachines(const std::string& path) {
         .memory_budget_bytes = node.Get<int64_t>("memory_budget_bytes")};
   }
   SEQSPLIT_RETURN_IF_ERROR(status.GetStatus());
-  std::erase_if(view.nodes, [](const auto& entry) { return !AcceptsTasks(entry.second); });
+  std::erase_if(view.nodes, [](const auto& entry) { return !entry.second.AcceptsTasks(); });
   if (view.nodes.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "{} lists no node that can compute", path);
   }

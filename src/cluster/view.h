@@ -36,6 +36,8 @@ struct NodeView {
   int64_t generating_context_token_count = 0;  // Summed over those sessions.
   int64_t memory_budget_bytes = 0;
   int64_t memory_reserved_bytes = 0;  // By tasks and pinned context; evictable cache is excluded.
+
+  bool AcceptsTasks() const { return is_reachable && can_compute && !is_draining; }
 };
 
 struct ClusterView {
@@ -46,6 +48,11 @@ struct ClusterView {
   bool IsReachable(const NodeId& node) const {
     const auto found = nodes.find(node);
     return found != nodes.end() && found->second.is_reachable;
+  }
+
+  bool AcceptsTasks(const NodeId& node) const {
+    const auto found = nodes.find(node);
+    return found != nodes.end() && found->second.AcceptsTasks();
   }
 };
 

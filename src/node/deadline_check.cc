@@ -18,7 +18,7 @@ void DeadlineCheck::Update(const ClusterView& view) {
   const auto now = std::chrono::steady_clock::now();
   std::set<NodeId> working_nodes;
   for (const auto& [id, node] : view.nodes) {
-    if (node.is_reachable && node.can_compute && !node.is_draining) working_nodes.insert(id);
+    if (node.AcceptsTasks()) working_nodes.insert(id);
   }
   if (working_nodes != working_nodes_) next_check_time_ = now + kSettlingTime;
   working_nodes_ = std::move(working_nodes);

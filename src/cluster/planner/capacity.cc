@@ -172,7 +172,7 @@ double FindMaxRequestsPerHour(const Planner& planner, const ClusterView& view, T
 ClusterView RepeatMachines(const ClusterView& view, int machine_count) {
   std::vector<NodeView> machines;
   for (const auto& [id, node] : view.nodes) {
-    if (AcceptsTasks(node)) machines.push_back(node);
+    if (node.AcceptsTasks()) machines.push_back(node);
   }
   ClusterView repeated;
   for (int index = 0; index < machine_count && !machines.empty(); ++index) {

@@ -128,7 +128,7 @@ std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
     NodeCapacity& capacity =
         nodes.emplace_back(DescribeNode(node, decode_model, context_token_count));
     capacity.id = &id;
-    capacity.accepts_tasks = AcceptsTasks(node) && !excluded_nodes.contains(id);
+    capacity.accepts_tasks = node.AcceptsTasks() && !excluded_nodes.contains(id);
   }
   const double link_share = PredictLinkShare(nodes);
   for (NodeCapacity& node : nodes) {

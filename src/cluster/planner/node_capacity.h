@@ -32,10 +32,6 @@ class DecodeModel {
 // Returns the share of a node's time that decode takes while a prefill runs.
 double ComputeDecodeShare(double step_seconds);
 
-inline bool AcceptsTasks(const NodeView& node) {
-  return node.is_reachable && node.can_compute && !node.is_draining;
-}
-
 // Makes every node idle.
 void RemoveReservations(ClusterView& view);
 

@@ -172,10 +172,10 @@ void Generation::HedgeLateJob() {
 void Generation::MaintainStandby() {
   const ClusterView& view = context_.view;
   if (!view.IsReachable(job_->GetOwner())) return;
-  if (!CanTakeWork(view, job_->GetStandby())) {
+  if (!view.AcceptsTasks(job_->GetStandby())) {
     job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetStandbyRank()));
   }
-  if (!CanTakeWork(view, job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
+  if (!view.AcceptsTasks(job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
 }
 
 // The planner's standby needs the smallest copy, but it would be the same for all of an owner's
@@ -194,7 +194,7 @@ size_t Generation::GetStandbyRank() const {
 
 void Generation::StartMove(const NodeId& target, std::string reason) {
   if (move_ || job_->IsInPrefill() || target == job_->GetOwner() ||
-      !CanTakeWork(context_.view, target) || mismatched_nodes_.contains(target)) {
+      !context_.view.AcceptsTasks(target) || mismatched_nodes_.contains(target)) {
     return;
   }
   move_ = {.target = target, .reason = std::move(reason), .start_time = context_.GetTime()};
@@ -203,7 +203,7 @@ void Generation::StartMove(const NodeId& target, std::string reason) {
 
 void Generation::AdvanceMove() {
   if (context_.GetTime() - move_->start_time > kMoveTimeout ||
-      !CanTakeWork(context_.view, move_->target) || (move_->job && move_->job->FindFailure())) {
+      !context_.view.AcceptsTasks(move_->target) || (move_->job && move_->job->FindFailure())) {
     move_.reset();
     search_.reset();
     retry_time_ = context_.GetTime() + kRetryInterval;

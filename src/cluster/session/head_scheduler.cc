@@ -35,8 +35,8 @@ bool HasRates(const NodeView& node) {
 }
 
 bool IsIdle(const NodeView& node) {
-  return node.is_reachable && node.can_compute && !node.is_draining &&
-         node.prefill_backlog == Duration() && node.generating_session_count == 0;
+  return node.AcceptsTasks() && node.prefill_backlog == Duration() &&
+         node.generating_session_count == 0;
 }
 
 }  // namespace
@@ -87,8 +87,9 @@ std::optional<HeadSplit> HeadScheduler::EvaluateMove(const HeadCandidate& candid
     return std::nullopt;
   }
   const int layer_count = context_.GetModel().layer_count;
-  home.operations_per_second = context_.planner.CountOperations(work.plan, work.range) * 1e6 /
-                               static_cast<double>(candidate.measured_layer_time.count() * layer_count);
+  home.operations_per_second =
+      context_.planner.CountOperations(work.plan, work.range) * 1e6 /
+      static_cast<double>(candidate.measured_layer_time.count() * layer_count);
   HeadSplit split = FindBestHeadSplit(context_.planner, work, home, server);
   const Duration remaining_time = candidate.measured_layer_time * (layer_count - work.first_layer);
   if (split.saved_time < kMinPrefillGain || split.saved_time < remaining_time * kMinGainShare) {
@@ -122,7 +123,8 @@ void HeadScheduler::StartBestMove(const std::vector<HeadCandidate>& candidates) 
   for (const HeadCandidate& candidate : candidates) {
     for (const auto& [node, state] : context_.view.nodes) {
       std::optional<HeadSplit> split = EvaluateMove(candidate, node);
-      if (!split || (best_candidate != nullptr && split->saved_time <= best_split.saved_time)) continue;
+      if (!split || (best_candidate != nullptr && split->saved_time <= best_split.saved_time))
+        continue;
       best_candidate = &candidate;
       best_server = node;
       best_split = *std::move(split);
@@ -149,10 +151,10 @@ void HeadScheduler::RequestLease(const HeadCandidate& candidate, const NodeId& s
   move.set_head_count(lease.heads_size());
   move.set_is_decode(candidate.work.is_decode);
   const Duration timeout = kReplyAllowance + kReplyTimeFactor * split.longest_reply_time;
-  delegation_ = {
-      .move = std::move(move),
-      .command = {candidate.task_id, std::move(split.heads), candidate.context_end, timeout.count()},
-      .start_time = context_.GetTime()};
+  delegation_ = {.move = std::move(move),
+                 .command = {candidate.task_id, std::move(split.heads), candidate.context_end,
+                             timeout.count()},
+                 .start_time = context_.GetTime()};
 }
 
 void HeadScheduler::ReviewDelegation(const std::vector<HeadCandidate>& candidates) {
@@ -200,7 +202,8 @@ void HeadScheduler::HandleExecutorEvent(const ExecutorEvent& event) {
   const auto* returned = std::get_if<HeadsReturned>(&event);
   const auto* layer = std::get_if<LayerCompleted>(&event);
   if (query != nullptr && query->task_id == task_id) {
-    SendHeadMessage(context_, delegation_->move.target(), delegation_->move.move_id(), query->bytes);
+    SendHeadMessage(context_, delegation_->move.target(), delegation_->move.move_id(),
+                    query->bytes);
   } else if (returned != nullptr && returned->task_id == task_id) {
     EndDelegation("late reply", true);
   } else if (layer != nullptr && layer->task_id == task_id && !delegation_->move.is_decode() &&
@@ -214,7 +217,8 @@ void HeadScheduler::RecordDecodeStep() {
   const Instant now = context_.GetTime();
   if (const std::optional<Instant> previous_time = std::exchange(last_step_time_, now)) {
     const double weight = step_interval_ == Duration() ? 1 : kStepSampleWeight;
-    step_interval_ += std::chrono::duration_cast<Duration>((now - *previous_time - step_interval_) * weight);
+    step_interval_ +=
+        std::chrono::duration_cast<Duration>((now - *previous_time - step_interval_) * weight);
   }
   if (!delegation_ || !delegation_->move.is_active() || !delegation_->move.is_decode() ||
       ++delegation_->step_count != kTrialStepCount || context_.balancing == Balancing::kHeads) {
@@ -228,7 +232,8 @@ void HeadScheduler::RecordDecodeStep() {
 }
 
 bool HeadScheduler::HasLease(const NodeId& server, uint64_t lease_id) const {
-  return delegation_ && delegation_->move.target() == server && delegation_->move.move_id() == lease_id;
+  return delegation_ && delegation_->move.target() == server &&
+         delegation_->move.move_id() == lease_id;
 }
 
 void HeadScheduler::EndDelegation(std::string_view reason, bool is_failure) {

@@ -20,8 +20,7 @@ Duration PredictStepTime(const Planner& planner, const NodeView& node, int added
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
                                            const std::set<NodeId>& excluded_nodes) {
   const auto is_eligible = [&](const NodeId& node, const NodeView& state) {
-    return state.is_reachable && state.can_compute && !state.is_draining &&
-           !excluded_nodes.contains(node);
+    return state.AcceptsTasks() && !excluded_nodes.contains(node);
   };
   NodeId source;
   Duration source_step_time = kMinBalancedStepTime;

@@ -11,15 +11,10 @@ constexpr double kMinLinkShare = 0.25;
 
 }  // namespace
 
-bool CanTakeWork(const ClusterView& view, const NodeId& node) {
-  return view.IsReachable(node) && view.nodes.at(node).can_compute &&
-         !view.nodes.at(node).is_draining;
-}
-
 NodeId SelectStandby(const ClusterView& view, const NodeId& owner, size_t rank) {
   std::vector<NodeId> candidates;
   for (const auto& [node, state] : view.nodes) {
-    if (node != owner && CanTakeWork(view, node)) candidates.push_back(node);
+    if (node != owner && state.AcceptsTasks()) candidates.push_back(node);
   }
   if (candidates.empty()) return {};
 

@@ -6,9 +6,6 @@
 
 namespace seqsplit {
 
-// True if `node` is reachable, has the model and is not draining.
-bool CanTakeWork(const ClusterView& view, const NodeId& node);
-
 // Returns one of the well-connected nodes, on another machine than the owner's if there is one.
 // Different values of `rank` select different nodes. Empty if no other node can take work.
 NodeId SelectStandby(const ClusterView& view, const NodeId& owner, size_t rank);

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/integer_math.h"
+
 namespace seqsplit {
 namespace {
 
@@ -17,8 +19,6 @@ constexpr size_t kMaxCachedWeightBytes = size_t{8} << 20;  // Of one feed-forwar
 constexpr int kMinRowsPerThread = 48;
 constexpr int kMaxRowsPerThreadTile = 72;
 constexpr int kSharedTileRowsPerThread = 144;
-
-int DivideRoundingUp(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
 
 }  // namespace
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "base/integer_math.h"
 #include "engine/block_codec.h"
 #include "plan/chunk_layout.h"
 #include "plan/mask.h"
@@ -40,8 +41,7 @@ KvBlock KvCache::AllocateBlock() {
 
 void KvCache::ExtendRows(int layer, int end) {
   LayerBlocks& layer_blocks = layers_[layer];
-  const int new_block_count =
-      (end - layer_blocks.allocated_end + kBlockTokenCount - 1) / kBlockTokenCount;
+  const int new_block_count = DivideRoundingUp(end - layer_blocks.allocated_end, kBlockTokenCount);
   if (new_block_count <= 0) return;
   layer_blocks.allocated_end += new_block_count * kBlockTokenCount;
   for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/integer_math.h"
 #include "kernels/linear.h"
 #include "kernels/row_operations.h"
 
@@ -58,7 +59,7 @@ void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows) {
   activations.Quantize(pool, rows.hidden,
                        {weights.attention_norm, runtime.model.config.norm_epsilon});
   MultiplyLinear(pool, activations, weights.qkv, rows.qkv, {.bias = weights.qkv_bias});
-  pool.ParallelFor((rows.GetCount() + kRowsPerTask - 1) / kRowsPerTask, [&](int task) {
+  pool.ParallelFor(DivideRoundingUp(rows.GetCount(), kRowsPerTask), [&](int task) {
     const int end = std::min(rows.GetCount(), (task + 1) * kRowsPerTask);
     for (int row = task * kRowsPerTask; row < end; ++row) {
       RotateAndCacheRow(runtime, layer, rows.origins[row], rows.qkv.GetRow(row));
@@ -89,7 +90,8 @@ void ApplyOutputAndFeedForward(Runtime& runtime, int layer, const BatchRows& row
 
 void ProjectLogits(Runtime& runtime, MatrixView<const float> hidden, MatrixView<float> logits) {
   const Model& model = runtime.model;
-  activations.Quantize(runtime.pool, hidden, {model.weights.output_norm, model.config.norm_epsilon});
+  activations.Quantize(runtime.pool, hidden,
+                       {model.weights.output_norm, model.config.norm_epsilon});
   MultiplyLinear(runtime.pool, activations, model.weights.output_head, logits,
                  {.multiplier = model.config.logit_multiplier});
 }

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <vector>
 
+#include "base/integer_math.h"
 #include "kernels/kernel_table.h"
 #include "kernels/prefetch.h"
 
@@ -108,7 +109,7 @@ class alignas(kCacheLineByteCount) SharedFold {
 void AttentionState::Start(MatrixView<const float> queries, int head_size, float logit_scale) {
   const int group_size = queries.column_count / head_size;
   const int query_count = queries.row_count * group_size;
-  const int padded_count = (query_count + kQueryPadding - 1) / kQueryPadding * kQueryPadding;
+  const int padded_count = RoundUpToMultiple(query_count, kQueryPadding);
   codes_.Reset(query_count * head_size);
   floats_.Reset(3 * padded_count + query_count * head_size);
   std::ranges::fill(floats_, 0.0F);

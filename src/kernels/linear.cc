@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/integer_math.h"
 #include "kernels/kernel_table.h"
 
 namespace seqsplit {
@@ -10,8 +11,6 @@ namespace {
 constexpr int kQuantizeTaskRowCount = 16;
 // More tasks than threads let fast threads take over the work of slow ones.
 constexpr int kTasksPerThread = 16;
-
-int DivideRoundingUp(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
 
 // Splits `whole` into blocks of rows and ranges of panels, and runs them.
 void RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {

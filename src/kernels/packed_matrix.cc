@@ -5,6 +5,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/integer_math.h"
 #include "kernels/layouts.h"
 #include "kernels/row_operations.h"
 
@@ -30,7 +31,7 @@ struct Int4Grid {
 // Returns the grid with the least squared error among a few that span about the codes' range.
 Int4Grid FitInt4Grid(GroupCodes codes) {
   const auto [lowest, highest] = std::ranges::minmax(codes);
-  const int spanning_multiplier = (highest - lowest + kMaxNibble - 1) / kMaxNibble;
+  const int spanning_multiplier = DivideRoundingUp(highest - lowest, kMaxNibble);
   Int4Grid best_grid;
   int best_error = std::numeric_limits<int>::max();
   for (int reduction = 0; reduction < 3; ++reduction) {

@@ -4,6 +4,8 @@
 #include <numbers>
 #include <random>
 
+#include "base/integer_math.h"
+
 namespace seqsplit {
 
 std::vector<float> GenerateNormalValues(size_t count, uint64_t seed) {
@@ -31,7 +33,7 @@ OwnedPackedMatrix::OwnedPackedMatrix(ThreadPool& pool, MatrixView<const float> w
 
 OwnedKvBlocks::OwnedKvBlocks(MatrixView<const float> keys, MatrixView<const float> values,
                              std::span<const float> logit_biases) {
-  const int block_count = (keys.row_count + kKvBlockRowCount - 1) / kKvBlockRowCount;
+  const int block_count = DivideRoundingUp(keys.row_count, kKvBlockRowCount);
   const size_t block_byte_count = KvBlock::GetByteCount(keys.column_count);
   bytes_.Reset(block_count * block_byte_count);
   for (int index = 0; index < block_count; ++index) {

@@ -5,6 +5,8 @@
 #include <initializer_list>
 #include <numeric>
 
+#include "base/integer_math.h"
+
 namespace seqsplit {
 namespace {
 
@@ -27,8 +29,7 @@ MatrixNorms MeasureNorms(ThreadPool& pool, std::initializer_list<const Tensor*> 
   }
   const size_t column_count = (*matrices.begin())->shape[1];
   MatrixNorms norms{std::vector<float>(rows.size()), std::vector<int64_t>(column_count)};
-  std::vector task_sums((rows.size() + kTaskRowCount - 1) / kTaskRowCount,
-                        norms.squared_column_norms);
+  std::vector task_sums(DivideRoundingUp(rows.size(), kTaskRowCount), norms.squared_column_norms);
   pool.ParallelFor(std::ssize(task_sums), [&](int task) {
     std::vector<float> squares(column_count);
     const size_t end = std::min<size_t>(rows.size(), (task + 1) * kTaskRowCount);

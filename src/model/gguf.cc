@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/integer_math.h"
 #include "base/json_fields.h"
 
 namespace seqsplit {
@@ -195,7 +196,7 @@ Result<GgufFile> ParseGguf(std::string_view file_bytes) {
   SEQSPLIT_RETURN_IF_ERROR(reader.GetStatus());
 
   const uint64_t header_byte_count = file_bytes.size() - reader.GetRemainingByteCount();
-  const uint64_t data_offset = (header_byte_count + alignment - 1) / alignment * alignment;
+  const uint64_t data_offset = RoundUpToMultiple(header_byte_count, alignment);
   const std::string_view data = file_bytes.substr(std::min(data_offset, file_bytes.size()));
   std::ranges::stable_sort(entries, {}, &TensorEntry::offset);
   uint64_t previous_end = 0;

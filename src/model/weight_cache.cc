@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/integer_math.h"
 #include "model/posix_file.h"
 
 namespace seqsplit {
@@ -28,7 +29,7 @@ std::string ComputeTrailer(ThreadPool& pool, const fs::path& path,
                            std::span<const std::byte> weights, const PrepareChunk& prepare_chunk) {
   const std::string name = path.filename();
   const uint64_t seed = XXH3_64bits(name.data(), name.size());
-  std::vector<uint64_t> checksums((weights.size() + kChunkByteCount - 1) / kChunkByteCount);
+  std::vector<uint64_t> checksums(DivideRoundingUp(weights.size(), kChunkByteCount));
   pool.ParallelFor(checksums.size(), [&](int index) {
     const size_t offset = index * kChunkByteCount;
     const size_t byte_count = std::min(kChunkByteCount, weights.size() - offset);

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "base/integer_math.h"
 #include "plan/plan.h"
 
 namespace seqsplit {
@@ -19,7 +20,7 @@ namespace {
 constexpr int kLayoutVersion = 2;
 
 size_t AlignToCacheLine(size_t byte_count) {
-  return (byte_count + kCacheLineByteCount - 1) / kCacheLineByteCount * kCacheLineByteCount;
+  return RoundUpToMultiple(byte_count, kCacheLineByteCount);
 }
 
 bool AreAllFinite(std::span<const float> values) {
@@ -135,7 +136,7 @@ void WeightConverter::AddEmbedding(const Tensor& source, Tensor& embedding) {
     constexpr int64_t kTaskRowCount = 1024;
     const int64_t row_count = source.shape[0];
     std::atomic<bool> is_finite = true;
-    pool.ParallelFor((row_count + kTaskRowCount - 1) / kTaskRowCount, [&](int task) {
+    pool.ParallelFor(DivideRoundingUp(row_count, kTaskRowCount), [&](int task) {
       const int64_t first_row = task * kTaskRowCount;
       const Tensor rows =
           source.SliceRows(first_row, std::min(kTaskRowCount, row_count - first_row));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/integer_math.h"
+
 namespace seqsplit {
 
 HeadMask::HeadMask(const Plan& plan, int head_index, int begin) : begin_(begin) {
@@ -14,7 +16,7 @@ HeadMask::HeadMask(const Plan& plan, int head_index, int begin) : begin_(begin) 
 }
 
 int HeadMask::GetBlockCount() const {
-  return GetRecentBlockCount() + (GetMeanCount() + kBlockTokenCount - 1) / kBlockTokenCount +
+  return GetRecentBlockCount() + DivideRoundingUp(GetMeanCount(), kBlockTokenCount) +
          means_.begin / kBlockTokenCount;
 }
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "base/integer_math.h"
+
 namespace seqsplit {
 namespace {
 
@@ -100,7 +102,7 @@ class Balancer {
     const int min_own_length = workload_.GetMinTaskLength(reversed_layout_.empty(), task_count);
     if (auto task = FitTask(extent, {extent.range.begin, end}, position, limit_seconds))
       return task;
-    int low_block = (extent.range.begin + min_length + kBlockTokenCount - 1) / kBlockTokenCount;
+    int low_block = DivideRoundingUp(extent.range.begin + min_length, kBlockTokenCount);
     int high_block = std::max(end - min_own_length, 0) / kBlockTokenCount;
     std::optional<LayoutTask> longest;
     while (low_block <= high_block) {

@@ -7,6 +7,7 @@
 
 #include "cli/cluster_client.h"
 #include "cli/command.h"
+#include "http_client/http_client.h"
 
 namespace seqsplit {
 namespace {

@@ -1,9 +1,5 @@
 #include "cli/cluster_client.h"
 
-#include <curl/curl.h>
-
-#include <memory>
-
 #include "base/file.h"
 #include "cli/node_options.h"
 #include "http_client/http_client.h"
@@ -142,12 +138,6 @@ Result<json> ReadClusterStatus(const ClusterEndpoints& endpoints) {
       json status, RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout}));
   if (status.contains("self")) return status;
   return MakeError(ErrorCode::kPermissionDenied, "this command needs an admin key");
-}
-
-std::string EscapePathSegment(const std::string& text) {
-  const std::unique_ptr<char, void (*)(void*)> escaped(
-      curl_easy_escape(nullptr, text.data(), text.size()), curl_free);
-  return escaped.get();
 }
 
 }  // namespace seqsplit

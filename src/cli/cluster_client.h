@@ -45,7 +45,4 @@ Result<nlohmann::json> RequestJson(const ClusterEndpoints& endpoints, const Json
 // Returns the body of GET /v1/cluster. Fails with kPermissionDenied without an admin key.
 Result<nlohmann::json> ReadClusterStatus(const ClusterEndpoints& endpoints);
 
-// Returns `text` percent-encoded as one segment of a URL's path.
-std::string EscapePathSegment(const std::string& text);
-
 }  // namespace seqsplit

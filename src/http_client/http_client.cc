@@ -120,4 +120,10 @@ Result<HttpClientReply> SendHttpRequest(const HttpClientRequest& request) {
   return std::move(transfer.reply);
 }
 
+std::string EscapePathSegment(const std::string& text) {
+  const std::unique_ptr<char, void (*)(void*)> escaped(
+      curl_easy_escape(nullptr, text.data(), text.size()), curl_free);
+  return escaped.get();
+}
+
 }  // namespace seqsplit

@@ -43,4 +43,7 @@ struct HttpClientReply {
 // if the URL or the server's certificate is invalid. Thread-safe.
 Result<HttpClientReply> SendHttpRequest(const HttpClientRequest& request);
 
+// Returns `text` percent-encoded as one segment of a URL's path.
+std::string EscapePathSegment(const std::string& text);
+
 }  // namespace seqsplit

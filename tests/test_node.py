@@ -51,11 +51,11 @@ def test_metrics_report_the_process_and_its_links(cluster):
 def test_node_without_the_secret_cannot_join(cluster, tmp_path):
     secret_file = tmp_path / "secret"
     secret_file.write_text("not the secret of this cluster")
-    stranger = cluster.describe_new_node("stranger", secret_file=secret_file)
-    result = run_seqsplit(*stranger.command[1:], check=False)
+    non_member = cluster.describe_new_node("non-member", secret_file=secret_file)
+    result = run_seqsplit(*non_member.command[1:], check=False)
     assert result.returncode == 1
     assert "secret is wrong" in result.stderr
-    assert "stranger" not in cluster.nodes[0].get_members()
+    assert "non-member" not in cluster.nodes[0].get_members()
 
 
 def test_peer_port_survives_other_protocols(cluster):

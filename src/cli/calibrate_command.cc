@@ -47,7 +47,7 @@ Result<std::optional<CalibrationTable>> ObtainLadder(const CalibrateOptions& opt
   return BuildLadder(runtime.shape, *ranking);
 }
 
-Status Calibrate(const CalibrateOptions& options) {
+Status RunCalibration(const CalibrateOptions& options) {
   const MeasurementOptions& measurement = options.measurement;
   if (!std::filesystem::is_directory(
           std::filesystem::absolute(options.output_path).parent_path())) {
@@ -97,7 +97,7 @@ CommandAction DefineCalibrate(CLI::App& parser) {
       ->check(CLI::Range(0, 10000));
   parser.add_option("--ladder", options->ladder_path,
                     "Measure the settings of this table instead of ranking the heads");
-  return [options] { return Calibrate(*options); };
+  return [options] { return RunCalibration(*options); };
 }
 
 const CommandRegistration kCalibrateCommand(

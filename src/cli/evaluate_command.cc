@@ -65,7 +65,7 @@ void PrintRows(const std::string& step_name, std::span<const EvaluationRow> rows
   }
 }
 
-Status Evaluate(const EvaluateOptions& options) {
+Status RunEvaluation(const EvaluateOptions& options) {
   const MeasurementOptions& measurement = options.measurement;
   SEQSPLIT_ASSIGN_OR_RETURN(WorkLog log, measurement.OpenWorkLog());
   SEQSPLIT_ASSIGN_OR_RETURN(const auto documents, measurement.ReadDocuments());
@@ -120,7 +120,7 @@ CommandAction DefineEvaluate(CLI::App& parser) {
   parser.add_option("--slice-count", options->slice_count, "Slices of each plan")
       ->check(CLI::Range(2, 1024))
       ->capture_default_str();
-  return [options] { return Evaluate(*options); };
+  return [options] { return RunEvaluation(*options); };
 }
 
 const CommandRegistration kEvaluateCommand(

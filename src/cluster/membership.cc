@@ -154,9 +154,9 @@ void Membership::HandleInput(MembershipInput input) {
             if (connected.peer == view_.self || removed_nodes_.contains(connected.peer)) {
               return;
             }
-            Peer stranger;
+            Peer unknown_peer;
             const auto found = peers_.find(connected.peer);
-            SendHeartbeat(connected.peer, found == peers_.end() ? stranger : found->second);
+            SendHeartbeat(connected.peer, found == peers_.end() ? unknown_peer : found->second);
           },
           [&](const PeerActive& active) { NoteActivity(active.peer); },
           [&](const PeerRefused& refused) {

@@ -128,9 +128,9 @@ TEST_F(TransportTest, QueueOverflowResetsBothEndsAndTheChannelRecovers) {
 
 TEST_F(TransportTest, RejectsAnotherSecret) {
   TestNode& member = StartNode("member");
-  TestNode& stranger = StartNode("stranger", {{"another secret"}});
-  EXPECT_FALSE(Connect(stranger, member));
-  EXPECT_THAT(stranger.transport->GetLastRejection(), HasSubstr("secret is wrong"));
+  TestNode& non_member = StartNode("non_member", {{"another secret"}});
+  EXPECT_FALSE(Connect(non_member, member));
+  EXPECT_THAT(non_member.transport->GetLastRejection(), HasSubstr("secret is wrong"));
   EXPECT_THAT(member.events, IsEmpty());
 }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr int kLayerCount = 4;
 constexpr int kEndOfSequencePeriod = 200;
 
-uint64_t Mix(std::initializer_list<uint64_t> values) {
+uint64_t HashValues(std::initializer_list<uint64_t> values) {
   return XXH3_64bits(values.begin(), values.size() * sizeof(uint64_t));
 }
 
@@ -84,7 +84,9 @@ uint64_t EmbedBlock(std::span<const TokenId> tokens, int position) {
   return XXH3_64bits_withSeed(tokens.data(), tokens.size_bytes(), position);
 }
 
-uint64_t ApplyLayer(uint64_t state, uint64_t context_sum) { return Mix({state, context_sum}); }
+uint64_t ApplyLayer(uint64_t state, uint64_t context_sum) {
+  return HashValues({state, context_sum});
+}
 
 int64_t ComputeBlockSize(const Plan& plan, ContextKind kind, int position, int layer) {
   return ComputeChunkSize(GetFakeModel().model, plan.compression,
@@ -96,12 +98,12 @@ uint64_t EncodeRow(const Plan& plan, ContextKind kind, int position, int layer, 
   // Rows at cache precision do not depend on the compression settings; the others do, by size.
   const uint64_t size =
       kind == ContextKind::kRows ? 1 : ComputeBlockSize(plan, kind, position, layer);
-  return size == 0 ? 0 : Mix({state, static_cast<uint64_t>(kind), size});
+  return size == 0 ? 0 : HashValues({state, static_cast<uint64_t>(kind), size});
 }
 
 wire::Token SampleToken(const wire::ResponseHeader& header, int index, uint64_t final_state) {
   const wire::SamplingSettings& sampling = header.sampling();
-  const uint64_t draw = Mix({final_state, sampling.seed()});
+  const uint64_t draw = HashValues({final_state, sampling.seed()});
   wire::Token token;
   token.set_index(index);
   token.set_token_id(static_cast<int>(draw % GetFakeModel().model.vocabulary_size));

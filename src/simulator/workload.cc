@@ -81,7 +81,7 @@ void Workload::StartRecordCall(int node) {
           ? environment_.DrawElement(std::span(response_ids_).last(recent_count))
           : environment_.DrawElement(response_ids_);
   const std::string principal = environment_.DrawPercent(8)
-                                    ? "stranger"
+                                    ? "non-owner"
                                     : checker_.GetResponses().at(response_id).header->principal();
   const std::array<ClientCall, 6> calls = {
       ReadRecordCall{response_id, principal}, ReadRecordCall{response_id, principal},

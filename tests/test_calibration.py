@@ -18,7 +18,7 @@ def run_seqsplit(*arguments, expected_status=0):
     return result
 
 
-def calibrate(output_path, *arguments):
+def run_calibration(output_path, *arguments):
     model = ["--model", "random:tiny,positions=2240", "--ranking-samples", 1, "--trials", 3]
     return run_seqsplit("calibrate", *model, *SMALL_GRID, "--output", output_path, *arguments)
 
@@ -26,7 +26,7 @@ def calibrate(output_path, *arguments):
 @pytest.fixture(scope="module")
 def table_path(tmp_path_factory):
     path = tmp_path_factory.mktemp("calibration") / "table.json"
-    calibrate(path, "--threads", 2)
+    run_calibration(path, "--threads", 2)
     return path
 
 
@@ -46,13 +46,13 @@ def test_shards_and_a_damaged_log_give_the_same_table(table_path, tmp_path):
     output_path = tmp_path / "table.json"
     work = ["--work-dir", tmp_path / "work", "--threads", 1]
     for index in [0, 1, 0, 1]:
-        result = calibrate(output_path, *work, "--shard-count", 2, "--shard-index", index)
+        result = run_calibration(output_path, *work, "--shard-count", 2, "--shard-index", index)
     assert output_path.read_text() == table_path.read_text()
-    assert "runs" not in calibrate(output_path, *work).stderr
+    assert "runs" not in run_calibration(output_path, *work).stderr
 
     for path in (tmp_path / "work").iterdir():
         path.write_text(path.read_text().replace('"same_token_count":', '"same_token_count":1', 1))
-    assert "runs" in calibrate(output_path, *work).stderr
+    assert "runs" in run_calibration(output_path, *work).stderr
     assert output_path.read_text() == table_path.read_text()
     assert "retrieval-41" in result.stdout
 

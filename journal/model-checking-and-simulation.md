@@ -45,6 +45,8 @@ A seed takes about 0.2 s of one core.
 | The same early lookup counted two copies, and delivered after one of those disks had been emptied | 1 of 10,000 | The same |
 | A cancelled record's recorded length included tokens that one disk had. That disk was emptied, and the record stayed unreadable | 1 of 10,000 | A quorum overrides a length that no copy has |
 | An emptied node and a joining node, cut off from the rest, took themselves for a new cluster. The injector trusted `is_restored` and emptied the last copy | 1 of 10,000 | Restoration is repeated when they meet the rest. Until then it is a stated limit, and the injector does not count that disk as repaired |
+| Committed tokens were withheld for a slow idempotency lookup, and one of their disks was emptied meanwhile | 1 of 10,000 | The record is created after the lookup |
+| A gateway that only lends compute used the smaller quorum as soon as it learned of a removal | 1 of 10,000 | It counts the removed node as missing too |
 
 No seed has shown a wrong token. Every bug was a conclusion from missing or stale information.
 Writing the removal fault exposed one more before any seed ran: removing a node shrank the quorum while
@@ -60,3 +62,8 @@ meet that, because a disk can be emptied while its acknowledgement is in flight.
 lost disk only while the gateway's view still shows the process that wrote to it.
 
 Each of the seven planted bugs is reported within the first 12 seeds.
+
+A change to the messages shifts every later random draw, so a seed replays only on the commit that it
+failed on, and each run of 10,000 seeds explores new histories. Three such runs, each after the fixes
+of the one before, had 1, 2 and 2 failures; all five are in the table. The rate has not fallen, so more
+bugs of that rarity probably remain.

@@ -80,6 +80,7 @@ void LocalStore::DetectRollback(const wire::StoreState& state, uint64_t new_disk
 }
 
 void LocalStore::SetRestored(bool is_restored) {
+  is_repeating_restoration_ = !is_restored;
   status_.mutable_state()->set_is_restored(is_restored);
   status_.set_sequence(status_.sequence() + 1);
   if (!failure_) SaveState();

@@ -36,6 +36,9 @@ class LocalStore {
 
   void SetRestored(bool is_restored);
 
+  // True from SetRestored(false) to SetRestored(true).
+  bool IsRepeatingRestoration() const { return is_repeating_restoration_; }
+
   const wire::StoreStatus& GetStatus() const { return status_; }
   const std::optional<Error>& GetFailure() const { return failure_; }
 
@@ -55,6 +58,7 @@ class LocalStore {
   uint64_t loaded_version_;
   uint64_t submitted_version_;  // `status_` has the latest synced one.
   bool has_unversioned_write_ = false;
+  bool is_repeating_restoration_ = false;
   bool has_recovered_ = false;
 };
 

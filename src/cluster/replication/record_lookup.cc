@@ -94,7 +94,9 @@ bool RecordLookup::HasQuorum() const {
 }
 
 int RecordLookup::CountMissingReplies() const {
-  int missing_count = 0;
+  // After a removal, a storage node's own reply is missing. Other nodes have no reply to discount.
+  int missing_count = static_cast<int>(context_.store.IsRepeatingRestoration() &&
+                                       !context_.view.nodes.at(context_.view.self).stores_records);
   for (const auto& [node, member] : context_.view.nodes) {
     if (!member.stores_records) continue;
     const auto reply = broadcast_->GetReplies().find(node);

@@ -101,6 +101,7 @@ void Gateway::FinishLookup(const IdempotentResponseFound& outcome) {
   for (ClientEvent& event : lookup.mapped().withheld_events) {
     context_.core.outbox.client_events.emplace_back(outcome.call_id, std::move(event));
   }
+  for (ResponseStream& stream : streams_) stream.HandleIdempotencyMiss(outcome.call_id);
 }
 
 void Gateway::WithholdEvents() {

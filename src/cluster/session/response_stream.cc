@@ -33,6 +33,7 @@ ResponseStream::ResponseStream(SessionContext& context, RecordService& records, 
                                      : deadline > context.default_deadline
                                          ? wire::WORK_CLASS_LONG_DEADLINE
                                          : wire::WORK_CLASS_DEADLINE;
+  awaits_idempotency_lookup_ = !call.header.idempotency_key().empty();
   call.header.set_is_background(call.is_background);
   summary_.set_request_number(context.CreateId());
   summary_.set_kind(is_speculative ? wire::RequestSummary::KIND_SPECULATIVE
@@ -69,6 +70,12 @@ void ResponseStream::AddClient(CallId call_id, const std::string& principal, boo
   AdvanceState();
 }
 
+void ResponseStream::HandleIdempotencyMiss(CallId call_id) {
+  if (!clients_.contains(call_id)) return;
+  awaits_idempotency_lookup_ = false;
+  AdvanceState();
+}
+
 void ResponseStream::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
   if (has_ended_) return;
   if (admission_) {
@@ -91,7 +98,7 @@ void ResponseStream::FixPlan() {
   response_id_ = header_->response_id();
   std::unique_ptr<GatewayJob> job = admission_->TakeJob();
   admission_.reset();
-  records_.CreateRecord(header_, {job->GetOwner(), job->GetStandby()});
+  compute_nodes_ = std::vector{job->GetOwner(), job->GetStandby()};
   generation_.emplace(context_, header_, std::vector<wire::Token>(), std::move(job), summary_);
 }
 
@@ -149,7 +156,8 @@ void ResponseStream::AdvanceState() {
   if (has_ended_) return;
   if (admission_ && admission_->GetRefusal()) return EndStream(*admission_->GetRefusal());
   if (is_speculative_) ReportPrefillProgress();
-  if (!header_) return;
+  if (!header_ || awaits_idempotency_lookup_) return;
+  if (compute_nodes_) records_.CreateRecord(header_, *std::exchange(compute_nodes_, std::nullopt));
 
   const std::vector<wire::Token>& tokens = GetTokens();
   for (; generation_ && appended_token_count_ < std::ssize(tokens); ++appended_token_count_) {

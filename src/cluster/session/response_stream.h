@@ -30,6 +30,10 @@ class ResponseStream {
   void AddClient(CallId call_id, const std::string& principal, bool knows_id = false);
   void RemoveClient(CallId call_id) { clients_.erase(call_id); }
 
+  // Reports that no earlier response has the idempotency key of `call_id`. Until then no record is
+  // created, because a commit that waits can be voided by the loss of a disk.
+  void HandleIdempotencyMiss(CallId call_id);
+
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
   void HandleRecordEvent(RecordEvent event);
   void HandleTick();
@@ -67,6 +71,9 @@ class ResponseStream {
   bool is_background_ = false;
   bool is_speculative_ = false;
   double reported_prefill_share_ = 0;
+  bool awaits_idempotency_lookup_ = false;
+  // The owner and the standby, from when the plan is fixed until the record is created.
+  std::optional<std::vector<NodeId>> compute_nodes_;
   std::string response_id_;
   SharedHeader header_;
   std::optional<Admission> admission_;

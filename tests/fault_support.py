@@ -2,13 +2,12 @@
 
 import contextlib
 import uuid
-from concurrent.futures import ThreadPoolExecutor
-from itertools import repeat
+from itertools import chain
 
 from api_support import SAMPLES_DIRECTORY
 from faults.history import HistoryWriter, read_history
 from faults.recorder import Call, Recorder
-from faults.reference import compare_with_reference, select_records
+from faults.reference import find_differences, group_records
 from faults.runs import run_workload
 from faults.safety import find_violations
 from faults.workload import WorkloadOptions, build_messages
@@ -37,17 +36,8 @@ def check_workload(urls, api_key, output_directory):
         yield workload
     history = read_history(history_path)
     assert find_violations(history) == []
-    command = [BINARY_PATH, "reference", "--model", MODEL, "--threads", "1"]
-    # A witness that no fault interrupted is compared only with its record, to save time.
-    skipped_ids = {
-        request.tokens[0].response_id
-        for request in history.list_requests("witness")
-        if request.tokens and not request.resume_indices
-    }
-    records = [record for record in select_records(history) if record["id"] not in skipped_ids]
-    with ThreadPoolExecutor(2) as executor:
-        results = executor.map(compare_with_reference, records, repeat(command))
-        assert list(filter(None, results)) == []
+    records = list(chain(*group_records(history)))
+    assert find_differences(records, BINARY_PATH, ["--model", MODEL, "--threads", "2"]) == []
 
 
 def start_call(workload, text, token_count):

@@ -1,6 +1,7 @@
 """Faults on a loopback cluster while answers stream. The checker judges each test's history."""
 
 import contextlib
+import copy
 import http.client
 import json
 import os
@@ -13,7 +14,8 @@ from pathlib import Path
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, read_events
 from fault_support import MODEL, check_workload, start_call, wait_for_progress
-from local_cluster import LocalCluster, wait_until
+from faults.reference import find_differences
+from local_cluster import BINARY_PATH, LocalCluster, wait_until
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()
 
@@ -241,3 +243,18 @@ def test_resume_inside_a_character_delivers_the_whole_text(cluster):
         ]
         chunks = [json.loads(line[6:]) for line in lines if line.startswith("data: {")]
         assert [chunk["choices"][0]["delta"]["content"] for chunk in chunks] == texts[index:]
+
+
+def test_verification_rejects_a_changed_token_in_a_real_record(cluster):
+    node = cluster.nodes[0]
+    record = node.request_json(f"/v1/records/{node.complete_chat()['id']}")
+    options = ["--model", MODEL, "--threads", "1"]
+    for decodes in (False, True):
+        assert find_differences([record], BINARY_PATH, options, decodes) == []
+        for name, value in [
+            ("token_id", record["tokens"][-1]["token_id"] ^ 1),
+            ("logits_hash", "0" * 16),
+        ]:
+            changed_record = copy.deepcopy(record)
+            changed_record["tokens"][-1][name] = value
+            assert len(find_differences([changed_record], BINARY_PATH, options, decodes)) == 1

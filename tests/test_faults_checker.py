@@ -9,7 +9,7 @@ import sys
 import pytest
 from faults.history import build_history, read_history
 from faults.recorder import hash_tokens
-from faults.reference import compare_with_reference, select_records
+from faults.reference import compare_with_reference, group_records
 from faults.safety import find_violations
 from faults.targets import measure_slow_link_admission, measure_trial
 
@@ -185,10 +185,11 @@ def test_compressed_history_with_a_partial_last_line_is_read(tmp_path):
     assert read_history(tmp_path / "history.jsonl.gz") == build_history(events)
 
 
-def test_shards_cover_the_longest_version_of_each_record_once():
-    history = build_history(build_correct_events().values())
-    shards = [select_records(history, index, 3) for index in range(3)]
-    assert shards == [[build_record(0)], [build_record(1)], []]
+def test_longest_versions_of_the_records_are_grouped_by_prompt():
+    other_read = build_read(3, 20, token_count=1)
+    other_read["record"]["prompt_tokens"][0] = -1
+    groups = group_records(build_history([*build_correct_events().values(), other_read]))
+    assert groups == [[build_record(0), build_record(1)], [other_read["record"]]]
 
 
 def test_reference_comparison_finds_a_changed_or_missing_token():

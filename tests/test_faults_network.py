@@ -90,7 +90,9 @@ def test_command_line_records_checks_and_verifies_a_run(testbed, tmp_path):
     subprocess.run(testbed.build_command([*command, *options.split()]), check=True, timeout=120)
     assert '"type": "delete"' in history_path.read_text()
     command = [SCRIPT_PATH, "verify", history_path, "--binary-directory", BINARY_PATH.parent]
-    subprocess.run([*command, "--threads=1", "--shard-count=4"], check=True, timeout=120)
+    subprocess.run(
+        [*command, "--threads=1", "--shard-count=4", "--decode"], check=True, timeout=120
+    )
 
 
 def test_node_on_a_slow_link_never_takes_the_last_slice(testbed, workload):

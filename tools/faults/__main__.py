@@ -2,6 +2,8 @@
 
 import argparse
 import dataclasses
+import functools
+import itertools
 import json
 import signal
 import sys
@@ -17,7 +19,7 @@ from testbed.cluster import DEFAULT_BINARY_DIRECTORY, DEFAULT_MODEL
 from faults.history import HistoryWriter, read_history
 from faults.injection import Injector
 from faults.recorder import Recorder
-from faults.reference import compare_with_reference, select_records
+from faults.reference import count_tokens, find_differences, group_records
 from faults.report import print_report
 from faults.runs import pin_to_support_cpus, run_table, run_workload
 from faults.scenarios import ROWS
@@ -99,15 +101,18 @@ def run_verify_command(arguments: argparse.Namespace) -> bool:
     if not 0 <= arguments.shard_index < arguments.shard_count:
         raise ValueError("--shard-index must be at least 0 and less than --shard-count")
     history = read_history(arguments.history)
-    records = select_records(history, arguments.shard_index, arguments.shard_count)
-    command = [str(arguments.binary_directory / "seqsplit"), "reference"]
-    command += ["--model", arguments.model or history.settings["model"]]
-    command += ["--threads", str(arguments.threads)]
+    groups = group_records(history)[arguments.shard_index :: arguments.shard_count]
+    model = arguments.model or history.settings["model"]
+    verify_group = functools.partial(
+        find_differences,
+        binary_path=arguments.binary_directory / "seqsplit",
+        options=["--model", model, "--threads", str(arguments.threads)],
+        decodes=arguments.decode,
+    )
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        results = executor.map(lambda record: compare_with_reference(record, command), records)
-        differences = list(filter(None, results))
-    token_count = sum(len(record["tokens"]) for record in records)
-    print(f"{len(records)} records, {token_count:,} tokens: {len(differences)} differ")
+        differences = list(itertools.chain(*executor.map(verify_group, groups)))
+    records = list(itertools.chain(*groups))
+    print(f"{len(records)} records, {count_tokens(records):,} tokens: {len(differences)} differ")
     print(*differences, sep="\n")
     return bool(records) and not differences
 
@@ -119,7 +124,7 @@ def parse_arguments() -> argparse.Namespace:
         "run": (run_run_command, "run the workload on any cluster, under faults from outside"),
         "table": (run_table_command, "run the table of faults on the office-local testbed"),
         "check": (run_check_command, "check a history again"),
-        "verify": (run_verify_command, "compare a history's records with `seqsplit reference`"),
+        "verify": (run_verify_command, "compare a history's records with the reference run"),
     }
     run, table, _, verify = [subparsers.add_parser(n, help=c[1]) for n, c in commands.items()]
     for name, (function, _) in commands.items():
@@ -140,6 +145,7 @@ def parse_arguments() -> argparse.Namespace:
     table.add_argument("--data-dir", type=Path, help="keeps the nodes' logs and data")
     table.add_argument("--serve-argument", action="append", default=[])
     verify.add_argument("--model", help="default: the cluster's")
+    verify.add_argument("--decode", action="store_true", help="use `seqsplit reference`")
     verify.add_argument("--jobs", type=int, default=1, help="reference runs at a time")
     verify.add_argument("--threads", type=int, default=4, help="threads of each reference run")
     verify.add_argument("--shard-index", type=int, default=0)

@@ -1,19 +1,42 @@
-"""Compares the records of a history with `seqsplit reference`."""
+"""Compares the records of a history with a single-process run of their plans."""
 
 import itertools
 import json
 import subprocess
 import tempfile
 from collections.abc import Sequence
+from pathlib import Path
+
+from loadgen.verification import verify_records
 
 from faults.history import Event, History, get_stored_identity
 
+PREFIX_TOKEN_COUNT = 64
 
-def select_records(history: History, shard_index: int = 0, shard_count: int = 1) -> list[Event]:
-    """Returns one shard of the records, longest first. Shards have similar costs."""
-    records = history.get_longest_records().values()
-    ordered = sorted(records, key=lambda record: (-len(record["tokens"]), record["id"]))
-    return ordered[shard_index::shard_count]
+
+def group_records(history: History) -> list[list[Event]]:
+    """Groups the records whose prompts start alike, so that they share a prefill.
+
+    The longest group is first, so every Nth group makes a shard of similar cost.
+    """
+    records = sorted(history.get_longest_records().values(), key=lambda r: r["prompt_tokens"])
+    groups = itertools.groupby(records, lambda record: record["prompt_tokens"][:PREFIX_TOKEN_COUNT])
+    return sorted((list(group) for _, group in groups), key=count_tokens, reverse=True)
+
+
+def count_tokens(records: Sequence[Event]) -> int:
+    return sum(len(record["tokens"]) for record in records)
+
+
+def find_differences(
+    records: Sequence[Event], binary_path: Path, options: Sequence[str], decodes: bool = False
+) -> list[str]:
+    """Runs `seqsplit verify`, or with `decodes` the slower `seqsplit reference` on each record."""
+    if not decodes:
+        records_by_id = {record["id"]: record for record in records}
+        return verify_records(records_by_id, [str(binary_path), "verify", *options])
+    command = [str(binary_path), "reference", *options]
+    return list(filter(None, (compare_with_reference(record, command) for record in records)))
 
 
 def compare_with_reference(record: Event, reference_command: Sequence[str]) -> str | None:

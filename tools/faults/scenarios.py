@@ -252,16 +252,16 @@ def run_saturation(injector: Injector, _node_id: str) -> None:
 # Each row's function, and its largest number of trials. None is one trial on each node.
 ROWS: dict[str, tuple[Callable[[Injector, str], None], int | None]] = {
     "slow-link": (run_slow_link, None),
-    "saturation": (run_saturation, 1),
     "cpu-load": (run_cpu_load, None),
     "pause": (run_pause, None),
     "kill": (run_kill, None),
-    "leave": (run_leave, None),
     "slice-loss": (run_slice_loss, 3),
+    "saturation": (run_saturation, 1),
+    "laptop": (run_laptop, 1),
+    "leave": (run_leave, None),
     "double-kill": (run_double_kill, None),
     "empty-disk": (run_empty_disk, None),
     "partition": (run_partition, 3),  # With six nodes, the other three give the same sides.
     "one-way": (run_one_way_partition, None),
     "restart-all": (run_restart_all, 1),
-    "laptop": (run_laptop, 1),
 }

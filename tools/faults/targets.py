@@ -10,6 +10,7 @@ from faults.history import Event, History, Request
 from faults.injection import GENERATING_WINDOW_S
 
 REQUIRED_SESSION_COUNT = 25
+BLOCK_TOKEN_COUNT = 64
 # Witnesses are left out of the timings, because they read their record before they resume.
 TIMED_KINDS = ("session", "new", "probe")
 # A plan has not adapted to a loaded node if that node computes this much longer than predicted.
@@ -194,7 +195,11 @@ def measure_slice_loss(history: History, trial: Event) -> Iterator[Figure]:
     extra_count = sum(max(0, min(task["end"], lost_begin) - task["begin"]) for task in tasks)
     yield Figure("tokens rebuilt", sum(task["end"] - task["begin"] for task in tasks))
     yield Figure("tokens rebuilt of surviving slices", extra_count, "<=", 0)
-    yield Figure("nodes that shared the rebuild", len({task["node"] for task in tasks}), ">=", 2)
+    last_block_begin = before["prompt_token_count"] // BLOCK_TOKEN_COUNT * BLOCK_TOKEN_COUNT
+    # An earlier standby can still hold the slice. Then only the latest tokens are replayed.
+    has_copy = tasks and min(task["begin"] for task in tasks) >= last_block_begin
+    node_count = None if has_copy else len({task["node"] for task in tasks})
+    yield Figure("nodes that shared the rebuild", node_count, ">=", 2)
     gap_s = measure_trial_gap([history.requests[trial["probe_request_id"]]], trial)
     idle_time_s = get_median_first_token_time(history.list_requests("idle"))
     yield Figure("its gap (s)", gap_s, "<=", idle_time_s)

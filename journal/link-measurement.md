@@ -35,6 +35,17 @@ Under four sequential 12,000-token requests, those nodes sent 205 to 323 MB of p
 than their context traffic, and 26 to 31 MB in version 3. Settled estimates are typically 800 to 870, 480,
 260 to 280 and 90 to 97 Mbit/s for caps of 900, 500, 300 and 100.
 
+On real machines under load, version 4 reported 116 to 144 Mbit/s for a 100 Mbit/s sender, and left 900
+Mbit/s links at 300 to 550 for minutes. Two faults in the code fit those figures, and both are corrected:
+
+- A probe was credited one round trip even when other traffic had kept the link full, which adds up to 33%.
+- A check is too short to show a change between two high rates, so one disturbed measurement stayed until the
+  next routine one, and those wait for a pause between prefills. A moderate decrease now needs two
+  measurements without prefills, and a rate below its recent peak is measured every 5 s.
+
+In the testbed, 900 to 400 Mbit/s then took 4.3 s and the way back 4.0 s. Seven drops on Wi-Fi took 1.6 to
+2.3 s, but for one of 3.1 s.
+
 ## Wrong guesses
 
 - 60 ms seemed ample for a probe. On Wi-Fi it is three round trips, so it measured TCP's slow start: 37 of

@@ -12,6 +12,7 @@ gaps with every token still correct.
 | A rebuild of 4,084 tokens took 10.8 s | Several rebuilds shared the links, each looked late, and each was restarted without both ends of "its" slow link | A rebuild restarts only when one node is identified as slow |
 | One session moved 11 times in 3 minutes | Measured step times vary by more than the 25% threshold | The imbalance must last 750 ms, and a moved session stays 20 s |
 | A takeover took 1.6 to 1.8 s, of which 0.85 s is detection | The planner chose the node of the slice before as standby for all of an owner's sessions, and that node took them over in turn | From an owner's third session on, standbys are spread by a hash of the response ID |
+| After two nodes died, three sessions with a full surviving copy paused 20 to 34 s | The resume chose an empty node with fewer sessions; a stalled transfer then excluded its source too; and short replays queued behind long rebuilds | The largest holder is tried as owner first, a stall excludes only the receiving owner, and a job under 500 ms runs first |
 | A drain left gaps of 1.7 to 5.7 s | See below | The stream is paced during a handover |
 
 ## The handover
@@ -25,7 +26,8 @@ them and slows down. The gap was the lag times the target's step: 23 tokens at 4
 | Release the old owner at the new one's first token (measured) | Start-up time, times the ratio of the two step times |
 | Release it at the assignment (not built) | The start-up time: decoding the spans and replaying up to 63 tokens |
 | Wait until the new owner is level (not built) | None if the target is faster; never ends if it is slower |
-| Deliver the old owner's further tokens one per 200 ms until the new one passes them (chosen) | 200 ms, at 5 tokens/s for the duration |
+| Release it at the new one's first token, and deliver its surplus tokens one per 200 ms (measured) | 2.1 s once, when eight surplus tokens ran out before a target with a 260 ms step was level |
+| Keep it until the new one is level with the stream, which advances one token per 350 ms (chosen) | 350 ms, at 3 tokens/s for the duration |
 
 The resulting figures are in `docs/faults.md`.
 

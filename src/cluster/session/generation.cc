@@ -14,12 +14,17 @@ namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
 constexpr Duration kMoveTimeout = std::chrono::seconds(20);
-// A resume that computes less than this goes ahead of admitted requests; a longer one queues.
-constexpr Duration kMaxUrgentResumeTime = std::chrono::milliseconds(500);
+// A job predicted to take less than this goes ahead of all other work. A longer one queues behind
+// other recoveries, and on a resume behind admitted requests too.
+constexpr Duration kMaxUrgentTime = std::chrono::milliseconds(500);
 constexpr size_t kMaxMismatchCount = 3;
 constexpr int kMaxHedgeCount = 2;
 constexpr int kMaxUnspreadSessionCount = 2;
-constexpr Duration kHandoverTokenInterval = std::chrono::milliseconds(200);
+constexpr Duration kHandoverTokenInterval = std::chrono::milliseconds(350);
+
+Duration GetFinishTime(const Placement& placement) {
+  return placement.tasks.back().predicted_finish_time;
+}
 
 }  // namespace
 
@@ -71,11 +76,9 @@ void Generation::HandleMessage(const NodeId& sender, const wire::SessionMessage&
 }
 
 void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
-  if (move_ && move_->job && move_->job->GetId() == delivery.job_id()) {
-    AdoptJob(std::move(move_->job), move_->reason);
-    move_.reset();
-  }
-  if (!job_ || job_->GetId() != delivery.job_id()) return;
+  const bool is_from_target = move_ && move_->job && move_->job->GetId() == delivery.job_id();
+  if (!job_ || (job_->GetId() != delivery.job_id() && !is_from_target)) return;
+  const NodeId sender = is_from_target ? move_->target : job_->GetOwner();
   for (const wire::Token& token : delivery.tokens()) {
     if (token.index() < 0 || token.index() > CountReceivedTokens()) continue;
     if (token.index() == CountReceivedTokens()) paced_tokens_.push_back(token);
@@ -84,8 +87,12 @@ void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
         paced_index < 0 ? tokens_[token.index()] : paced_tokens_[paced_index];
     if (token.logits_hash() != first_copy.logits_hash()) {
       return HandleFailure({JobFailure::Kind::kFailed,
-                            {job_->GetOwner()},
+                            {sender},
                             fmt::format("the logits hash of token {} differs", token.index())});
+    }
+    if (is_from_target && move_ && token.index() + 1 >= std::ssize(tokens_)) {
+      AdoptJob(std::move(move_->job), move_->reason);
+      move_.reset();
     }
     if (move_ && move_->job) continue;
     while (std::ssize(tokens_) <= token.index() && !IsFinished()) ReleasePacedToken();
@@ -134,11 +141,14 @@ void Generation::HandleFailure(const JobFailure& failure) {
   context_.AddLogEntry(LogEntry::Level::kWarning, "response {} needs a new placement: node {}: {}",
                        header_->response_id(), fmt::join(failure.nodes, " and "), failure.cause);
   const NodeId standby = job_->IsStandbyReady() ? job_->GetStandby() : NodeId();
+  const NodeId owner = job_->GetOwner();
   job_.reset();
   move_.reset();
   search_.reset();
   replacement_reason_ = "failure";
   avoided_nodes_ = failure.kind == JobFailure::Kind::kLost ? std::set<NodeId>() : failure.nodes;
+  // Of the two ends of a stalled link, the source has the spans and can become the owner.
+  if (avoided_nodes_.contains(owner)) avoided_nodes_ = {owner};
   if (failure.kind == JobFailure::Kind::kFailed) {
     mismatched_nodes_.insert(failure.nodes.begin(), failure.nodes.end());
     const bool has_other_node = std::ranges::any_of(context_.view.nodes, [&](const auto& entry) {
@@ -227,24 +237,32 @@ void Generation::StartSearch(const NodeId& sufficient_node) {
 
 void Generation::FinishSearch() {
   has_other_gateway_ = search_->HasOtherGateway();
-  // A standby that holds everything gives the next token soonest, however many sessions it has.
-  const std::optional<NodeId> owner = move_ ? move_->target : search_->GetSufficientHolder();
-  auto job = PlaceResponse(search_->GetHoldings(), owner);
-  if (!job && !move_ && owner) job = PlaceResponse(search_->GetHoldings(), std::nullopt);
+  const HoldingSet& holdings = search_->GetHoldings();
+  Result<Placement> placement =
+      PlaceResponse(holdings, move_ ? move_->target : holdings.FindLargestHolder());
+  // The node with most of the spans usually gives the next token soonest. The planner alone weighs
+  // each node's sessions too, which a later move can balance.
+  if (!move_) {
+    Result<Placement> other = PlaceResponse(holdings, std::nullopt);
+    if (!placement || (other && GetFinishTime(*other) < GetFinishTime(*placement))) {
+      placement = std::move(other);
+    }
+  }
+  std::unique_ptr<GatewayJob> job = placement ? StartJob(holdings, *placement) : nullptr;
   search_.reset();
   avoided_nodes_.clear();
   if (!job) {
     retry_time_ = context_.GetTime() + kRetryInterval;
   } else if (move_) {
-    move_->job = *std::move(job);
+    move_->job = std::move(job);
   } else {
-    AdoptJob(*std::move(job), replacement_reason_);
+    AdoptJob(std::move(job), replacement_reason_);
     SpreadStandby();
   }
 }
 
-Result<std::unique_ptr<GatewayJob>> Generation::PlaceResponse(
-    const HoldingSet& holdings, std::optional<NodeId> required_owner) {
+Result<Placement> Generation::PlaceResponse(const HoldingSet& holdings,
+                                            std::optional<NodeId> required_owner) const {
   const int prompt_token_count = header_->prompt_tokens_size();
   PlacementRequest request{.plan = DecodePlan(header_->plan()),
                            .token_count = prompt_token_count + static_cast<int>(tokens_.size()),
@@ -257,17 +275,20 @@ Result<std::unique_ptr<GatewayJob>> Generation::PlaceResponse(
   // that the queues stay level when many gateways place responses at the same moment.
   ClusterView view = context_.view;
   for (auto& [node, state] : view.nodes) state.prefill_backlog = {};
-  SEQSPLIT_ASSIGN_OR_RETURN(const Placement placement,
-                            context_.planner.PlaceResponse(view, request));
+  return context_.planner.PlaceResponse(view, request);
+}
 
+std::unique_ptr<GatewayJob> Generation::StartJob(const HoldingSet& holdings,
+                                                 const Placement& placement) {
   wire::JobAssignment assignment;
-  if (replacement_reason_ == "resume" && !move_ &&
-      placement.tasks.back().predicted_finish_time > kMaxUrgentResumeTime) {
-    assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
+  if (GetFinishTime(placement) > kMaxUrgentTime) {
+    assignment.set_admission_order(context_.core.unix_ms);
+    if (replacement_reason_ == "resume" && !move_) {
+      assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
+    }
   }
   *assignment.mutable_header() = *header_;
   assignment.mutable_known_tokens()->Add(tokens_.begin(), tokens_.end());
-  assignment.set_admission_order(context_.core.unix_ms);
   return std::make_unique<GatewayJob>(context_, std::move(assignment),
                                       holdings.EncodePlacement(placement));
 }

@@ -40,7 +40,7 @@ class Generation {
     NodeId target;
     std::string reason;
     Instant start_time;
-    std::unique_ptr<GatewayJob> job;  // Runs beside the old job until its first token.
+    std::unique_ptr<GatewayJob> job;  // Runs beside the old job until it is level with the stream.
   };
 
   void HandleTokens(const wire::TokenDelivery& delivery);
@@ -57,8 +57,9 @@ class Generation {
   void AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason);
   void StartSearch(const NodeId& sufficient_node);
   void FinishSearch();
-  Result<std::unique_ptr<GatewayJob>> PlaceResponse(const HoldingSet& holdings,
-                                                    std::optional<NodeId> required_owner);
+  Result<Placement> PlaceResponse(const HoldingSet& holdings,
+                                  std::optional<NodeId> required_owner) const;
+  std::unique_ptr<GatewayJob> StartJob(const HoldingSet& holdings, const Placement& placement);
 
   SessionContext& context_;
   SharedHeader header_;

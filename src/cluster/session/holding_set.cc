@@ -1,5 +1,6 @@
 #include "cluster/session/holding_set.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/session/span_identity.h"
@@ -32,6 +33,16 @@ std::vector<Holding> HoldingSet::ListHoldings() const {
     }
   }
   return holdings;
+}
+
+std::optional<NodeId> HoldingSet::FindLargestHolder() const {
+  std::map<NodeId, int> token_counts;
+  for (const Holding& holding : ListHoldings()) {
+    token_counts[holding.node] += holding.usable_end - holding.span.range.begin;
+  }
+  if (token_counts.empty()) return std::nullopt;
+  return std::ranges::max_element(token_counts, {}, [](const auto& entry) { return entry.second; })
+      ->first;
 }
 
 wire::TaskInput HoldingSet::EncodeInput(const TaskInput& input) const {

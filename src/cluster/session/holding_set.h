@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -23,6 +24,9 @@ class HoldingSet {
   void AddSpans(const HoldingSet& other);
 
   std::vector<Holding> ListHoldings() const;
+
+  // Returns the node whose spans cover the most usable tokens, if any node has a span.
+  std::optional<NodeId> FindLargestHolder() const;
 
   // Returns `placement`, which was made from ListHoldings, as workers receive it.
   wire::Placement EncodePlacement(const Placement& placement) const;

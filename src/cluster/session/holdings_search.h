@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <set>
 #include <string>
 
@@ -25,9 +24,6 @@ class HoldingsSearch {
 
   const HoldingSet& GetHoldings() const { return holdings_; }
 
-  // Returns `sufficient_node` if it has reported spans.
-  const std::optional<NodeId>& GetSufficientHolder() const { return sufficient_holder_; }
-
   // True if another node is generating the response for a client of its own.
   bool HasOtherGateway() const { return has_other_gateway_; }
 
@@ -36,7 +32,6 @@ class HoldingsSearch {
   uint64_t query_id_;
   Instant start_time_;
   NodeId sufficient_node_;
-  std::optional<NodeId> sufficient_holder_;
   std::set<NodeId> ignored_nodes_;
   std::set<NodeId> pending_nodes_;
   HoldingSet holdings_;

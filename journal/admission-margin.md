@@ -30,6 +30,7 @@ so these rows do not rank the changes, and none reaches 99%. They did show three
 
 A fourth was found by reading: a node on a 100 Mbit/s link computes faster than it sends, so its
 backlog ended while its uplink was still busy. The scheduler now tracks the end of its transfers.
+[links-under-load.md](links-under-load.md) continues this on separate machines.
 
 ## A deadline close to the idle time
 

@@ -44,4 +44,4 @@ The decode model divides weight and context bytes by the memory bandwidth measur
 load it could be off by a factor of two either way, because that measurement is a single sample on a
 shared host. An owner whose decode really took a third of its time then finished over a second after
 the other nodes. Each worker now reports the smoothed ratio of its measured step time to the model's
-(`decode_time_factor`); values from 0.54 to 2.05 were seen. See `admission-margin.md` for the effect.
+(`decode_time_factor`); values from 0.54 to 2.05 were seen. See [admission-margin.md](admission-margin.md) for the effect.

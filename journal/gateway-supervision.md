@@ -3,7 +3,7 @@
 ## Problem
 
 Someone must notice that an owner died and start another, and someone must write tokens to the
-replicas. The starting design leaves both open, and has an owner epoch to stop a superseded owner.
+replicas. The first design left both open, and had an owner epoch to stop a superseded owner.
 
 ## Who supervises
 
@@ -43,4 +43,5 @@ write. A refusal or a re-split now stores nothing.
 The old owner keeps decoding until the new one delivers a token, and the gateway drops the duplicates
 after comparing their logits hashes. Starting the new owner before its copy is complete was rejected:
 during a one-second transfer the old owner gets dozens of tokens ahead, and the client would see that
-as a gap while the new owner catches up.
+as a gap while the new owner catches up. Under load the gap appeared anyway, and
+[recovery-under-load.md](recovery-under-load.md) has the pacing that followed.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design names seven movements of keys and values: summaries during prefill, relaying for
+The system needs seven movements of keys and values: summaries during prefill, relaying for
 slow senders, shared slices, the standby's copy, a session move, a rebuild, and reuse by a later
 question. Each has its own failure cases. Seven protocols would mean seven places to mix up rows of
 two plans, which gives a wrong answer with no error.

@@ -34,8 +34,9 @@ the subset, not run.
 | Mark control tokens in the template's source | Misses those that a template assembles, as in `'<\|' + role + '\|>'` |
 | Record the origin of every byte through rendering (chosen) | A control token matches only if all its bytes are the template's |
 
-Only tokens marked `special` are withheld. `<think>` must survive in an earlier answer that a client
-sends back, and `split_special_tokens` in `transformers` draws the same line.
+At first only tokens marked `special` were withheld, as `split_special_tokens` in `transformers` does.
+That let a contract contain a real `<think>` or `<tool_response>` token. Such markers are now withheld
+too, except in an assistant message: `<think>` must survive in an earlier answer that a client sends back.
 
 ## AutoTokenizer is not the oracle
 

@@ -2,16 +2,15 @@
 
 import json
 import subprocess
-from pathlib import Path
 
 import pytest
+from local_cluster import BINARY_PATH
 
-BINARY = Path(__file__).parent.parent / "build/bin/seqsplit"
 MACHINES = ["--peak-tops", "6", "--memory-gb-per-second", "50"]
 
 
 def run_capacity(*arguments):
-    command = [BINARY, "capacity", "--model", "random:granite-4.0-350m"]
+    command = [BINARY_PATH, "capacity", "--model", "random:granite-4.0-350m"]
     command += ["--simulated-requests", "300", *arguments]
     return subprocess.run(command, capture_output=True, text=True, timeout=120)
 

@@ -1,7 +1,6 @@
 """Checks the engine on real models: against fp32 transformers, and through its commands."""
 
 import json
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -11,6 +10,7 @@ from engine_probe.measure_kl import (
     compute_expected_logits,
 )
 from huggingface_hub import snapshot_download
+from local_cluster import run_seqsplit
 from transformers import PreTrainedTokenizerFast
 
 ROOT = Path(__file__).parent.parent
@@ -33,11 +33,7 @@ def test_exact_attention_is_close_to_fp32(model_name):
 
 
 def run_command(command, *arguments):
-    return subprocess.run(
-        [ROOT / "build/bin/seqsplit", command, "--model=random:tiny", "--threads=2", *arguments],
-        capture_output=True,
-        text=True,
-    )
+    return run_seqsplit(command, "--model=random:tiny", "--threads=2", *arguments, check=False)
 
 
 @pytest.fixture

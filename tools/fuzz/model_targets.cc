@@ -17,11 +17,13 @@ namespace {
 constexpr size_t kMatrixByteCount = size_t{64} * 2 * 18;  // 64 by 64 values in Q4_0.
 
 template <typename Value>
-std::string Encode(Value value) {
+std::string EncodeField(Value value) {
   return std::string(ViewAsBytes(std::span(&value, 1)));
 }
 
-std::string Encode(const char* text) { return Encode(std::string_view(text).size()) + text; }
+std::string EncodeField(const char* text) {
+  return EncodeField(std::string_view(text).size()) + text;
+}
 
 // The address sanitizer reports a tensor that extends past the input.
 void ReadLastRows(const TensorMap& tensors) {
@@ -50,7 +52,7 @@ void CheckConfig(const ModelConfig& config) {
 bool RunSafetensors(std::string_view input) {
   if (const auto tensors = ParseSafetensors(input)) ReadLastRows(*tensors);
   const std::string_view header = TakeField(input);
-  const std::string file = Encode(header.size()).append(header).append(input);
+  const std::string file = EncodeField(header.size()).append(header).append(input);
   const std::vector<char> unpadded(file.begin(), file.end());
   const auto tensors = ParseSafetensors({unpadded.data(), unpadded.size()});
   if (tensors) ReadLastRows(*tensors);
@@ -80,29 +82,31 @@ bool RunConfig(std::string_view input) {
 std::vector<std::string> ListGgufMetadata(const std::string& architecture) {
   enum ValueType : uint32_t { kInt32 = 5, kFloat32 = 6, kString = 8, kArray = 9 };
   const auto encode_key = [&](const char* suffix) {
-    return Encode((architecture + suffix).c_str());
+    return EncodeField((architecture + suffix).c_str());
   };
   return {
-      Encode("general.architecture") + Encode(kString) + encode_key(""),
-      encode_key(".block_count") + Encode(kInt32) + Encode(1),
-      encode_key(".embedding_length") + Encode(kInt32) + Encode(64),
-      encode_key(".feed_forward_length") + Encode(kInt32) + Encode(64),
-      encode_key(".context_length") + Encode(kInt32) + Encode(128),
-      encode_key(".attention.head_count") + Encode(kArray) + Encode(kInt32) + Encode(1UL) +
-          Encode(1),
-      encode_key(".attention.layer_norm_rms_epsilon") + Encode(kFloat32) + Encode(1e-5F),
-      encode_key(".rope.freq_base") + Encode(kFloat32) + Encode(1e4F),
-      encode_key(".logit_scale") + Encode(kFloat32) + Encode(4.0F),
-      Encode("tokenizer.ggml.model") + Encode(kString) + Encode("gpt2"),
-      Encode("tokenizer.ggml.pre") + Encode(kString) + Encode("llama3"),
-      Encode("tokenizer.ggml.eos_token_id") + Encode(kInt32) + Encode(3),
-      Encode("tokenizer.chat_template") + Encode(kString) + Encode("<s>{{ messages[0].content }}"),
-      Encode("tokenizer.ggml.merges") + Encode(kArray) + Encode(kString) + Encode(1UL) +
-          Encode("a b"),
-      Encode("tokenizer.ggml.tokens") + Encode(kArray) + Encode(kString) + Encode(4UL) +
-          Encode("a") + Encode("b") + Encode("ab") + Encode("<s>"),
-      Encode("tokenizer.ggml.token_type") + Encode(kArray) + Encode(kInt32) + Encode(4UL) +
-          Encode(std::array{1, 1, 1, 3})};
+      EncodeField("general.architecture") + EncodeField(kString) + encode_key(""),
+      encode_key(".block_count") + EncodeField(kInt32) + EncodeField(1),
+      encode_key(".embedding_length") + EncodeField(kInt32) + EncodeField(64),
+      encode_key(".feed_forward_length") + EncodeField(kInt32) + EncodeField(64),
+      encode_key(".context_length") + EncodeField(kInt32) + EncodeField(128),
+      encode_key(".attention.head_count") + EncodeField(kArray) + EncodeField(kInt32) +
+          EncodeField(1UL) + EncodeField(1),
+      encode_key(".attention.layer_norm_rms_epsilon") + EncodeField(kFloat32) + EncodeField(1e-5F),
+      encode_key(".rope.freq_base") + EncodeField(kFloat32) + EncodeField(1e4F),
+      encode_key(".logit_scale") + EncodeField(kFloat32) + EncodeField(4.0F),
+      EncodeField("tokenizer.ggml.model") + EncodeField(kString) + EncodeField("gpt2"),
+      EncodeField("tokenizer.ggml.pre") + EncodeField(kString) + EncodeField("llama3"),
+      EncodeField("tokenizer.ggml.eos_token_id") + EncodeField(kInt32) + EncodeField(3),
+      EncodeField("tokenizer.chat_template") + EncodeField(kString) +
+          EncodeField("<s>{{ messages[0].content }}"),
+      EncodeField("tokenizer.ggml.merges") + EncodeField(kArray) + EncodeField(kString) +
+          EncodeField(1UL) + EncodeField("a b"),
+      EncodeField("tokenizer.ggml.tokens") + EncodeField(kArray) + EncodeField(kString) +
+          EncodeField(4UL) + EncodeField("a") + EncodeField("b") + EncodeField("ab") +
+          EncodeField("<s>"),
+      EncodeField("tokenizer.ggml.token_type") + EncodeField(kArray) + EncodeField(kInt32) +
+          EncodeField(4UL) + EncodeField(std::array{1, 1, 1, 3})};
 }
 
 // Returns the header of a one-layer model.
@@ -110,9 +114,10 @@ std::string BuildGgufSeed(const std::string& architecture) {
   constexpr uint32_t kQ4Type = 2;
   std::vector<std::string> tensors;
   const auto add_tensor = [&](const std::string& name, const std::vector<int64_t>& shape) {
-    tensors.push_back(Encode((name + ".weight").c_str()) + Encode<uint32_t>(shape.size()) +
-                      std::string(ViewAsBytes(std::span(shape))) + Encode(kQ4Type) +
-                      Encode(tensors.size() * kMatrixByteCount));
+    tensors.push_back(EncodeField((name + ".weight").c_str()) +
+                      EncodeField<uint32_t>(shape.size()) +
+                      std::string(ViewAsBytes(std::span(shape))) + EncodeField(kQ4Type) +
+                      EncodeField(tensors.size() * kMatrixByteCount));
   };
   add_tensor("token_embd", {64, 4});
   for (const char* name : {"output_norm", "blk.0.attn_norm", "blk.0.ffn_norm"})
@@ -122,7 +127,8 @@ std::string BuildGgufSeed(const std::string& architecture) {
     add_tensor("blk.0." + name, {64, 64});
   }
   const std::vector<std::string> metadata = ListGgufMetadata(architecture);
-  std::string file = "GGUF" + Encode(3) + Encode(tensors.size()) + Encode(metadata.size());
+  std::string file =
+      "GGUF" + EncodeField(3) + EncodeField(tensors.size()) + EncodeField(metadata.size());
   for (const std::string& entry : metadata) file += entry;
   for (const std::string& entry : tensors) file += entry;
   return file;

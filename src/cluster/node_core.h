@@ -42,7 +42,7 @@ struct CoreSettings {
   PlannerSettings planner;
   Duration default_deadline = std::chrono::seconds(4);
   Duration retention_period = std::chrono::days(30);
-  uint64_t random_seed = 0;    // Differs between starts.
+  uint64_t random_seed = 0;  // Differs between starts.
   Balancing balancing = Balancing::kAuto;
   bool joins_cluster = false;  // See ReplicationSettings.
 };

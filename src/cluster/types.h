@@ -19,7 +19,7 @@ inline constexpr Duration kTickInterval = std::chrono::milliseconds(20);
 // How load is moved off a slow node. Only kAuto suits a real cluster; the others exist to measure
 // each mechanism alone (journal/head-scheduling.md).
 enum class Balancing : uint8_t {
-  kAuto,      // Sessions or heads, whichever the cost model prefers.
+  kAuto,  // Sessions or heads, whichever the cost model prefers.
   kOff,
   kSessions,  // Sessions only.
   kHeads,     // Half of the heads, whenever a node is idle, even at a loss.

@@ -19,7 +19,8 @@ ContextChunks::ContextChunks(const ModelShape& shape, const Plan& plan, int begi
   layers_.assign(shape.layer_count, required);
 }
 
-Status ContextChunks::AddChunk(const ContextSpan& span, int layer, const SharedBytes& bytes, int usable_end) {
+Status ContextChunks::AddChunk(const ContextSpan& span, int layer, const SharedBytes& bytes,
+                               int usable_end) {
   const TokenRange range = span.range;
   if (layer < 0 || layer >= shape_.layer_count || span.kind > ContextKind::kRows ||
       range.begin < 0 || range.end < range.begin || range.begin % kBlockTokenCount != 0 ||

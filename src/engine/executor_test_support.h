@@ -28,8 +28,9 @@ class ExecutorHarness {
   void StartRange(TaskId task_id, const SharedHeader& header, TokenRange range,
                   std::vector<wire::Token> known_tokens = {}, int64_t priority = 0) {
     const bool generates = range.end == header->prompt_tokens_size() + std::ssize(known_tokens);
-    Submit(StartTask{task_id, header, range, ListProducibleContext(DecodePlan(header->plan()), range),
-                     generates, std::move(known_tokens), priority});
+    Submit(StartTask{task_id, header, range,
+                     ListProducibleContext(DecodePlan(header->plan()), range), generates,
+                     std::move(known_tokens), priority});
   }
 
   void Import(TaskId task_id, const std::vector<ChunkProduced>& imported_chunks) {
@@ -42,7 +43,8 @@ class ExecutorHarness {
   void RunUntil(const std::function<bool()>& is_done) {
     while (!is_done()) {
       std::unique_lock lock(mutex_);
-      ASSERT_TRUE(has_event_.wait_for(lock, std::chrono::minutes(1), [&] { return !queue_.empty(); }));
+      ASSERT_TRUE(
+          has_event_.wait_for(lock, std::chrono::minutes(1), [&] { return !queue_.empty(); }));
       const ExecutorEvent& event = events.emplace_back(std::move(queue_.front()));
       queue_.pop_front();
       lock.unlock();

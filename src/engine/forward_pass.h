@@ -65,8 +65,8 @@ struct PassOptions {
 };
 
 // Runs a batch of rows, from any number of sequences, through the model. A row's result does not
-// depend on the other sequences or on where the pass is interrupted. Not thread-safe. The caches and
-// tokens must outlive the pass.
+// depend on the other sequences or on where the pass is interrupted. Not thread-safe. The caches
+// and tokens must outlive the pass.
 class ForwardPass {
  public:
   ForwardPass(Runtime& runtime, std::span<const PassSequence> sequences, PassOptions options);
@@ -74,8 +74,8 @@ class ForwardPass {
   ForwardPass(const ForwardPass&) = delete;
   ForwardPass& operator=(const ForwardPass&) = delete;
 
-  // Runs to the end of a stage, or until runtime.should_yield(). kBlocked means that it needs chunks
-  // or remote outputs. Fails with kDataCorrupt for a malformed chunk.
+  // Runs to the end of a stage, or until runtime.should_yield(). kBlocked means that it needs
+  // chunks or remote outputs. Fails with kDataCorrupt for a malformed chunk.
   Result<Progress> Resume() { return coroutine_.Resume(); }
 
   int GetCompletedLayerCount() const { return completed_layer_count_; }
@@ -94,7 +94,8 @@ class ForwardPass {
 
   void EmbedTokens();
   void DropRowsWithoutLogits();
-  // Applies `operation` to the rows from `next_tile` on. Returns false if it yielded before the end.
+  // Applies `operation` to the rows from `next_tile` on. Returns false if it yielded before the
+  // end.
   bool ApplyToRowTiles(void (*operation)(Runtime&, int, const BatchRows&), int layer,
                        int& next_tile);
   MatrixView<float> GetQueries(const SequenceRows& sequence) const;

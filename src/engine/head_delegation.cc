@@ -15,7 +15,8 @@ void HeadDelegation::Configure(const wire::ResponseHeader& header, const Delegat
   if (command.heads.empty()) return;
   const Plan& plan = cache_.GetPlan();
   auto assignment = BuildHeadAssignment(shape_, header, command.heads, command.begin);
-  if (!assignment || FindSliceIndex(plan, command.begin) != FindSliceIndex(plan, cache_.GetBegin())) {
+  if (!assignment ||
+      FindSliceIndex(plan, command.begin) != FindSliceIndex(plan, cache_.GetBegin())) {
     ReturnHeads();
     return;
   }

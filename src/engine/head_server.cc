@@ -79,9 +79,11 @@ Status HeadServer::AcceptHeadMessage(const SharedBytes& bytes) {
       kv_heads.size() * (header->end - header->row_begin) * GetCacheRowByteCount(shape.head_size);
   const size_t query_count =
       kv_heads.size() * (header->end - header->query_begin) * GetGroupColumnCount(shape);
-  if (kv_heads.empty() || bytes->size() != sizeof(*header) + row_bytes + query_count * sizeof(float)) {
-    return MakeError(ErrorCode::kDataCorrupt, "a head query of layer {} has the wrong size, {} bytes",
-                     header->layer, bytes->size());
+  if (kv_heads.empty() ||
+      bytes->size() != sizeof(*header) + row_bytes + query_count * sizeof(float)) {
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "a head query of layer {} has the wrong size, {} bytes", header->layer,
+                     bytes->size());
   }
 
   cache_.ExtendRows(header->layer, header->end);
@@ -90,7 +92,8 @@ Status HeadServer::AcceptHeadMessage(const SharedBytes& bytes) {
     for (int position = header->row_begin; position < header->end; ++position) {
       QuantizedKvRow row;
       if (!DecodeCacheRow(input, shape.head_size, row)) {
-        return MakeError(ErrorCode::kDataCorrupt, "a head query is malformed at position {}", position);
+        return MakeError(ErrorCode::kDataCorrupt, "a head query is malformed at position {}",
+                         position);
       }
       cache_.GetBlocks(header->layer, kv_head, position)
           .front()

@@ -14,7 +14,8 @@ namespace seqsplit {
 class HeadServer : public ExecutorTask {
  public:
   // Fails with kInvalidArgument.
-  static Result<std::shared_ptr<HeadServer>> Create(Runtime& runtime, const StartHeadServer& command,
+  static Result<std::shared_ptr<HeadServer>> Create(Runtime& runtime,
+                                                    const StartHeadServer& command,
                                                     const Executor::EventCallback& emit_event);
 
   // For Create, which validates the arguments.

@@ -73,7 +73,8 @@ class AttentionRuleTest : public testing::Test {
       EXPECT_TRUE(cache.HasContext(0) && cache.DecodeContext(0));
       std::vector<AttentionState> states;
       AttentionBatch attention(runtime_, 0, states);
-      attention.AddQueries(cache, kv_head, slice.begin, {queries.data(), slice.GetLength(), kHeadSize});
+      attention.AddQueries(cache, kv_head, slice.begin,
+                           {queries.data(), slice.GetLength(), kHeadSize});
       EXPECT_TRUE(attention.Complete());
       for (auto row = queries.begin(); row != queries.end(); row += kHeadSize) {
         outputs.emplace_back(row, row + kHeadSize);
@@ -131,10 +132,10 @@ class AttentionRuleTest : public testing::Test {
 
   Runtime runtime_{GetTestModel("random:tiny,layers=1"), 2};
   // In the second slice the prefix overlaps the halo; the last one has three blocks of means.
-  const Plan plan_ = BuildPlan({128, 448, 768, kPositionCount},
-                               {.heads = {{0, kSegmentTokenCount}, {7, 16}},
-                                .prefix_token_count = kPrefixTokenCount,
-                                .halo_token_count = kHaloTokenCount});
+  const Plan plan_ =
+      BuildPlan({128, 448, 768, kPositionCount}, {.heads = {{0, kSegmentTokenCount}, {7, 16}},
+                                                  .prefix_token_count = kPrefixTokenCount,
+                                                  .halo_token_count = kHaloTokenCount});
   const std::vector<Row> queries_ = BuildRandomRows(1, 2);
   const std::vector<Row> keys_ = BuildRandomRows(2, 1);
   const std::vector<Row> values_ = BuildRandomRows(3, 1);

@@ -5,8 +5,8 @@
 
 namespace seqsplit {
 
-// Keeps up to `max_idle_count` released objects, so that their memory is reused without page faults.
-// Not thread-safe. It must outlive its leases.
+// Keeps up to `max_idle_count` released objects, so that their memory is reused without page
+// faults. Not thread-safe. It must outlive its leases.
 template <typename Object>
 class ObjectPool {
  public:

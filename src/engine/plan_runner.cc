@@ -6,7 +6,8 @@
 namespace seqsplit {
 namespace {
 
-Status ValidateTokens(const ModelShape& shape, std::span<const TokenId> tokens, int first_position) {
+Status ValidateTokens(const ModelShape& shape, std::span<const TokenId> tokens,
+                      int first_position) {
   if (first_position + std::ssize(tokens) > shape.max_position_count) {
     return MakeError(ErrorCode::kInvalidArgument, "{} tokens exceed the context limit of {}",
                      first_position + tokens.size(), shape.max_position_count);
@@ -47,7 +48,8 @@ Status PlanRunner::RunTokens(const Plan& plan, std::span<const TokenId> tokens,
                              const TensorHook& on_tensor) {
   SEQSPLIT_RETURN_IF_ERROR(ValidateSequence(runtime_.shape, plan, tokens));
   const int token_count = std::ssize(tokens);
-  int begin = KeepReusableContext(plan, tokens, std::clamp(first_logit_position, 0, token_count - 1));
+  int begin =
+      KeepReusableContext(plan, tokens, std::clamp(first_logit_position, 0, token_count - 1));
   tokens_.assign(tokens.begin(), tokens.end());
   while (begin < token_count) {
     const TokenRange& slice = plan.slices[FindSliceIndex(plan, begin)];
@@ -57,7 +59,8 @@ Status PlanRunner::RunTokens(const Plan& plan, std::span<const TokenId> tokens,
     for (const Chunk& chunk : chunks_) {
       SEQSPLIT_RETURN_IF_ERROR(cache_->ImportChunk(chunk.span, chunk.layer, chunk.bytes));
     }
-    std::erase_if(chunks_, [](const Chunk& chunk) { return chunk.span.kind == ContextKind::kRows; });
+    std::erase_if(chunks_,
+                  [](const Chunk& chunk) { return chunk.span.kind == ContextKind::kRows; });
     const auto store_chunks = [&](int layer) {
       for (const ContextSpan& span : ListProducibleContext(plan, range)) {
         if (span.kind == ContextKind::kRows) continue;
@@ -95,7 +98,8 @@ int PlanRunner::KeepReusableContext(const Plan& plan, std::span<const TokenId> t
     ++index;
   }
   const ContextSpan rows = {ContextKind::kRows, {plan.slices[index].begin, end}};
-  std::erase_if(chunks_, [&](const Chunk& chunk) { return chunk.span.range.end > rows.range.begin; });
+  std::erase_if(chunks_,
+                [&](const Chunk& chunk) { return chunk.span.range.end > rows.range.begin; });
   const int layer_count = runtime_.shape.layer_count;
   if (index + 1 != plan.slices.size() || index + 1 != previous_slices.size() ||
       !cache_->IsContextDecoded(layer_count - 1)) {
@@ -109,10 +113,11 @@ int PlanRunner::KeepReusableContext(const Plan& plan, std::span<const TokenId> t
 
 Status PlanRunner::RunPass(TokenRange range, int first_logit_position,
                            const PositionLogitsCallback& on_logits, PassOptions options) {
-  const PassSequence sequence = {.cache = cache_.get(),
-                                 .first_position = range.begin,
-                                 .tokens = std::span(tokens_).subspan(range.begin, range.GetLength()),
-                                 .first_logit_position = first_logit_position};
+  const PassSequence sequence = {
+      .cache = cache_.get(),
+      .first_position = range.begin,
+      .tokens = std::span(tokens_).subspan(range.begin, range.GetLength()),
+      .first_logit_position = first_logit_position};
   options.on_logits = [&](int, int position, std::span<const float> logits) {
     if (on_logits) on_logits(position, logits);
   };
@@ -121,7 +126,8 @@ Status PlanRunner::RunPass(TokenRange range, int first_logit_position,
     SEQSPLIT_ASSIGN_OR_RETURN(const Progress progress, pass.Resume());
     if (progress == Progress::kDone) return {};
     if (progress == Progress::kBlocked) {
-      return MakeError(ErrorCode::kInternal, "the context of position {} is incomplete", range.begin);
+      return MakeError(ErrorCode::kInternal, "the context of position {} is incomplete",
+                       range.begin);
     }
   }
 }

@@ -30,8 +30,9 @@ class PlanRunner {
   // Teacher-forces `tokens`, which are the plan's prompt followed by any answer tokens, and passes
   // the logits of each position from `first_logit_position` on. Fails as ValidateSequence does.
   //
-  // Whole blocks before `first_logit_position` that the previous call computed with the same tokens,
-  // slice beginnings and compression are reused, with the same bits. `on_tensor` does not see them.
+  // Whole blocks before `first_logit_position` that the previous call computed with the same
+  // tokens, slice beginnings and compression are reused, with the same bits. `on_tensor` does not
+  // see them.
   Status RunTokens(const Plan& plan, std::span<const TokenId> tokens, int first_logit_position,
                    const PositionLogitsCallback& on_logits, const TensorHook& on_tensor = {});
 
@@ -47,8 +48,8 @@ class PlanRunner {
 
   // Leaves in chunks_ the context of the returned position, the first that must be computed.
   int KeepReusableContext(const Plan& plan, std::span<const TokenId> tokens, int max_position);
-  Status RunPass(TokenRange range, int first_logit_position, const PositionLogitsCallback& on_logits,
-                 PassOptions options);
+  Status RunPass(TokenRange range, int first_logit_position,
+                 const PositionLogitsCallback& on_logits, PassOptions options);
 
   Runtime& runtime_;
   std::vector<TokenId> tokens_;

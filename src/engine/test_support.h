@@ -82,7 +82,9 @@ namespace wire {
 inline bool operator==(const Token& left, const Token& right) {
   return left.SerializeAsString() == right.SerializeAsString();
 }
-inline void PrintTo(const Token& token, std::ostream* stream) { *stream << token.ShortDebugString(); }
+inline void PrintTo(const Token& token, std::ostream* stream) {
+  *stream << token.ShortDebugString();
+}
 }  // namespace wire
 
 }  // namespace seqsplit

@@ -13,7 +13,8 @@ inline std::span<const TokenId> GetPromptTokens(const wire::ResponseHeader& head
   return {header.prompt_tokens().data(), static_cast<size_t>(header.prompt_tokens_size())};
 }
 
-// Checks the sampling settings, and that the plan ends where the prompt does. Fails with kInvalidArgument.
+// Checks the sampling settings, and that the plan ends where the prompt does. Fails with
+// kInvalidArgument.
 Status ValidateGeneration(const wire::ResponseHeader& header);
 
 // Turns each position's logits into the response's next token. Not thread-safe. `model` and

@@ -153,7 +153,8 @@ Result<std::string> IssueServerCertificate(const KeyedCertificate& authority,
     if (!is_name && !IsIpAddress(host)) {
       return MakeError(ErrorCode::kInvalidArgument, "\"{}\" is not a host name", host);
     }
-    names += fmt::format("{}{}:{}", names.empty() ? "" : ",", IsIpAddress(host) ? "IP" : "DNS", host);
+    names +=
+        fmt::format("{}{}:{}", names.empty() ? "" : ",", IsIpAddress(host) ? "IP" : "DNS", host);
   }
   return SignCertificate({.common_name = "seqsplit node",
                           .public_key = key.get(),

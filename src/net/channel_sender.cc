@@ -74,7 +74,8 @@ void ChannelSender::Enqueue(Frame frame) {
   queued_bytes_ += CountFrameBytes(frame);
   queue_.push_back(std::move(frame));
   if (queue_.size() > kMaxQueuedFrameCount ||
-      queued_bytes_ > (channel_ == Channel::kControl ? kMaxQueuedControlBytes : kMaxQueuedDataBytes)) {
+      queued_bytes_ >
+          (channel_ == Channel::kControl ? kMaxQueuedControlBytes : kMaxQueuedDataBytes)) {
     spdlog::warn("the send queue to node {} overflowed at {} bytes", peer_, queued_bytes_);
     Reconnect();
   } else if (is_connected_ && queue_.size() == 1) {
@@ -113,7 +114,8 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
         state_.LogRejection(rejection.what());
         retry_delay = kRejectedRetryDelay;
       } catch (const boost::system::system_error& failure) {
-        spdlog::trace("channel {} to node {}: {}", std::to_underlying(channel_), peer_, failure.what());
+        spdlog::trace("channel {} to node {}: {}", std::to_underlying(channel_), peer_,
+                      failure.what());
         if (failure.code() == asio::error::connection_refused && channel_ == Channel::kControl) {
           ReportEvent(PeerEvent::kRefused);
         }

@@ -69,7 +69,8 @@ asio::awaitable<void> Connection::Dial(std::string address, std::string expected
   timeout_timer_.cancel();
 
   if (!peer_hello_.rejection().empty()) {
-    throw RejectionError(fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection()));
+    throw RejectionError(
+        fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection()));
   }
   if (const std::string rejection = FindRejection(); !rejection.empty()) {
     throw RejectionError(fmt::format("{} is not accepted: {}", address, rejection));
@@ -117,8 +118,8 @@ std::string Connection::FindRejection() const {
     return fmt::format("protocol versions {} and {} differ", peer_hello_.protocol_version(),
                        kProtocolVersion);
   }
-  if (peer.empty() ||
-      (peer == credentials_.node_id && peer_hello_.peer_address() != credentials_.advertised_address)) {
+  if (peer.empty() || (peer == credentials_.node_id &&
+                       peer_hello_.peer_address() != credentials_.advertised_address)) {
     return fmt::format("node ID \"{}\" is empty or in use", peer);
   }
   return "";

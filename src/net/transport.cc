@@ -212,13 +212,15 @@ class TlsTransport final : public Transport {
     if (!peers_.contains(hello.node_id())) co_return;
 
     ConfigureReceivingSocket(connection->GetDescriptor(), channel);
-    const auto replaced = std::exchange(peers_.at(hello.node_id()).inbound[hello.channel()], connection);
+    const auto replaced =
+        std::exchange(peers_.at(hello.node_id()).inbound[hello.channel()], connection);
     if (replaced) replaced->Close();
     if (replaced || hello.follows_loss()) ReportReset(hello.node_id(), channel);
     try {
       co_await ReceiveFrames(state_, *connection, channel);
     } catch (const std::runtime_error& failure) {
-      spdlog::trace("channel {} from node {}: {}", hello.channel(), hello.node_id(), failure.what());
+      spdlog::trace("channel {} from node {}: {}", hello.channel(), hello.node_id(),
+                    failure.what());
     }
     connection->Close();
     const auto peer = peers_.find(hello.node_id());

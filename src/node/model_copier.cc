@@ -190,7 +190,8 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
         spdlog::warn("waiting for a peer that offers the cluster's model");
       }
       // A peer that downloads a model takes minutes.
-      if (++empty_query_count > kEagerQueryCount) WaitBeforeRetry(client, std::chrono::seconds(1), stop);
+      if (++empty_query_count > kEagerQueryCount)
+        WaitBeforeRetry(client, std::chrono::seconds(1), stop);
       continue;
     }
     const PeerClient::Reply& source = *std::ranges::min_element(
@@ -200,7 +201,8 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
     if (model || model.error().code == ErrorCode::kIoFailure) return model;
     spdlog::warn("the model copy is retried: {}", model.error().message);
     // A source that sends corrupt files must not keep the network busy.
-    WaitBeforeRetry(client, std::chrono::seconds(std::min(failure_counts[source.sender]++, 60)), stop);
+    WaitBeforeRetry(client, std::chrono::seconds(std::min(failure_counts[source.sender]++, 60)),
+                    stop);
   }
   return MakeError(ErrorCode::kCancelled, "the model copy was stopped");
 }

@@ -62,7 +62,8 @@ void ModelUpdater::RunUpdates(const std::stop_token& stop) {
   while (has_change_.wait(lock, stop, [&] { return change_.change_id() != attempted_change_id; }) &&
          !stop.stop_requested()) {
     attempted_change_id = change_.change_id();
-    if (change_.change_id().empty() || change_.change_id() == loaded_.identity.change_id()) continue;
+    if (change_.change_id().empty() || change_.change_id() == loaded_.identity.change_id())
+      continue;
     const wire::ModelChange change = change_;
     std::stop_source change_stop = change_stop_;
     lock.unlock();

@@ -54,7 +54,7 @@ class ModelUpdater {
   LocatedModel loaded_;
   bool is_confirmed_;
   wire::ModelChange change_;
-  
+
   std::stop_source change_stop_;  // Ends the work on a superseded change.
   std::jthread thread_;
 };

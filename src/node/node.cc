@@ -40,7 +40,8 @@ class RunningNode final : public Node {
   Status Initialize() {
     SEQSPLIT_ASSIGN_OR_RETURN(state_file_,
                               StateFile::Open(settings_.data_directory, settings_.node_id));
-    if (!settings_.stores_records && std::filesystem::exists(settings_.data_directory / "records.db")) {
+    if (!settings_.stores_records &&
+        std::filesystem::exists(settings_.data_directory / "records.db")) {
       return MakeError(ErrorCode::kConflict,
                        "a lend-only node keeps no records, but {} has records.db. Remove this node "
                        "from the cluster, erase the directory and join again",
@@ -119,8 +120,9 @@ class RunningNode final : public Node {
       asio::post(event_loop_, [this] { StartDrain(NodeExit::kRestartNeeded); });
     };
     const auto on_withdrawal = [this](const wire::ModelChange& change) {
-      GetService().StartCall(WriteRegistryCall{std::string(kModelChangeKey), change.SerializeAsString()},
-                             [](const ClientEvent&) {});
+      GetService().StartCall(
+          WriteRegistryCall{std::string(kModelChangeKey), change.SerializeAsString()},
+          [](const ClientEvent&) {});
     };
     model_updater_ = std::make_unique<ModelUpdater>(
         *client_, settings_, *state_file_, assets_.located_model, assets_.is_model_confirmed,

@@ -29,8 +29,8 @@ HeadSplit FindBestHeadSplit(const Planner& planner, const AttentionWork& work, c
                             const NodeView& server);
 
 // Selects the second half of every layer's heads, whatever that costs.
-HeadSplit BuildEvenHeadSplit(const Planner& planner, const AttentionWork& work, const NodeView& home,
-                             const NodeView& server);
+HeadSplit BuildEvenHeadSplit(const Planner& planner, const AttentionWork& work,
+                             const NodeView& home, const NodeView& server);
 
 // Returns the bytes of keys and values of `heads` that a query at `position` attends to.
 int64_t CountAttendedBytes(const ModelShape& shape, const Plan& plan, const std::vector<int>& heads,

@@ -30,8 +30,8 @@ struct HeadCandidate {
   std::string block_keys;
 };
 
-// Moves the heads of one task at a time to an idle node, while that pays. A decode's heads go to its
-// standby, which has the context. A late prefill's go to any idle node, which fetches it.
+// Moves the heads of one task at a time to an idle node, while that pays. A decode's heads go to
+// its standby, which has the context. A late prefill's go to any idle node, which fetches it.
 class HeadScheduler {
  public:
   struct Worker {

@@ -21,7 +21,8 @@ bool IsValidRequest(const ModelShape& model, const wire::HeadLease& request, con
   return plan.model_hash == model.model_hash &&
          ValidatePlan(plan, request.header().prompt_tokens_size(), head_count) &&
          request.begin() >= 0 && request.begin() <= request.end() &&
-         std::ranges::all_of(request.heads(), [&](int head) { return head >= 0 && head < head_count; });
+         std::ranges::all_of(request.heads(),
+                             [&](int head) { return head >= 0 && head < head_count; });
 }
 
 }  // namespace
@@ -54,11 +55,12 @@ void HeadService::StartLease(const NodeId& home, const wire::HeadLease& request,
   const Plan plan = DecodePlan(request.header().plan());
   if (!IsValidRequest(context_.GetModel(), request, plan)) return;
   const std::vector<int> heads(request.heads().begin(), request.heads().end());
-  Lease lease = {.home = home,
-                 .id = request.lease_id(),
-                 .response_id = request.header().response_id(),
-                 .task_id = context_.CreateId(),
-                 .reserved_bytes = CountAttendedBytes(context_.GetModel(), plan, heads, request.end())};
+  Lease lease = {
+      .home = home,
+      .id = request.lease_id(),
+      .response_id = request.header().response_id(),
+      .task_id = context_.CreateId(),
+      .reserved_bytes = CountAttendedBytes(context_.GetModel(), plan, heads, request.end())};
   const SpanOrigin origin = {lease.response_id, request.block_keys().substr(0, kKeyByteCount),
                              request.header().plan()};
   for (const wire::SpanIdentity& identity : request.spans()) {
@@ -66,7 +68,8 @@ void HeadService::StartLease(const NodeId& home, const wire::HeadLease& request,
     const int usable_end = FindUsableEnd(identity, plan, request.block_keys());
     if (usable_end == span.range.begin) return;
     SpanPin pin = cache_.PinSpan(identity, origin);
-    if (!cache_.IsComplete(*pin)) lease.reserved_bytes += context_.planner.CountSpanBytes(plan, span);
+    if (!cache_.IsComplete(*pin))
+      lease.reserved_bytes += context_.planner.CountSpanBytes(plan, span);
     lease.inputs.push_back({exchange_.StartFetch({std::move(pin), home}), usable_end});
   }
   if (lease.reserved_bytes > available_bytes) return;

@@ -23,8 +23,7 @@ class HeadService {
       : context_(context), cache_(cache), exchange_(exchange) {}
 
   // Refuses a new lease while there is another, or if it needs more than `available_bytes`.
-  void HandleLease(const NodeId& home, const wire::HeadLease& lease,
-                   int64_t available_bytes);
+  void HandleLease(const NodeId& home, const wire::HeadLease& lease, int64_t available_bytes);
   void HandleRelease(const NodeId& home, uint64_t lease_id);
   void HandleQuery(const NodeId& home, const wire::HeadMessage& message, SharedBytes bytes);
   void HandleExecutorEvent(const ExecutorEvent& event);

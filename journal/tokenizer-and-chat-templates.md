@@ -35,8 +35,11 @@ the subset, not run.
 | Record the origin of every byte through rendering (chosen) | A control token matches only if all its bytes are the template's |
 
 At first only tokens marked `special` were withheld, as `split_special_tokens` in `transformers` does.
-That let a contract contain a real `<think>` or `<tool_response>` token. Such markers are now withheld
-too, except in an assistant message: `<think>` must survive in an earlier answer that a client sends back.
+That was the wrong line: Granite leaves 12 markers unmarked, among them `<tool_response>`, `</think>`
+and `<|fim_prefix|>`, and a contract could produce each. Withholding every added token would be wrong
+too: `<think>` must survive in an earlier answer that a client sends back, and a fine-tuned model can
+add ordinary words. So bytes have a third origin, the earlier answer, and an unmarked token in `<>` or
+`[]` matches only there and in the template.
 
 ## AutoTokenizer is not the oracle
 

@@ -17,7 +17,7 @@ int DrawByte(std::mt19937& random) { return static_cast<int>(random() % 256); }
 
 // Returns a boundary value, a power of two, or a value near `value`.
 template <typename Value>
-Value MutateValue(Value value, int selector) {
+Value MutateValue(const Value& value, int selector) {
   using Limits = std::numeric_limits<Value>;
   if constexpr (std::is_same_v<Value, bool>) {
     return !value;

@@ -33,7 +33,20 @@ Instant GetPrefillEndTime(Instant start_time, const wire::PlanReply& reply) {
 void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
   if (message.has_plan_request()) HandlePlanRequest(sender, message.plan_request());
   if (message.has_cache_update()) directory_.ApplyUpdate(sender, message.cache_update());
-  if (message.has_request_summary()) RecordOutcome(sender, message.request_summary());
+  if (message.has_request_summary()) {
+    RecordOutcome(sender, message.request_summary());
+    ForgetEndedProposal(sender, message.request_summary());
+  }
+}
+
+// A prefill that its client abandoned would otherwise count as backlog until its predicted end.
+void Scheduler::ForgetEndedProposal(const NodeId& gateway, const wire::RequestSummary& summary) {
+  if (summary.is_active() || summary.first_token_us() > 0) return;
+  const auto ended = std::ranges::find_if(recent_proposals_, [&](const RecentProposal& recent) {
+    return recent.gateway == gateway &&
+           ComputePlanId(DecodePlan(recent.reply.proposal().plan())) == summary.plan_id();
+  });
+  if (ended != recent_proposals_.end()) recent_proposals_.erase(ended);
 }
 
 // Fixed delays dominate the error of a short request, and a fault that of a re-split one.

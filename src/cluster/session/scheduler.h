@@ -40,6 +40,7 @@ class Scheduler {
   ClusterView PredictView(const wire::PlanRequest& request) const;
   bool ExceedsFairShare(const wire::PlanRequest& request, const Proposal& proposal) const;
   void RecordOutcome(const NodeId& gateway, const wire::RequestSummary& summary);
+  void ForgetEndedProposal(const NodeId& gateway, const wire::RequestSummary& summary);
   void RecordBusyRefusal();
   double GetErrorFactor() const;
   void BalanceSessions();

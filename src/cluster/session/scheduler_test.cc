@@ -45,6 +45,15 @@ TEST_F(SchedulerTest, LeavesRoomForAnotherPersonDuringOneKeysBurst) {
   EXPECT_TRUE(RequestPlan("bob").has_proposal());
 }
 
+TEST_F(SchedulerTest, ForgetsTheReservationsOfAnAbandonedRequest) {
+  const wire::PlanReply::Proposal abandoned = RequestPlan("alice").proposal();
+  wire::SessionMessage message;
+  message.mutable_request_summary()->set_plan_id(ComputePlanId(DecodePlan(abandoned.plan())));
+  scheduler_.HandleMessage("n1", message);
+  EXPECT_LT(RequestPlan("alice").proposal().predicted_first_token_us(),
+            abandoned.predicted_first_token_us() * 3 / 2);
+}
+
 TEST_F(SchedulerTest, ReusesCachedRowsForTheirPrincipalOnly) {
   const wire::ResponseHeader header = MakeHeader(12000, 12000);
   wire::SessionMessage message;

@@ -37,15 +37,3 @@ slices, on an otherwise idle host with an int8 peak of 0.79 TOP/s and 53 GB/s. R
 | 5 | 27.3 to 31.3 ms | 10.9 to 11.0 tokens/s | 2.75 to 2.90 s |
 
 A follow-up of 32 tokens, which decodes all of its context from chunks, took 104 to 132 ms there.
-
-## The whole system against the baseline
-
-On the same host, `seqsplit up --nodes 6 --threads 4` on loopback, and `seqsplit ask` with 11,845
-uncached tokens. Each run is the median of five requests, and the two commits alternated three times.
-
-| Commit | First token |
-|---|---|
-| `baseline` (654cc6d), lossless plans | 6.86 s (6.52 to 7.29) |
-| 6db6c2b, compressed plans at a floor of 95% | 4.10 s (4.08 to 4.36) |
-
-This compares everything between the two commits; the gains were not separated.

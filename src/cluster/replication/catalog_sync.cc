@@ -172,11 +172,17 @@ void CatalogSync::UpdateLease() {
   std::optional<Instant> latest_synced_time;
   bool lacks_member = false;
   bool lacks_reachable_member = false;
+  bool has_restored_peer = false;
+  bool has_unreadable_peer = false;
   for (const auto& [node, member] : context_.view.nodes) {
     if (node == context_.view.self) continue;
     const std::optional<Instant> synced_time = peers_[node].synced_time;
     if (synced_time && now < *synced_time + kLeaseDuration) {
       latest_synced_time = std::max(latest_synced_time, synced_time);
+      const wire::StoreStatus& status = context_.directory.GetStatus(node);
+      has_restored_peer |= member.stores_records && status.state().is_restored();
+      has_unreadable_peer |=
+          member.stores_records && !status.accepts_writes() && !status.state().is_restored();
     } else {
       lacks_member = true;
       lacks_reachable_member |= member.is_reachable;
@@ -190,6 +196,9 @@ void CatalogSync::UpdateLease() {
     if (!first_contact_time_) first_contact_time_ = now;
     const bool is_in_grace_period = now < *first_contact_time_ + kConnectionGracePeriod;
     if (lacks_reachable_member || (lacks_member && is_in_grace_period)) return;
+    // A peer that cannot read its store may have acknowledged a change that only the missing
+    // member still has.
+    if (lacks_member && has_unreadable_peer && !has_restored_peer) return;
   }
   first_contact_time_.reset();
   lease_end_time_ = *latest_synced_time + kLeaseDuration;

@@ -75,6 +75,22 @@ TEST(CatalogSyncTest, StalePeerAloneDoesNotEndCatchUp) {
   EXPECT_THAT(ReadRegistry(cluster, 2, ""), IsEmpty());
 }
 
+TEST(CatalogSyncTest, PeerWithAnUnreadableStoreDoesNotEndCatchUp) {
+  TestCluster cluster(3);
+  cluster.Call(0, WriteRegistryCall{"key/a", "1"});
+  cluster.Crash(2);
+  cluster.Call(0, WriteRegistryCall{"key/a", std::nullopt});
+  cluster.Crash(0);
+  cluster.Crash(1);
+  cluster.GetNode(0).is_store_unreadable = true;
+  cluster.Start(0);
+  cluster.Start(2);
+  cluster.RunFor(5s);
+  EXPECT_FALSE(cluster.GetReplication(2).HasLease());
+  cluster.Start(1);
+  EXPECT_THAT(ReadRegistry(cluster, 2, ""), IsEmpty());
+}
+
 TEST(CatalogSyncTest, PausedNodeCatchesUpBeforeItAnswers) {
   TestCluster cluster(3);
   cluster.Call(0, WriteRegistryCall{"key/a", "1"});

@@ -29,6 +29,7 @@ struct TestNode {
   bool is_running = false;
   bool is_paused = false;
   bool is_disk_stalled = false;
+  bool is_store_unreadable = false;  // At its next start.
   uint64_t incarnation = 0;
   std::unique_ptr<RecordStore> store = RecordStore::OpenInMemory();
   std::vector<StoreCommand> unsynced_commands;
@@ -61,7 +62,8 @@ class TestCluster {
     node.context = {.now = now_, .unix_ms = unix_ms};
     node.replication = std::make_unique<Replication>(
         node.context, node.view, ReplicationSettings{retention_period_, node.incarnation},
-        node.store->LoadSnapshot());
+        node.is_store_unreadable ? StoreSnapshot{.failure = Error{ErrorCode::kDataCorrupt}}
+                                 : node.store->LoadSnapshot());
   }
 
   // Drops the node's unsynced writes.

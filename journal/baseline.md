@@ -28,7 +28,7 @@ estimated their rate from a warm-up that was too short.
 Asked which state's law governs `samples/supply-agreement.txt`, the lossless plan answered Minnesota,
 which is right. One six-slice plan at 96.6% answered that the contract "does not appear to be in
 conflict with any state's laws", and equalled its reference run. The floor is a mean over tokens. One
-different early token changes the rest of an answer, in either direction; see `accuracy-floor.md`.
+different early token changes the rest of an answer, in either direction; see [accuracy-floor.md](accuracy-floor.md).
 
 ## Commits behind docs/performance.md
 

@@ -66,4 +66,11 @@ Each of the seven planted bugs is reported within the first 12 seeds.
 A change to the messages shifts every later random draw, so a seed replays only on the commit that it
 failed on, and each run of 10,000 seeds explores new histories. Three such runs, each after the fixes
 of the one before, had 1, 2 and 2 failures; all five are in the table. The rate has not fallen, so more
-bugs of that rarity probably remain.
+bugs of that rarity probably remain. A fourth run had one: a restarted node took its lease from a peer
+whose store was unreadable, while the only other holder of a key's revocation was cut off. Such a peer
+no longer ends a catch-up while a member is missing.
+
+The fault workload on real nodes found what no seed did, because the simulator checks streams and not
+reads: `GET /v1/records/ID` answered from a lagging replica, with 101 of 128 delivered tokens. "Any
+copy will do" holds for a stream, which generates the rest again, but not for a read. A read of an
+unfinished record now needs replies from all but one storage node.

@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from seqsplit_client import ApiError, BusyError, Client, ProtocolError, UnavailableError
+from seqsplit_client.failover import NodePool
 
 MESSAGES = [{"role": "user", "content": "Which law governs?"}]
 TEXTS = ["Min", "", "ne歪", "sota"]
@@ -206,3 +207,10 @@ def test_https_needs_the_certificate_authority(start_node, tmp_path):
 def test_invalid_urls_are_rejected(urls):
     with pytest.raises(ValueError, match="URL"):
         Client(urls, "key")
+
+
+def test_calls_of_one_node_fail_over_to_different_nodes():
+    urls = [f"http://127.0.0.1:{port}" for port in range(1, 5)]
+    pool = NodePool(urls)
+    orders = [pool.list_urls() for _ in range(12)]
+    assert {order[1] for order in orders if order[0] == urls[0]} == set(urls[1:])

@@ -43,17 +43,24 @@ class NodePool:
         self._urls = [url.rstrip("/").removesuffix("/v1") for url in urls]
         self._failure_times_s: dict[str, float] = {}
         self._lock = threading.Lock()
+        self._call_count = 0
 
     def list_urls(self) -> list[str]:
         """Returns every URL in the order in which a new call should try them."""
         with self._lock:
             cutoff_s = time.monotonic() - _AVOIDANCE_TIME_S
-            urls = sorted(
-                self._urls, key=lambda url: max(self._failure_times_s.get(url, cutoff_s), cutoff_s)
-            )
-            self._urls.remove(urls[0])
-            self._urls.append(urls[0])
-            return urls
+
+            def get_failure_time_s(url: str) -> float:
+                return max(self._failure_times_s.get(url, cutoff_s), cutoff_s)
+
+            first_url = min(self._urls, key=get_failure_time_s)
+            self._urls.remove(first_url)
+            # Each round starts its alternatives elsewhere, so a node's calls fail over to many.
+            offset = self._call_count // (len(self._urls) + 1) % max(len(self._urls), 1)
+            alternatives = self._urls[offset:] + self._urls[:offset]
+            self._urls.append(first_url)
+            self._call_count += 1
+            return [first_url, *sorted(alternatives, key=get_failure_time_s)]
 
     def record_failure(self, url: str) -> None:
         with self._lock:

@@ -86,8 +86,8 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
 RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::string& response_id,
                                            const std::string& principal, bool cancels) {
   if (!pending.session) {
-    pending.session =
-        std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kClient);
+    pending.session = std::make_unique<RecordSession>(
+        context_, response_id, cancels ? RecordPurpose::kClient : RecordPurpose::kRead);
   }
   RecordSession& session = *pending.session;
   session.Poll();

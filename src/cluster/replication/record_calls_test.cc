@@ -37,6 +37,22 @@ TEST(RecordCallsTest, NotFoundNeedsAllButOneStorageNode) {
   EXPECT_EQ(GetErrorCode(cluster.Call(0, call)), ErrorCode::kNotFound);
 }
 
+TEST(RecordCallsTest, ReadDoesNotAnswerFromALaggingCopy) {
+  TestCluster cluster(4);
+  const std::string id = cluster.CreateRecord(0, 2);
+  std::vector<int> sides(4, 1);
+  sides[0] = sides[cluster.ListHolders(id)[1]] = 0;
+  const int lagging_holder = cluster.ListHolders(id)[2];
+  cluster.Partition(sides);
+  cluster.AppendTokens(0, id, 2, 6);
+  ASSERT_EQ(cluster.GetCommittedCount(0), 6);
+  const ReadRecordCall call{id, "ann"};
+  EXPECT_EQ(GetErrorCode(cluster.Call(lagging_holder, call)), ErrorCode::kUnavailable);
+  cluster.Partition({0, 0, 0, 0});
+  cluster.RunFor(1s);
+  EXPECT_THAT(std::get<RecordRead>(cluster.Call(lagging_holder, call)).tokens, SizeIs(6));
+}
+
 TEST(RecordCallsTest, CancelEndsTheWriterWithTheLongestStoredContent) {
   TestCluster cluster(3);
   const std::string id = cluster.CreateRecord(0, 5);

@@ -60,7 +60,9 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
     const std::optional<int> token_count = is_cancelled_ && !is_repair
                                                ? DetermineFinalLength(*longest_copy)
                                                : longest_copy->tokens_size();
-    if (token_count) return CollectCopies(*longest_copy, *token_count);
+    const bool may_lack_commits = purpose_ == RecordPurpose::kRead && !is_cancelled_ &&
+                                  !IsFinished(*longest_copy) && !HasQuorum();
+    if (token_count && !may_lack_commits) return CollectCopies(*longest_copy, *token_count);
   } else if (HasQuorum()) {
     return not_found();
   }

@@ -9,7 +9,8 @@
 namespace seqsplit {
 
 enum class RecordPurpose : uint8_t {
-  kClient,
+  kClient,    // Streams or cancels. A stream generates any missing tokens again.
+  kRead,      // Returns the tokens as they are, so it needs every committed one.
   kDeletion,  // Needs only the metadata, so any copy will do.
   kRepair,    // Uses the background lane, and copies what it finds even if the record is cancelled.
 };
@@ -37,8 +38,8 @@ bool IsFinished(const wire::RecordCopy& copy);
 //
 // A commit is on two machines, so the replies of all but one storage node include it, unless a
 // store was emptied and is not yet restored. That quorum is required to conclude that a record does
-// not exist, and to fix the length of a cancelled one. Otherwise any copy will do, because missing
-// tokens are generated again, identically.
+// not exist, to read an unfinished one, and to fix the length of a cancelled one. Otherwise any
+// copy will do, because missing tokens are generated again, identically.
 //
 // Once every storage node has replied, a cancelled record's length can never change. It is then
 // written to the marker, and later lookups need no quorum.

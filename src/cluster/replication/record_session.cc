@@ -32,8 +32,8 @@ void RecordSession::Poll() {
     Fail(MakeNotFoundError(response_id_));
     return;
   }
-  if (writer_ && purpose_ == RecordPurpose::kClient && !is_cancelled_ &&
-      context_.catalog.IsCancelled(response_id_) &&
+  if (writer_ && (purpose_ == RecordPurpose::kClient || purpose_ == RecordPurpose::kRead) &&
+      !is_cancelled_ && context_.catalog.IsCancelled(response_id_) &&
       !(writer_->IsFullyCommitted() && IsFinished(writer_->GetRecord()))) {
     writer_.reset();
     lookup_.emplace(context_, response_id_, purpose_);

@@ -183,7 +183,7 @@ void Generation::MaintainStandby() {
   const ClusterView& view = context_.view;
   if (!view.IsReachable(job_->GetOwner())) return;
   if (!view.AcceptsTasks(job_->GetStandby())) {
-    job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetStandbyRank()));
+    job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetSpreadRank()));
   }
   if (!view.AcceptsTasks(job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
 }
@@ -194,11 +194,11 @@ void Generation::SpreadStandby() {
   const ClusterView& view = context_.view;
   if (view.IsReachable(job_->GetOwner()) &&
       view.nodes.at(job_->GetOwner()).generating_session_count > kMaxUnspreadSessionCount) {
-    job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetStandbyRank()));
+    job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetSpreadRank()));
   }
 }
 
-size_t Generation::GetStandbyRank() const {
+size_t Generation::GetSpreadRank() const {
   return XXH3_64bits(header_->response_id().data(), header_->response_id().size());
 }
 
@@ -239,12 +239,14 @@ void Generation::FinishSearch() {
   has_other_gateway_ = search_->HasOtherGateway();
   const HoldingSet& holdings = search_->GetHoldings();
   Result<Placement> placement =
-      PlaceResponse(holdings, move_ ? move_->target : holdings.FindLargestHolder());
+      PlaceResponse(holdings, move_ ? move_->target : holdings.FindLargestHolder(GetSpreadRank()));
   // The node with most of the spans usually gives the next token soonest. The planner alone weighs
   // each node's sessions too, which a later move can balance.
+  // A small predicted gain is ignored, because simultaneous resumes would all choose one node.
   if (!move_) {
     Result<Placement> other = PlaceResponse(holdings, std::nullopt);
-    if (!placement || (other && GetFinishTime(*other) < GetFinishTime(*placement))) {
+    if (!placement ||
+        (other && GetFinishTime(*other) + kMaxUrgentTime < GetFinishTime(*placement))) {
       placement = std::move(other);
     }
   }

@@ -51,7 +51,7 @@ class Generation {
   void HedgeLateJob();
   void MaintainStandby();
   void SpreadStandby();
-  size_t GetStandbyRank() const;
+  size_t GetSpreadRank() const;
   void StartMove(const NodeId& target, std::string reason);
   void AdvanceMove();
   void AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason);

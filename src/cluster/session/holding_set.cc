@@ -1,6 +1,8 @@
 #include "cluster/session/holding_set.h"
 
 #include <algorithm>
+#include <iterator>
+#include <ranges>
 #include <utility>
 
 #include "cluster/session/span_identity.h"
@@ -35,14 +37,15 @@ std::vector<Holding> HoldingSet::ListHoldings() const {
   return holdings;
 }
 
-std::optional<NodeId> HoldingSet::FindLargestHolder() const {
+std::optional<NodeId> HoldingSet::FindLargestHolder(size_t rank) const {
   std::map<NodeId, int> token_counts;
   for (const Holding& holding : ListHoldings()) {
     token_counts[holding.node] += holding.usable_end - holding.span.range.begin;
   }
   if (token_counts.empty()) return std::nullopt;
-  return std::ranges::max_element(token_counts, {}, [](const auto& entry) { return entry.second; })
-      ->first;
+  const int largest_count = std::ranges::max(token_counts | std::views::values);
+  std::erase_if(token_counts, [&](const auto& entry) { return entry.second < largest_count; });
+  return std::next(token_counts.begin(), rank % token_counts.size())->first;
 }
 
 wire::TaskInput HoldingSet::EncodeInput(const TaskInput& input) const {

@@ -26,7 +26,8 @@ class HoldingSet {
   std::vector<Holding> ListHoldings() const;
 
   // Returns the node whose spans cover the most usable tokens, if any node has a span.
-  std::optional<NodeId> FindLargestHolder() const;
+  // `rank` selects among equals.
+  std::optional<NodeId> FindLargestHolder(size_t rank) const;
 
   // Returns `placement`, which was made from ListHoldings, as workers receive it.
   wire::Placement EncodePlacement(const Placement& placement) const;

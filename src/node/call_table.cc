@@ -10,6 +10,9 @@ CallId CallTable::StartCall(ClientCall call, EventHandler handler) {
   const CallId call_id = ++last_call_id_;
   if (!is_shut_down_) {
     handlers_[call_id] = shared_handler;
+    if (std::holds_alternative<GenerateCall>(call) || std::holds_alternative<ResumeCall>(call)) {
+      open_stream_ids_.insert(call_id);
+    }
     post_input_(CallStarted{call_id, std::move(call)});
   }
   return call_id;
@@ -18,6 +21,7 @@ CallId CallTable::StartCall(ClientCall call, EventHandler handler) {
 void CallTable::CloseCall(CallId call_id) {
   std::unique_lock lock(mutex_);
   const auto entry = handlers_.extract(call_id);
+  open_stream_ids_.erase(call_id);
   lock.unlock();
   if (entry) post_input_(CallClosed{call_id});
 }
@@ -30,6 +34,11 @@ void CallTable::DeliverEvent(CallId call_id, ClientEvent event) {
   if (IsFinalEvent(event)) handlers_.erase(entry);
   lock.unlock();
   (*handler)(std::move(event));
+}
+
+bool CallTable::HasOpenStream() {
+  const std::lock_guard lock(mutex_);
+  return !open_stream_ids_.empty();
 }
 
 void CallTable::Shutdown() {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "cluster/cluster_service.h"
 #include "cluster/node_core.h"
@@ -24,6 +25,10 @@ class CallTable final : public ClusterService {
   // Does nothing if the call is closed.
   void DeliverEvent(CallId call_id, ClientEvent event);
 
+  // True until every stream's caller has closed it. The caller can still be writing to its client
+  // after the last event.
+  bool HasOpenStream();
+
   // Releases every handler, and those of later calls at once.
   void Shutdown();
 
@@ -31,6 +36,7 @@ class CallTable final : public ClusterService {
   const std::function<void(CoreInput)> post_input_;
   std::mutex mutex_;
   std::map<CallId, std::shared_ptr<EventHandler>> handlers_;
+  std::set<CallId> open_stream_ids_;
   CallId last_call_id_ = 0;
   bool is_shut_down_ = false;
 };

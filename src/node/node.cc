@@ -168,7 +168,8 @@ class RunningNode final : public Node {
     ApplyRegistry();
     StartPeriodicTask(kTickInterval, [this, start_time = steady_clock::now()] {
       const auto elapsed = steady_clock::now() - start_time;
-      if (elapsed > (driver_->GetCore().IsIdle() ? kMinDrainTime : kMaxDrainTime)) {
+      const bool is_idle = driver_->GetCore().IsIdle() && !driver_->GetCallTable().HasOpenStream();
+      if (elapsed > (is_idle ? kMinDrainTime : kMaxDrainTime)) {
         event_loop_.stop();
       }
     });

@@ -94,7 +94,8 @@ void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
       AdoptJob(std::move(move_->job), move_->reason);
       move_.reset();
     }
-    if (move_ && move_->job) continue;
+    // Once the last token has arrived, no handover is left to hide.
+    if (move_ && move_->job && token.finish_reason() == wire::FINISH_REASON_NONE) continue;
     while (std::ssize(tokens_) <= token.index() && !IsFinished()) ReleasePacedToken();
   }
 }

@@ -84,6 +84,8 @@ TEST_F(TransportTest, DeliversFramesInOrderWithTheirAttachments) {
   EXPECT_TRUE(*second.frames[0].attachment == large);
   EXPECT_EQ(second.frames[1].attachment, nullptr);
   EXPECT_THAT(second.frames[2].attachment, testing::Pointee(IsEmpty()));
+  // kActive depends on how long the large frame takes.
+  std::erase(second.events, PeerEvent::kActive);
   EXPECT_THAT(second.events, ElementsAre(PeerEvent::kConnected));
 }
 

@@ -68,7 +68,10 @@ failed on, and each run of 10,000 seeds explores new histories. Three such runs,
 of the one before, had 1, 2 and 2 failures; all five are in the table. The rate has not fallen, so more
 bugs of that rarity probably remain. A fourth run had one: a restarted node took its lease from a peer
 whose store was unreadable, while the only other holder of a key's revocation was cut off. Such a peer
-no longer ends a catch-up while a member is missing.
+no longer ends a catch-up while a member is missing. A fifth run, at db0007b, had one that is still
+open (seed 4837): a node answered 404 for an existing response while the only other node was paused. It
+had been cut off when a third node joined, and that node was then removed. The likely cause is the
+stated limit on members that a node never learned of.
 
 The fault workload on real nodes found what no seed did, because the simulator checks streams and not
 reads: `GET /v1/records/ID` answered from a lagging replica, with 101 of 128 delivered tokens. "Any

@@ -38,3 +38,9 @@ pauses between two responses.
   arrival. The slow-link row replays the same arrivals with and without the fault, and pools its trials.
 - Timings on a shared host mislead. With other work running, the idle first token was 2.5 to 3.1 s, and
   every new request was refused once the sessions were generating.
+- The empty-disk row first went on to the next node as soon as the streams had resumed. It emptied six
+  disks in 65 s while `is_restored` was false, and 680 of 1,009 records were lost, which no promise
+  forbids. It did show that repair under load copies only a few records a second. The row now waits.
+- After a pause, gaps that began 2 s late looked like healthy gateways going silent. They were resumes
+  that delivered one stored token and then waited. The real cause was that clients failed over to the
+  next URL, so that after three faults 23 of 26 streams had one gateway.

@@ -14,7 +14,7 @@ from testbed.state import SWITCH, SWITCH_ADDRESS
 from testbed.system import enter_namespace, wait_until
 
 from faults.history import Event
-from faults.injection import RECOVERY_TIMEOUT_S, Injector
+from faults.injection import RECOVERY_TIMEOUT_S, VIEW_POLL_INTERVAL_S, Injector
 
 SLOW_LINK_MBIT = 20
 LAPTOP_LINK_MBIT = 300
@@ -169,8 +169,17 @@ def run_restart_all(injector: Injector, _node_id: str) -> None:
 
 
 def run_empty_disk(injector: Injector, node_id: str) -> None:
-    with injector.record_trial(node_id):
+    """Waits for the repair, because no promise covers the loss of more disks before it."""
+    client = injector.workload.recorder.admin_clients[node_id]
+
+    def is_restored() -> bool:
+        time.sleep(VIEW_POLL_INTERVAL_S)
+        return bool(client.request_json("GET", "/v1/cluster")["storage"]["is_restored"])
+
+    with injector.record_trial(node_id) as trial:
+        trial["record_count"] = client.request_json("GET", "/v1/cluster")["storage"]["record_count"]
         injector.testbed.restart_nodes(node_id, empties_disk=True)
+        wait_until(is_restored, RECOVERY_TIMEOUT_S, f"the records of {node_id} are restored")
 
 
 def run_partition(injector: Injector, node_id: str) -> None:

@@ -214,6 +214,9 @@ def count_orphaned_sessions(trial: Event) -> Figure:
 
 def measure_resumption(history: History, trial: Event) -> Iterator[Figure]:
     """The window extends from the fault until every long session generates again."""
+    if "record_count" in trial:
+        yield Figure("records on the emptied disk", trial["record_count"])
+        yield Figure("restored after (s)", trial["time_s"] - trial["start_time_s"])
     times_s = [event["time_s"] for event in history.list_events("recovery")]
     end_time_s = min((t for t in times_s if t >= trial["time_s"]), default=history.end_time_s)
     trial = {**trial, "time_s": end_time_s}

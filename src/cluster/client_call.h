@@ -145,6 +145,9 @@ struct StatusRead {
   std::string json;       // The body of `GET /v1/cluster`.
 };
 
+// The `retry_after` of a failure that has no better estimate.
+inline constexpr Duration kRetryAfter = std::chrono::seconds(1);
+
 // Another principal's record is kNotFound.
 struct CallFailed {
   Error error;

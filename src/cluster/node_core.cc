@@ -144,6 +144,8 @@ struct NodeCore::Components {
   }
 
   void ApplyRemovals() {
+    const uint64_t revision = replication.GetRegistryRevision();
+    if (std::exchange(applied_registry_revision, revision) == revision) return;
     for (const auto& [key, value] :
          replication.ListRegistryEntries(std::string(kRemovedNodePrefix))) {
       membership.RemoveMember(key.substr(kRemovedNodePrefix.size()));
@@ -176,6 +178,7 @@ struct NodeCore::Components {
   Scheduler scheduler;
   Worker worker;
   Gateway gateway;
+  uint64_t applied_registry_revision = 0;
 };
 
 NodeCore::NodeCore(CoreSettings settings, StoreSnapshot snapshot, Instant now)

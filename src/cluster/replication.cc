@@ -121,6 +121,10 @@ std::vector<std::pair<std::string, std::string>> Replication::ListRegistryEntrie
   return components_->context.catalog.ListRegistry(key_prefix);
 }
 
+uint64_t Replication::GetRegistryRevision() const {
+  return components_->context.catalog.GetRegistryRevision();
+}
+
 bool Replication::HasLease() const { return components_->sync.HasLease(); }
 
 bool Replication::IsIdle() const { return components_->open_records.IsIdle(); }

@@ -43,6 +43,8 @@ class Replication : public RecordService {
   // Returns the registry as this node last learned it, with or without a lease.
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
+  // Increases with each change of the registry.
+  uint64_t GetRegistryRevision() const;
 
   // True if no record that was written here is still being copied to its replicas.
   bool IsIdle() const;

@@ -119,6 +119,7 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
   }
   ToggleDigests(bucket, entry);
   if (entry.kind() != wire::CatalogEntry::REGISTRY) return true;
+  ++registry_revision_;
   if (entry.is_tombstone()) {
     registry_values_.erase(entry.key());
   } else {

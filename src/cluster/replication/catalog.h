@@ -39,6 +39,9 @@ class Catalog {
   std::vector<std::pair<std::string, std::string>> ListRegistry(
       const std::string& key_prefix) const;
 
+  // Increases with each change of the registry.
+  uint64_t GetRegistryRevision() const { return registry_revision_; }
+
   // Returns and clears the response IDs whose deletion was learned since the last call.
   std::vector<std::string> TakeNewDeletions() { return std::exchange(new_deletions_, {}); }
 
@@ -65,6 +68,7 @@ class Catalog {
   std::array<Bucket, kBucketCount> buckets_;
   uint64_t digest_ = 0;
   std::map<std::string, std::string> registry_values_;  // Without the tombstones.
+  uint64_t registry_revision_ = 0;
   std::vector<std::string> new_deletions_;
   int64_t marker_cutoff_ms_ = 0;
 };

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kLeaseWaitTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kCallTimeout = std::chrono::seconds(6);
-constexpr Duration kRetryAfter = std::chrono::seconds(1);
 constexpr size_t kMaxPendingCallCount = 1024;
 constexpr size_t kMaxRegistryKeySize = 256;
 constexpr size_t kMaxRegistryValueSize = 16 << 10;

@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kResendInterval = std::chrono::milliseconds(400);
 constexpr Duration kHedgeInterval = std::chrono::milliseconds(600);
-constexpr Duration kRetryAfter = std::chrono::seconds(1);
 // The wait for a scheduler's reply covers the replacement of a dead scheduler.
 constexpr Duration kSchedulerTimeout = std::chrono::seconds(2);
 constexpr Duration kAdmittedSchedulerTimeout = std::chrono::seconds(10);

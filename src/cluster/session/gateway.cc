@@ -6,11 +6,6 @@
 #include "base/overloaded.h"
 
 namespace seqsplit {
-namespace {
-
-constexpr Duration kRetryAfter = std::chrono::seconds(1);
-
-}  // namespace
 
 bool Gateway::RefuseIfUnavailable(CallId call_id) {
   const bool is_draining = context_.GetSelf().is_draining;

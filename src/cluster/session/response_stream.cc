@@ -13,7 +13,6 @@ constexpr Duration kSummaryInterval = std::chrono::milliseconds(500);
 // An unchanged summary is repeated for nodes that have restarted or were cut off.
 constexpr Duration kSummaryRepeatInterval = std::chrono::seconds(5);
 constexpr Duration kSpeculativeDeadline = std::chrono::minutes(10);
-constexpr Duration kRetryAfter = std::chrono::seconds(1);
 // A new response fails if its record cannot be committed this long after its deadline.
 constexpr Duration kFirstCommitTimeout = std::chrono::seconds(10);
 

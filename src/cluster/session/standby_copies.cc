@@ -19,7 +19,8 @@ void StandbyFeed::SetStandby(const NodeId& standby) {
   copy_id_ = context_.CreateId();
   sent_span_count_ = 0;
   known_span_count_ = 0;
-  is_ready_ = false;
+  awaited_span_count_ = 0;
+  completed_round_count_ = 0;
   next_update_time_ = context_.GetTime();
 }
 
@@ -27,7 +28,7 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin
   const Instant now = context_.GetTime();
   if (standby_.empty() || (now < next_update_time_ && sent_span_count_ == std::ssize(spans)))
     return;
-  next_update_time_ = now + (is_ready_ ? kReadyUpdateInterval : kCopyingUpdateInterval);
+  next_update_time_ = now + (IsReady() ? kReadyUpdateInterval : kCopyingUpdateInterval);
   sent_span_count_ = static_cast<int>(spans.size());
 
   wire::StandbyUpdate& update = *context_.AddMessage(standby_).mutable_standby_update();
@@ -43,9 +44,15 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin
 
 void StandbyFeed::HandleStatus(const NodeId& sender, const wire::StandbyStatus& status) {
   if (sender != standby_ || status.copy_id() != copy_id_) return;
-  if (status.known_span_count() < known_span_count_) is_ready_ = false;
+  if (status.known_span_count() < known_span_count_) {
+    awaited_span_count_ = 0;
+    completed_round_count_ = 0;
+  }
   known_span_count_ = std::clamp(status.known_span_count(), 0, sent_span_count_);
-  if (status.complete_span_count() >= sent_span_count_) is_ready_ = true;
+  if (IsReady() || status.complete_span_count() < awaited_span_count_) return;
+  if (awaited_span_count_ > 0) ++completed_round_count_;
+  if (status.complete_span_count() >= sent_span_count_) completed_round_count_ = kCopyRoundCount;
+  awaited_span_count_ = sent_span_count_;
 }
 
 void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate& update,

@@ -24,16 +24,21 @@ class StandbyFeed {
 
   const NodeId& GetStandby() const { return standby_; }
 
-  // True if the standby has confirmed every span of an update.
-  bool IsReady() const { return is_ready_; }
+  // True if the standby has confirmed the session's initial spans, and then those that were added
+  // while it copied them. It need not have the latest span: in a fast decode, every status answers
+  // an update that has just added one.
+  bool IsReady() const { return completed_round_count_ >= kCopyRoundCount; }
 
  private:
+  static constexpr int kCopyRoundCount = 2;
+
   SessionContext& context_;
   NodeId standby_;
   uint64_t copy_id_ = 0;
   int sent_span_count_ = 0;
   int known_span_count_ = 0;
-  bool is_ready_ = false;
+  int awaited_span_count_ = 0;  // The current round ends when this many spans are complete.
+  int completed_round_count_ = 0;
   Instant next_update_time_;
 };
 

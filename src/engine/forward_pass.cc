@@ -17,8 +17,8 @@ constexpr size_t kMaxRetainedQkvBytes = size_t{64} << 20;
 // journal/forward-pass.md for the sizes.
 constexpr size_t kMaxCachedWeightBytes = size_t{8} << 20;  // Of one feed-forward matrix.
 constexpr int kMinRowsPerThread = 48;
-constexpr int kMaxRowsPerThreadTile = 72;
 constexpr int kSharedTileRowsPerThread = 144;
+constexpr int kEmbeddingTaskRowCount = 16;
 
 }  // namespace
 
@@ -95,8 +95,12 @@ ForwardPass::~ForwardPass() {
 
 void ForwardPass::EmbedTokens() {
   for (const SequenceRows& sequence : sequences_) {
-    runtime_.pool.ParallelFor(sequence.rows.GetCount(), [&](int row) {
-      EmbedToken(runtime_.model, sequence.input.tokens[row], sequence.rows.hidden.GetRow(row));
+    const int row_count = sequence.rows.GetCount();
+    runtime_.pool.ParallelFor(DivideRoundingUp(row_count, kEmbeddingTaskRowCount), [&](int task) {
+      const int end = std::min(row_count, (task + 1) * kEmbeddingTaskRowCount);
+      for (int row = task * kEmbeddingTaskRowCount; row < end; ++row) {
+        EmbedToken(runtime_.model, sequence.input.tokens[row], sequence.rows.hidden.GetRow(row));
+      }
     });
   }
 }
@@ -127,13 +131,15 @@ bool ForwardPass::ApplyToRowTiles(void (*operation)(Runtime&, int, const BatchRo
   const bool has_tile_per_thread =
       row_count >= kMinRowsPerThread * thread_count &&
       runtime_.model.weights.layers[layer].down.shape.GetByteCount() <= kMaxCachedWeightBytes;
+  // A prefill starts at a block boundary, so no two tiles write to one KV block.
+  const int block_count = DivideRoundingUp(row_count, kBlockTokenCount);
   const int tile_count =
       has_tile_per_thread
-          ? DivideRoundingUp(row_count, kMaxRowsPerThreadTile * thread_count) * thread_count
+          ? block_count
           : DivideRoundingUp(row_count, kSharedTileRowsPerThread * std::max(2, thread_count));
   const auto run_tile = [&](int tile) {
-    const int begin = int64_t{row_count} * tile / tile_count;
-    const int end = int64_t{row_count} * (tile + 1) / tile_count;
+    const int begin = block_count * tile / tile_count * kBlockTokenCount;
+    const int end = std::min(row_count, block_count * (tile + 1) / tile_count * kBlockTokenCount);
     operation(runtime_, layer, rows_.Slice(begin, end - begin));
   };
   if (has_tile_per_thread) return runtime_.RunUntilYield(tile_count, next_tile, run_tile);

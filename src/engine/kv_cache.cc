@@ -10,6 +10,11 @@
 #include "plan/mask.h"
 
 namespace seqsplit {
+namespace {
+
+constexpr size_t kPageByteCount = 4096;
+
+}  // namespace
 
 KvCache::KvCache(Runtime& runtime, Plan plan, int begin, std::span<const int> heads)
     : runtime_(runtime),
@@ -36,7 +41,28 @@ KvBlock KvCache::AllocateBlock() {
   const size_t slab_index = allocated_block_count_ / blocks_per_slab;
   const size_t offset = allocated_block_count_++ % blocks_per_slab * block_byte_count;
   if (slab_index == slabs_.size()) slabs_.push_back(runtime_.slabs.Acquire());
+  slabs_[slab_index]->is_populated = true;
   return {slabs_[slab_index]->bytes.data() + offset, shape_.head_size};
+}
+
+bool KvCache::ReserveLayers(int end) {
+  size_t block_count = 0;
+  for (int layer = 0; layer < shape_.layer_count; ++layer) {
+    for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
+      if (!holds_head_[GetHeadIndex(layer, kv_head)]) continue;
+      block_count +=
+          CountContextBlocks(layer, kv_head) + DivideRoundingUp(end - begin_, kBlockTokenCount);
+    }
+  }
+  const size_t blocks_per_slab = Slab::kByteCount / KvBlock::GetByteCount(shape_.head_size);
+  while (slabs_.size() * blocks_per_slab < block_count) slabs_.push_back(runtime_.slabs.Acquire());
+  return runtime_.RunUntilYield(std::ssize(slabs_), populated_slab_count_, [&](int index) {
+    Slab& slab = *slabs_[index];
+    if (std::exchange(slab.is_populated, true)) return;
+    for (size_t offset = 0; offset < Slab::kByteCount; offset += kPageByteCount) {
+      slab.bytes[offset] = {};
+    }
+  });
 }
 
 void KvCache::ExtendRows(int layer, int end) {

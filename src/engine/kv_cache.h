@@ -39,6 +39,11 @@ class KvCache {
   // kDataCorrupt, after which the cache is unusable.
   Status DecodeContext(int layer);
 
+  // Optionally takes the page faults for every layer's context and own rows up to `end` in advance,
+  // each on one thread. Otherwise all threads that write to a new huge page clear one each. Returns
+  // false if it yielded before the end.
+  bool ReserveLayers(int end);
+
   // Allocates the layer's own rows up to `end`. The caller writes each new row before attention.
   void ExtendRows(int layer, int end);
 
@@ -71,6 +76,7 @@ class KvCache {
   std::vector<LayerBlocks> layers_;
   std::vector<ObjectPool<Slab>::Lease> slabs_;
   size_t allocated_block_count_ = 0;
+  int populated_slab_count_ = 0;
 };
 
 }  // namespace seqsplit

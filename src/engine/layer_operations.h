@@ -1,7 +1,7 @@
 #pragma once
 
-// The parts of a layer that treat each row independently. Inside a task of the runtime's pool they
-// run on the calling thread; otherwise they use the whole pool.
+// The parts of a layer that treat each row independently. They run loops on the runtime's pool,
+// and may be called from its tasks.
 
 #include <span>
 

@@ -18,6 +18,7 @@ namespace seqsplit {
 struct Slab {
   static constexpr size_t kByteCount = size_t{2} << 20;
   AlignedBuffer<std::byte> bytes{kByteCount};
+  bool is_populated = false;  // Whether its page faults have been taken.
 };
 
 // The memory of one forward pass.

@@ -85,6 +85,7 @@ Resumable SequenceTask::RunPrefill() {
                            .remote_attention = &delegation_};
   PassOptions options = {.keeps_layers = command_.generates};
   if (command_.generates) {
+    while (!cache_.ReserveLayers(range.end)) co_yield Progress::kRunnable;
     sequence.first_logit_position = command_.header->prompt_tokens_size() - 1;
     options.on_logits = [this](int, int position, std::span<const float> logits) {
       AcceptLogits(position, logits);

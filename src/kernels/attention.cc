@@ -157,7 +157,7 @@ void AttentionState::Finish(MatrixView<float> output) const {
 
 void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds) {
   const int fold_count = static_cast<int>(folds.size());
-  const int thread_count = pool.GetAvailableThreadCount();
+  const int thread_count = pool.GetThreadCount();
   const bool has_large_fold = std::ranges::any_of(folds, [](const AttentionFold& fold) {
     return fold.state->queries_.query_count > kQueryPadding;
   });

@@ -17,7 +17,7 @@ void RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
   const int row_count = whole.input_codes.row_count;
   if (row_count == 0) return;
   const int panel_count = GetPanelCount(whole.weights->shape);
-  const int thread_count = pool.GetAvailableThreadCount();
+  const int thread_count = pool.GetThreadCount();
   const int block_count = DivideRoundingUp(row_count, kMaxTaskRowCount);
   const int range_count =
       thread_count == 1 ? 1 : std::min(panel_count, kTasksPerThread * thread_count);

@@ -5,8 +5,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <limits>
+#include <span>
 
 namespace seqsplit {
 namespace {
@@ -58,8 +60,31 @@ void LowerThreadPriority() {
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
 }
 
-ThreadPool::ThreadPool(int thread_count) {
-  for (int index = 1; index < thread_count; ++index) workers_.emplace_back([this] { RunWorker(); });
+thread_local std::pair<const ThreadPool*, ThreadPool::Loop*> ThreadPool::available_nested_loop_;
+
+void ThreadPool::Loop::RunUnclaimedTasks() {
+  int finished_count = 0;
+  // A successful claim keeps the loop from ending, so the loop's fields are read only after it.
+  for (int remaining = unclaimed_count--; remaining > 0; remaining = unclaimed_count--) {
+    function(context, task_count - remaining);
+    ++finished_count;
+  }
+  if (finished_count > 0 && unfinished_count.fetch_sub(finished_count) == finished_count &&
+      is_caller_sleeping) {
+    WakeFutex(unfinished_count, 1);
+  }
+}
+
+void ThreadPool::Loop::SleepUntilFinished() {
+  is_caller_sleeping = true;
+  while (const int count = unfinished_count) WaitOnFutex(unfinished_count, count);
+  is_caller_sleeping = false;
+}
+
+ThreadPool::ThreadPool(int thread_count) : nested_loops_(std::max(1, thread_count)) {
+  for (int index = 1; index < thread_count; ++index) {
+    workers_.emplace_back([this, index] { RunWorker(index); });
+  }
 }
 
 ThreadPool::~ThreadPool() {
@@ -70,47 +95,72 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction function) {
-  if (task_count <= 1 || GetAvailableThreadCount() == 1 || is_running_.exchange(true)) {
+  const bool is_parallel = task_count > 1 && GetThreadCount() > 1;
+  if (is_parallel && available_nested_loop_.first == this) {
+    Loop& loop = *std::exchange(available_nested_loop_, {}).second;
+    StartLoop(loop, task_count, context, function);
+    loop.RunUnclaimedTasks();
+    if (!SpinUntil(SpinPolicy::kKeepCore, [&] { return loop.IsFinished(); })) {
+      loop.SleepUntilFinished();
+    }
+    available_nested_loop_ = {this, &loop};
+    return;
+  }
+  if (!is_parallel || is_running_.load(std::memory_order_relaxed) || is_running_.exchange(true)) {
     for (int index = 0; index < task_count; ++index) function(context, index);
     return;
   }
-  context_ = context;
-  function_ = function;
-  task_count_ = task_count;
-  unfinished_count_.store(task_count, std::memory_order_relaxed);
-  unclaimed_count_ = task_count;
-  if (sleeping_worker_count_ > 0) {
-    ++generation_;
-    WakeFutex(generation_, task_count - 1);
-  }
-  RunUnclaimedTasks();
-  if (!SpinUntil(SpinPolicy::kKeepCore, [this] { return unfinished_count_ == 0; })) {
-    is_caller_sleeping_ = true;
-    while (const int count = unfinished_count_) WaitOnFutex(unfinished_count_, count);
-    is_caller_sleeping_ = false;
+  StartLoop(outer_loop_, task_count, context, function);
+  RunOuterTasks(0);
+  const auto can_proceed = [this] { return outer_loop_.IsFinished() || FindNestedLoop(0); };
+  while (!outer_loop_.IsFinished()) {
+    if (!SpinUntil(SpinPolicy::kKeepCore, can_proceed)) outer_loop_.SleepUntilFinished();
+    if (Loop* loop = FindNestedLoop(0)) loop->RunUnclaimedTasks();
   }
   is_running_.store(false, std::memory_order_release);
 }
 
-void ThreadPool::RunUnclaimedTasks() {
-  int finished_count = 0;
-  // A successful claim keeps the loop from ending, so the loop's fields are read only after it.
-  for (int remaining = unclaimed_count_--; remaining > 0; remaining = unclaimed_count_--) {
-    function_(context_, task_count_ - remaining);
-    ++finished_count;
-  }
-  if (finished_count > 0 && unfinished_count_.fetch_sub(finished_count) == finished_count &&
-      is_caller_sleeping_) {
-    WakeFutex(unfinished_count_, 1);
+void ThreadPool::StartLoop(Loop& loop, int task_count, const void* context, TaskFunction function) {
+  loop.context = context;
+  loop.function = function;
+  loop.task_count = task_count;
+  loop.unfinished_count.store(task_count, std::memory_order_relaxed);
+  loop.unclaimed_count = task_count;
+  if (sleeping_worker_count_ > 0) {
+    ++generation_;
+    WakeFutex(generation_, task_count - 1);
   }
 }
 
-void ThreadPool::RunWorker() {
+void ThreadPool::RunOuterTasks(int thread_index) {
+  const auto previous = std::exchange(available_nested_loop_, {this, &nested_loops_[thread_index]});
+  outer_loop_.RunUnclaimedTasks();
+  available_nested_loop_ = previous;
+}
+
+ThreadPool::Loop* ThreadPool::FindNestedLoop(int thread_index) {
+  // Each thread starts at its own successor, so that idle threads join different loops.
+  for (const auto loops : {std::span(nested_loops_).subspan(thread_index + 1),
+                           std::span(nested_loops_).first(thread_index)}) {
+    for (Loop& loop : loops) {
+      if (loop.unclaimed_count > 0) return &loop;
+    }
+  }
+  return nullptr;
+}
+
+void ThreadPool::RunWorker(int thread_index) {
   LowerThreadPriority();
-  const auto has_work = [this] { return unclaimed_count_ > 0 || is_stopping_; };
+  const auto has_work = [&] {
+    return outer_loop_.unclaimed_count > 0 || is_stopping_ || FindNestedLoop(thread_index);
+  };
   while (!is_stopping_) {
     if (SpinUntil(SpinPolicy::kYield, has_work)) {
-      RunUnclaimedTasks();
+      if (outer_loop_.unclaimed_count > 0) {
+        RunOuterTasks(thread_index);
+      } else if (Loop* loop = FindNestedLoop(thread_index)) {
+        loop->RunUnclaimedTasks();
+      }
       continue;
     }
     const int generation = generation_;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace seqsplit {
@@ -11,8 +12,12 @@ namespace seqsplit {
 // for claimed indices, so a descheduled idle thread delays nothing. Idle workers spin briefly and
 // then sleep on a futex. They run at a lower priority than the main thread and are not pinned.
 //
-// Thread safety: ParallelFor may be called from any thread. A call made while the pool is running
-// another loop, such as a nested call, runs on the calling thread alone.
+// A loop inside a task is a nested loop. The thread that starts it runs it, and threads that have
+// no task of the outer loop left claim its indices too, so all threads finish together. A nested
+// task must therefore not rely on the thread-local variables of the thread that started its loop.
+//
+// Thread safety: ParallelFor may be called from any thread. A call inside a nested loop, or from a
+// thread outside the pool while the pool is busy, runs on the calling thread alone.
 class ThreadPool {
  public:
   // `thread_count` includes the thread that calls ParallelFor, so 1 starts no thread.
@@ -21,7 +26,7 @@ class ThreadPool {
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
 
-  int GetThreadCount() const { return static_cast<int>(workers_.size()) + 1; }
+  int GetThreadCount() const { return static_cast<int>(nested_loops_.size()); }
 
   // Calls task(index) for each index in [0, task_count), claimed in increasing order, and returns
   // when all calls have returned. `task` must not throw.
@@ -31,28 +36,38 @@ class ThreadPool {
             [](const void* context, int index) { (*static_cast<const Task*>(context))(index); });
   }
 
-  // Returns how many threads a ParallelFor call would use now: 1 inside a task.
-  int GetAvailableThreadCount() const {
-    return is_running_.load(std::memory_order_relaxed) ? 1 : GetThreadCount();
-  }
-
  private:
   using TaskFunction = void (*)(const void* context, int index);
 
+  struct Loop {
+    // Written only while no task is claimed or unclaimed.
+    const void* context = nullptr;
+    TaskFunction function = nullptr;
+    int task_count = 0;
+
+    alignas(64) std::atomic<int> unclaimed_count = 0;
+    alignas(64) std::atomic<int> unfinished_count = 0;
+    std::atomic<bool> is_caller_sleeping = false;
+
+    void RunUnclaimedTasks();
+    bool IsFinished() const { return unfinished_count == 0; }
+    void SleepUntilFinished();
+  };
+
   void RunLoop(int task_count, const void* context, TaskFunction function);
-  void RunUnclaimedTasks();
-  void RunWorker();
+  void StartLoop(Loop& loop, int task_count, const void* context, TaskFunction function);
+  void RunOuterTasks(int thread_index);
+  // Returns a nested loop with unclaimed tasks, or null.
+  Loop* FindNestedLoop(int thread_index);
+  void RunWorker(int thread_index);
 
-  // The current loop. Written only while no task is claimed or unclaimed.
-  const void* context_ = nullptr;
-  TaskFunction function_ = nullptr;
-  int task_count_ = 0;
-  std::atomic<bool> is_running_ = false;
+  // The calling thread's pool and nested loop while it runs an outer task, and otherwise null.
+  static thread_local std::pair<const ThreadPool*, Loop*> available_nested_loop_;
+
+  Loop outer_loop_;
+  std::vector<Loop> nested_loops_;  // One for each thread. The caller has index 0.
   std::atomic<bool> is_stopping_ = false;
-
-  alignas(64) std::atomic<int> unclaimed_count_ = 0;
-  alignas(64) std::atomic<int> unfinished_count_ = 0;
-  std::atomic<bool> is_caller_sleeping_ = false;
+  alignas(64) std::atomic<bool> is_running_ = false;
   // Workers sleep on generation_, which changes when they must wake.
   alignas(64) std::atomic<int> generation_ = 0;
   std::atomic<int> sleeping_worker_count_ = 0;

@@ -42,19 +42,39 @@ TEST(ThreadPoolTest, WakesSleepingWorkersAndTheSleepingCaller) {
   }
 }
 
-TEST(ThreadPoolTest, RunsNestedLoopsOnTheCallingThread) {
-  ThreadPool pool(3);
-  std::atomic<int> call_count = 0;
-  pool.ParallelFor(5, [&](int /*index*/) {
-    EXPECT_EQ(pool.GetAvailableThreadCount(), 1);
-    const std::thread::id outer_thread = std::this_thread::get_id();
-    pool.ParallelFor(7, [&](int /*index*/) {
-      EXPECT_EQ(std::this_thread::get_id(), outer_thread);
-      ++call_count;
+TEST(ThreadPoolTest, RunsEachIndexOfNestedLoopsOnce) {
+  ThreadPool pool(5);
+  for (int loop = 0; loop < 2000; ++loop) {
+    std::atomic<int> call_count = 0;
+    pool.ParallelFor(loop % 7, [&](int /*index*/) {
+      ExpectEachIndexRunsOnce(pool, loop % 11);
+      pool.ParallelFor(3, [&](int /*index*/) {
+        ExpectEachIndexRunsOnce(pool, 4);
+        ++call_count;
+      });
     });
-  });
-  EXPECT_EQ(call_count, 35);
-  EXPECT_EQ(pool.GetAvailableThreadCount(), 3);
+    ASSERT_EQ(call_count, loop % 7 * 3);
+  }
+}
+
+// The barrier opens only if every worker joins the caller's nested loop, awake or asleep.
+TEST(ThreadPoolTest, SharesANestedLoopWithIdleWorkers) {
+  ThreadPool pool(4);
+  std::barrier barrier(4);
+  const std::thread::id caller = std::this_thread::get_id();
+  for (int loop = 0; loop < 50; ++loop) {
+    std::atomic<int> call_count = 0;
+    pool.ParallelFor(4, [&](int /*index*/) {
+      barrier.arrive_and_wait();
+      if (std::this_thread::get_id() != caller) return;
+      std::this_thread::sleep_for(std::chrono::microseconds(20 * loop));
+      pool.ParallelFor(4, [&](int /*index*/) {
+        barrier.arrive_and_wait();
+        ++call_count;
+      });
+    });
+    ASSERT_EQ(call_count, 4);
+  }
 }
 
 TEST(ThreadPoolTest, AcceptsConcurrentCallers) {

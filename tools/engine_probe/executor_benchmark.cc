@@ -1,12 +1,16 @@
 // Times one executor on each kind of work that a node gets for a document: every slice's prefill,
 // a follow-up on cached context, decode, and decode beside a prefill.
 
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <numeric>
+#include <thread>
 
 #include "base/file.h"
 #include "cli/model_options.h"
@@ -26,10 +30,16 @@ struct Options {
   int slice_count = 6;
   std::vector<int> session_counts = {1, 5};
   int step_count = 40;
+  int round_count = 3;
 };
 
 double MeasureMilliseconds(Clock::time_point start) {
   return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
+}
+
+double ComputeMedian(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
 }
 
 // Equal slices with the starting plan's settings.
@@ -74,20 +84,34 @@ class Benchmark {
           has_event_.notify_one();
         }) {}
 
-  // Keeps every chunk, for the later measurements.
-  void TimeSlices() {
-    for (const TokenRange& slice : plan_.slices) {
-      const auto start = Clock::now();
-      const TaskId task_id = StartRange(slice, ListProducibleContext(plan_, slice));
-      stores_chunks_ = true;
-      const bool is_last = &slice == &plan_.slices.back();
-      is_last ? WaitForTaskEvent<TokenProduced>(task_id) : WaitForTaskEvent<TaskEnded>(task_id);
-      fmt::print("prefill [{}, {}): {:.0f} ms\n", slice.begin, slice.end,
-                 MeasureMilliseconds(start));
+  // Prints median times, and a digest that a change of speed must leave as it is.
+  void TimeSlices(int round_count) {
+    std::vector<std::vector<double>> times_ms(plan_.slices.size());
+    size_t digest = 0;
+    stores_chunks_ = true;
+    for (int round = 0; round < round_count; ++round) {
+      chunks_.clear();
+      for (size_t index = 0; index < plan_.slices.size(); ++index) {
+        const TokenRange& slice = plan_.slices[index];
+        const auto start = Clock::now();
+        const TaskId task_id = StartRange(slice, ListProducibleContext(plan_, slice));
+        if (index + 1 < plan_.slices.size()) {
+          WaitForTaskEvent<TaskEnded>(task_id);
+        } else {
+          digest = WaitForTaskEvent<TokenProduced>(task_id).token.logits_hash();
+        }
+        times_ms[index].push_back(MeasureMilliseconds(start));
+      }
+      WaitForEvent<DecodeStepCompleted>();
+      StopTasks(last_task_id_);
     }
-    WaitForEvent<DecodeStepCompleted>();
     stores_chunks_ = false;
-    executor_.Submit(StopTask{last_task_id_});
+    for (const ChunkProduced& chunk : chunks_) digest += std::hash<std::string>()(*chunk.bytes);
+    std::vector<double> medians_ms(times_ms.size());
+    std::ranges::transform(times_ms, medians_ms.begin(), ComputeMedian);
+    fmt::print("prefill of the slices: {:.0f} ms in all ({:.0f})\ndigest: {:016x}\n",
+               std::accumulate(medians_ms.begin(), medians_ms.end(), 0.0),
+               fmt::join(medians_ms, " "), digest);
   }
 
   void TimeDecode(int session_count, int step_count) {
@@ -108,12 +132,20 @@ class Benchmark {
     fmt::print("decode step of {} sessions: {:.1f} ms median, {:.1f} ms minimum\n", session_count,
                step_times_ms[step_count / 2], step_times_ms.front());
     if (plan_.slices.size() > 1) TimePrefillBesideDecode();
-    for (TaskId task_id = first_task_id; task_id <= last_task_id_; ++task_id) {
-      executor_.Submit(StopTask{task_id});
-    }
+    StopTasks(first_task_id);
   }
 
  private:
+  // Also lets the executor finish its decode step, which holds the tasks' memory.
+  void StopTasks(TaskId first_task_id) {
+    for (TaskId task_id = first_task_id; task_id <= last_task_id_; ++task_id) {
+      executor_.Submit(StopTask{task_id});
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    const std::lock_guard lock(mutex_);
+    events_.clear();
+  }
+
   void TimePrefillBesideDecode() {
     const auto start = Clock::now();
     const int first_step_count = decode_step_count_;
@@ -156,8 +188,9 @@ class Benchmark {
   }
 
   template <typename Event>
-  void WaitForTaskEvent(TaskId task_id) {
-    while (WaitForEvent<Event>().task_id != task_id) {
+  Event WaitForTaskEvent(TaskId task_id) {
+    while (true) {
+      if (Event event = WaitForEvent<Event>(); event.task_id == task_id) return event;
     }
   }
 
@@ -183,7 +216,7 @@ Status RunBenchmark(const Options& options) {
                MeasureInt8Peak(pool) / 1e12, MeasureMemoryBandwidth(pool) / 1e9);
   }
   Benchmark benchmark(*model, options.model.thread_count, header);
-  benchmark.TimeSlices();
+  benchmark.TimeSlices(options.round_count);
   for (const int session_count : options.session_counts) {
     benchmark.TimeDecode(session_count, options.step_count);
   }
@@ -204,6 +237,8 @@ int main(int argument_count, char** arguments) {
       ->delimiter(',')
       ->check(CLI::PositiveNumber);
   parser.add_option("--steps", options.step_count, "Decode steps")->check(CLI::PositiveNumber);
+  parser.add_option("--rounds", options.round_count, "Prefills of each slice")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(parser, argument_count, arguments);
   const seqsplit::Status status = seqsplit::RunBenchmark(options);
   if (!status) fmt::print(stderr, "executor_benchmark: {}\n", status.error().message);

@@ -81,6 +81,7 @@ struct NodeCore::Components {
     wire::HoldingsReply& reply = *session.AddMessage(sender).mutable_holdings_reply();
     reply.set_query_id(query.query_id());
     reply.set_is_gateway(gateway.HasJob(query.response_id()));
+    reply.set_has_orphaned_job(worker.HasOrphanedJob(query.response_id()));
     for (wire::SpanIdentity& span :
          worker.GetCache().ListUsableSpans(DecodePlan(query.plan()), query.block_keys())) {
       *reply.add_spans() = std::move(span);

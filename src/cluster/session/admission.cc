@@ -23,7 +23,7 @@ constexpr int kMaxHedgeCount = 2;
 }  // namespace
 
 Admission::Admission(SessionContext& context, wire::ResponseHeader header, Instant deadline,
-                     wire::WorkClass work_class, wire::RequestSummary& summary)
+                     wire::WorkClass work_class, bool is_admitted, wire::RequestSummary& summary)
     : context_(context),
       header_(std::move(header)),
       deadline_(deadline),
@@ -34,6 +34,7 @@ Admission::Admission(SessionContext& context, wire::ResponseHeader header, Insta
   request_.set_max_answer_token_count(header_.sampling().max_tokens());
   request_.set_block_keys(BlockKeyChain(header_).GetKeys());
   request_.set_work_class(work_class);
+  request_.set_is_admitted(is_admitted);
   RequestPlan({});
 }
 
@@ -98,7 +99,8 @@ void Admission::StartJob(const wire::PlanReply::Proposal& proposal) {
   *header_.mutable_plan() = proposal.plan();
   header_.set_calibrated_accuracy(proposal.calibrated_accuracy());
   // What a re-split reuses of its own first attempt is no cache hit.
-  if (!request_.is_admitted()) {
+  const bool is_resplit = request_.is_admitted() && !summary_.plan_id().empty();
+  if (!is_resplit) {
     header_.set_cached_token_count(proposal.cached_token_count());
     admission_order_ = proposal.admission_order();
   }
@@ -115,7 +117,7 @@ void Admission::StartJob(const wire::PlanReply::Proposal& proposal) {
 
   SummarizeHeader(header_, summary_);
   summary_.set_assignment_us(summary_.deadline_us() - remaining_time.count());
-  if (request_.is_admitted()) {
+  if (is_resplit) {
     summary_.set_resplit_count(summary_.resplit_count() + 1);
   } else {
     summary_.set_predicted_first_token_us(summary_.assignment_us() +

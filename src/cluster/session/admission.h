@@ -13,9 +13,10 @@ namespace seqsplit {
 // response ID, and finished slices of a replaced one are reused through the cache.
 class Admission {
  public:
-  // `header` has the fields of GenerateCall::header. `summary` must outlive this object.
+  // `header` has the fields of GenerateCall::header. If `is_admitted`, `deadline` does not limit
+  // the plan. `summary` must outlive this object.
   Admission(SessionContext& context, wire::ResponseHeader header, Instant deadline,
-            wire::WorkClass work_class, wire::RequestSummary& summary);
+            wire::WorkClass work_class, bool is_admitted, wire::RequestSummary& summary);
 
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
   void HandleTick();

@@ -25,7 +25,10 @@ void Gateway::HandleGenerateCall(CallId call_id, GenerateCall call) {
     lookups_[call_id] = {.principal = principal};
     records_.FindIdempotentResponse(call_id, principal, call.header.idempotency_key());
   }
-  streams_.emplace_back(context_, records_, std::move(call), false).AddClient(call_id, principal);
+  using enum ResponseStream::Origin;
+  const bool is_orphaned = orphaned_admissions_.TakeAdmission(ComputeRetryKey(call.header));
+  streams_.emplace_back(context_, records_, std::move(call), is_orphaned ? kOrphaned : kNew)
+      .AddClient(call_id, principal);
 }
 
 void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
@@ -36,7 +39,9 @@ void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
   header.set_principal(call.principal);
   header.mutable_sampling()->set_top_p(1);
   header.mutable_sampling()->set_max_tokens(1);
-  streams_.emplace_back(context_, records_, std::move(generate_call), true)
+  streams_
+      .emplace_back(context_, records_, std::move(generate_call),
+                    ResponseStream::Origin::kSpeculative)
       .AddClient(call_id, call.principal);
 }
 
@@ -69,6 +74,9 @@ void Gateway::CloseCall(CallId call_id) {
 }
 
 void Gateway::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
+  if (message.has_request_summary()) {
+    orphaned_admissions_.HandleSummary(sender, message.request_summary());
+  }
   if (message.has_plan_reply() || message.has_job_report() || message.has_token_delivery() ||
       message.has_holdings_reply() || message.has_move_advice_for_gateway()) {
     for (ResponseStream& stream : streams_) stream.HandleMessage(sender, message);
@@ -109,6 +117,7 @@ void Gateway::WithholdEvents() {
 }
 
 void Gateway::HandleTick() {
+  orphaned_admissions_.HandleTick();
   for (ResponseStream& stream : streams_) stream.HandleTick();
 }
 

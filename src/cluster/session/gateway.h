@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/session/orphaned_admissions.h"
 #include "cluster/session/response_stream.h"
 
 namespace seqsplit {
@@ -48,6 +49,7 @@ class Gateway {
 
   SessionContext& context_;
   RecordService& records_;
+  OrphanedAdmissions orphaned_admissions_{context_};
   std::list<ResponseStream> streams_;
   std::map<CallId, IdempotencyLookup> lookups_;
 };

@@ -45,6 +45,8 @@ class GatewayJob {
   void HandleReport(const NodeId& sender, const wire::JobReport& report, int token_count);
   void HandleTick();
   void SetStandby(const NodeId& standby);
+  // Leaves the generating task running until its lease ends, for another gateway to adopt.
+  void AbandonOwner() { grants_.erase(GetOwner()); }
 
   std::optional<JobFailure> FindFailure() const;
   std::optional<JobLateness> FindLateness() const;

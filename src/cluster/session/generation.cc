@@ -20,7 +20,6 @@ constexpr Duration kMaxUrgentTime = std::chrono::milliseconds(500);
 constexpr size_t kMaxMismatchCount = 3;
 constexpr int kMaxHedgeCount = 2;
 constexpr int kMaxUnspreadSessionCount = 2;
-constexpr Duration kHandoverTokenInterval = std::chrono::milliseconds(350);
 
 Duration GetFinishTime(const Placement& placement) {
   return placement.tasks.back().predicted_finish_time;
@@ -33,16 +32,13 @@ Generation::Generation(SessionContext& context, SharedHeader header,
                        wire::RequestSummary& summary)
     : context_(context),
       header_(std::move(header)),
-      tokens_(std::move(tokens)),
-      block_keys_(*header_),
+      tokens_(*header_, std::move(tokens), context.GetTime()),
       summary_(summary),
       job_(std::move(job)),
-      next_paced_time_(context.GetTime()),
       retry_time_(context.GetTime()) {
-  for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
   const wire::Plan& plan = header_->plan();
   const std::string& model_hash = context_.GetModel().model_hash;
-  if (!IsFinished() &&
+  if (!tokens_.IsFinished() &&
       (plan.model_hash() != model_hash || plan.numerics_version() != kNumericsVersion)) {
     error_ = MakeError(ErrorCode::kConflict,
                        "the response was started with model {} at numerics version {}, and cannot "
@@ -54,8 +50,8 @@ Generation::Generation(SessionContext& context, SharedHeader header,
   AdvanceState();
 }
 
-bool Generation::IsFinished() const {
-  return !tokens_.empty() && tokens_.back().finish_reason() != wire::FINISH_REASON_NONE;
+void Generation::AbandonOwner() {
+  if (job_ && !job_->IsInPrefill()) job_->AbandonOwner();
 }
 
 void Generation::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
@@ -64,7 +60,8 @@ void Generation::HandleMessage(const NodeId& sender, const wire::SessionMessage&
   } else if (message.has_job_report()) {
     for (GatewayJob* job : {job_.get(), move_ ? move_->job.get() : nullptr}) {
       if (job == nullptr || job->GetId() != message.job_report().job_id()) continue;
-      job->HandleReport(sender, message.job_report(), CountReceivedTokens());
+      job->HandleReport(sender, message.job_report(), tokens_.CountReceived());
+      if (job == job_.get()) SummarizeJob(*job_, summary_);
     }
   } else if (message.has_holdings_reply() && search_) {
     search_->HandleReply(sender, message.holdings_reply());
@@ -80,41 +77,25 @@ void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
   if (!job_ || (job_->GetId() != delivery.job_id() && !is_from_target)) return;
   const NodeId sender = is_from_target ? move_->target : job_->GetOwner();
   for (const wire::Token& token : delivery.tokens()) {
-    if (token.index() < 0 || token.index() > CountReceivedTokens()) continue;
-    if (token.index() == CountReceivedTokens()) paced_tokens_.push_back(token);
-    const int64_t paced_index = token.index() - std::ssize(tokens_);
-    const wire::Token& first_copy =
-        paced_index < 0 ? tokens_[token.index()] : paced_tokens_[paced_index];
-    if (token.logits_hash() != first_copy.logits_hash()) {
+    if (token.index() < 0 || token.index() > tokens_.CountReceived()) continue;
+    if (!tokens_.AddToken(token)) {
       return HandleFailure({JobFailure::Kind::kFailed,
                             {sender},
                             fmt::format("the logits hash of token {} differs", token.index())});
     }
-    if (is_from_target && move_ && token.index() + 1 >= std::ssize(tokens_)) {
+    if (is_from_target && move_ && token.index() + 1 >= tokens_.CountReleased()) {
       AdoptJob(std::move(move_->job), move_->reason);
       move_.reset();
     }
-    // Once the last token has arrived, no handover is left to hide.
+    // During a handover the old owner's tokens are released slowly, so that the new owner can catch
+    // up. Once the last token has arrived, no handover is left to hide.
     if (move_ && move_->job && token.finish_reason() == wire::FINISH_REASON_NONE) continue;
-    while (std::ssize(tokens_) <= token.index() && !IsFinished()) ReleasePacedToken();
+    tokens_.ReleaseThrough(token.index(), context_.GetTime());
   }
-}
-
-int Generation::CountReceivedTokens() const {
-  return static_cast<int>(tokens_.size() + paced_tokens_.size());
-}
-
-void Generation::ReleasePacedToken() {
-  tokens_.push_back(std::move(paced_tokens_.front()));
-  paced_tokens_.pop_front();
-  block_keys_.AppendToken(tokens_.back().token_id());
-  next_paced_time_ = context_.GetTime() + kHandoverTokenInterval;
 }
 
 void Generation::HandleTick() {
-  if (!paced_tokens_.empty() && !IsFinished() && context_.GetTime() >= next_paced_time_) {
-    ReleasePacedToken();
-  }
+  tokens_.ReleaseOverdueToken(context_.GetTime());
   if (job_) job_->HandleTick();
   if (move_ && move_->job) move_->job->HandleTick();
   AdvanceState();
@@ -122,11 +103,10 @@ void Generation::HandleTick() {
 }
 
 void Generation::AdvanceState() {
-  if (job_) SummarizeJob(*job_, summary_);
-  if (job_ && !IsFinished()) {
+  if (job_ && !tokens_.IsFinished()) {
     if (const std::optional<JobFailure> failure = job_->FindFailure()) HandleFailure(*failure);
   }
-  if (IsFinished() || error_) {
+  if (tokens_.IsFinished() || error_) {
     job_.reset();
     move_.reset();
     search_.reset();
@@ -184,7 +164,8 @@ void Generation::MaintainStandby() {
   const ClusterView& view = context_.view;
   if (!view.IsReachable(job_->GetOwner())) return;
   if (!view.AcceptsTasks(job_->GetStandby())) {
-    job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetSpreadRank()));
+    job_->SetStandby(
+        SelectStandby(view, job_->GetOwner(), tokens_.GetBlockKeys().GetDocumentKey()));
   }
   if (!view.AcceptsTasks(job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
 }
@@ -195,12 +176,9 @@ void Generation::SpreadStandby() {
   const ClusterView& view = context_.view;
   if (view.IsReachable(job_->GetOwner()) &&
       view.nodes.at(job_->GetOwner()).generating_session_count > kMaxUnspreadSessionCount) {
-    job_->SetStandby(SelectStandby(view, job_->GetOwner(), GetSpreadRank()));
+    job_->SetStandby(
+        SelectStandby(view, job_->GetOwner(), tokens_.GetBlockKeys().GetDocumentKey()));
   }
-}
-
-size_t Generation::GetSpreadRank() const {
-  return XXH3_64bits(header_->response_id().data(), header_->response_id().size());
 }
 
 void Generation::StartMove(const NodeId& target, std::string reason) {
@@ -232,26 +210,15 @@ void Generation::StartSearch(const NodeId& sufficient_node) {
       ignored_nodes.insert(node);
     }
   }
-  search_.emplace(context_, *header_, block_keys_.GetKeys(), sufficient_node,
+  search_.emplace(context_, *header_, tokens_.GetBlockKeys().GetKeys(), sufficient_node,
                   std::move(ignored_nodes));
 }
 
 void Generation::FinishSearch() {
   has_other_gateway_ = search_->HasOtherGateway();
-  const HoldingSet& holdings = search_->GetHoldings();
-  Result<Placement> placement =
-      PlaceResponse(holdings, move_ ? move_->target : holdings.FindLargestHolder(GetSpreadRank()));
-  // The node with most of the spans usually gives the next token soonest. The planner alone weighs
-  // each node's sessions too, which a later move can balance.
-  // A small predicted gain is ignored, because simultaneous resumes would all choose one node.
-  if (!move_) {
-    Result<Placement> other = PlaceResponse(holdings, std::nullopt);
-    if (!placement ||
-        (other && GetFinishTime(*other) + kMaxUrgentTime < GetFinishTime(*placement))) {
-      placement = std::move(other);
-    }
-  }
-  std::unique_ptr<GatewayJob> job = placement ? StartJob(holdings, *placement) : nullptr;
+  const Result<Placement> placement = SelectPlacement(*search_);
+  std::unique_ptr<GatewayJob> job =
+      placement ? StartJob(search_->GetHoldings(), *placement) : nullptr;
   search_.reset();
   avoided_nodes_.clear();
   if (!job) {
@@ -264,11 +231,26 @@ void Generation::FinishSearch() {
   }
 }
 
+Result<Placement> Generation::SelectPlacement(const HoldingsSearch& search) const {
+  const HoldingSet& holdings = search.GetHoldings();
+  if (move_) return PlaceResponse(holdings, move_->target);
+  if (search.GetOrphanedOwner()) return PlaceResponse(holdings, search.GetOrphanedOwner());
+  // The node with most of the spans usually gives the next token soonest. The planner alone weighs
+  // each node's sessions too, which a later move can balance.
+  const size_t rank = XXH3_64bits(header_->response_id().data(), header_->response_id().size());
+  Result<Placement> placement = PlaceResponse(holdings, holdings.FindLargestHolder(rank));
+  Result<Placement> other = PlaceResponse(holdings, std::nullopt);
+  // A small predicted gain is ignored, because simultaneous resumes would all choose one node.
+  const bool is_other_better =
+      !placement || (other && GetFinishTime(*other) + kMaxUrgentTime < GetFinishTime(*placement));
+  return is_other_better ? other : placement;
+}
+
 Result<Placement> Generation::PlaceResponse(const HoldingSet& holdings,
                                             std::optional<NodeId> required_owner) const {
   const int prompt_token_count = header_->prompt_tokens_size();
   PlacementRequest request{.plan = DecodePlan(header_->plan()),
-                           .token_count = prompt_token_count + static_cast<int>(tokens_.size()),
+                           .token_count = prompt_token_count + tokens_.CountReleased(),
                            .max_token_count = prompt_token_count + header_->sampling().max_tokens(),
                            .holdings = holdings.ListHoldings(),
                            .excluded_nodes = avoided_nodes_,
@@ -291,14 +273,22 @@ std::unique_ptr<GatewayJob> Generation::StartJob(const HoldingSet& holdings,
     }
   }
   *assignment.mutable_header() = *header_;
-  assignment.mutable_known_tokens()->Add(tokens_.begin(), tokens_.end());
+  assignment.mutable_known_tokens()->Add(GetTokens().begin(), GetTokens().end());
   return std::make_unique<GatewayJob>(context_, std::move(assignment),
                                       holdings.EncodePlacement(placement));
 }
 
 void Generation::AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason) {
   job_ = std::move(job);
-  SummarizeReplacement(*job_, reason, static_cast<int>(tokens_.size()), summary_);
+  SummarizeReplacement(*job_, reason, tokens_.CountReleased(), summary_);
+  const JobProgress& progress = job_->GetProgress();
+  context_.AddLogEntry(LogEntry::Level::kInfo,
+                       "response {} continues at token {} on node {} ({}): {} tasks from position "
+                       "{}, predicted to take {} ms",
+                       header_->response_id(), tokens_.CountReleased(), job_->GetOwner(), reason,
+                       progress.GetPlacement().tasks_size(),
+                       progress.GetPlacement().tasks(0).range().begin(),
+                       progress.GetGeneratingTask().predicted_finish_us() / 1000);
 }
 
 }  // namespace seqsplit

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -9,7 +8,7 @@
 
 #include "cluster/session/gateway_job.h"
 #include "cluster/session/holdings_search.h"
-#include "cluster/session/span_identity.h"
+#include "cluster/session/received_tokens.h"
 
 namespace seqsplit {
 
@@ -25,8 +24,10 @@ class Generation {
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
   void HandleTick();
 
-  const std::vector<wire::Token>& GetTokens() const { return tokens_; }
-  bool IsFinished() const;
+  // Call it before destruction if the client is about to resume through another node.
+  void AbandonOwner();
+
+  const std::vector<wire::Token>& GetTokens() const { return tokens_.GetReleased(); }
   bool HasJob() const { return job_ != nullptr; }
 
   // Set once generation has stopped for good without its last token.
@@ -44,35 +45,28 @@ class Generation {
   };
 
   void HandleTokens(const wire::TokenDelivery& delivery);
-  int CountReceivedTokens() const;
-  void ReleasePacedToken();
   void AdvanceState();
   void HandleFailure(const JobFailure& failure);
   void HedgeLateJob();
   void MaintainStandby();
   void SpreadStandby();
-  size_t GetSpreadRank() const;
   void StartMove(const NodeId& target, std::string reason);
   void AdvanceMove();
   void AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason);
   void StartSearch(const NodeId& sufficient_node);
   void FinishSearch();
+  Result<Placement> SelectPlacement(const HoldingsSearch& search) const;
   Result<Placement> PlaceResponse(const HoldingSet& holdings,
                                   std::optional<NodeId> required_owner) const;
   std::unique_ptr<GatewayJob> StartJob(const HoldingSet& holdings, const Placement& placement);
 
   SessionContext& context_;
   SharedHeader header_;
-  std::vector<wire::Token> tokens_;
-  BlockKeyChain block_keys_;
+  ReceivedTokens tokens_;
   wire::RequestSummary& summary_;
   std::unique_ptr<GatewayJob> job_;
   std::optional<HoldingsSearch> search_;
   std::optional<Move> move_;
-  // The old owner's tokens since a move's job was assigned. They are released slowly, so that the
-  // stream continues while the new owner starts and computes them again.
-  std::deque<wire::Token> paced_tokens_;
-  Instant next_paced_time_;
   std::string replacement_reason_ = "resume";
   std::set<NodeId> avoided_nodes_;  // Left out of the next placement, if one exists without them.
   std::set<NodeId> mismatched_nodes_;  // A task failed on them; never used for this response again.

@@ -36,7 +36,10 @@ void HoldingsSearch::HandleReply(const NodeId& sender, const wire::HoldingsReply
   if (reply.is_gateway() && sender != context_.view.self) has_other_gateway_ = true;
   if (ignored_nodes_.contains(sender)) return;
   for (const wire::SpanIdentity& span : reply.spans()) holdings_.AddSpan(sender, span);
-  if (sender == sufficient_node_ && !reply.spans().empty()) pending_nodes_.clear();
+  if (reply.has_orphaned_job() && context_.view.AcceptsTasks(sender)) orphaned_owner_ = sender;
+  if (orphaned_owner_ || (sender == sufficient_node_ && !reply.spans().empty())) {
+    pending_nodes_.clear();
+  }
 }
 
 bool HoldingsSearch::IsComplete() const {

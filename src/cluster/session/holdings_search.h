@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -11,8 +12,8 @@ namespace seqsplit {
 // Asks every reachable node which of a response's spans it holds.
 class HoldingsSearch {
  public:
-  // The search ends as soon as `sufficient_node`, if not empty, reports spans. The spans of
-  // `ignored_nodes` are left out.
+  // The search ends as soon as `sufficient_node`, if not empty, reports spans, or any node reports
+  // an orphaned job. `ignored_nodes` are left out.
   HoldingsSearch(SessionContext& context, const wire::ResponseHeader& header,
                  const std::string& block_keys, NodeId sufficient_node,
                  std::set<NodeId> ignored_nodes);
@@ -23,6 +24,9 @@ class HoldingsSearch {
   bool IsComplete() const;
 
   const HoldingSet& GetHoldings() const { return holdings_; }
+
+  // Returns the node that still decodes the response for an earlier gateway, if any.
+  const std::optional<NodeId>& GetOrphanedOwner() const { return orphaned_owner_; }
 
   // True if another node is generating the response for a client of its own.
   bool HasOtherGateway() const { return has_other_gateway_; }
@@ -35,6 +39,7 @@ class HoldingsSearch {
   std::set<NodeId> ignored_nodes_;
   std::set<NodeId> pending_nodes_;
   HoldingSet holdings_;
+  std::optional<NodeId> orphaned_owner_;
   bool has_other_gateway_ = false;
 };
 

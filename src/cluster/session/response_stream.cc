@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "cluster/session/orphaned_admissions.h"
 #include "cluster/session/request_log.h"
 
 namespace seqsplit {
@@ -19,29 +20,31 @@ constexpr Duration kFirstCommitTimeout = std::chrono::seconds(10);
 }  // namespace
 
 ResponseStream::ResponseStream(SessionContext& context, RecordService& records, GenerateCall call,
-                               bool is_speculative)
+                               Origin origin)
     : context_(context),
       records_(records),
       next_summary_time_(context.GetTime()),
       start_time_(context.GetTime() - call.elapsed),
       is_background_(call.is_background),
-      is_speculative_(is_speculative) {
+      is_speculative_(origin == Origin::kSpeculative) {
   const Duration deadline =
-      is_speculative ? kSpeculativeDeadline : call.deadline.value_or(context.default_deadline);
-  const wire::WorkClass work_class = is_speculative ? wire::WORK_CLASS_SPECULATIVE
+      is_speculative_ ? kSpeculativeDeadline : call.deadline.value_or(context.default_deadline);
+  const wire::WorkClass work_class = is_speculative_ ? wire::WORK_CLASS_SPECULATIVE
                                      : deadline > context.default_deadline
                                          ? wire::WORK_CLASS_LONG_DEADLINE
                                          : wire::WORK_CLASS_DEADLINE;
   awaits_idempotency_lookup_ = !call.header.idempotency_key().empty();
   call.header.set_is_background(call.is_background);
   summary_.set_request_number(context.CreateId());
-  summary_.set_kind(is_speculative ? wire::RequestSummary::KIND_SPECULATIVE
-                                   : wire::RequestSummary::KIND_NEW);
+  summary_.set_kind(is_speculative_ ? wire::RequestSummary::KIND_SPECULATIVE
+                                    : wire::RequestSummary::KIND_NEW);
   summary_.set_created_unix_ms(context.core.unix_ms);
   summary_.set_prompt_token_count(call.header.prompt_tokens_size());
   summary_.set_deadline_us(deadline.count());
   summary_.set_is_active(true);
-  admission_.emplace(context, std::move(call.header), start_time_ + deadline, work_class, summary_);
+  summary_.set_retry_key(ComputeRetryKey(call.header));
+  admission_.emplace(context, std::move(call.header), start_time_ + deadline, work_class,
+                     /*is_admitted=*/origin == Origin::kOrphaned, summary_);
 }
 
 ResponseStream::ResponseStream(SessionContext& context, RecordService& records,
@@ -59,6 +62,7 @@ ResponseStream::ResponseStream(SessionContext& context, RecordService& records,
 }
 
 ResponseStream::~ResponseStream() {
+  if (generation_ && !has_ended_ && context_.GetSelf().is_draining) generation_->AbandonOwner();
   if (!response_id_.empty()) records_.CloseRecord(response_id_);
   summary_.set_is_active(false);
   PublishSummary();
@@ -238,16 +242,15 @@ bool ResponseStream::IsDone() const {
 }
 
 void ResponseStream::PublishSummary() {
-  next_summary_time_ = context_.GetTime() + kSummaryInterval;
   // A resume is of interest only if it generates, and a new request once it is admitted or ended.
   const bool is_of_interest =
       summary_.kind() == wire::RequestSummary::KIND_RESUME
           ? !summary_.owner().empty()
           : !admission_ || admission_->IsAdmitted() || !summary_.is_active();
+  if (!is_of_interest) return;
+  next_summary_time_ = context_.GetTime() + kSummaryInterval;
   std::string serialized = summary_.SerializeAsString();
-  const bool is_due =
-      serialized != published_summary_ || context_.GetTime() >= summary_repeat_time_;
-  if (!is_of_interest || !is_due) return;
+  if (serialized == published_summary_ && context_.GetTime() < summary_repeat_time_) return;
   summary_repeat_time_ = context_.GetTime() + kSummaryRepeatInterval;
   published_summary_ = std::move(serialized);
   wire::SessionMessage message;

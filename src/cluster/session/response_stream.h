@@ -16,9 +16,14 @@ namespace seqsplit {
 // a background response, when every node has granted. Destroying it stops the generation.
 class ResponseStream {
  public:
-  // Starts a new response. A speculative one has no record and ends at its first token.
-  ResponseStream(SessionContext& context, RecordService& records, GenerateCall call,
-                 bool is_speculative);
+  enum class Origin : uint8_t {
+    kNew,
+    kOrphaned,     // A gateway that has since been lost admitted it, so it is not refused as busy.
+    kSpeculative,  // It has no record and ends at its first token.
+  };
+
+  // Starts a new response.
+  ResponseStream(SessionContext& context, RecordService& records, GenerateCall call, Origin origin);
   // Opens a stored response.
   ResponseStream(SessionContext& context, RecordService& records, std::string response_id);
   ~ResponseStream();

@@ -1,5 +1,7 @@
 #include "cluster/session/standby_selection.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -11,7 +13,7 @@ constexpr double kMinLinkShare = 0.25;
 
 }  // namespace
 
-NodeId SelectStandby(const ClusterView& view, const NodeId& owner, size_t rank) {
+NodeId SelectStandby(const ClusterView& view, const NodeId& owner, std::string_view document_key) {
   std::vector<NodeId> candidates;
   for (const auto& [node, state] : view.nodes) {
     if (node != owner && state.AcceptsTasks()) candidates.push_back(node);
@@ -27,7 +29,11 @@ NodeId SelectStandby(const ClusterView& view, const NodeId& owner, size_t rank) 
   };
   const double min_rate = kMinLinkShare * get_rate(std::ranges::max(candidates, {}, get_rate));
   std::erase_if(candidates, [&](const NodeId& node) { return get_rate(node) < min_rate; });
-  return candidates[rank % candidates.size()];
+  // Rendezvous hashing.
+  const uint64_t seed = XXH3_64bits(document_key.data(), document_key.size());
+  return std::ranges::max(candidates, {}, [&](const NodeId& node) {
+    return XXH3_64bits_withSeed(node.data(), node.size(), seed);
+  });
 }
 
 }  // namespace seqsplit

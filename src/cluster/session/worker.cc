@@ -74,6 +74,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
 
 void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment) {
   const JobKey key(gateway, assignment.job_id());
+  if (!jobs_.contains(key)) AdoptOrphanedJob(key, assignment);
   if (!jobs_.contains(key)) {
     Status status = CheckReservation(assignment);
     if (status) {
@@ -87,6 +88,22 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
     EvictSpans();
   }
   jobs_.at(key).SendReport();
+}
+
+std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(
+    const std::string& response_id) const {
+  return std::ranges::find_if(jobs_, [&](const auto& entry) {
+    return entry.second.GetResponseId() == response_id && entry.second.IsOrphaned();
+  });
+}
+
+void Worker::AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment) {
+  const auto orphan = FindOrphanedJob(assignment.header().response_id());
+  if (orphan == jobs_.end() || orphan->first.first == key.first) return;
+  auto entry = jobs_.extract(orphan);
+  if (!entry.mapped().ChangeGateway(key.first, assignment)) return;
+  entry.key() = key;
+  jobs_.insert(std::move(entry));
 }
 
 Status Worker::CheckReservation(const wire::JobAssignment& assignment) const {

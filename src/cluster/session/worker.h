@@ -27,6 +27,10 @@ class Worker {
   // The backlog counts work of `last_class` and earlier classes.
   WorkerLoad GetLoad(wire::WorkClass last_class = wire::WORK_CLASS_DEADLINE) const;
 
+  bool HasOrphanedJob(const std::string& response_id) const {
+    return FindOrphanedJob(response_id) != jobs_.end();
+  }
+
   const SpanCache& GetCache() const { return cache_; }
   bool IsIdle() const { return jobs_.empty() && head_service_.IsIdle(); }
 
@@ -34,6 +38,8 @@ class Worker {
   using JobKey = std::pair<NodeId, uint64_t>;  // The gateway and its job ID.
 
   void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
+  std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id) const;
+  void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
   Status CheckReservation(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
   void ForwardMoveAdvice(const NodeId& target);

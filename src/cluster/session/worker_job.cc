@@ -202,6 +202,22 @@ bool WorkerJob::HasPassedAllLayers(const Task& task) const {
   return task.progress.completed_layer_count() >= context_.GetModel().layer_count;
 }
 
+bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment) {
+  if (assignment.tasks_size() != 1 || !assignment.tasks(0).generates() ||
+      assignment.known_tokens_size() > std::ssize(tokens_)) {
+    return false;
+  }
+  gateway_ = gateway;
+  job_id_ = assignment.job_id();
+  renewal_time_ = context_.GetTime();
+  for (auto& [task_id, task] : tasks_) {
+    if (task.placed.generates()) *task.progress.mutable_range() = assignment.tasks(0).range();
+  }
+  // The gateway compares the logits hash of the one token that it has already.
+  SendTokens(std::max(assignment.known_tokens_size() - 1, 0));
+  return true;
+}
+
 void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
   renewal_time_ = context_.GetTime();
   standby_feed_.SetStandby(renewal.standby());
@@ -291,9 +307,21 @@ void WorkerJob::RecordHeadMove(const wire::HeadMove& move) {
   SendReport();
 }
 
+// A decode outlives its gateway until the lease ends, because the client is about to resume.
 bool WorkerJob::HasLeaseExpired() const {
   return context_.GetTime() - renewal_time_ > kLeaseDuration ||
-         !context_.view.IsReachable(gateway_);
+         (!context_.view.IsReachable(gateway_) && !HasGenerated());
+}
+
+bool WorkerJob::HasGenerated() const {
+  return !error_ && !tokens_.empty() && std::ranges::any_of(tasks_, [&](const auto& entry) {
+    return entry.second.placed.generates() && HasPassedAllLayers(entry.second);
+  });
+}
+
+bool WorkerJob::IsOrphaned() const {
+  const ClusterView& view = context_.view;
+  return HasGenerated() && (!view.IsReachable(gateway_) || view.nodes.at(gateway_).is_draining);
 }
 
 bool WorkerJob::IsDecoding() const {

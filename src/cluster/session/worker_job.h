@@ -35,6 +35,10 @@ class WorkerJob {
   // Returns the task's operations per second after its last layer, if it is long enough to tell.
   std::optional<double> HandleLayer(const LayerCompleted& event);
 
+  // Continues as the job of `assignment`, which is for the same response, and sends the tokens that
+  // `gateway` lacks. Returns false if that job does not generate here, or knows more tokens.
+  bool ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment);
+
   void RenewLease(const wire::LeaseRenewal& renewal);
   void HandleTick();
   void SendReport();
@@ -49,6 +53,8 @@ class WorkerJob {
 
   bool HasLeaseExpired() const;
   bool IsDecoding() const;
+  // True if it has produced tokens for a gateway that is now unreachable or draining.
+  bool IsOrphaned() const;
   // True if it is decoding, and its session did not arrive from another node just now.
   bool IsMovable() const;
   int CountRemainingTokens() const;
@@ -68,6 +74,7 @@ class WorkerJob {
   Result<SpanInput> OpenInput(const wire::TaskInput& input);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;
+  bool HasGenerated() const;
   void AppendToken(const wire::Token& token);
   void SendTokens(int first_index);
 

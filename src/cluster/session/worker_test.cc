@@ -32,6 +32,26 @@ class WorkerTest : public SessionTest {
     return TakeMessage(wire::SessionMessage::kJobReport).job_report().state();
   }
 
+  // Assigns job 1 of gateway n1, and lets its task produce `token_count` tokens.
+  void StartDecoding(int token_count) {
+    Assign("n1", MakeAssignment(1));
+    const TaskId task_id = std::get<StartTask>(core_.outbox.executor_commands.at(0)).task_id;
+    worker_.HandleExecutorEvent(LayerCompleted{task_id, context_.GetModel().layer_count - 1});
+    for (int index = 0; index < token_count; ++index) {
+      TokenProduced event{task_id};
+      event.token.set_index(index);
+      worker_.HandleExecutorEvent(event);
+    }
+    core_.outbox = {};
+  }
+
+  static wire::JobAssignment AddKnownTokens(wire::JobAssignment assignment, int token_count) {
+    for (int index = 0; index < token_count; ++index) {
+      assignment.add_known_tokens()->set_index(index);
+    }
+    return assignment;
+  }
+
   Worker worker_{context_};
 };
 
@@ -84,6 +104,44 @@ TEST_F(WorkerTest, StopsAJobWhoseLeaseIsNotRenewed) {
   core_.now += std::chrono::seconds(4);
   worker_.HandleTick();
   EXPECT_TRUE(std::holds_alternative<StopTask>(core_.outbox.executor_commands.back()));
+  EXPECT_TRUE(worker_.IsIdle());
+}
+
+TEST_F(WorkerTest, ContinuesTheDecodeOfALostGatewayForANewOne) {
+  StartDecoding(5);
+  view_.nodes["n1"].is_reachable = false;
+  worker_.HandleTick();
+  ASSERT_TRUE(worker_.HasOrphanedJob("resp_alice"));
+  EXPECT_EQ(Assign("n2", AddKnownTokens(MakeAssignment(7), 3)), wire::JobReport::STATE_GRANTED);
+  EXPECT_TRUE(core_.outbox.executor_commands.empty());
+  const OutgoingMessage message = TakeMessages(wire::SessionMessage::kTokenDelivery).at(0);
+  const wire::TokenDelivery& delivery = message.envelope.session().token_delivery();
+  EXPECT_EQ(message.destination, "n2");
+  EXPECT_EQ(delivery.job_id(), 7);
+  ASSERT_EQ(delivery.tokens_size(), 3);
+  EXPECT_EQ(delivery.tokens(0).index(), 2);
+  EXPECT_FALSE(worker_.HasOrphanedJob("resp_alice"));
+}
+
+TEST_F(WorkerTest, KeepsTheDecodeOfAWorkingGateway) {
+  StartDecoding(5);
+  EXPECT_EQ(Assign("n2", AddKnownTokens(MakeAssignment(7), 3)), wire::JobReport::STATE_GRANTED);
+  EXPECT_EQ(worker_.GetLoad().generating_session_count, 2);
+}
+
+TEST_F(WorkerTest, ReplacesAnOrphanedDecodeThatIsBehindTheRecord) {
+  StartDecoding(2);
+  view_.nodes["n1"].is_draining = true;
+  EXPECT_EQ(Assign("n2", AddKnownTokens(MakeAssignment(7), 3)), wire::JobReport::STATE_GRANTED);
+  EXPECT_TRUE(std::holds_alternative<StopTask>(core_.outbox.executor_commands.at(0)));
+  EXPECT_TRUE(std::holds_alternative<StartTask>(core_.outbox.executor_commands.at(1)));
+}
+
+TEST_F(WorkerTest, StopsAnOrphanedDecodeWhenItsLeaseEnds) {
+  StartDecoding(2);
+  view_.nodes["n1"].is_reachable = false;
+  core_.now += std::chrono::seconds(4);
+  worker_.HandleTick();
   EXPECT_TRUE(worker_.IsIdle());
 }
 

@@ -155,8 +155,8 @@ struct NodeCore::Components {
 
   StatusRead ReadStatus(const ReadStatusCall& call) const {
     const ClusterView& view = session.view;
-    const bool is_ready = replication.CanCommit() && view.IsReachable(view.scheduler) &&
-                          !session.GetSelf().is_draining;
+    const bool is_ready = replication.CanCommit() && !replication.IsBeingRestored() &&
+                          view.IsReachable(view.scheduler) && !session.GetSelf().is_draining;
     nlohmann::json status = FormatViewJson(view);
     status["is_ready"] = is_ready;
     status["model_hash"] = session.GetModel().model_hash;

@@ -1,5 +1,6 @@
 #include "cluster/replication.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cluster/replication/record_calls.h"
@@ -71,7 +72,7 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
   if (!parts.context.view.nodes.contains(sender)) return;
   parts.context.catalog.Merge(message.catalog_entries());
   parts.ApplyDeletions();
-  const ReplyAddress address{sender, message.request_id(), message.is_background()};
+  const ReplyAddress address{sender, message.request_id(), message.is_repair()};
   switch (message.body_case()) {
     case wire::ReplicationMessage::kWriteRequest:
       parts.replica.HandleWrite(address, message.write_request());
@@ -128,6 +129,17 @@ uint64_t Replication::GetRegistryRevision() const {
 bool Replication::HasLease() const { return components_->sync.HasLease(); }
 
 bool Replication::IsIdle() const { return components_->open_records.IsIdle(); }
+
+bool Replication::IsBeingRestored() const {
+  const ReplicationContext& context = components_->context;
+  const wire::StoreStatus& status = context.store.GetStatus();
+  // A repeated restoration runs on every node at once, so it must not make them all unready.
+  return status.accepts_writes() && !status.state().is_restored() &&
+         !context.store.IsRepeatingRestoration() &&
+         std::ranges::all_of(context.view.nodes, [](const auto& entry) {
+           return entry.second.is_reachable || !entry.second.stores_records;
+         });
+}
 
 nlohmann::json Replication::DescribeStatus() const {
   const LocalStore& store = components_->context.store;

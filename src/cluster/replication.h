@@ -49,6 +49,10 @@ class Replication : public RecordService {
   // True if no record that was written here is still being copied to its replicas.
   bool IsIdle() const;
 
+  // True while the copies of this node's previous store are being restored. False while a storage
+  // node is unreachable, because restoration then cannot finish.
+  bool IsBeingRestored() const;
+
   // Returns {"storage_duty", "storage_failure", "has_lease", "is_restored", "record_count",
   // "under_replicated_record_count"}.
   nlohmann::json DescribeStatus() const;

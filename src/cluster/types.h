@@ -26,11 +26,12 @@ enum class Balancing : uint8_t {
 };
 
 // The class of a message. Each lane to a peer is first in, first out, and loses messages only
-// together with a ConnectionReset input. Nothing waits behind a lane that is later in this list.
+// together with a ConnectionReset input. Only kBackground waits for another lane: kBulk.
 enum class Lane : uint8_t {
   kControl,     // Heartbeats, plans, tokens and acknowledgements.
   kBulk,        // Context that a computation waits for.
-  kBackground,  // Standby copies, catch-up and model files.
+  kBackground,  // Standby copies and model files.
+  kRepair,      // Copies of records that have too few replicas.
 };
 
 }  // namespace seqsplit

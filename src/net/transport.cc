@@ -126,7 +126,8 @@ class TlsTransport final : public Transport {
   std::string GetLastRejection() const override { return state_.last_dial_rejection; }
 
  private:
-  static constexpr std::array kDataChannels{Channel::kBulk, Channel::kBackground, Channel::kProbe};
+  static constexpr std::array kDataChannels{Channel::kBulk, Channel::kBackground, Channel::kRepair,
+                                            Channel::kProbe};
 
   struct Peer {
     ChannelSender& GetSender(Channel channel) const {

@@ -24,9 +24,10 @@ enum class Channel : uint8_t {
   kControl,
   kBulk,
   kBackground,  // Yields to kBulk, on the sender's link and on the receiver's.
+  kRepair,      // Yields to nothing, and competes with the others as any TCP connection does.
   kProbe,       // For link measurements. Its losses are not reported.
 };
-inline constexpr size_t kChannelCount = 4;
+inline constexpr size_t kChannelCount = 5;
 
 inline constexpr size_t kMaxFrameHeaderBytes = size_t{32} << 20;
 inline constexpr size_t kMaxFrameAttachmentBytes = size_t{256} << 20;

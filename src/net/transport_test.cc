@@ -101,6 +101,18 @@ TEST_F(TransportTest, ControlOvertakesBulkAndBulkOvertakesBackground) {
   EXPECT_THAT(second.ListHeaders(), ElementsAre("control", "bulk", "background"));
 }
 
+TEST_F(TransportTest, RepairOvertakesBulkAndBackground) {
+  TestNode& first = StartNode("first");
+  TestNode& second = StartNode("second");
+  ASSERT_TRUE(Connect(first, second));
+  for (const Channel channel : {Channel::kBackground, Channel::kBulk}) {
+    first.transport->Send("second", channel, {"context", ShareBytes(std::string(32 << 20, 'x'))});
+  }
+  first.transport->Send("second", Channel::kRepair, {"repair"});
+  ASSERT_TRUE(RunUntil([&] { return second.frames.size() == 3; }));
+  EXPECT_THAT(second.ListHeaders(), ElementsAre("repair", "context", "context"));
+}
+
 TEST_F(TransportTest, CancellationDropsOnlyThatTransfer) {
   TestNode& first = StartNode("first");
   TestNode& second = StartNode("second");

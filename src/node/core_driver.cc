@@ -32,7 +32,8 @@ void WriteLogEntry(const LogEntry& entry) {
 }
 
 Channel GetChannel(Lane lane) {
-  constexpr std::array kChannels{Channel::kControl, Channel::kBulk, Channel::kBackground};
+  constexpr std::array kChannels{Channel::kControl, Channel::kBulk, Channel::kBackground,
+                                 Channel::kRepair};
   return kChannels[std::to_underlying(lane)];
 }
 

@@ -4,7 +4,7 @@ namespace seqsplit {
 namespace {
 
 constexpr std::array<const char*, kChannelCount> kLaneNames{"control", "bulk", "background",
-                                                            "probe"};
+                                                            "repair", "probe"};
 
 auto& AddCounterFamily(prometheus::Registry& registry, const char* name, const char* help) {
   return prometheus::BuildCounter().Name(name).Help(help).Register(registry);

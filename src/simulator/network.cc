@@ -42,7 +42,7 @@ void Network::Send(int sender, OutgoingMessage message) {
   if (sender == receiver) {
     environment_.Schedule(
         10us, [this, packet = std::move(packet)]() mutable { Deliver(std::move(packet)); });
-  } else if (packet.message.lane == Lane::kControl) {
+  } else if (packet.message.lane == Lane::kControl || packet.message.lane == Lane::kRepair) {
     const Duration transmission_time = ComputeTransmissionTime(packet);
     Propagate(std::move(packet), transmission_time);
   } else {
@@ -200,8 +200,8 @@ void Network::CountMessage(const wire::Envelope& envelope) {
   } else if (envelope.has_replication()) {
     const wire::ReplicationMessage& message = envelope.replication();
     if (message.has_write_request() && message.write_request().is_restoration()) {
-      environment_.Count(message.is_background() ? "replication: copy repaired"
-                                                 : "replication: tokens committed again");
+      environment_.Count(message.is_repair() ? "replication: copy repaired"
+                                             : "replication: tokens committed again");
     }
     if (message.has_write_reply() && message.write_reply().outcome() != wire::WriteReply::SYNCED) {
       environment_.Count(message.catalog_entries().empty() ? "replication: write rejected"

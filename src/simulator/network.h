@@ -59,7 +59,7 @@ class Network {
     uint64_t generation = 0;  // Packets of an earlier one are lost.
     bool is_connected = false;
     int block_count = 0;
-    std::array<Duration, 3> last_arrival_times{};
+    std::array<Duration, 4> last_arrival_times{};
     std::deque<Packet> held_packets;
     Duration disturbance_end_time{0};
   };

@@ -22,13 +22,13 @@ void Messenger::RemoveEndedSubscriptions() {
 void Messenger::Send(const NodeId& destination, wire::ReplicationMessage message) {
   OutgoingMessage& outgoing = context_.outbox.messages.emplace_back();
   outgoing.destination = destination;
-  outgoing.lane = message.is_background() ? Lane::kBackground : Lane::kControl;
+  outgoing.lane = message.is_repair() ? Lane::kRepair : Lane::kControl;
   *outgoing.envelope.mutable_replication() = std::move(message);
 }
 
 void Messenger::Reply(const ReplyAddress& address, wire::ReplicationMessage message) {
   message.set_request_id(address.request_id);
-  message.set_is_background(address.is_background);
+  message.set_is_repair(address.is_repair);
   Send(address.node, std::move(message));
 }
 

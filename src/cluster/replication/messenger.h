@@ -23,7 +23,7 @@ struct ConnectionEpoch {
 struct ReplyAddress {
   NodeId node;
   uint64_t request_id = 0;
-  bool is_background = false;
+  bool is_repair = false;
 };
 
 // Sends replication messages and routes replies to the objects that wait for them.

@@ -35,7 +35,7 @@ void RecordLookup::SendRequest() {
     if (state.is_restored()) restored_disk_ids_[node] = state.disk_id();
   }
   wire::ReplicationMessage request;
-  request.set_is_background(purpose_ == RecordPurpose::kRepair);
+  request.set_is_repair(purpose_ == RecordPurpose::kRepair);
   request.mutable_lookup_request()->set_response_id(response_id_);
   // A replica that has the cancellation marker accepts no new token after its reply.
   context_.catalog.AppendMarkers(response_id_, *request.mutable_catalog_entries());

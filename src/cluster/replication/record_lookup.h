@@ -12,7 +12,7 @@ enum class RecordPurpose : uint8_t {
   kClient,    // Streams or cancels. A stream generates any missing tokens again.
   kRead,      // Returns the tokens as they are, so it needs every committed one.
   kDeletion,  // Needs only the metadata, so any copy will do.
-  kRepair,    // Uses the background lane, and copies what it finds even if the record is cancelled.
+  kRepair,    // Uses the repair lane, and copies what it finds even if the record is cancelled.
 };
 
 struct StoredCopy {

@@ -20,6 +20,34 @@ TEST(RecordRepairTest, ClosedRecordsSurviveTheLossOfEveryDiskInTurn) {
   }
 }
 
+// After a crash, standby copies and rebuilds can occupy both lanes for a minute.
+TEST(RecordRepairTest, RepairDoesNotWaitForContextTransfers) {
+  TestCluster cluster(6);
+  std::vector<std::string> ids(60);
+  for (int index = 0; index < 60; ++index) ids[index] = cluster.CreateClosedRecord(index % 6, 4);
+  cluster.stalled_lanes = {Lane::kBulk, Lane::kBackground};
+  cluster.RestartWithEmptyDisk(0);
+  cluster.RunFor(1s);
+  for (const std::string& id : ids) ASSERT_THAT(cluster.ListHolders(id, 4), SizeIs(3));
+}
+
+TEST(RecordRepairTest, NodeIsNotReadyWhileItsRestorationCanProgress) {
+  TestCluster cluster(4);
+  cluster.CreateClosedRecord(0, 4);
+  cluster.stalled_lanes = {Lane::kRepair};
+  cluster.RestartWithEmptyDisk(0);
+  cluster.RunFor(2s);
+  EXPECT_TRUE(cluster.GetReplication(0).CanCommit());
+  EXPECT_TRUE(cluster.GetReplication(0).IsBeingRestored());
+  EXPECT_FALSE(cluster.GetReplication(1).IsBeingRestored());
+  cluster.Crash(3);
+  EXPECT_FALSE(cluster.GetReplication(0).IsBeingRestored());
+  cluster.stalled_lanes.clear();
+  cluster.Start(3);
+  cluster.RunFor(10s);
+  EXPECT_FALSE(cluster.GetReplication(0).IsBeingRestored());
+}
+
 TEST(RecordRepairTest, StoreWithOlderVersionCountsAsEmptied) {
   TestCluster cluster(3);
   const wire::StoreState old_state = cluster.GetNode(0).store->LoadSnapshot().state;

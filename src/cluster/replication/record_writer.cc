@@ -166,7 +166,7 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
          replica.pending_writes.size() < kMaxPendingWriteCount) {
     wire::ReplicationMessage message;
     message.set_request_id(replica.subscription.request_id);
-    message.set_is_background(purpose_ == RecordPurpose::kRepair);
+    message.set_is_repair(purpose_ == RecordPurpose::kRepair);
     wire::WriteRequest& request = *message.mutable_write_request();
     request.set_response_id(record_.metadata().response_id());
     if (!replica.sent_count) {

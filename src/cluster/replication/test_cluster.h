@@ -184,6 +184,7 @@ class TestCluster {
   }
 
   int64_t unix_ms = 1'800'000'000'000;
+  std::set<Lane> stalled_lanes;  // Their messages never arrive.
   int64_t sent_byte_count = 0;
   std::map<wire::ReplicationMessage::BodyCase, int> sent_message_counts;
 
@@ -212,7 +213,7 @@ class TestCluster {
     for (auto& [call_id, event] : outbox.client_events) call_events_[call_id] = event;
     for (const OutgoingMessage& message : outbox.messages) {
       const int destination = std::stoi(message.destination);
-      if (!IsConnected(index, destination)) continue;
+      if (!IsConnected(index, destination) || stalled_lanes.contains(message.lane)) continue;
       sent_byte_count += static_cast<int64_t>(message.envelope.ByteSizeLong());
       ++sent_message_counts[message.envelope.replication().body_case()];
       nodes_[destination].inbox.emplace_back(GetName(index), message.envelope.replication());

@@ -16,6 +16,7 @@ from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, read_even
 from fault_support import MODEL, check_workload, start_call, wait_for_progress
 from faults.reference import find_differences
 from local_cluster import BINARY_PATH, LocalCluster, wait_until
+from seqsplit_client import Client
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()
 
@@ -160,6 +161,17 @@ def test_node_joins_and_leaves_while_answers_stream(start_cluster, tmp_path):
         wait_for_progress(workload)
         joiner.stop(signal.SIGTERM)
         wait_for_progress(workload)
+
+
+def test_leaving_node_hands_its_stream_over(start_cluster):
+    cluster = start_cluster(model=MODEL)
+    client = Client([node.url for node in cluster.nodes], cluster.api_key, silence_timeout_s=30)
+    messages = [{"role": "user", "content": "Go on."}]
+    with client.stream_chat(messages, min_tokens=30000, max_tokens=30000) as stream:
+        next(stream)
+        cluster.nodes[0].send_signal(signal.SIGTERM)
+        assert any(token.node_url != cluster.nodes[0].url for token in stream)
+    assert [failover.reason for failover in stream.failovers] == ["the node is draining"]
 
 
 def test_corrupt_disk_is_reported_and_loses_nothing(start_cluster, tmp_path):

@@ -41,7 +41,8 @@ class MockHandler(BaseHTTPRequestHandler):
         server = self.server
         if self.path == "/health":
             server.probe_count += 1
-            steps = ["freeze"] if server.is_frozen else [1.5 * (server.probe_count == 1), 200]
+            delay_s = server.first_probe_delay_s * (server.probe_count == 1)
+            steps = ["freeze"] if server.is_frozen else [delay_s, server.health_status]
         else:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             server.requests.append((self.command, self.path, self.headers, body))
@@ -72,7 +73,7 @@ def start_node():
     def start_server(*scripts, tls_context=None):
         server = ThreadingHTTPServer(("127.0.0.1", 0), MockHandler)
         server.scripts, server.requests = list(scripts), []
-        server.probe_count = 0
+        server.probe_count, server.first_probe_delay_s, server.health_status = 0, 0.0, 200
         server.is_frozen, server.is_stopped = False, threading.Event()
         server.url = f"http{'s' if tls_context else ''}://127.0.0.1:{server.server_port}"
         if tls_context:
@@ -133,9 +134,37 @@ def test_failure_before_first_token_repeats_the_idempotency_key(start_node, fail
     assert len(first.requests) == 1
 
 
+def test_failover_skips_a_second_frozen_node(start_node):
+    first, second = start_node([200, format_tokens(0, 2)]), start_node()
+    third = start_node([200, format_tokens(2, 4), DONE])
+    second.is_frozen = True
+    stream = Client([first.url, second.url, third.url], "key").stream_chat(MESSAGES)
+    assert [token.index for token in stream] == [0, 1, 2, 3]
+    assert second.requests == []
+
+
+@pytest.mark.parametrize("health_status", [200, 503])
+def test_stream_leaves_a_draining_node_only_for_a_ready_one(start_node, health_status):
+    first = start_node([200, format_tokens(0, 2), b": draining\n", format_tokens(2, 4), DONE])
+    second = start_node([200, format_tokens(2, 4), DONE])
+    second.health_status = health_status
+    stream = Client([first.url, second.url], "key").stream_chat(MESSAGES)
+    last_url = second.url if health_status == 200 else first.url
+    assert [token.node_url for token in stream] == [first.url] * 2 + [last_url] * 2
+
+
+def test_retries_are_paced_while_every_node_fails(start_node):
+    nodes = [start_node(*[[]] * 4) for _ in range(3)]
+    stream = Client([node.url for node in nodes], "key", failover_timeout_s=1).stream_chat(MESSAGES)
+    with pytest.raises(UnavailableError):
+        list(stream)
+    assert len(stream.failovers) <= 6
+
+
 def test_long_prefill_one_late_probe_and_a_pause_with_comments_are_not_failures(start_node):
     pause = [0.2, COMMENT] * 7
     node = start_node([2.0, 200, format_tokens(0, 1), *pause, format_tokens(1, 4), DONE])
+    node.first_probe_delay_s = 1.5
     stream = Client(node.url, "key").stream_chat(MESSAGES)
     assert len(list(stream)) == 4
     assert stream.failovers == []

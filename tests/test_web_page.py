@@ -133,6 +133,17 @@ def test_answer_continues_when_the_pages_node_fails(start_cluster, page, signal_
             cluster.nodes[0].send_signal(signal.SIGCONT)
 
 
+def test_answer_is_handed_over_when_the_pages_node_leaves(start_cluster, page):
+    cluster = start_cluster(model=SLOW_MODEL)
+    page.sign_in(cluster.nodes[0].url, cluster.api_key)
+    page.ask_question("Go on.", 1500)
+    page.wait_for_first_text()
+    cluster.nodes[0].stop(signal.SIGTERM)
+    answers = page.wait_for_answers(1)
+    [response] = read_responses(cluster.nodes[1], cluster.api_key)
+    assert (response["usage"]["output_tokens"], [get_output_text(response)]) == (1500, answers)
+
+
 def test_busy_refusal_shows_the_wait_and_retries(start_cluster, page):
     cluster = start_cluster("--memory-budget-mb", 256, node_count=2, model=SLOW_MODEL)
     page.sign_in(cluster.nodes[0].url, create_key(cluster, "Ada")["api_key"])

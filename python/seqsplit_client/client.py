@@ -98,4 +98,6 @@ class Client:
                 raise ProtocolError(f"the reply from {url} is not a JSON object") from error
 
     def _create_retry_state(self) -> RetryState:
-        return RetryState(self._pool, self._failover_timeout_s, self._busy_timeout_s)
+        return RetryState(
+            self._pool, self._transport.probe_node, self._failover_timeout_s, self._busy_timeout_s
+        )

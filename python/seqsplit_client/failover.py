@@ -5,25 +5,31 @@ import random
 import ssl
 import threading
 import time
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 from seqsplit_client.errors import ApiError, BusyError, UnavailableError
+from seqsplit_client.probes import Health, ProbeFunction, select_node
 
 NODE_FAILURES = (OSError, http.client.HTTPException, ApiError)
 
 # New calls avoid a node for this long after it has failed.
 _AVOIDANCE_TIME_S = 10.0
-# The pause after every node has failed once.
-_ROUND_PAUSE_S = 0.25
-# Retry-After is extended by up to this share, so that refused clients do not return together.
-_RETRY_JITTER_SHARE = 0.2
+# Follows each failure but the first since the last token.
+_RETRY_DELAY_S = 0.25
+# A delay is extended by up to this share, so that clients do not return together.
+_DELAY_JITTER_SHARE = 0.2
+
+
+def _add_jitter(delay_s: float) -> float:
+    return delay_s * random.uniform(1, 1 + _DELAY_JITTER_SHARE)
 
 
 @dataclass(frozen=True)
 class Failover:
-    """A failed attempt. `time_s` is from time.monotonic."""
+    """An attempt that failed, or whose node drained. `time_s` is from time.monotonic."""
 
     node_url: str
     time_s: float
@@ -70,27 +76,41 @@ class NodePool:
 class RetryState:
     """The attempts of one call."""
 
-    def __init__(self, pool: NodePool, failover_timeout_s: float, busy_timeout_s: float) -> None:
+    def __init__(
+        self,
+        pool: NodePool,
+        probe_node: ProbeFunction,
+        failover_timeout_s: float,
+        busy_timeout_s: float,
+    ) -> None:
         self.failovers: list[Failover] = []
         self._pool = pool
-        self._urls = pool.list_urls()
+        self._probe_node = probe_node
+        self._urls = deque(pool.list_urls())  # The current node is the first.
         self._failover_timeout_s = failover_timeout_s
         self._remaining_busy_time_s = busy_timeout_s
         self._failures_since_progress: list[Failover] = []
 
     def get_url(self) -> str:
-        return self._urls[len(self.failovers) % len(self._urls)]
+        return self._urls[0]
 
     def record_progress(self) -> None:
         self._failures_since_progress.clear()
+
+    def prepare_handover(self) -> bool:
+        """Selects the successor of a draining node. Returns False if no other node is ready."""
+        url, health = self._select_other_node()
+        if health == Health.READY:
+            self._record_failover("the node is draining")
+            self._urls.rotate(-self._urls.index(url))
+        return health == Health.READY
 
     def prepare_retry(self, error: Exception) -> None:
         """Waits or selects the next node. Raises if `error` is final or a timeout has passed."""
         if isinstance(error, BusyError):
             if error.retry_after_s >= self._remaining_busy_time_s:
                 raise error
-            wait_s = error.retry_after_s * random.uniform(1, 1 + _RETRY_JITTER_SHARE)
-            wait_s = max(wait_s, _ROUND_PAUSE_S)
+            wait_s = _add_jitter(max(error.retry_after_s, _RETRY_DELAY_S))
             self._remaining_busy_time_s -= wait_s
             self.record_progress()
             time.sleep(wait_s)
@@ -101,15 +121,26 @@ class RetryState:
             and error.status not in (502, 503, 504)
         ):
             raise error
-        failure = Failover(self.get_url(), time.monotonic(), f"{type(error).__name__}: {error}")
-        self._pool.record_failure(failure.node_url)
-        self.failovers.append(failure)
-        self._failures_since_progress.append(failure)
-        if len(self._failures_since_progress) % len(self._urls) != 0:
-            return
-        if failure.time_s - self._failures_since_progress[0].time_s >= self._failover_timeout_s:
+        failures = self._failures_since_progress
+        failure = self._record_failover(f"{type(error).__name__}: {error}")
+        failures.append(failure)
+        elapsed_s = failure.time_s - failures[0].time_s
+        if len(failures) >= len(self._urls) and elapsed_s >= self._failover_timeout_s:
             raise UnavailableError(
                 f"no node made progress for {self._failover_timeout_s} s; "
                 f"the last failure, on {failure.node_url}, was {failure.reason}"
             ) from error
-        time.sleep(_ROUND_PAUSE_S)
+        if len(failures) > 1:
+            time.sleep(_add_jitter(_RETRY_DELAY_S))
+        url, _ = self._select_other_node()
+        self._urls.rotate(-self._urls.index(url))
+
+    def _record_failover(self, reason: str) -> Failover:
+        failover = Failover(self.get_url(), time.monotonic(), reason)
+        self._pool.record_failure(failover.node_url)
+        self.failovers.append(failover)
+        return failover
+
+    def _select_other_node(self) -> tuple[str, Health]:
+        url, *other_urls = self._urls
+        return select_node(other_urls, self._probe_node) if other_urls else (url, Health.SILENT)

@@ -11,6 +11,8 @@ from seqsplit_client.errors import BusyError, ProtocolError
 from seqsplit_client.failover import NODE_FAILURES, Failover, RetryState
 from seqsplit_client.transport import Request, Transport, build_api_error
 
+_DRAIN_COMMENT = b": draining"
+
 
 @dataclass(frozen=True)
 class TokenEvent:
@@ -34,7 +36,7 @@ def build_resume_request(response_id: str, starting_after: int) -> Request:
 
 
 def _read_event_data(lines: Iterable[bytes]) -> Iterator[bytes]:
-    """Yields the data of each server-sent event. An unterminated event is discarded."""
+    """Yields _DRAIN_COMMENT, and the data of each terminated server-sent event."""
     data_lines: list[bytes] = []
     for line in lines:
         if line.startswith(b"data:"):
@@ -42,6 +44,8 @@ def _read_event_data(lines: Iterable[bytes]) -> Iterator[bytes]:
         elif line in (b"\n", b"\r\n") and data_lines:
             yield b"\n".join(data_lines)
             data_lines.clear()
+        elif line.strip() == _DRAIN_COMMENT:
+            yield _DRAIN_COMMENT
 
 
 class Stream:
@@ -94,8 +98,8 @@ class Stream:
         self.start_time_s = time.monotonic()
         while True:
             try:
-                yield from self._read_tokens(self._retry_state.get_url(), request)
-                return
+                if (yield from self._read_tokens(self._retry_state.get_url(), request)):
+                    return
             except NODE_FAILURES as error:
                 # An admitted response is never given up for `busy_timeout_s`.
                 is_paused = isinstance(error, BusyError) and self.response_id is not None
@@ -103,11 +107,16 @@ class Stream:
             if self.response_id is not None:
                 request = build_resume_request(self.response_id, self.last_index)
 
-    def _read_tokens(self, url: str, request: Request) -> Iterator[TokenEvent]:
+    def _read_tokens(self, url: str, request: Request) -> Generator[TokenEvent, None, bool]:
+        """Returns True at the end of the answer, and False for a handover to another node."""
         with self._transport.open_response(url, request) as response:
             for data in _read_event_data(response):
                 if data == b"[DONE]":
-                    return
+                    return True
+                if data == _DRAIN_COMMENT:
+                    if self._retry_state.prepare_handover():
+                        return False
+                    continue
                 try:
                     token = self._apply_chunk(json.loads(data), url)
                 except (ValueError, LookupError, TypeError) as error:

@@ -3,18 +3,15 @@
 import contextlib
 import http.client
 import json
-import socket
 import ssl
-import threading
-import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlsplit
 
 from seqsplit_client.errors import ApiError, BusyError
+from seqsplit_client.probes import Health, monitor_node
 
-_PROBE_INTERVAL_S = 0.25
 _DEFAULT_RETRY_AFTER_S = 1.0
 # The longest wait for the headers of a reply from a node that answers probes.
 _REPLY_TIMEOUT_S = 3600.0
@@ -66,7 +63,9 @@ class Transport:
         with contextlib.closing(self._create_connection(url)) as connection:
             connection.connect()
             node_socket = connection.sock
-            with self._monitor_node(url, node_socket):
+            node_socket.settimeout(_REPLY_TIMEOUT_S)
+            # A node sends nothing before the first token, so silence alone does not show a crash.
+            with monitor_node(url, self.probe_node, node_socket, self._silence_timeout_s):
                 connection.request(request.method, urlsplit(url).path + request.path, body, headers)
                 response = connection.getresponse()
             with response:
@@ -75,6 +74,15 @@ class Transport:
                     raise _read_api_error(response)
                 yield response
 
+    def probe_node(self, url: str) -> Health:
+        try:
+            with contextlib.closing(self._create_connection(url)) as connection:
+                connection.request("GET", urlsplit(url).path + "/health")
+                with connection.getresponse() as response:
+                    return Health.READY if response.status == http.client.OK else Health.NOT_READY
+        except (OSError, ValueError, http.client.HTTPException):
+            return Health.SILENT
+
     def _create_connection(self, url: str) -> http.client.HTTPConnection:
         parts = urlsplit(url)
         if parts.scheme == "https":
@@ -82,45 +90,3 @@ class Transport:
                 parts.netloc, timeout=self._silence_timeout_s, context=self._tls_context
             )
         return http.client.HTTPConnection(parts.netloc, timeout=self._silence_timeout_s)
-
-    def _is_responsive(self, url: str) -> bool:
-        try:
-            with contextlib.closing(self._create_connection(url)) as connection:
-                connection.request("GET", urlsplit(url).path + "/health")
-                connection.getresponse().close()
-        except (OSError, http.client.HTTPException):
-            return False
-        return True
-
-    @contextlib.contextmanager
-    def _monitor_node(self, url: str, node_socket: socket.socket) -> Iterator[None]:
-        """Shuts `node_socket` down if the node replies to no probe for `silence_timeout_s`.
-
-        A node sends nothing before the first token, so silence alone does not show a crash.
-        """
-        is_finished = threading.Event()
-
-        reply_times_s = [time.monotonic()]
-
-        def probe_node() -> None:
-            if self._is_responsive(url):
-                reply_times_s.append(time.monotonic())
-
-        # Probes overlap, because one lost packet delays a new connection by a whole second.
-        def start_probes() -> None:
-            while not is_finished.wait(_PROBE_INTERVAL_S):
-                if (
-                    time.monotonic() - reply_times_s[-1]
-                    > self._silence_timeout_s + _PROBE_INTERVAL_S
-                ):
-                    with contextlib.suppress(OSError):
-                        node_socket.shutdown(socket.SHUT_RDWR)
-                    return
-                threading.Thread(target=probe_node, daemon=True).start()
-
-        node_socket.settimeout(_REPLY_TIMEOUT_S)
-        threading.Thread(target=start_probes, daemon=True).start()
-        try:
-            yield
-        finally:
-            is_finished.set()

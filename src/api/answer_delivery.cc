@@ -48,6 +48,7 @@ class Delivery {
         co_await FlushOutput();
       }
       if (!status) co_return std::unexpected(status.error());
+      AnnounceDrain();
       if (!output_.empty()) co_await FlushOutput();
     }
     if (!is_streamed_) co_return BuildJsonResponse(format_.FormatBody(*answer_));
@@ -118,6 +119,18 @@ class Delivery {
     if (is_streamed_) output_ += format_.FormatTokenEvent(*answer_);
   }
 
+  // A client learns the response's ID from the first token. An unstored record would be deleted
+  // when the client disconnects.
+  void AnnounceDrain() {
+    if (!is_streamed_ || has_announced_drain_ || !answer_ || IsFinished() ||
+        answer_->GetTokenCount() == 0 || !answer_->GetMetadata().is_stored ||
+        !context_.services.cluster.IsHandoverDue()) {
+      return;
+    }
+    has_announced_drain_ = true;
+    output_ += kDrainComment;
+  }
+
   Awaitable<void> FlushOutput() {
     comment_time_ = Clock::now() + kKeepAliveInterval;
     return context_.exchange.SendEvents(std::exchange(output_, {}));
@@ -128,6 +141,7 @@ class Delivery {
   const bool is_streamed_;
   bool is_new_request_ = false;
   bool ends_when_opened_ = false;
+  bool has_announced_drain_ = false;
   std::optional<std::string> request_identity_;
   RevocationMonitor revocation_monitor_{context_.services.cluster,
                                         context_.GetRequest().GetHeader("authorization")};

@@ -1,11 +1,14 @@
 #include "api/failover_client.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <random>
 #include <set>
 #include <thread>
 
 #include "api/api_error.h"
+#include "api/node_probes.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "http_client/http_client.h"
@@ -17,16 +20,15 @@ using nlohmann::json;
 using std::chrono::milliseconds;
 using Clock = std::chrono::steady_clock;
 
-// Four times the interval of a stream's comments.
-constexpr milliseconds kSilenceTimeout{1000};
-constexpr milliseconds kProbeInterval{250};
-// Follows each round in which every node failed.
-constexpr milliseconds kRoundDelay{250};
+// Follows each failure but the first since the last token.
+constexpr milliseconds kRetryDelay{250};
+// A delay is extended by up to this share, so that clients do not return together.
+constexpr double kDelayJitterShare = 0.2;
 
 struct AttemptFailure {
   std::string message;
   bool is_retryable = true;
-  milliseconds retry_after{0};
+  milliseconds retry_after{0};  // Not 0 if the cluster is busy and the node has not failed.
   ErrorCode permanent_code = ErrorCode::kInvalidArgument;  // Applies unless `is_retryable`.
 };
 
@@ -37,7 +39,7 @@ AttemptFailure ParseFailure(const json& error, milliseconds retry_after) {
   const bool must_wait = code == "busy" || error.value("type", "") == "rate_limit_error";
   return {.message = message,
           .is_retryable = must_wait || code == "unavailable" || code == "too_many_connections",
-          .retry_after = must_wait ? std::max(retry_after, kRoundDelay) : milliseconds(0),
+          .retry_after = must_wait ? std::max(retry_after, kRetryDelay) : milliseconds(0),
           .permanent_code = code == "deadline_unreachable" ? ErrorCode::kDeadlineUnreachable
                                                            : ErrorCode::kInvalidArgument};
 }
@@ -53,29 +55,49 @@ AttemptFailure ParseRefusal(const std::string& url, const HttpClientReply& reply
 class FailoverStream {
  public:
   FailoverStream(const FailoverOptions& options, const json& body, const StreamObserver& observer)
-      : options_(options), body_(SerializeJson(body)), observer_(observer) {}
-
-  Status Run() {
-    for (size_t attempt_index = 0;; ++attempt_index) {
-      std::string url = options_.node_urls[attempt_index % options_.node_urls.size()];
+      : options_(options), body_(SerializeJson(body)), observer_(observer) {
+    for (std::string& url : urls_) {
       if (url.ends_with('/')) url.pop_back();
       if (url.ends_with("/v1")) url.resize(url.size() - 3);
-      const AttemptFailure failure = RunAttempt(url);
+    }
+    // The clients of one node fail over to different nodes.
+    std::shuffle(urls_.begin() + 1, urls_.end(), random_);
+  }
+
+  Status Run() {
+    while (true) {
+      const AttemptFailure failure = RunAttempt(urls_.front());
       if (is_done_) return {};
-      const bool ends_round = (attempt_index + 1) % options_.node_urls.size() == 0;
-      const milliseconds delay =
-          std::max(failure.retry_after, ends_round ? kRoundDelay : milliseconds(0));
+      if (handover_index_) {
+        SwitchNode(*std::exchange(handover_index_, std::nullopt));
+        continue;
+      }
+      const bool is_busy = failure.retry_after.count() > 0;
+      const bool is_repeated = std::exchange(has_failed_since_progress_, true);
+      const auto delay =
+          std::max(failure.retry_after, is_repeated ? kRetryDelay : milliseconds(0)) *
+          std::uniform_real_distribution(1.0, 1 + kDelayJitterShare)(random_);
       if (!failure.is_retryable || Clock::now() + delay > progress_time_ + options_.retry_timeout) {
         return MakeError(failure.is_retryable ? ErrorCode::kUnavailable : failure.permanent_code,
                          "{}", failure.message);
       }
       observer_.on_retry(failure.message);
       std::this_thread::sleep_for(delay);
+      if (!is_busy && urls_.size() > 1) SwitchNode(SelectOtherNode().index);
     }
   }
 
  private:
-  // The result is meaningless once `is_done_` is set.
+  NodeSelection SelectOtherNode() const {
+    return SelectNode(std::span(urls_).subspan(1), options_.ca_file);
+  }
+
+  // `other_index` is from SelectOtherNode.
+  void SwitchNode(size_t other_index) {
+    std::ranges::rotate(urls_, urls_.begin() + 1 + other_index);
+  }
+
+  // The result is meaningless once `is_done_` or `handover_index_` is set.
   AttemptFailure RunAttempt(const std::string& node_url) {
     HttpClientRequest request{.api_key = options_.api_key, .ca_file = options_.ca_file};
     if (response_id_.empty()) {
@@ -100,9 +122,10 @@ class FailoverStream {
       return Status();
     };
     // A node sends nothing before the first token, so a second connection tests that it is alive.
-    probe_time_ = Clock::now() + kProbeInterval;
+    NodeMonitor monitor(node_url, options_.ca_file);
     request.should_continue = [&](milliseconds silence) {
-      return !is_done_ && (has_stream_started ? silence < kSilenceTimeout : IsNodeAlive(node_url));
+      if (is_done_ || handover_index_) return false;
+      return has_stream_started ? silence < kSilenceTimeout : monitor.PollNode();
     };
 
     const Result<HttpClientReply> reply = SendHttpRequest(request);
@@ -112,19 +135,13 @@ class FailoverStream {
     return {fmt::format("{}: the stream ended early", request.url)};
   }
 
-  bool IsNodeAlive(const std::string& node_url) {
-    if (Clock::now() < probe_time_) return true;
-    const Result<HttpClientReply> reply = SendHttpRequest(
-        {.url = node_url + "/health",
-         .ca_file = options_.ca_file,
-         .should_continue = [](milliseconds silence) { return silence < kSilenceTimeout; }});
-    probe_time_ = Clock::now() + kProbeInterval;
-    return reply.has_value();
-  }
-
   // The server puts each event's data on one line.
   void HandleLine(std::string_view line) try {
     constexpr std::string_view kDataPrefix = "data: ";
+    if (line == ": draining") {
+      const NodeSelection selection = SelectOtherNode();
+      if (selection.health == NodeHealth::kReady) handover_index_ = selection.index;
+    }
     if (stream_failure_ || !line.starts_with(kDataPrefix)) return;
     line.remove_prefix(kDataPrefix.size());
     if (line == "[DONE]") {
@@ -151,6 +168,7 @@ class FailoverStream {
     response_id_ = chunk.at("id");
     ++next_token_index_;
     progress_time_ = Clock::now();
+    has_failed_since_progress_ = false;
     observer_.on_chunk(chunk);
   }
 
@@ -158,13 +176,16 @@ class FailoverStream {
   const std::string body_;
   const StreamObserver& observer_;
   const std::string idempotency_key_ = EncodeHex(GenerateRandomBytes(16));
+  std::minstd_rand random_{std::random_device()()};
+  std::vector<std::string> urls_ = options_.node_urls;  // The current node is the first.
+  std::optional<size_t> handover_index_;                // The successor of a draining node.
   std::string response_id_;
   int next_token_index_ = 0;
   std::set<json> end_chunks_;  // The chunks after the last token, which a resume repeats.
   bool is_done_ = false;
   std::optional<AttemptFailure> stream_failure_;
   Clock::time_point progress_time_ = Clock::now();
-  Clock::time_point probe_time_;
+  bool has_failed_since_progress_ = false;
 };
 
 }  // namespace

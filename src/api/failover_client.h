@@ -12,7 +12,7 @@
 namespace seqsplit {
 
 struct FailoverOptions {
-  std::vector<std::string> node_urls;  // Tried in this order, cyclically. Not empty.
+  std::vector<std::string> node_urls;  // The first is tried first. Not empty.
   std::string api_key;
   std::filesystem::path ca_file;
   // Retries end once this long has passed since the start or the last token.
@@ -26,9 +26,10 @@ struct StreamObserver {
   std::function<void(const std::string& cause)> on_retry;
 };
 
-// Streams a chat completion and blocks until it ends. When a node fails or falls silent, the
-// request, or after the first token the stream, continues on the next node. A busy refusal is
-// retried after its Retry-After. Any other refusal is returned with the server's message.
+// Streams a chat completion and blocks until it ends. When a node fails, falls silent or drains,
+// the request, or after the first token the stream, continues on a random ready node. A busy
+// refusal is retried after its Retry-After. Any other refusal is returned with the server's
+// message.
 Status StreamChatCompletion(const FailoverOptions& options, nlohmann::json request_body,
                             const StreamObserver& observer);
 

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "api/node_probes.h"
 #include "api/server_test_support.h"
 
 namespace seqsplit {
@@ -51,11 +52,70 @@ TEST_F(FailoverClientTest, ResumesOnTheNextNodeAfterTheLastToken) {
   EXPECT_EQ(text_, "abc");
 }
 
+TEST_F(FailoverClientTest, ResumesOnAnotherNodeWhenItsNodeDrains) {
+  StartStream({first_.GetUrl(), second_.GetUrl()});
+  const auto call = first_.cluster.WaitForCall();
+  first_.cluster.is_handover_due = true;
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens("a"));
+  EmitWholeAnswer(second_.cluster.WaitForCall(), BuildOpenedEvent(call.call));
+  EXPECT_TRUE(result_.get());
+  EXPECT_EQ(text_, "abc");
+  EXPECT_TRUE(first_.cluster.WaitUntilClosed(call.id));
+}
+
+TEST_F(FailoverClientTest, StaysOnADrainingNodeIfNoOtherIsReady) {
+  first_.cluster.is_handover_due = second_.cluster.is_handover_due = true;
+  StartStream({first_.GetUrl(), second_.GetUrl()});
+  const auto call = first_.cluster.WaitForCall();
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens("a"));
+  chunk_count_.wait(0);
+  call.emit(BuildTokens("bc", 1, wire::FINISH_REASON_STOP));
+  call.emit(StreamEnded{});
+  EXPECT_TRUE(result_.get());
+  EXPECT_EQ(text_, "abc");
+}
+
+TEST_F(FailoverClientTest, UnstoredAnswerGetsNoDrainComment) {
+  first_.cluster.is_handover_due = true;
+  const auto connection =
+      first_.Open("POST /v1/chat/completions", BuildChatBody({{"store", false}}));
+  const auto call = first_.cluster.WaitForCall();
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens("a"));
+  EXPECT_THAT(connection->ReadUntil("keep-alive"), testing::Not(testing::HasSubstr("draining")));
+}
+
+TEST_F(FailoverClientTest, SelectNodeSkipsAStoppedNode) {
+  const std::vector urls{first_.GetUrl(), second_.GetUrl()};
+  first_.server.reset();
+  const NodeSelection selection = SelectNode(urls, {});
+  EXPECT_EQ(selection.index, 1);
+  EXPECT_EQ(selection.health, NodeHealth::kReady);
+}
+
+TEST_F(FailoverClientTest, ClientsOfOneNodeFailOverToDifferentNodes) {
+  TestNode third;
+  const FailoverOptions options{{first_.GetUrl(), second_.GetUrl(), third.GetUrl()}, "sk-wrong"};
+  first_.server.reset();
+  // The refusal shows which node was asked: only `third` can check a key, and it ends the call.
+  second_.cluster.has_lease = false;
+  std::set<int> retry_counts;
+  for (int index = 0; index < 40 && retry_counts.size() < 2; ++index) {
+    int retry_count = 0;
+    EXPECT_FALSE(StreamChatCompletion(options, json::parse(BuildChatBody()),
+                                      {.on_retry = [&](const std::string&) { ++retry_count; }}));
+    retry_counts.insert(retry_count);
+  }
+  EXPECT_EQ(retry_counts.size(), 2);
+}
+
 TEST_F(FailoverClientTest, RetriesABusyRefusalWithTheSameIdempotencyKey) {
   StartStream({first_.GetUrl(), second_.GetUrl()});
   const auto call = first_.cluster.WaitForCall();
   call.emit(CallFailed{{ErrorCode::kBusy, "busy"}});
-  const auto retry = second_.cluster.WaitForCall();
+  const auto retry = first_.cluster.WaitForCall();
   const std::string key = std::get<GenerateCall>(call.call).header.idempotency_key();
   EXPECT_FALSE(key.empty());
   EXPECT_EQ(std::get<GenerateCall>(retry.call).header.idempotency_key(), key);

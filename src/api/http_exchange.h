@@ -14,6 +14,8 @@ namespace seqsplit {
 // it.
 inline constexpr std::string_view kKeepAliveComment = ": keep-alive\n";
 inline constexpr std::chrono::milliseconds kKeepAliveInterval{250};
+// Tells a client that can fail over to resume its stream on another node.
+inline constexpr std::string_view kDrainComment = ": draining\n";
 
 // One request and its response. Used on the connection's strand only. A coroutine throws
 // boost::system::system_error if the connection fails or a timeout expires.

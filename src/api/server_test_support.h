@@ -50,8 +50,8 @@ class FakeCluster final : public ClusterService {
       if (value) value = write->value;
       handler(ChangeApplied{{"node-2"}});
     } else if (std::holds_alternative<ReadStatusCall>(call)) {
-      handler(
-          StatusRead{true, R"({"nodes":[{"id":"a","url":"http://127.0.0.1:1"}],"requests":[]})"});
+      handler(StatusRead{!is_handover_due,
+                         R"({"nodes":[{"id":"a","url":"http://127.0.0.1:1"}],"requests":[]})"});
     } else {
       calls_.push_back({next_call_id_, std::move(call), std::move(handler)});
       changed_.notify_all();
@@ -64,6 +64,8 @@ class FakeCluster final : public ClusterService {
     closed_call_ids_.insert(call_id);
     changed_.notify_all();
   }
+
+  bool IsHandoverDue() const override { return is_handover_due; }
 
   StartedCall WaitForCall() {
     std::unique_lock lock(mutex_);
@@ -82,6 +84,7 @@ class FakeCluster final : public ClusterService {
   }
 
   std::atomic<bool> has_lease = true;
+  std::atomic<bool> is_handover_due = false;
 
  private:
   std::mutex mutex_;

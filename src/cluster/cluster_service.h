@@ -19,6 +19,9 @@ class ClusterService {
 
   // Reports that the client left, and releases the handler. An event in flight can still arrive.
   virtual void CloseCall(CallId call_id) = 0;
+
+  // True once this node is about to stop, and clients should resume their streams on another.
+  virtual bool IsHandoverDue() const = 0;
 };
 
 }  // namespace seqsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -21,6 +22,9 @@ class CallTable final : public ClusterService {
 
   CallId StartCall(ClientCall call, EventHandler handler) override;
   void CloseCall(CallId call_id) override;
+  bool IsHandoverDue() const override { return is_handover_due_; }
+
+  void StartHandover() { is_handover_due_ = true; }
 
   // Does nothing if the call is closed.
   void DeliverEvent(CallId call_id, ClientEvent event);
@@ -39,6 +43,7 @@ class CallTable final : public ClusterService {
   std::set<CallId> open_stream_ids_;
   CallId last_call_id_ = 0;
   bool is_shut_down_ = false;
+  std::atomic<bool> is_handover_due_ = false;
 };
 
 }  // namespace seqsplit

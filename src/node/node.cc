@@ -32,6 +32,8 @@ constexpr std::chrono::hours kCertificateCheckInterval(24);
 // The minimum lets the peers learn of the drain, and lets work that they already assigned arrive.
 constexpr milliseconds kMinDrainTime(300);
 constexpr std::chrono::seconds kMaxDrainTime(30);
+// A new gateway would cancel a move in progress, so the streams' handover waits for the moves.
+constexpr std::chrono::seconds kMaxHandoverDelay(15);
 
 class RunningNode final : public Node {
  public:
@@ -168,6 +170,11 @@ class RunningNode final : public Node {
     ApplyRegistry();
     StartPeriodicTask(kTickInterval, [this, start_time = steady_clock::now()] {
       const auto elapsed = steady_clock::now() - start_time;
+      const bool has_sessions =
+          driver_->GetView().nodes.at(settings_.node_id).generating_session_count > 0;
+      if (elapsed > (has_sessions ? kMaxHandoverDelay : kMinDrainTime)) {
+        driver_->GetCallTable().StartHandover();
+      }
       const bool is_idle = driver_->GetCore().IsIdle() && !driver_->GetCallTable().HasOpenStream();
       if (elapsed > (is_idle ? kMinDrainTime : kMaxDrainTime)) {
         event_loop_.stop();

@@ -1,9 +1,11 @@
 // The HTTP API, with failover to the cluster's other nodes.
 
-const SILENCE_TIMEOUT_MS = 1500; // An open stream sends a comment every 250 ms.
-const PROBE_INTERVAL_MS = 500;
+import { SILENCE_TIMEOUT_MS, monitorNode, selectNode } from "./node_probes.js";
+
 const FAILOVER_CHECK_TIMEOUT_MS = 5000;
-const ROUND_DELAY_MS = 300;
+const RETRY_DELAY_MS = 250; // Follows each failure but the first since the last event.
+const DELAY_JITTER_SHARE = 0.2;
+const DRAIN_COMMENT = ": draining";
 const RETRY_TIMEOUT_MS = 15000;
 const RETRYABLE_CODES = ["unavailable", "too_many_connections"];
 
@@ -35,13 +37,16 @@ export function waitForDelay(delayMs, signal) {
 
 /** One request to one node. It is aborted when the node falls silent. */
 class Attempt {
+  hasProgressed = false;
+  successorUrl; // Set if the node drains and another one is ready.
   #controller = new AbortController();
-  #silenceTimer;
+  #stopMonitor;
 
   constructor(nodeUrl, apiKey, signal) {
     Object.assign(this, { nodeUrl, apiKey });
     this.signal = AbortSignal.any([this.#controller.signal, ...(signal ? [signal] : [])]);
-    this.#probeWhileWaiting().catch(() => this.#silenceTimer ?? this.close());
+    // A node sends nothing before the first token, so other requests test that it is alive.
+    this.#stopMonitor = monitorNode(nodeUrl, () => this.close());
   }
 
   /** Returns the response, or throws an ApiError for a refusal. */
@@ -57,31 +62,29 @@ class Attempt {
     throw new ApiError((await response.json()).error, Number(response.headers.get("Retry-After")));
   }
 
-  /** Yields the data of each event. The server puts it on one line. */
-  async *readEvents(response) {
+  /**
+   * Yields the data of each event, which the server puts on one line. Ends early if the node drains
+   * and `prepareHandover` resolves to true.
+   */
+  async *readEvents(response, prepareHandover) {
+    this.#stopMonitor();
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let partialLine = ""; ; ) {
-      clearTimeout(this.#silenceTimer);
-      this.#silenceTimer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
-      const { value, done } = await reader.read();
+      const silenceTimer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
+      const { value, done } = await reader.read().finally(() => clearTimeout(silenceTimer));
       if (done) return;
       const lines = (partialLine + value).split("\n");
       partialLine = lines.pop();
-      for (const line of lines) if (line.startsWith("data: ")) yield JSON.parse(line.slice(6));
+      for (const line of lines) {
+        if (line.startsWith("data: ")) yield JSON.parse(line.slice(6));
+        if (line === DRAIN_COMMENT && (await prepareHandover())) return;
+      }
     }
   }
 
   close() {
+    this.#stopMonitor();
     this.#controller.abort();
-  }
-
-  // A node sends nothing before the first token, so a second request tests that it is alive.
-  async #probeWhileWaiting() {
-    for (;;) {
-      await waitForDelay(PROBE_INTERVAL_MS, this.signal);
-      if (this.#silenceTimer) return;
-      await fetch(`${this.nodeUrl}/health`, { signal: AbortSignal.timeout(SILENCE_TIMEOUT_MS) });
-    }
   }
 }
 
@@ -148,10 +151,16 @@ export class ClusterClient {
       const response = await (responseId
         ? attempt.send("GET", resumePath)
         : attempt.send("POST", "/v1/responses", { ...body, stream: true }, headers));
-      for await (const event of attempt.readEvents(response)) {
+      const prepareHandover = async () => {
+        const { url, isReady } = await this.#selectOtherNode(attempt.nodeUrl);
+        if (isReady) this.#currentUrl = attempt.successorUrl = url;
+        return isReady;
+      };
+      for await (const event of attempt.readEvents(response, prepareHandover)) {
         if (event.type === "error") throw new ApiError(event);
         responseId ??= event.response.id;
         sequenceNumber = event.sequence_number;
+        attempt.hasProgressed = true;
         onEvent(event);
         if (event.response && event.response.status !== "in_progress") return event.response;
       }
@@ -165,12 +174,13 @@ export class ClusterClient {
   }
 
   async #runWithFailover(run, { signal, shouldRetry }) {
-    for (let attemptCount = 1; ; attemptCount++) {
+    for (let hasFailed = false; ; ) {
       const attempt = new Attempt(this.#currentUrl, this.apiKey, signal);
       try {
         return await run(attempt);
       } catch (error) {
         signal?.throwIfAborted();
+        if (attempt.successorUrl) continue;
         if (error.code === "invalid_api_key") this.onUnauthenticated(error);
         if (error instanceof ApiError && !RETRYABLE_CODES.includes(error.code)) throw error;
         if (!shouldRetry()) {
@@ -180,10 +190,20 @@ export class ClusterClient {
       } finally {
         attempt.close();
       }
-      const urls = this.#nodeUrls;
-      this.#currentUrl = urls[(urls.indexOf(attempt.nodeUrl) + 1) % urls.length];
-      if (attemptCount % urls.length === 0) await waitForDelay(ROUND_DELAY_MS, signal);
+      const delayMs = RETRY_DELAY_MS * (1 + DELAY_JITTER_SHARE * Math.random());
+      if (hasFailed && !attempt.hasProgressed) await waitForDelay(delayMs, signal);
+      hasFailed = true;
+      this.#currentUrl = (await this.#selectOtherNode(attempt.nodeUrl)).url;
     }
+  }
+
+  // The order is random, so that the pages of one node fail over to different nodes.
+  #selectOtherNode(nodeUrl) {
+    const urls = [];
+    for (const url of this.#nodeUrls.filter((url) => url !== nodeUrl)) {
+      urls.splice(Math.floor(Math.random() * (urls.length + 1)), 0, url);
+    }
+    return urls.length > 0 ? selectNode(urls) : { url: nodeUrl, isReady: false };
   }
 }
 

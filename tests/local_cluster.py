@@ -34,9 +34,14 @@ def wait_until(get_result, timeout_s=30):
         time.sleep(0.05)
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+def reserve_port():
+    """The port stays bound until this process exits. A server with SO_REUSEADDR can listen."""
+    reservation = socket.socket()
+    reservation.bind(("127.0.0.1", 0))
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    port = reservation.getsockname()[1]
+    reservation.detach()
+    return port
 
 
 def run_seqsplit(*arguments, check=True, **options):
@@ -69,7 +74,7 @@ def open_url(url, api_key, body=None, method=None, headers=None, timeout_s=60, t
 class LocalNode:
     id: str
     url: str
-    pid: int
+    pid: int | None
     data_dir: str
     command: list
     api_key: str
@@ -119,6 +124,7 @@ class LocalNode:
         with open(os.pidfd_open(self.pid)) as process:
             self.send_signal(signal_number)
             assert select.select([process], [], [], 60)[0], f"{self.id} did not exit"
+        self.pid = None  # Another process may get the PID.
 
 
 class LocalCluster:
@@ -175,16 +181,16 @@ class LocalCluster:
 
     def describe_new_node(self, node_id, *flags, secret_file=None):
         """Returns a node that joins through nodes[0]. Without --model, it copies the model."""
-        http_address = f"127.0.0.1:{find_free_port()}"
+        http_address = f"127.0.0.1:{reserve_port()}"
         data_directory = str(self.directory / node_id)
         command = [BINARY_PATH, "serve", "--node-id", node_id, "--machine-id", node_id]
         command += ["--data-dir", data_directory, "--threads", 1, "--http-listen", http_address]
-        command += ["--peer-listen", f"127.0.0.1:{find_free_port()}"]
+        command += ["--peer-listen", f"127.0.0.1:{reserve_port()}"]
         command += ["--seed", self.nodes[0].get_option("--peer-listen")]
         command += ["--deadline-ms", self.nodes[0].get_option("--deadline-ms")]
         command += ["--secret-file", secret_file or self.directory / "secret", *flags]
         return LocalNode(
-            node_id, f"http://{http_address}", 0, data_directory, command, self.api_key
+            node_id, f"http://{http_address}", None, data_directory, command, self.api_key
         )
 
     def run_command(self, *arguments, **options):

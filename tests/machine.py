@@ -3,7 +3,7 @@
 import re
 import subprocess
 
-from local_cluster import BINARY_PATH, find_free_port
+from local_cluster import BINARY_PATH, reserve_port
 
 
 class Machine:
@@ -13,12 +13,12 @@ class Machine:
         self.directory = directory
         self.processes = processes
         self.config = ["--config", directory / "seqsplit.toml"]
-        port = find_free_port()
+        port = reserve_port()
         self.url = f"https://127.0.0.1:{port}"
         self.flags = [*self.config, "--data-dir", directory / "data", "--threads", 1]
         self.flags += ["--machine-id", directory.name, "--url", self.url]
         self.flags += ["--http-listen", f"0.0.0.0:{port}", "--deadline-ms", 60000]
-        self.flags += ["--peer-listen", f"127.0.0.1:{find_free_port()}"]
+        self.flags += ["--peer-listen", f"127.0.0.1:{reserve_port()}"]
 
     def start_node(self):
         self.processes.append(subprocess.Popen([BINARY_PATH, "serve", *self.config]))

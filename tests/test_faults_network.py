@@ -16,6 +16,8 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces ne
 
 NODE_IDS = ["node0", "node1", "node2", "node3"]
 SCRIPT_PATH = Path(__file__).parent.parent / "scripts/faults"
+ROW_BYTE_COUNT = 4 * 2 * 2 * 64  # MODEL's layers, KV heads, keys and values, and head size.
+MAX_MEASURED_RATE = 30e6  # In bit/s, of a 20 Mbit/s link.
 
 
 @pytest.fixture(scope="module")
@@ -95,19 +97,29 @@ def test_command_line_records_checks_and_verifies_a_run(testbed, tmp_path):
     )
 
 
-def test_node_on_a_slow_link_never_takes_the_last_slice(testbed, workload):
+def test_slow_link_never_limits_the_first_token(testbed, workload):
+    """The node may get work: it is the fastest when other programs take the others' CPUs."""
     node_id = testbed.add_node(Link(rate_mbit=20))
     testbed.wait_until_ready(node_id)
 
-    def is_link_measured():
-        nodes = [node for node in read_view(workload)["nodes"] if node["id"] == node_id]
-        return nodes and 0 < nodes[0]["receive_bits_per_second"] < 30e6
+    def is_link_measured(view):
+        nodes = [node for node in view["nodes"] if node["id"] == node_id]
+        names = ("send_bits_per_second", "receive_bits_per_second")
+        return nodes and all(0 < nodes[0][name] < MAX_MEASURED_RATE for name in names)
 
-    wait_until(is_link_measured)
+    # Any node can be the scheduler.
+    for client in workload.recorder.admin_clients.values():
+        wait_until(lambda c=client: is_link_measured(c.request_json("GET", "/v1/cluster")))
     call = start_call(workload, (SAMPLES_DIRECTORY / "office-lease.txt").read_text(), 4)
     wait_until(lambda: call.outcome == "completed", 60)
     [entry] = wait_until(
         lambda: [e for e in read_view(workload)["requests"] if e["response_id"] == call.response_id]
     )
-    assert entry["tasks"][-1]["node"] != node_id
+    *earlier_tasks, last_task = entry["tasks"]
+    # The plan is lossless, so the last task receives the rows of every earlier one.
+    row_transfer_ms = 8 * ROW_BYTE_COUNT / (MAX_MEASURED_RATE / 1000)
+    if last_task["node"] == node_id:
+        assert last_task["begin"] * row_transfer_ms <= last_task["predicted_compute_ms"], entry
+    sent_row_count = sum(t["end"] - t["begin"] for t in earlier_tasks if t["node"] == node_id)
+    assert sent_row_count * row_transfer_ms <= last_task["predicted_finish_ms"], entry
     wait_for_progress(workload)

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from local_cluster import find_free_port, run_seqsplit, wait_until
+from local_cluster import LocalCluster, reserve_port, run_seqsplit, wait_until
 from seqsplit_client import Client
 
 
@@ -111,7 +111,7 @@ def test_configuration_saved_on_windows_with_a_flag_on_top(start_cluster, tmp_pa
         secret_file = "secret.txt"
         seed = ["{node.get_option("--seed")}"]
         http_listen = "{node.get_option("--http-listen")}"
-        peer_listen = "127.0.0.1:{find_free_port()}"
+        peer_listen = "127.0.0.1:{reserve_port()}"
         lend_only = true
         threads = 3"""
     (tmp_path / "node.toml").write_text(text, encoding="utf-8-sig", newline="\r\n")
@@ -182,8 +182,30 @@ def test_sigterm_completes_open_streams_first(start_cluster):
         cluster.nodes[1].send_signal(signal.SIGTERM)
         assert sum(1 for _ in tokens) == 2999
     assert not stream.failovers
-    wait_until(lambda: "node1 has exited" in cluster.log_path.read_text())
+    wait_until(lambda: "node1 has exited with status 0" in cluster.log_path.read_text())
     cluster.verify_response(stream.response_id)
+
+
+def test_up_logs_the_signal_that_ends_a_node_and_keeps_its_ports(start_cluster):
+    cluster = start_cluster(node_count=2)
+    cluster.nodes[1].stop()
+    wait_until(lambda: "node1 has exited on signal 9" in cluster.log_path.read_text())
+    for option in ("--http-listen", "--peer-listen"):
+        host, port = cluster.nodes[1].get_option(option).split(":")
+        with socket.socket() as other, pytest.raises(OSError, match="already in use"):
+            other.bind((host, int(port)))
+
+
+def test_up_survives_a_hangup_under_nohup(tmp_path):
+    cluster = LocalCluster(tmp_path / "cluster", node_count=2)
+    cluster.command.insert(0, "nohup")
+    with cluster:
+        [supervisor] = cluster.processes
+        # Of two pending signals, the one with the lower number is delivered first.
+        supervisor.send_signal(signal.SIGHUP)
+        supervisor.send_signal(signal.SIGTERM)
+        assert supervisor.wait(60) == 0
+    assert "Stopping the nodes on SIGTERM" in cluster.log_path.read_text()
 
 
 def test_node_with_records_cannot_become_lend_only(start_cluster):

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
-from local_cluster import find_free_port, open_url, wait_until
+from local_cluster import open_url, reserve_port, wait_until
 
 IDLE_TIMEOUT_S = 2
 NGINX_CONFIGURATION = """
@@ -40,7 +40,7 @@ def cluster(start_cluster):
 
 @pytest.fixture
 def proxy_url(cluster, tmp_path):
-    port = find_free_port()
+    port = reserve_port()
     path = tmp_path / "nginx.conf"
     fields = {"port": port, "node_url": cluster.nodes[0].url, "idle_timeout_s": IDLE_TIMEOUT_S}
     path.write_text(NGINX_CONFIGURATION.format(**fields))

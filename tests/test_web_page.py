@@ -256,3 +256,17 @@ def test_dashboard_follows_the_cluster_and_keys_can_be_issued(start_cluster, pag
     api_key = page.find("#key-notices code").text
     assert cluster.nodes[1].request_json("/v1/me", api_key=api_key)["name"] == MARKUP
     page.wait_for_text("#keys td", MARKUP)
+
+
+def test_refused_question_returns_to_the_input(cluster, page, staff_key):
+    question = "a" * 40000
+    page.browser.execute_script(
+        "arguments[0].value = arguments[1]", page.find("textarea"), question
+    )
+    page.ask_question("?")
+    page.wait_for_text(".notices", "32768 tokens")
+    assert page.find("textarea").get_property("value") == question + "?"
+    assert page.get_texts(".turn") == read_responses(cluster.nodes[0], staff_key) == []
+    page.find("textarea").clear()
+    page.ask_question("Rent?")
+    page.wait_for_answers(1)

@@ -7,8 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
-#include <random>
-#include <set>
+#include <cstring>
 
 #include "api/api_key.h"
 #include "base/file.h"
@@ -25,10 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using nlohmann::json;
-
-// Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
-constexpr int kFirstSparePort = 20000;
-constexpr int kLastSparePort = 32000;
 
 struct UpOptions {
   ModelOptions model;
@@ -47,35 +42,30 @@ struct LocalNode {
   pid_t process_id = 0;  // 0 once it has exited.
 };
 
-bool IsPortFree(int port) {
+// Returns a loopback address whose port stays bound until this process exits, so that no other
+// program or outgoing connection takes it while a node starts or is stopped. The node can still
+// listen there, because both sockets have SO_REUSEADDR and this one never listens.
+Result<std::string> ReserveAddress() {
   const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  const bool is_free =
-      bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
-  close(descriptor);
-  return is_free;
-}
-
-// Returns a free port that is not in `used_ports`, and adds it there.
-int ReserveSparePort(std::set<int>& used_ports) {
-  std::random_device random;
-  while (true) {
-    const int port = std::uniform_int_distribution(kFirstSparePort, kLastSparePort)(random);
-    if (IsPortFree(port) && used_ports.insert(port).second) return port;
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(address);
+  const int is_reusable = 1;
+  if (descriptor < 0 || bind(descriptor, reinterpret_cast<sockaddr*>(&address), size) != 0 ||
+      setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_reusable, sizeof(is_reusable)) != 0 ||
+      getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) != 0) {
+    return MakeError(ErrorCode::kUnavailable, "cannot reserve a port: {}", std::strerror(errno));
   }
+  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
 }
 
-std::vector<LocalNode> DescribeNodes(const UpOptions& options) {
-  std::set<int> used_ports;
-  std::vector<std::string> http_addresses;
-  std::vector<std::string> peer_addresses;
+Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
+  std::vector<std::string> http_addresses(options.node_count);
+  std::vector<std::string> peer_addresses(options.node_count);
   for (int index = 0; index < options.node_count; ++index) {
-    const int port = options.port == 0 ? ReserveSparePort(used_ports) : options.port + index;
-    used_ports.insert(port);
-    http_addresses.push_back(fmt::format("127.0.0.1:{}", port));
-  }
-  while (std::ssize(peer_addresses) < options.node_count) {
-    peer_addresses.push_back(fmt::format("127.0.0.1:{}", ReserveSparePort(used_ports)));
+    SEQSPLIT_ASSIGN_OR_RETURN(peer_addresses[index], ReserveAddress());
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        http_addresses[index],
+        options.port == 0 ? ReserveAddress() : fmt::format("127.0.0.1:{}", options.port + index));
   }
   std::vector<LocalNode> nodes;
   for (int index = 0; index < options.node_count; ++index) {
@@ -105,12 +95,14 @@ std::vector<LocalNode> DescribeNodes(const UpOptions& options) {
   return nodes;
 }
 
-// Returns 0 if no process could be created.
-pid_t StartProcess(std::vector<std::string> command) {
+Result<pid_t> StartProcess(std::vector<std::string> command) {
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& text) { return text.data(); });
   const pid_t process_id = fork();
-  if (process_id != 0) return std::max(process_id, 0);
+  if (process_id < 0) {
+    return MakeError(ErrorCode::kUnavailable, "cannot start a node: {}", std::strerror(errno));
+  }
+  if (process_id > 0) return process_id;
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
@@ -148,21 +140,32 @@ Status WriteClusterFile(const fs::path& path, const std::string& api_key,
   return {};
 }
 
+std::string DescribeExit(int wait_status) {
+  return WIFSIGNALED(wait_status) ? fmt::format("on signal {} ({})", WTERMSIG(wait_status),
+                                                strsignal(WTERMSIG(wait_status)))
+                                  : fmt::format("with status {}", WEXITSTATUS(wait_status));
+}
+
 // Returns once one of `signals` other than SIGCHLD arrives, or fails if the start does.
 Status SuperviseNodes(std::vector<LocalNode>& nodes, const sigset_t& signals,
                       const fs::path& cluster_file, const std::string& api_key) {
   for (bool is_ready = false;;) {
     const timespec timeout = is_ready ? timespec{3600, 0} : timespec{0, 50'000'000};
     const int signal_number = sigtimedwait(&signals, nullptr, &timeout);
-    if (signal_number > 0 && signal_number != SIGCHLD) return {};
+    if (signal_number > 0 && signal_number != SIGCHLD) {
+      fmt::print(stderr, "Stopping the nodes on SIG{}.\n", sigabbrev_np(signal_number));
+      return {};
+    }
     for (LocalNode& node : nodes) {
-      if (node.process_id != 0 && waitpid(node.process_id, nullptr, WNOHANG) > 0) {
-        node.process_id = 0;
-        if (is_ready) fmt::print(stderr, "{} has exited and is not restarted.\n", node.id);
+      int wait_status = 0;
+      if (node.process_id == 0 || waitpid(node.process_id, &wait_status, WNOHANG) <= 0) continue;
+      node.process_id = 0;
+      const std::string cause = DescribeExit(wait_status);
+      if (!is_ready) {
+        return MakeError(ErrorCode::kInternal, "{} exited {} before the cluster was ready", node.id,
+                         cause);
       }
-      if (node.process_id == 0 && !is_ready) {
-        return MakeError(ErrorCode::kInternal, "{} exited before the cluster was ready", node.id);
-      }
+      fmt::print(stderr, "{} has exited {} and is not restarted.\n", node.id, cause);
     }
     if (!is_ready && std::ranges::all_of(nodes, [&](const LocalNode& node) {
           return IsNodeReady(node, api_key, nodes.size());
@@ -206,10 +209,16 @@ Status RunCluster(UpOptions options) {
 
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&signals, number);
+  for (const int number : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&signals, number);
+  // A blocked signal is delivered even if it is ignored, as SIGHUP is under nohup.
+  struct sigaction hangup_action{};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
-  std::vector<LocalNode> nodes = DescribeNodes(options);
-  for (LocalNode& node : nodes) node.process_id = StartProcess(node.command);
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<LocalNode> nodes, DescribeNodes(options));
+  for (LocalNode& node : nodes) {
+    SEQSPLIT_ASSIGN_OR_RETURN(node.process_id, StartProcess(node.command));
+  }
   Status status = SuperviseNodes(nodes, signals, cluster_file, api_key);
   StopNodes(nodes);
   return status;

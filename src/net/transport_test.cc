@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <list>
+#include <thread>
 
 #include "net/certificate.h"
 
@@ -87,6 +88,21 @@ TEST_F(TransportTest, DeliversFramesInOrderWithTheirAttachments) {
   // kActive depends on how long the large frame takes.
   std::erase(second.events, PeerEvent::kActive);
   EXPECT_THAT(second.events, ElementsAre(PeerEvent::kConnected));
+}
+
+TEST_F(TransportTest, ReportsActivityWhileALargeFrameArrives) {
+  TestNode& first = StartNode("first");
+  TestNode& second = StartNode("second");
+  ASSERT_TRUE(Connect(first, second));
+  first.transport->Send("second", Channel::kBulk,
+                        {"large", ShareBytes(std::string(32 << 20, 'x'))});
+  ASSERT_TRUE(RunUntil([&] { return second.transport->CountReceivedBytes() > (1 << 20); }));
+  second.events.clear();
+  // Stalls the transfer for longer than the interval between two reports.
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  ASSERT_TRUE(RunUntil([&] { return !second.events.empty(); }));
+  EXPECT_THAT(second.events, Contains(PeerEvent::kActive));
+  EXPECT_THAT(second.frames, IsEmpty());
 }
 
 TEST_F(TransportTest, ControlOvertakesBulkAndBulkOvertakesBackground) {

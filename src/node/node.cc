@@ -157,6 +157,7 @@ class RunningNode final : public Node {
       StartDrain(NodeExit::kStopped);
       co_await signals.async_wait(asio::use_awaitable);
     }
+    spdlog::info("stopping on a signal");
     outcome_ = NodeExit::kStopped;
     event_loop_.stop();
   }

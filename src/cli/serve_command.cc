@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "cli/node_options.h"
 #include "node/administration.h"
+#include "node/heap_trimmer.h"
 #include "node/https_certificate.h"
 #include "node/node.h"
 
@@ -88,6 +89,7 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
 void ConfigureProcess(const NodeOptions& options) {
   spdlog::set_default_logger(spdlog::default_logger()->clone(options.settings.node_id));
   spdlog::set_level(spdlog::level::from_str(options.log_level));
+  UseSingleHeap();
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
   // A core dump would put documents on the disk.

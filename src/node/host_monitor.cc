@@ -1,11 +1,9 @@
 #include "node/host_monitor.h"
 
-#include <unistd.h>
-
 #include <condition_variable>
-#include <fstream>
 
 #include "node/cpu_share_meter.h"
+#include "node/heap_trimmer.h"
 #include "node/node_metrics.h"
 
 namespace seqsplit {
@@ -14,13 +12,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kInterval(800);
-
-double ReadResidentBytes() {
-  double total_page_count = 0;
-  double resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
 
 double CountOpenFiles() {
   std::error_code ignored;
@@ -41,29 +32,33 @@ double CountDirectoryBytes(const fs::path& directory) {
 }  // namespace
 
 std::jthread StartHostMonitor(const NodeSettings& settings, prometheus::Registry& registry,
-                              std::function<void(double)> on_cpu_share) {
-  return std::jthread([&, on_cpu_share = std::move(on_cpu_share)](const std::stop_token& stop) {
+                              HostMonitorOptions options) {
+  return std::jthread([&, options = std::move(options)](const std::stop_token& stop) {
     const auto add_gauge = [&](const char* name, const char* help) -> prometheus::Gauge& {
       return AddGaugeFamily(registry, name, help).Add({});
     };
     auto& resident_bytes = add_gauge("process_resident_memory_bytes", "Resident memory");
+    auto& allocated_bytes = add_gauge("seqsplit_allocated_memory_bytes", "Memory in use");
     auto& open_files = add_gauge("process_open_fds", "Open file descriptors");
     auto& data_bytes =
         add_gauge("seqsplit_data_directory_bytes", "Size of the data directory's files");
     auto& cpu_share =
         add_gauge("seqsplit_cpu_share", "Share of the threads' time that other programs leave");
     CpuShareMeter meter(settings.thread_count);
+    HeapTrimmer trimmer(options.memory_budget_bytes);
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any never_notified;
     while (true) {
+      trimmer.TrimIfDue(options.is_idle(), HeapTrimmer::Clock::now());
       resident_bytes.Set(ReadResidentBytes());
+      allocated_bytes.Set(ReadAllocatedBytes());
       open_files.Set(CountOpenFiles());
       data_bytes.Set(CountDirectoryBytes(settings.data_directory));
       if (never_notified.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); }))
         return;
       cpu_share.Set(meter.MeasureShare());
-      on_cpu_share(cpu_share.Value());
+      options.on_cpu_share(cpu_share.Value());
     }
   });
 }

@@ -11,9 +11,17 @@ class Registry;
 
 namespace seqsplit {
 
-// Starts the thread that measures the CPU share and updates the metrics of this process's memory,
-// open files and disk use. `on_cpu_share` runs on it. The references must outlive the thread.
+// The functions run on the monitor's thread.
+struct HostMonitorOptions {
+  int64_t memory_budget_bytes = 0;
+  std::function<bool()> is_idle;
+  std::function<void(double cpu_share)> on_cpu_share;
+};
+
+// Starts a thread that measures the CPU share, keeps the process's gauges in `registry` current and
+// trims the heap. Its reads of /proc and the data directory can block, so they stay off the event
+// loop. `settings` and `registry` must outlive the thread.
 std::jthread StartHostMonitor(const NodeSettings& settings, prometheus::Registry& registry,
-                              std::function<void(double)> on_cpu_share);
+                              HostMonitorOptions options);
 
 }  // namespace seqsplit

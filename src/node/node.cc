@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
@@ -81,13 +82,18 @@ class RunningNode final : public Node {
     StartPeriodicTask(kTickInterval, [this] { driver_->ApplyInput(Tick{}); });
     StartPeriodicTask(kHousekeepingInterval, [this] {
       ApplyRegistry();
+      is_idle_ = GetSelf().memory_reserved_bytes == 0;
       deadline_check_->Update(driver_->GetView());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
     });
     const std::jthread host_monitor =
-        StartHostMonitor(settings_, *metrics_.GetRegistry(), [this](double cpu_share) {
-          driver_->PostInput(MembershipInput(CpuShareMeasured{cpu_share}));
-        });
+        StartHostMonitor(settings_, *metrics_.GetRegistry(),
+                         {.memory_budget_bytes = GetSelf().memory_budget_bytes,
+                          .is_idle = [this] { return is_idle_.load(); },
+                          .on_cpu_share =
+                              [this](double cpu_share) {
+                                driver_->PostInput(MembershipInput(CpuShareMeasured{cpu_share}));
+                              }});
     StartPeriodicTask(kCertificateCheckInterval, [this] {
       if (IsCertificateDue(settings_)) StartDrain(NodeExit::kRestartNeeded);
     });
@@ -109,6 +115,8 @@ class RunningNode final : public Node {
   }
 
  private:
+  const NodeView& GetSelf() const { return driver_->GetView().nodes.at(settings_.node_id); }
+
   void StartModelServices() {
     client_ = std::make_unique<PeerClient>(event_loop_, *network_);
     const auto on_confirmation = [this](const Status& status) {
@@ -132,8 +140,7 @@ class RunningNode final : public Node {
     model_server_ =
         std::make_unique<ModelServer>(event_loop_, *network_, assets_.model->files, [this] {
           wire::ModelOffer offer = model_updater_->DescribeModel();
-          offer.set_send_bits_per_second(
-              driver_->GetView().nodes.at(settings_.node_id).send_bits_per_second);
+          offer.set_send_bits_per_second(GetSelf().send_bits_per_second);
           return offer;
         });
   }
@@ -171,8 +178,7 @@ class RunningNode final : public Node {
     ApplyRegistry();
     StartPeriodicTask(kTickInterval, [this, start_time = steady_clock::now()] {
       const auto elapsed = steady_clock::now() - start_time;
-      const bool has_sessions =
-          driver_->GetView().nodes.at(settings_.node_id).generating_session_count > 0;
+      const bool has_sessions = GetSelf().generating_session_count > 0;
       if (elapsed > (has_sessions ? kMaxHandoverDelay : kMinDrainTime)) {
         driver_->GetCallTable().StartHandover();
       }
@@ -238,6 +244,7 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
   bool is_draining_ = false;
+  std::atomic<bool> is_idle_ = true;
   std::optional<Result<NodeExit>> outcome_;  // Set once the node is on its way to exit.
 };
 

@@ -1,0 +1,39 @@
+#pragma once
+
+// Keeps resident memory near the allocated memory. journal/resident-memory.md has the measurements.
+
+#include <chrono>
+#include <cstdint>
+
+namespace seqsplit {
+
+// Makes all threads allocate from one heap, so that each reuses the pages that the others free.
+// Call it before the process starts a thread.
+void UseSingleHeap();
+
+int64_t ReadResidentBytes();
+
+// Returns the bytes that are allocated and not freed.
+int64_t ReadAllocatedBytes();
+
+// Returns the heap's free pages to the operating system when the node exceeds its memory budget, or
+// has been idle for a minute. Otherwise they stay, because reusing them costs no page faults.
+// Not thread-safe.
+class HeapTrimmer {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  // The memory that is resident now, such as the weights, does not count against `budget_bytes`.
+  explicit HeapTrimmer(int64_t budget_bytes);
+
+  // A trim blocks other threads' allocations for about 15 ms for each 100 MB.
+  void TrimIfDue(bool is_idle, Clock::time_point now);
+
+ private:
+  const int64_t resident_limit_bytes_;
+  Clock::time_point last_busy_time_ = Clock::now();
+  // The resident bytes that are not allocated and that the last trim did not release.
+  int64_t untrimmable_bytes_ = 0;
+};
+
+}  // namespace seqsplit

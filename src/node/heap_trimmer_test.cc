@@ -1,0 +1,66 @@
+#include "node/heap_trimmer.h"
+
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace seqsplit {
+namespace {
+
+constexpr int64_t kBlockBytes = 64 << 10;
+constexpr int64_t kTotalBytes = int64_t{400} << 20;
+
+class HeapTrimmerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "the sanitizers replace the allocator";
+#endif
+    malloc_trim(0);
+    initial_bytes_ = ReadResidentBytes();
+  }
+
+  // Allocates kTotalBytes and frees 99% of it. The rest keeps the heap from shrinking.
+  void FragmentHeap() {
+    std::vector<std::string> blocks(kTotalBytes / kBlockBytes, std::string(kBlockBytes, 'x'));
+    for (size_t index = 99; index < blocks.size(); index += 100) {
+      retained_blocks_.push_back(std::move(blocks[index]));
+    }
+  }
+
+  int64_t CountAddedBytes() const { return ReadResidentBytes() - initial_bytes_; }
+
+  int64_t initial_bytes_ = 0;
+  std::vector<std::string> retained_blocks_;
+  const HeapTrimmer::Clock::time_point start_time_ = HeapTrimmer::Clock::now();
+};
+
+TEST_F(HeapTrimmerTest, ReleasesFreePagesAboveTheBudget) {
+  HeapTrimmer trimmer(/*budget_bytes=*/0);
+  FragmentHeap();
+  trimmer.TrimIfDue(/*is_idle=*/false, start_time_);
+  EXPECT_LT(CountAddedBytes(), kTotalBytes / 2);
+}
+
+TEST_F(HeapTrimmerTest, KeepsFreePagesWithinTheBudgetUntilTheNodeIsIdle) {
+  HeapTrimmer trimmer(kTotalBytes);
+  FragmentHeap();
+  trimmer.TrimIfDue(/*is_idle=*/false, start_time_ + std::chrono::minutes(5));
+  trimmer.TrimIfDue(/*is_idle=*/true, start_time_ + std::chrono::seconds(330));
+  EXPECT_GT(CountAddedBytes(), kTotalBytes / 2);
+  trimmer.TrimIfDue(/*is_idle=*/true, start_time_ + std::chrono::minutes(7));
+  EXPECT_LT(CountAddedBytes(), kTotalBytes / 2);
+}
+
+TEST_F(HeapTrimmerTest, AnotherThreadReusesFreedPages) {
+  UseSingleHeap();
+  FragmentHeap();
+  std::thread([this] { FragmentHeap(); }).join();
+  EXPECT_LT(CountAddedBytes(), kTotalBytes * 3 / 2);
+}
+
+}  // namespace
+}  // namespace seqsplit

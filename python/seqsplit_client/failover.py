@@ -49,7 +49,6 @@ class NodePool:
         self._urls = [url.rstrip("/").removesuffix("/v1") for url in urls]
         self._failure_times_s: dict[str, float] = {}
         self._lock = threading.Lock()
-        self._call_count = 0
 
     def list_urls(self) -> list[str]:
         """Returns every URL in the order in which a new call should try them."""
@@ -61,11 +60,9 @@ class NodePool:
 
             first_url = min(self._urls, key=get_failure_time_s)
             self._urls.remove(first_url)
-            # Each round starts its alternatives elsewhere, so a node's calls fail over to many.
-            offset = self._call_count // (len(self._urls) + 1) % max(len(self._urls), 1)
-            alternatives = self._urls[offset:] + self._urls[:offset]
+            # The order is random, so that the clients of one node fail over to different nodes.
+            alternatives = random.sample(self._urls, len(self._urls))
             self._urls.append(first_url)
-            self._call_count += 1
             return [first_url, *sorted(alternatives, key=get_failure_time_s)]
 
     def record_failure(self, url: str) -> None:

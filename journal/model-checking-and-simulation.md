@@ -26,6 +26,8 @@ Restoration now has two rounds: every node first sees the new disk, and only rep
 The one-round rule stays in the tests as a planted bug. A gateway that only lends compute and is
 unreachable during the first round is not waited for, or an absent laptop would block restoration.
 
+The admission model has four nodes that join in any order; see [Joins and quorums](replication-without-consensus.md#joins-and-quorums).
+
 The models leave out node removal, the recorded length of a cancelled response and backups.
 
 ## The simulator
@@ -61,19 +63,25 @@ I first expected the durability checker to be "two disks hold the token at deliv
 meet that, because a disk can be emptied while its acknowledgement is in flight. The checker counts a
 lost disk only while the gateway's view still shows the process that wrote to it.
 
-Each of the seven planted bugs is reported within the first 12 seeds.
+Each of the first seven planted bugs was reported within 12 seeds.
 
 A change to the messages shifts every later random draw, so a seed replays only on the commit that it
 failed on, and each run of 10,000 seeds explores new histories. Three such runs, each after the fixes
 of the one before, had 1, 2 and 2 failures; all five are in the table. The rate has not fallen, so more
 bugs of that rarity probably remain. A fourth run had one: a restarted node took its lease from a peer
 whose store was unreadable, while the only other holder of a key's revocation was cut off. Such a peer
-no longer ends a catch-up while a member is missing. A fifth run, at db0007b, had one that is still
-open (seed 4837): a node answered 404 for an existing response while the only other node was paused. It
-had been cut off when a third node joined, and that node was then removed. The likely cause is the
-stated limit on members that a node never learned of.
+no longer ends a catch-up while a member is missing. A fifth run, at db0007b, had one
+(seed 4837): a node answered 404 for an existing response while the only other node was paused. It
+had been cut off when a third node joined, and that node was then removed. It had never seen that
+node, so it did not count its copies as lost.
 
-The fault workload on real nodes found what no seed did, because the simulator checks streams and not
+Four of these failures had one cause: quorums counted the members that a node happened to know. I had
+patched each case, and excused the rest as a stated limit: the checker accepted any 404 from a node that
+lacked a member, and the injector spared the last copy when an emptied node had met only a new one. The
+storage roster removes the cause, and both exceptions are gone.
+
+The fault workload on real nodes found what no seed did, because the simulator checked streams and not
 reads: `GET /v1/records/ID` answered from a lagging replica, with 101 of 128 delivered tokens. "Any
 copy will do" holds for a stream, which generates the rest again, but not for a read. A read of an
 unfinished record now needs replies from all but one storage node.
+The `read` checker now covers that, and the old rule is a planted bug.

@@ -26,8 +26,8 @@ on two machines, so the replies of all but one include it.
 
 With the list, a holder decides locally. An idle cluster of 32 nodes sends 1,750 bytes a second for
 each node, all of it catalog exchanges, and a restart of all 32 causes no lookup
-(`IdleTrafficOf32NodesIsSmallAndIndependentOfRecords`). Repair is the resume procedure on the
-background lane, so it added no protocol.
+(`IdleTrafficOf32NodesIsSmallAndIndependentOfRecords`). Repair is the resume procedure on
+another lane, so it added no protocol.
 
 Each change below was measured alone, on a host shared with other work.
 
@@ -41,6 +41,53 @@ Each change below was measured alone, on a host shared with other work.
 
 I had assumed that a full scan was harmless because it only reads memory. At 850 ms it was longer than
 the 800 ms after which peers declare a node dead.
+
+## Repair under load
+
+With 26 sessions generating, restoring an emptied disk took 19 to 67 s, against 0.6 s when idle, and
+emptying six disks within 65 s lost 680 of 1,009 records. Repair used the background lane, on the theory
+that it is not urgent. That lane is one queue for each peer, and the crash that empties a disk also fills it
+with new standby copies. A repair's lookup waits for a reply from every storage node, so one occupied queue
+among ten held each of the four repair slots for the lookup's 5 s timeout. The other suspect, slots that wait
+30 s for the crashed process, was wrong: a changed connection epoch repeats the request.
+
+| Option | Against |
+|---|---|
+| The control lane | Records would queue ahead of tokens and heartbeats on a slow link |
+| The bulk lane | Rebuilds and moves fill it after the same crash |
+| A priority within the background queue | The lane still yields to bulk traffic, and a frame that is being written completes first |
+| A connection of its own (chosen) | One more socket for each peer and direction. It competes with a prefill for the link |
+
+Measured with `scripts/faults table --rows empty-disk`, 26 sessions of 3,000 tokens on
+`random:tiny,layers=4,kv_heads=4`, unpinned on a shared host, and links at a tenth of `office-local`'s rates so
+that standby copies take seconds. Times include the process's start. Each build ran once, with three trials.
+
+| Lane | Records on the disk | Restored after |
+|---|---|---|
+| Background | 20, 60, 281 | 25.0, 33.3, 19.1 s |
+| Its own | 54, 21, 101 | 4.9, 4.8, 4.3 s |
+
+An operator who replaces disks in turn waits for `/health`, so it is now 503 until the node is restored. It
+is 200 if a storage node is unreachable, because restoration then cannot finish and the node can serve.
+
+## Joins and quorums
+
+The counting argument for "not found" needs the reader to know every possible holder. Member lists spread
+by heartbeats, so a node could join through one member, commit with it, and be unknown to a quorum.
+
+| Option | Against |
+|---|---|
+| Require a reply from every storage node | One dead machine blocks every cancellation and every read of an unfinished response |
+| Put the member list's hash in the response ID | Later tokens and repaired copies go to nodes that joined later |
+| Admit a node once two admitted nodes have synced its entry (chosen) | A node that reaches only one of several members stores nothing |
+
+Any all-but-one quorum includes one of the two witnesses, whose reply names the new node. I first allowed
+one witness in a cluster of two, so that a dead machine could be replaced without removing it. Then each of
+the two can admit nodes that the other never hears of.
+
+Removals had the same flaw. A node repeated restoration when a member left its view, which never happened
+for a member that it had not seen. A store now records for which set of retired nodes it is restored, and
+counts only for a reader with the same set.
 
 ## The store
 

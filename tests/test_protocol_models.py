@@ -40,6 +40,12 @@ PLANTED_BUGS = {
         "    is_fenced[node] = is_fenced[node] || self.is_cancelling;\n",
         "",
     ),
+    "admission after one witness": (
+        "admission",
+        "admitted[index]) >= 2)",
+        "admitted[index]) >= 1)",
+    ),
+    "lookup reply has no roster": ("admission", "roster = roster | applied[other]", "skip"),
     "lease after any one peer": ("catch_up", " && !HAS_AWAITED_PEER;", ";"),
     "reply from before a pause counts": (
         "catch_up",
@@ -61,7 +67,7 @@ def run_verifier(model_text, directory):
     return subprocess.run(["./pan", "-w22"], cwd=directory, capture_output=True, text=True).stdout
 
 
-@pytest.mark.parametrize("model_name", ["replication", "catch_up"])
+@pytest.mark.parametrize("model_name", ["replication", "catch_up", "admission"])
 def test_model_has_no_violation(model_name, tmp_path):
     output = run_verifier((SPECS_DIRECTORY / f"{model_name}.pml").read_text(), tmp_path)
     assert "errors: 0" in output, output

@@ -62,6 +62,12 @@ PLANTED_BUGS = {
         "",
         "order",
     ),
+    "read from any copy": PlantedBug(
+        "cluster/replication/record_lookup.cc",
+        "if (token_count && !may_lack_commits)",
+        "if (token_count || may_lack_commits)",
+        "read",
+    ),
     "emptied disk is taken for the old one": PlantedBug(
         "cluster/replication/record_repair.cc",
         " && live->second == location.disk_id()",

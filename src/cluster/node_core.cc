@@ -14,11 +14,6 @@
 #include "cluster/view_json.h"
 
 namespace seqsplit {
-namespace {
-
-constexpr std::string_view kRemovedNodePrefix = "removed/";
-
-}  // namespace
 
 struct NodeCore::Components {
   Components(CoreSettings settings, StoreSnapshot snapshot, Instant now)
@@ -93,6 +88,8 @@ struct NodeCore::Components {
     worker.HandleConnectionReset(reset.peer);
   }
 
+  void HandleInput(const SeedIdentified& seed) { replication.HandleSeedIdentified(seed.node); }
+
   void HandleInput(CallStarted started) {
     const CallId call_id = started.call_id;
     std::visit(Overloaded{[&](GenerateCall& call) {
@@ -148,8 +145,8 @@ struct NodeCore::Components {
     const uint64_t revision = replication.GetRegistryRevision();
     if (std::exchange(applied_registry_revision, revision) == revision) return;
     for (const auto& [key, value] :
-         replication.ListRegistryEntries(std::string(kRemovedNodePrefix))) {
-      membership.RemoveMember(key.substr(kRemovedNodePrefix.size()));
+         replication.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
+      membership.RemoveMember(key.substr(kRemovalKeyPrefix.size()));
     }
   }
 

@@ -23,6 +23,11 @@ struct ConnectionReset {
   NodeId peer;
 };
 
+// `node` listens on one of this node's seed addresses.
+struct SeedIdentified {
+  NodeId node;
+};
+
 struct CallStarted {
   CallId call_id = 0;
   ClientCall call;
@@ -34,8 +39,8 @@ struct CallClosed {
 
 // MembershipInput carries what the shell measures and learns: link rates, CPU share, a drain
 // request.
-using CoreInput = std::variant<Tick, MessageReceived, ConnectionReset, CallStarted, CallClosed,
-                               ExecutorEvent, StoreEvent, MembershipInput>;
+using CoreInput = std::variant<Tick, MessageReceived, ConnectionReset, SeedIdentified, CallStarted,
+                               CallClosed, ExecutorEvent, StoreEvent, MembershipInput>;
 
 struct CoreSettings {
   MembershipSettings membership;

@@ -5,6 +5,7 @@
 
 #include "cluster/replication/record_calls.h"
 #include "cluster/replication/record_repair.h"
+#include "cluster/replication/storage_admission.h"
 
 namespace seqsplit {
 
@@ -16,6 +17,7 @@ struct Replication::Components {
         repair(context, replica),
         sync(context, settings.joins_cluster,
              [this](Instant time) { return repair.IsRepairedUpTo(time); }),
+        admission(context, sync),
         open_records(context, sync),
         calls(context, sync, open_records) {}
 
@@ -26,10 +28,14 @@ struct Replication::Components {
     }
   }
 
+  void UpdateRoster() {
+    context.roster.Update();
+    sync.HandleRosterChange();
+  }
+
   void Poll() {
-    if (std::exchange(member_count, context.view.nodes.size()) > context.view.nodes.size()) {
-      sync.ForgetRemovedMembers();
-    }
+    if (context.roster.IsOutdated()) UpdateRoster();
+    admission.Poll();
     calls.Poll();
     ApplyDeletions();
     open_records.Poll();
@@ -40,9 +46,9 @@ struct Replication::Components {
   Replica replica;
   RecordRepair repair;
   CatalogSync sync;
+  StorageAdmission admission;
   OpenRecords open_records;
   RecordCalls calls;
-  size_t member_count = 0;
 };
 
 Replication::Replication(CoreContext& context, const ClusterView& view,
@@ -62,6 +68,7 @@ void Replication::HandleTick() {
   for (const std::string& response_id : parts.replica.EraseExpiredRecords()) {
     parts.open_records.ReportDeletion(response_id);
   }
+  parts.UpdateRoster();
   parts.sync.HandleTick();
   parts.repair.UpdatePendingRepairs();
   parts.Poll();
@@ -110,6 +117,8 @@ void Replication::HandleConnectionReset(const NodeId& peer) {
   components_->Poll();
 }
 
+void Replication::HandleSeedIdentified(const NodeId& node) { components_->sync.AddSeed(node); }
+
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {
   components_->calls.Start(call_id, call);
   components_->Poll();
@@ -134,8 +143,7 @@ bool Replication::IsBeingRestored() const {
   const ReplicationContext& context = components_->context;
   const wire::StoreStatus& status = context.store.GetStatus();
   // A repeated restoration runs on every node at once, so it must not make them all unready.
-  return status.accepts_writes() && !status.state().is_restored() &&
-         !context.store.IsRepeatingRestoration() &&
+  return status.accepts_writes() && context.store.IsReplacement() &&
          std::ranges::all_of(context.view.nodes, [](const auto& entry) {
            return entry.second.is_reachable || !entry.second.stores_records;
          });

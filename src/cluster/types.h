@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace seqsplit {
 
@@ -24,6 +25,9 @@ enum class Balancing : uint8_t {
   kSessions,  // Sessions only.
   kHeads,     // Half of the heads, whenever a node is idle, even at a loss.
 };
+
+// The registry key of a removed node is this prefix and its ID.
+inline constexpr std::string_view kRemovalKeyPrefix = "removed/";
 
 // The class of a message. Each lane to a peer is first in, first out, and loses messages only
 // together with a ConnectionReset input. Only kBackground waits for another lane: kBulk.

@@ -12,7 +12,6 @@
 
 namespace seqsplit {
 
-inline constexpr std::string_view kRemovalKeyPrefix = "removed/";
 inline constexpr std::string_view kDrainKeyPrefix = "drained/";
 inline constexpr std::string_view kModelChangeKey = "cluster/model";
 

@@ -84,6 +84,14 @@ void CoreDriver::ApplyInput(CoreInput input) {
   for (const LogEntry& entry : outbox.log_entries) WriteLogEntry(entry);
 }
 
+void CoreDriver::ApplyTick() {
+  const std::set<NodeId>& seed_nodes = dependencies_.network.GetTransport().GetSeedNodes();
+  if (std::exchange(seed_node_count_, seed_nodes.size()) != seed_nodes.size()) {
+    for (const NodeId& node : seed_nodes) ApplyInput(SeedIdentified{node});
+  }
+  ApplyInput(Tick{});
+}
+
 void CoreDriver::OpenToPeers() {
   is_open_to_peers_ = true;
   const bool has_lost_inputs = held_inputs_.size() == kMaxHeldInputCount;

@@ -34,6 +34,7 @@ class CoreDriver {
 
   void ApplyInput(CoreInput input);
   void PostInput(CoreInput input);
+  void ApplyTick();
 
   // Lets the core hear its peers. Until then their messages are held, so this node joins nothing.
   void OpenToPeers();
@@ -54,6 +55,7 @@ class CoreDriver {
   NodeCore core_;
   uint64_t member_list_hash_ = 0;
   size_t removal_count_ = 0;
+  size_t seed_node_count_ = 0;
   bool is_open_to_peers_ = false;
   std::vector<CoreInput> held_inputs_;
   CallTable calls_;

@@ -79,7 +79,7 @@ class RunningNode final : public Node {
   Result<NodeExit> Run() override {
     asio::signal_set signals(event_loop_, SIGINT, SIGTERM);
     SpawnCoroutine(event_loop_.get_executor(), HandleSignals(signals));
-    StartPeriodicTask(kTickInterval, [this] { driver_->ApplyInput(Tick{}); });
+    StartPeriodicTask(kTickInterval, [this] { driver_->ApplyTick(); });
     StartPeriodicTask(kHousekeepingInterval, [this] {
       ApplyRegistry();
       is_idle_ = GetSelf().memory_reserved_bytes == 0;
@@ -100,7 +100,7 @@ class RunningNode final : public Node {
     if (settings_.is_peer_address_detected) {
       StartPeriodicTask(kAddressCheckInterval, [this] { CheckAddress(); });
     }
-    driver_->ApplyInput(Tick{});
+    driver_->ApplyTick();
     event_loop_.run();
     driver_->GetCallTable().Shutdown();
     return outcome_.value_or(NodeExit::kStopped);

@@ -98,14 +98,6 @@ bool FaultInjector::CanLoseDisk(int node) const {
     const SimulatedNode& other = cluster_.GetNode(index);
     if (index == node || !other.hardware.stores_records || other.lost_disks.empty()) continue;
     if (!other.disk->LoadSnapshot().state.is_restored()) return false;
-    // An emptied node that has met only the joining node cannot know what it lost; see "Limits" in
-    // docs/guarantees.md.
-    const size_t member_count =
-        other.core ? other.GetView().nodes.size() : other.stored_members.size();
-    const bool knows_node = other.core ? other.GetView().nodes.contains(GetNodeId(node))
-                                       : std::ranges::count(other.stored_members, GetNodeId(node),
-                                                            &wire::Member::node_id) > 0;
-    if (member_count <= 2 && !knows_node) return false;
   }
   return true;
 }

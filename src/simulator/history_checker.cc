@@ -51,11 +51,7 @@ void HistoryChecker::CheckEvent(CallHistory& call, const ClientEvent& event) {
   std::visit(Overloaded{[&](const StreamOpened& opened) { CheckOpening(call, opened.header); },
                         [&](const TokensCommitted& next) { CheckTokens(call, next.tokens); },
                         [&](const StreamEnded& ended) { CheckEnd(call, ended.state); },
-                        [&](const RecordRead& read) {
-                          CheckOpening(call, read.header);
-                          CheckTokens(call, read.tokens);
-                          if (read.state != RecordState::kInProgress) CheckEnd(call, read.state);
-                        },
+                        [&](const RecordRead& read) { CheckRead(call, read); },
                         [&](const RecordsListed& listed) {
                           for (const RecordListEntry& record : listed.records) {
                             const auto known = responses_.find(record.response_id);
@@ -75,6 +71,18 @@ void HistoryChecker::CheckEvent(CallHistory& call, const ClientEvent& event) {
                         [&](const CallFailed& failure) { CheckFailure(call, failure); },
                         [](const auto&) {}},
              event);
+}
+
+void HistoryChecker::CheckRead(CallHistory& call, const RecordRead& read) {
+  CheckOpening(call, read.header);
+  CheckTokens(call, read.tokens);
+  if (read.state != RecordState::kInProgress) return CheckEnd(call, read.state);
+  environment_.Count("client: read an unfinished response");
+  if (call.received_count < call.delivered_count_at_start) {
+    environment_.ReportViolation("read", "n{} read {} tokens of {} after {} were delivered",
+                                 call.node, call.received_count, call.response_id,
+                                 call.delivered_count_at_start);
+  }
 }
 
 void HistoryChecker::CheckOpening(CallHistory& call, const SharedHeader& header) {
@@ -170,8 +178,7 @@ void HistoryChecker::CheckEnd(const CallHistory& call, RecordState state) {
   const bool is_cancelled = state == RecordState::kCancelled;
   if (is_cancelled) environment_.Count("client: saw a cancelled response");
   const bool is_valid = is_cancelled ? response.is_cancellation_requested &&
-                                           (call.received_count >= call.delivered_count_at_start ||
-                                            !KnowsEveryMember(call.node))
+                                           call.received_count >= call.delivered_count_at_start
                                      : call.received_count == std::ssize(response.reference_tokens);
   if (!is_valid) {
     environment_.ReportViolation("order", "{} ended as {} with {} tokens after {} were delivered",
@@ -190,8 +197,7 @@ void HistoryChecker::CheckFailure(const CallHistory& call, const CallFailed& fai
     case ErrorCode::kNotFound:
       // A GenerateCall can find a record by its idempotency key just before that is deleted.
       is_valid = !is_known || response->second.is_deletion_requested ||
-                 response->second.header->principal() != call.principal ||
-                 !KnowsEveryMember(call.node);
+                 response->second.header->principal() != call.principal;
       environment_.Count("client: not found");
       break;
     case ErrorCode::kUnavailable:
@@ -261,19 +267,6 @@ void HistoryChecker::RecordChange(const CallHistory& call, const ChangeApplied& 
     environment_.ReportViolation("privacy", "{} deleted {}", call.principal, call.response_id);
   }
   response.deletion = std::move(change);
-}
-
-// Quorums are over the members that a node knows; see "Limits" in docs/guarantees.md.
-bool HistoryChecker::KnowsEveryMember(int node) const {
-  const ClusterView& view = cluster_.GetNode(node).GetView();
-  for (int index = 0; index < cluster_.CountNodes(); ++index) {
-    const NodeId member = GetNodeId(index);
-    if (cluster_.GetNode(index).has_joined && !view.nodes.contains(member) &&
-        cluster_.GetNode(node).core->ListRegistryEntries("removed/" + member).empty()) {
-      return false;
-    }
-  }
-  return true;
 }
 
 }  // namespace seqsplit::simulator

@@ -44,6 +44,7 @@ struct CallHistory {
 //   reference   tokens equal the reference run of the plan in their header
 //   durability  a delivered token is on the disks of two machines
 //   order       streams have no gap or duplicate, and no delivered token is retracted or lost
+//   read        a read has every token that was delivered before it began
 //   admission   no plan is below the accuracy floor, and every refusal is explicit
 //   catch-up    a node that can know of a deletion or revocation does not contradict it
 //   privacy     no call reads another principal's record
@@ -58,6 +59,7 @@ class HistoryChecker {
   const std::map<std::string, ResponseHistory>& GetResponses() const { return responses_; }
 
  private:
+  void CheckRead(CallHistory& call, const RecordRead& read);
   void CheckOpening(CallHistory& call, const SharedHeader& header);
   void CheckNewHeader(const wire::ResponseHeader& request, const wire::ResponseHeader& header);
   void CheckTokens(CallHistory& call, const std::vector<wire::Token>& tokens);
@@ -67,7 +69,6 @@ class HistoryChecker {
   void CheckCatchUp(const CallHistory& call, const std::optional<AppliedChange>& change,
                     const std::string& subject);
   void RecordChange(const CallHistory& call, const ChangeApplied& applied);
-  bool KnowsEveryMember(int node) const;
 
   Environment& environment_;
   const SimulatedCluster& cluster_;

@@ -79,6 +79,10 @@ void SimulatedCluster::Start(int index) {
   node.core = std::make_unique<NodeCore>(BuildSettings(index), std::move(snapshot),
                                          GetMonotonicTime(index));
   network_.StartNode(index);
+  // The seeds are the storage nodes that the cluster began with.
+  for (int seed = 0; seed < CountNodes() - 1; ++seed) {
+    if (nodes_[seed].hardware.stores_records) HandleInput(index, SeedIdentified{GetNodeId(seed)});
+  }
   node.process->Schedule(environment_.DrawDuration(0us, kTickInterval),
                          [this, index] { RunTick(index); });
   activation_handler_(index);

@@ -13,6 +13,7 @@ constexpr std::array kRequiredCounters = {
     "client: idempotency key matched",
     "client: left its connection open",
     "client: not found",
+    "client: read an unfinished response",
     "client: resumed",
     "client: saw a cancelled response",
     "client: stale answer across a partition",

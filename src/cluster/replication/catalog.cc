@@ -71,6 +71,10 @@ void Catalog::AppendMarkers(const std::string& response_id, Entries& output) con
   }
 }
 
+void Catalog::AppendRosterEntries(Entries& output) const {
+  for (const auto& [node, entry] : roster_entries_) *output.Add() = entry;
+}
+
 std::vector<std::pair<std::string, std::string>> Catalog::ListRegistry(
     const std::string& key_prefix) const {
   std::vector<std::pair<std::string, std::string>> entries;
@@ -118,6 +122,7 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
     held->second = entry;
   }
   ToggleDigests(bucket, entry);
+  if (entry.kind() == wire::CatalogEntry::ROSTER) roster_entries_[entry.key()] = entry;
   if (entry.kind() != wire::CatalogEntry::REGISTRY) return true;
   ++registry_revision_;
   if (entry.is_tombstone()) {
@@ -136,7 +141,9 @@ void Catalog::ToggleDigests(Bucket& bucket, const wire::CatalogEntry& entry) {
 }
 
 bool Catalog::IsExpired(const wire::CatalogEntry& entry) const {
-  return entry.kind() != wire::CatalogEntry::REGISTRY && entry.version() < marker_cutoff_ms_;
+  const bool is_marker = entry.kind() == wire::CatalogEntry::DELETION ||
+                         entry.kind() == wire::CatalogEntry::CANCELLATION;
+  return is_marker && entry.version() < marker_cutoff_ms_;
 }
 
 }  // namespace seqsplit

@@ -11,9 +11,10 @@
 
 namespace seqsplit {
 
-// The registry and the deletion and cancellation markers. Every node holds all of them. Merging is
-// commutative and idempotent: a tombstone wins, then the greater version, then the greater value.
-// Entries are hashed into buckets, so that two nodes find their differences by comparing digests.
+// The registry, the storage roster and the deletion and cancellation markers. Every node holds all
+// of them. Merging is commutative and idempotent: a tombstone wins, then the greater version, then
+// the greater value. Entries are hashed into buckets, so that two nodes find their differences by
+// comparing digests.
 class Catalog {
  public:
   static constexpr int kBucketCount = 256;
@@ -34,6 +35,9 @@ class Catalog {
   bool IsDeleted(const std::string& response_id) const;
   bool IsCancelled(const std::string& response_id) const;
   void AppendMarkers(const std::string& response_id, Entries& output) const;
+
+  const std::map<NodeId, wire::CatalogEntry>& GetRosterEntries() const { return roster_entries_; }
+  void AppendRosterEntries(Entries& output) const;
 
   // Returns the registry's keys that start with `key_prefix`, and their values, in order.
   std::vector<std::pair<std::string, std::string>> ListRegistry(
@@ -69,6 +73,7 @@ class Catalog {
   uint64_t digest_ = 0;
   std::map<std::string, std::string> registry_values_;  // Without the tombstones.
   uint64_t registry_revision_ = 0;
+  std::map<NodeId, wire::CatalogEntry> roster_entries_;
   std::vector<std::string> new_deletions_;
   int64_t marker_cutoff_ms_ = 0;
 };

@@ -30,29 +30,30 @@ bool CatalogSync::HasLease() const {
   return lease_end_time_ && context_.core.now < *lease_end_time_;
 }
 
+bool CatalogSync::HasSyncedWithSeed() const {
+  return !joins_cluster_ || std::ranges::any_of(peers_, [&](const auto& entry) {
+    return entry.second.synced_time && seed_nodes_.contains(entry.first);
+  });
+}
+
 void CatalogSync::HandleTick() {
-  ForgetRemovedMembers();
+  std::erase_if(peers_,
+                [&](const auto& entry) { return !context_.view.nodes.contains(entry.first); });
   for (const auto& [node, member] : context_.view.nodes) {
-    if (node == context_.view.self) continue;
-    peers_[node].stores_records = member.stores_records;
-    PollPeer(node, peers_[node]);
+    if (node != context_.view.self) PollPeer(node, peers_[node]);
   }
   UpdateLease();
   UpdateRestoredState();
 }
 
-void CatalogSync::ForgetRemovedMembers() {
-  bool has_lost_copies = false;
-  std::erase_if(peers_, [&](const auto& entry) {
-    const bool is_removed = !context_.view.nodes.contains(entry.first);
-    has_lost_copies |= is_removed && entry.second.stores_records;
-    return is_removed;
-  });
-  if (has_lost_copies) RestartRestoration();
+void CatalogSync::HandleRosterChange() {
+  if (context_.store.GetStatus().state().retired_digest() != context_.roster.GetRetiredDigest()) {
+    RestartRestoration();
+  }
 }
 
 void CatalogSync::RestartRestoration() {
-  context_.store.SetRestored(false);
+  context_.store.MarkUnrestored(context_.roster.GetRetiredDigest());
   restoration_id_ = 0;
   for (auto& [node, peer] : peers_) peer.request_id.reset();
 }
@@ -206,8 +207,12 @@ void CatalogSync::UpdateLease() {
 
 void CatalogSync::UpdateRestoredState() {
   if (context_.store.GetStatus().state().is_restored()) return;
+  const NodeId& self = context_.view.self;
+  if (!context_.roster.IsAdmitted(self) && context_.view.nodes.at(self).stores_records) return;
   bool has_storage_peer = false;
-  bool have_all_answered = true;
+  bool have_all_answered = std::ranges::all_of(
+      context_.roster.GetMembers(),
+      [&](const auto& entry) { return context_.view.nodes.contains(entry.first); });
   bool have_all_repaired = true;
   for (const auto& [node, peer] : peers_) {
     const NodeView& member = context_.view.nodes.at(node);
@@ -219,7 +224,7 @@ void CatalogSync::UpdateRestoredState() {
   if (!has_storage_peer || !have_all_answered) return;
   if (restoration_id_ != 0 && have_all_repaired) {
     restoration_id_ = 0;
-    context_.store.SetRestored(true);
+    context_.store.MarkRestored();
   } else if (restoration_id_ == 0) {
     restoration_id_ = context_.random() | 1;
     for (auto& [node, peer] : peers_) {

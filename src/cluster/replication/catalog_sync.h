@@ -36,11 +36,16 @@ class CatalogSync {
   CatalogSync(ReplicationContext& context, bool joins_cluster, RepairPredicate is_repaired_up_to);
 
   void HandleTick();
-  void ForgetRemovedMembers();
+  // Restarts restoration if a node has retired since it began.
+  void HandleRosterChange();
+  void AddSeed(const NodeId& node) { seed_nodes_.insert(node); }
   void HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request);
   void HandleReply(const NodeId& sender, const wire::ReplicationMessage& message);
 
   bool HasLease() const;
+
+  // True if this node has merged the catalog of a node at one of its seed addresses, or has none.
+  bool HasSyncedWithSeed() const;
 
  private:
   struct Peer {
@@ -51,7 +56,6 @@ class CatalogSync {
     Instant next_exchange_time;
     std::optional<Instant> synced_time;  // This node has everything that the peer had then.
     uint64_t announced_sequence = 0;     // Of this node's status.
-    bool stores_records = false;
     // The peer's latest restoration, and when this node learned of it.
     uint64_t restoration_id = 0;
     Instant restoration_start_time;
@@ -70,6 +74,7 @@ class CatalogSync {
   bool joins_cluster_;
   RepairPredicate is_repaired_up_to_;
   std::map<NodeId, Peer> peers_;
+  std::set<NodeId> seed_nodes_;
   std::set<NodeId> known_members_;  // Those at the start, and those that have sent a status since.
   uint64_t restoration_id_ = 0;     // Not 0 during the second round.
   std::optional<Instant> lease_end_time_;

@@ -18,6 +18,7 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
       clock_(clock),
       stores_records_(stores_records),
       is_loaded_(!snapshot.failure),
+      is_replacement_(!snapshot.state.is_restored()),
       loaded_version_(snapshot.state.version()),
       submitted_version_(loaded_version_) {
   *status_.mutable_state() = snapshot.state;
@@ -76,11 +77,21 @@ void LocalStore::DetectRollback(const wire::StoreState& state, uint64_t new_disk
                    "restore the records that it lacks",
                    loaded_version_, state.version())});
   status_.mutable_state()->set_disk_id(new_disk_id);
+  is_replacement_ = true;
+  SetRestored(false);
+}
+
+void LocalStore::MarkRestored() {
+  is_replacement_ = false;
+  SetRestored(true);
+}
+
+void LocalStore::MarkUnrestored(uint64_t retired_digest) {
+  status_.mutable_state()->set_retired_digest(retired_digest);
   SetRestored(false);
 }
 
 void LocalStore::SetRestored(bool is_restored) {
-  is_repeating_restoration_ = !is_restored;
   status_.mutable_state()->set_is_restored(is_restored);
   status_.set_sequence(status_.sequence() + 1);
   if (!failure_) SaveState();

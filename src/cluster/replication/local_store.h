@@ -34,22 +34,25 @@ class LocalStore {
   // version, it has lost writes, and takes `new_disk_id` as an emptied store would.
   void DetectRollback(const wire::StoreState& state, uint64_t new_disk_id);
 
-  void SetRestored(bool is_restored);
+  void MarkRestored();
+  void MarkUnrestored(uint64_t retired_digest);
 
-  // True from SetRestored(false) to SetRestored(true).
-  bool IsRepeatingRestoration() const { return is_repeating_restoration_; }
+  // True if this store was not restored when it was loaded, or was rolled back, until it is.
+  bool IsReplacement() const { return is_replacement_; }
 
   const wire::StoreStatus& GetStatus() const { return status_; }
   const std::optional<Error>& GetFailure() const { return failure_; }
 
  private:
   void SetFailure(std::optional<Error> failure);
+  void SetRestored(bool is_restored);
   void SaveState();
 
   CoreContext& context_;
   const ClusterClock& clock_;
   bool stores_records_;
   bool is_loaded_;
+  bool is_replacement_;
   wire::StoreStatus status_;
   std::optional<Error> failure_;
   std::map<uint64_t, Continuation> pending_;
@@ -58,7 +61,6 @@ class LocalStore {
   uint64_t loaded_version_;
   uint64_t submitted_version_;  // `status_` has the latest synced one.
   bool has_unversioned_write_ = false;
-  bool is_repeating_restoration_ = false;
   bool has_recovered_ = false;
 };
 

@@ -121,7 +121,7 @@ TEST(RecordCallsTest, RemovedNodeCountsAsMissingUntilItsCopiesAreRestored) {
   cluster.Partition({0, 0, 1, 1});
   const std::string id = cluster.CreateClosedRecord(2, 3);
   cluster.Crash(2);
-  cluster.RemoveLastNode();
+  cluster.RemoveLastNode(0);
   cluster.RunFor(5s);
   EXPECT_EQ(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})), ErrorCode::kUnavailable);
   cluster.Partition({0, 0, 0});
@@ -194,10 +194,14 @@ TEST(RecordCallsTest, DeletedRecordStaysDeletedAfterItsMarkerExpires) {
   const std::string id = cluster.CreateClosedRecord(0, 3);
   cluster.Crash(0);
   cluster.Call(1, DeleteCall{id, "ann"});
+  const auto count_markers = [&] {
+    return std::ranges::count(cluster.GetNode(1).store->LoadSnapshot().catalog, id,
+                              &wire::CatalogEntry::key);
+  };
   cluster.RunFor(35s);
-  EXPECT_THAT(cluster.GetNode(1).store->LoadSnapshot().catalog, SizeIs(1));
+  EXPECT_EQ(count_markers(), 1);
   cluster.RunFor(10s);
-  EXPECT_THAT(cluster.GetNode(1).store->LoadSnapshot().catalog, IsEmpty());
+  EXPECT_EQ(count_markers(), 0);
   cluster.Start(0);
   EXPECT_EQ(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})), ErrorCode::kNotFound);
   cluster.RunFor(100ms);

@@ -30,9 +30,11 @@ RecordLookup::RecordLookup(ReplicationContext& context, std::string response_id,
 
 void RecordLookup::SendRequest() {
   is_cancelled_ = context_.catalog.IsCancelled(response_id_);
-  for (const auto& [node, member] : context_.view.nodes) {
-    const wire::StoreState& state = context_.directory.GetStatus(node).state();
-    if (state.is_restored()) restored_disk_ids_[node] = state.disk_id();
+  retired_digest_ = context_.roster.GetRetiredDigest();
+  restored_disk_ids_.clear();
+  for (const auto& [node, is_admitted] : context_.roster.GetMembers()) {
+    if (!context_.directory.IsRestored(node)) continue;
+    restored_disk_ids_[node] = context_.directory.GetStatus(node).state().disk_id();
   }
   wire::ReplicationMessage request;
   request.set_is_repair(purpose_ == RecordPurpose::kRepair);
@@ -81,7 +83,7 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::RecordCopy& lo
                     final_count);
     if (final_count >= 0 && final_count <= longest_count) return final_count;
     // The last tokens may have been on one disk only, which is gone. They were never delivered.
-  } else if (CountMissingReplies() == 0) {
+  } else if (HasQuorum() && CountMissingReplies() == 0) {
     context_.catalog.Write(wire::CatalogEntry::CANCELLATION, response_id_,
                            std::to_string(longest_count));
   }
@@ -90,22 +92,19 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::RecordCopy& lo
 }
 
 bool RecordLookup::HasQuorum() const {
-  const auto storage_node_count = std::ranges::count_if(
-      context_.view.nodes, [](const auto& entry) { return entry.second.stores_records; });
-  return CountMissingReplies() < std::min<int64_t>(kCommitMachineCount, storage_node_count);
+  return CountMissingReplies() <
+         std::min<int64_t>(kCommitMachineCount, std::ssize(context_.roster.GetMembers()));
 }
 
 int RecordLookup::CountMissingReplies() const {
-  // After a removal, a storage node's own reply is missing. Other nodes have no reply to discount.
-  int missing_count = static_cast<int>(context_.store.IsRepeatingRestoration() &&
-                                       !context_.view.nodes.at(context_.view.self).stores_records);
-  for (const auto& [node, member] : context_.view.nodes) {
-    if (!member.stores_records) continue;
+  int missing_count = 0;
+  for (const auto& [node, is_admitted] : context_.roster.GetMembers()) {
     const auto reply = broadcast_->GetReplies().find(node);
     const auto restored = restored_disk_ids_.find(node);
     const bool counts = reply != broadcast_->GetReplies().end() &&
                         restored != restored_disk_ids_.end() &&
-                        context_.directory.GetStatus(node).state().is_restored() &&
+                        context_.directory.IsRestored(node) &&
+                        context_.roster.GetRetiredDigest() == retired_digest_ &&
                         reply->second.lookup_reply().disk_id() == restored->second;
     if (!counts) ++missing_count;
   }

@@ -36,10 +36,11 @@ bool IsFinished(const wire::RecordCopy& copy);
 
 // Asks every storage node for its copy of a record.
 //
-// A commit is on two machines, so the replies of all but one storage node include it, unless a
-// store was emptied and is not yet restored. That quorum is required to conclude that a record does
-// not exist, to read an unfinished one, and to fix the length of a cancelled one. Otherwise any
-// copy will do, because missing tokens are generated again, identically.
+// A commit is on two machines, so the replies of all but one node of the StorageRoster include it.
+// Each reply brings its sender's roster, and a store that is not restored does not count. That
+// quorum is required to conclude that a record does not exist, to read an unfinished one, and to
+// fix the length of a cancelled one. Otherwise any copy will do, because missing tokens are
+// generated again, identically.
 //
 // Once every storage node has replied, a cancelled record's length can never change. It is then
 // written to the marker, and later lookups need no quorum.
@@ -63,8 +64,9 @@ class RecordLookup {
   std::string response_id_;
   RecordPurpose purpose_;
   std::optional<Broadcast> broadcast_;
-  // Both as of the request. A store that is restored later can have replied too early.
+  // As of the request. A store that is restored later can have replied too early.
   bool is_cancelled_ = false;
+  uint64_t retired_digest_ = 0;
   std::map<NodeId, uint64_t> restored_disk_ids_;
 };
 

@@ -58,6 +58,8 @@ void Replica::HandleLookup(const ReplyAddress& address, const std::string& respo
         wire::LookupReply& reply = *message.mutable_lookup_reply();
         if (event.copy) *reply.mutable_copy() = *std::move(event.copy);
         if (event.status) reply.set_disk_id(context_.store.GetStatus().state().disk_id());
+        if (!address.is_repair)
+          context_.catalog.AppendRosterEntries(*message.mutable_catalog_entries());
         ReplyWithMarkers(address, response_id, std::move(message));
       });
 }
@@ -111,6 +113,7 @@ void Replica::HandleChange(const ReplyAddress& address, const Catalog::Entries& 
   context_.store.Submit(std::move(save), [this, address](const StoreEvent& event) {
     wire::ReplicationMessage message;
     message.mutable_change_reply()->set_is_synced(event.status && failed_erasures_.empty());
+    context_.catalog.AppendRosterEntries(*message.mutable_catalog_entries());
     context_.messenger.Reply(address, std::move(message));
   });
 }

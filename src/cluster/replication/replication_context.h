@@ -23,7 +23,8 @@ struct ReplicationContext {
         clock(core, settings.retention_period, snapshot.state.cluster_time_ms()),
         store(core, clock, snapshot, view.nodes.at(view.self).stores_records, random() | 1),
         catalog(store, clock, snapshot.catalog),
-        directory(view, store) {}
+        roster(catalog, view),
+        directory(view, store, roster) {}
 
   // Returns a duration in [0, limit).
   Duration DrawDuration(Duration limit) { return Duration(random() % limit.count()); }
@@ -35,6 +36,7 @@ struct ReplicationContext {
   ClusterClock clock;
   LocalStore store;
   Catalog catalog;
+  StorageRoster roster;
   StoreDirectory directory;
 };
 

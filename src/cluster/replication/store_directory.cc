@@ -21,8 +21,13 @@ const wire::StoreStatus& StoreDirectory::GetStatus(const NodeId& node) const {
   return found == statuses_.end() ? wire::StoreStatus::default_instance() : found->second;
 }
 
+bool StoreDirectory::IsRestored(const NodeId& node) const {
+  const wire::StoreState& state = GetStatus(node).state();
+  return state.is_restored() && state.retired_digest() == roster_.GetRetiredDigest();
+}
+
 bool StoreDirectory::IsWritable(const NodeId& node) const {
-  return view_.IsReachable(node) && GetStatus(node).accepts_writes();
+  return view_.IsReachable(node) && GetStatus(node).accepts_writes() && roster_.IsAdmitted(node);
 }
 
 bool StoreDirectory::IsLongTermReplica(const NodeId& node) const {

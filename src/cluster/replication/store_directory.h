@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/replication/local_store.h"
+#include "cluster/replication/storage_roster.h"
 #include "cluster/view.h"
 
 namespace seqsplit {
@@ -17,8 +18,9 @@ inline constexpr int kReplicaCount = 3;
 // The latest status of each member's store, including this node's.
 class StoreDirectory {
  public:
-  StoreDirectory(const ClusterView& view, const LocalStore& local_store)
-      : view_(view), local_store_(local_store) {}
+  StoreDirectory(const ClusterView& view, const LocalStore& local_store,
+                 const StorageRoster& roster)
+      : view_(view), local_store_(local_store), roster_(roster) {}
 
   void Update(const NodeId& node, const wire::StoreStatus& status);
 
@@ -28,7 +30,10 @@ class StoreDirectory {
   // Returns the last state that an earlier process of `node` reported, or an empty one.
   const wire::StoreState& GetPreviousState(const NodeId& node) { return previous_states_[node]; }
 
-  // True if `node` is reachable and on storage duty.
+  // True if `node` has the copies that were lost with its earlier stores and with retired nodes.
+  bool IsRestored(const NodeId& node) const;
+
+  // True if `node` is reachable, admitted and on storage duty.
   bool IsWritable(const NodeId& node) const;
 
   // True if `node` is writable and not draining, so that its copies count as replicas.
@@ -44,6 +49,7 @@ class StoreDirectory {
 
   const ClusterView& view_;
   const LocalStore& local_store_;
+  const StorageRoster& roster_;
   std::map<NodeId, wire::StoreStatus> statuses_;
   std::map<NodeId, wire::StoreState> previous_states_;
 };

@@ -30,6 +30,7 @@ struct TestNode {
   bool is_paused = false;
   bool is_disk_stalled = false;
   bool is_store_unreadable = false;  // At its next start.
+  bool is_late_member = false;
   uint64_t incarnation = 0;
   std::unique_ptr<RecordStore> store = RecordStore::OpenInMemory();
   std::vector<StoreCommand> unsynced_commands;
@@ -81,7 +82,19 @@ class TestCluster {
     Start(index);
   }
 
-  void RemoveLastNode() {
+  // The node learns of all members, and they learn of it when they reach it.
+  void AddNode(int side) {
+    const int index = static_cast<int>(nodes_.size());
+    nodes_.push_back({.machine_id = GetName(index), .is_late_member = true});
+    sides_.push_back(side);
+    Start(index);
+  }
+
+  // Node `index` writes the removal.
+  void RemoveLastNode(int index) {
+    const int last = static_cast<int>(nodes_.size()) - 1;
+    Crash(last);
+    Call(index, WriteRegistryCall{std::string(kRemovalKeyPrefix) + GetName(last), "1"});
     nodes_.pop_back();
     for (TestNode& node : nodes_) node.view.nodes.erase(GetName(static_cast<int>(nodes_.size())));
   }
@@ -96,6 +109,9 @@ class TestCluster {
     for (int index = 0; index < std::ssize(nodes_); ++index) {
       nodes_[index].view.self = GetName(index);
       for (int peer = 0; peer < std::ssize(nodes_); ++peer) {
+        if (nodes_[peer].is_late_member && !IsConnected(index, peer) &&
+            !nodes_[index].view.nodes.contains(GetName(peer)))
+          continue;
         nodes_[index].view.nodes[GetName(peer)] = {.machine_id = nodes_[peer].machine_id,
                                                    .incarnation = nodes_[peer].incarnation,
                                                    .is_reachable = IsConnected(index, peer)};
@@ -213,7 +229,9 @@ class TestCluster {
     for (auto& [call_id, event] : outbox.client_events) call_events_[call_id] = event;
     for (const OutgoingMessage& message : outbox.messages) {
       const int destination = std::stoi(message.destination);
-      if (!IsConnected(index, destination) || stalled_lanes.contains(message.lane)) continue;
+      if (destination >= std::ssize(nodes_) || !IsConnected(index, destination) ||
+          stalled_lanes.contains(message.lane))
+        continue;
       sent_byte_count += static_cast<int64_t>(message.envelope.ByteSizeLong());
       ++sent_message_counts[message.envelope.replication().body_case()];
       nodes_[destination].inbox.emplace_back(GetName(index), message.envelope.replication());

@@ -84,6 +84,7 @@ void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
                             fmt::format("the logits hash of token {} differs", token.index())});
     }
     if (is_from_target && move_ && token.index() + 1 >= tokens_.CountReleased()) {
+      move_->job->SetStandby(job_->GetOwner());  // It holds every span.
       AdoptJob(std::move(move_->job), move_->reason);
       move_.reset();
     }
@@ -272,6 +273,7 @@ std::unique_ptr<GatewayJob> Generation::StartJob(const HoldingSet& holdings,
       assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
     }
   }
+  assignment.set_is_move(move_.has_value());
   *assignment.mutable_header() = *header_;
   assignment.mutable_known_tokens()->Add(GetTokens().begin(), GetTokens().end());
   return std::make_unique<GatewayJob>(context_, std::move(assignment),

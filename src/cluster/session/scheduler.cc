@@ -1,6 +1,7 @@
 #include "cluster/session/scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "cluster/session/session_balance.h"
@@ -21,6 +22,7 @@ constexpr double kOverloadErrorFactor = 1.3;
 constexpr Duration kBalancingInterval = milliseconds(250);
 // Neither end of a move takes part in another until its load reports include the first.
 constexpr Duration kMoveInterval = milliseconds(1500);
+constexpr double kMaxLinkRatio = 6;
 // A shorter imbalance is measurement noise.
 constexpr Duration kMinOverloadDuration = milliseconds(750);
 
@@ -219,8 +221,7 @@ void Scheduler::HandleTick() {
   });
   std::erase_if(last_request_times_,
                 [&](const auto& entry) { return now - entry.second > kActivePrincipalLifetime; });
-  std::erase_if(last_move_times_,
-                [&](const auto& entry) { return now - entry.second > kMoveInterval; });
+  std::erase_if(move_end_times_, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(send_end_times_, [&](const auto& entry) { return entry.second < now; });
   directory_.RemoveFormerMembers(context_.view);
   if (context_.view.scheduler == context_.view.self) BalanceSessions();
@@ -229,15 +230,22 @@ void Scheduler::HandleTick() {
 void Scheduler::BalanceSessions() {
   if (context_.balancing == Balancing::kOff || context_.balancing == Balancing::kHeads) return;
   std::set<NodeId> moving_nodes;
-  for (const auto& [node, time] : last_move_times_) moving_nodes.insert(node);
+  for (const auto& [node, time] : move_end_times_) moving_nodes.insert(node);
   const std::optional<SessionMove> move =
       FindSessionMove(context_.view, context_.planner, moving_nodes);
   const NodeId source = move ? move->source : NodeId();
   if (source != overloaded_node_) overload_start_time_ = context_.GetTime();
   overloaded_node_ = source;
   if (!move || context_.GetTime() - overload_start_time_ < kMinOverloadDuration) return;
-  last_move_times_[move->source] = last_move_times_[move->target] = context_.GetTime();
-  context_.AddMessage(move->source).mutable_move_advice_for_owner()->set_target(move->target);
+  // While a slow target receives its copies, the source's uplink can serve another target.
+  const double link_ratio = context_.view.nodes.at(move->source).send_bits_per_second /
+                            context_.view.nodes.at(move->target).receive_bits_per_second;
+  move_end_times_[move->source] = context_.GetTime() + kMoveInterval;
+  move_end_times_[move->target] =
+      context_.GetTime() + kMoveInterval * std::lround(std::clamp(link_ratio, 1.0, kMaxLinkRatio));
+  wire::MoveAdvice& advice = *context_.AddMessage(move->source).mutable_move_advice_for_owner();
+  advice.set_target(move->target);
+  advice.set_session_count(move->session_count);
 }
 
 }  // namespace seqsplit

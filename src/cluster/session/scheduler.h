@@ -50,7 +50,7 @@ class Scheduler {
   PredictionErrors prediction_errors_;
   std::deque<RecentProposal> recent_proposals_;
   std::map<std::string, Instant> last_request_times_;  // By principal.
-  std::map<NodeId, Instant> last_move_times_;
+  std::map<NodeId, Instant> move_end_times_;
   // Of nodes whose uplink is slower than their prefill. Heartbeats report only the prefill.
   std::map<NodeId, Instant> send_end_times_;
   std::deque<Instant> busy_refusal_times_;

@@ -86,6 +86,7 @@ TEST_F(SchedulerTest, AdvisesAMoveOnlyOffANodeThatStaysOverloaded) {
   const auto advice = TakeMessages(wire::SessionMessage::kMoveAdviceForOwner);
   ASSERT_EQ(advice.size(), 1);
   EXPECT_EQ(advice[0].destination, "n1");
+  EXPECT_EQ(advice[0].envelope.session().move_advice_for_owner().session_count(), 3);
 }
 
 TEST_F(SchedulerTest, AdvisesNoMoveAfterABriefOverload) {

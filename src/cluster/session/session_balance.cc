@@ -5,6 +5,8 @@ namespace {
 
 // A session is tens of megabytes, which a slower link would take too long to copy.
 constexpr double kMinMoveBitsPerSecond = 60e6;
+// The copies of a move share two links, and its sessions start on the target one after another.
+constexpr int kMaxMovedSessionCount = 3;
 
 Duration PredictStepTime(const Planner& planner, const NodeView& node, int added_session_count,
                          int64_t session_token_count) {
@@ -14,6 +16,9 @@ Duration PredictStepTime(const Planner& planner, const NodeView& node, int added
       node, session_count,
       node.generating_context_token_count + added_session_count * session_token_count);
 }
+
+// The margin keeps measurement noise from moving a session back and forth.
+Duration GetTargetLimit(Duration source_step_time) { return source_step_time * 3 / 4; }
 
 }  // namespace
 
@@ -37,8 +42,7 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
   const int64_t token_count =
       source_state.generating_context_token_count / source_state.generating_session_count;
   std::optional<SessionMove> move;
-  // The margin keeps measurement noise from moving a session back and forth.
-  Duration best_step_time = source_step_time * 3 / 4;
+  Duration best_step_time = GetTargetLimit(source_step_time);
   for (const auto& [node, state] : view.nodes) {
     if (node == source || !is_eligible(node, state) ||
         state.receive_bits_per_second < kMinMoveBitsPerSecond) {
@@ -49,6 +53,15 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
       move = {source, node};
       best_step_time = time;
     }
+  }
+  if (!move) return std::nullopt;
+
+  const NodeView& target_state = view.nodes.at(move->target);
+  int& count = move->session_count;
+  while (count < kMaxMovedSessionCount &&
+         PredictStepTime(planner, target_state, count + 1, token_count) <
+             GetTargetLimit(PredictStepTime(planner, source_state, -count, token_count))) {
+    ++count;
   }
   return move;
 }

@@ -14,10 +14,11 @@ inline constexpr Duration kMinBalancedStepTime = std::chrono::milliseconds(33);
 struct SessionMove {
   NodeId source;
   NodeId target;
+  int session_count = 1;
 };
 
-// Returns the move of one session that most shortens the slowest decode step, if that step
-// threatens the stream rate and the move shortens it substantially.
+// Returns the move that most shortens the slowest decode step, if that step threatens the stream
+// rate and the move of each session shortens it substantially.
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
                                            const std::set<NodeId>& excluded_nodes);
 

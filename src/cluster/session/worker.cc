@@ -1,6 +1,9 @@
 #include "cluster/session/worker.h"
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
+#include <tuple>
 
 namespace seqsplit {
 namespace {
@@ -54,7 +57,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       }
       return;
     case wire::SessionMessage::kMoveAdviceForOwner:
-      return ForwardMoveAdvice(message.move_advice_for_owner().target());
+      return ForwardMoveAdvice(message.move_advice_for_owner());
     case wire::SessionMessage::kHeadLease:
       return head_service_.HandleLease(sender, message.head_lease(), CountAvailableBytes());
     case wire::SessionMessage::kHeadLeaseStatus:
@@ -141,22 +144,21 @@ void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
   report.set_error_message(cause);
 }
 
-// Prefers a session whose standby is the target already, then the one with the most tokens left.
-void Worker::ForwardMoveAdvice(const NodeId& target) {
-  const JobKey* chosen_key = nullptr;
-  std::pair<bool, int> chosen_rank;
+// Prefers sessions whose standby is the target already, then those with the most tokens left.
+void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
+  std::vector<std::tuple<bool, int, JobKey>> candidates;
   for (auto& [key, job] : jobs_) {
-    const std::pair rank(job.GetStandbyFeed().GetStandby() == target, job.CountRemainingTokens());
-    if (job.IsMovable() && rank.second >= kMinMovedTokenCount && rank > chosen_rank) {
-      chosen_key = &key;
-      chosen_rank = rank;
-    }
+    if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount) continue;
+    candidates.emplace_back(job.GetStandbyFeed().GetStandby() == advice.target(),
+                            job.CountRemainingTokens(), key);
   }
-  if (chosen_key == nullptr) return;
-  wire::MoveAdvice& advice =
-      *context_.AddMessage(chosen_key->first).mutable_move_advice_for_gateway();
-  advice.set_job_id(chosen_key->second);
-  advice.set_target(target);
+  std::ranges::sort(candidates, std::greater());
+  for (const auto& [is_copied, token_count, key] :
+       candidates | std::views::take(advice.session_count())) {
+    wire::MoveAdvice& forwarded = *context_.AddMessage(key.first).mutable_move_advice_for_gateway();
+    forwarded.set_job_id(key.second);
+    forwarded.set_target(advice.target());
+  }
 }
 
 std::vector<HeadCandidate> Worker::ListHeadCandidates() const {

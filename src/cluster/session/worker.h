@@ -42,7 +42,7 @@ class Worker {
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
   Status CheckReservation(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
-  void ForwardMoveAdvice(const NodeId& target);
+  void ForwardMoveAdvice(const wire::MoveAdvice& advice);
   void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause);
   std::vector<HeadCandidate> ListHeadCandidates() const;
   void RecordHeadMove(TaskId task_id, const wire::HeadMove& move);

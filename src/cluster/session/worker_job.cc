@@ -24,6 +24,7 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& ex
       gateway_(std::move(gateway)),
       job_id_(assignment.job_id()),
       work_class_(assignment.work_class()),
+      is_move_(assignment.is_move()),
       header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
       plan_(DecodePlan(header_->plan())),
       block_keys_(*header_),
@@ -333,7 +334,7 @@ bool WorkerJob::IsDecoding() const {
 
 bool WorkerJob::IsMovable() const {
   return IsDecoding() &&
-         (!is_continuation_ || context_.GetTime() - start_time_ > kMinResidenceTime);
+         (!is_move_ || context_.GetTime() - start_time_ > kMinResidenceTime);
 }
 
 int WorkerJob::CountRemainingTokens() const {

@@ -55,7 +55,7 @@ class WorkerJob {
   bool IsDecoding() const;
   // True if it has produced tokens for a gateway that is now unreachable or draining.
   bool IsOrphaned() const;
-  // True if it is decoding, and its session did not arrive from another node just now.
+  // True if it is decoding, and its session was not moved here just now.
   bool IsMovable() const;
   int CountRemainingTokens() const;
   const std::string& GetResponseId() const { return origin_.response_id; }
@@ -84,6 +84,7 @@ class WorkerJob {
   NodeId gateway_;
   uint64_t job_id_;
   wire::WorkClass work_class_;
+  bool is_move_;
   SharedHeader header_;
   Plan plan_;
   BlockKeyChain block_keys_;
@@ -98,7 +99,6 @@ class WorkerJob {
   StandbyFeed standby_feed_;
   HeadMoves head_moves_;
   Instant start_time_;
-  bool is_continuation_ = !tokens_.empty();
   Instant renewal_time_;
   std::optional<Error> error_;
 };

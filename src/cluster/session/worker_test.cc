@@ -137,6 +137,18 @@ TEST_F(WorkerTest, ReplacesAnOrphanedDecodeThatIsBehindTheRecord) {
   EXPECT_TRUE(std::holds_alternative<StartTask>(core_.outbox.executor_commands.at(1)));
 }
 
+TEST_F(WorkerTest, ForwardsMoveAdviceToTheGateway) {
+  StartDecoding(2);
+  wire::SessionMessage message;
+  message.mutable_move_advice_for_owner()->set_target("n3");
+  message.mutable_move_advice_for_owner()->set_session_count(3);
+  worker_.HandleMessage("n2", message, nullptr);
+  const auto advice = TakeMessages(wire::SessionMessage::kMoveAdviceForGateway);
+  ASSERT_EQ(advice.size(), 1);
+  EXPECT_EQ(advice[0].destination, "n1");
+  EXPECT_EQ(advice[0].envelope.session().move_advice_for_gateway().target(), "n3");
+}
+
 TEST_F(WorkerTest, StopsAnOrphanedDecodeWhenItsLeaseEnds) {
   StartDecoding(2);
   view_.nodes["n1"].is_reachable = false;

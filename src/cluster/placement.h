@@ -44,7 +44,9 @@ struct PlacedTask {
 // Which node computes what. Tasks are ordered by position; the last one generates, on the owner.
 struct Placement {
   std::vector<PlacedTask> tasks;
-  NodeId standby;  // Empty if there is no other node.
+  // The node that can copy the owner's spans soonest, which the owner prefers as its standby. Empty
+  // if there is no other node.
+  NodeId standby;
 };
 
 }  // namespace seqsplit

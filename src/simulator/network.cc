@@ -190,7 +190,7 @@ void Network::CountMessage(const wire::Envelope& envelope) {
     const wire::SessionMessage& message = envelope.session();
     if (message.plan_request().is_admitted()) environment_.Count("session: re-split requested");
     if (message.has_move_advice_for_gateway()) environment_.Count("session: move advised");
-    if (!message.job_report().ready_standby().empty()) environment_.Count("session: standby ready");
+    if (message.job_report().is_standby_ready()) environment_.Count("session: standby ready");
     if (message.job_report().state() == wire::JobReport::STATE_REFUSED) {
       environment_.Count("session: grant refused");
     }

@@ -144,7 +144,6 @@ PlacementGraph::LinkLoad& PlacementGraph::GetLinkLoad(const Copy& copy, int node
   return link_loads_[copy.round * nodes_.size() + node_index];
 }
 
-// Prefers another machine, then free memory, then the shortest copy of the owner's context.
 NodeId PlacementGraph::SelectStandby() const {
   const LayoutTask& generating_task = layout_.back();
   const NodeCapacity& owner = nodes_[generating_task.node_index];
@@ -156,17 +155,15 @@ NodeId PlacementGraph::SelectStandby() const {
       if (FindCopy(span.copies, index) == nullptr) missing_bytes[index] += span.byte_count;
     }
   }
-  std::optional<std::tuple<bool, bool, double, int>> best;
+  std::optional<std::pair<double, int>> best;
   for (int index = 0; index < std::ssize(nodes_); ++index) {
     const NodeCapacity& node = nodes_[index];
     if (!node.accepts_tasks || &node == &owner) continue;
-    const std::tuple key{
-        node.view->machine_id == owner.view->machine_id,
-        node.free_memory_bytes < cost_model_->EstimateMemoryBytes(generating_task.extent, 1),
+    const std::pair key{
         missing_bytes[index] / node.receive_bytes_per_second + node.session_penalty_seconds, index};
     if (!best || key < *best) best = key;
   }
-  return best ? *nodes_[std::get<int>(*best)].id : NodeId{};
+  return best ? *nodes_[best->second].id : NodeId{};
 }
 
 Placement PlacementGraph::BuildPlacement(int answer_token_count) const {

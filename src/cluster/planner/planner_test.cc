@@ -257,10 +257,5 @@ TEST_F(PlannerTest, RequiredOwnerCopiesTheContext) {
   EXPECT_EQ(placement.tasks[0].node, "n3");
 }
 
-TEST_F(PlannerTest, StandbyIsOnAnotherMachine) {
-  for (auto& [id, node] : view_.nodes) node.machine_id = id == "n4" ? "other" : "same";
-  EXPECT_EQ(Propose(MakeRequest(12000)).placement.standby, "n4");
-}
-
 }  // namespace
 }  // namespace seqsplit::planner_test

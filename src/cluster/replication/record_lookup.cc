@@ -8,6 +8,7 @@ namespace {
 
 // How long a usable copy waits for longer ones.
 constexpr Duration kStragglerTimeout = std::chrono::milliseconds(150);
+constexpr Duration kResumeQuorumTimeout = std::chrono::seconds(1);
 constexpr Duration kLookupTimeout = std::chrono::seconds(2);
 constexpr Duration kRepairLookupTimeout = std::chrono::seconds(5);
 
@@ -64,7 +65,11 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
                                                : longest_copy->tokens_size();
     const bool may_lack_commits = purpose_ == RecordPurpose::kRead && !is_cancelled_ &&
                                   !IsFinished(*longest_copy) && !HasQuorum();
-    if (token_count && !may_lack_commits) return CollectCopies(*longest_copy, *token_count);
+    // A resume from a lagging copy is right, but it generates delivered tokens again.
+    const bool awaits_quorum = purpose_ == RecordPurpose::kClient && !has_all_replies &&
+                               elapsed_time < kResumeQuorumTimeout && !HasQuorum();
+    if (token_count && !may_lack_commits && !awaits_quorum)
+      return CollectCopies(*longest_copy, *token_count);
   } else if (HasQuorum()) {
     return not_found();
   }

@@ -23,11 +23,11 @@ GatewayJob::GatewayJob(SessionContext& context, wire::JobAssignment assignment,
     : context_(context),
       assignment_(std::move(assignment)),
       progress_(std::move(placement), context.GetModel().layer_count),
-      standby_(progress_.GetPlacement().standby()),
       start_time_(context.GetTime()),
       next_renewal_time_(start_time_ + kPrefillRenewalInterval),
       last_progress_time_(start_time_) {
   assignment_.set_job_id(context_.CreateId());
+  assignment_.set_proposed_standby(progress_.GetPlacement().proposed_standby());
   for (const wire::PlacedTask& task : progress_.GetPlacement().tasks()) {
     if (grants_.emplace(task.node(), false).second) SendAssignment(task.node());
   }
@@ -48,7 +48,7 @@ void GatewayJob::SendAssignment(const NodeId& node) {
 void GatewayJob::SendRenewal(const NodeId& node, std::optional<int> resend_from_token_index) {
   wire::LeaseRenewal& renewal = *context_.AddMessage(node).mutable_lease_renewal();
   renewal.set_job_id(GetId());
-  renewal.set_standby(standby_);
+  renewal.set_move_target(move_target_);
   if (resend_from_token_index) renewal.set_resend_from_token_index(*resend_from_token_index);
 }
 
@@ -56,9 +56,8 @@ void GatewayJob::SendRelease(const NodeId& node) {
   context_.AddMessage(node).mutable_job_release()->set_job_id(GetId());
 }
 
-void GatewayJob::SetStandby(const NodeId& standby) {
-  if (standby == standby_) return;
-  standby_ = standby;
+void GatewayJob::SetMoveTarget(const NodeId& target) {
+  move_target_ = target;
   SendRenewal(GetOwner());
 }
 
@@ -88,7 +87,8 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
   if (std::exchange(owner_token_count_, report.token_count()) != report.token_count()) {
     last_progress_time_ = context_.GetTime();
   }
-  ready_standby_ = report.ready_standby();
+  standby_ = report.standby();
+  is_standby_ready_ = report.is_standby_ready();
   // Tokens precede the report on the same lane, so any that are missing now were lost.
   if (report.token_count() > token_count) SendRenewal(sender, token_count);
 }

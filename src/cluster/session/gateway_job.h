@@ -35,7 +35,7 @@ struct JobLateness {
 // progress. Destroying it releases them.
 class GatewayJob {
  public:
-  // `assignment` has every field except job_id and tasks.
+  // `assignment` has every field except job_id, tasks and proposed_standby.
   GatewayJob(SessionContext& context, wire::JobAssignment assignment, wire::Placement placement);
   ~GatewayJob();
   GatewayJob(const GatewayJob&) = delete;
@@ -44,7 +44,8 @@ class GatewayJob {
   // `token_count` is the number of tokens that the gateway has; missing ones are requested again.
   void HandleReport(const NodeId& sender, const wire::JobReport& report, int token_count);
   void HandleTick();
-  void SetStandby(const NodeId& standby);
+  // Makes `target` the standby. While it is empty, the owner selects one.
+  void SetMoveTarget(const NodeId& target);
   // Leaves the generating task running until its lease ends, for another gateway to adopt.
   void AbandonOwner() { grants_.erase(GetOwner()); }
 
@@ -55,7 +56,7 @@ class GatewayJob {
   const NodeId& GetOwner() const { return progress_.GetGeneratingTask().node(); }
   const NodeId& GetStandby() const { return standby_; }
   const JobProgress& GetProgress() const { return progress_; }
-  bool IsStandbyReady() const { return !standby_.empty() && ready_standby_ == standby_; }
+  bool IsStandbyReady() const { return is_standby_ready_; }
   bool IsGranted() const;
   bool IsInPrefill() const;
 
@@ -69,8 +70,9 @@ class GatewayJob {
   wire::JobAssignment assignment_;
   JobProgress progress_;
   std::map<NodeId, bool> grants_;  // For each node that is not released, whether it has granted.
-  NodeId standby_;
-  NodeId ready_standby_;
+  NodeId move_target_;
+  NodeId standby_;  // As the owner last reported.
+  bool is_standby_ready_ = false;
   std::optional<JobFailure> failure_;
   Instant start_time_;
   Instant next_renewal_time_;

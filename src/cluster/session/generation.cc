@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "cluster/session/request_log.h"
-#include "cluster/session/standby_selection.h"
 
 namespace seqsplit {
 namespace {
@@ -19,7 +18,6 @@ constexpr Duration kMoveTimeout = std::chrono::seconds(20);
 constexpr Duration kMaxUrgentTime = std::chrono::milliseconds(500);
 constexpr size_t kMaxMismatchCount = 3;
 constexpr int kMaxHedgeCount = 2;
-constexpr int kMaxUnspreadSessionCount = 2;
 
 Duration GetFinishTime(const Placement& placement) {
   return placement.tasks.back().predicted_finish_time;
@@ -46,7 +44,6 @@ Generation::Generation(SessionContext& context, SharedHeader header,
                        plan.model_hash(), plan.numerics_version(), model_hash, kNumericsVersion)
                  .error();
   }
-  if (job_) SpreadStandby();
   AdvanceState();
 }
 
@@ -84,7 +81,6 @@ void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
                             fmt::format("the logits hash of token {} differs", token.index())});
     }
     if (is_from_target && move_ && token.index() + 1 >= tokens_.CountReleased()) {
-      move_->job->SetStandby(job_->GetOwner());  // It holds every span.
       AdoptJob(std::move(move_->job), move_->reason);
       move_.reset();
     }
@@ -115,7 +111,7 @@ void Generation::AdvanceState() {
   }
   if (search_ && search_->IsComplete()) FinishSearch();
   if (job_ && move_) AdvanceMove();
-  if (job_ && !move_) MaintainStandby();
+  if (job_ && !context_.view.AcceptsTasks(job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
   if (!job_ && !search_ && context_.GetTime() >= retry_time_) StartSearch({});
 }
 
@@ -154,32 +150,13 @@ void Generation::HedgeLateJob() {
   if (hedge_count_ >= kMaxHedgeCount) return;
   const std::optional<JobLateness> lateness = job_->FindLateness();
   const Duration restart_time(job_->GetProgress().GetGeneratingTask().predicted_finish_us());
+  // A takeover is late behind other takeovers, and another node would first need its spans.
+  if (restart_time <= kMaxUrgentTime) return;
   if (!lateness || lateness->projected_time < 2 * restart_time + std::chrono::seconds(1)) return;
   // A link with no slow end is shared with other transfers, and a restart would add to them.
   if (lateness->bottleneck.nodes.size() > 1) return;
   ++hedge_count_;
   HandleFailure({JobFailure::Kind::kStalled, lateness->bottleneck.nodes, "its task is late"});
-}
-
-void Generation::MaintainStandby() {
-  const ClusterView& view = context_.view;
-  if (!view.IsReachable(job_->GetOwner())) return;
-  if (!view.AcceptsTasks(job_->GetStandby())) {
-    job_->SetStandby(
-        SelectStandby(view, job_->GetOwner(), tokens_.GetBlockKeys().GetDocumentKey()));
-  }
-  if (!view.AcceptsTasks(job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
-}
-
-// The planner's standby needs the smallest copy, but it would be the same for all of an owner's
-// sessions, and would take them over one after another.
-void Generation::SpreadStandby() {
-  const ClusterView& view = context_.view;
-  if (view.IsReachable(job_->GetOwner()) &&
-      view.nodes.at(job_->GetOwner()).generating_session_count > kMaxUnspreadSessionCount) {
-    job_->SetStandby(
-        SelectStandby(view, job_->GetOwner(), tokens_.GetBlockKeys().GetDocumentKey()));
-  }
 }
 
 void Generation::StartMove(const NodeId& target, std::string reason) {
@@ -188,17 +165,18 @@ void Generation::StartMove(const NodeId& target, std::string reason) {
     return;
   }
   move_ = {.target = target, .reason = std::move(reason), .start_time = context_.GetTime()};
-  job_->SetStandby(target);
+  job_->SetMoveTarget(target);
 }
 
 void Generation::AdvanceMove() {
   if (context_.GetTime() - move_->start_time > kMoveTimeout ||
       !context_.view.AcceptsTasks(move_->target) || (move_->job && move_->job->FindFailure())) {
+    job_->SetMoveTarget({});
     move_.reset();
     search_.reset();
     retry_time_ = context_.GetTime() + kRetryInterval;
-  } else if (!move_->job && !search_ && job_->IsStandbyReady() &&
-             context_.GetTime() >= retry_time_) {
+  } else if (!move_->job && !search_ && job_->GetStandby() == move_->target &&
+             job_->IsStandbyReady() && context_.GetTime() >= retry_time_) {
     StartSearch(move_->target);
   }
 }
@@ -228,7 +206,6 @@ void Generation::FinishSearch() {
     move_->job = std::move(job);
   } else {
     AdoptJob(std::move(job), replacement_reason_);
-    SpreadStandby();
   }
 }
 
@@ -276,8 +253,9 @@ std::unique_ptr<GatewayJob> Generation::StartJob(const HoldingSet& holdings,
   assignment.set_is_move(move_.has_value());
   *assignment.mutable_header() = *header_;
   assignment.mutable_known_tokens()->Add(GetTokens().begin(), GetTokens().end());
-  return std::make_unique<GatewayJob>(context_, std::move(assignment),
-                                      holdings.EncodePlacement(placement));
+  wire::Placement encoded = holdings.EncodePlacement(placement);
+  if (move_) encoded.set_proposed_standby(job_->GetOwner());  // It holds every span.
+  return std::make_unique<GatewayJob>(context_, std::move(assignment), std::move(encoded));
 }
 
 void Generation::AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason) {

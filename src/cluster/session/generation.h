@@ -48,8 +48,6 @@ class Generation {
   void AdvanceState();
   void HandleFailure(const JobFailure& failure);
   void HedgeLateJob();
-  void MaintainStandby();
-  void SpreadStandby();
   void StartMove(const NodeId& target, std::string reason);
   void AdvanceMove();
   void AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason);

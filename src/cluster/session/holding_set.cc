@@ -72,7 +72,7 @@ wire::Placement HoldingSet::EncodePlacement(const Placement& placement) const {
     }
   }
   wire::Placement encoded;
-  encoded.set_standby(placement.standby);
+  encoded.set_proposed_standby(placement.standby);
   for (const PlacedTask& task : placement.tasks) {
     wire::PlacedTask& encoded_task = *encoded.add_tasks();
     encoded_task.set_node(task.node);

@@ -42,17 +42,18 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin
   }
 }
 
-void StandbyFeed::HandleStatus(const NodeId& sender, const wire::StandbyStatus& status) {
-  if (sender != standby_ || status.copy_id() != copy_id_) return;
+bool StandbyFeed::HandleStatus(const NodeId& sender, const wire::StandbyStatus& status) {
+  if (sender != standby_ || status.copy_id() != copy_id_) return false;
   if (status.known_span_count() < known_span_count_) {
     awaited_span_count_ = 0;
     completed_round_count_ = 0;
   }
   known_span_count_ = std::clamp(status.known_span_count(), 0, sent_span_count_);
-  if (IsReady() || status.complete_span_count() < awaited_span_count_) return;
+  if (IsReady() || status.complete_span_count() < awaited_span_count_) return false;
   if (awaited_span_count_ > 0) ++completed_round_count_;
   if (status.complete_span_count() >= sent_span_count_) completed_round_count_ = kCopyRoundCount;
   awaited_span_count_ = sent_span_count_;
+  return IsReady();
 }
 
 void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate& update,

@@ -20,7 +20,8 @@ class StandbyFeed {
   // Sends an update if one is due. `spans` only ever grows.
   void SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans);
 
-  void HandleStatus(const NodeId& sender, const wire::StandbyStatus& status);
+  // Returns true if the standby has just become ready.
+  bool HandleStatus(const NodeId& sender, const wire::StandbyStatus& status);
 
   const NodeId& GetStandby() const { return standby_; }
 

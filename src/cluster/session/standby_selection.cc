@@ -1,39 +1,33 @@
 #include "cluster/session/standby_selection.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
-#include <vector>
+#include <optional>
+#include <tuple>
 
 namespace seqsplit {
 namespace {
 
-// A node is well connected if it receives at this share of the best candidate's rate or more.
-constexpr double kMinLinkShare = 0.25;
+// The proposed node's smaller copy is worth this many sessions ahead in a takeover.
+constexpr double kProposalBonus = 0.9;
+constexpr double kMinBitsPerSecond = 1e6;
 
 }  // namespace
 
-NodeId SelectStandby(const ClusterView& view, const NodeId& owner, std::string_view document_key) {
-  std::vector<NodeId> candidates;
+NodeId SelectStandby(const ClusterView& view, const StandbyRequest& request) {
+  std::optional<std::tuple<bool, bool, double, NodeId>> best;
   for (const auto& [node, state] : view.nodes) {
-    if (node != owner && state.AcceptsTasks()) candidates.push_back(node);
+    if (node == view.self || !state.AcceptsTasks()) continue;
+    const auto found = request.session_counts.find(node);
+    const double session_count = 1 + (found == request.session_counts.end() ? 0 : found->second) -
+                                 (node == request.proposed_node ? kProposalBonus : 0);
+    const double rate = std::min(state.send_bits_per_second, state.receive_bits_per_second);
+    const std::tuple key{
+        state.machine_id == view.nodes.at(view.self).machine_id,
+        state.memory_budget_bytes - state.memory_reserved_bytes < request.memory_bytes,
+        session_count / std::max(rate, kMinBitsPerSecond), node};
+    if (!best || key < *best) best = key;
   }
-  if (candidates.empty()) return {};
-
-  const auto shares_machine = [&](const NodeId& node) {
-    return view.nodes.at(node).machine_id == view.nodes.at(owner).machine_id;
-  };
-  if (!std::ranges::all_of(candidates, shares_machine)) std::erase_if(candidates, shares_machine);
-  const auto get_rate = [&](const NodeId& node) {
-    return std::max(0.0, view.nodes.at(node).receive_bits_per_second);
-  };
-  const double min_rate = kMinLinkShare * get_rate(std::ranges::max(candidates, {}, get_rate));
-  std::erase_if(candidates, [&](const NodeId& node) { return get_rate(node) < min_rate; });
-  // Rendezvous hashing.
-  const uint64_t seed = XXH3_64bits(document_key.data(), document_key.size());
-  return std::ranges::max(candidates, {}, [&](const NodeId& node) {
-    return XXH3_64bits_withSeed(node.data(), node.size(), seed);
-  });
+  return best ? std::get<NodeId>(*best) : NodeId();
 }
 
 }  // namespace seqsplit

@@ -1,14 +1,22 @@
 #pragma once
 
-#include <string_view>
+#include <cstdint>
+#include <map>
 
 #include "cluster/view.h"
 
 namespace seqsplit {
 
-// Returns one of the well-connected nodes, on another machine than the owner's if there is one.
-// Empty if no other node can take work. Documents spread over the nodes, and one document keeps its
-// node, and so its cached copy, while other nodes come and go.
-NodeId SelectStandby(const ClusterView& view, const NodeId& owner, std::string_view document_key);
+// What the owner, `view.self`, knows when one of its sessions needs a standby.
+struct StandbyRequest {
+  NodeId proposed_node;                  // It probably holds some of the spans. May be empty.
+  int64_t memory_bytes = 0;              // Of the session.
+  std::map<NodeId, int> session_counts;  // Of the owner's other sessions, by standby.
+};
+
+// Prefers another machine, then free memory. A node takes sessions over one after another and must
+// then copy each to a new standby, so an owner's sessions are spread in proportion to link rates.
+// Empty if no other node can take work.
+NodeId SelectStandby(const ClusterView& view, const StandbyRequest& request);
 
 }  // namespace seqsplit

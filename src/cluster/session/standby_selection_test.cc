@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <set>
-
 #include "cluster/session/session_test_support.h"
 
 namespace seqsplit {
@@ -11,22 +9,23 @@ namespace {
 
 using StandbySelectionTest = SessionTest;
 
-TEST_F(StandbySelectionTest, SpreadsOverWellConnectedNodesOnOtherMachines) {
-  view_.nodes["n1"].machine_id = "n0";
-  view_.nodes["n2"].is_draining = true;
-  std::set<NodeId> standbys;
-  for (int index = 0; index < 12; ++index)
-    standbys.insert(SelectStandby(view_, "n0", std::to_string(index)));
-  EXPECT_THAT(standbys, testing::ElementsAre("n3", "n4"));
+TEST_F(StandbySelectionTest, SpreadsInProportionToLinkRates) {
+  StandbyRequest request{.proposed_node = "n2"};
+  for (int index = 0; index < 8; ++index) ++request.session_counts[SelectStandby(view_, request)];
+  using testing::Pair;
+  EXPECT_THAT(request.session_counts,
+              testing::ElementsAre(Pair("n1", 3), Pair("n2", 3), Pair("n3", 1), Pair("n4", 1)));
 }
 
-TEST_F(StandbySelectionTest, KeepsADocumentsStandbyWhenAnotherNodeIsLost) {
-  for (int index = 0; index < 12; ++index) {
-    ClusterView view = view_;
-    const NodeId standby = SelectStandby(view, "n0", std::to_string(index));
-    view.nodes[standby == "n1" ? "n2" : "n1"].is_reachable = false;
-    EXPECT_EQ(SelectStandby(view, "n0", std::to_string(index)), standby);
-  }
+TEST_F(StandbySelectionTest, TakesTheProposedNodeForAFirstSession) {
+  EXPECT_EQ(SelectStandby(view_, {.proposed_node = "n4"}), "n4");
+}
+
+TEST_F(StandbySelectionTest, PrefersAnotherMachineWithFreeMemory) {
+  view_.nodes["n1"].machine_id = "n0";
+  view_.nodes["n2"].is_draining = true;
+  view_.nodes["n3"].memory_reserved_bytes = view_.nodes["n3"].memory_budget_bytes;
+  EXPECT_EQ(SelectStandby(view_, {.proposed_node = "n1", .memory_bytes = 1}), "n4");
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <tuple>
 
+#include "cluster/session/standby_selection.h"
+
 namespace seqsplit {
 namespace {
 
@@ -53,7 +55,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       return standby_copies_.HandleUpdate(sender, message.standby_update(), CountAvailableBytes());
     case wire::SessionMessage::kStandbyStatus:
       for (auto& [key, job] : jobs_) {
-        job.GetStandbyFeed().HandleStatus(sender, message.standby_status());
+        if (job.GetStandbyFeed().HandleStatus(sender, message.standby_status())) job.SendReport();
       }
       return;
     case wire::SessionMessage::kMoveAdviceForOwner:
@@ -90,7 +92,18 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
     }
     EvictSpans();
   }
+  MaintainStandby(jobs_.at(key), assignment.proposed_standby());
   jobs_.at(key).SendReport();
+}
+
+bool Worker::MaintainStandby(WorkerJob& job, const NodeId& proposed_node) {
+  const NodeId standby = job.GetStandbyFeed().GetStandby();
+  const std::optional<int64_t> memory_bytes = job.FindSessionBytes();
+  if (!memory_bytes || context_.view.AcceptsTasks(standby)) return false;
+  StandbyRequest request{.proposed_node = proposed_node, .memory_bytes = *memory_bytes};
+  for (auto& [key, other] : jobs_) ++request.session_counts[other.GetStandbyFeed().GetStandby()];
+  job.GetStandbyFeed().SetStandby(SelectStandby(context_.view, request));
+  return job.GetStandbyFeed().GetStandby() != standby;
 }
 
 std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(
@@ -225,7 +238,10 @@ void Worker::HandleConnectionReset(const NodeId& peer) {
 
 void Worker::HandleTick() {
   std::erase_if(jobs_, [](const auto& entry) { return entry.second.HasLeaseExpired(); });
-  for (auto& [key, job] : jobs_) job.HandleTick();
+  for (auto& [key, job] : jobs_) {
+    if (MaintainStandby(job, {})) job.SendReport();
+    job.HandleTick();
+  }
   standby_copies_.HandleTick();
   head_service_.HandleTick();
   head_scheduler_.HandleTick();

@@ -40,6 +40,8 @@ class Worker {
   void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
   std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id) const;
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
+  // Selects a standby for a session that has no usable one. Returns true if it changed.
+  bool MaintainStandby(WorkerJob& job, const NodeId& proposed_node);
   Status CheckReservation(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
   void ForwardMoveAdvice(const wire::MoveAdvice& advice);

@@ -221,7 +221,9 @@ bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& 
 
 void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
   renewal_time_ = context_.GetTime();
-  standby_feed_.SetStandby(renewal.standby());
+  if (context_.view.AcceptsTasks(renewal.move_target())) {
+    standby_feed_.SetStandby(renewal.move_target());
+  }
   if (renewal.has_resend_from_token_index()) SendTokens(renewal.resend_from_token_index());
   SendReport();
 }
@@ -237,7 +239,8 @@ void WorkerJob::SendReport() {
   if (error_) report.set_error_message(error_->message);
   report.set_token_count(static_cast<int>(tokens_.size()));
   *report.mutable_head_moves() = head_moves_;
-  if (standby_feed_.IsReady()) report.set_ready_standby(standby_feed_.GetStandby());
+  report.set_standby(standby_feed_.GetStandby());
+  report.set_is_standby_ready(standby_feed_.IsReady());
 
   const auto add_span = [&](const CachedSpan& span, const NodeId& source) {
     wire::SpanProgress& progress = *report.add_spans();
@@ -333,8 +336,14 @@ bool WorkerJob::IsDecoding() const {
 }
 
 bool WorkerJob::IsMovable() const {
-  return IsDecoding() &&
-         (!is_move_ || context_.GetTime() - start_time_ > kMinResidenceTime);
+  return IsDecoding() && (!is_move_ || context_.GetTime() - start_time_ > kMinResidenceTime);
+}
+
+std::optional<int64_t> WorkerJob::FindSessionBytes() const {
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.placed.generates() && !task.has_ended) return task.placed.memory_bytes();
+  }
+  return std::nullopt;
 }
 
 int WorkerJob::CountRemainingTokens() const {

@@ -58,6 +58,8 @@ class WorkerJob {
   // True if it is decoding, and its session was not moved here just now.
   bool IsMovable() const;
   int CountRemainingTokens() const;
+  // Returns the memory reserved for its generating task, unless it has none or that has ended.
+  std::optional<int64_t> FindSessionBytes() const;
   const std::string& GetResponseId() const { return origin_.response_id; }
   StandbyFeed& GetStandbyFeed() { return standby_feed_; }
 

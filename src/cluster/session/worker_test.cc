@@ -137,6 +137,16 @@ TEST_F(WorkerTest, ReplacesAnOrphanedDecodeThatIsBehindTheRecord) {
   EXPECT_TRUE(std::holds_alternative<StartTask>(core_.outbox.executor_commands.at(1)));
 }
 
+TEST_F(WorkerTest, ReplacesALostStandby) {
+  StartDecoding(2);
+  view_.nodes["n2"].is_reachable = false;
+  worker_.HandleTick();
+  EXPECT_EQ(TakeMessages(wire::SessionMessage::kStandbyUpdate).at(0).destination, "n1");
+  view_.nodes["n1"].is_draining = true;
+  worker_.HandleTick();
+  EXPECT_EQ(TakeMessage(wire::SessionMessage::kJobReport).job_report().standby(), "n3");
+}
+
 TEST_F(WorkerTest, ForwardsMoveAdviceToTheGateway) {
   StartDecoding(2);
   wire::SessionMessage message;

@@ -132,6 +132,12 @@ TEST(RecordCallsTest, RemovedNodeCountsAsMissingUntilItsCopiesAreRestored) {
   EXPECT_EQ(GetErrorCode(cluster.Call(0, ReadRecordCall{"resp_x", "ann"})), ErrorCode::kNotFound);
 }
 
+TEST(RecordCallsTest, ReadInANewClusterWaitsUntilTheStoresAreRestored) {
+  TestCluster cluster(3);
+  for (int index = 0; index < 3; ++index) cluster.RestartWithEmptyDisk(index);
+  EXPECT_EQ(GetErrorCode(cluster.Call(0, ReadRecordCall{"resp_x", "ann"})), ErrorCode::kNotFound);
+}
+
 TEST(RecordCallsTest, DeletionReachesNodeThatWasOff) {
   TestCluster cluster(4);
   const std::string id = cluster.CreateClosedRecord(0, 3);

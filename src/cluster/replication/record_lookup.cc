@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kStragglerTimeout = std::chrono::milliseconds(150);
 constexpr Duration kResumeQuorumTimeout = std::chrono::seconds(1);
 constexpr Duration kLookupTimeout = std::chrono::seconds(2);
+constexpr Duration kRestorationTimeout = std::chrono::seconds(3);
 constexpr Duration kRepairLookupTimeout = std::chrono::seconds(5);
 
 }  // namespace
@@ -25,7 +26,10 @@ bool IsFinished(const wire::RecordCopy& copy) {
 
 RecordLookup::RecordLookup(ReplicationContext& context, std::string response_id,
                            RecordPurpose purpose)
-    : context_(context), response_id_(std::move(response_id)), purpose_(purpose) {
+    : context_(context),
+      response_id_(std::move(response_id)),
+      purpose_(purpose),
+      start_time_(context.core.now) {
   SendRequest();
 }
 
@@ -74,6 +78,13 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
     return not_found();
   }
   if (!has_all_replies && elapsed_time < kLookupTimeout) return std::nullopt;
+  // Every store answers, so some only lack their restoration, which takes a moment in a new
+  // cluster.
+  if (!is_repair && HasEveryMemberReplied() &&
+      context_.core.now - start_time_ < kRestorationTimeout) {
+    if (elapsed_time >= kStragglerTimeout) SendRequest();
+    return std::nullopt;
+  }
   return MakeError(ErrorCode::kUnavailable,
                    "Too few storage nodes are reachable to read response {}.", response_id_);
 }
@@ -99,6 +110,12 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::RecordCopy& lo
 bool RecordLookup::HasQuorum() const {
   return CountMissingReplies() <
          std::min<int64_t>(kCommitMachineCount, std::ssize(context_.roster.GetMembers()));
+}
+
+bool RecordLookup::HasEveryMemberReplied() const {
+  return std::ranges::all_of(context_.roster.GetMembers(), [&](const auto& member) {
+    return broadcast_->GetReplies().contains(member.first);
+  });
 }
 
 int RecordLookup::CountMissingReplies() const {

@@ -53,6 +53,7 @@ class RecordLookup {
 
  private:
   void SendRequest();
+  bool HasEveryMemberReplied() const;
   int CountMissingReplies() const;
   bool HasQuorum() const;
   // Returns nothing if the replies do not determine the length of the cancelled record.
@@ -63,6 +64,7 @@ class RecordLookup {
   ReplicationContext& context_;
   std::string response_id_;
   RecordPurpose purpose_;
+  Instant start_time_;
   std::optional<Broadcast> broadcast_;
   // As of the request. A store that is restored later can have replied too early.
   bool is_cancelled_ = false;

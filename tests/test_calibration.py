@@ -42,6 +42,18 @@ def test_table_has_intervals_and_stops_at_the_context_limit(table_path):
         assert point["kl_divergence"] > 0
 
 
+def test_report_names_the_settings_that_reach_the_floor(table_path):
+    model = ["--model", "random:tiny,positions=2240", "--calibration-file", table_path]
+    last_line = run_seqsplit("plans", *model).stdout.splitlines()[-1]
+    names = [
+        step["name"]
+        for step in json.loads(table_path.read_text())["ladder"]
+        if step["measurements"] and step["measurements"][-1]["slice_count"] == 6
+        if step["measurements"][-1]["accuracy"] >= 0.96
+    ]
+    assert last_line.split(maxsplit=2) == ["2048", "6", ", ".join(names) or "only lossless"]
+
+
 def test_shards_and_a_damaged_log_give_the_same_table(table_path, tmp_path):
     output_path = tmp_path / "table.json"
     work = ["--work-dir", tmp_path / "work", "--threads", 1]

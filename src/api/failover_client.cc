@@ -83,7 +83,9 @@ class FailoverStream {
       }
       observer_.on_retry(failure.message);
       std::this_thread::sleep_for(delay);
-      if (!is_busy && urls_.size() > 1) SwitchNode(SelectOtherNode().index);
+      if (is_busy) continue;
+      const NodeSelection selection = SelectOtherNode();
+      if (selection.health != NodeHealth::kSilent) SwitchNode(selection.index);
     }
   }
 

@@ -1,6 +1,9 @@
 #include "calibration/table_report.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "plan/chunk_layout.h"
@@ -45,6 +48,25 @@ Json DescribeStep(const ModelShape& shape, const CalibratedSettings& step) {
           {"measurements", std::move(measurements)}};
 }
 
+std::string FormatUsableSteps(const CalibrationTable& table) {
+  std::map<std::pair<int, int>, std::vector<std::string>> names;  // By token and slice count.
+  for (const CalibratedSettings& step : table.ladder) {
+    for (const AccuracyMeasurement& point : step.measurements) {
+      auto& point_names = names[{point.prompt_token_count, point.slice_count}];
+      if (point.accuracy >= kDefaultAccuracyFloor) point_names.push_back(step.name);
+    }
+  }
+  std::string text = fmt::format(
+      "\nSettings that reach the default accuracy floor of {}. Prompts outside these lengths, and\n"
+      "plans with more slices, are lossless.\ntokens slices  settings\n",
+      kDefaultAccuracyFloor);
+  for (auto& [size, point_names] : names) {
+    if (point_names.empty()) point_names = {"only lossless"};
+    text += fmt::format("{:>6} {:>6}  {}\n", size.first, size.second, fmt::join(point_names, ", "));
+  }
+  return text;
+}
+
 }  // namespace
 
 Json DescribeCalibrationTable(const ModelShape& shape, const CalibrationTable& table) {
@@ -80,7 +102,7 @@ std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTa
     text += fmt::format("{:>7.2f} {:>7.1f}%\n", total_bytes / 1e6,
                         100 * total_bytes / description["fp16_slice_bytes"].get<double>());
   }
-  return text;
+  return text + FormatUsableSteps(table);
 }
 
 }  // namespace seqsplit

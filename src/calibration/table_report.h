@@ -13,7 +13,7 @@ namespace seqsplit {
 nlohmann::ordered_json DescribeCalibrationTable(const ModelShape& shape,
                                                 const CalibrationTable& table);
 
-// Returns the same as text tables.
+// Returns the same as text tables, and the steps that reach the default accuracy floor.
 std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTable& table);
 
 }  // namespace seqsplit

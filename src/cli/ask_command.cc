@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <cstdio>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -17,7 +19,7 @@ using Clock = std::chrono::steady_clock;
 
 struct AskOptions {
   std::string document_path;
-  std::string question;
+  std::vector<std::string> question_words;
   ClientOptions client;
   ConversionOptions conversion;
   std::optional<int> max_tokens;
@@ -32,7 +34,8 @@ struct AskOptions {
 // The document precedes the question, so that a second question reuses the document's context.
 json BuildRequestBody(const AskOptions& options, const Document& document) {
   const json message = {{"role", "user"},
-                        {"content", document.text + "\n\nQuestion: " + options.question}};
+                        {"content", fmt::format("{}\n\nQuestion: {}", document.text,
+                                                fmt::join(options.question_words, " "))}};
   json body = {{"messages", json::array({message})},
                {"temperature", options.temperature},
                {"stream_options", {{"include_usage", true}}}};
@@ -97,7 +100,7 @@ class AnswerPrinter {
 
 Status AskQuestion(const AskOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const ClusterEndpoints endpoints, options.client.ResolveEndpoints());
-  const FailoverOptions failover{.node_urls = endpoints.urls,
+  const FailoverOptions failover{.node_urls = ListFailoverUrls(endpoints),
                                  .api_key = endpoints.api_key,
                                  .ca_file = endpoints.ca_file,
                                  .retry_timeout = std::chrono::seconds(options.retry_timeout_s)};
@@ -127,7 +130,7 @@ Status AskQuestion(const AskOptions& options) {
 CommandAction DefineAskCommand(CLI::App& parser) {
   const auto options = std::make_shared<AskOptions>();
   parser.add_option("FILE", options->document_path, "A PDF, DOCX or text file")->required();
-  parser.add_option("QUESTION", options->question, "The question about the file")->required();
+  parser.add_option("QUESTION", options->question_words, "The question about the file")->required();
   options->client.AddOptions(parser);
   parser.add_option("--encoding", options->conversion.text_encoding, "The encoding of a text file")
       ->capture_default_str();

@@ -71,7 +71,10 @@ Status RunCalibration(const CalibrateOptions& options) {
     return {};
   }
   fmt::print("{}", FormatCalibrationReport(runtime.shape, *table));
-  return WriteFileAtomically(options.output_path, FormatCalibrationTable(*table));
+  SEQSPLIT_RETURN_IF_ERROR(
+      WriteFileAtomically(options.output_path, FormatCalibrationTable(*table)));
+  fmt::print("\nWrote {}. Pass it to every node as --calibration-file.\n", options.output_path);
+  return {};
 }
 
 CommandAction DefineCalibrate(CLI::App& parser) {

@@ -1,6 +1,8 @@
 #include "cli/cluster_client.h"
 
+#include "api/node_urls.h"
 #include "base/file.h"
+#include "cli/credential_file.h"
 #include "cli/node_options.h"
 #include "http_client/http_client.h"
 #include "node/https_certificate.h"
@@ -131,6 +133,19 @@ Result<json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& r
     if (is_change) break;
   }
   return MakeError(ErrorCode::kUnavailable, "no node can answer:{}", failures);
+}
+
+std::vector<std::string> ListFailoverUrls(const ClusterEndpoints& endpoints) {
+  std::vector<std::string> urls = endpoints.urls;
+  if (urls.size() > 1) return urls;
+  const Result<json> status =
+      RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout});
+  for (const json& node : ExtractNodeUrls(status.value_or(json()).dump())) {
+    const std::string url = node["url"];
+    const bool is_downgrade = urls.front().starts_with("https:") && !url.starts_with("https:");
+    if (url != urls.front() && !is_downgrade) urls.push_back(url);
+  }
+  return urls;
 }
 
 Result<json> ReadClusterStatus(const ClusterEndpoints& endpoints) {

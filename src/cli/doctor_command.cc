@@ -22,11 +22,11 @@ class Report {
  public:
   // `problem` names the cause and the remedy. A failure stops answers; a warning slows or risks
   // them.
-  void Require(bool is_passed, std::string_view subject, std::string_view problem) {
+  void RequireCheck(bool is_passed, std::string_view subject, std::string_view problem) {
     PrintLine(is_passed, "FAIL", subject, problem);
     failure_count_ += is_passed ? 0 : 1;
   }
-  static void Recommend(bool is_passed, std::string_view subject, std::string_view problem) {
+  static void RecommendCheck(bool is_passed, std::string_view subject, std::string_view problem) {
     PrintLine(is_passed, "warn", subject, problem);
   }
   int GetFailureCount() const { return failure_count_; }
@@ -48,10 +48,11 @@ std::string GetErrorMessage(const Result<Value>& result) {
 
 void CheckMachine() {
   const InstructionSet instruction_set = GetInstructionSet();
-  Report::Recommend(instruction_set != InstructionSet::kScalar,
-                    fmt::format("processor ({})", GetInstructionSetName(instruction_set)),
-                    "it has no supported vector instructions, so it is far slower than others");
-  Report::Recommend(
+  Report::RecommendCheck(
+      instruction_set != InstructionSet::kScalar,
+      fmt::format("processor ({})", GetInstructionSetName(instruction_set)),
+      "it has no supported vector instructions, so it is far slower than others");
+  Report::RecommendCheck(
       IsBbrAvailable(), "TCP congestion control",
       "BBR is unavailable, so lossy links are slow; run `modprobe tcp_bbr` and add bbr "
       "to the sysctl net.ipv4.tcp_allowed_congestion_control");
@@ -61,7 +62,7 @@ void CheckLocalNode(Report& report, const fs::path& config_file) {
   const Result<NodeOptions> options = ReadNodeOptions(config_file);
   const Result<NodeSettings> settings =
       options ? options->BuildSettings() : std::unexpected(options.error());
-  report.Require(settings.has_value(), "configuration", GetErrorMessage(settings));
+  report.RequireCheck(settings.has_value(), "configuration", GetErrorMessage(settings));
   if (!settings) return;
   const fs::path& directory = settings->data_directory;
   const auto is_private = [](const fs::path& path) {
@@ -73,19 +74,19 @@ void CheckLocalNode(Report& report, const fs::path& config_file) {
   for (const fs::path& path : {directory, options->secret_file, options->initial_api_key_file,
                                options->private_key_file}) {
     if (path.empty()) continue;
-    report.Require(is_private(path), "file mode of " + path.string(),
-                   "other users have access; run `chmod go= " + path.string() + "`");
+    report.RequireCheck(is_private(path), "file mode of " + path.string(),
+                        "other users have access; run `chmod go= " + path.string() + "`");
   }
   std::error_code error;
   const uintmax_t free_bytes = fs::space(directory, error).available;
-  Report::Recommend(
+  Report::RecommendCheck(
       free_bytes >= kMinFreeDiskBytes, "free disk space",
       fmt::format("only {} MB; a full disk ends storage duty", free_bytes / 1'000'000));
-  Report::Recommend(
+  Report::RecommendCheck(
       !IsCertificateDue(*settings), "HTTPS certificate",
       "it is missing, expires soon or lacks this machine's address; restart this node "
       "while the node of `seqsplit init` runs");
-  Report::Recommend(
+  Report::RecommendCheck(
       options->UsesHttps() || IsLoopbackHost(ParseHostPort(options->http_listen_address)->host),
       "encryption of the HTTP API", "plain_http sends documents unencrypted");
 }
@@ -94,16 +95,18 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
                  const json& node) {
   const std::string subject = "node " + node.value("id", "");
   if (!node["is_reachable"]) {
-    return Report::Recommend(false, subject,
-                             "it is down; start it, open its peer port in the firewalls, or use "
-                             "`seqsplit remove` if it is gone for good");
+    return Report::RecommendCheck(
+        false, subject,
+        "it is down; start it, open its peer port in the firewalls, or use "
+        "`seqsplit remove` if it is gone for good");
   }
   const Result<json> own_status =
       ReadClusterStatus({{node["url"]}, endpoints.api_key, endpoints.ca_file});
-  report.Require(own_status.has_value(), subject + " answers clients", GetErrorMessage(own_status));
+  report.RequireCheck(own_status.has_value(), subject + " answers clients",
+                      GetErrorMessage(own_status));
   if (!own_status) return;
   const auto warn_if = [&](bool has_problem, const std::string& problem) {
-    if (has_problem) Report::Recommend(false, subject, problem);
+    if (has_problem) Report::RecommendCheck(false, subject, problem);
   };
   warn_if(!node["can_compute"], "it runs another model or release, so it shares no work");
   warn_if(node["is_draining"], "it is drained; see `seqsplit drain --undo`");
@@ -126,33 +129,43 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
                                                      }),
         fmt::format("it cannot reach {}, which is up; check the firewalls", peer.value("id", "")));
   }
-  const json failure = own_status->at("storage").value("storage_failure", json());
+  const json& storage = own_status->at("storage");
+  warn_if(node["stores_records"] && !storage.value("is_restored", true),
+          "its records are still being restored; replace no other disk until this warning ends");
+  const json failure = storage.value("storage_failure", json());
   if (failure.is_string() && !failure.get<std::string>().empty()) {
-    report.Require(false, subject + " storage", failure.get<std::string>());
+    report.RequireCheck(false, subject + " storage", failure.get<std::string>());
   }
 }
 
 void CheckCluster(Report& report, const ClientOptions& options) {
   const Result<ClusterEndpoints> endpoints = options.ResolveEndpoints();
   if (!endpoints && endpoints.error().code == ErrorCode::kUnauthenticated) {
-    return Report::Recommend(false, "cluster not checked", endpoints.error().message);
+    return Report::RecommendCheck(false, "cluster not checked", endpoints.error().message);
   }
   const Result<json> status =
       endpoints ? ReadClusterStatus(*endpoints) : std::unexpected(endpoints.error());
-  report.Require(status.has_value(), "cluster status", GetErrorMessage(status));
+  const bool is_unreachable = !status && status.error().code == ErrorCode::kUnavailable;
+  report.RequireCheck(
+      status.has_value(), "cluster status",
+      GetErrorMessage(status) +
+          (is_unreachable ? "\n  Start the node, or read its log: `systemctl status seqsplit`"
+                          : ""));
   if (!status) return;
   std::set<std::string> storage_machines;
   for (const json& node : status->at("nodes")) {
     CheckMember(report, *endpoints, *status, node);
     if (node["is_reachable"] && node["stores_records"]) storage_machines.insert(node["machine_id"]);
   }
-  Report::Recommend(!status->contains("deadline_warning"), "deadline",
-                    status->value("deadline_warning", ""));
-  const std::string subject = fmt::format("storage on {} machines", storage_machines.size());
+  Report::RecommendCheck(!status->contains("deadline_warning"), "deadline",
+                         status->value("deadline_warning", ""));
+  const std::string subject = fmt::format("storage on {} machine{}", storage_machines.size(),
+                                          storage_machines.size() == 1 ? "" : "s");
   if (storage_machines.size() < 2) {
-    report.Require(false, subject, "answers need two; see `seqsplit join-command`");
+    report.RequireCheck(false, subject, "answers need two; see `seqsplit join-command`");
   } else {
-    Report::Recommend(storage_machines.size() > 2, subject, "answers stop if one of them fails");
+    Report::RecommendCheck(storage_machines.size() > 2, subject,
+                           "answers stop if one of them fails");
   }
 }
 

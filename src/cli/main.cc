@@ -23,6 +23,17 @@ int main(int argument_count, char** arguments) {
     CLI::App* command_parser = parser.add_subcommand(command.name, command.description);
     actions[command_parser] = command.define(*command_parser);
   }
+  if (argument_count == 1) {
+    fmt::print(stderr, "{}", parser.help());
+    return 1;
+  }
+  if (arguments[1][0] != '-' &&
+      std::ranges::count(seqsplit::GetCommands(), std::string_view(arguments[1]),
+                         &seqsplit::Command::name) == 0) {
+    fmt::print(stderr, "seqsplit: unknown subcommand \"{}\"; `seqsplit --help` lists them\n",
+               arguments[1]);
+    return 1;
+  }
   CLI11_PARSE(parser, argument_count, arguments);
 
   const seqsplit::Status status = actions.at(parser.get_subcommands().front())();

@@ -1,14 +1,14 @@
 #include "cli/node_options.h"
 
-#include <toml++/toml.h>
 #include <unistd.h>
 
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <algorithm>
 
-#include "base/file.h"
+#include "cli/credential_file.h"
 #include "cli/model_options.h"
+#include "cli/toml_options.h"
 #include "node/host_resources.h"
 
 namespace seqsplit {
@@ -18,7 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMinSecretLength = 16;
 constexpr size_t kMaxNodeIdLength = 63;
-constexpr std::string_view kPathTypeName = "PATH";
 
 std::string CheckAddress(const std::string& text) {
   const Result<HostPort> address = ParseHostPort(text);
@@ -64,25 +63,6 @@ std::vector<std::string> ListCertificateHosts(const std::string& url,
   std::ranges::sort(hosts);
   hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
   return hosts;
-}
-
-std::string FormatScalar(const toml::node& value) {
-  if (value.is_string()) return *value.value<std::string>();
-  std::ostringstream text;
-  text << toml::toml_formatter(value);
-  return text.str();
-}
-
-// Throws CLI::Error if the value is invalid.
-void ApplyValue(CLI::Option& option, const toml::node& value, const fs::path& directory) {
-  if (const toml::array* values = value.as_array()) {
-    for (const toml::node& element : *values) option.add_result(FormatScalar(element));
-  } else if (option.get_type_name().starts_with(kPathTypeName)) {
-    option.add_result((directory / FormatScalar(value)).string());
-  } else {
-    option.add_result(FormatScalar(value));
-  }
-  if (option.count() > 0) option.run_callback();
 }
 
 fs::path GetHomePath(const char* relative_path) {
@@ -195,31 +175,7 @@ Status NodeOptions::ApplyConfigFile(CLI::App& parser) {
     if (parser.count("--data-dir") > 0 || !fs::exists(GetDefaultConfigFile())) return {};
     config_file = GetDefaultConfigFile();
   }
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(config_file));
-  const auto make_error = [&](const toml::source_region& source, std::string_view description) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {}", config_file.string(),
-                     source.begin.line, description);
-  };
-  toml::table table;
-  try {
-    table = toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    return make_error(error.source(), error.description());
-  }
-  for (const auto& [key, value] : table) {
-    std::string name = fmt::format("--{}", key.str());
-    std::ranges::replace(name, '_', '-');
-    CLI::Option* option = parser.get_option_no_throw(name);
-    if (option == nullptr || name == "--config" || name == "--help") {
-      return make_error(key.source(), fmt::format("unknown key \"{}\"", key.str()));
-    }
-    try {
-      if (option->count() == 0) ApplyValue(*option, value, config_file.parent_path());
-    } catch (const CLI::Error& error) {
-      return make_error(key.source(), error.what());
-    }
-  }
-  return {};
+  return ApplyTomlFile(parser, config_file);
 }
 
 bool NodeOptions::UsesHttps() const {
@@ -285,19 +241,6 @@ Result<NodeOptions> ReadNodeOptions(const fs::path& config_file) {
                      options.settings.data_directory.string());
   }
   return options;
-}
-
-Result<std::string> ReadCredentialFile(const fs::path& path) {
-  SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadFile(path));
-  if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
-  text.erase(text.find_last_not_of(" \t\r\n") + 1);
-  text.erase(0, text.find_first_not_of(" \t\r\n"));
-  return text;
-}
-
-Result<std::string> LoadOrGenerateCredential(const fs::path& path, std::string (*generate)()) {
-  if (!fs::exists(path)) SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, generate() + "\n"));
-  return ReadCredentialFile(path);
 }
 
 }  // namespace seqsplit

@@ -64,11 +64,4 @@ std::filesystem::path GetDefaultDataDirectory();
 // kPermissionDenied if this user cannot read the node's data directory.
 Result<NodeOptions> ReadNodeOptions(const std::filesystem::path& config_file);
 
-// Returns the file's text without surrounding white space or a byte-order mark.
-Result<std::string> ReadCredentialFile(const std::filesystem::path& path);
-
-// Calls ReadCredentialFile, after writing the result of `generate` if the file does not exist.
-Result<std::string> LoadOrGenerateCredential(const std::filesystem::path& path,
-                                             std::string (*generate)());
-
 }  // namespace seqsplit

@@ -8,6 +8,7 @@
 #include "api/api_key.h"
 #include "api/http_server.h"
 #include "cli/command.h"
+#include "cli/credential_file.h"
 #include "cli/node_options.h"
 #include "node/administration.h"
 #include "node/heap_trimmer.h"

@@ -6,14 +6,15 @@
 
 #include <algorithm>
 #include <iostream>
-#include <nlohmann/json.hpp>
 
 #include "api/api_key.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/file.h"
 #include "cli/command.h"
+#include "cli/credential_file.h"
 #include "cli/node_options.h"
+#include "cli/toml_options.h"
 #include "node/administration.h"
 #include "node/bootstrap.h"
 #include "node/https_certificate.h"
@@ -24,36 +25,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kServiceUser = "seqsplit";
-
-std::string FormatTomlValue(const CLI::Option& option, const std::string& text) {
-  const std::string type = option.get_type_name();
-  if (option.get_expected_max() == 0) return text.empty() ? "false" : "true";
-  if (type.contains("INT") || type.starts_with("FLOAT")) return text;
-  const bool is_path =
-      type.starts_with("PATH") || (option.get_name() == "--model" && fs::exists(text));
-  // Every JSON string is a TOML string.
-  return nlohmann::json(is_path && !text.empty() ? fs::absolute(text).string() : text).dump();
-}
-
-// Returns the options that are set, and the others as comments.
-std::string FormatConfigFile(const CLI::App& parser) {
-  std::string text = "# The options of `seqsplit serve`. Restart the node after an edit.\n";
-  for (const CLI::Option* option : parser.get_options()) {
-    std::string key = option->get_single_name();
-    if (option->get_positional() || key == "help" || key == "config") continue;
-    std::ranges::replace(key, '-', '_');
-    std::vector<std::string> values = option->results();
-    const bool is_list = option->get_expected_max() > 1;
-    if (values.empty() && !is_list) {
-      values = {option->get_expected_max() == 0 ? "" : option->get_default_str()};
-    }
-    for (std::string& value : values) value = FormatTomlValue(*option, value);
-    text += fmt::format("\n# {}\n{}{} = {}\n", option->get_description(),
-                        option->count() > 0 ? "" : "#", key,
-                        is_list ? fmt::format("[{}]", fmt::join(values, ", ")) : values.front());
-  }
-  return text;
-}
 
 void SetOptionUnlessGiven(CLI::App& parser, const char* name, const std::string& value) {
   CLI::Option* option = parser.get_option(name);
@@ -77,7 +48,7 @@ void SetMachineDefaults(CLI::App& parser, NodeOptions& options) {
 Status WriteConfigFile(const CLI::App& parser, const fs::path& path) {
   std::error_code ignored;
   fs::create_directories(path.parent_path(), ignored);
-  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, FormatConfigFile(parser)));
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, FormatTomlFile(parser)));
   fs::permissions(path, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add,
                   ignored);
   return {};

@@ -68,6 +68,7 @@ CommandAction DefineStatus(CLI::App& parser) {
     PrintTable(rows);
     if (status.contains("deadline_warning"))
       fmt::print("\n{}\n", status.value("deadline_warning", ""));
+    if (!status.value("is_ready", false)) fmt::print("\n`seqsplit doctor` names the cause.\n");
     return {};
   };
 }

@@ -13,6 +13,7 @@
 #include "base/file.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
+#include "cli/credential_file.h"
 #include "cli/model_options.h"
 #include "cli/node_options.h"
 #include "node/administration.h"

@@ -69,7 +69,7 @@ void CoreDriver::ApplyInput(CoreInput input) {
   // A removed node is cut off before any message can take the new secret to it.
   if (core_.GetMembership().GetMemberListHash() != member_list_hash_) SynchronizeMembers();
   for (ExecutorCommand& command : outbox.executor_commands) executor_.Submit(std::move(command));
-  store_.Submit(std::move(outbox.store_commands));
+  store_.SubmitCommands(std::move(outbox.store_commands));
   for (OutgoingMessage& message : outbox.messages) SendMessage(std::move(message));
   for (const uint64_t transfer_id : outbox.cancelled_transfers) {
     dependencies_.network.GetTransport().CancelTransfer(transfer_id);

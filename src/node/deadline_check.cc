@@ -14,7 +14,7 @@ constexpr std::chrono::minutes kCheckInterval(5);
 
 }  // namespace
 
-void DeadlineCheck::Update(const ClusterView& view) {
+void DeadlineCheck::UpdateWarning(const ClusterView& view) {
   const auto now = std::chrono::steady_clock::now();
   std::set<NodeId> working_nodes;
   for (const auto& [id, node] : view.nodes) {

@@ -18,7 +18,7 @@ class DeadlineCheck {
       : planner_(std::move(planner)), deadline_(deadline) {}
 
   // Starts a check if one is due, and collects a finished one. The scheduler logs a new warning.
-  void Update(const ClusterView& view);
+  void UpdateWarning(const ClusterView& view);
 
   // Returns the operator's choices with their figures, if the deadline cannot be met.
   const std::optional<std::string>& GetWarning() const { return warning_; }

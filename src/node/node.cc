@@ -83,7 +83,7 @@ class RunningNode final : public Node {
     StartPeriodicTask(kHousekeepingInterval, [this] {
       ApplyRegistry();
       is_idle_ = GetSelf().memory_reserved_bytes == 0;
-      deadline_check_->Update(driver_->GetView());
+      deadline_check_->UpdateWarning(driver_->GetView());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
     });
     const std::jthread host_monitor =

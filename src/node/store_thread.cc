@@ -11,7 +11,7 @@ StoreThread::StoreThread(std::unique_ptr<RecordStore> store, EventCallback on_ev
       on_events_(std::move(on_events)),
       thread_([this](const std::stop_token& stop) { RunBatches(stop); }) {}
 
-void StoreThread::Submit(std::vector<StoreCommand> commands) {
+void StoreThread::SubmitCommands(std::vector<StoreCommand> commands) {
   if (commands.empty()) return;
   {
     const std::lock_guard lock(mutex_);

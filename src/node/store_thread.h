@@ -20,7 +20,7 @@ class StoreThread {
 
   StoreThread(std::unique_ptr<RecordStore> store, EventCallback on_events);
 
-  void Submit(std::vector<StoreCommand> commands);
+  void SubmitCommands(std::vector<StoreCommand> commands);
 
  private:
   void RunBatches(const std::stop_token& stop);

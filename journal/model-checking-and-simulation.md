@@ -25,6 +25,7 @@ restored, and my first rule was that every peer reports its repairs complete. Th
 Restoration now has two rounds: every node first sees the new disk, and only reports after that count.
 The one-round rule stays in the tests as a planted bug. A gateway that only lends compute and is
 unreachable during the first round is not waited for, or an absent laptop would block restoration.
+Instead, each acknowledgement lists the replaced disks that its sender knows of.
 
 The admission model has four nodes that join in any order; see [Joins and quorums](replication-without-consensus.md#joins-and-quorums).
 

@@ -91,15 +91,18 @@ bool FaultInjector::PauseNode(int node) {
   return true;
 }
 
+// Trusts what the stores report, so a store that reports its restoration too early loses a record.
 bool FaultInjector::CanLoseDisk(int node) const {
-  if (has_corrupt_disk_ || removed_node_ || !cluster_.GetNode(node).hardware.stores_records)
-    return false;
+  if (has_corrupt_disk_ || !cluster_.GetNode(node).hardware.stores_records) return false;
+  bool is_removal_repaired = !removed_node_;
   for (int index = 0; index < cluster_.CountNodes(); ++index) {
     const SimulatedNode& other = cluster_.GetNode(index);
-    if (index == node || !other.hardware.stores_records || other.lost_disks.empty()) continue;
-    if (!other.disk->LoadSnapshot().state.is_restored()) return false;
+    if (index == removed_node_ || !other.hardware.stores_records) continue;
+    const wire::StoreState state = other.disk->LoadSnapshot().state;
+    if (index != node && !other.lost_disks.empty() && !state.is_restored()) return false;
+    is_removal_repaired |= state.is_restored() && state.retired_digest() != 0;
   }
-  return true;
+  return is_removal_repaired;
 }
 
 bool FaultInjector::EmptyDisk(int node) {
@@ -223,7 +226,7 @@ bool FaultInjector::JoinNode(int /*node*/) {
 
 // The first two nodes stay, so that commits remain possible.
 bool FaultInjector::RemoveNode(int node) {
-  if (node < 2 || !CanLoseDisk(node)) return false;
+  if (node < 2 || removed_node_ || !CanLoseDisk(node)) return false;
   removed_node_ = node;
   cluster_.Crash(node, environment_.DrawPercent(50));
   cluster_.ReplaceDisk(node);

@@ -120,6 +120,26 @@ TEST(RecordWriterTest, CopiesSeenBeforeTheLeaseDoNotCommit) {
   EXPECT_EQ(cluster.GetCommittedCount(1), -1);
 }
 
+TEST(RecordWriterTest, ReplyOfAnotherReplicaVoidsTheAcknowledgementOfAReplacedDisk) {
+  TestCluster cluster(3);
+  cluster.GetNode(0).is_disk_stalled = cluster.GetNode(2).is_disk_stalled = true;
+  cluster.CreateRecord(0, 1);
+  const ClusterView stale_view = cluster.GetNode(0).view;
+  cluster.GetNode(0).is_paused = true;
+  cluster.Partition({0, 1, 0});
+  cluster.RestartWithEmptyDisk(1);
+  cluster.Partition({0, 1, 1});
+  cluster.RunFor(100ms);
+  cluster.Partition({0, 1, 0});
+  cluster.GetNode(0).view = stale_view;
+  cluster.GetNode(0).is_paused = cluster.GetNode(2).is_disk_stalled = false;
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetCommittedCount(0), -1);
+  cluster.Partition({0, 0, 0});
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 1);
+}
+
 TEST(RecordWriterTest, FullDiskLeavesStorageDutyAndResumesIt) {
   TestCluster cluster(4);
   const std::string earlier_id = cluster.CreateClosedRecord(0, 3);

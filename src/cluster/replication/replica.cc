@@ -39,6 +39,9 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
       WriteStoredRecord{request},
       [this, address, response_id, message = std::move(message)](StoreEvent event) mutable {
         message.mutable_write_reply()->set_outcome(event.outcome);
+        for (const auto& [node, disk_id] : context_.directory.GetReplacedDiskIds()) {
+          message.mutable_write_reply()->add_replaced_disk_ids(disk_id);
+        }
         if (event.summary) IndexRecord(*std::move(event.summary));
         ReplyWithMarkers(address, response_id, std::move(message));
       });

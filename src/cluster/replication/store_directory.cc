@@ -12,6 +12,10 @@ void StoreDirectory::Update(const NodeId& node, const wire::StoreStatus& status)
              std::pair(known.sequence(), known.state().version())) {
     return;
   }
+  const uint64_t known_disk_id = known.state().disk_id();
+  if (known_disk_id != 0 && known_disk_id != status.state().disk_id() && roster_.IsAdmitted(node)) {
+    replaced_disk_ids_[node] = known_disk_id;
+  }
   known = status;
 }
 

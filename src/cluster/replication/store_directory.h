@@ -30,6 +30,9 @@ class StoreDirectory {
   // Returns the last state that an earlier process of `node` reported, or an empty one.
   const wire::StoreState& GetPreviousState(const NodeId& node) { return previous_states_[node]; }
 
+  // Returns the previous disk ID of each node that has reported a new one.
+  const std::map<NodeId, uint64_t>& GetReplacedDiskIds() const { return replaced_disk_ids_; }
+
   // True if `node` has the copies that were lost with its earlier stores and with retired nodes.
   bool IsRestored(const NodeId& node) const;
 
@@ -52,6 +55,7 @@ class StoreDirectory {
   const StorageRoster& roster_;
   std::map<NodeId, wire::StoreStatus> statuses_;
   std::map<NodeId, wire::StoreState> previous_states_;
+  std::map<NodeId, uint64_t> replaced_disk_ids_;
 };
 
 }  // namespace seqsplit

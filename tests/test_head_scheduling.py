@@ -9,6 +9,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from api_support import CHAT_PATH, build_chat_body, read_events
 from local_cluster import wait_until
 
 MODEL = "random:tiny,layers=24,hidden=256,feed_forward=512"
@@ -28,10 +29,17 @@ def list_head_moves(node, **fields):
     return [move for move in moves if fields.items() <= move.items()]
 
 
+def stream_answer(node, content, token_count):
+    """Returns the response ID. In a stream, the HTTP timeout applies to each token separately."""
+    with node.open_url(CHAT_PATH, build_chat_body(content, token_count, stream=True)) as response:
+        events = list(read_events(response))
+    assert [event["seqsplit"]["index"] for event in events] == list(range(token_count))
+    return events[0]["id"]
+
+
 def test_heads_move_in_prefill_and_in_decode(slow_cluster):
     gateway = slow_cluster.nodes[0]
-    response = gateway.complete_chat(PROMPT, token_count=400)
-    slow_cluster.verify_response(response["id"])
+    slow_cluster.verify_response(stream_answer(gateway, PROMPT, token_count=400))
     assert wait_until(lambda: list_head_moves(gateway, phase="prefill", is_active=False))
     assert wait_until(lambda: list_head_moves(gateway, phase="decode", is_active=False))
 
@@ -42,7 +50,7 @@ def test_response_survives_the_loss_of_its_head_server(slow_cluster, signal_numb
     with ThreadPoolExecutor() as executor:
         # The gateway has to survive, so a request whose head server is its gateway is repeated.
         for gateway in itertools.cycle(slow_cluster.nodes):
-            pending = executor.submit(gateway.complete_chat, "Hello", token_count=600)
+            pending = executor.submit(stream_answer, gateway, "Hello", token_count=600)
             move = wait_until(lambda: list_head_moves(observer, phase="decode", is_active=True))[0]
             if move["target"] != gateway.id:
                 break
@@ -50,7 +58,7 @@ def test_response_survives_the_loss_of_its_head_server(slow_cluster, signal_numb
             wait_until(lambda: not list_head_moves(observer, is_active=True))
         server = next(node for node in slow_cluster.nodes if node.id == move["target"])
         server.send_signal(signal_number)
-        response = pending.result()
-    slow_cluster.verify_response(response["id"], gateway)
+        response_id = pending.result()
+    slow_cluster.verify_response(response_id, gateway)
     moves = list_head_moves(gateway, target=server.id)
     assert {"late reply", "server unreachable"} & {move["end_reason"] for move in moves}

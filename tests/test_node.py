@@ -1,5 +1,6 @@
 """`seqsplit serve` and `seqsplit up`: configuration, admission, failure detection and shutdown."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -231,7 +232,9 @@ def test_idle_node_reports_that_other_programs_take_its_cpu(start_cluster):
     cluster = start_cluster(node_count=2)
     node = cluster.nodes[1]
     processor = max(os.sched_getaffinity(0))
-    os.sched_setaffinity(node.pid, {processor})
+    for thread_id in os.listdir(f"/proc/{node.pid}/task"):
+        with contextlib.suppress(ProcessLookupError):  # The node starts short-lived threads.
+            os.sched_setaffinity(int(thread_id), {processor})
     log_line = re.search(r"\[node1\].* prefill at ([\d.]+) TOP/s", cluster.log_path.read_text())
     with subprocess.Popen(["sh", "-c", "while :; do :; done"]) as busy_loop:
         try:

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import signal
+import string
 
 import pytest
 from api_support import (
@@ -180,12 +181,15 @@ def test_question_overtakes_a_starved_prefill(start_cluster, page):
 
     # A long deadline ranks above a prefill, and below the page's question.
     with contextlib.ExitStack() as stack:
-        for letter in "abcdef":
+        # The queue outlasts the test, but the page's prefill of at most 10 minutes is admitted.
+        for count, letter in enumerate(string.ascii_lowercase, start=1):
             connection = http.client.HTTPConnection(node.url.removeprefix("http://"))
             stack.callback(connection.close)
             body = json.dumps(build_chat_body(letter * 32000, deadline_ms=3600000))
             connection.request("POST", CHAT_PATH, body, {"Authorization": f"Bearer {node.api_key}"})
-        wait_until(lambda: len(list_active_requests()) == 6)
+            wait_until(lambda count=count: len(list_active_requests()) == count)
+            if max(r["predicted_first_token_ms"] for r in list_active_requests()) > 60000:
+                break
         page.drop_file("lease.txt", LEASE.encode())
         page.wait_for_text(".document-status", "Reading")
         page.ask_question("Rent?")

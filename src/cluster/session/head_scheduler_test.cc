@@ -89,6 +89,14 @@ TEST_F(HeadSchedulerTest, MovesHalfTheHeadsOfLongContextOnceTheStandbyIsReady) {
   EXPECT_TRUE(move_.is_active());
 }
 
+TEST_F(HeadSchedulerTest, MoveOutlastsAChangeOfTheStandby) {
+  ASSERT_TRUE(RequestsLease());
+  GrantLease();
+  candidate_.ready_standby.clear();
+  EXPECT_FALSE(RequestsLease());
+  EXPECT_TRUE(move_.is_active());
+}
+
 TEST_F(HeadSchedulerTest, KeepsHeadsOfShortContext) {
   SetContextLength(3000);
   EXPECT_FALSE(RequestsLease());

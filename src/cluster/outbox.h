@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/send_order.h"
 #include "cluster/client_call.h"
 #include "cluster/envelope.pb.h"
 #include "cluster/store_command.h"
@@ -21,6 +22,7 @@ struct OutgoingMessage {
   wire::Envelope envelope;
   SharedBytes attachment;    // Optional. Sent after the envelope without being copied.
   uint64_t transfer_id = 0;  // Optional. Lets Outbox::cancelled_transfers drop the message.
+  SendOrder order;           // Only for Lane::kBulk.
 };
 
 struct LogEntry {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/asio/write.hpp>
 
 #include "net/socket_options.h"
@@ -72,13 +73,15 @@ void ChannelSender::Enqueue(Frame frame) {
     return;
   }
   queued_bytes_ += CountFrameBytes(frame);
-  queue_.push_back(std::move(frame));
+  const auto position = std::ranges::upper_bound(queue_, frame.order, {}, &Frame::order);
+  const bool is_first = position == queue_.begin();
+  queue_.insert(position, std::move(frame));
   if (queue_.size() > kMaxQueuedFrameCount ||
       queued_bytes_ >
           (channel_ == Channel::kControl ? kMaxQueuedControlBytes : kMaxQueuedDataBytes)) {
     spdlog::warn("the send queue to node {} overflowed at {} bytes", peer_, queued_bytes_);
     Reconnect();
-  } else if (is_connected_ && queue_.size() == 1) {
+  } else if (is_connected_ && is_first) {
     wake_timer_.cancel();
   }
 }
@@ -143,7 +146,6 @@ asio::awaitable<void> ChannelSender::Connect() {
   hello.set_follows_loss(has_unreported_loss_);
   co_await connection_->Dial(address_, peer_, hello);
   if (!connection_->IsOpen()) throw std::runtime_error("closed during the handshake");
-  ConfigureSendingSocket(connection_->GetDescriptor(), channel_);
   // The receiver sends nothing more, so the socket becomes readable only when it fails.
   connection_->GetStream().next_layer().async_wait(
       asio::socket_base::wait_read,
@@ -166,6 +168,10 @@ asio::awaitable<void> ChannelSender::WriteFrames() {
       co_await WaitOnTimer(wake_timer_, std::chrono::hours(1));
       continue;
     }
+    if (channel_ == Channel::kBulk) {
+      const bool is_released = co_await WaitForPacer();
+      if (!is_released) continue;
+    }
     if (channel_ != Channel::kControl && steady_clock::now() - last_write_time > kIdlePeriod) {
       RestartCongestionControl(connection_->GetDescriptor());
     }
@@ -178,10 +184,27 @@ asio::awaitable<void> ChannelSender::WriteFrames() {
       attachment = std::move(queue_.front().attachment);
       queue_.pop_front();
     }
+    if (channel_ == Channel::kBulk) {
+      state_.bulk_pacer.RecordRelease(buffer.size() + (attachment ? attachment->size() : 0),
+                                      steady_clock::now());
+    }
     co_await WriteBytes(buffer);
     if (attachment) co_await WriteBytes(*attachment);
     last_write_time = steady_clock::now();
   }
+}
+
+asio::awaitable<bool> ChannelSender::WaitForPacer() {
+  BulkPacer& pacer = state_.bulk_pacer;
+  bool is_released = false;
+  // It waits at least once, so that the senders of frames that were queued together all compete.
+  while (!is_released && !queue_.empty() && connection_->IsOpen()) {
+    pacer.SetWaitingFrame(peer_, queue_.front().order);
+    co_await WaitOnTimer(wake_timer_, pacer.GetReleaseTime() - steady_clock::now());
+    pacer.RemoveWaitingFrame(peer_);
+    is_released = !queue_.empty() && pacer.CanRelease(queue_.front().order, steady_clock::now());
+  }
+  co_return is_released;
 }
 
 asio::awaitable<void> ChannelSender::WriteBytes(std::string_view bytes) {

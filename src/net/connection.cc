@@ -8,6 +8,7 @@
 #include <boost/asio/write.hpp>
 
 #include "net/certificate.h"
+#include "net/socket_options.h"
 
 namespace seqsplit {
 namespace {
@@ -60,6 +61,8 @@ asio::awaitable<void> Connection::Dial(std::string address, std::string expected
     endpoint = *entries.begin();
   }
   if (is_closed_) throw std::runtime_error("the connection was closed");
+  stream_.next_layer().open(endpoint.protocol());
+  ConfigureSendingSocket(GetDescriptor(), static_cast<Channel>(hello.channel()));
   CloseAfter(kConnectTimeout);
   co_await stream_.next_layer().async_connect(endpoint, use_awaitable);
   co_await ShakeHands();

@@ -8,6 +8,8 @@
 
 namespace seqsplit {
 
+// Call it before connecting. A later retransmission timeout falls from 200 ms to the configured
+// minimum only over a dozen round trips.
 void ConfigureSendingSocket(int descriptor, Channel channel);
 void ConfigureReceivingSocket(int descriptor, Channel channel);
 

@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/send_order.h"
 #include "net/address.h"
 
 namespace boost::asio {
@@ -36,6 +37,7 @@ struct Frame {
   std::string header;
   SharedBytes attachment;    // Optional. Null and empty are distinct at the receiver too.
   uint64_t transfer_id = 0;  // Optional, for CancelTransfer. Not sent.
+  SendOrder order;           // Only for kBulk, where it applies across all peers. Not sent.
 };
 
 // Decides which peers are accepted, in both directions: one that is not removed, and that proves
@@ -75,9 +77,9 @@ struct PeerTraffic {
   std::array<uint64_t, kChannelCount> received_bytes{};
 };
 
-// Frames between nodes over TLS 1.3. Each channel is first in, first out, and drops frames only
-// together with a kReset at both ends: when its connection fails or its queue is full. Connections
-// are reopened for as long as the peer is not removed.
+// Frames between nodes over TLS 1.3. Each channel is first in, first out among frames of equal
+// `order`, and drops frames only together with a kReset at both ends: when its connection fails or
+// its queue is full. Connections are reopened for as long as the peer is not removed.
 //
 // Not thread-safe: every call is made on the thread that runs the event loop, or while no thread
 // runs it. Once the transport is destroyed, the event loop must not run again.
@@ -112,7 +114,7 @@ class Transport {
   // Applies to open connections too.
   virtual void SetTrust(PeerTrust trust) = 0;
 
-  // Tells the background channel how much bulk traffic makes this node's link busy.
+  // Sets the pace of bulk frames, and how much bulk traffic makes the background channel yield.
   virtual void SetLinkRates(double send_bits_per_second, double receive_bits_per_second) = 0;
 
   virtual std::vector<std::string> ListConnectedPeers() const = 0;

@@ -129,6 +129,23 @@ TEST_F(TransportTest, RepairOvertakesBulkAndBackground) {
   EXPECT_THAT(second.ListHeaders(), ElementsAre("repair", "context", "context"));
 }
 
+TEST_F(TransportTest, SendsBulkFramesInSendOrder) {
+  TestNode& first = StartNode("first");
+  TestNode& second = StartNode("second");
+  ASSERT_TRUE(Connect(first, second));
+  first.transport->SetLinkRates(1e6, 1e6);
+  const auto send = [&](const std::string& header, SendOrder order) {
+    first.transport->Send("second", Channel::kBulk,
+                          {.header = header, .attachment = ShareBytes(header), .order = order});
+  };
+  send("later request", {.priority = 2});
+  send("later layer", {.priority = 1, .layer = 1});
+  send("summary", {.priority = 1});
+  send("halo", {.priority = 1});
+  ASSERT_TRUE(RunUntil([&] { return second.frames.size() == 4; }));
+  EXPECT_THAT(second.ListHeaders(), ElementsAre("summary", "halo", "later layer", "later request"));
+}
+
 TEST_F(TransportTest, CancellationDropsOnlyThatTransfer) {
   TestNode& first = StartNode("first");
   TestNode& second = StartNode("second");

@@ -170,7 +170,7 @@ void CoreDriver::SendMessage(OutgoingMessage message) {
   wire::PeerMessage wrapper;
   *wrapper.mutable_envelope() = std::move(message.envelope);
   dependencies_.network.Send(message.destination, GetChannel(message.lane), wrapper,
-                             std::move(message.attachment), message.transfer_id);
+                             std::move(message.attachment), message.transfer_id, message.order);
 }
 
 }  // namespace seqsplit

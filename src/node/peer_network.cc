@@ -32,9 +32,9 @@ Result<std::unique_ptr<PeerNetwork>> PeerNetwork::Start(boost::asio::io_context&
 }
 
 void PeerNetwork::Send(const NodeId& peer, Channel channel, const wire::PeerMessage& message,
-                       SharedBytes attachment, uint64_t transfer_id) {
+                       SharedBytes attachment, uint64_t transfer_id, const SendOrder& order) {
   transport_->Send(peer, channel,
-                   {message.SerializeAsString(), std::move(attachment), transfer_id});
+                   {message.SerializeAsString(), std::move(attachment), transfer_id, order});
 }
 
 void PeerNetwork::DispatchFrame(const NodeId& sender, const Frame& frame) {

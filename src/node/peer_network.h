@@ -33,7 +33,8 @@ class PeerNetwork {
   void SubscribeToEvents(EventHandler handler) { event_handlers_.push_back(std::move(handler)); }
 
   void Send(const NodeId& peer, Channel channel, const wire::PeerMessage& message,
-            SharedBytes attachment = nullptr, uint64_t transfer_id = 0);
+            SharedBytes attachment = nullptr, uint64_t transfer_id = 0,
+            const SendOrder& order = {});
 
   Transport& GetTransport() { return *transport_; }
 

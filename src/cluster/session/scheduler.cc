@@ -30,6 +30,18 @@ Instant GetPrefillEndTime(Instant start_time, const wire::PlanReply& reply) {
   return start_time + Duration(reply.proposal().predicted_first_token_us());
 }
 
+// Returns when each node of `placement` has both its CPU and its uplink free again.
+std::map<NodeId, Instant> PredictBacklogEndTimes(const ClusterView& view,
+                                                 const Placement& placement, Instant now) {
+  std::map<NodeId, Instant> end_times;
+  for (const PlacedTask& task : placement.tasks) {
+    const Instant start_time = now + view.nodes.at(task.node).prefill_backlog;
+    end_times.try_emplace(task.node, start_time).first->second +=
+        std::max(task.predicted_busy_time, task.predicted_send_time);
+  }
+  return end_times;
+}
+
 }  // namespace
 
 void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
@@ -70,10 +82,8 @@ void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest
       return;
     }
   }
-  const Instant now = context_.GetTime();
-  last_request_times_[request.principal()] = now;
-  const ClusterView view = PredictView(request);
-  auto proposal = ProposePlan(view, request);
+  last_request_times_[request.principal()] = context_.GetTime();
+  auto proposal = ProposePlan(gateway, request);
 
   wire::PlanReply& reply = *context_.AddMessage(gateway).mutable_plan_reply();
   reply.set_request_id(request.request_id());
@@ -85,14 +95,6 @@ void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest
     return;
   }
   *reply.mutable_proposal() = *std::move(proposal);
-  RecentProposal recent{gateway, request.principal(),         request.work_class(), now,
-                        reply,   request.prompt_token_count()};
-  for (const wire::PlacedTask& task : reply.proposal().placement().tasks()) {
-    const Instant start_time = now + view.nodes.at(task.node()).prefill_backlog;
-    recent.backlog_end_times.try_emplace(task.node(), start_time).first->second +=
-        Duration(task.predicted_busy_us());
-  }
-  recent_proposals_.push_back(std::move(recent));
 }
 
 // Returns the view with the reservations that heartbeats do not report: those of proposals that
@@ -119,11 +121,6 @@ ClusterView Scheduler::PredictView(const wire::PlanRequest& request) const {
       }
     }
   }
-  for (auto& [id, node] : view.nodes) {
-    const auto found = send_end_times_.find(id);
-    if (found == send_end_times_.end()) continue;
-    node.prefill_backlog = std::max(node.prefill_backlog, found->second - now);
-  }
   for (const wire::PlacedTask& task : request.replaced_tasks()) {
     if (!view.nodes.contains(task.node())) continue;
     Duration& backlog = view.nodes.at(task.node()).prefill_backlog;
@@ -133,7 +130,8 @@ ClusterView Scheduler::PredictView(const wire::PlanRequest& request) const {
 }
 
 std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
-    const ClusterView& view, const wire::PlanRequest& request) {
+    const NodeId& gateway, const wire::PlanRequest& request) {
+  const ClusterView view = PredictView(request);
   NewRequest new_request{
       .prompt_token_count = request.prompt_token_count(),
       .max_answer_token_count = request.max_answer_token_count(),
@@ -156,15 +154,6 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
                 proposal->placement.tasks.back().predicted_compute_time});
   }
 
-  for (const PlacedTask& task : proposal->placement.tasks) {
-    if (request.work_class() != wire::WORK_CLASS_DEADLINE ||
-        task.predicted_send_time <= task.predicted_compute_time) {
-      continue;
-    }
-    send_end_times_[task.node] =
-        context_.GetTime() + view.nodes.at(task.node).prefill_backlog + task.predicted_send_time;
-  }
-
   // The proposal does not name the match that it reuses, so all of them are checked against it.
   HoldingSet holdings(proposal->plan, request.block_keys());
   for (const SpanDirectory::Match& match : matches) holdings.AddSpans(match.holdings);
@@ -176,6 +165,16 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
   encoded.set_cached_token_count(proposal->cached_token_count);
   encoded.set_predicted_first_token_us(proposal->predicted_first_token_time.count());
   encoded.set_admission_order(last_admission_order_);
+
+  RecentProposal& recent = recent_proposals_.emplace_back(RecentProposal{
+      .gateway = gateway,
+      .principal = request.principal(),
+      .work_class = request.work_class(),
+      .time = context_.GetTime(),
+      .context_token_count = request.prompt_token_count(),
+      .backlog_end_times = PredictBacklogEndTimes(view, proposal->placement, context_.GetTime())});
+  recent.reply.set_request_id(request.request_id());
+  *recent.reply.mutable_proposal() = encoded;
   return encoded;
 }
 
@@ -222,7 +221,6 @@ void Scheduler::HandleTick() {
   std::erase_if(last_request_times_,
                 [&](const auto& entry) { return now - entry.second > kActivePrincipalLifetime; });
   std::erase_if(move_end_times_, [&](const auto& entry) { return entry.second < now; });
-  std::erase_if(send_end_times_, [&](const auto& entry) { return entry.second < now; });
   directory_.RemoveFormerMembers(context_.view);
   if (context_.view.scheduler == context_.view.self) BalanceSessions();
 }

@@ -35,7 +35,8 @@ class Scheduler {
   };
 
   void HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest& request);
-  std::expected<wire::PlanReply::Proposal, Refusal> ProposePlan(const ClusterView& view,
+  // Adds the proposal to recent_proposals_.
+  std::expected<wire::PlanReply::Proposal, Refusal> ProposePlan(const NodeId& gateway,
                                                                 const wire::PlanRequest& request);
   ClusterView PredictView(const wire::PlanRequest& request) const;
   bool ExceedsFairShare(const wire::PlanRequest& request, const Proposal& proposal) const;
@@ -51,8 +52,6 @@ class Scheduler {
   std::deque<RecentProposal> recent_proposals_;
   std::map<std::string, Instant> last_request_times_;  // By principal.
   std::map<NodeId, Instant> move_end_times_;
-  // Of nodes whose uplink is slower than their prefill. Heartbeats report only the prefill.
-  std::map<NodeId, Instant> send_end_times_;
   std::deque<Instant> busy_refusal_times_;
   int64_t last_admission_order_ = 0;
   Instant next_balancing_time_;

@@ -23,7 +23,8 @@ SpanExchange::FetchHandle SpanExchange::StartFetch(Fetch fetch) {
   for (const Subscription& subscription : subscriptions_) {
     FetchHandle active = subscription.fetch.lock();
     if (active && active->span == fetch.span && active->source == fetch.source &&
-        active->is_background == fetch.is_background) {
+        active->is_background == fetch.is_background &&
+        active->order.priority <= fetch.order.priority) {
       return active;
     }
   }
@@ -43,6 +44,8 @@ void SpanExchange::SendSubscription(Subscription& subscription, const Fetch& fet
   message.set_name(fetch.span->name);
   message.set_first_layer(static_cast<int>(fetch.span->chunks.size()));
   message.set_is_background(fetch.is_background);
+  message.set_priority(fetch.order.priority);
+  message.set_position(fetch.order.position);
 }
 
 void SpanExchange::SendUnsubscription(const Subscription& subscription) {
@@ -87,7 +90,9 @@ void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
     OutgoingMessage message{.destination = peer,
                             .lane = subscriber.lane,
                             .attachment = span->chunks[subscriber.next_layer],
-                            .transfer_id = subscriber.transfer_id};
+                            .transfer_id = subscriber.transfer_id,
+                            .order = subscriber.order};
+    if (subscriber.lane == Lane::kBulk) message.order.layer = subscriber.next_layer;
     wire::SpanChunk& chunk = *message.envelope.mutable_session()->mutable_span_chunk();
     chunk.set_name(subscriber.name);
     chunk.set_layer(subscriber.next_layer);
@@ -101,9 +106,11 @@ void SpanExchange::HandleSubscription(const NodeId& sender,
   const auto [entry, is_new] = subscribers_.try_emplace({sender, subscription.subscription_id()});
   Subscriber& subscriber = entry->second;
   if (is_new) {
-    subscriber = {.name = subscription.name(),
-                  .lane = subscription.is_background() ? Lane::kBackground : Lane::kBulk,
-                  .transfer_id = context_.CreateId()};
+    subscriber = {
+        .name = subscription.name(),
+        .lane = subscription.is_background() ? Lane::kBackground : Lane::kBulk,
+        .order = {.priority = subscription.priority(), .position = subscription.position()},
+        .transfer_id = context_.CreateId()};
   }
   subscriber.next_layer = std::max(subscriber.next_layer, subscription.first_layer());
   subscriber.received_layer_count = subscription.first_layer();

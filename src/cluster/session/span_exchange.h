@@ -18,6 +18,7 @@ class SpanExchange {
     SpanPin span;
     NodeId source;
     bool is_background = false;
+    SendOrder order;  // The source adds each chunk's layer.
   };
   // Keeps a fetch active, and its span pinned.
   using FetchHandle = std::shared_ptr<const Fetch>;
@@ -51,6 +52,7 @@ class SpanExchange {
   struct Subscriber {
     std::string name;
     Lane lane = Lane::kBulk;
+    SendOrder order;
     int next_layer = 0;
     int received_layer_count = 0;  // As of the latest renewal.
     uint64_t transfer_id = 0;

@@ -93,8 +93,9 @@ Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priori
   }
   Task task{.placed = placed};
   *task.progress.mutable_range() = placed.range();
+  const SendOrder order{.priority = priority, .position = range.begin};
   for (const wire::TaskInput& encoded_input : placed.inputs()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input));
+    SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input, order));
     if (placed.generates()) session_spans_.push_back(input.fetch->span);
     task.inputs.push_back(std::move(input));
   }
@@ -115,7 +116,7 @@ Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priori
   return {};
 }
 
-Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input) {
+Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendOrder& order) {
   const ContextSpan span = DecodeSpan(input.span());
   const wire::SpanIdentity identity = input.span().block_keys().empty() && span.range.begin >= 0
                                           ? IdentifySpan(plan_, block_keys_.GetKeys(), span)
@@ -126,9 +127,10 @@ Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input) {
                      "input [{}, {}) belongs to another plan or prompt", span.range.begin,
                      span.range.end);
   }
-  return SpanInput{.fetch = exchange_.StartFetch(
-                       {.span = cache_.PinSpan(identity, origin_), .source = input.source()}),
-                   .usable_end = usable_end};
+  return SpanInput{
+      .fetch = exchange_.StartFetch(
+          {.span = cache_.PinSpan(identity, origin_), .source = input.source(), .order = order}),
+      .usable_end = usable_end};
 }
 
 SpanPin WorkerJob::PinOutput(const ContextSpan& span) {

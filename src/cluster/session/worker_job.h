@@ -73,7 +73,7 @@ class WorkerJob {
 
   Status StartPlacedTask(const wire::PlacedTask& placed, int64_t priority);
   Status CheckLocalInputs() const;
-  Result<SpanInput> OpenInput(const wire::TaskInput& input);
+  Result<SpanInput> OpenInput(const wire::TaskInput& input, const SendOrder& order);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;
   bool HasGenerated() const;

@@ -48,8 +48,14 @@ Status ContextChunks::AddChunk(const ContextSpan& span, int layer, const SharedB
   return {};
 }
 
-std::vector<EncodedBlock> ContextChunks::TakeLayer(int layer) {
-  return std::exchange(layers_[layer], {}).blocks;
+std::vector<EncodedBlock> ContextChunks::TakeArrivedBlocks(int layer) {
+  std::vector<EncodedBlock> arrived;
+  std::vector<EncodedBlock> missing;
+  for (EncodedBlock& block : layers_[layer].blocks) {
+    (block.chunk == nullptr ? missing : arrived).push_back(std::move(block));
+  }
+  layers_[layer].blocks = std::move(missing);
+  return arrived;
 }
 
 }  // namespace seqsplit

@@ -30,8 +30,11 @@ class ContextChunks {
 
   bool IsLayerComplete(int layer) const { return layers_[layer].missing_count == 0; }
 
-  // Returns the layer's blocks. The layer then counts as complete and ignores further chunks.
-  std::vector<EncodedBlock> TakeLayer(int layer);
+  // Returns the blocks that have arrived since the last call. Their duplicates are ignored.
+  std::vector<EncodedBlock> TakeArrivedBlocks(int layer);
+
+  // Makes the layer count as complete and ignore every chunk.
+  void SkipLayer(int layer) { layers_[layer] = {}; }
 
  private:
   struct LayerBlocks {

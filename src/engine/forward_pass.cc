@@ -31,17 +31,29 @@ Resumable ForwardPass::Run() {
       if (!options_.keeps_layers) sequence.input.cache->DiscardLayers();
       sequence.input.cache->ExtendRows(layer, sequence.rows.origins.back().position + 1);
     }
-    for (int tile = 0; !ApplyToRowTiles(ProjectQkv, layer, tile);) co_yield Progress::kRunnable;
+    const bool defers_queries = ShouldDeferQueries(layer);
+    const auto project = [&](Projection projection, int& tile) {
+      return ApplyToRowTiles(
+          [&](const BatchRows& rows) { ProjectQkv(runtime_, layer, rows, projection); }, tile);
+    };
+    const Projection projection = defers_queries ? Projection::kKeysAndValues : Projection::kAll;
+    for (int tile = 0; !project(projection, tile);) co_yield Progress::kRunnable;
     ReportTensor(TensorKind::kQkv, layer);
     if (options_.on_layer_projected) options_.on_layer_projected(layer);
     if (layer == layer_count - 1) DropRowsWithoutLogits();
+    for (int tile = 0; defers_queries && !project(Projection::kQueries, tile);) {
+      co_yield Progress::kRunnable;
+    }
 
     AttentionBatch attention(runtime_, layer, buffers_->attention_states);
     DistributeQueries(layer, attention);
     co_yield Progress::kRunnable;
     while (!HasContext(layer) && !attention.FoldOwnRows()) co_yield Progress::kRunnable;
-    while (!HasContext(layer)) co_yield Progress::kBlocked;
-    if (Status status = DecodeContext(layer); !status) co_return status;
+    while (true) {
+      if (Status status = DecodeContext(layer); !status) co_return status;
+      if (HasContext(layer)) break;
+      co_yield Progress::kBlocked;
+    }
     while (!attention.Complete()) co_yield Progress::kRunnable;
 
     AttentionBatch abandoned_attention(runtime_, layer, buffers_->attention_states);
@@ -49,9 +61,10 @@ Resumable ForwardPass::Run() {
     while (!abandoned_attention.Complete()) co_yield Progress::kRunnable;
     ReportTensor(TensorKind::kAttentionOutput, layer);
 
-    for (int tile = 0; !ApplyToRowTiles(ApplyOutputAndFeedForward, layer, tile);) {
-      co_yield Progress::kRunnable;
-    }
+    const auto complete_layer = [&](const BatchRows& rows) {
+      ApplyOutputAndFeedForward(runtime_, layer, rows);
+    };
+    for (int tile = 0; !ApplyToRowTiles(complete_layer, tile);) co_yield Progress::kRunnable;
     ReportTensor(TensorKind::kLayerOutput, layer);
     ++completed_layer_count_;
     co_yield Progress::kRunnable;
@@ -124,13 +137,23 @@ void ForwardPass::DropRowsWithoutLogits() {
   std::erase_if(sequences_, [](const SequenceRows& kept) { return kept.rows.GetCount() == 0; });
 }
 
-bool ForwardPass::ApplyToRowTiles(void (*operation)(Runtime&, int, const BatchRows&), int layer,
+bool ForwardPass::HasLargeWeights() const {
+  return runtime_.model.weights.layers.front().down.shape.GetByteCount() > kMaxCachedWeightBytes;
+}
+
+// The keys and values then leave sooner, and the queries fill the wait for the context. With small
+// weights, that gains less than the extra stage costs. The last layer needs few queries or none.
+bool ForwardPass::ShouldDeferQueries(int layer) const {
+  return !options_.on_tensor && rows_.GetCount() >= kBlockTokenCount &&
+         (HasLargeWeights() || layer == runtime_.shape.layer_count - 1);
+}
+
+bool ForwardPass::ApplyToRowTiles(const std::function<void(const BatchRows&)>& operation,
                                   int& next_tile) {
   const int row_count = rows_.GetCount();
   const int thread_count = runtime_.pool.GetThreadCount();
   const bool has_tile_per_thread =
-      row_count >= kMinRowsPerThread * thread_count &&
-      runtime_.model.weights.layers[layer].down.shape.GetByteCount() <= kMaxCachedWeightBytes;
+      row_count >= kMinRowsPerThread * thread_count && !HasLargeWeights();
   // A prefill starts at a block boundary, so no two tiles write to one KV block.
   const int block_count = DivideRoundingUp(row_count, kBlockTokenCount);
   const int tile_count =
@@ -140,7 +163,7 @@ bool ForwardPass::ApplyToRowTiles(void (*operation)(Runtime&, int, const BatchRo
   const auto run_tile = [&](int tile) {
     const int begin = block_count * tile / tile_count * kBlockTokenCount;
     const int end = std::min(row_count, block_count * (tile + 1) / tile_count * kBlockTokenCount);
-    operation(runtime_, layer, rows_.Slice(begin, end - begin));
+    operation(rows_.Slice(begin, end - begin));
   };
   if (has_tile_per_thread) return runtime_.RunUntilYield(tile_count, next_tile, run_tile);
   if (next_tile < tile_count) run_tile(next_tile++);

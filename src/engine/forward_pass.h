@@ -94,10 +94,12 @@ class ForwardPass {
 
   void EmbedTokens();
   void DropRowsWithoutLogits();
+  bool HasLargeWeights() const;
+  // Returns whether the layer projects its queries after on_layer_projected.
+  bool ShouldDeferQueries(int layer) const;
   // Applies `operation` to the rows from `next_tile` on. Returns false if it yielded before the
   // end.
-  bool ApplyToRowTiles(void (*operation)(Runtime&, int, const BatchRows&), int layer,
-                       int& next_tile);
+  bool ApplyToRowTiles(const std::function<void(const BatchRows&)>& operation, int& next_tile);
   MatrixView<float> GetQueries(const SequenceRows& sequence) const;
   void AddQueries(const SequenceRows& sequence, int kv_head, AttentionBatch& attention) const;
   // Sends the delegated heads' queries, and adds the others to `attention`.

@@ -1,13 +1,14 @@
 #include "engine/kv_cache.h"
 
+#include <algorithm>
 #include <atomic>
+#include <iterator>
 #include <string>
 #include <utility>
 
 #include "base/integer_math.h"
 #include "engine/block_codec.h"
 #include "plan/chunk_layout.h"
-#include "plan/mask.h"
 
 namespace seqsplit {
 namespace {
@@ -31,7 +32,7 @@ KvCache::KvCache(Runtime& runtime, Plan plan, int begin, std::span<const int> he
     holds_layer[head_index / shape_.kv_head_count] = true;
   }
   for (int layer = 0; layer < shape_.layer_count; ++layer) {
-    if (!holds_layer[layer]) chunks_.TakeLayer(layer);
+    if (!holds_layer[layer]) chunks_.SkipLayer(layer);
   }
 }
 
@@ -96,20 +97,27 @@ int KvCache::CountContextBlocks(int layer, int kv_head) const {
   return HeadMask(plan_, GetHeadIndex(layer, kv_head), begin_).GetBlockCount();
 }
 
+std::vector<KvBlock> KvCache::AllocateContextBlocks(const HeadMask& mask) {
+  std::vector<KvBlock> blocks(mask.GetBlockCount());
+  for (KvBlock& block : blocks) block = AllocateBlock();
+  if (const auto index = mask.FindPartialBlock()) blocks[*index].Clear();
+  return blocks;
+}
+
 Status KvCache::DecodeContext(int layer) {
-  if (std::exchange(layers_[layer].is_context_decoded, true)) return {};
+  LayerBlocks& layer_blocks = layers_[layer];
+  if (layer_blocks.is_context_decoded) return {};
+  std::vector<std::vector<KvBlock>>& destinations = layer_blocks.partial_context;
+  destinations.resize(shape_.kv_head_count);
   std::vector<HeadMask> masks;
-  std::vector<std::span<const KvBlock>> destinations(shape_.kv_head_count);
   for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
     const HeadMask& mask = masks.emplace_back(plan_, GetHeadIndex(layer, kv_head), begin_);
-    if (!holds_head_[GetHeadIndex(layer, kv_head)]) continue;
-    std::vector<KvBlock>& blocks = layers_[layer].heads[kv_head];
-    for (int index = 0; index < mask.GetBlockCount(); ++index) blocks.push_back(AllocateBlock());
-    destinations[kv_head] = std::span(blocks).last(mask.GetBlockCount());
-    if (const auto index = mask.FindPartialBlock()) destinations[kv_head][*index].Clear();
+    if (holds_head_[GetHeadIndex(layer, kv_head)] && destinations[kv_head].empty()) {
+      destinations[kv_head] = AllocateContextBlocks(mask);
+    }
   }
 
-  const std::vector<EncodedBlock> encoded_blocks = chunks_.TakeLayer(layer);
+  const std::vector<EncodedBlock> encoded_blocks = chunks_.TakeArrivedBlocks(layer);
   std::atomic<int> malformed_position = -1;
   runtime_.pool.ParallelFor(std::ssize(encoded_blocks), [&](int index) {
     const EncodedBlock& encoded = encoded_blocks[index];
@@ -127,9 +135,17 @@ Status KvCache::DecodeContext(int layer) {
       input += ComputeEncodedBlockSize(encoding, shape_.head_size);
     }
   });
-  if (malformed_position < 0) return {};
-  return MakeError(ErrorCode::kDataCorrupt, "the chunk of layer {} is malformed at position {}",
-                   layer, malformed_position.load());
+  if (malformed_position >= 0) {
+    return MakeError(ErrorCode::kDataCorrupt, "the chunk of layer {} is malformed at position {}",
+                     layer, malformed_position.load());
+  }
+  if (!HasContext(layer)) return {};
+  for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
+    std::ranges::copy(destinations[kv_head], std::back_inserter(layer_blocks.heads[kv_head]));
+  }
+  destinations.clear();
+  layer_blocks.is_context_decoded = true;
+  return {};
 }
 
 SharedBytes KvCache::EncodeChunk(const ContextSpan& span, int layer) const {

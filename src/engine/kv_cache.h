@@ -10,6 +10,7 @@
 #include "engine/runtime.h"
 #include "kernels/kv_block.h"
 #include "plan/context.h"
+#include "plan/mask.h"
 
 namespace seqsplit {
 
@@ -35,8 +36,8 @@ class KvCache {
   // Returns how many blocks DecodeContext adds for the head.
   int CountContextBlocks(int layer, int kv_head) const;
 
-  // Converts the layer's chunks to attention blocks, once. Requires HasContext(layer). Fails with
-  // kDataCorrupt, after which the cache is unusable.
+  // Converts the layer's chunks so far to attention blocks. The context is decoded after a call
+  // with HasContext(layer). Fails with kDataCorrupt, after which the cache is unusable.
   Status DecodeContext(int layer);
 
   // Optionally takes the page faults for every layer's context and own rows up to `end` in advance,
@@ -51,7 +52,8 @@ class KvCache {
   void DiscardLayers();
 
   // Returns the block with `position`, followed by the earlier blocks that it attends to, newest
-  // first. Before DecodeContext these are only the own blocks. ExtendRows invalidates the span.
+  // first. Until the context is decoded, these are only the own blocks. ExtendRows and
+  // DecodeContext invalidate the span.
   std::span<const KvBlock> GetBlocks(int layer, int kv_head, int position) const;
 
   // Returns one layer of `span`, whose positions are in this cache's slice and have been written.
@@ -60,11 +62,14 @@ class KvCache {
  private:
   struct LayerBlocks {
     std::vector<std::vector<KvBlock>> heads;  // Newest first.
+    // By KV head, the context blocks while only some of them are decoded. Otherwise empty.
+    std::vector<std::vector<KvBlock>> partial_context;
     int allocated_end = 0;
     bool is_context_decoded = false;
   };
 
   KvBlock AllocateBlock();
+  std::vector<KvBlock> AllocateContextBlocks(const HeadMask& mask);
   int GetHeadIndex(int layer, int kv_head) const { return layer * shape_.kv_head_count + kv_head; }
 
   Runtime& runtime_;

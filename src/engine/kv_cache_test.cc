@@ -57,7 +57,12 @@ class AttentionRuleTest : public testing::Test {
     std::vector<std::pair<ContextSpan, SharedBytes>> chunks;
     for (const TokenRange& slice : plan_.slices) {
       KvCache cache(runtime_, plan_, slice.begin);
-      for (const auto& [span, bytes] : chunks) EXPECT_TRUE(cache.ImportChunk(span, 0, bytes));
+      for (const auto& [span, bytes] : chunks) {
+        // Decoding the chunks so far, or a duplicate, must not change the result.
+        EXPECT_TRUE(cache.ImportChunk(span, 0, bytes) && cache.DecodeContext(0));
+        EXPECT_EQ(cache.IsContextDecoded(0), cache.HasContext(0));
+        EXPECT_TRUE(cache.ImportChunk(span, 0, bytes));
+      }
       cache.ExtendRows(0, slice.end);
       Row queries;
       for (int position = slice.begin; position < slice.end; ++position) {

@@ -10,8 +10,6 @@
 namespace seqsplit {
 namespace {
 
-// Fewer rows than this are rotated and cached by one thread.
-constexpr int kMinParallelRowCount = 8;
 constexpr int kPrefetchRowDistance = 4;
 
 thread_local QuantizedActivations activations;
@@ -24,50 +22,50 @@ void NormalizeHeads(std::span<float> heads, std::span<const float> weights, floa
   }
 }
 
-// The columns of one KV head in a row of BatchRows::qkv.
-struct HeadColumns {
-  HeadColumns(const ModelConfig& config, int kv_head, std::span<float> qkv) {
-    const int head_size = config.shape.head_size;
-    const int group_column_count = config.GetQuerySize() / config.shape.kv_head_count;
-    queries = qkv.subspan(kv_head * group_column_count, group_column_count);
-    key = qkv.subspan(config.GetQuerySize() + kv_head * head_size, head_size);
-    value = qkv.last(config.GetKvSize()).subspan(kv_head * head_size, head_size);
+void PrefetchLaterRow(MatrixView<const float> rows, int row) {
+  if (row + kPrefetchRowDistance < rows.row_count) {
+    PrefetchValues(rows.GetRow(row + kPrefetchRowDistance));
   }
+}
 
-  std::span<float> queries;
-  std::span<float> key;
-  std::span<float> value;
-};
-
-void RotateHead(const Runtime& runtime, int layer, int kv_head, int position,
-                const HeadColumns& head) {
-  const LayerWeights& weights = runtime.model.weights.layers[layer];
-  NormalizeHeads(head.queries, weights.query_norm, runtime.model.config.norm_epsilon);
-  NormalizeHeads(head.key, weights.key_norm, runtime.model.config.norm_epsilon);
-  runtime.rope.RotateHeads(position, head.queries);
-  runtime.rope.RotateHeads(position, head.key);
-  if (const std::vector<float>& offset = runtime.key_offsets[layer]; !offset.empty()) {
-    for (size_t index = 0; index < head.key.size(); ++index) {
-      head.key[index] -= offset[kv_head * head.key.size() + index];
-    }
+void RotateQueries(const Runtime& runtime, int layer, int kv_head, const BatchRows& rows) {
+  const ModelConfig& config = runtime.model.config;
+  const int column_count = config.GetQuerySize() / config.shape.kv_head_count;
+  const MatrixView<float> queries = rows.qkv.SliceColumns(kv_head * column_count, column_count);
+  for (int row = 0; row < rows.GetCount(); ++row) {
+    PrefetchLaterRow(queries, row);
+    const std::span<float> heads = queries.GetRow(row);
+    NormalizeHeads(heads, runtime.model.weights.layers[layer].query_norm, config.norm_epsilon);
+    runtime.rope.RotateHeads(rows.origins[row].position, heads);
+    RotateHadamard(heads);
   }
-  for (const auto columns : {head.queries, head.key, head.value}) RotateHadamard(columns);
 }
 
 // `rows` belong to one block. Its rows share cache lines, so one thread writes all of them.
 void RotateAndCacheRows(const Runtime& runtime, int layer, int kv_head, const BatchRows& rows) {
   const ModelConfig& config = runtime.model.config;
+  const int head_size = config.shape.head_size;
+  const int key_column = config.GetQuerySize() + kv_head * head_size;
+  const MatrixView<float> keys = rows.qkv.SliceColumns(key_column, head_size);
+  const MatrixView<float> values =
+      rows.qkv.SliceColumns(key_column + config.GetKvSize(), head_size);
   const RowOrigin& origin = rows.origins.front();
   QuantizedKvRows quantized;
   for (int row = 0; row < rows.GetCount(); ++row) {
-    if (row + kPrefetchRowDistance < rows.GetCount()) {
-      const HeadColumns later(config, kv_head, rows.qkv.GetRow(row + kPrefetchRowDistance));
-      for (const auto columns : {later.queries, later.key, later.value}) PrefetchValues(columns);
+    PrefetchLaterRow(keys, row);
+    PrefetchLaterRow(values, row);
+    const std::span<float> key = keys.GetRow(row);
+    NormalizeHeads(key, runtime.model.weights.layers[layer].key_norm, config.norm_epsilon);
+    runtime.rope.RotateHeads(origin.position + row, key);
+    if (const std::vector<float>& offset = runtime.key_offsets[layer]; !offset.empty()) {
+      for (int index = 0; index < head_size; ++index) {
+        key[index] -= offset[kv_head * head_size + index];
+      }
     }
-    const HeadColumns head(config, kv_head, rows.qkv.GetRow(row));
-    RotateHead(runtime, layer, kv_head, origin.position + row, head);
-    quantized[row].key_scale = QuantizeRow(head.key, quantized[row].key_codes);
-    quantized[row].value_scale = QuantizeRow(head.value, quantized[row].value_codes);
+    RotateHadamard(key);
+    RotateHadamard(values.GetRow(row));
+    quantized[row].key_scale = QuantizeRow(key, quantized[row].key_codes);
+    quantized[row].value_scale = QuantizeRow(values.GetRow(row), quantized[row].value_codes);
   }
   const KvBlock& block = origin.cache->GetBlocks(layer, kv_head, origin.position).front();
   if (rows.GetCount() == kBlockTokenCount) return block.WriteQuantizedRows(quantized);
@@ -96,21 +94,28 @@ void EmbedToken(const Model& model, TokenId token_id, std::span<float> hidden) {
   for (float& value : hidden) value *= multiplier;
 }
 
-void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows) {
+void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows, Projection projection) {
+  const ModelConfig& config = runtime.model.config;
   const LayerWeights& weights = runtime.model.weights.layers[layer];
   ThreadPool& pool = runtime.pool;
+  const bool has_queries = projection != Projection::kKeysAndValues;
+  const bool has_keys = projection != Projection::kQueries;
+  const int first_column = has_queries ? 0 : config.GetQuerySize();
+  const int column_count = (has_keys ? config.GetQkvSize() : config.GetQuerySize()) - first_column;
 
-  activations.Quantize(pool, rows.hidden,
-                       {weights.attention_norm, runtime.model.config.norm_epsilon});
-  MultiplyLinear(pool, activations, weights.qkv, rows.qkv, {.bias = weights.qkv_bias});
+  activations.Quantize(pool, rows.hidden, {weights.attention_norm, config.norm_epsilon});
+  LinearOptions options;
+  if (!weights.qkv_bias.empty())
+    options.bias = weights.qkv_bias.subspan(first_column, column_count);
+  MultiplyLinear(pool, activations, weights.qkv.SliceOutputs(first_column, column_count),
+                 rows.qkv.SliceColumns(first_column, column_count), options);
+
   const std::vector<BatchRows> parts = SplitAtBlocks(rows);
-  const int head_count = runtime.shape.kv_head_count;
-  const int task_count = static_cast<int>(parts.size()) * head_count;
-  const auto run_task = [&](int task) {
-    RotateAndCacheRows(runtime, layer, task % head_count, parts[task / head_count]);
-  };
-  if (rows.GetCount() >= kMinParallelRowCount) return pool.ParallelFor(task_count, run_task);
-  for (int task = 0; task < task_count; ++task) run_task(task);
+  const int head_count = config.shape.kv_head_count;
+  pool.ParallelFor(static_cast<int>(parts.size()) * head_count, [&](int task) {
+    if (has_queries) RotateQueries(runtime, layer, task % head_count, parts[task / head_count]);
+    if (has_keys) RotateAndCacheRows(runtime, layer, task % head_count, parts[task / head_count]);
+  });
 }
 
 void ApplyOutputAndFeedForward(Runtime& runtime, int layer, const BatchRows& rows) {

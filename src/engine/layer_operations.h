@@ -32,9 +32,11 @@ struct BatchRows {
 
 void EmbedToken(const Model& model, TokenId token_id, std::span<float> hidden);
 
-// Computes rows.qkv from rows.hidden, with RoPE and in the Hadamard basis, and writes the keys and
-// values to their caches.
-void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows);
+enum class Projection : uint8_t { kQueries, kKeysAndValues, kAll };
+
+// Computes those columns of rows.qkv from rows.hidden, with RoPE and in the Hadamard basis, and
+// writes the keys and values to their caches.
+void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows, Projection projection);
 
 // Adds the projected attention output, which is in the query columns of rows.qkv, and then the
 // feed-forward output to rows.hidden.

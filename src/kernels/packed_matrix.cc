@@ -99,6 +99,11 @@ void PackPanel(const PackedShape& shape, const WeightRowReader& read_row, int fi
 
 size_t PackedShape::GetByteCount() const { return GetPanelCount(*this) * GetPanelByteCount(*this); }
 
+PackedMatrix PackedMatrix::SliceOutputs(int first_output, int output_count) const {
+  return {{output_count, shape.input_count, shape.format},
+          data + first_output / kPanelWidth * GetPanelByteCount(shape)};
+}
+
 PackedMatrix PackMatrix(ThreadPool& pool, const PackedShape& shape, const WeightRowReader& read_row,
                         std::span<std::byte> destination) {
   pool.ParallelFor(GetPanelCount(shape), [&](int panel) {

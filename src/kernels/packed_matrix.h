@@ -29,6 +29,9 @@ struct PackedShape {
 struct PackedMatrix {
   PackedShape shape;
   const std::byte* data = nullptr;
+
+  // `first_output` is a multiple of 64.
+  PackedMatrix SliceOutputs(int first_output, int output_count) const;
 };
 
 // Writes the weights of output `output_index` (a row of a PyTorch Linear weight) to `row`. Called

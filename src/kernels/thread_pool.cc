@@ -15,6 +15,8 @@ namespace {
 
 // Longer than the serial work between two loops of a decode step, so that workers stay awake in it.
 constexpr std::chrono::microseconds kSpinDuration(200);
+// A busy thread whose CPU time does not advance for this long counts as preempted.
+constexpr std::chrono::microseconds kPreemptionCheckInterval(40);
 constexpr int kPausesPerYield = 128;
 constexpr int kNiceIncrement = 2;
 
@@ -38,11 +40,11 @@ void PauseProcessor() {
 // caller does not: on a busy machine each yield would cost the loop a whole time slice.
 enum class SpinPolicy { kYield, kKeepCore };
 
-// Returns whether `condition` became true within kSpinDuration.
+// Returns whether `condition` became true within `duration`.
 template <typename Condition>
-bool SpinUntil(SpinPolicy policy, const Condition& condition) {
+bool SpinUntil(SpinPolicy policy, std::chrono::microseconds duration, const Condition& condition) {
   if (condition()) return true;
-  const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
+  const auto deadline = std::chrono::steady_clock::now() + duration;
   do {
     for (int pause = 0; pause < kPausesPerYield; ++pause) {
       PauseProcessor();
@@ -60,7 +62,7 @@ void LowerThreadPriority() {
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
 }
 
-thread_local std::pair<const ThreadPool*, ThreadPool::Loop*> ThreadPool::available_nested_loop_;
+thread_local std::pair<const ThreadPool*, ThreadPool::ThreadState*> ThreadPool::outer_task_context_;
 
 void ThreadPool::Loop::RunUnclaimedTasks() {
   int finished_count = 0;
@@ -75,13 +77,15 @@ void ThreadPool::Loop::RunUnclaimedTasks() {
   }
 }
 
-void ThreadPool::Loop::SleepUntilFinished() {
+void ThreadPool::Loop::SleepUntilFinished(ThreadActivity& caller) {
+  caller.MarkIdle();
   is_caller_sleeping = true;
   while (const int count = unfinished_count) WaitOnFutex(unfinished_count, count);
   is_caller_sleeping = false;
+  caller.MarkBusy();
 }
 
-ThreadPool::ThreadPool(int thread_count) : nested_loops_(std::max(1, thread_count)) {
+ThreadPool::ThreadPool(int thread_count) : threads_(std::max(1, thread_count)) {
   for (int index = 1; index < thread_count; ++index) {
     workers_.emplace_back([this, index] { RunWorker(index); });
   }
@@ -96,27 +100,33 @@ ThreadPool::~ThreadPool() {
 
 void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction function) {
   const bool is_parallel = task_count > 1 && GetThreadCount() > 1;
-  if (is_parallel && available_nested_loop_.first == this) {
-    Loop& loop = *std::exchange(available_nested_loop_, {}).second;
+  if (is_parallel && outer_task_context_.first == this) {
+    ThreadState& thread = *std::exchange(outer_task_context_, {}).second;
+    Loop& loop = thread.nested_loop;
     StartLoop(loop, task_count, context, function);
     loop.RunUnclaimedTasks();
-    if (!SpinUntil(SpinPolicy::kKeepCore, [&] { return loop.IsFinished(); })) {
-      loop.SleepUntilFinished();
+    if (!SpinUntil(SpinPolicy::kKeepCore, kSpinDuration, [&] { return loop.IsFinished(); })) {
+      loop.SleepUntilFinished(thread.activity);
     }
-    available_nested_loop_ = {this, &loop};
+    outer_task_context_ = {this, &thread};
     return;
   }
   if (!is_parallel || is_running_.load(std::memory_order_relaxed) || is_running_.exchange(true)) {
     for (int index = 0; index < task_count; ++index) function(context, index);
     return;
   }
+  ThreadActivity& activity = threads_.front().activity;
+  activity.MarkBusy();
   StartLoop(outer_loop_, task_count, context, function);
   RunOuterTasks(0);
   const auto can_proceed = [this] { return outer_loop_.IsFinished() || FindNestedLoop(0); };
   while (!outer_loop_.IsFinished()) {
-    if (!SpinUntil(SpinPolicy::kKeepCore, can_proceed)) outer_loop_.SleepUntilFinished();
+    if (!SpinUntil(SpinPolicy::kKeepCore, kSpinDuration, can_proceed)) {
+      outer_loop_.SleepUntilFinished(activity);
+    }
     if (Loop* loop = FindNestedLoop(0)) loop->RunUnclaimedTasks();
   }
+  activity.MarkIdle();
   is_running_.store(false, std::memory_order_release);
 }
 
@@ -133,39 +143,62 @@ void ThreadPool::StartLoop(Loop& loop, int task_count, const void* context, Task
 }
 
 void ThreadPool::RunOuterTasks(int thread_index) {
-  const auto previous = std::exchange(available_nested_loop_, {this, &nested_loops_[thread_index]});
+  const auto previous = std::exchange(outer_task_context_, {this, &threads_[thread_index]});
   outer_loop_.RunUnclaimedTasks();
-  available_nested_loop_ = previous;
+  outer_task_context_ = previous;
 }
 
 ThreadPool::Loop* ThreadPool::FindNestedLoop(int thread_index) {
   // Each thread starts at its own successor, so that idle threads join different loops.
-  for (const auto loops : {std::span(nested_loops_).subspan(thread_index + 1),
-                           std::span(nested_loops_).first(thread_index)}) {
-    for (Loop& loop : loops) {
-      if (loop.unclaimed_count > 0) return &loop;
+  for (const auto threads :
+       {std::span(threads_).subspan(thread_index + 1), std::span(threads_).first(thread_index)}) {
+    for (ThreadState& thread : threads) {
+      if (thread.nested_loop.unclaimed_count > 0) return &thread.nested_loop;
     }
   }
   return nullptr;
 }
 
+bool ThreadPool::HasWork(int thread_index) {
+  return outer_loop_.unclaimed_count > 0 || is_stopping_ || FindNestedLoop(thread_index);
+}
+
+bool ThreadPool::SpinForWork(int thread_index) {
+  const auto has_work = [&] { return HasWork(thread_index); };
+  const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
+  std::vector<std::optional<int64_t>> cpu_times_ns;
+  while (!SpinUntil(SpinPolicy::kYield, kPreemptionCheckInterval, has_work)) {
+    cpu_times_ns.resize(threads_.size());
+    for (size_t index = 0; index < threads_.size(); ++index) {
+      ThreadActivity& other = threads_[index].activity;
+      const std::optional<int64_t> time_ns = other.ReadBusyCpuTimeNs();
+      if (std::exchange(cpu_times_ns[index], time_ns) == time_ns && time_ns &&
+          threads_[thread_index].activity.ExchangeProcessors(other)) {
+        return has_work();
+      }
+    }
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+  }
+  return true;
+}
+
 void ThreadPool::RunWorker(int thread_index) {
   LowerThreadPriority();
-  const auto has_work = [&] {
-    return outer_loop_.unclaimed_count > 0 || is_stopping_ || FindNestedLoop(thread_index);
-  };
+  ThreadActivity& activity = threads_[thread_index].activity;
   while (!is_stopping_) {
-    if (SpinUntil(SpinPolicy::kYield, has_work)) {
+    if (SpinForWork(thread_index)) {
+      activity.MarkBusy();
       if (outer_loop_.unclaimed_count > 0) {
         RunOuterTasks(thread_index);
       } else if (Loop* loop = FindNestedLoop(thread_index)) {
         loop->RunUnclaimedTasks();
       }
+      activity.MarkIdle();
       continue;
     }
     const int generation = generation_;
     ++sleeping_worker_count_;
-    if (!has_work()) WaitOnFutex(generation_, generation);
+    if (!HasWork(thread_index)) WaitOnFutex(generation_, generation);
     --sleeping_worker_count_;
   }
 }

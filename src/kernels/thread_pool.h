@@ -6,11 +6,14 @@
 #include <utility>
 #include <vector>
 
+#include "kernels/thread_activity.h"
+
 namespace seqsplit {
 
 // Runs loops on a fixed set of threads. Threads claim one index at a time, and a loop waits only
 // for claimed indices, so a descheduled idle thread delays nothing. Idle workers spin briefly and
 // then sleep on a futex. They run at a lower priority than the main thread and are not pinned.
+// An idle worker exchanges processors with a thread that was preempted in a task.
 //
 // A loop inside a task is a nested loop. The thread that starts it runs it, and threads that have
 // no task of the outer loop left claim its indices too, so all threads finish together. A nested
@@ -26,7 +29,7 @@ class ThreadPool {
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
 
-  int GetThreadCount() const { return static_cast<int>(nested_loops_.size()); }
+  int GetThreadCount() const { return static_cast<int>(threads_.size()); }
 
   // Calls task(index) for each index in [0, task_count), claimed in increasing order, and returns
   // when all calls have returned. `task` must not throw.
@@ -51,7 +54,12 @@ class ThreadPool {
 
     void RunUnclaimedTasks();
     bool IsFinished() const { return unfinished_count == 0; }
-    void SleepUntilFinished();
+    void SleepUntilFinished(ThreadActivity& caller);
+  };
+
+  struct ThreadState {
+    Loop nested_loop;
+    alignas(64) ThreadActivity activity;
   };
 
   void RunLoop(int task_count, const void* context, TaskFunction function);
@@ -59,13 +67,16 @@ class ThreadPool {
   void RunOuterTasks(int thread_index);
   // Returns a nested loop with unclaimed tasks, or null.
   Loop* FindNestedLoop(int thread_index);
+  bool HasWork(int thread_index);
+  // Returns false if the worker should sleep.
+  bool SpinForWork(int thread_index);
   void RunWorker(int thread_index);
 
-  // The calling thread's pool and nested loop while it runs an outer task, and otherwise null.
-  static thread_local std::pair<const ThreadPool*, Loop*> available_nested_loop_;
+  // The calling thread's pool and state while it may start a nested loop, and otherwise null.
+  static thread_local std::pair<const ThreadPool*, ThreadState*> outer_task_context_;
 
   Loop outer_loop_;
-  std::vector<Loop> nested_loops_;  // One for each thread. The caller has index 0.
+  std::vector<ThreadState> threads_;  // The caller of the outer loop has index 0.
   std::atomic<bool> is_stopping_ = false;
   alignas(64) std::atomic<bool> is_running_ = false;
   // Workers sleep on generation_, which changes when they must wake.

@@ -141,6 +141,7 @@ def test_answer_is_handed_over_when_the_pages_node_leaves(start_cluster, page):
     page.wait_for_first_text()
     cluster.nodes[0].stop(signal.SIGTERM)
     answers = page.wait_for_answers(1)
+    assert any(node.get_metric("seqsplit_http_response_tokens_total") for node in cluster.nodes[1:])
     [response] = read_responses(cluster.nodes[1], cluster.api_key)
     assert (response["usage"]["output_tokens"], [get_output_text(response)]) == (1500, answers)
 

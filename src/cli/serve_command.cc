@@ -107,6 +107,7 @@ CommandAction DefineServe(CLI::App& parser) {
     while (true) {
       SEQSPLIT_ASSIGN_OR_RETURN(const NodeExit exit, RunNode(*options));
       if (exit == NodeExit::kStopped) return {};
+      TrimHeap();
     }
   };
 }

@@ -17,6 +17,8 @@ constexpr std::chrono::minutes kIdleTimeout(1);
 
 void UseSingleHeap() { mallopt(M_ARENA_MAX, 1); }
 
+void TrimHeap() { malloc_trim(0); }
+
 int64_t ReadResidentBytes() {
   int64_t total_page_count = 0;
   int64_t resident_page_count = 0;
@@ -37,7 +39,7 @@ void HeapTrimmer::TrimIfDue(bool is_idle, Clock::time_point now) {
   const int64_t resident_bytes = ReadResidentBytes();
   if (resident_bytes <= resident_limit_bytes_ && now - last_busy_time_ < kIdleTimeout) return;
   if (resident_bytes - ReadAllocatedBytes() < untrimmable_bytes_ + kMinTrimBytes) return;
-  malloc_trim(0);
+  TrimHeap();
   untrimmable_bytes_ = ReadResidentBytes() - ReadAllocatedBytes();
 }
 

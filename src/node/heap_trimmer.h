@@ -11,13 +11,16 @@ namespace seqsplit {
 // Call it before the process starts a thread.
 void UseSingleHeap();
 
+// Returns the heap's free pages to the operating system.
+void TrimHeap();
+
 int64_t ReadResidentBytes();
 
 // Returns the bytes that are allocated and not freed.
 int64_t ReadAllocatedBytes();
 
-// Returns the heap's free pages to the operating system when the node exceeds its memory budget, or
-// has been idle for a minute. Otherwise they stay, because reusing them costs no page faults.
+// Calls TrimHeap when the node exceeds its memory budget, or
+// has been idle for a minute. Otherwise free pages stay, because reusing them costs no page faults.
 // Not thread-safe.
 class HeapTrimmer {
  public:

@@ -1,7 +1,6 @@
 #include "node/heap_trimmer.h"
 
 #include <gtest/gtest.h>
-#include <malloc.h>
 
 #include <string>
 #include <thread>
@@ -19,7 +18,7 @@ class HeapTrimmerTest : public testing::Test {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
     GTEST_SKIP() << "the sanitizers replace the allocator";
 #endif
-    malloc_trim(0);
+    TrimHeap();
     initial_bytes_ = ReadResidentBytes();
   }
 

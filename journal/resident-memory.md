@@ -1,0 +1,44 @@
+# Resident memory
+
+## Problem
+
+In a one-hour run with faults, the largest node's resident memory was 6.2, 7.2, 7.5 and 7.7 GB by
+quarter, while its cached spans stayed at 4.8 to 5.0 GB.
+
+## Leak or fragmentation
+
+Three loopback nodes of `random:tiny,layers=1` with a 256 MB budget served 11,018 requests in eight
+minutes. A tenth were cancelled and a fifth deleted, and the build had a retention period of 20 s.
+
+| On one node | After 1 minute | After 8 minutes |
+|---|---|---|
+| Allocated memory (`mallinfo2`) without the cached spans | 25.7 MB | 22.1 MB |
+| `records.db` | 3,492 KB | 3,492 KB |
+| Open files | 38 | 37 |
+
+So nothing leaks, and the database reuses the pages of expired records. That run had no faults. The
+tables that grow with traffic, a summary for each record and the deletion markers, are bounded by the
+retention period.
+
+The cause is glibc's arena for each thread. The executor allocates the spans that a node produces, and
+the event loop those that it receives. Each arena keeps its own peak, and resident memory is their sum.
+
+## Options
+
+Three nodes with a 600 MB budget and 14 KB of keys and values a token. Fourteen clients sent prompts of 300 to
+3,500 tokens for five minutes, which kept the budget exhausted. Allocated memory was sampled at up to 733 MB,
+which includes 192 MB of idle slabs. Ranges are over the nodes. The host had other load, so times are not compared.
+
+| Option | Peak resident, MB | Page faults a request | Resident when idle, MB |
+|---|---|---|---|
+| glibc's defaults | 982 to 1,065 | 230 to 290 | 890 to 982 |
+| jemalloc 5.3 | 941 to 986 | 1,560 to 1,770 | 539 to 586 |
+| `malloc_trim` whenever 64 MB are free | 793 to 818 | 4,100 to 4,400 | 408 to 433 |
+| One arena (half as many requests) | 827 to 844 | 280 to 360 | Not released |
+| One arena, and that trim | 784 to 813 | 3,500 to 3,700 | Not recorded |
+| One arena, and a trim above the budget or after an idle minute (chosen; ten minutes) | 906 to 911 | 350 to 650 | 388 to 416 |
+
+- jemalloc was the first guess. It releases pages, but its peak is hardly lower.
+- Frequent trims cost 15 times the page faults, and each holds the heap's lock for up to 50 ms.
+- With the chosen option, each node's peak rose by at most 28 MB after the second minute. It is above
+  that of one arena alone in a run that served three times the requests.

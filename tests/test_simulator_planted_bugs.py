@@ -64,8 +64,8 @@ PLANTED_BUGS = {
     ),
     "read from any copy": PlantedBug(
         "cluster/replication/record_lookup.cc",
-        "if (token_count && !may_lack_commits)",
-        "if (token_count || may_lack_commits)",
+        "token_count && !may_lack_commits",
+        "token_count && (may_lack_commits || true)",
         "read",
     ),
     "emptied disk is taken for the old one": PlantedBug(

@@ -261,13 +261,14 @@ void Membership::RecordRoundTrip(const NodeId& node, Peer& peer,
       FindMedian<Duration>({peer.round_trip_times.begin(), peer.round_trip_times.end()});
 }
 
-bool Membership::IsAudible(const Peer& peer) const {
+bool Membership::HasMessageWithin(const Peer& peer, Duration timeout) const {
   // Silence is judged as of the latest tick, which has accounted for this node's own pauses.
   return peer.last_activity_time &&
-         last_tick_time_.value_or(context_.now) - *peer.last_activity_time < kSilenceTimeout;
+         last_tick_time_.value_or(context_.now) - *peer.last_activity_time < timeout;
 }
 
 void Membership::UpdateReachability(const NodeId& node, const Peer& peer) {
+  view_.nodes[node].is_suspected = !HasMessageWithin(peer, kSuspicionTimeout);
   const bool is_reachable = IsAudible(peer) && peer.hears_this_node && peer.has_merged_member_list;
   if (std::exchange(view_.nodes[node].is_reachable, is_reachable) == is_reachable) return;
   context_.outbox.log_entries.push_back(

@@ -18,6 +18,8 @@ namespace seqsplit {
 
 // A peer that has been silent for this long, while this node was running, is unreachable.
 inline constexpr Duration kSilenceTimeout = std::chrono::milliseconds(800);
+// After this long it is suspected. A heartbeat interval and a Wi-Fi delay spike together are less.
+inline constexpr Duration kSuspicionTimeout = std::chrono::milliseconds(450);
 
 struct MembershipSettings {
   NodeId node_id;
@@ -117,7 +119,8 @@ class Membership {
   void MergeMember(const wire::Member& member);
   void StoreMember(const wire::Member& member);
   void RecordRoundTrip(const NodeId& node, Peer& peer, const wire::MembershipMessage& message);
-  bool IsAudible(const Peer& peer) const;
+  bool HasMessageWithin(const Peer& peer, Duration timeout) const;
+  bool IsAudible(const Peer& peer) const { return HasMessageWithin(peer, kSilenceTimeout); }
   void UpdateReachability(const NodeId& node, const Peer& peer);
   void UpdateConnectivity();
   void UpdateOwnView();

@@ -82,6 +82,18 @@ class MembershipTest : public testing::Test {
   uint64_t start_count_ = 0;
 };
 
+TEST_F(MembershipTest, SuspectsASilentNodeBeforeItIsUnreachable) {
+  StartCluster();
+  nodes_["b"].is_paused = true;
+  RunFor(milliseconds(300), [&] { EXPECT_FALSE(GetView("a").IsSuspected("b")); });
+  RunFor(milliseconds(250));
+  EXPECT_TRUE(GetView("a").IsSuspected("b"));
+  EXPECT_TRUE(GetView("a").IsReachable("b"));
+  nodes_["b"].is_paused = false;
+  RunFor(milliseconds(100));
+  EXPECT_FALSE(GetView("a").IsSuspected("b"));
+}
+
 TEST_F(MembershipTest, OneSeedIsEnoughToReachEveryMember) {
   StartCluster();
   for (const auto& [id, node] : nodes_) {

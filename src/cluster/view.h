@@ -14,6 +14,8 @@ struct NodeView {
   uint64_t incarnation = 0;  // Changes when the process restarts.
   // True if messages flow in both directions between this node and the member. True for itself.
   bool is_reachable = false;
+  // It has been silent for an unusual time. Only work that is harmless if it is alive may start.
+  bool is_suspected = false;
   bool is_draining = false;    // Takes no new work, and its sessions move away.
   bool stores_records = true;  // False for a node that only lends compute.
   bool can_compute = false;    // It has loaded this node's model, with the same numerics version.
@@ -48,6 +50,11 @@ struct ClusterView {
   bool IsReachable(const NodeId& node) const {
     const auto found = nodes.find(node);
     return found != nodes.end() && found->second.is_reachable;
+  }
+
+  bool IsSuspected(const NodeId& node) const {
+    const auto found = nodes.find(node);
+    return found == nodes.end() || found->second.is_suspected;
   }
 
   bool AcceptsTasks(const NodeId& node) const {

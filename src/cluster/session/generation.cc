@@ -80,10 +80,7 @@ void Generation::HandleTokens(const wire::TokenDelivery& delivery) {
                             {sender},
                             fmt::format("the logits hash of token {} differs", token.index())});
     }
-    if (is_from_target && move_ && token.index() + 1 >= tokens_.CountReleased()) {
-      AdoptJob(std::move(move_->job), move_->reason);
-      move_.reset();
-    }
+    if (is_from_target && move_ && token.index() + 1 >= tokens_.CountReleased()) CompleteMove();
     // During a handover the old owner's tokens are released slowly, so that the new owner can catch
     // up. Once the last token has arrived, no handover is left to hide.
     if (move_ && move_->job && token.finish_reason() == wire::FINISH_REASON_NONE) continue;
@@ -110,14 +107,15 @@ void Generation::AdvanceState() {
     return;
   }
   if (search_ && search_->IsComplete()) FinishSearch();
+  if (job_ && !move_) LeaveFailingOwner();
   if (job_ && move_) AdvanceMove();
-  if (job_ && !context_.view.AcceptsTasks(job_->GetOwner())) StartMove(job_->GetStandby(), "drain");
   if (!job_ && !search_ && context_.GetTime() >= retry_time_) StartSearch({});
 }
 
 void Generation::HandleFailure(const JobFailure& failure) {
   context_.AddLogEntry(LogEntry::Level::kWarning, "response {} needs a new placement: node {}: {}",
                        header_->response_id(), fmt::join(failure.nodes, " and "), failure.cause);
+  if (failure.kind == JobFailure::Kind::kLost && move_ && move_->job) return CompleteMove();
   const NodeId standby = job_->IsStandbyReady() ? job_->GetStandby() : NodeId();
   const NodeId owner = job_->GetOwner();
   job_.reset();
@@ -159,6 +157,17 @@ void Generation::HedgeLateJob() {
   HandleFailure({JobFailure::Kind::kStalled, lateness->bottleneck.nodes, "its task is late"});
 }
 
+// A move off a suspected owner starts the takeover early, and is harmless if the owner is alive.
+void Generation::LeaveFailingOwner() {
+  const ClusterView& view = context_.view;
+  if (!view.AcceptsTasks(job_->GetOwner())) {
+    StartMove(job_->GetStandby(), "drain");
+  } else if (view.IsSuspected(job_->GetOwner()) && job_->IsStandbyReady() &&
+             !view.IsSuspected(job_->GetStandby())) {
+    StartMove(job_->GetStandby(), "failure");
+  }
+}
+
 void Generation::StartMove(const NodeId& target, std::string reason) {
   if (move_ || job_->IsInPrefill() || target == job_->GetOwner() ||
       !context_.view.AcceptsTasks(target) || mismatched_nodes_.contains(target)) {
@@ -179,6 +188,11 @@ void Generation::AdvanceMove() {
              job_->IsStandbyReady() && context_.GetTime() >= retry_time_) {
     StartSearch(move_->target);
   }
+}
+
+void Generation::CompleteMove() {
+  AdoptJob(std::move(move_->job), move_->reason);
+  move_.reset();
 }
 
 void Generation::StartSearch(const NodeId& sufficient_node) {
@@ -250,7 +264,7 @@ std::unique_ptr<GatewayJob> Generation::StartJob(const HoldingSet& holdings,
       assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
     }
   }
-  assignment.set_is_move(move_.has_value());
+  assignment.set_is_balancing(move_ && move_->reason == "load");
   *assignment.mutable_header() = *header_;
   assignment.mutable_known_tokens()->Add(GetTokens().begin(), GetTokens().end());
   wire::Placement encoded = holdings.EncodePlacement(placement);

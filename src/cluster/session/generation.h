@@ -48,8 +48,10 @@ class Generation {
   void AdvanceState();
   void HandleFailure(const JobFailure& failure);
   void HedgeLateJob();
+  void LeaveFailingOwner();
   void StartMove(const NodeId& target, std::string reason);
   void AdvanceMove();
+  void CompleteMove();
   void AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason);
   void StartSearch(const NodeId& sufficient_node);
   void FinishSearch();

@@ -24,7 +24,7 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& ex
       gateway_(std::move(gateway)),
       job_id_(assignment.job_id()),
       work_class_(assignment.work_class()),
-      is_move_(assignment.is_move()),
+      is_balancing_(assignment.is_balancing()),
       header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
       plan_(DecodePlan(header_->plan())),
       block_keys_(*header_),
@@ -338,7 +338,7 @@ bool WorkerJob::IsDecoding() const {
 }
 
 bool WorkerJob::IsMovable() const {
-  return IsDecoding() && (!is_move_ || context_.GetTime() - start_time_ > kMinResidenceTime);
+  return IsDecoding() && (!is_balancing_ || context_.GetTime() - start_time_ > kMinResidenceTime);
 }
 
 std::optional<int64_t> WorkerJob::FindSessionBytes() const {

@@ -86,7 +86,7 @@ class WorkerJob {
   NodeId gateway_;
   uint64_t job_id_;
   wire::WorkClass work_class_;
-  bool is_move_;
+  bool is_balancing_;
   SharedHeader header_;
   Plan plan_;
   BlockKeyChain block_keys_;

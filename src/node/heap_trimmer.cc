@@ -31,14 +31,15 @@ int64_t ReadAllocatedBytes() {
   return static_cast<int64_t>(statistics.uordblks + statistics.hblkhd);
 }
 
-HeapTrimmer::HeapTrimmer(int64_t budget_bytes)
-    : resident_limit_bytes_(ReadResidentBytes() + budget_bytes + kUnreservedBufferBytes) {}
+HeapTrimmer::HeapTrimmer(int64_t budget_bytes, int64_t reserve_bytes)
+    : resident_limit_bytes_(ReadResidentBytes() + budget_bytes + kUnreservedBufferBytes),
+      min_trim_bytes_(reserve_bytes + kMinTrimBytes) {}
 
 void HeapTrimmer::TrimIfDue(bool is_idle, Clock::time_point now) {
   if (!is_idle) last_busy_time_ = now;
   const int64_t resident_bytes = ReadResidentBytes();
   if (resident_bytes <= resident_limit_bytes_ && now - last_busy_time_ < kIdleTimeout) return;
-  if (resident_bytes - ReadAllocatedBytes() < untrimmable_bytes_ + kMinTrimBytes) return;
+  if (resident_bytes - ReadAllocatedBytes() < untrimmable_bytes_ + min_trim_bytes_) return;
   TrimHeap();
   untrimmable_bytes_ = ReadResidentBytes() - ReadAllocatedBytes();
 }

@@ -27,13 +27,15 @@ class HeapTrimmer {
   using Clock = std::chrono::steady_clock;
 
   // The memory that is resident now, such as the weights, does not count against `budget_bytes`.
-  explicit HeapTrimmer(int64_t budget_bytes);
+  // `reserve_bytes` of free memory, as PrefaultHeap keeps, cause no trim.
+  explicit HeapTrimmer(int64_t budget_bytes, int64_t reserve_bytes = 0);
 
   // A trim blocks other threads' allocations for about 15 ms for each 100 MB.
   void TrimIfDue(bool is_idle, Clock::time_point now);
 
  private:
   const int64_t resident_limit_bytes_;
+  const int64_t min_trim_bytes_;
   Clock::time_point last_busy_time_ = Clock::now();
   // The resident bytes that are not allocated and that the last trim did not release.
   int64_t untrimmable_bytes_ = 0;

@@ -45,7 +45,7 @@ std::jthread StartHostMonitor(const NodeSettings& settings, prometheus::Registry
     auto& cpu_share =
         add_gauge("seqsplit_cpu_share", "Share of the threads' time that other programs leave");
     CpuShareMeter meter(settings.thread_count);
-    HeapTrimmer trimmer(options.memory_budget_bytes);
+    HeapTrimmer trimmer(options.memory_budget_bytes, options.heap_reserve_bytes);
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any never_notified;

@@ -14,6 +14,7 @@ namespace seqsplit {
 // The functions run on the monitor's thread.
 struct HostMonitorOptions {
   int64_t memory_budget_bytes = 0;
+  int64_t heap_reserve_bytes = 0;
   std::function<bool()> is_idle;
   std::function<void(double cpu_share)> on_cpu_share;
 };

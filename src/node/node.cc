@@ -13,6 +13,7 @@
 #include "node/core_driver.h"
 #include "node/core_settings.h"
 #include "node/deadline_check.h"
+#include "node/heap_reserve.h"
 #include "node/host_monitor.h"
 #include "node/https_certificate.h"
 #include "node/link_prober.h"
@@ -79,16 +80,24 @@ class RunningNode final : public Node {
   Result<NodeExit> Run() override {
     asio::signal_set signals(event_loop_, SIGINT, SIGTERM);
     SpawnCoroutine(event_loop_.get_executor(), HandleSignals(signals));
-    StartPeriodicTask(kTickInterval, [this] { driver_->ApplyTick(); });
+    StartPeriodicTask(kTickInterval, [this] {
+      driver_->ApplyTick();
+      is_in_prefill_ = GetSelf().prefill_backlog.count() > 0;
+    });
     StartPeriodicTask(kHousekeepingInterval, [this] {
       ApplyRegistry();
       is_idle_ = GetSelf().memory_reserved_bytes == 0;
       deadline_check_->UpdateWarning(driver_->GetView());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
     });
+    const int64_t heap_reserve_bytes =
+        ComputeHeapReserveBytes(GetModel().config.shape, GetSelf().memory_budget_bytes);
+    const std::jthread heap_reserve =
+        StartHeapReserve(heap_reserve_bytes, [this] { return is_in_prefill_.load(); });
     const std::jthread host_monitor =
         StartHostMonitor(settings_, *metrics_.GetRegistry(),
                          {.memory_budget_bytes = GetSelf().memory_budget_bytes,
+                          .heap_reserve_bytes = heap_reserve_bytes,
                           .is_idle = [this] { return is_idle_.load(); },
                           .on_cpu_share =
                               [this](double cpu_share) {
@@ -245,6 +254,7 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelServer> model_server_;
   bool is_draining_ = false;
   std::atomic<bool> is_idle_ = true;
+  std::atomic<bool> is_in_prefill_ = false;
   std::optional<Result<NodeExit>> outcome_;  // Set once the node is on its way to exit.
 };
 

@@ -95,17 +95,19 @@ void PlacementGraph::SelectInputs(const Plan& plan, int task_index) {
 }
 
 void PlacementGraph::RouteSpans() {
-  // Well-connected consumers get a span first, so that they can relay it. Among them the earliest
-  // task is first, because every later task waits for it. Every span's first transfer is routed
-  // before any other, because only those have no choice of source.
+  // Consumers with a fast link, or a much faster one than the span's first holder, get it first, so
+  // that they can relay it. Among them the earliest task is first, because every later task waits
+  // for it. Every span's first transfer is routed before any other, because only those have no
+  // choice of source.
   const auto get_rate = [&](const Copy& copy) {
     return nodes_[copy.node_index].send_bytes_per_second;
   };
   for (Span& span : spans_) {
     if (span.unrouted_copies.empty()) continue;
     const double best_rate = get_rate(std::ranges::max(span.unrouted_copies, {}, get_rate));
+    const double min_relay_rate = std::min(best_rate / 2, 2 * get_rate(span.copies.front()));
     std::ranges::stable_sort(span.unrouted_copies, {}, [&](const Copy& copy) {
-      return std::pair(copy.round, 2 * get_rate(copy) < best_rate);
+      return std::pair(copy.round, get_rate(copy) < min_relay_rate);
     });
     std::ranges::reverse(span.unrouted_copies);
     RouteNextCopy(span);

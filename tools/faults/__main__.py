@@ -87,7 +87,9 @@ def run_table_command(arguments: argparse.Namespace) -> bool:
         urls = [node["url"] for node in cluster["nodes"]]
         recorder = Recorder(writer, urls, cluster["api_key"], KEY_COUNT)
         with run_workload(recorder, documents, arguments.tokens, options) as workload:
-            injector = Injector(testbed, workload, arguments.slow_link_duration_s)
+            injector = Injector(
+                testbed, workload, arguments.slow_link_duration_s, arguments.settling_time_s
+            )
             node_ids = arguments.nodes.split(",") if arguments.nodes else injector.node_ids
             run_table(injector, row_names, node_ids)
     return run_check_command(arguments)
@@ -139,6 +141,12 @@ def parse_arguments() -> argparse.Namespace:
     table.add_argument("--rows", default=",".join(ROWS), help="default: %(default)s")
     table.add_argument("--nodes", help="comma-separated node IDs; default: each in turn")
     table.add_argument("--slow-link-duration-s", type=float, default=12)
+    table.add_argument(
+        "--settling-time-s",
+        type=float,
+        default=1.5,
+        help="from every session's first token after a fault to the next fault",
+    )
     table.add_argument("--name", default="faults", help="the testbed's name")
     table.add_argument("--model", default=DEFAULT_MODEL)
     table.add_argument("--threads", type=int, help="threads of each node")

@@ -15,7 +15,6 @@ from faults.recorder import Call
 from faults.workload import Workload
 
 RECOVERY_TIMEOUT_S = 240
-SETTLING_TIME_S = 1.5
 PLACEMENT_TIMEOUT_S = 8
 VIEW_POLL_INTERVAL_S = 0.2
 PLACEMENT_FIELD_NAMES = ("owner", "standby", "is_standby_ready", "moves", "rebuilt_tasks")
@@ -30,11 +29,18 @@ def wait_for_reply(call: Call) -> None:
 class Injector:
     """Runs trials on one testbed. Use it from a thread inside the client's namespace."""
 
-    def __init__(self, testbed: Testbed, workload: Workload, slow_link_duration_s: float) -> None:
+    def __init__(
+        self,
+        testbed: Testbed,
+        workload: Workload,
+        slow_link_duration_s: float,
+        settling_time_s: float,
+    ) -> None:
         self.testbed = testbed
         self.workload = workload
         self.writer = workload.recorder.writer
         self.slow_link_duration_s = slow_link_duration_s
+        self.settling_time_s = settling_time_s
         self.node_ids = list(workload.recorder.node_urls)
         self.idle_first_token_s = 0.0
         self.row_name = ""
@@ -106,7 +112,7 @@ class Injector:
     def wait_for_recovery(self) -> None:
         self.testbed.wait_until_ready(timeout_s=RECOVERY_TIMEOUT_S)
         self.wait_until_generating()
-        time.sleep(SETTLING_TIME_S)
+        time.sleep(self.settling_time_s)
         self.wait_until_generating()
 
     @contextlib.contextmanager

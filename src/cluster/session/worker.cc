@@ -157,17 +157,19 @@ void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
   report.set_error_message(cause);
 }
 
-// Prefers sessions whose standby is the target already, then those with the most tokens left.
+// Prefers sessions whose standby is the target already, then those that need a copy anyway, then
+// those with the most tokens left.
 void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
-  std::vector<std::tuple<bool, int, JobKey>> candidates;
+  std::vector<std::tuple<bool, bool, int, JobKey>> candidates;
   for (auto& [key, job] : jobs_) {
     if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount) continue;
-    candidates.emplace_back(job.GetStandbyFeed().GetStandby() == advice.target(),
+    const StandbyFeed& feed = job.GetStandbyFeed();
+    candidates.emplace_back(feed.GetStandby() == advice.target(), !feed.IsReady(),
                             job.CountRemainingTokens(), key);
   }
   std::ranges::sort(candidates, std::greater());
-  for (const auto& [is_copied, token_count, key] :
-       candidates | std::views::take(advice.session_count())) {
+  for (const auto& candidate : candidates | std::views::take(advice.session_count())) {
+    const auto& key = std::get<JobKey>(candidate);
     wire::MoveAdvice& forwarded = *context_.AddMessage(key.first).mutable_move_advice_for_gateway();
     forwarded.set_job_id(key.second);
     forwarded.set_target(advice.target());

@@ -88,7 +88,9 @@ struct NodeCore::Components {
     worker.HandleConnectionReset(reset.peer);
   }
 
-  void HandleInput(const SeedIdentified& seed) { replication.HandleSeedIdentified(seed.node); }
+  void HandleInput(const SeedIdentified& seed) {
+    replication.HandleSeedIdentified(seed.node, seed.is_only_seed);
+  }
 
   void HandleInput(CallStarted started) {
     const CallId call_id = started.call_id;

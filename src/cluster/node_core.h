@@ -26,6 +26,7 @@ struct ConnectionReset {
 // `node` listens on one of this node's seed addresses.
 struct SeedIdentified {
   NodeId node;
+  bool is_only_seed = false;
 };
 
 struct CallStarted {

@@ -117,7 +117,9 @@ void Replication::HandleConnectionReset(const NodeId& peer) {
   components_->Poll();
 }
 
-void Replication::HandleSeedIdentified(const NodeId& node) { components_->sync.AddSeed(node); }
+void Replication::HandleSeedIdentified(const NodeId& node, bool is_only_seed) {
+  components_->sync.AddSeed(node, is_only_seed);
+}
 
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {
   components_->calls.Start(call_id, call);

@@ -34,7 +34,7 @@ class Replication : public RecordService {
   void HandleMessage(const NodeId& sender, const wire::ReplicationMessage& message);
   void HandleStoreEvent(StoreEvent event);
   void HandleConnectionReset(const NodeId& peer);
-  void HandleSeedIdentified(const NodeId& node);
+  void HandleSeedIdentified(const NodeId& node, bool is_only_seed);
 
   // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall, WriteRegistryCall and
   // ReadRegistryCall, and ignores other calls. Each gets exactly one event unless it is closed.

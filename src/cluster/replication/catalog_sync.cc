@@ -25,6 +25,11 @@ CatalogSync::CatalogSync(ReplicationContext& context, bool joins_cluster,
   for (const auto& [node, member] : context.view.nodes) known_members_.insert(node);
 }
 
+void CatalogSync::AddSeed(const NodeId& node, bool is_only_seed) {
+  seed_nodes_.insert(node);
+  if (is_only_seed && node == context_.view.self) joins_cluster_ = false;
+}
+
 bool CatalogSync::HasLease() const {
   if (context_.view.nodes.size() == 1) return !joins_cluster_;
   return lease_end_time_ && context_.core.now < *lease_end_time_;

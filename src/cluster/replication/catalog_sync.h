@@ -38,7 +38,8 @@ class CatalogSync {
   void HandleTick();
   // Restarts restoration if a node has retired since it began.
   void HandleRosterChange();
-  void AddSeed(const NodeId& node) { seed_nodes_.insert(node); }
+  // A node whose only seed address leads to itself counts as one without seeds.
+  void AddSeed(const NodeId& node, bool is_only_seed);
   void HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request);
   void HandleReply(const NodeId& sender, const wire::ReplicationMessage& message);
 

@@ -14,12 +14,14 @@ namespace seqsplit {
 // The thread that passes queued commands to the scheduler and runs its stages.
 class Executor::Loop {
  public:
-  Loop(const Model& model, int thread_count, EventCallback on_event)
-      : scheduler_(model, thread_count, std::move(on_event),
-                   [this](bool includes_chunks) {
-                     return (includes_chunks ? has_commands_ : has_urgent_commands_).load();
-                   }),
-        thread_([this] { Run(); }) {}
+  Loop(const Model& model, int thread_count, EventCallback on_event,
+       std::optional<int64_t> reserved_bytes)
+      : scheduler_(model, thread_count, std::move(on_event), [this](bool includes_chunks) {
+          return (includes_chunks ? has_commands_ : has_urgent_commands_).load();
+        }) {
+    if (reserved_bytes) scheduler_.ReserveMemory(*reserved_bytes);
+    thread_ = std::thread([this] { Run(); });
+  }
 
   ~Loop() {
     {
@@ -74,8 +76,9 @@ class Executor::Loop {
   std::thread thread_;
 };
 
-Executor::Executor(const Model& model, int thread_count, EventCallback on_event)
-    : loop_(std::make_unique<Loop>(model, thread_count, std::move(on_event))) {}
+Executor::Executor(const Model& model, int thread_count, EventCallback on_event,
+                   std::optional<int64_t> reserved_bytes)
+    : loop_(std::make_unique<Loop>(model, thread_count, std::move(on_event), reserved_bytes)) {}
 
 Executor::~Executor() = default;
 

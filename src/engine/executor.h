@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "engine/task.h"
 
@@ -16,8 +17,10 @@ class Executor {
   // Runs on the executor's thread, in event order. It must not block; it may call Submit.
   using EventCallback = std::function<void(ExecutorEvent)>;
 
-  // `model` must outlive the executor.
-  Executor(const Model& model, int thread_count, EventCallback on_event);
+  // `model` must outlive the executor. With `reserved_bytes` (see ComputeEngineReserveBytes), it
+  // makes that much memory resident now, and keeps no more than that between tasks.
+  Executor(const Model& model, int thread_count, EventCallback on_event,
+           std::optional<int64_t> reserved_bytes = std::nullopt);
 
   // Abandons the running tasks and joins the threads. No callback runs afterwards.
   ~Executor();

@@ -10,7 +10,6 @@ namespace seqsplit {
 namespace {
 
 constexpr int kMaxLogitRowCount = 32;
-constexpr size_t kMaxRetainedQkvBytes = size_t{64} << 20;
 
 // A thread takes whole rows if a layer's weights stay in the processor's caches and there are
 // enough rows. Otherwise the threads share the rows and divide the weights. See
@@ -79,7 +78,7 @@ Resumable ForwardPass::Run() {
 
 ForwardPass::ForwardPass(Runtime& runtime, std::span<const PassSequence> sequences,
                          PassOptions options)
-    : runtime_(runtime), options_(std::move(options)), buffers_(runtime.pass_buffers.Acquire()) {
+    : runtime_(runtime), options_(std::move(options)) {
   for (const PassSequence& sequence : sequences) {
     for (int offset = 0; offset < std::ssize(sequence.tokens); ++offset) {
       origins_.push_back({sequence.cache, sequence.first_position + offset});
@@ -88,8 +87,7 @@ ForwardPass::ForwardPass(Runtime& runtime, std::span<const PassSequence> sequenc
   const int row_count = std::ssize(origins_);
   const int hidden_size = runtime.shape.hidden_size;
   const int qkv_size = runtime.model.config.GetQkvSize();
-  buffers_->hidden.Reset(origins_.size() * hidden_size);
-  buffers_->qkv.Reset(origins_.size() * qkv_size);
+  buffers_ = runtime.memory.AcquirePassBuffers(row_count);
   rows_ = {origins_,
            {buffers_->hidden.data(), row_count, hidden_size},
            {buffers_->qkv.data(), row_count, qkv_size}};
@@ -100,10 +98,6 @@ ForwardPass::ForwardPass(Runtime& runtime, std::span<const PassSequence> sequenc
                           .rows = rows_.Slice(first_row, std::ssize(sequence.tokens))});
     first_row += std::ssize(sequence.tokens);
   }
-}
-
-ForwardPass::~ForwardPass() {
-  if (buffers_->qkv.size() * sizeof(float) > kMaxRetainedQkvBytes) *buffers_ = {};
 }
 
 void ForwardPass::EmbedTokens() {

@@ -70,7 +70,6 @@ struct PassOptions {
 class ForwardPass {
  public:
   ForwardPass(Runtime& runtime, std::span<const PassSequence> sequences, PassOptions options);
-  ~ForwardPass();
   ForwardPass(const ForwardPass&) = delete;
   ForwardPass& operator=(const ForwardPass&) = delete;
 

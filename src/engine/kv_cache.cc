@@ -11,11 +11,6 @@
 #include "plan/chunk_layout.h"
 
 namespace seqsplit {
-namespace {
-
-constexpr size_t kPageByteCount = 4096;
-
-}  // namespace
 
 KvCache::KvCache(Runtime& runtime, Plan plan, int begin, std::span<const int> heads)
     : runtime_(runtime),
@@ -41,7 +36,7 @@ KvBlock KvCache::AllocateBlock() {
   const size_t blocks_per_slab = Slab::kByteCount / block_byte_count;
   const size_t slab_index = allocated_block_count_ / blocks_per_slab;
   const size_t offset = allocated_block_count_++ % blocks_per_slab * block_byte_count;
-  if (slab_index == slabs_.size()) slabs_.push_back(runtime_.slabs.Acquire());
+  if (slab_index == slabs_.size()) slabs_.push_back(runtime_.memory.AcquireSlab());
   slabs_[slab_index]->is_populated = true;
   return {slabs_[slab_index]->bytes.data() + offset, shape_.head_size};
 }
@@ -56,14 +51,10 @@ bool KvCache::ReserveLayers(int end) {
     }
   }
   const size_t blocks_per_slab = Slab::kByteCount / KvBlock::GetByteCount(shape_.head_size);
-  while (slabs_.size() * blocks_per_slab < block_count) slabs_.push_back(runtime_.slabs.Acquire());
-  return runtime_.RunUntilYield(std::ssize(slabs_), populated_slab_count_, [&](int index) {
-    Slab& slab = *slabs_[index];
-    if (std::exchange(slab.is_populated, true)) return;
-    for (size_t offset = 0; offset < Slab::kByteCount; offset += kPageByteCount) {
-      slab.bytes[offset] = {};
-    }
-  });
+  while (slabs_.size() * blocks_per_slab < block_count)
+    slabs_.push_back(runtime_.memory.AcquireSlab());
+  return runtime_.RunUntilYield(std::ssize(slabs_), populated_slab_count_,
+                                [&](int index) { slabs_[index]->Populate(); });
 }
 
 void KvCache::ExtendRows(int layer, int end) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 namespace seqsplit {
@@ -22,6 +23,14 @@ class ObjectPool {
   using Lease = std::unique_ptr<Object, Releaser>;
 
   explicit ObjectPool(size_t max_idle_count) : max_idle_count_(max_idle_count) {}
+
+  // Replaces the limit, and fills the pool with that many objects, which it returns.
+  std::span<const std::unique_ptr<Object>> Fill(size_t max_idle_count) {
+    max_idle_count_ = max_idle_count;
+    idle_objects_.resize(max_idle_count);
+    for (std::unique_ptr<Object>& object : idle_objects_) object = std::make_unique<Object>();
+    return idle_objects_;
+  }
 
   // Returns the most recently released object, or a new one.
   Lease Acquire() {

@@ -3,9 +3,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr size_t kMaxIdleSlabCount = 96;
-constexpr size_t kMaxIdlePassBufferCount = 2;
-
 // Returns the mean over positions of each layer's key bias after RoPE.
 std::vector<std::vector<float>> ComputeKeyOffsets(const Model& model, const RopeTable& rope) {
   constexpr int kSampleCount = 512;
@@ -36,7 +33,6 @@ Runtime::Runtime(const Model& model, int thread_count)
       pool(thread_count),
       rope(model.config.rope_frequencies, shape.max_position_count),
       key_offsets(ComputeKeyOffsets(model, rope)),
-      slabs(kMaxIdleSlabCount),
-      pass_buffers(kMaxIdlePassBufferCount) {}
+      memory(model.config) {}
 
 }  // namespace seqsplit

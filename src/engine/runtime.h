@@ -5,29 +5,12 @@
 #include <functional>
 #include <vector>
 
-#include "engine/object_pool.h"
-#include "kernels/aligned_buffer.h"
-#include "kernels/attention.h"
+#include "engine/memory_pools.h"
 #include "kernels/rope.h"
 #include "kernels/thread_pool.h"
 #include "model/model.h"
 
 namespace seqsplit {
-
-// One huge page of KV blocks.
-struct Slab {
-  static constexpr size_t kByteCount = size_t{2} << 20;
-  AlignedBuffer<std::byte> bytes{kByteCount};
-  bool is_populated = false;  // Whether its page faults have been taken.
-};
-
-// The memory of one forward pass.
-struct PassBuffers {
-  AlignedBuffer<float> hidden;  // [row][hidden_size]
-  AlignedBuffer<float> qkv;     // [row][qkv_size]; attention replaces the queries with its output.
-  AlignedBuffer<float> logits;  // [row of a group][vocabulary_size]
-  std::vector<AttentionState> attention_states;
-};
 
 // What every computation on one model shares. One thread at a time may use it. It must outlive
 // those computations, and `model` must outlive it.
@@ -56,8 +39,7 @@ struct Runtime {
   // For each layer, empty or a vector that is subtracted from every key. The softmax does not
   // change, and a large key bias no longer takes the range of the int8 codes.
   const std::vector<std::vector<float>> key_offsets;
-  ObjectPool<Slab> slabs;
-  ObjectPool<PassBuffers> pass_buffers;
+  MemoryPools memory;
   // Returns whether the running pass should return to its caller. Called from every pool thread.
   std::function<bool()> should_yield = [] { return false; };
 };

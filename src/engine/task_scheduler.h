@@ -20,6 +20,8 @@ class TaskScheduler {
   TaskScheduler(const Model& model, int thread_count, Executor::EventCallback emit_event,
                 CommandCheck has_commands);
 
+  void ReserveMemory(int64_t byte_count) { runtime_.memory.Reserve(runtime_.pool, byte_count); }
+
   void HandleCommand(ExecutorCommand command);
 
   // Runs one stage of one task or of the decode batch. Returns false if nothing is runnable.

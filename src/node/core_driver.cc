@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <ctime>
 
+#include "engine/memory_pools.h"
 #include "node/administration.h"
 
 namespace seqsplit {
@@ -54,8 +55,12 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
              [this](std::vector<StoreEvent> events) {
                for (StoreEvent& event : events) PostInput(std::move(event));
              }),
-      executor_(dependencies_.model, dependencies_.settings.thread_count,
-                [this](ExecutorEvent event) { PostInput(std::move(event)); }) {
+      executor_(
+          dependencies_.model, dependencies_.settings.thread_count,
+          [this](ExecutorEvent event) { PostInput(std::move(event)); },
+          ComputeEngineReserveBytes(
+              dependencies_.model.config,
+              GetView().nodes.at(dependencies_.settings.node_id).memory_budget_bytes)) {
   dependencies_.network.SubscribeToMessages(
       [this](const NodeId& sender, wire::PeerMessage& message, const SharedBytes& attachment) {
         if (!message.has_envelope()) return;

@@ -7,6 +7,7 @@
 
 #include "base/crypto.h"
 #include "base/file.h"
+#include "engine/memory_pools.h"
 #include "net/certificate.h"
 #include "node/host_resources.h"
 #include "node/warm_up.h"
@@ -84,6 +85,9 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
     membership.memory_budget_bytes =
         std::max<int64_t>(ReadMemoryLimitBytes() - weight_bytes, 0) / 2;
   }
+  // The executor's reserve is resident all the time, so sessions get the rest.
+  membership.memory_budget_bytes -=
+      ComputeEngineReserveBytes(assets.model->config, membership.memory_budget_bytes);
 
   SEQSPLIT_ASSIGN_OR_RETURN(
       const ComputeRates rates,

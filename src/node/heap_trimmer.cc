@@ -8,7 +8,7 @@
 namespace seqsplit {
 namespace {
 
-// The engine's idle slabs and pass buffers, which no job reserves.
+// Per-thread scratch memory and network buffers, which no job reserves.
 constexpr int64_t kUnreservedBufferBytes = int64_t{256} << 20;
 constexpr int64_t kMinTrimBytes = int64_t{64} << 20;
 constexpr std::chrono::minutes kIdleTimeout(1);

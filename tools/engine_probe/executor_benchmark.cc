@@ -15,6 +15,7 @@
 #include "base/file.h"
 #include "cli/model_options.h"
 #include "engine/executor.h"
+#include "engine/memory_pools.h"
 #include "kernels/hardware_limits.h"
 #include "plan/calibration.h"
 
@@ -78,11 +79,14 @@ class Benchmark {
       : header_(std::move(header)),
         plan_(DecodePlan(header_->plan())),
         layer_count_(model.config.shape.layer_count),
-        executor_(model, thread_count, [this](ExecutorEvent event) {
-          const std::lock_guard lock(mutex_);
-          events_.push_back(std::move(event));
-          has_event_.notify_one();
-        }) {}
+        executor_(
+            model, thread_count,
+            [this](ExecutorEvent event) {
+              const std::lock_guard lock(mutex_);
+              events_.push_back(std::move(event));
+              has_event_.notify_one();
+            },
+            ComputeEngineReserveBytes(model.config, std::numeric_limits<int64_t>::max())) {}
 
   // Prints median times, and a digest that a change of speed must leave as it is.
   void TimeSlices(int round_count) {

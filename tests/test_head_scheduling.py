@@ -5,15 +5,19 @@ for a move to happen within one prefill or one answer.
 """
 
 import itertools
+import json
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from api_support import CHAT_PATH, build_chat_body, read_events
+from api_support import CHAT_PATH, build_chat_body
 from local_cluster import wait_until
 
 MODEL = "random:tiny,layers=24,hidden=256,feed_forward=512"
 PROMPT = "The tenant shall pay the rent. " * 15  # Too short to be split.
+# Below the 15 s after which a gateway replaces a stalled owner, which would hide the stall.
+TOKEN_TIMEOUT_S = 12
 
 
 @pytest.fixture
@@ -30,9 +34,16 @@ def list_head_moves(node, **fields):
 
 
 def stream_answer(node, content, token_count):
-    """Returns the response ID. In a stream, the HTTP timeout applies to each token separately."""
+    """Returns the response ID. Times each token, because comments reset the HTTP timeout."""
+    events = []
     with node.open_url(CHAT_PATH, build_chat_body(content, token_count, stream=True)) as response:
-        events = list(read_events(response))
+        assert response.status == 200, response.read()
+        deadline_s = time.monotonic() + TOKEN_TIMEOUT_S
+        for line in response:
+            assert time.monotonic() < deadline_s, f"the stream stalled after {len(events)} tokens"
+            if line.startswith(b"data: {"):
+                events.append(json.loads(line.removeprefix(b"data: ")))
+                deadline_s = time.monotonic() + TOKEN_TIMEOUT_S
     assert [event["seqsplit"]["index"] for event in events] == list(range(token_count))
     return events[0]["id"]
 

@@ -241,3 +241,10 @@ def test_invalid_urls_are_rejected(urls):
 def test_clients_of_one_node_fail_over_to_different_nodes():
     urls = [f"http://127.0.0.1:{port}" for port in range(1, 5)]
     assert {NodePool(urls).list_urls()[1] for _ in range(200)} == set(urls[1:])
+
+
+def test_calls_of_one_node_fail_over_to_different_nodes():
+    urls = [f"http://127.0.0.1:{port}" for port in range(1, 5)]
+    pool = NodePool(urls)
+    orders = [pool.list_urls() for _ in range(800)]
+    assert {order[1] for order in orders if order[0] == urls[0]} == set(urls[1:])

@@ -5,7 +5,7 @@
 
 namespace seqsplit {
 
-// The position of a bulk message in its node's uplink queue. The lowest is sent first, and equal
+// The position of a bulk message in the queue to its peer. The lowest is sent first, and equal
 // ones keep their order.
 struct SendOrder {
   int64_t priority = 0;  // Of the task that needs the message, as in StartTask.

@@ -74,14 +74,13 @@ void ChannelSender::Enqueue(Frame frame) {
   }
   queued_bytes_ += CountFrameBytes(frame);
   const auto position = std::ranges::upper_bound(queue_, frame.order, {}, &Frame::order);
-  const bool is_first = position == queue_.begin();
   queue_.insert(position, std::move(frame));
   if (queue_.size() > kMaxQueuedFrameCount ||
       queued_bytes_ >
           (channel_ == Channel::kControl ? kMaxQueuedControlBytes : kMaxQueuedDataBytes)) {
     spdlog::warn("the send queue to node {} overflowed at {} bytes", peer_, queued_bytes_);
     Reconnect();
-  } else if (is_connected_ && is_first) {
+  } else if (is_connected_ && queue_.size() == 1) {
     wake_timer_.cancel();
   }
 }
@@ -168,10 +167,6 @@ asio::awaitable<void> ChannelSender::WriteFrames() {
       co_await WaitOnTimer(wake_timer_, std::chrono::hours(1));
       continue;
     }
-    if (channel_ == Channel::kBulk) {
-      const bool is_released = co_await WaitForPacer();
-      if (!is_released) continue;
-    }
     if (channel_ != Channel::kControl && steady_clock::now() - last_write_time > kIdlePeriod) {
       RestartCongestionControl(connection_->GetDescriptor());
     }
@@ -184,27 +179,10 @@ asio::awaitable<void> ChannelSender::WriteFrames() {
       attachment = std::move(queue_.front().attachment);
       queue_.pop_front();
     }
-    if (channel_ == Channel::kBulk) {
-      state_.bulk_pacer.RecordRelease(buffer.size() + (attachment ? attachment->size() : 0),
-                                      steady_clock::now());
-    }
     co_await WriteBytes(buffer);
     if (attachment) co_await WriteBytes(*attachment);
     last_write_time = steady_clock::now();
   }
-}
-
-asio::awaitable<bool> ChannelSender::WaitForPacer() {
-  BulkPacer& pacer = state_.bulk_pacer;
-  bool is_released = false;
-  // It waits at least once, so that the senders of frames that were queued together all compete.
-  while (!is_released && !queue_.empty() && connection_->IsOpen()) {
-    pacer.SetWaitingFrame(peer_, queue_.front().order);
-    co_await WaitOnTimer(wake_timer_, pacer.GetReleaseTime() - steady_clock::now());
-    pacer.RemoveWaitingFrame(peer_);
-    is_released = !queue_.empty() && pacer.CanRelease(queue_.front().order, steady_clock::now());
-  }
-  co_return is_released;
 }
 
 asio::awaitable<void> ChannelSender::WriteBytes(std::string_view bytes) {

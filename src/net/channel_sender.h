@@ -43,8 +43,6 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   asio::awaitable<void> MaintainConnection();
   asio::awaitable<void> Connect();
   asio::awaitable<void> WriteFrames();
-  // Returns false if the queue becomes empty or the connection closes first.
-  asio::awaitable<bool> WaitForPacer();
   asio::awaitable<void> WriteBytes(std::string_view bytes);
   void DropQueue();
   void ReportEvent(PeerEvent event);

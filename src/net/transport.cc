@@ -101,7 +101,6 @@ class TlsTransport final : public Transport {
   }
 
   void SetLinkRates(double send_bits_per_second, double receive_bits_per_second) override {
-    state_.bulk_pacer.SetLinkRate(send_bits_per_second);
     state_.send_gate.SetLinkRate(send_bits_per_second);
     state_.receive_gate.SetLinkRate(receive_bits_per_second);
   }

@@ -37,7 +37,7 @@ struct Frame {
   std::string header;
   SharedBytes attachment;    // Optional. Null and empty are distinct at the receiver too.
   uint64_t transfer_id = 0;  // Optional, for CancelTransfer. Not sent.
-  SendOrder order;           // Only for kBulk, where it applies across all peers. Not sent.
+  SendOrder order;           // Optional. Not sent.
 };
 
 // Decides which peers are accepted, in both directions: one that is not removed, and that proves
@@ -114,7 +114,7 @@ class Transport {
   // Applies to open connections too.
   virtual void SetTrust(PeerTrust trust) = 0;
 
-  // Sets the pace of bulk frames, and how much bulk traffic makes the background channel yield.
+  // Tells the background channel how much bulk traffic makes this node's link busy.
   virtual void SetLinkRates(double send_bits_per_second, double receive_bits_per_second) = 0;
 
   virtual std::vector<std::string> ListConnectedPeers() const = 0;

@@ -7,7 +7,6 @@
 #include <map>
 #include <string>
 
-#include "net/bulk_pacer.h"
 #include "net/connection.h"
 
 namespace seqsplit {
@@ -44,7 +43,6 @@ struct TransportState {
   asio::any_io_executor executor;
   Credentials credentials;
   TransportHandlers handlers;
-  BulkPacer bulk_pacer;
   BackgroundGate send_gate;
   BackgroundGate receive_gate;
   std::map<std::string, PeerTraffic> traffic;  // Entries are never erased.

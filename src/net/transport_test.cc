@@ -133,7 +133,6 @@ TEST_F(TransportTest, SendsBulkFramesInSendOrder) {
   TestNode& first = StartNode("first");
   TestNode& second = StartNode("second");
   ASSERT_TRUE(Connect(first, second));
-  first.transport->SetLinkRates(1e6, 1e6);
   const auto send = [&](const std::string& header, SendOrder order) {
     first.transport->Send("second", Channel::kBulk,
                           {.header = header, .attachment = ShareBytes(header), .order = order});

@@ -8,6 +8,7 @@
 #include <bit>
 #include <iterator>
 #include <limits>
+#include <numeric>
 
 #include "kernels/portable_math.h"
 #include "kernels/row_operations.h"
@@ -61,30 +62,52 @@ int64_t SumMass(std::span<const float> weights) {
   return mass;
 }
 
-// Zeroes every weight outside the smallest set of largest weights that holds `top_p` of the mass.
-// Only the bucket in which that set ends is sorted.
-void KeepNucleus(std::span<float> weights, float top_p) {
-  std::array<int64_t, kBucketCount> bucket_masses{};
-  for (const float weight : weights) bucket_masses[GetBucketIndex(weight)] += ConvertToMass(weight);
+// Returns the mass of each bucket. Neighbouring tokens often share a bucket, so they are added to
+// different histograms, whose additions do not wait for each other.
+std::array<int64_t, kBucketCount> SumBucketMasses(std::span<const float> weights) {
+  constexpr int kHistogramCount = 4;
+  std::vector<std::array<int64_t, kHistogramCount>> histograms(kBucketCount);
+  for (size_t token = 0; token < weights.size(); ++token) {
+    histograms[GetBucketIndex(weights[token])][token % kHistogramCount] +=
+        ConvertToMass(weights[token]);
+  }
+  std::array<int64_t, kBucketCount> masses;
+  std::ranges::transform(histograms, masses.begin(),
+                         [](const auto& parts) { return std::reduce(parts.begin(), parts.end()); });
+  return masses;
+}
+
+// Keeps, in token order, the smallest set of largest weights that holds `top_p` of the mass, and
+// perhaps some zeroed weights. Returns their tokens. Only the bucket in which the set ends is
+// sorted.
+std::vector<TokenId> KeepNucleus(std::vector<float>& weights, float top_p) {
+  const std::array<int64_t, kBucketCount> bucket_masses = SumBucketMasses(weights);
+  const int64_t total_mass = std::reduce(bucket_masses.begin(), bucket_masses.end());
   int64_t missing_mass =
-      std::max<int64_t>(1, static_cast<double>(top_p) * static_cast<double>(SumMass(weights)));
+      std::max<int64_t>(1, static_cast<double>(top_p) * static_cast<double>(total_mass));
   int last_bucket = kBucketCount - 1;
   for (; last_bucket > 0 && bucket_masses[last_bucket] < missing_mass; --last_bucket) {
     missing_mass -= bucket_masses[last_bucket];
   }
 
-  std::vector<TokenId> candidates;
-  for (TokenId token = 0; token < std::ssize(weights); ++token) {
-    const int bucket = GetBucketIndex(weights[token]);
-    if (bucket == last_bucket) candidates.push_back(token);
-    weights[token] = bucket < last_bucket ? 0 : weights[token];
+  std::vector<TokenId> tokens;
+  std::vector<size_t> last_bucket_indices;
+  const std::span<float> values = weights;
+  for (size_t token = 0; token < values.size(); ++token) {
+    const int bucket = GetBucketIndex(values[token]);
+    if (bucket < last_bucket) continue;
+    if (bucket == last_bucket) last_bucket_indices.push_back(tokens.size());
+    values[tokens.size()] = values[token];
+    tokens.push_back(static_cast<TokenId>(token));
   }
-  std::ranges::stable_sort(candidates, std::greater(),
-                           [&](TokenId token) { return weights[token]; });
-  for (const TokenId token : candidates) {
-    if (missing_mass <= 0) weights[token] = 0;
-    missing_mass -= ConvertToMass(weights[token]);
+  weights.resize(tokens.size());
+  std::ranges::stable_sort(last_bucket_indices, std::greater(),
+                           [&](size_t index) { return weights[index]; });
+  for (const size_t index : last_bucket_indices) {
+    if (missing_mass <= 0) weights[index] = 0;
+    missing_mass -= ConvertToMass(weights[index]);
   }
+  return tokens;
 }
 
 }  // namespace
@@ -97,15 +120,16 @@ TokenId SampleToken(std::span<const float> logits, const SamplingRequest& reques
   for (const TokenId token : request.excluded_tokens) {
     if (token < std::ssize(weights)) weights[token] = 0;
   }
-  if (request.top_p < 1) KeepNucleus(weights, request.top_p);
+  std::vector<TokenId> nucleus;
+  if (request.top_p < 1) nucleus = KeepNucleus(weights, request.top_p);
 
   const uint64_t random_bits =
       XXH3_64bits_withSeed(&request.position, sizeof(request.position), request.seed);
   auto remaining_mass =
       static_cast<int64_t>(static_cast<__uint128_t>(random_bits) * SumMass(weights) >> 64);
-  for (TokenId token = 0; token < std::ssize(weights); ++token) {
-    remaining_mass -= ConvertToMass(weights[token]);
-    if (remaining_mass < 0) return token;
+  for (int index = 0; index < std::ssize(weights); ++index) {
+    remaining_mass -= ConvertToMass(weights[index]);
+    if (remaining_mass < 0) return nucleus.empty() ? index : nucleus[index];
   }
   return best_token;
 }

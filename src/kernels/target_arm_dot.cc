@@ -16,6 +16,7 @@ namespace {
 SEQSPLIT_DEFINE_VECTORS(4);
 constexpr int kTileRowCount = 5;
 constexpr int kTileVectorCount = 4;
+constexpr int kUnrolledStepCount = 1;
 constexpr bool kSumsPairsIn16Bits = false;
 constexpr int kCodeOffset = 0;
 

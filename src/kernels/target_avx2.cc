@@ -13,6 +13,7 @@ namespace {
 
 constexpr int kTileRowCount = 4;
 constexpr int kTileVectorCount = 2;
+constexpr int kUnrolledStepCount = 4;
 constexpr bool kSumsPairsIn16Bits = true;
 constexpr int kCodeOffset = 0;
 

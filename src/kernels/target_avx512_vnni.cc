@@ -12,6 +12,7 @@ namespace {
 SEQSPLIT_DEFINE_VECTORS(16);
 constexpr int kTileRowCount = 6;
 constexpr int kTileVectorCount = 4;
+constexpr int kUnrolledStepCount = 1;
 constexpr bool kSumsPairsIn16Bits = false;
 constexpr int kCodeOffset = kUnsignedCodeOffset;
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr int kTileRowCount = 6;
 constexpr int kTileVectorCount = 2;
+constexpr int kUnrolledStepCount = 4;
 constexpr bool kSumsPairsIn16Bits = false;
 constexpr int kCodeOffset = kUnsignedCodeOffset;
 

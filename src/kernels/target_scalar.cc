@@ -8,6 +8,7 @@ namespace {
 SEQSPLIT_DEFINE_VECTORS(1);
 constexpr int kTileRowCount = 2;
 constexpr int kTileVectorCount = 2;
+constexpr int kUnrolledStepCount = 1;
 constexpr bool kSumsPairsIn16Bits = false;
 constexpr int kCodeOffset = 0;
 

@@ -36,8 +36,8 @@ struct KeyProduct {
     for (int column = 0; column < kPanelWidth; column += kTileWidth) {
       Tile<kRowCount> tile;
       tile.LoadSums(GetInitialSums(header.keys) + column, 0);
-      for (int step = 0; step < kHeadSize / kStepDepth; ++step) {
-        tile.template AddStep<LeftCodes::kSigned>(
+      for (int step = 0; step < kHeadSize / kStepDepth; step += kUnrolledStepCount) {
+        tile.template AddSteps<LeftCodes::kSigned>(
             codes + first_query * kHeadSize + step * kStepDepth, kHeadSize,
             block.keys + step * kStepByteCount + column * kStepDepth);
       }
@@ -87,7 +87,10 @@ SEQSPLIT_INLINE Floats ApproximateProbabilities(Floats exponents) {
   constexpr float kBase = 512;
   constexpr int kIntegerBitCount = 9;
   constexpr uint32_t kMantissaMask = (1U << kMantissaBitCount) - 1;
-  const Words linear = GetBits(Max(exponents + (kBase + 127), Broadcast(kBase)))
+  // The integer maximum equals the float maximum here, and more execution ports have it.
+  const auto biased = reinterpret_cast<Ints>(exponents + (kBase + 127));
+  const auto minimum = reinterpret_cast<Ints>(Broadcast(kBase));
+  const Words linear = reinterpret_cast<Words>(biased > minimum ? biased : minimum)
                        << kIntegerBitCount;
   // A quadratic in the mantissa m approximates 127 * 2^(m - 1) / m.
   const Floats mantissa = MakeFloats((linear & kMantissaMask) | std::bit_cast<uint32_t>(1.0F));
@@ -133,16 +136,19 @@ struct ValueProduct {
           values + column / kPanelWidth * kValuePanelByteCount + column % kPanelWidth * kStepDepth;
       Tile<kRowCount> tile;
       tile.LoadSums(kZeroSums, 0);
-      for (int step = 0; step < kValueStepCount; ++step) {
-        tile.template AddStep<LeftCodes::kUnsigned>(
+      for (int step = 0; step < kValueStepCount; step += kUnrolledStepCount) {
+        tile.template AddSteps<LeftCodes::kUnsigned>(
             &scratch.probability_codes[first_index][step * kStepDepth], kKvBlockRowCount,
             steps + step * kStepByteCount);
       }
       SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
-        const int query = scratch.selected_queries[first_index + row];
+        const size_t query = scratch.selected_queries[first_index + row];
+        float* targets = numerators + query * kHeadSize + column;
+        // Otherwise g++ 12 computes the address of each vector separately.
+        asm("" : "+r"(targets));
         const Floats weight = Broadcast(scratch.weights[query]);
         SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
-          float* target = numerators + query * kHeadSize + column + vector * kLaneCount;
+          float* target = targets + vector * kLaneCount;
           Store(MultiplyAdd(ConvertToFloats(tile.sums[row][vector]), weight, Load(target)), target);
         }
       }

@@ -22,7 +22,7 @@ struct alignas(kCacheLineByteCount) LinearScratch {
 };
 
 // Multiplies rows by one chunk. Meanwhile it prefetches the next chunk at an even rate, with
-// kPrefetchCount instructions in each step.
+// kPrefetchCount instructions for each kUnrolledStepCount steps.
 template <int kPrefetchCount>
 struct ChunkProduct {
   static constexpr LeftCodes kLeftCodes =
@@ -37,13 +37,13 @@ struct ChunkProduct {
       const int8_t* left = input.GetRow(first_row).data() + first_step * kStepDepth;
       const int8_t* step = steps + column * kStepDepth;
       const std::byte* line = prefetch;
-      for (int index = 0; index < step_count; ++index) {
-        tile.template AddStep<kLeftCodes>(left, input.row_stride, step);
+      for (int index = 0; index < step_count; index += kUnrolledStepCount) {
+        tile.template AddSteps<kLeftCodes>(left, input.row_stride, step);
         SEQSPLIT_UNROLL for (int offset = 0; offset < kPrefetchCount; ++offset) {
           PrefetchLine(line + offset * kCacheLineByteCount);
         }
-        left += kStepDepth;
-        step += kStepByteCount;
+        left += kUnrolledStepCount * kStepDepth;
+        step += kUnrolledStepCount * kStepByteCount;
         line += prefetch_stride;
       }
       prefetch = line;
@@ -123,7 +123,7 @@ void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& ma
         .initial_stride = first_step == 0 ? 0 : kPanelWidth,
         .sums = sums,
         .prefetch = chunk + chunk_step_count * stored_step_size,
-        .prefetch_stride = (stored_step_size + tile_count - 1) / tile_count,
+        .prefetch_stride = (kUnrolledStepCount * stored_step_size + tile_count - 1) / tile_count,
         .writer = first_step + step_count == total_step_count ? writer : nullptr};
     if (is_int4) {
       for (int step = 0; step < step_count; step += kPairStepCount) {
@@ -138,9 +138,11 @@ void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& ma
 
 inline void MultiplyPanels(const LinearTask& task) {
   constexpr int kStepLineCount = kStepByteCount / kCacheLineByteCount;
-  const auto multiply_panel = CountTiles(task.input_codes.row_count) < kStepLineCount
-                                  ? MultiplyPanel<kStepLineCount>
-                                  : MultiplyPanel<1>;
+  constexpr int kLineCount = kUnrolledStepCount * kStepLineCount;
+  const int tile_count = CountTiles(task.input_codes.row_count);
+  const auto multiply_panel = tile_count < kStepLineCount ? MultiplyPanel<kLineCount>
+                              : tile_count < kLineCount   ? MultiplyPanel<kUnrolledStepCount>
+                                                          : MultiplyPanel<1>;
   LinearScratch scratch;
   for (int panel = task.first_panel; panel < task.end_panel; ++panel) {
     if (task.gate != nullptr) {

@@ -11,6 +11,7 @@
 // The layer:
 //   kLaneCount, Floats, Ints, Words   Vectors of float, int32_t and uint32_t.
 //   kTileRowCount, kTileVectorCount   The accumulators that fit in registers.
+//   kUnrolledStepCount                The steps in one iteration of a product loop: 1, 2 or 4.
 //   kSumsPairsIn16Bits                Selects the product of pair_overflows.h for linear layers.
 //   kCodeOffset                       0 or kUnsignedCodeOffset.
 //   MultiplyAdd(a, b, c)              a * b + c, rounded once.

@@ -57,6 +57,14 @@ struct Tile {
     }
   }
 
+  // The same for kUnrolledStepCount consecutive steps.
+  template <LeftCodes kLeftCodes>
+  SEQSPLIT_INLINE void AddSteps(const int8_t* left, ptrdiff_t left_stride, const int8_t* steps) {
+    SEQSPLIT_UNROLL for (int step = 0; step < kUnrolledStepCount; ++step) {
+      AddStep<kLeftCodes>(left + step * kStepDepth, left_stride, steps + step * kStepByteCount);
+    }
+  }
+
   Ints sums[kRowCount][kTileVectorCount];
 };
 

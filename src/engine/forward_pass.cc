@@ -23,27 +23,35 @@ constexpr int kEmbeddingTaskRowCount = 16;
 
 Resumable ForwardPass::Run() {
   EmbedTokens();
+  ReportTensor(TensorKind::kLayerInput, 0);
   const int layer_count = runtime_.shape.layer_count;
-  for (int layer = 0; layer < layer_count; ++layer) {
-    ReportTensor(TensorKind::kLayerInput, layer);
-    for (const SequenceRows& sequence : sequences_) {
-      if (!options_.keeps_layers) sequence.input.cache->DiscardLayers();
-      sequence.input.cache->ExtendRows(layer, sequence.rows.origins.back().position + 1);
-    }
+  for (int layer = 0;; ++layer) {
+    // One stage ends the previous layer and begins this one, while a tile's rows are in cache.
+    const bool is_past_end = layer == layer_count;
     const bool defers_queries = ShouldDeferQueries(layer);
-    const auto project = [&](Projection projection, int& tile) {
-      return ApplyToRowTiles(
-          [&](const BatchRows& rows) { ProjectQkv(runtime_, layer, rows, projection); }, tile);
+    if (!is_past_end) ExtendCaches(layer);
+    const auto advance_rows = [&](const BatchRows& rows) {
+      if (layer > 0) ApplyOutputAndFeedForward(runtime_, layer - 1, rows);
+      if (is_past_end) return;
+      ProjectQkv(runtime_, layer, rows,
+                 defers_queries ? Projection::kKeysAndValues : Projection::kAll);
     };
-    const Projection projection = defers_queries ? Projection::kKeysAndValues : Projection::kAll;
-    for (int tile = 0; !project(projection, tile);) co_yield Progress::kRunnable;
+    for (int tile = 0; !ApplyToRowTiles(advance_rows, tile);) co_yield Progress::kRunnable;
+    completed_layer_count_ = layer;
+    if (layer > 0) ReportTensor(TensorKind::kLayerOutput, layer - 1);
+    if (is_past_end) break;
+    if (layer > 0) ReportTensor(TensorKind::kLayerInput, layer);
     ReportTensor(TensorKind::kQkv, layer);
     if (options_.on_layer_projected) options_.on_layer_projected(layer);
     if (layer == layer_count - 1) DropRowsWithoutLogits();
-    for (int tile = 0; defers_queries && !project(Projection::kQueries, tile);) {
+    if (defers_queries) co_yield Progress::kRunnable;
+
+    const auto project_queries = [&](const BatchRows& rows) {
+      ProjectQkv(runtime_, layer, rows, Projection::kQueries);
+    };
+    for (int tile = 0; defers_queries && !ApplyToRowTiles(project_queries, tile);) {
       co_yield Progress::kRunnable;
     }
-
     AttentionBatch attention(runtime_, layer, buffers_->attention_states);
     DistributeQueries(layer, attention);
     co_yield Progress::kRunnable;
@@ -59,18 +67,10 @@ Resumable ForwardPass::Run() {
     while (!PollRemoteHeads(abandoned_attention)) co_yield Progress::kBlocked;
     while (!abandoned_attention.Complete()) co_yield Progress::kRunnable;
     ReportTensor(TensorKind::kAttentionOutput, layer);
-
-    const auto complete_layer = [&](const BatchRows& rows) {
-      ApplyOutputAndFeedForward(runtime_, layer, rows);
-    };
-    for (int tile = 0; !ApplyToRowTiles(complete_layer, tile);) co_yield Progress::kRunnable;
-    ReportTensor(TensorKind::kLayerOutput, layer);
-    ++completed_layer_count_;
-    co_yield Progress::kRunnable;
   }
 
   for (int row = 0; row < rows_.GetCount(); row += kMaxLogitRowCount) {
-    if (row > 0) co_yield Progress::kRunnable;
+    co_yield Progress::kRunnable;
     EmitLogits(row, std::min(kMaxLogitRowCount, rows_.GetCount() - row));
   }
   co_return Status();
@@ -109,6 +109,13 @@ void ForwardPass::EmbedTokens() {
         EmbedToken(runtime_.model, sequence.input.tokens[row], sequence.rows.hidden.GetRow(row));
       }
     });
+  }
+}
+
+void ForwardPass::ExtendCaches(int layer) {
+  for (const SequenceRows& sequence : sequences_) {
+    if (!options_.keeps_layers) sequence.input.cache->DiscardLayers();
+    sequence.input.cache->ExtendRows(layer, sequence.rows.origins.back().position + 1);
   }
 }
 

@@ -92,6 +92,7 @@ class ForwardPass {
   Resumable Run();
 
   void EmbedTokens();
+  void ExtendCaches(int layer);
   void DropRowsWithoutLogits();
   bool HasLargeWeights() const;
   // Returns whether the layer projects its queries after on_layer_projected.

@@ -29,8 +29,9 @@ enum class Balancing : uint8_t {
 // The registry key of a removed node is this prefix and its ID.
 inline constexpr std::string_view kRemovalKeyPrefix = "removed/";
 
-// The class of a message. Each lane to a peer is first in, first out, and loses messages only
-// together with a ConnectionReset input. Only kBackground waits for another lane: kBulk.
+// The class of a message. Each lane to a peer is first in, first out among messages of equal
+// SendOrder, and loses messages only together with a ConnectionReset input. Only kBackground waits
+// for another lane: kBulk.
 enum class Lane : uint8_t {
   kControl,     // Heartbeats, plans, tokens and acknowledgements.
   kBulk,        // Context that a computation waits for.

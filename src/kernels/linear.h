@@ -1,8 +1,8 @@
 #pragma once
 
 // Linear layers in int8. An output row depends only on its input row, never on the batch, the
-// thread count or the instruction set. Called inside a task of `pool`, these functions use only the
-// calling thread, so a caller may split rows between threads itself. Shapes must agree.
+// thread count or the instruction set. These functions may be called inside a task of `pool`, so a
+// caller may split rows between threads itself. Shapes must agree.
 
 #include <cstdint>
 #include <span>

@@ -47,7 +47,10 @@ void Network::Send(int sender, OutgoingMessage message) {
     Propagate(std::move(packet), transmission_time);
   } else {
     Host& host = hosts_[sender];
-    host.queues[packet.message.lane == Lane::kBackground].push_back(std::move(packet));
+    std::deque<Packet>& queue = host.queues[packet.message.lane == Lane::kBackground];
+    const auto position = std::ranges::upper_bound(
+        queue, packet.message.order, {}, [](const Packet& queued) { return queued.message.order; });
+    queue.insert(position, std::move(packet));
     if (!host.is_sending) SendNextQueued(sender);
   }
 }
@@ -190,6 +193,8 @@ void Network::CountMessage(const wire::Envelope& envelope) {
     const wire::SessionMessage& message = envelope.session();
     if (message.plan_request().is_admitted()) environment_.Count("session: re-split requested");
     if (message.has_move_advice_for_gateway()) environment_.Count("session: move advised");
+    if (message.holdings_reply().has_orphaned_job())
+      environment_.Count("session: orphaned decode found");
     if (message.job_report().is_standby_ready()) environment_.Count("session: standby ready");
     if (message.job_report().state() == wire::JobReport::STATE_REFUSED) {
       environment_.Count("session: grant refused");

@@ -14,9 +14,9 @@ namespace seqsplit::simulator {
 
 inline NodeId GetNodeId(int index) { return fmt::format("n{}", index); }
 
-// Connections with the transport's guarantees: each lane is first in, first out, and loses messages
-// only together with a ConnectionReset at both ends. A blocked direction holds its messages, as TCP
-// does. Bulk and background messages queue for the sender's link; control messages do not.
+// Connections with the transport's guarantees: each lane is first in, first out among messages of
+// equal SendOrder, and loses messages only together with a ConnectionReset at both ends. A blocked
+// direction holds its messages, as TCP does. Only bulk and background messages queue for the link.
 class Network {
  public:
   using InputHandler = std::function<void(int node, CoreInput)>;

@@ -36,6 +36,7 @@ constexpr std::array kRequiredCounters = {
     "session: grant refused",
     "session: lost tokens requested",
     "session: move advised",
+    "session: orphaned decode found",
     "session: re-split requested",
     "session: standby ready",
     "task: continues a response",

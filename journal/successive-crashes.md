@@ -1,0 +1,62 @@
+# Successive crashes under 26 sessions
+
+## Problem
+
+The fault table kills each node of `office-local` in turn, about 10 s apart. No token was wrong, but
+streams paused for up to 39 s, and only 5 of 12 trials met the 4 s limit. Each placement was logged
+with its predicted time, and each gap was matched with the owner, standby and gateway before the fault.
+
+The runs below shared the host with builds and simulations, so their times are up to 1.5 times too
+long. They show causes, not gains. [docs/faults.md](../docs/faults.md) has the figures of a quiet host.
+
+## What the logs showed
+
+| Observation | Cause | Change |
+|---|---|---|
+| One node had 23 of 26 sessions, and still 20 after 20 s | A session that had been taken over counted as just moved, and was pinned for 20 s. One session moved per advice | Only a move for balance pins a session. An advice moves up to three |
+| 22 of those 23 had no ready standby | Each needs about 100 MB over one uplink, and a move chose a new standby with none of it | After a move, the old owner is the standby |
+| Five of an owner's seven sessions had one standby, which took them over in turn: 1.4 to 2.5 s | A hash spreads few sessions badly | The owner selects, because only it knows the counts |
+| A node on 300 Mbit/s Wi-Fi owned 12 sessions, none with a ready standby. Its crash cost 25 s of rebuilds | Standbys were spread evenly, and a takeover must be copied out again | Standbys are spread in proportion to link rates |
+| The 100 Mbit/s node owned 8 to 10 sessions | The balancer compared only step times | It uses a link under a quarter of the source's only when streams fall below 10 tokens/s |
+| All 26 streams used one gateway after three faults | Clients failed over to the next URL | They choose at random ([client-failover.md](client-failover.md)) |
+| One stream paused 12.6 s beside others of 2 s | The resume took the first copy after 150 ms, which was 75 tokens behind, and generated them again | A resume waits up to 1 s for a quorum |
+| A request in prefill was refused after its gateway died | The client's repetition was a new request, on a cluster busy with takeovers | Every node knows the admitted requests, by a hash of key and length, and passes one repetition |
+| A takeover that queued behind two others was restarted on a node without its spans: 2.65 s | The lateness check | A job predicted under 500 ms is not hedged |
+
+## Choosing the standby
+
+| Option | Result |
+|---|---|
+| The planner's choice, the node of the slice before | The smallest copy (29 of 67 MB), but the same node for all of an owner's sessions |
+| A hash of the response ID | A new standby, and a full copy, for each question on one contract |
+| Rendezvous hashing of the document (built, then removed; commit cfacafc) | Stable across questions, but five of seven on one node |
+| **The owner counts, weighted by link rate, and prefers the planner's node** | Chosen. It also removed the gateway's second rule |
+
+## A lost gateway
+
+The owner stopped a task as soon as its gateway was unreachable, and the new gateway started it again:
+150 to 400 ms of import and replay for each stream, in series. Now the task runs until its lease ends,
+and the new gateway adopts it. Only a task of an unreachable or draining gateway can be adopted.
+Otherwise two gateways with a client each would take it from each other for ever.
+
+Letting the client read both streams until the new one is level was considered and not built. The new
+job starts behind the old one and decodes at the same rate, so it never becomes level.
+
+## Detection
+
+Detection took 0.85 s of a 1.5 s limit. A shorter timeout would declare nodes dead under Wi-Fi spikes.
+But a takeover needs no certainty, because two owners produce the same tokens. So a session starts to
+move after 450 ms of silence. A prefill is not re-split that early: a false alarm there discards work.
+
+## Wrong guesses
+
+- The standby copies were thought to block the moves, so a limit on concurrent copies was designed.
+  The 20 s pin was the cause, and the limit was not built.
+- Work at idle priority was thought not to disturb the nodes. Waiting pool threads yield, and then
+  lose their CPU to it: three of four ran for 39% of the time.
+
+## Not built
+
+A crash during a prefill discards the unfinished slices on the surviving nodes, because only complete
+spans are reused. Keeping them would save an estimated 40% of the second attempt, if the lost slice were
+shared among the earlier nodes while the later ones wait. The planner would need partial holdings.

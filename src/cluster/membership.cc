@@ -40,7 +40,7 @@ Value FindMedian(std::vector<Value> values) {
 }
 
 double GetLinkRate(const NodeView& node) {
-  return std::min({node.send_bits_per_second, node.receive_bits_per_second, kAmpleBitsPerSecond});
+  return std::min(node.GetLinkRate(), kAmpleBitsPerSecond);
 }
 
 // A faulty measurement counts as none, so that its node stays reachable.

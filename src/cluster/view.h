@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -40,6 +41,7 @@ struct NodeView {
   int64_t memory_reserved_bytes = 0;  // By tasks and pinned context; evictable cache is excluded.
 
   bool AcceptsTasks() const { return is_reachable && can_compute && !is_draining; }
+  double GetLinkRate() const { return std::min(send_bits_per_second, receive_bits_per_second); }
 };
 
 struct ClusterView {
@@ -55,6 +57,15 @@ struct ClusterView {
   bool IsSuspected(const NodeId& node) const {
     const auto found = nodes.find(node);
     return found == nodes.end() || found->second.is_suspected;
+  }
+
+  // True if two other nodes that accept tasks have links of at least four times the rate of
+  // `node`'s. A session on it would need many seconds for each new standby copy.
+  bool HasSlowLink(const NodeId& node) const {
+    const double min_rate = 4 * nodes.at(node).GetLinkRate();
+    return std::ranges::count_if(nodes, [&](const auto& entry) {
+             return entry.second.AcceptsTasks() && entry.second.GetLinkRate() > min_rate;
+           }) >= 2;
   }
 
   bool AcceptsTasks(const NodeId& node) const {

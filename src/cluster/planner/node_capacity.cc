@@ -68,7 +68,9 @@ NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
               : std::numeric_limits<double>::max(),
       .session_penalty_seconds =
           kStepPenaltyWeight * (next_step_seconds - lone_step_seconds) +
-          kSlowStepPenaltyWeight * std::max(0.0, next_step_seconds - target_seconds)};
+          kSlowStepPenaltyWeight * std::max(0.0, next_step_seconds - target_seconds),
+      .task_penalty_seconds =
+          kStepPenaltyWeight * std::max(0.0, current_step_seconds - target_seconds)};
 }
 
 // Returns the share of each link that a new request can count on. Once requests queue, the

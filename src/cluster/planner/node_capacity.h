@@ -50,6 +50,8 @@ struct NodeCapacity {
   double held_bytes = 0;  // Of the context that the request can use.
   // What one more session costs the node's streams, as an equivalent first-token delay.
   double session_penalty_seconds = 0;
+  // The same for a prefill, which triples the gaps of streams that are slow already.
+  double task_penalty_seconds = 0;
 };
 
 // Returns the reachable nodes of `view` in ID order, for a session of `context_token_count` tokens.

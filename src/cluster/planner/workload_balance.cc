@@ -215,7 +215,8 @@ double ScoreLayout(const Layout& layout, std::span<const NodeCapacity> nodes, do
   for (const LayoutTask& task : layout) {
     const NodeCapacity& node = nodes[task.node_index];
     const double occupied_seconds = task.finish_seconds - node.start_seconds;
-    score += kPenaltySecondsPerTask + kRelativePenaltyPerTask * occupied_seconds +
+    score += node.task_penalty_seconds + kPenaltySecondsPerTask +
+             kRelativePenaltyPerTask * occupied_seconds +
              load_weight * occupied_seconds * node.operations_per_second;
   }
   return score;

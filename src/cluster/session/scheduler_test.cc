@@ -89,6 +89,18 @@ TEST_F(SchedulerTest, AdvisesAMoveOnlyOffANodeThatStaysOverloaded) {
   EXPECT_EQ(advice[0].envelope.session().move_advice_for_owner().session_count(), 3);
 }
 
+TEST_F(SchedulerTest, AdvisesNoMoveToAnIdleNodeOnASlowLink) {
+  for (auto& [id, node] : view_.nodes) {
+    node.generating_session_count = id == "n5" ? 0 : 20;
+    node.generating_context_token_count = node.generating_session_count * 12000;
+  }
+  for (int second = 0; second < 3; ++second) {
+    core_.now += std::chrono::seconds(1);
+    scheduler_.HandleTick();
+  }
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+}
+
 TEST_F(SchedulerTest, AdvisesNoMoveAfterABriefOverload) {
   NodeView& node = view_.nodes["n1"];
   for (const int session_count : {20, 1, 20, 1}) {

@@ -5,10 +5,6 @@ namespace {
 
 // A session is tens of megabytes, which a slower link would take too long to copy.
 constexpr double kMinMoveBitsPerSecond = 60e6;
-// A session behind a link of less than this share of its present one is slow to get a new standby,
-// so it moves there only if its steps take longer than kMaxStreamStepTime.
-constexpr double kMinLinkShare = 0.25;
-constexpr Duration kMaxStreamStepTime = std::chrono::milliseconds(100);
 // The copies of a move share two links, and its sessions start on the target one after another.
 constexpr int kMaxMovedSessionCount = 3;
 
@@ -47,11 +43,9 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
       source_state.generating_context_token_count / source_state.generating_session_count;
   std::optional<SessionMove> move;
   Duration best_step_time = GetTargetLimit(source_step_time);
-  const double min_link_share = source_step_time > kMaxStreamStepTime ? 0 : kMinLinkShare;
-  const double min_rate =
-      std::max(kMinMoveBitsPerSecond, min_link_share * source_state.send_bits_per_second);
   for (const auto& [node, state] : view.nodes) {
-    if (node == source || !is_eligible(node, state) || state.receive_bits_per_second < min_rate) {
+    if (node == source || !is_eligible(node, state) || view.HasSlowLink(node) ||
+        state.receive_bits_per_second < kMinMoveBitsPerSecond) {
       continue;
     }
     if (const Duration time = PredictStepTime(planner, state, 1, token_count);

@@ -24,6 +24,15 @@ void StandbyFeed::SetStandby(const NodeId& standby) {
   next_update_time_ = context_.GetTime();
 }
 
+void StandbyFeed::SetMoveTarget(const NodeId& target) {
+  if (context_.view.AcceptsTasks(target)) {
+    if (!standby_before_move_) standby_before_move_ = standby_;
+    SetStandby(target);
+  } else if (standby_before_move_) {
+    SetStandby(*std::exchange(standby_before_move_, std::nullopt));
+  }
+}
+
 void StandbyFeed::SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans) {
   const Instant now = context_.GetTime();
   if (standby_.empty() || (now < next_update_time_ && sent_span_count_ == std::ssize(spans)))

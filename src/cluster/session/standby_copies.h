@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -16,6 +17,10 @@ class StandbyFeed {
 
   // Starts a new copy if `standby` differs from the current one. Empty means none.
   void SetStandby(const NodeId& standby);
+
+  // Makes `target` the standby if it accepts tasks. An empty one after that means that the move was
+  // abandoned, and restores the previous standby, which still has most of its copy.
+  void SetMoveTarget(const NodeId& target);
 
   // Sends an update if one is due. `spans` only ever grows.
   void SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans);
@@ -35,6 +40,7 @@ class StandbyFeed {
 
   SessionContext& context_;
   NodeId standby_;
+  std::optional<NodeId> standby_before_move_;
   uint64_t copy_id_ = 0;
   int sent_span_count_ = 0;
   int known_span_count_ = 0;

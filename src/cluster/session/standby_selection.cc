@@ -20,11 +20,10 @@ NodeId SelectStandby(const ClusterView& view, const StandbyRequest& request) {
     const auto found = request.session_counts.find(node);
     const double session_count = 1 + (found == request.session_counts.end() ? 0 : found->second) -
                                  (node == request.proposed_node ? kProposalBonus : 0);
-    const double rate = std::min(state.send_bits_per_second, state.receive_bits_per_second);
     const std::tuple key{
         state.machine_id == view.nodes.at(view.self).machine_id,
         state.memory_budget_bytes - state.memory_reserved_bytes < request.memory_bytes,
-        session_count / std::max(rate, kMinBitsPerSecond), node};
+        session_count / std::max(state.GetLinkRate(), kMinBitsPerSecond), node};
     if (!best || key < *best) best = key;
   }
   return best ? std::get<NodeId>(*best) : NodeId();

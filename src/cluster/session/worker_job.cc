@@ -223,9 +223,7 @@ bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& 
 
 void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
   renewal_time_ = context_.GetTime();
-  if (context_.view.AcceptsTasks(renewal.move_target())) {
-    standby_feed_.SetStandby(renewal.move_target());
-  }
+  standby_feed_.SetMoveTarget(renewal.move_target());
   if (renewal.has_resend_from_token_index()) SendTokens(renewal.resend_from_token_index());
   SendReport();
 }

@@ -147,6 +147,21 @@ TEST_F(WorkerTest, ReplacesALostStandby) {
   EXPECT_EQ(TakeMessage(wire::SessionMessage::kJobReport).job_report().standby(), "n3");
 }
 
+TEST_F(WorkerTest, RestoresTheStandbyAfterAnAbandonedMove) {
+  StartDecoding(2);
+  const auto renew_lease = [&](const NodeId& move_target) {
+    wire::SessionMessage message;
+    message.mutable_lease_renewal()->set_job_id(1);
+    message.mutable_lease_renewal()->set_move_target(move_target);
+    worker_.HandleMessage("n1", message, nullptr);
+    return TakeMessage(wire::SessionMessage::kJobReport).job_report().standby();
+  };
+  EXPECT_EQ(renew_lease(""), "n1");
+  EXPECT_EQ(renew_lease("n4"), "n4");
+  EXPECT_EQ(renew_lease("n4"), "n4");
+  EXPECT_EQ(renew_lease(""), "n1");
+}
+
 TEST_F(WorkerTest, ForwardsMoveAdviceToTheGateway) {
   StartDecoding(2);
   wire::SessionMessage message;

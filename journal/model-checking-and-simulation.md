@@ -86,3 +86,6 @@ reads: `GET /v1/records/ID` answered from a lagging replica, with 101 of 128 del
 copy will do" holds for a stream, which generates the rest again, but not for a read. A read of an
 unfinished record now needs replies from all but one storage node.
 The `read` checker now covers that, and the old rule is a planted bug.
+That bug was first reported at seed 236, too rare for a test of 300 seeds. Half of the runs now poll recent
+records through every node that misses a member, and 10 of 200 seeds report it. The other half do not, because
+a read restores missing copies and could hide a bug in repair.

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr int kMaxRefusalCount = 3;
 constexpr int kMaxFollowUpTokenCount = 4000;
 constexpr Duration kWatchInterval = 500ms;
+constexpr Duration kRecordPollInterval = 150ms;
 constexpr Duration kSilenceTimeout = 3s;
 
 }  // namespace
@@ -20,6 +21,8 @@ Workload::Workload(Environment& environment, SimulatedCluster& cluster, HistoryC
       checker_(checker),
       mean_interval_(environment.DrawDuration(150ms, 600ms)) {
   cluster_.SetActivationHandler([this](int node) { ProbeDeletions(node); });
+  // A read also restores missing copies, which would hide bugs in repair if every run had many.
+  if (environment.DrawPercent(50)) ScheduleRecordPoll();
 }
 
 void Workload::Run(Duration end_time) {
@@ -88,6 +91,26 @@ void Workload::StartRecordCall(int node) {
       ResumeCall{response_id, principal},     CancelCall{response_id, principal},
       DeleteCall{response_id, principal},     ListRecordsCall{principal}};
   StartCall(node, environment_.DrawElement(calls));
+}
+
+// A node that misses some member can reach only a lagging copy, or lack a revocation.
+void Workload::ScheduleRecordPoll() {
+  environment_.Schedule(environment_.DrawDuration(0us, 2 * kRecordPollInterval), [this] {
+    if (end_time_ > 0us && environment_.GetTime() >= end_time_) return;
+    ScheduleRecordPoll();
+    if (response_ids_.empty()) return;
+    for (const int node : cluster_.ListRunningNodes()) {
+      const ClusterView& view = cluster_.GetNode(node).GetView();
+      if (std::ranges::all_of(view.nodes,
+                              [](const auto& entry) { return entry.second.is_reachable; }))
+        continue;
+      StartCall(node, ReadRegistryCall{"key/"});
+      const std::string response_id = environment_.DrawElement(
+          std::span(response_ids_).last(std::min<size_t>(response_ids_.size(), 6)));
+      StartCall(node, ReadRecordCall{response_id,
+                                     checker_.GetResponses().at(response_id).header->principal()});
+    }
+  });
 }
 
 void Workload::StartRegistryWrite(int node) {

@@ -44,6 +44,7 @@ class Workload {
   CallId StartCall(int node, ClientCall call, EventHandler handler = nullptr);
   void StartRandomOperation();
   void StartRecordCall(int node);
+  void ScheduleRecordPoll();
   void StartRegistryWrite(int node);
   void ProbeDeletions(int node);
   GenerateCall DrawGenerateCall();

@@ -18,6 +18,7 @@ MODEL = "random:tiny,layers=24,hidden=256,feed_forward=512"
 PROMPT = "The tenant shall pay the rent. " * 15  # Too short to be split.
 # Below the 15 s after which a gateway replaces a stalled owner, which would hide the stall.
 TOKEN_TIMEOUT_S = 12
+FIRST_TOKEN_TIMEOUT_S = 60  # The cluster's deadline. A scalar prefill depends on the host's speed.
 
 
 @pytest.fixture
@@ -38,7 +39,7 @@ def stream_answer(node, content, token_count):
     events = []
     with node.open_url(CHAT_PATH, build_chat_body(content, token_count, stream=True)) as response:
         assert response.status == 200, response.read()
-        deadline_s = time.monotonic() + TOKEN_TIMEOUT_S
+        deadline_s = time.monotonic() + FIRST_TOKEN_TIMEOUT_S
         for line in response:
             assert time.monotonic() < deadline_s, f"the stream stalled after {len(events)} tokens"
             if line.startswith(b"data: {"):

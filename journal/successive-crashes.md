@@ -16,11 +16,12 @@ long. They show causes, not gains. [docs/faults.md](../docs/faults.md) has the f
 | One node had 23 of 26 sessions, and still 20 after 20 s | A session that had been taken over counted as just moved, and was pinned for 20 s. One session moved per advice | Only a move for balance pins a session. An advice moves up to three |
 | 22 of those 23 had no ready standby | Each needs about 100 MB over one uplink, and a move chose a new standby with none of it | After a move, the old owner is the standby |
 | Five of an owner's seven sessions had one standby, which took them over in turn: 1.4 to 2.5 s | A hash spreads few sessions badly | The owner selects, because only it knows the counts |
-| A node on 300 Mbit/s Wi-Fi owned 12 sessions, none with a ready standby. Its crash cost 25 s of rebuilds | Standbys were spread evenly, and a takeover must be copied out again | Standbys are spread in proportion to link rates |
+| A node on 300 Mbit/s Wi-Fi owned 12 sessions, none with a ready standby. Its crash cost 25 s of rebuilds | Standbys were spread evenly, and a takeover must be copied out again | Standbys are spread by the square of the link rate. In plain proportion, most unready copies were still those to that node |
 | The 100 Mbit/s node owned 8 to 10 sessions | The balancer compared only step times | It skips a node if two others have four times its link rate. An exception for streams under 10 tokens/s was tried first: eight copies then queued on that link for a minute. An abandoned move now restores the old standby |
 | All 26 streams used one gateway after three faults | Clients failed over to the next URL | They choose at random ([client-failover.md](client-failover.md)) |
 | One stream paused 12.6 s beside others of 2 s | The resume took the first copy after 150 ms, which was 75 tokens behind, and generated them again | A resume waits up to 1 s for a quorum |
 | A request in prefill was refused after its gateway died | The client's repetition was a new request, on a cluster busy with takeovers | Every node knows the admitted requests, by a hash of key and length, and passes one repetition |
+| A re-split after a pause excluded a healthy node too, and with it a finished slice | The paused node's last report made its link look stalled | A suspected end of a link is blamed alone |
 | A takeover that queued behind two others was restarted on a node without its spans: 2.65 s | The lateness check | A job predicted under 500 ms is not hedged |
 
 ## Choosing the standby

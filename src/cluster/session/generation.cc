@@ -258,11 +258,12 @@ Result<Placement> Generation::PlaceResponse(const HoldingSet& holdings,
 std::unique_ptr<GatewayJob> Generation::StartJob(const HoldingSet& holdings,
                                                  const Placement& placement) {
   wire::JobAssignment assignment;
+  const bool is_resume = replacement_reason_ == "resume" && !move_;
   if (GetFinishTime(placement) > kMaxUrgentTime) {
     assignment.set_admission_order(context_.core.unix_ms);
-    if (replacement_reason_ == "resume" && !move_) {
-      assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
-    }
+    if (is_resume) assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
+  } else if (is_resume) {
+    assignment.set_admission_order(1);  // Behind the takeovers of streams that were never cut.
   }
   assignment.set_is_balancing(move_ && move_->reason == "load");
   *assignment.mutable_header() = *header_;

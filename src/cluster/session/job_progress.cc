@@ -13,6 +13,10 @@ namespace {
 constexpr double kSlowEndRateRatio = 10;
 
 Bottleneck BlameLink(const ClusterView& view, const NodeId& source, const NodeId& consumer) {
+  // The last report of a silent node makes its link look stalled, and the other end is healthy.
+  if (view.IsSuspected(source) != view.IsSuspected(consumer)) {
+    return {true, {view.IsSuspected(source) ? source : consumer}};
+  }
   if (view.nodes.contains(source) && view.nodes.contains(consumer)) {
     const double send_rate = view.nodes.at(source).send_bits_per_second;
     const double receive_rate = view.nodes.at(consumer).receive_bits_per_second;

@@ -1,6 +1,7 @@
 #include "cluster/session/standby_selection.h"
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <tuple>
 
@@ -23,7 +24,7 @@ NodeId SelectStandby(const ClusterView& view, const StandbyRequest& request) {
     const std::tuple key{
         state.machine_id == view.nodes.at(view.self).machine_id,
         state.memory_budget_bytes - state.memory_reserved_bytes < request.memory_bytes,
-        session_count / std::max(state.GetLinkRate(), kMinBitsPerSecond), node};
+        session_count / std::pow(std::max(state.GetLinkRate(), kMinBitsPerSecond), 2), node};
     if (!best || key < *best) best = key;
   }
   return best ? std::get<NodeId>(*best) : NodeId();

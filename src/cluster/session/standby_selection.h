@@ -15,7 +15,8 @@ struct StandbyRequest {
 };
 
 // Prefers another machine, then free memory. A node takes sessions over one after another and must
-// then copy each to a new standby, so an owner's sessions are spread in proportion to link rates.
+// then copy each to a new standby, so an owner's sessions are spread, by the square of the link
+// rate: a slower link also spends longer on prefills, to which copies yield.
 // Empty if no other node can take work.
 NodeId SelectStandby(const ClusterView& view, const StandbyRequest& request);
 

@@ -9,12 +9,12 @@ namespace {
 
 using StandbySelectionTest = SessionTest;
 
-TEST_F(StandbySelectionTest, SpreadsInProportionToLinkRates) {
+TEST_F(StandbySelectionTest, SpreadsOverTheFasterLinks) {
   StandbyRequest request{.proposed_node = "n2"};
   for (int index = 0; index < 8; ++index) ++request.session_counts[SelectStandby(view_, request)];
   using testing::Pair;
   EXPECT_THAT(request.session_counts,
-              testing::ElementsAre(Pair("n1", 3), Pair("n2", 3), Pair("n3", 1), Pair("n4", 1)));
+              testing::ElementsAre(Pair("n1", 3), Pair("n2", 4), Pair("n3", 1)));
 }
 
 TEST_F(StandbySelectionTest, TakesTheProposedNodeForAFirstSession) {

@@ -146,7 +146,7 @@ class BlockCodec {
           return false;
         }
       }
-      // A separate loop, because a wide load stalls on narrower stores that are still in flight.
+      // A separate loop, so that the long dependency chains of several rows overlap.
       for (int index = 0; index < encoding.segment_token_count; ++index) {
         Quantize(segment[index], rows[first + index]);
       }

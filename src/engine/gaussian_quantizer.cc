@@ -9,6 +9,7 @@
 
 #include "kernels/kv_block.h"
 #include "kernels/portable_math.h"
+#include "kernels/row_operations.h"
 
 namespace seqsplit {
 namespace {
@@ -31,24 +32,6 @@ float ComputeDotProduct(const float* left, const float* right, size_t size) {
 }
 
 uint16_t RoundToBfloat16(float value) { return (std::bit_cast<uint32_t>(value) + 0x8000) >> 16; }
-
-template <int kBitCount>
-void UnpackLevels(const char* input, const float* levels, std::span<float> values) {
-  for (size_t group = 0; group < values.size(); group += kGroupSize, input += kBitCount) {
-    uint64_t codes = 0;
-#pragma GCC unroll 8
-    for (int byte = 0; byte < kBitCount; ++byte) {
-      codes |= uint64_t{static_cast<uint8_t>(input[byte])} << (8 * byte);
-    }
-#pragma GCC unroll 8
-    for (int lane = 0; lane < kGroupSize; ++lane) {
-      values[group + lane] = levels[(codes >> (lane * kBitCount)) & ((1 << kBitCount) - 1)];
-    }
-  }
-}
-
-constexpr std::array kUnpackFunctions = {UnpackLevels<2>, UnpackLevels<3>, UnpackLevels<4>,
-                                         UnpackLevels<5>, UnpackLevels<6>, UnpackLevels<7>};
 
 }  // namespace
 
@@ -132,11 +115,8 @@ bool GaussianQuantizer::DecodeRow(const char*& input, std::span<const float> off
   std::memcpy(&scale_bits, input, sizeof(scale_bits));
   input += sizeof(scale_bits);
   const auto scale = std::bit_cast<float>(uint32_t{scale_bits} << 16);
-  kUnpackFunctions[bit_count_ - kMinBitCount](input, levels_.data(), values);
+  DequantizeLevels(input, bit_count_, levels_, scale, offsets, values);
   input += values.size() / kGroupSize * bit_count_;
-  for (size_t index = 0; index < values.size(); ++index) {
-    values[index] = offsets[index] + scale * values[index];
-  }
   return IsValidScale(scale);
 }
 

@@ -43,6 +43,8 @@ struct KernelTable {
   float (*quantize_row)(std::span<const float> values, int code_offset, int8_t* codes);
   float (*quantize_activations)(std::span<const float> values, const float* next_values,
                                 const QuantizeOptions& options, float* scratch, int8_t* codes);
+  void (*add_levels)(const char* codes, int bit_count, const float* levels, float scale,
+                     const float* offsets, std::span<float> values);
 
   void (*multiply_panels)(const LinearTask& task);
 

@@ -32,6 +32,29 @@ TEST(RowOperationsTest, RotationMatchesTheSylvesterMatrix) {
   EXPECT_LT(ComputeRelativeError(ApplyToCopy(values, RotateHadamard), expected), 2e-7);
 }
 
+TEST(RowOperationsTest, DequantizesLevelsOfEveryWidth) {
+  constexpr size_t kValueCount = 128;
+  const std::vector<float> levels = GenerateNormalValues(128, 1);
+  const std::vector<float> offsets = GenerateNormalValues(kValueCount, 2);
+  for (int bit_count = 2; bit_count <= 7; ++bit_count) {
+    std::vector<char> codes(kValueCount * bit_count / 8);
+    std::vector<float> expected(kValueCount);
+    for (size_t index = 0; index < kValueCount; ++index) {
+      const size_t code = (index * 37 + index / 8) % (1 << bit_count);
+      for (int bit = 0; bit < bit_count; ++bit) {
+        const size_t position = index * bit_count + bit;
+        codes[position / 8] |= (code >> bit & 1) << position % 8;
+      }
+      expected[index] = offsets[index] + 0.3F * levels[code];
+    }
+    const auto dequantize = [&](std::span<float> values) {
+      DequantizeLevels(codes.data(), bit_count, std::span(levels).first<128>(), 0.3F, offsets,
+                       values);
+    };
+    EXPECT_EQ(ApplyToCopy(offsets, dequantize), expected) << bit_count << " bits";
+  }
+}
+
 TEST(RowOperationsTest, NormalizationMatchesDoublePrecision) {
   const std::vector<float> values = GenerateNormalValues(576, 1);
   const std::vector<float> weights = GenerateNormalValues(576, 2);

@@ -28,6 +28,10 @@ SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
   *destination = static_cast<int8_t>(words[0]);
 }
 
+SEQSPLIT_INLINE Floats LookUp32(const float* table, Words indices) {
+  return Floats{table[indices[0] % 32]};
+}
+
 SEQSPLIT_INLINE unsigned GetLaneMask(Ints comparison) { return comparison[0] & 1; }
 
 SEQSPLIT_INLINE Ints AddSignedProducts(Ints sums, Ints left, Ints right) {

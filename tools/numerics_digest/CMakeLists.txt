@@ -12,8 +12,8 @@ set(source_root ${PROJECT_SOURCE_DIR}/src)
 get_target_property(sources seqsplit_kernels SOURCES)
 foreach(stem
         engine/attention_batch engine/block_codec engine/context_chunks engine/forward_pass
-        engine/gaussian_quantizer engine/kv_cache engine/layer_operations engine/plan_runner
-        engine/runtime engine/sampling model/tensor
+        engine/gaussian_quantizer engine/kv_cache engine/layer_operations engine/memory_pools
+        engine/plan_runner engine/runtime engine/sampling model/tensor
         plan/chunk_layout plan/context plan/mask plan/plan)
   list(APPEND sources ${source_root}/${stem}.cc)
 endforeach()

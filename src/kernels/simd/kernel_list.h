@@ -3,6 +3,7 @@
 // Instantiates every algorithm over the layer that the including file has defined (see prelude.h).
 
 #include "kernels/simd/attention_kernels.h"
+#include "kernels/simd/level_kernels.h"
 #include "kernels/simd/limit_kernels.h"
 #include "kernels/simd/linear_kernels.h"
 #include "kernels/simd/row_kernels.h"
@@ -19,6 +20,7 @@ constexpr KernelTable kKernelList = {
     .rotate_heads = RotateHeads,
     .quantize_row = QuantizeValues,
     .quantize_activations = QuantizeActivations,
+    .add_levels = AddLevels,
     .multiply_panels = MultiplyPanels,
     .fold_causal_block = FoldCausalBlock,
     .fold_blocks = FoldBlocks,

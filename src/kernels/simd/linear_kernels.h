@@ -11,13 +11,16 @@ namespace {
 
 // A chunk of a panel stays in the first-level cache while every row is multiplied by it.
 constexpr int kChunkStepCount = 128;
-// For one tile of rows. The chunk is also the prefetch distance, and what a task prefetches past
-// its end is usually another thread's work.
+// The rows of a large task do not fit in the second-level cache, so it reads them in long runs and
+// keeps the chunk in that cache instead.
+constexpr int kMinLargeTaskRowCount = 128;
+constexpr int kLargeChunkStepCount = 512;
+// For one tile of rows. The chunk is also the prefetch distance.
 constexpr int kStreamingChunkStepCount = 32;
 
 struct alignas(kCacheLineByteCount) LinearScratch {
   PanelSums sums;
-  int8_t expanded_steps[kChunkStepCount][kStepByteCount];
+  int8_t expanded_steps[kLargeChunkStepCount][kStepByteCount];
   const PairOverflow* next_overflows[kMaxTaskRowCount];
 };
 
@@ -97,22 +100,25 @@ inline int CountTiles(int row_count) {
 }
 
 // Writes the integer sums of `input` with one panel of `matrix` to sums[row][kPanelWidth], and
-// passes finished rows to `writer` unless it is null.
+// passes finished rows to `writer` unless it is null. The last chunk prefetches `next_panel`.
 template <int kPrefetchCount>
 void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& matrix, int panel,
-                   int32_t* sums, const OutputWriter* writer, LinearScratch& scratch) {
+                   const void* next_panel, int32_t* sums, const OutputWriter* writer,
+                   LinearScratch& scratch) {
   constexpr int kPairStepCount = 2 * kInt4GroupStepCount;
   const ColumnScales& columns = GetPanel(matrix, panel);
   const bool is_int4 = matrix.shape.format == WeightFormat::kInt4;
   const int stored_step_size = is_int4 ? sizeof(Int4GroupPair) / kPairStepCount : kStepByteCount;
   const int total_step_count = matrix.shape.input_count / kStepDepth;
   const int tile_count = CountTiles(input.row_count);
-  const int chunk_step_count =
-      input.row_count <= kTileRowCount ? kStreamingChunkStepCount : kChunkStepCount;
+  const int chunk_step_count = input.row_count <= kTileRowCount          ? kStreamingChunkStepCount
+                               : input.row_count < kMinLargeTaskRowCount ? kChunkStepCount
+                                                                         : kLargeChunkStepCount;
   for (int first_step = 0; first_step < total_step_count; first_step += chunk_step_count) {
     const int step_count = std::min(chunk_step_count, total_step_count - first_step);
     const auto* chunk =
         reinterpret_cast<const std::byte*>(&columns + 1) + first_step * stored_step_size;
+    const bool is_last = first_step + step_count == total_step_count;
     ChunkProduct<kPrefetchCount> product{
         .input = input,
         .next_overflows = scratch.next_overflows,
@@ -122,9 +128,10 @@ void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& ma
         .initial_sums = first_step == 0 ? GetInitialSums(columns) : sums,
         .initial_stride = first_step == 0 ? 0 : kPanelWidth,
         .sums = sums,
-        .prefetch = chunk + chunk_step_count * stored_step_size,
+        .prefetch = is_last ? static_cast<const std::byte*>(next_panel)
+                            : chunk + step_count * stored_step_size,
         .prefetch_stride = (kUnrolledStepCount * stored_step_size + tile_count - 1) / tile_count,
-        .writer = first_step + step_count == total_step_count ? writer : nullptr};
+        .writer = is_last ? writer : nullptr};
     if (is_int4) {
       for (int step = 0; step < step_count; step += kPairStepCount) {
         ExpandInt4Groups(*reinterpret_cast<const Int4GroupPair*>(chunk + step * stored_step_size),
@@ -144,13 +151,25 @@ inline void MultiplyPanels(const LinearTask& task) {
                               : tile_count < kLineCount   ? MultiplyPanel<kUnrolledStepCount>
                                                           : MultiplyPanel<1>;
   LinearScratch scratch;
+  const PackedMatrix& first_matrix = task.gate != nullptr ? *task.gate : *task.weights;
+  const bool is_streaming = task.input_codes.row_count <= kTileRowCount;
+  if (is_streaming) {
+    PrefetchValues({GetPanel(first_matrix, task.first_panel).scales,
+                    kStreamingChunkStepCount * kStepByteCount / sizeof(float)});
+  }
   for (int panel = task.first_panel; panel < task.end_panel; ++panel) {
     if (task.gate != nullptr) {
-      multiply_panel(task.input_codes, *task.gate, panel, scratch.sums.gate[0], nullptr, scratch);
+      multiply_panel(task.input_codes, *task.gate, panel, &GetPanel(*task.weights, panel),
+                     scratch.sums.gate[0], nullptr, scratch);
     }
+    // While streaming, the panel after the task is usually another thread's, and would be read
+    // twice.
+    const void* next_panel = is_streaming && panel + 1 == task.end_panel
+                                 ? static_cast<const void*>(scratch.sums.weights)
+                                 : &GetPanel(first_matrix, panel + 1);
     const OutputWriter writer(task, panel, scratch.sums);
-    multiply_panel(task.input_codes, *task.weights, panel, scratch.sums.weights[0], &writer,
-                   scratch);
+    multiply_panel(task.input_codes, *task.weights, panel, next_panel, scratch.sums.weights[0],
+                   &writer, scratch);
   }
 }
 

@@ -22,6 +22,18 @@ SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
                                                   _mm256_extracti128_si256(bytes, 1)));
 }
 
+SEQSPLIT_INLINE Floats LookUp32(const float* table, Words indices) {
+  Floats quarters[4];
+  SEQSPLIT_UNROLL for (int quarter = 0; quarter < 4; ++quarter) {
+    quarters[quarter] = _mm256_permutevar8x32_ps(_mm256_loadu_ps(table + 8 * quarter),
+                                                 reinterpret_cast<__m256i>(indices));
+  }
+  const auto is_odd = reinterpret_cast<__m256>(indices << 28);
+  return _mm256_blendv_ps(_mm256_blendv_ps(quarters[0], quarters[1], is_odd),
+                          _mm256_blendv_ps(quarters[2], quarters[3], is_odd),
+                          reinterpret_cast<__m256>(indices << 27));
+}
+
 SEQSPLIT_INLINE unsigned GetLaneMask(Ints comparison) {
   return _mm256_movemask_ps(reinterpret_cast<__m256>(comparison));
 }

@@ -58,8 +58,8 @@ PLANTED_BUGS = {
     ),
     "not found without a quorum": PlantedBug(
         "cluster/replication/record_lookup.cc",
-        "if (!counts) ++missing_count;",
-        "",
+        "} else if (HasQuorum()) {",
+        "} else {",
         "order",
     ),
     "read from any copy": PlantedBug(

@@ -18,6 +18,9 @@ class ThreadActivity {
   void MarkBusy();
   void MarkIdle() { is_busy_.store(false, std::memory_order_relaxed); }
 
+  // After MarkIdle, returns once the thread has its affinity mask back, which new threads inherit.
+  void WaitForExchange() { const std::scoped_lock lock(affinity_mutex_); }
+
   // Returns the CPU time of a busy thread. It does not advance while the thread is preempted.
   std::optional<int64_t> ReadBusyCpuTimeNs() const;
 

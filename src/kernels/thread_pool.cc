@@ -127,6 +127,7 @@ void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction funct
     if (Loop* loop = FindNestedLoop(0)) loop->RunUnclaimedTasks();
   }
   activity.MarkIdle();
+  activity.WaitForExchange();
   is_running_.store(false, std::memory_order_release);
 }
 

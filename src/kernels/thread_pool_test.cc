@@ -1,6 +1,7 @@
 #include "kernels/thread_pool.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -74,6 +75,26 @@ TEST(ThreadPoolTest, SharesANestedLoopWithIdleWorkers) {
       });
     });
     ASSERT_EQ(call_count, 4);
+  }
+}
+
+// A thread that the caller starts next would inherit a narrowed mask and keep it.
+TEST(ThreadPoolTest, ReturnsWithTheCallersAffinityMask) {
+  const auto count_processors = [] {
+    cpu_set_t mask;
+    EXPECT_EQ(sched_getaffinity(0, sizeof(mask), &mask), 0);
+    return CPU_COUNT(&mask);
+  };
+  const int processor_count = count_processors();
+  ThreadPool pool(2);
+  const std::thread::id caller = std::this_thread::get_id();
+  for (int loop = 0; loop < 3000; ++loop) {
+    // The CPU time of a sleeping thread does not advance, so it counts as preempted.
+    pool.ParallelFor(2, [&](int /*index*/) {
+      if (std::this_thread::get_id() != caller) return;
+      std::this_thread::sleep_for(std::chrono::microseconds(loop % 100));
+    });
+    ASSERT_EQ(count_processors(), processor_count) << "loop " << loop;
   }
 }
 

@@ -49,6 +49,11 @@ Detection took 0.85 s of a 1.5 s limit. A shorter timeout would declare nodes de
 But a takeover needs no certainty, because two owners produce the same tokens. So a session starts to
 move after 450 ms of silence. A prefill is not re-split that early: a false alarm there discards work.
 
+With saturated links and 250 ms spikes at both ends, one Wi-Fi node declared the other unreachable once
+in 20 s, for 5 ms. So the timeout is now three times the longest silence of the last 10 s that ended by
+itself, within 0.8 to 1.4 s. Asking third nodes whether they hear the peer was the alternative. It was
+not built, because it delays the detection of every cut between two nodes.
+
 ## Wrong guesses
 
 - The standby copies were thought to block the moves, so a limit on concurrent copies was designed.

@@ -17,6 +17,9 @@ using std::chrono::milliseconds;
 
 // A longer gap between ticks means that this node was paused and could not have heard its peers.
 constexpr Duration kPauseThreshold = 3 * kTickInterval;
+// A silence that ends by itself shows a congested path, on which a longer one can follow.
+constexpr int kTimeoutToSilenceRatio = 3;
+constexpr Duration kExtensionDuration = milliseconds(10000);
 constexpr size_t kRoundTripSampleCount = 15;
 constexpr size_t kMaxMemberCount = 1024;
 // A link is compared with the cluster's median, and all links from this rate up count as equal.
@@ -130,7 +133,7 @@ void Membership::HandleMessage(const NodeId& sender, const wire::MembershipMessa
   const bool is_new_process = peer.report.incarnation() != message.report().incarnation();
   const bool needs_reply = is_new_process || !IsAudible(peer);
   if (is_new_process) peer = Peer();
-  peer.last_activity_time = context_.now;
+  RecordActivity(peer);
   peer.report = message.report();
   peer.member_list_hash = message.member_list_hash();
   peer.hears_this_node = message.hears_receiver();
@@ -178,9 +181,26 @@ void Membership::HandleInput(MembershipInput input) {
 void Membership::NoteActivity(const NodeId& peer) {
   // Only a heartbeat ends a silence, because it says whether the peer hears this node.
   const auto found = peers_.find(peer);
-  if (found != peers_.end() && IsAudible(found->second)) {
-    found->second.last_activity_time = context_.now;
+  if (found != peers_.end() && IsAudible(found->second)) RecordActivity(found->second);
+}
+
+void Membership::RecordActivity(Peer& peer) {
+  if (IsAudible(peer) && last_tick_time_) {
+    const Duration silence = *last_tick_time_ - *peer.last_activity_time;
+    const Duration timeout = std::min(kMaxSilenceTimeout, kTimeoutToSilenceRatio * silence);
+    if (timeout >= GetSilenceTimeout(peer)) {
+      peer.extended_timeout = timeout;
+      peer.extension_end_time = context_.now + kExtensionDuration;
+    }
   }
+  peer.last_activity_time = context_.now;
+}
+
+Duration Membership::GetSilenceTimeout(const Peer& peer) const {
+  // An extension that is in force at the start of a silence lasts until its end.
+  const bool is_extended =
+      peer.last_activity_time && *peer.last_activity_time < peer.extension_end_time;
+  return is_extended ? std::max(kSilenceTimeout, peer.extended_timeout) : kSilenceTimeout;
 }
 
 void Membership::SetWorkerLoad(const WorkerLoad& load) {

@@ -16,8 +16,10 @@
 
 namespace seqsplit {
 
-// A peer that has been silent for this long, while this node was running, is unreachable.
+// A peer that has been silent for this long, while this node was running, is unreachable. One
+// whose messages were recently delayed gets up to kMaxSilenceTimeout.
 inline constexpr Duration kSilenceTimeout = std::chrono::milliseconds(800);
+inline constexpr Duration kMaxSilenceTimeout = std::chrono::milliseconds(1400);
 // After this long it is suspected. A heartbeat interval and a Wi-Fi delay spike together are less.
 inline constexpr Duration kSuspicionTimeout = std::chrono::milliseconds(450);
 
@@ -106,6 +108,8 @@ class Membership {
   struct Peer {
     std::optional<Instant> last_activity_time;  // Excludes this node's own pauses.
     Instant next_heartbeat_time;
+    Duration extended_timeout{0};  // Applies until extension_end_time.
+    Instant extension_end_time;
     // From the latest heartbeat.
     wire::NodeReport report;
     uint64_t member_list_hash = 0;
@@ -120,7 +124,9 @@ class Membership {
   void StoreMember(const wire::Member& member);
   void RecordRoundTrip(const NodeId& node, Peer& peer, const wire::MembershipMessage& message);
   bool HasMessageWithin(const Peer& peer, Duration timeout) const;
-  bool IsAudible(const Peer& peer) const { return HasMessageWithin(peer, kSilenceTimeout); }
+  Duration GetSilenceTimeout(const Peer& peer) const;
+  bool IsAudible(const Peer& peer) const { return HasMessageWithin(peer, GetSilenceTimeout(peer)); }
+  void RecordActivity(Peer& peer);
   void UpdateReachability(const NodeId& node, const Peer& peer);
   void UpdateConnectivity();
   void UpdateOwnView();

@@ -143,6 +143,23 @@ TEST_F(MembershipTest, DelaySpikesMakeNoNodeUnreachable) {
   }
 }
 
+TEST_F(MembershipTest, TimeoutGrowsForAWhileAfterDelayedHeartbeats) {
+  StartCluster();
+  const auto is_reachable_after_silence = [&](int silence_ms) {
+    cut_links_.insert({"b", "a"});
+    RunFor(milliseconds(silence_ms));
+    const bool is_reachable = GetView("a").IsReachable("b");
+    cut_links_.clear();
+    RunFor(milliseconds(300));
+    return is_reachable;
+  };
+  EXPECT_TRUE(is_reachable_after_silence(450));
+  EXPECT_TRUE(is_reachable_after_silence(1000));
+  EXPECT_FALSE(is_reachable_after_silence(1500));
+  RunFor(milliseconds(11000));
+  EXPECT_FALSE(is_reachable_after_silence(1000));
+}
+
 TEST_F(MembershipTest, OtherTrafficStandsInForHeartbeats) {
   StartCluster();
   cut_links_.insert({"a", "b"});

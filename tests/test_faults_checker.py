@@ -7,11 +7,12 @@ import math
 import sys
 
 import pytest
-from faults.history import build_history, read_history
+from faults.history import build_history, read_fault_log, read_history
 from faults.recorder import hash_tokens
 from faults.reference import compare_with_reference, group_records
 from faults.safety import find_violations
 from faults.targets import measure_slow_link_admission, measure_trial
+from faults.timeline import describe_faults
 
 PROMPT = list(range(100))
 PARAMETERS = {"max_tokens": 4, "min_tokens": 4, "temperature": 0}
@@ -33,7 +34,8 @@ def build_token(request_id, time_s, index, node_id="node0"):
 
 def build_end(request_id, time_s, outcome="completed", **fields):
     if outcome == "completed":
-        fields["usage"] = {"prompt_tokens_details": {"cached_tokens": 0}}
+        fields["usage"] = {"prompt_tokens_details": {"cached_tokens": 0}, "completion_tokens": 4}
+        fields["finish_reason"] = "length"
     return {"type": "end", "time_s": time_s, "request_id": request_id, "outcome": outcome, **fields}
 
 
@@ -59,6 +61,23 @@ def build_read(request_id, time_s, token_count=4, **changes):
     fields = {"start_time_s": time_s - 0.1, "node_id": None, "key_index": 0, "is_final": False}
     fields.update(status=200, record=build_record(request_id, token_count), message="")
     return {"type": "read", "time_s": time_s, "request_id": request_id, **fields, **changes}
+
+
+def build_replay(time_s, node_id, starting_after):
+    fields = {"request_id": 0, "node_id": node_id, "starting_after": starting_after, "status": 200}
+    tokens = [["resp_0", i, 50 + i, "plan", f"hash{i}", "abcd"[i]] for i in range(4)]
+    fields.update(tokens=tokens[starting_after + 1 :], message="")
+    return {"type": "replay", "time_s": time_s, **fields}
+
+
+def build_key_probe(time_s, node_id, status):
+    fields = {"key_id": "key", "node_id": node_id, "status": status, "is_final": False}
+    return {"type": "key_probe", "time_s": time_s, "start_time_s": time_s, **fields}
+
+
+def build_sample(time_s, resident_mb):
+    fields = {"values": {"process_resident_memory_bytes": resident_mb << 20}, "node_id": "node0"}
+    return {"type": "sample", "time_s": time_s, "resplit_response_ids": [], **fields}
 
 
 def build_correct_events():
@@ -94,6 +113,16 @@ def build_correct_events():
         "final_read": build_read(0, 14, is_final=True),
         "deleted_read": build_read(1, 15, key_index=1, status=404, is_final=True),
         "audited": {"type": "audited", "time_s": 16},
+        "revocation": {"type": "revocation", "time_s": 10, "key_id": "key", **deletion},
+        "key_probe": build_key_probe(11, "node1", 401),
+        "partitioned_key_probe": build_key_probe(11, "node2", 200),
+        "replay": build_replay(12, "node1", 1),
+        "repeated_request": build_replay(17, None, -1),
+        "list": {"type": "list", "time_s": 17, "key_index": 0, "response_ids": ["resp_0"]},
+        "other_list": {"type": "list", "time_s": 17, "key_index": 1, "response_ids": []},
+        "budget": {"type": "memory_budget", "time_s": 0, "byte_count": 1000 << 20},
+        "first_sample": build_sample(0, 500),
+        "last_sample": build_sample(15, 1756),
     }
 
 
@@ -141,6 +170,22 @@ def test_correct_history_has_no_violation():
         ("deleted_read.status", 200, "deletion"),
         ("partitioned_read.node_id", "node1", "deletion"),
         ("read_after_crash.is_cancel", True, "cancellation"),
+        ("end.finish_reason", None, "completeness"),
+        ("end.usage.completion_tokens", 5, "completeness"),
+        ("final_read.record.state", "in_progress", "record"),
+        ("partitioned_read.is_final", True, "deletion"),
+        ("key_probe.status", 200, "revocation"),
+        ("partitioned_key_probe.is_final", True, "revocation"),
+        ("revocation.status", 500, "revocation"),
+        ("replay.starting_after", 0, "immutability"),
+        ("replay.tokens", [], "immutability"),
+        ("replay.status", 404, "resumption"),
+        ("repeated_request.tokens", [["resp_9", 0, 50, "plan", "hash0", "a"]], "idempotency"),
+        ("list.response_ids", [], "list"),
+        ("list.response_ids", ["resp_0", "resp_0"], "list"),
+        ("other_list.response_ids", ["resp_0"], "isolation"),
+        ("other_list.response_ids", ["resp_1"], "deletion"),
+        ("last_sample", build_sample(15, 1757), "memory"),
     ],
 )
 def test_changed_field_breaks_its_promise(path, value, expected_promise):
@@ -176,6 +221,26 @@ def test_reordered_tokens_break_the_order():
     events = build_correct_events()
     events["token2"], events["token3"] = events["token3"], events["token2"]
     assert list_broken_promises(events) == {"order"}
+
+
+@pytest.mark.parametrize(
+    ("is_partition", "start_s", "end_s", "expected_promises"),
+    [
+        (True, 9, 12, set()),
+        (False, 9, 12, {"deletion", "revocation"}),
+        (True, 1, 5, {"deletion", "revocation"}),
+        (True, 10.5, 12, {"deletion", "revocation"}),
+    ],
+)
+def test_only_a_partition_allows_a_stale_reply(
+    tmp_path, is_partition, start_s, end_s, expected_promises
+):
+    history = build_history(build_correct_events().values())
+    history.settings["start_unix_s"] = 1000
+    times = {"start_unix_s": 1000 + start_s, "end_unix_s": 1000 + end_s}
+    (tmp_path / "faults.jsonl").write_text(json.dumps({"is_partition": is_partition, **times}))
+    history.faults = read_fault_log(tmp_path / "faults.jsonl", history)
+    assert {violation.promise for violation in find_violations(history)} == expected_promises
 
 
 def test_compressed_history_with_a_partial_last_line_is_read(tmp_path):
@@ -263,3 +328,19 @@ def test_stream_that_never_continues_is_a_miss():
     history = build_timed_history({3: math.inf}, outcome="unavailable")
     figures = measure_trial(history, build_trial("partition"))
     assert [f.name for f in figures if f.is_missed()] == ["streams that did not resume"]
+
+
+def test_gaps_are_summarized_by_kind_of_fault():
+    history = build_timed_history({0: 3, 1: 1})
+    history.faults = [{"name": "pause", "start_time_s": 9, "time_s": 12}]
+    assert describe_faults(history)[1].split() == [
+        "pause",
+        "1",
+        "25",
+        "0.10",
+        "3.00",
+        "3.00",
+        "1",
+        "of",
+        "1",
+    ]

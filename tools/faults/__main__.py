@@ -16,7 +16,7 @@ from seqsplit_client import ClientError
 from testbed import Testbed, TestbedError
 from testbed.cluster import DEFAULT_BINARY_DIRECTORY, DEFAULT_MODEL
 
-from faults.history import HistoryWriter, read_history
+from faults.history import HistoryWriter, read_fault_log, read_history
 from faults.injection import Injector
 from faults.recorder import Recorder
 from faults.reference import count_tokens, find_differences, group_records
@@ -58,7 +58,9 @@ def run_run_command(arguments: argparse.Namespace) -> bool:
     options = get_workload_options(arguments)
     writer = HistoryWriter(arguments.history)
     recorder = Recorder(writer, urls, api_key, KEY_COUNT, arguments.ca_file)
-    with run_workload(recorder, documents, arguments.tokens, options) as workload:
+    if arguments.memory_budget_mb:
+        writer.append_event("memory_budget", byte_count=arguments.memory_budget_mb << 20)
+    with run_workload(recorder, documents, arguments.tokens, options, has_auditor=True) as workload:
         workload.start_sessions()
         print("The sessions are generating; faults may start.", file=sys.stderr)
         workload.restart_arrivals(options.seed)
@@ -96,7 +98,10 @@ def run_table_command(arguments: argparse.Namespace) -> bool:
 
 
 def run_check_command(arguments: argparse.Namespace) -> bool:
-    return print_report(read_history(arguments.history))
+    history = read_history(arguments.history)
+    if arguments.fault_log:
+        history.faults = read_fault_log(arguments.fault_log, history)
+    return print_report(history)
 
 
 def run_verify_command(arguments: argparse.Namespace) -> bool:
@@ -128,7 +133,7 @@ def parse_arguments() -> argparse.Namespace:
         "check": (run_check_command, "check a history again"),
         "verify": (run_verify_command, "compare a history's records with the reference run"),
     }
-    run, table, _, verify = [subparsers.add_parser(n, help=c[1]) for n, c in commands.items()]
+    run, table, check, verify = [subparsers.add_parser(n, help=c[1]) for n, c in commands.items()]
     for name, (function, _) in commands.items():
         subparsers.choices[name].set_defaults(function=function)
         subparsers.choices[name].add_argument("history", type=Path, help="the history file")
@@ -137,6 +142,10 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--url", help="comma-separated URLs of the nodes")
     run.add_argument("--api-key-file", type=Path, help="an admin key")
     run.add_argument("--ca-file")
+    run.add_argument("--memory-budget-mb", type=int, help="the nodes' setting, to check it")
+    for subparser in (run, check):
+        subparser.add_argument("--fault-log", type=Path, help="the injected faults, as JSON lines")
+    table.set_defaults(fault_log=None)
     add_workload_arguments(table, TABLE_DEFAULTS)
     table.add_argument("--rows", default=",".join(ROWS), help="default: %(default)s")
     table.add_argument("--nodes", help="comma-separated node IDs; default: each in turn")

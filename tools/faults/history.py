@@ -75,6 +75,7 @@ class History:
     settings: Event = field(default_factory=dict)
     requests: dict[int, Request] = field(default_factory=dict)
     other_events: list[Event] = field(default_factory=list)
+    faults: list[Event] = field(default_factory=list)  # From read_fault_log.
     end_time_s: float = 0
 
     def list_events(self, event_type: str) -> list[Event]:
@@ -118,3 +119,16 @@ def read_history(path: Path) -> History:
     """Reads a plain or gzip-compressed file. An unterminated last line is ignored."""
     with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as file:
         return build_history(json.loads(line) for line in file if line.endswith("\n"))
+
+
+def read_fault_log(path: Path, history: History) -> list[Event]:
+    """Returns the faults with the history's times as `start_time_s` and `time_s`, their end."""
+    origin_s = history.settings["start_unix_s"]
+    return [
+        {
+            **fault,
+            "start_time_s": fault["start_unix_s"] - origin_s,
+            "time_s": fault["end_unix_s"] - origin_s,
+        }
+        for fault in map(json.loads, path.read_text().splitlines())
+    ]

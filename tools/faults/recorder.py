@@ -4,6 +4,8 @@ import hashlib
 import itertools
 import json
 import threading
+import time
+import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -28,6 +30,11 @@ def hash_tokens(token_ids: Sequence[int]) -> str:
     return hashlib.sha256(json.dumps(list(token_ids)).encode()).hexdigest()[:16]
 
 
+def describe_failure(error: ClientError) -> Event:
+    """Status 0 stands for no reply, or a reply of "unavailable"."""
+    return {"status": error.status if isinstance(error, ApiError) else 0, "message": str(error)}
+
+
 @dataclass
 class Call:
     """A chat completion, and its progress, which other threads may read."""
@@ -46,6 +53,8 @@ class Call:
     texts: list[str] = field(default_factory=list)
     last_token_time_s: float = -1
     outcome: str | None = None
+    idempotency_key: str = field(default_factory=lambda: uuid.uuid4().hex)
+    is_deleted: bool = False  # Set when the deletion is sent.
 
 
 class Recorder:
@@ -65,6 +74,7 @@ class Recorder:
         self.admin_client = Client(urls, admin_key, ca_file=ca_file)
         self.is_stopping = threading.Event()
         self.calls: list[Call] = []
+        self.deleted_calls: list[Call] = []
         node_clients = [Client(url, admin_key, ca_file=ca_file) for url in urls]
         views = [client.request_json("GET", "/v1/cluster") for client in node_clients]
         node_ids = [view["self"] for view in views]
@@ -82,6 +92,7 @@ class Recorder:
         }
         self._request_ids = itertools.count()
         settings = {name: views[0][name] for name in ("model", "accuracy_floor", "deadline_ms")}
+        settings["start_unix_s"] = time.time() - writer.get_time()
         writer.append_event("settings", node_urls=self.node_urls, **settings)
 
     def _create_client(self, key_index: int, node_id: str | None) -> Client:
@@ -96,6 +107,9 @@ class Recorder:
             busy_timeout_s=0,
         )
 
+    def get_client(self, key_index: int, node_id: str | None = None) -> Client:
+        return self._clients[key_index, node_id]
+
     def run_call(self, call: Call) -> None:
         """Returns when the call has an outcome."""
         call.request_id = next(self._request_ids)
@@ -104,7 +118,10 @@ class Recorder:
         self.writer.append_event("request", **{name: getattr(call, name) for name in names})
         client = self._clients[call.key_index, call.witnessed_node_id]
         try:
-            end = self._read_stream(call, client.stream_chat(call.messages, **call.parameters))
+            stream = client.stream_chat(
+                call.messages, idempotency_key=call.idempotency_key, **call.parameters
+            )
+            end = self._read_stream(call, stream)
             if call.witnessed_node_id and end["outcome"] == "unavailable" and call.response_id:
                 end = self._resume_witness(call, call.response_id)
         except ProtocolError as error:
@@ -150,7 +167,11 @@ class Recorder:
             return {"outcome": "unavailable", "message": str(error)}
         finally:
             self._write_failovers(call, stream)
-        return {"outcome": "completed", "usage": stream.usage}
+        return {
+            "outcome": "completed",
+            "usage": stream.usage,
+            "finish_reason": stream.finish_reason,
+        }
 
     def _write_failovers(self, call: Call, stream: Stream) -> None:
         for failover in stream.failovers:
@@ -165,14 +186,12 @@ class Recorder:
     def _record_request(
         self, event_type: str, call: Call, client: Client, method: str, path: str, **fields: Any
     ) -> None:
-        """Status 0 stands for no reply, or a reply of "unavailable"."""
         fields.update(request_id=call.request_id, start_time_s=self.writer.get_time())
         try:
             reply = client.request_json(method, f"/v1/records/{call.response_id}{path}")
             fields.update({"status": 200, "reply" if method == "DELETE" else "record": reply})
         except ClientError as error:
-            fields.update(status=error.status if isinstance(error, ApiError) else 0)
-            fields.update(message=str(error))
+            fields.update(describe_failure(error))
         self.writer.append_event(event_type, **fields)
 
     def read_record(
@@ -195,7 +214,22 @@ class Recorder:
         self._record_request("read", call, client, "POST", "/cancel", is_cancel=True, **fields)
 
     def delete_record(self, call: Call) -> None:
+        call.is_deleted = True
         self._record_request("delete", call, self._clients[call.key_index, None], "DELETE", "")
+        self.deleted_calls.append(call)
+
+    def record_replay(self, call: Call, stream: Stream, node_id: str | None) -> None:
+        """Writes what `stream` delivers of the completed `call`."""
+        fields: Event = {"starting_after": stream.last_index, "status": 200, "tokens": []}
+        try:
+            for token in stream:
+                identity = (token.index, token.token_id, token.plan_id, token.logits_hash)
+                fields["tokens"].append([token.response_id, *identity, token.text])
+        except ProtocolError as error:
+            fields.update(status=None, message=str(error))
+        except ClientError as error:
+            fields.update(describe_failure(error))
+        self.writer.append_event("replay", request_id=call.request_id, node_id=node_id, **fields)
 
     def record_prompt(self, call: Call) -> None:
         """Writes the hash of the tokens of the messages that the call sent."""

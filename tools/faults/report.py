@@ -15,6 +15,7 @@ from faults.targets import (
     measure_slow_link_admission,
     measure_trial,
 )
+from faults.timeline import describe_faults
 
 MAX_PRINTED_VIOLATION_COUNT = 40
 
@@ -60,6 +61,8 @@ def print_traffic(history: History) -> None:
         )
     flags = list_on_time_flags(history, 0, math.inf)
     print(f"  {sum(flags)} of {len(flags)} unseen contracts had their first token on time")
+    admitted_count = sum(bool(request.tokens) for request in history.list_requests("new"))
+    print(f"  {admitted_count - sum(flags)} were admitted but late")
     gaps_s = [
         measure_longest_gap(request, 0, history.end_time_s)
         for request in requests
@@ -71,6 +74,8 @@ def print_traffic(history: History) -> None:
         f"{sum(len(request.resume_indices) for request in requests)} witnessed failures, "
         f"{len(history.list_events('read'))} reads, "
         f"{len(history.list_events('delete'))} deletions, "
+        f"{len(history.list_events('revocation'))} revocations, "
+        f"{len(history.list_events('replay'))} replays, "
         f"longest gap {max(gaps_s, default=0):.1f} s"
     )
     print("\nMaximum over the nodes, in each quarter of the run")
@@ -81,6 +86,8 @@ def print_traffic(history: History) -> None:
 def print_report(history: History) -> bool:
     """Returns whether the history keeps every promise and meets every target."""
     print_traffic(history)
+    if history.faults:
+        print("", *describe_faults(history), sep="\n")
     trials_by_row = defaultdict(list)
     for trial in history.list_events("trial"):
         trials_by_row[trial["row"]].append(trial)

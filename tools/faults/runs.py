@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from loadgen.documents import Document, resize_documents
 from testbed import Testbed, TestbedError
 
+from faults.auditor import Auditor
 from faults.injection import Injector, wait_for_reply
 from faults.recorder import FAILOVER_TIMEOUT_S, Recorder
 from faults.sampling import sample_node
@@ -22,7 +23,11 @@ CALIBRATION_REQUEST_COUNT = 3
 
 @contextlib.contextmanager
 def run_workload(
-    recorder: Recorder, documents: list[Document], token_count: int | None, options: WorkloadOptions
+    recorder: Recorder,
+    documents: list[Document],
+    token_count: int | None,
+    options: WorkloadOptions,
+    has_auditor: bool = False,
 ) -> Iterator[Workload]:
     """Samples the nodes during the block. After it, stops the clients and reads every record."""
 
@@ -35,9 +40,14 @@ def run_workload(
     workload = Workload(recorder, documents, options)
     for node_id in recorder.node_urls:
         workload.start_thread(sample_node, recorder, node_id, SAMPLE_INTERVAL_S)
+    auditor = Auditor(workload)
+    if has_auditor:
+        auditor.start_threads()
     yield workload
     workload.stop_clients(FAILOVER_TIMEOUT_S)
     workload.audit_records()
+    if has_auditor:
+        auditor.audit_final_state()
     recorder.revoke_keys()
 
 

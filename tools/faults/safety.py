@@ -2,20 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import NamedTuple
 
 from faults.history import Event, History, Request, Token, get_stored_identity
 from faults.recorder import hash_tokens
+from faults.stored_state import Violation, check_stored_state, is_stale
 
 REFUSALS = {(503, "busy"), (422, "deadline_unreachable")}
 RATE_LIMIT_STATUS = 429
-
-
-class Violation(NamedTuple):
-    promise: str
-    request_id: int | None
-    message: str
-
 
 Findings = Iterator[tuple[str, str]]  # The promise and the message.
 
@@ -59,6 +52,11 @@ def check_outcome(request: Request, is_run_finished: bool) -> Findings:
     if outcome == "completed":
         if not parameters["min_tokens"] <= token_count <= parameters["max_tokens"]:
             yield "completeness", f"the stream ended after {token_count} tokens; sent {parameters}"
+        end = request.end or {}
+        if end["finish_reason"] not in ("length", "stop"):
+            yield "completeness", f"the finish reason is {end['finish_reason']!r}"
+        if (end["usage"] or {}).get("completion_tokens", token_count) != token_count:
+            yield "completeness", f"{token_count} tokens were delivered; usage is {end['usage']}"
     elif outcome == "protocol_error":
         yield "order", str(request.end)
     elif outcome == "abandoned" or (outcome == "unfinished" and not is_run_finished):
@@ -102,6 +100,9 @@ def check_stored_tokens(request: Request, read: Event) -> Findings:
         text = "".join(token.text for token in tokens)
         if request.end["time_s"] <= read["start_time_s"] and text != read["record"]["text"]:
             yield "record", "the delivered text differs from the stored text"
+        state = read["record"]["state"]
+        if request.end["time_s"] <= read["start_time_s"] and state != "completed":
+            yield "record", f"the stream completed, but the record's state is {state}"
 
 
 def check_successive_reads(earlier: Event, later: Event) -> Findings:
@@ -116,7 +117,8 @@ def check_successive_reads(earlier: Event, later: Event) -> Findings:
         yield "cancellation", "a cancelled response is in progress again"
 
 
-def check_read_status(request: Request, read: Event, deletion: Event | None) -> Findings:
+def check_read_status(history: History, read: Event, deletion: Event | None) -> Findings:
+    request = history.requests[read["request_id"]]
     description = f"the read through {read['node_id'] or 'any node'} at {read['time_s']} s"
     if read["key_index"] != request.sent["key_index"]:
         if read["status"] not in (0, 404):
@@ -125,10 +127,8 @@ def check_read_status(request: Request, read: Event, deletion: Event | None) -> 
         # One node may be down. A read through any node is repeated until one replies.
         if read["status"] != 200 and (read["status"] or not read["node_id"]):
             yield "durability", f"{description} failed: {read['message']}"
-    elif deletion["status"] == 200 and read["start_time_s"] >= deletion["time_s"]:
-        may_be_partitioned = read["node_id"] in deletion["reply"]["unreached_nodes"]
-        if read["status"] == 200 and not may_be_partitioned:
-            yield "deletion", f"{description} returned the deleted record"
+    elif is_stale(history, deletion, read):
+        yield "deletion", f"{description} returned the deleted record"
 
 
 def check_record(request: Request, events: list[Event], history: History) -> Findings:
@@ -138,7 +138,7 @@ def check_record(request: Request, events: list[Event], history: History) -> Fin
         yield "deletion", f"the deletion failed: {deletion['message']}"
     previous_read = None
     for read in (event for event in events if event["type"] == "read"):
-        yield from check_read_status(request, read, deletion)
+        yield from check_read_status(history, read, deletion)
         if read["status"] != 200:
             continue
         yield from check_header(request, read["record"], history.settings["accuracy_floor"])
@@ -210,6 +210,7 @@ def find_violations(history: History) -> list[Violation]:
             for promise, message in dict(reversed(findings)).items()
         ]
     violations += [*check_cache_isolation(history), *check_identifiers(history)]
+    violations += check_stored_state(history)
     violations += [
         Violation("harness", None, event["message"]) for event in history.list_events("exception")
     ]

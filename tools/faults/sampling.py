@@ -11,6 +11,7 @@ from faults.recorder import Recorder
 SAMPLE_TIMEOUT_S = 2
 RESOURCE_NAMES = (
     "process_resident_memory_bytes",
+    "seqsplit_allocated_memory_bytes",
     "process_open_fds",
     "seqsplit_data_directory_bytes",
     "seqsplit_http_open_connections",
@@ -33,7 +34,9 @@ def sample_node(recorder: Recorder, node_id: str, interval_s: float) -> None:
         with opener.open(recorder.node_urls[node_id] + path, timeout=SAMPLE_TIMEOUT_S) as response:
             return str(response.read().decode())
 
-    while not recorder.is_stopping.wait(interval_s):
+    wait_time_s = 0.0
+    while not recorder.is_stopping.wait(wait_time_s):
+        wait_time_s = interval_s
         try:
             view = json.loads(fetch_text("/v1/cluster"))
             lines = fetch_text("/metrics").splitlines()

@@ -29,6 +29,7 @@ class WorkloadOptions:
     session_count: int = 25
     session_token_count: int = 3000
     rate_per_hour: float = 300
+    burst_request_count: int = 1  # Of each arrival, within one second.
     answer_token_count: int = 128
     follow_up_probability: float = 0
     reuse_probability: float = 0
@@ -141,6 +142,8 @@ class Workload:
 
     def _run_arrivals(self, seed: int, stop: threading.Event) -> None:
         arrivals = Arrivals(
+            arrivals="burst",
+            burst_size=self.options.burst_request_count,
             rate_per_hour=self.options.rate_per_hour,
             duration_s=self.options.duration_s,
             follow_up_probability=self.options.follow_up_probability,

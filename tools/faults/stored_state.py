@@ -1,0 +1,110 @@
+"""Checks what nodes say about old state: replays, revoked keys, record lists, and their memory."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from faults.history import Event, History
+
+# After a partition heals, a node's lease and one catalog comparison may pass before it catches up.
+CATCH_UP_TIMEOUT_S = 5
+BUFFER_ALLOWANCE_BYTES = 256 << 20
+
+
+class Violation(NamedTuple):
+    promise: str
+    request_id: int | None
+    message: str
+
+
+def is_stale(history: History, change: Event, query: Event) -> bool:
+    """Returns whether a node that answered `query` with 200 had to know of the earlier `change`.
+
+    A node that the change's reply named is exempt, and with a fault log only during a partition.
+    A repeated change gets 404, which names no node.
+    """
+    if query["status"] != 200 or query["start_time_s"] < change["time_s"]:
+        return False
+    if query["is_final"]:
+        return True
+    if change["status"] == 200 and query["node_id"] not in change["reply"]["unreached_nodes"]:
+        return True
+    return bool(history.faults) and not any(
+        fault["is_partition"]
+        and fault["start_time_s"] <= change["time_s"]
+        and query["start_time_s"] <= fault["time_s"] + CATCH_UP_TIMEOUT_S
+        for fault in history.faults
+    )
+
+
+def check_revocations(history: History) -> Iterator[Violation]:
+    revocations = {event["key_id"]: event for event in history.list_events("revocation")}
+    for revocation in revocations.values():
+        if revocation["status"] not in (200, 404):
+            yield Violation("revocation", None, f"the revocation failed: {revocation}")
+    for probe in history.list_events("key_probe"):
+        revocation = revocations[probe["key_id"]]
+        if probe["status"] not in (0, 200, 401) or is_stale(history, revocation, probe):
+            yield Violation("revocation", None, f"{probe} followed {revocation}")
+
+
+def check_replays(history: History) -> Iterator[Violation]:
+    """A replay through a node is a resume; one through any node is a repeated request."""
+    deletions = {event["request_id"]: event for event in history.list_events("delete")}
+    for replay in history.list_events("replay"):
+        request_id, node_id = replay["request_id"], replay["node_id"]
+        request = history.requests[request_id]
+        promise = "immutability" if node_id else "idempotency"
+        if request_id in deletions and deletions[request_id]["start_time_s"] <= replay["time_s"]:
+            continue
+        # A request that was sent twice before its first token can have two responses.
+        if not node_id and any(f["time_s"] < request.tokens[0].time_s for f in request.failovers):
+            continue
+        delivered = {
+            t.token_index: [t.response_id, *t.get_identity(), t.text] for t in request.tokens
+        }
+        expected_tokens = [delivered[i] for i in sorted(delivered) if i > replay["starting_after"]]
+        if replay["status"] == 0 and node_id:
+            del expected_tokens[len(replay["tokens"]) :]
+        elif replay["status"] != 200:
+            yield Violation("resumption", request_id, f"a replay failed: {replay['message']}")
+            continue
+        if replay["tokens"] != expected_tokens:
+            yield Violation(promise, request_id, f"the replay at {replay['time_s']} s differs")
+
+
+def check_lists(history: History) -> Iterator[Violation]:
+    deleted_request_ids = {event["request_id"] for event in history.list_events("delete")}
+    for listing in history.list_events("list"):
+        response_ids = set(listing["response_ids"])
+        if len(response_ids) != len(listing["response_ids"]):
+            yield Violation("list", None, f"the list of key {listing['key_index']} repeats an ID")
+        for request_id, request in history.requests.items():
+            is_listed = bool(request.tokens) and request.tokens[0].response_id in response_ids
+            if request.sent["key_index"] != listing["key_index"]:
+                if is_listed:
+                    yield Violation("isolation", request_id, "another key's list has the record")
+            elif request_id in deleted_request_ids:
+                if is_listed:
+                    yield Violation("deletion", request_id, "the list has the deleted record")
+            elif request.tokens and not is_listed:
+                yield Violation("list", request_id, "the list lacks the record")
+
+
+def check_memory(history: History) -> Iterator[Violation]:
+    """A node's first sample stands for its memory at the start."""
+    resident_bytes_by_node = defaultdict(list)
+    for sample in history.list_events("sample"):
+        resident_bytes = sample["values"]["process_resident_memory_bytes"]
+        resident_bytes_by_node[sample["node_id"]].append(resident_bytes)
+    for budget in history.list_events("memory_budget"):
+        for node_id, values in resident_bytes_by_node.items():
+            limit_bytes = values[0] + budget["byte_count"] + BUFFER_ALLOWANCE_BYTES
+            if max(values) > limit_bytes:
+                message = f"{node_id} had {max(values):.0f} resident bytes; limit {limit_bytes:.0f}"
+                yield Violation("memory", None, message)
+
+
+def check_stored_state(history: History) -> Iterator[Violation]:
+    for check in (check_revocations, check_replays, check_lists, check_memory):
+        yield from check(history)

@@ -21,6 +21,9 @@ class ThreadActivity {
   // After MarkIdle, returns once the thread has its affinity mask back, which new threads inherit.
   void WaitForExchange() { const std::scoped_lock lock(affinity_mutex_); }
 
+  // Returns where the thread last became busy, or -1.
+  int GetLastProcessor() const { return processor_.load(std::memory_order_relaxed); }
+
   // Returns the CPU time of a busy thread. It does not advance while the thread is preempted.
   std::optional<int64_t> ReadBusyCpuTimeNs() const;
 

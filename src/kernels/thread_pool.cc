@@ -1,6 +1,7 @@
 #include "kernels/thread_pool.h"
 
 #include <linux/futex.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -17,7 +18,7 @@ namespace {
 constexpr std::chrono::microseconds kSpinDuration(200);
 // A busy thread whose CPU time does not advance for this long counts as preempted.
 constexpr std::chrono::microseconds kPreemptionCheckInterval(40);
-constexpr int kPausesPerYield = 128;
+constexpr int kPausesPerClockRead = 128;
 constexpr int kNiceIncrement = 2;
 
 void WaitOnFutex(std::atomic<int>& word, int expected_value) {
@@ -36,21 +37,16 @@ void PauseProcessor() {
 #endif
 }
 
-// A worker yields while it spins, because the thread with the next work may need its core. The
-// caller does not: on a busy machine each yield would cost the loop a whole time slice.
-enum class SpinPolicy { kYield, kKeepCore };
-
 // Returns whether `condition` became true within `duration`.
 template <typename Condition>
-bool SpinUntil(SpinPolicy policy, std::chrono::microseconds duration, const Condition& condition) {
+bool SpinUntil(std::chrono::microseconds duration, const Condition& condition) {
   if (condition()) return true;
   const auto deadline = std::chrono::steady_clock::now() + duration;
   do {
-    for (int pause = 0; pause < kPausesPerYield; ++pause) {
+    for (int pause = 0; pause < kPausesPerClockRead; ++pause) {
       PauseProcessor();
       if (condition()) return true;
     }
-    if (policy == SpinPolicy::kYield) std::this_thread::yield();
   } while (std::chrono::steady_clock::now() < deadline);
   return false;
 }
@@ -105,7 +101,7 @@ void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction funct
     Loop& loop = thread.nested_loop;
     StartLoop(loop, task_count, context, function);
     loop.RunUnclaimedTasks();
-    if (!SpinUntil(SpinPolicy::kKeepCore, kSpinDuration, [&] { return loop.IsFinished(); })) {
+    if (!SpinUntil(kSpinDuration, [&] { return loop.IsFinished(); })) {
       loop.SleepUntilFinished(thread.activity);
     }
     outer_task_context_ = {this, &thread};
@@ -121,7 +117,7 @@ void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction funct
   RunOuterTasks(0);
   const auto can_proceed = [this] { return outer_loop_.IsFinished() || FindNestedLoop(0); };
   while (!outer_loop_.IsFinished()) {
-    if (!SpinUntil(SpinPolicy::kKeepCore, kSpinDuration, can_proceed)) {
+    if (!SpinUntil(kSpinDuration, can_proceed)) {
       outer_loop_.SleepUntilFinished(activity);
     }
     if (Loop* loop = FindNestedLoop(0)) loop->RunUnclaimedTasks();
@@ -164,11 +160,20 @@ bool ThreadPool::HasWork(int thread_index) {
   return outer_loop_.unclaimed_count > 0 || is_stopping_ || FindNestedLoop(thread_index);
 }
 
+bool ThreadPool::SharesProcessor(int thread_index) const {
+  const int processor = sched_getcpu();
+  return std::ranges::any_of(threads_, [&](const ThreadState& other) {
+    return &other != &threads_[thread_index] && other.activity.GetLastProcessor() == processor;
+  });
+}
+
 bool ThreadPool::SpinForWork(int thread_index) {
   const auto has_work = [&] { return HasWork(thread_index); };
   const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
   std::vector<std::optional<int64_t>> cpu_times_ns;
-  while (!SpinUntil(SpinPolicy::kYield, kPreemptionCheckInterval, has_work)) {
+  while (!SpinUntil(kPreemptionCheckInterval, has_work)) {
+    // A yield to another program would cost a whole time slice, so only the pool's threads get one.
+    if (SharesProcessor(thread_index)) std::this_thread::yield();
     cpu_times_ns.resize(threads_.size());
     for (size_t index = 0; index < threads_.size(); ++index) {
       ThreadActivity& other = threads_[index].activity;

@@ -68,6 +68,8 @@ class ThreadPool {
   // Returns a nested loop with unclaimed tasks, or null.
   Loop* FindNestedLoop(int thread_index);
   bool HasWork(int thread_index);
+  // Returns whether another thread of the pool last worked on the calling worker's processor.
+  bool SharesProcessor(int thread_index) const;
   // Returns false if the worker should sleep.
   bool SpinForWork(int thread_index);
   void RunWorker(int thread_index);

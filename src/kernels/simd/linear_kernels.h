@@ -147,9 +147,9 @@ inline void MultiplyPanels(const LinearTask& task) {
   constexpr int kStepLineCount = kStepByteCount / kCacheLineByteCount;
   constexpr int kLineCount = kUnrolledStepCount * kStepLineCount;
   const int tile_count = CountTiles(task.input_codes.row_count);
-  const auto multiply_panel = tile_count < kStepLineCount ? MultiplyPanel<kLineCount>
-                              : tile_count < kLineCount   ? MultiplyPanel<kUnrolledStepCount>
-                                                          : MultiplyPanel<1>;
+  auto multiply_panel = MultiplyPanel<1>;
+  if (tile_count < kLineCount) multiply_panel = MultiplyPanel<kUnrolledStepCount>;
+  if (tile_count < kStepLineCount) multiply_panel = MultiplyPanel<kLineCount>;
   LinearScratch scratch;
   const PackedMatrix& first_matrix = task.gate != nullptr ? *task.gate : *task.weights;
   const bool is_streaming = task.input_codes.row_count <= kTileRowCount;

@@ -38,5 +38,5 @@ layers that it has. Renewals went from 500 ms to 200 ms to keep that figure fres
 
 ## Left open
 
-Transfers on one link share it equally instead of running in admission order. Ordering them would let
-a slow link run nearer its rate. The overestimate of the rate itself is in [link-measurement.md](link-measurement.md).
+Transfers to one peer run in admission order, but those to different peers share the link equally; see
+[first-token-path.md](first-token-path.md). The overestimate of the rate itself is in [link-measurement.md](link-measurement.md).

@@ -59,6 +59,9 @@ struct ClusterView {
     return found == nodes.end() || found->second.is_suspected;
   }
 
+  // False sooner than a client gives up on a silent node, which IsReachable need not be.
+  bool IsResponsive(const NodeId& node) const { return IsReachable(node) && !IsSuspected(node); }
+
   // True if two other nodes that accept tasks have links of at least four times the rate of
   // `node`'s. A session on it would need many seconds for each new standby copy.
   bool HasSlowLink(const NodeId& node) const {

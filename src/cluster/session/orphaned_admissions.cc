@@ -32,7 +32,7 @@ void OrphanedAdmissions::HandleTick() {
 
 bool OrphanedAdmissions::TakeAdmission(const std::string& retry_key) {
   const auto found = entries_.find(retry_key);
-  if (found == entries_.end() || context_.view.IsReachable(found->second.gateway)) return false;
+  if (found == entries_.end() || context_.view.IsResponsive(found->second.gateway)) return false;
   entries_.erase(found);
   return true;
 }

@@ -20,7 +20,7 @@ class OrphanedAdmissions {
   void HandleSummary(const NodeId& gateway, const wire::RequestSummary& summary);
   void HandleTick();
 
-  // Returns true, once, if a gateway that is now unreachable admitted a request with `retry_key`.
+  // Returns true, once, if a gateway that is now unresponsive admitted a request with `retry_key`.
   bool TakeAdmission(const std::string& retry_key);
 
  private:

@@ -33,6 +33,11 @@ TEST_F(OrphanedAdmissionsTest, AdmitsOneRepetitionAfterTheGatewayIsLost) {
   EXPECT_FALSE(admissions_.TakeAdmission(ComputeKey("alice", 128)));
 }
 
+TEST_F(OrphanedAdmissionsTest, AdmitsARepetitionBeforeASilentGatewayIsUnreachable) {
+  view_.nodes["n1"].is_suspected = true;
+  EXPECT_TRUE(admissions_.TakeAdmission(summary_.retry_key()));
+}
+
 TEST_F(OrphanedAdmissionsTest, ForgetsARequestAtItsFirstToken) {
   summary_.set_first_token_us(1);
   admissions_.HandleSummary("n1", summary_);

@@ -53,7 +53,7 @@ class WorkerJob {
 
   bool HasLeaseExpired() const;
   bool IsDecoding() const;
-  // True if it has produced tokens for a gateway that is now unreachable or draining.
+  // True if it has produced tokens for a gateway that is now unresponsive or draining.
   bool IsOrphaned() const;
   // True if it is decoding, and its session was not moved here just now.
   bool IsMovable() const;

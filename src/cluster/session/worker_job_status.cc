@@ -104,7 +104,7 @@ bool WorkerJob::HasGenerated() const {
 
 bool WorkerJob::IsOrphaned() const {
   const ClusterView& view = context_.view;
-  return HasGenerated() && (!view.IsReachable(gateway_) || view.nodes.at(gateway_).is_draining);
+  return HasGenerated() && (!view.IsResponsive(gateway_) || view.nodes.at(gateway_).is_draining);
 }
 
 bool WorkerJob::IsDecoding() const {

@@ -123,6 +123,13 @@ TEST_F(WorkerTest, ContinuesTheDecodeOfALostGatewayForANewOne) {
   EXPECT_FALSE(worker_.HasOrphanedJob("resp_alice"));
 }
 
+TEST_F(WorkerTest, ContinuesTheDecodeBeforeASilentGatewayIsUnreachable) {
+  StartDecoding(5);
+  view_.nodes["n1"].is_suspected = true;
+  EXPECT_EQ(Assign("n2", AddKnownTokens(MakeAssignment(7), 3)), wire::JobReport::STATE_GRANTED);
+  EXPECT_TRUE(core_.outbox.executor_commands.empty());
+}
+
 TEST_F(WorkerTest, KeepsTheDecodeOfAWorkingGateway) {
   StartDecoding(5);
   EXPECT_EQ(Assign("n2", AddKnownTokens(MakeAssignment(7), 3)), wire::JobReport::STATE_GRANTED);

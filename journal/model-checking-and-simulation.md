@@ -89,3 +89,7 @@ The `read` checker now covers that, and the old rule is a planted bug.
 That bug was first reported at seed 236, too rare for a test of 300 seeds. Half of the runs now poll recent
 records through every node that misses a member, and 10 of 200 seeds report it. The other half do not, because
 a read restores missing copies and could hide a bug in repair.
+
+After the roster, 14,500 seeds passed without a failure, spread over the commits from c2d7343 to 93ed5f1. So did
+8,000 seeds of a temporary build that drew a fault about every 0.5 s and favoured lost disks, joins, removals,
+pauses and partitions.

@@ -57,7 +57,7 @@ the paired time ratios.
 
 The fastest rounds are all within 9%, so the differences come from contention: a descheduled thread
 stalls every barrier. Office machines run other programs, so fewer barriers won. Small models use
-tiles of at most 72 rows a thread. Large ones share tiles of 144 rows for each thread, because private
+tiles of one KV block a thread ([slice-efficiency.md](slice-efficiency.md)). Large ones share tiles of 144 rows for each thread, because private
 tiles would read 200 MB of weights for every tile, and one whole tile cannot be interrupted.
 
 The guess that strides of 4,096 bytes cause cache conflicts was wrong; padding was dropped.

@@ -1,6 +1,7 @@
 """Checks the dependency rules that "Code" in docs/architecture.md states."""
 
 import re
+from collections import Counter
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
@@ -67,3 +68,15 @@ def test_core_has_no_io_clock_or_threads():
         uses += NONDETERMINISTIC_CALLS.findall(path.read_text(encoding="utf-8"))
         violations += [f"{path.relative_to(ROOT)} uses {use}" for use in uses]
     assert violations == []
+
+
+def test_no_two_headers_define_the_same_constant():
+    """The linker keeps one of two inline variables of the same name, without a warning."""
+    definition_counts = Counter(
+        name
+        for path in SOURCE_ROOT.rglob("*.h")
+        for name in re.findall(
+            r"^inline constexpr .*?\b(k[A-Z]\w*)", path.read_text(encoding="utf-8"), re.MULTILINE
+        )
+    )
+    assert [name for name, count in definition_counts.items() if count > 1] == []

@@ -127,7 +127,7 @@ class FailoverStream {
     NodeMonitor monitor(node_url, options_.ca_file);
     request.should_continue = [&](milliseconds silence) {
       if (is_done_ || handover_index_) return false;
-      return has_stream_started ? silence < kSilenceTimeout : monitor.PollNode();
+      return has_stream_started ? silence < kClientSilenceTimeout : monitor.PollNode();
     };
 
     const Result<HttpClientReply> reply = SendHttpRequest(request);

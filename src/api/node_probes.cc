@@ -14,13 +14,13 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kPreferenceTimeout{100};
 constexpr milliseconds kProbeInterval{250};
-constexpr int kMaxUnansweredProbeCount = kSilenceTimeout / kProbeInterval;
+constexpr int kMaxUnansweredProbeCount = kClientSilenceTimeout / kProbeInterval;
 
 NodeHealth ProbeNode(const std::string& url, const std::filesystem::path& ca_file,
                      const std::stop_token& stop) {
   const Result<HttpClientReply> reply = SendHttpRequest(
       {.url = url + "/health", .ca_file = ca_file, .should_continue = [&](milliseconds silence) {
-         return silence < kSilenceTimeout && !stop.stop_requested();
+         return silence < kClientSilenceTimeout && !stop.stop_requested();
        }});
   if (!reply) return NodeHealth::kSilent;
   return reply->status == 200 ? NodeHealth::kReady : NodeHealth::kNotReady;

@@ -13,7 +13,7 @@
 namespace seqsplit {
 
 // A node has failed if it sends nothing for this long: four times a stream's keep-alive interval.
-inline constexpr std::chrono::milliseconds kSilenceTimeout{1000};
+inline constexpr std::chrono::milliseconds kClientSilenceTimeout{1000};
 
 // In increasing order of preference.
 enum class NodeHealth : uint8_t { kSilent, kNotReady, kReady };
@@ -24,7 +24,7 @@ struct NodeSelection {
 };
 
 // Probes all `urls` at once and returns the first of those with the best health. Waits 100 ms for
-// an earlier URL, and kSilenceTimeout for any reply.
+// an earlier URL, and kClientSilenceTimeout for any reply.
 NodeSelection SelectNode(std::span<const std::string> urls, const std::filesystem::path& ca_file);
 
 // Tests that a node is alive while it sends nothing. Not thread-safe.
@@ -34,7 +34,7 @@ class NodeMonitor {
       : url_(std::move(url)), ca_file_(std::move(ca_file)) {}
 
   // Starts a probe if one is due, and does not block. Returns false once no probe has had a reply
-  // for kSilenceTimeout. Call it several times a second.
+  // for kClientSilenceTimeout. Call it several times a second.
   bool PollNode();
 
  private:

@@ -30,15 +30,31 @@ def test_doctor_names_the_remedy_for_a_stopped_node():
     assert "Start the node" in result.stdout
 
 
-def test_ask_with_one_url_fails_over_to_the_other_nodes(start_cluster, tmp_path):
-    cluster = start_cluster(model=MODEL)
-    document_path = tmp_path / "short.txt"
+def ask_and_kill_the_first_node(cluster, url, directory, *options):
+    """Returns the exit status and the standard error of `ask`."""
+    document_path = directory / "short.txt"
     document_path.write_text("The rent is five dollars.")
     command = [BINARY_PATH, "ask", document_path, "Rent?", "--max-tokens", "2000", "--json"]
-    command += ["--url", cluster.nodes[0].url, "--api-key", cluster.api_key]
+    command += ["--url", url, "--api-key", cluster.api_key, *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         process.stdout.readline()
         cluster.nodes[0].stop()
         _, notices = process.communicate(timeout=120)
-    assert process.returncode == 0, notices
+    return process.returncode, notices
+
+
+def test_ask_with_one_url_fails_over_to_the_other_nodes(start_cluster, tmp_path):
+    cluster = start_cluster(model=MODEL)
+    exit_status, notices = ask_and_kill_the_first_node(cluster, cluster.nodes[0].url, tmp_path)
+    assert exit_status == 0, notices
+    assert b"retrying" in notices
+
+
+def test_ask_through_an_unlisted_url_uses_no_listed_plain_http_url(start_cluster, tmp_path):
+    cluster = start_cluster(model=MODEL)
+    url = cluster.nodes[0].url.replace("127.0.0.1", "localhost")
+    exit_status, notices = ask_and_kill_the_first_node(
+        cluster, url, tmp_path, "--retry-timeout-s", "2"
+    )
+    assert exit_status != 0
     assert b"retrying" in notices

@@ -140,10 +140,16 @@ std::vector<std::string> ListFailoverUrls(const ClusterEndpoints& endpoints) {
   if (urls.size() > 1) return urls;
   const Result<json> status =
       RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout});
-  for (const json& node : ExtractNodeUrls(status.value_or(json()).dump())) {
+  const json nodes = ExtractNodeUrls(status.value_or(json()).dump());
+  // Through a tunnel or a proxy, a listed address can belong to another service, which only a
+  // certificate would reveal.
+  const bool allows_plain_http =
+      !urls.front().starts_with("https:") &&
+      std::ranges::any_of(nodes, [&](const json& node) { return node["url"] == urls.front(); });
+  for (const json& node : nodes) {
     const std::string url = node["url"];
-    const bool is_downgrade = urls.front().starts_with("https:") && !url.starts_with("https:");
-    if (url != urls.front() && !is_downgrade) urls.push_back(url);
+    if (url != urls.front() && (allows_plain_http || url.starts_with("https:")))
+      urls.push_back(url);
   }
   return urls;
 }

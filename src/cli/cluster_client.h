@@ -42,8 +42,8 @@ struct JsonRequest {
 // Fails with the server's message for a status other than 2xx, and with kUnavailable without one.
 Result<nlohmann::json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& request);
 
-// Returns `endpoints.urls`. If that is one URL, appends the others that its node lists, except
-// plain HTTP ones after an HTTPS one.
+// Returns `endpoints.urls`. If that is one URL, appends the others that its node lists; plain
+// HTTP ones only if it is a listed plain HTTP URL itself.
 std::vector<std::string> ListFailoverUrls(const ClusterEndpoints& endpoints);
 
 // Returns the body of GET /v1/cluster. Fails with kPermissionDenied without an admin key.

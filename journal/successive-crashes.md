@@ -40,6 +40,11 @@ The owner stopped a task as soon as its gateway was unreachable, and the new gat
 and the new gateway adopts it. Only a task of an unreachable or draining gateway can be adopted.
 Otherwise two gateways with a client each would take it from each other for ever.
 
+A gateway that was cut off from its peers, but not from its clients, kept their streams open with
+comments for the whole partition: 13 s and 23 s on real machines. Ending them with an error would have
+broken clients that cannot resume. It now sends the comment of a leaving node, and a client moves only
+if another node is ready.
+
 Letting the client read both streams until the new one is level was considered and not built. The new
 job starts behind the old one and decodes at the same rate, so it never becomes level.
 

@@ -66,6 +66,25 @@ def test_streams_resume_after_a_partition(testbed, workload, sides, is_one_way):
     wait_for_progress(workload)
 
 
+def test_streams_leave_a_gateway_that_is_cut_off_from_its_peers(testbed, workload):
+    call = start_call(workload, "Sent before the partition", token_count=20000)
+    wait_until(lambda: call.response_id, 60)
+    [gateway] = wait_until(
+        lambda: [
+            entry["gateway"]
+            for entry in read_view(workload)["requests"]
+            if entry["response_id"] == call.response_id and entry["is_active"]
+        ]
+    )
+    testbed.partition_network([gateway], [node_id for node_id in NODE_IDS if node_id != gateway])
+    try:
+        time.sleep(1)  # Lets the client read the tokens that were committed before.
+        wait_for_progress(workload, call)
+    finally:
+        testbed.heal_network()
+        testbed.wait_until_ready()
+
+
 def test_no_token_is_delivered_without_a_second_machine(testbed, workload):
     def count_tokens():
         return sum(len(call.texts) for call in workload.recorder.calls)

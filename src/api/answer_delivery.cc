@@ -10,6 +10,8 @@ namespace {
 using Clock = PendingCall::Clock;
 
 constexpr size_t kMaxBufferedBytes = 64 * 1024;
+// The comment is repeated, because no other node may have been ready the first time.
+constexpr std::chrono::seconds kDrainCommentInterval(2);
 
 // Returns bytes that are equal for retries of one request. A retry can draw another seed.
 std::string SerializeRequestIdentity(const wire::ResponseHeader& header) {
@@ -122,12 +124,12 @@ class Delivery {
   // A client learns the response's ID from the first token. An unstored record would be deleted
   // when the client disconnects.
   void AnnounceDrain() {
-    if (!is_streamed_ || has_announced_drain_ || !answer_ || IsFinished() ||
+    if (!is_streamed_ || Clock::now() < drain_comment_time_ || !answer_ || IsFinished() ||
         answer_->GetTokenCount() == 0 || !answer_->GetMetadata().is_stored ||
         !context_.services.cluster.IsHandoverDue()) {
       return;
     }
-    has_announced_drain_ = true;
+    drain_comment_time_ = Clock::now() + kDrainCommentInterval;
     output_ += kDrainComment;
   }
 
@@ -141,7 +143,7 @@ class Delivery {
   const bool is_streamed_;
   bool is_new_request_ = false;
   bool ends_when_opened_ = false;
-  bool has_announced_drain_ = false;
+  Clock::time_point drain_comment_time_;
   std::optional<std::string> request_identity_;
   RevocationMonitor revocation_monitor_{context_.services.cluster,
                                         context_.GetRequest().GetHeader("authorization")};

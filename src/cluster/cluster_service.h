@@ -20,7 +20,8 @@ class ClusterService {
   // Reports that the client left, and releases the handler. An event in flight can still arrive.
   virtual void CloseCall(CallId call_id) = 0;
 
-  // True once this node is about to stop, and clients should resume their streams on another.
+  // True while this node is about to stop or cannot commit tokens, so that clients should resume
+  // their streams on another.
   virtual bool IsHandoverDue() const = 0;
 };
 

@@ -203,6 +203,8 @@ std::vector<std::pair<std::string, std::string>> NodeCore::ListRegistryEntries(
   return components_->replication.ListRegistryEntries(key_prefix);
 }
 
+bool NodeCore::CanCommit() const { return components_->replication.CanCommit(); }
+
 bool NodeCore::IsIdle() const {
   return components_->worker.IsIdle() && components_->gateway.IsIdle() &&
          components_->replication.IsIdle();

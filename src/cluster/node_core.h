@@ -69,6 +69,9 @@ class NodeCore {
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
 
+  // True if this node can commit tokens.
+  bool CanCommit() const;
+
   // True if this node runs no task and serves no stream, so a draining node can exit.
   bool IsIdle() const;
 

@@ -22,9 +22,10 @@ class CallTable final : public ClusterService {
 
   CallId StartCall(ClientCall call, EventHandler handler) override;
   void CloseCall(CallId call_id) override;
-  bool IsHandoverDue() const override { return is_handover_due_; }
+  bool IsHandoverDue() const override { return is_stopping_ || is_cut_off_; }
 
-  void StartHandover() { is_handover_due_ = true; }
+  void StartHandover() { is_stopping_ = true; }
+  void SetCutOff(bool is_cut_off) { is_cut_off_ = is_cut_off; }
 
   // Does nothing if the call is closed.
   void DeliverEvent(CallId call_id, ClientEvent event);
@@ -43,7 +44,8 @@ class CallTable final : public ClusterService {
   std::set<CallId> open_stream_ids_;
   CallId last_call_id_ = 0;
   bool is_shut_down_ = false;
-  std::atomic<bool> is_handover_due_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_cut_off_ = false;
 };
 
 }  // namespace seqsplit

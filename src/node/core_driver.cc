@@ -14,6 +14,8 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxHeldInputCount = 4096;
+// After this long without the ability to commit, the streams are better served by another node.
+constexpr Duration kCutOffTimeout = std::chrono::milliseconds(500);
 
 // Unlike steady_clock, this clock runs while the machine is suspended, so leases expire.
 Instant ReadBootClock() {
@@ -96,6 +98,9 @@ void CoreDriver::ApplyTick() {
     for (const NodeId& node : seed_nodes) ApplyInput(SeedIdentified{node, is_only_seed});
   }
   ApplyInput(Tick{});
+  const Instant now = ReadBootClock();
+  if (core_.CanCommit()) last_commit_capable_time_ = now;
+  calls_.SetCutOff(now - last_commit_capable_time_ > kCutOffTimeout);
 }
 
 void CoreDriver::OpenToPeers() {

@@ -109,3 +109,25 @@ Three alternating runs on AVX2, with one prefill of each slice, from commit d1c6
 | 16 slices of the 8B shape, 4 layers, 4 bits, 8 threads | 15.8 to 18.1 s | 15.3 to 16.6 s |
 
 Decode steps and the 32-token follow-up stayed within the noise on that host.
+
+On Zen 5, under heavy load from other programs that changed between runs, three alternating pairs:
+
+| Work | Before | After |
+|---|---|---|
+| Six slices, 8 threads | 6.7, 7.1 and 4.4 s | 4.1, 5.7 and 2.8 s |
+| Six slices, 4 threads | 10.3, 9.9 and 7.6 s | 7.6, 8.0 and 5.5 s |
+| 16 slices of the 8B shape, 4 layers, 4 bits | 8.7, 9.5 and 4.8 s | 8.8, 7.9 and 4.4 s |
+| The same with 8 bits | 10.6, 6.6 and 4.6 s | 7.6, 5.3 and 4.3 s |
+
+The gain is largest beside other load. An exact prefill of 12,000 tokens on 4 idle AVX2 threads took 20.0
+to 20.9 s before and 19.9 to 20.1 s after.
+
+## What remains
+
+Six slices are 10.2 TOP. On Zen 5, the two kernels take 83% of the samples and run at 80% (attention)
+and 85% (linear layers, with their epilogue) of the peak. Quantisation, RoPE, the codec and waiting take
+the rest, none over 3%. That bounds a slice at about 70% of the peak.
+
+In a decode step on 4 threads, the output head streamed at 63 GB/s, the layers' matrices at 51 GB/s and
+attention at 48 GB/s. Each of those stages lasts 20 to 80 microseconds a layer, and memory is idle at
+its start and end. Prefetching the next stage's weights across the barrier was not tried.

@@ -20,6 +20,8 @@ constexpr std::chrono::microseconds kSpinDuration(200);
 constexpr std::chrono::microseconds kPreemptionCheckInterval(40);
 constexpr int kPausesPerClockRead = 128;
 constexpr int kNiceIncrement = 2;
+// On Linux a nice value belongs to one thread, so this is read before any thread changes its own.
+const int initial_nice_value = getpriority(PRIO_PROCESS, 0);
 
 void WaitOnFutex(std::atomic<int>& word, int expected_value) {
   syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, expected_value, nullptr);
@@ -54,8 +56,7 @@ bool SpinUntil(std::chrono::microseconds duration, const Condition& condition) {
 }  // namespace
 
 void LowerThreadPriority() {
-  // On Linux a nice value belongs to one thread, and the process ID names the main thread.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
+  setpriority(PRIO_PROCESS, gettid(), initial_nice_value + kNiceIncrement);
 }
 
 thread_local std::pair<const ThreadPool*, ThreadPool::ThreadState*> ThreadPool::outer_task_context_;

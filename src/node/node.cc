@@ -20,6 +20,7 @@
 #include "node/model_server.h"
 #include "node/model_updater.h"
 #include "node/node_metrics.h"
+#include "node/raised_priority.h"
 
 namespace seqsplit {
 namespace {
@@ -110,6 +111,9 @@ class RunningNode final : public Node {
       StartPeriodicTask(kAddressCheckInterval, [this] { CheckAddress(); });
     }
     driver_->ApplyTick();
+    // Heartbeats and commits fall behind if this thread is short of CPU during a burst of
+    // transfers.
+    const RaisedPriority priority;
     event_loop_.run();
     driver_->GetCallTable().Shutdown();
     return outcome_.value_or(NodeExit::kStopped);

@@ -21,8 +21,20 @@ long. They show causes, not gains. [docs/faults.md](../docs/faults.md) has the f
 | All 26 streams used one gateway after three faults | Clients failed over to the next URL | They choose at random ([client-failover.md](client-failover.md)) |
 | One stream paused 12.6 s beside others of 2 s | The resume took the first copy after 150 ms, which was 75 tokens behind, and generated them again | A resume waits up to 1 s for a quorum |
 | A request in prefill was refused after its gateway died | The client's repetition was a new request, on a cluster busy with takeovers | Every node knows the admitted requests, by a hash of key and length, and passes one repetition |
+| A crash during the copies left sessions with nothing, which were rebuilt in full | Copies went session by session | All summaries go before any rows: 38 MB of them cover 10,000 tokens, and 50 MB of rows 3,500 |
 | A re-split after a pause excluded a healthy node too, and with it a finished slice | The paused node's last report made its link look stalled | A suspected end of a link is blamed alone |
 | A takeover that queued behind two others was restarted on a node without its spans: 2.65 s | The lateness check | A job predicted under 500 ms is not hedged |
+
+## The event loop
+
+After one crash, a healthy node's streams paused for 7 s. Its log showed heartbeats of the dead node
+arriving for 6 s after the crash, so its event loop was that far behind. During recoveries the loop used
+about 45% of a CPU, and up to 90%, with no hot spot: half is the kernel's network path. Beside a compute
+thread it could get 61%. It now takes nice value -10 where that is permitted. Lowering the compute
+threads further would have given their CPUs to other programs. The gain was not measured by itself.
+
+Two pauses of 2 to 4 s, in all streams of one healthy owner, were not explained. A run that timed every
+executor stage did not repeat them.
 
 ## Choosing the standby
 

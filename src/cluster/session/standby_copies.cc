@@ -11,6 +11,13 @@ constexpr Duration kCopyingUpdateInterval = std::chrono::milliseconds(200);
 constexpr Duration kReadyUpdateInterval = std::chrono::seconds(1);
 constexpr Duration kCopyLifetime = std::chrono::seconds(3);
 
+// A session's newest blocks keep a ready copy current. Summaries are next, because a byte of them
+// saves more recomputation than a byte of rows.
+SendOrder GetCopyOrder(const wire::StandbyUpdate& update, const wire::SpanIdentity& span) {
+  if (update.first_span_index() > 0) return {.priority = 0};
+  return {.priority = DecodeSpan(span).kind == ContextKind::kRows ? 2 : 1};
+}
+
 }  // namespace
 
 void StandbyFeed::SetStandby(const NodeId& standby) {
@@ -83,8 +90,10 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
     if (byte_count > available_bytes) break;
     available_bytes -= byte_count;
     copy.reserved_bytes += byte_count;
-    copy.fetches.push_back(exchange_.StartFetch(
-        {.span = cache_.PinSpan(identity, copy.origin), .source = owner, .is_background = true}));
+    copy.fetches.push_back(exchange_.StartFetch({.span = cache_.PinSpan(identity, copy.origin),
+                                                 .source = owner,
+                                                 .is_background = true,
+                                                 .order = GetCopyOrder(update, identity)}));
   }
 
   wire::StandbyStatus& status = *context_.AddMessage(owner).mutable_standby_status();

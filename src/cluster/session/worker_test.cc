@@ -169,6 +169,25 @@ TEST_F(WorkerTest, RestoresTheStandbyAfterAnAbandonedMove) {
   EXPECT_EQ(renew_lease(""), "n1");
 }
 
+TEST_F(WorkerTest, CopiesNewBlocksFirstAndSummariesBeforeRows) {
+  const wire::ResponseHeader header = MakeHeader(192, 64);
+  const auto get_priority = [&](int copy_id, int span_index, const ContextSpan& span) {
+    wire::SessionMessage message;
+    wire::StandbyUpdate& update = *message.mutable_standby_update();
+    update.set_copy_id(copy_id);
+    update.set_first_span_index(span_index);
+    *update.mutable_plan() = header.plan();
+    *update.add_spans() = IdentifyHeaderSpan(header, span);
+    worker_.HandleMessage("n1", message, nullptr);
+    return TakeMessage(wire::SessionMessage::kSpanSubscription).span_subscription().priority();
+  };
+  const int64_t rows = get_priority(1, 0, {ContextKind::kRows, {64, 128}});
+  const int64_t summary = get_priority(2, 0, {ContextKind::kSummary, {0, 64}});
+  const int64_t new_block = get_priority(1, 1, {ContextKind::kRows, {128, 192}});
+  EXPECT_LT(new_block, summary);
+  EXPECT_LT(summary, rows);
+}
+
 TEST_F(WorkerTest, ForwardsMoveAdviceToTheGateway) {
   StartDecoding(2);
   wire::SessionMessage message;

@@ -1,5 +1,6 @@
 """Partitions and slow links in the testbed while answers stream."""
 
+import json
 import os
 import subprocess
 import time
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 from api_support import SAMPLES_DIRECTORY
 from fault_support import MODEL, check_workload, start_call, wait_for_progress
-from local_cluster import BINARY_PATH, wait_until
+from local_cluster import BINARY_PATH, open_url, wait_until
 from testbed import Link, Testbed
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
@@ -83,6 +84,31 @@ def test_streams_leave_a_gateway_that_is_cut_off_from_its_peers(testbed, workloa
     finally:
         testbed.heal_network()
         testbed.wait_until_ready()
+
+
+def test_key_from_the_other_side_of_a_partition_is_not_reported_as_unknown(testbed):
+    cluster = testbed.describe_cluster()
+    urls = [node["url"] + "/v1/admin/keys" for node in cluster["nodes"]]
+
+    def send_request(url, **options):
+        with open_url(url, cluster["api_key"], **options) as response:
+            return response.status, json.load(response)
+
+    testbed.partition_network(NODE_IDS[:2], NODE_IDS[2:])
+    with testbed.enter_host():
+        try:
+            replies = wait_until(
+                lambda: [r for r in [send_request(urls[0], body={"name": "A"})] if r[0] == 200]
+            )
+            key_url = f"{urls[2]}/{replies[0][1]['id']}"
+            wait_until(lambda: send_request(urls[2])[0] == 200)
+            status, reply = send_request(key_url, method="DELETE")
+        finally:
+            testbed.heal_network()
+            testbed.wait_until_ready()
+        assert (status, reply["error"]["code"]) == (503, "unavailable")
+        wait_until(lambda: send_request(key_url, method="DELETE")[0] == 200)
+        wait_until(lambda: send_request(key_url, method="DELETE")[0] == 404)
 
 
 def test_no_token_is_delivered_without_a_second_machine(testbed, workload):

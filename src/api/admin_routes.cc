@@ -17,15 +17,17 @@ struct KeyEntry {
   Principal principal;
 };
 
-Awaitable<ApiResult<std::vector<KeyEntry>>> ReadKeyEntries(const RequestContext& context) {
+Awaitable<ApiResult<RegistryRead>> ReadKeyRegistry(const RequestContext& context) {
   const std::string prefix(kApiKeyRegistryPrefix);
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
-                               (co_await context.RunCall<RegistryRead, ReadRegistryCall>(prefix)));
+  co_return co_await context.RunCall<RegistryRead, ReadRegistryCall>(prefix);
+}
+
+std::vector<KeyEntry> ParseKeyEntries(const RegistryRead& registry) {
   std::vector<KeyEntry> entries;
   for (const auto& [key, value] : registry.entries) {
     if (const auto principal = ParseApiKeyEntry(value)) entries.push_back({key, *principal});
   }
-  co_return entries;
+  return entries;
 }
 
 Awaitable<ApiResult<ChangeApplied>> WriteRegistry(const RequestContext& context,
@@ -47,7 +49,8 @@ ApiResult<WriteRegistryCall> ParseKeyRequest(const RequestContext& context,
 }
 
 RouteResult ListKeys(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<KeyEntry> entries, co_await ReadKeyEntries(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry, co_await ReadKeyRegistry(context));
+  std::vector<KeyEntry> entries = ParseKeyEntries(registry);
   std::ranges::stable_sort(entries, {}, [](const KeyEntry& entry) { return entry.principal.name; });
   json items = json::array();
   for (const KeyEntry& entry : entries) items.push_back(FormatPrincipalJson(entry.principal));
@@ -57,8 +60,8 @@ RouteResult ListKeys(RequestContext& context) {
 RouteResult CreateKey(RequestContext& context) {
   const std::string api_key = GenerateApiKey();
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const WriteRegistryCall call, ParseKeyRequest(context, api_key));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const auto entries, co_await ReadKeyEntries(context));
-  if (entries.size() >= kMaxKeyCount) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry, co_await ReadKeyRegistry(context));
+  if (registry.entries.size() >= kMaxKeyCount) {
     co_return MakeError(ErrorCode::kLimitExceeded, "The cluster has the maximum of {} API keys.",
                         kMaxKeyCount);
   }
@@ -69,9 +72,15 @@ RouteResult CreateKey(RequestContext& context) {
 }
 
 RouteResult RevokeKey(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const auto entries, co_await ReadKeyEntries(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry, co_await ReadKeyRegistry(context));
+  const std::vector<KeyEntry> entries = ParseKeyEntries(registry);
   const auto revoked = std::ranges::find(entries, context.id,
                                          [](const KeyEntry& entry) { return entry.principal.id; });
+  if (revoked == entries.end() && !registry.is_complete) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "This node knows no API key with this ID, but unreachable nodes may. "
+                        "Nothing was revoked. Try another node.");
+  }
   if (revoked == entries.end())
     co_return MakeError(ErrorCode::kNotFound,
                         "No API key has this ID. `seqsplit keys list` shows the IDs.");

@@ -138,6 +138,9 @@ struct ChangeApplied {
 
 struct RegistryRead {
   std::vector<std::pair<std::string, std::string>> entries;  // Sorted by key.
+  // False if so many storage nodes are silent that they can have committed a change among
+  // themselves.
+  bool is_complete = true;
 };
 
 struct StatusRead {

@@ -30,11 +30,4 @@ which is right. One six-slice plan at 96.6% answered that the contract "does not
 conflict with any state's laws", and equalled its reference run. The floor is a mean over tokens. One
 different early token changes the rest of an answer, in either direction; see [accuracy-floor.md](accuracy-floor.md).
 
-## Commits behind docs/performance.md
-
-| Figures | Commit |
-|---|---|
-| The hour at 300 requests; the 8B shape on `office`, 16 and 22 machines; the peer on an `office` machine | 3d5aa01 |
-| 1,500 and 35,000 requests an hour; 32 machines; the 8B shape on 28 | 543da4a |
-| The 8B shape on 32 machines | d5a6d63 |
-| Idle, follow-ups, the power loss, six machines with all contracts, `office-local` and the 4-thread rows | a8fd98e |
+[published-figures.md](published-figures.md) names the commits behind docs/performance.md.

@@ -107,8 +107,9 @@ def test_key_from_the_other_side_of_a_partition_is_not_reported_as_unknown(testb
             testbed.heal_network()
             testbed.wait_until_ready()
         assert (status, reply["error"]["code"]) == (503, "unavailable")
-        wait_until(lambda: send_request(key_url, method="DELETE")[0] == 200)
-        wait_until(lambda: send_request(key_url, method="DELETE")[0] == 404)
+        for expected_status in (200, 404):
+            statuses = wait_until(lambda: {send_request(key_url, method="DELETE")[0]} - {503})
+            assert statuses == {expected_status}
 
 
 def test_no_token_is_delivered_without_a_second_machine(testbed, workload):

@@ -71,6 +71,7 @@ void CatalogSync::PollPeer(const NodeId& node, Peer& peer) {
     peer.epoch = epoch;
     peer.request_id.reset();
     peer.next_exchange_time = now;
+    peer.is_synced_since_contact = false;
   }
   if (!is_reachable || (peer.request_id && now < peer.request_time + kRequestTimeout)) return;
   const bool is_due = now >= peer.next_exchange_time ||
@@ -152,6 +153,7 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
     return;
   }
   peer.synced_time = peer.exchange_start_time;
+  peer.is_synced_since_contact = true;
   UpdateLease();
 }
 
@@ -171,6 +173,17 @@ wire::StoreStatus CatalogSync::BuildStatus() const {
   wire::StoreStatus status = context_.store.GetStatus();
   status.mutable_state()->set_cluster_time_ms(context_.clock.GetTimeMs());
   return status;
+}
+
+bool CatalogSync::HasCompleteCatalog() const {
+  const ClusterView& view = context_.view;
+  const auto is_missing = [&](const auto& entry) {
+    if (entry.first == view.self || !entry.second.stores_records) return false;
+    const auto peer = peers_.find(entry.first);
+    return !view.IsResponsive(entry.first) || peer == peers_.end() ||
+           !peer->second.is_synced_since_contact;
+  };
+  return std::ranges::count_if(view.nodes, is_missing) < kCommitMachineCount;
 }
 
 void CatalogSync::UpdateLease() {

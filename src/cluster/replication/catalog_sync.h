@@ -45,6 +45,10 @@ class CatalogSync {
 
   bool HasLease() const;
 
+  // False if enough storage nodes to commit a change among themselves are silent, or have not been
+  // compared with since they were unreachable.
+  bool HasCompleteCatalog() const;
+
   // True if this node has merged the catalog of a node at one of its seed addresses, or has none.
   bool HasSyncedWithSeed() const;
 
@@ -56,7 +60,8 @@ class CatalogSync {
     Instant exchange_start_time;
     Instant next_exchange_time;
     std::optional<Instant> synced_time;  // This node has everything that the peer had then.
-    uint64_t announced_sequence = 0;     // Of this node's status.
+    bool is_synced_since_contact = false;
+    uint64_t announced_sequence = 0;  // Of this node's status.
     // The peer's latest restoration, and when this node learned of it.
     uint64_t restoration_id = 0;
     Instant restoration_start_time;

@@ -24,12 +24,6 @@ std::optional<ClientEvent> PollChange(CatalogChange& change) {
   return **applied;
 }
 
-int64_t CountSilentStorageNodes(const ClusterView& view) {
-  return std::ranges::count_if(view.nodes, [&](const auto& entry) {
-    return entry.second.stores_records && !view.IsResponsive(entry.first);
-  });
-}
-
 }  // namespace
 
 void RecordCalls::Start(CallId call_id, const ClientCall& call) {
@@ -82,9 +76,8 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                  [&](const ListRecordsCall& call) { return PollList(pending, call); },
                  [&](const WriteRegistryCall& call) { return PollRegistryWrite(pending, call); },
                  [&](const ReadRegistryCall& call) -> Outcome {
-                   return RegistryRead{
-                       context_.catalog.ListRegistry(call.key_prefix),
-                       CountSilentStorageNodes(context_.view) < kCommitMachineCount};
+                   return RegistryRead{context_.catalog.ListRegistry(call.key_prefix),
+                                       sync_.HasCompleteCatalog()};
                  },
                  [](const auto&) -> Outcome { return std::nullopt; }},
       pending.call);

@@ -131,3 +131,16 @@ the rest, none over 3%. That bounds a slice at about 70% of the peak.
 In a decode step on 4 threads, the output head streamed at 63 GB/s, the layers' matrices at 51 GB/s and
 attention at 48 GB/s. Each of those stages lasts 20 to 80 microseconds a layer, and memory is idle at
 its start and end. Prefetching the next stage's weights across the barrier was not tried.
+
+## Zen 5 without other load
+
+The same comparison, three alternating runs, with each benchmark on cores of its own:
+
+| Work | d1c6d92 | 9918776 |
+|---|---|---|
+| Six slices, 8 threads | 2.99, 2.97 and 3.27 s | 2.70, 2.60 and 2.76 s |
+| Six slices, 4 threads | 5.37, 5.20 and 6.21 s | 4.63, 5.04 and 5.68 s |
+| 8B shape, 4 layers, 16 slices, 4 bits | 4.61, 3.94 and 5.35 s | 4.03, 3.89 and 4.93 s |
+| The same, 8 bits | 4.80, 4.29 and 5.24 s | 4.36, 5.04 and 4.78 s |
+
+Only the first row's gain is larger than the old range.

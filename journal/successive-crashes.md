@@ -6,7 +6,7 @@ The fault table kills each node of `office-local` in turn, about 10 s apart. No 
 streams paused for up to 39 s, and only 5 of 12 trials met the 4 s limit. Each placement was logged
 with its predicted time, and each gap was matched with the owner, standby and gateway before the fault.
 
-The runs below shared the host with builds and simulations, so their times are up to 1.5 times too
+Except in "Before and after", the runs below shared the host with builds and simulations, so their times are up to 1.5 times too
 long. They show causes, not gains. [docs/faults.md](../docs/faults.md) has the figures of a quiet host.
 
 ## What the logs showed
@@ -71,6 +71,21 @@ in 20 s, for 5 ms. So the timeout is now three times the longest silence of the 
 itself, within 0.8 to 1.4 s. Asking third nodes whether they hear the peer was the alternative. It was
 not built, because it delays the detection of every cut between two nodes.
 
+## Before and after
+
+Trials that met their target, from one run each. The first column's host had other load, so this is no
+controlled comparison. Single runs cannot separate a gain from noise.
+
+| Figure | db0007b and 5844ed2 | 9918776 | 992a7d6 |
+|---|---|---|---|
+| Pause or kill, ready standby, 1.5 s | 10 of 12 | 8 of 12 (worst 6.6 s) | 9 of 12 (worst 2.0 s) |
+| The same otherwise, 4 s | 5 of 12 (worst 39 s) | 9 of 12 (worst 43 s) | 10 of 12 (worst 21 s) |
+| A request in prefill | 3 of 12 | 2 of 11 | 7 of 12 |
+| A leaving node's own clients, 0.5 s | 1 of 5 | 5 of 6 | 4 of 6 |
+| CPU taken, 0.5 s | 2 of 6 | 1 of 6 | 1 of 6 |
+| Slice rebuild | 0 of 3 (worst 14 s) | 0 of 3 (worst 3.3 s) | 0 of 3 (worst 3.4 s) |
+| Restoring an emptied disk | 19 to 67 s | Not run | 4.7 to 9.5 s |
+
 ## Wrong guesses
 
 - The standby copies were thought to block the moves, so a limit on concurrent copies was designed.
@@ -79,6 +94,13 @@ not built, because it delays the detection of every cut between two nodes.
   lose their CPU to it: three of four ran for 39% of the time.
 
 ## Not built
+
+After three wired nodes are killed in turn, the 300 Mbit/s node still collects up to 15 sessions, and its
+crash is the worst trial. Barring it from moves would put 26 sessions on four nodes, and lengthen the
+takeovers there. That trade was not measured.
+
+A bound on the prefill time between two decode steps would cut the gaps on a loaded node to about 0.5 s.
+It would give decode over a third of that node, and make admitted prefills late.
 
 A crash during a prefill discards the unfinished slices on the surviving nodes, because only complete
 spans are reused. Keeping them would save an estimated 40% of the second attempt, if the lost slice were

@@ -13,7 +13,7 @@ the order of standby copies (992a7d6).
 | `office`, second set: idle, and 35,000 an hour | 992a7d6 |
 | `office`, first set; the 8B shape, 32 machines, one `office` machine against the peer, `seqsplit capacity` | 9918776 |
 | The 4-thread rows against the peer | The engine of 9918776 |
-| `office-local` | 5f0f75f |
+| `office-local`; kills 35 s apart; 10,000 simulator seeds | 5f0f75f |
 | The fault table on `office-local` (four other CPUs compiled for three minutes of it) | 992a7d6 |
 
 ## Method

@@ -23,6 +23,27 @@ replacing sessions by unseen contracts would triple the arrival rate. Each sessi
 question after another about its own contract, which is cached. There are 26, because a session
 pauses between two responses.
 
+## Asking about old state
+
+The first workload read a record only just after its response, and revoked keys only at the end. A node
+that returned from a fault was hardly ever asked about something that it had missed. The auditor now
+deletes a record and revokes a key every 5 s, and polls a node that is down, so that its first replies
+are tested. In its first hour it found a wrong 404 for a key from the other side of a partition.
+
+## Earlier runs on six machines
+
+They had no auditor, no bursts, no clock jumps and the default memory budget.
+
+| Commit | Duration, long sessions | Tokens | Violations | Recomputed, all equal | New contracts on time | Longest gap |
+|---|---|---|---|---|---|---|
+| 3d5aa01 | 60 minutes, 6 | 3,008,821 | 0 | 269,955 tokens | 229 of 235 | 21 s |
+| 19290c4 | 11 minutes, 25 | 737,419 | One read from a lagging replica | None recomputed | 28 of 31 | 70 s |
+| db0007b | 5.5 minutes, 25; no loss of all machines, no slow link | 356,575 | 0 | 70,385 tokens | 9 of 15 | 11 s |
+
+In that hour's four quarters, the largest node had 62 to 65 open files, 4.8 to 5.0 GB of cached spans,
+and 6.2, 7.2, 7.5 and 7.7 GB of resident memory ([resident-memory.md](resident-memory.md)). Its data
+directory grew by about 90 MB a quarter.
+
 ## Wrong guesses
 
 - Bulk traffic for the saturation row first ran in 72 threads of the recording interpreter. They
@@ -44,3 +65,8 @@ pauses between two responses.
 - After a pause, gaps that began 2 s late looked like healthy gateways going silent. They were resumes
   that delivered one stored token and then waited. The real cause was that clients failed over to the
   next URL, so that after three faults 23 of 26 streams had one gateway.
+- An emptied disk after 13 to 20 s without power, or just after a graceful leave, was restored in 2.6 to
+  4.0 s. That measured little, because the others had replaced its copies meanwhile. With a restart after
+  1 s and no such absence it took 23.5 s.
+- A gateway that was cut off from its peers, but not from its clients, kept its streams alive with
+  comments for the whole partition: gaps of 13 s and 23 s. Since it hands them over, they are 1.9 to 2.9 s.

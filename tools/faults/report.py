@@ -94,6 +94,8 @@ def print_report(history: History) -> bool:
     miss_count = sum(print_row(history, name, trials) for name, trials in trials_by_row.items())
     violations = find_violations(history)
     print(f"\n{len(violations)} violations, {miss_count} missed targets")
+    for promise, count in Counter(violation.promise for violation in violations).items():
+        print(f"  {count} of {promise}")
     for promise, request_id, message in violations[:MAX_PRINTED_VIOLATION_COUNT]:
         print(f"  {promise}, request {request_id}: {message}")
     return not violations and not miss_count

@@ -42,3 +42,23 @@ which includes 192 MB of idle slabs. Ranges are over the nodes. The host had oth
 - Frequent trims cost 15 times the page faults, and each holds the heap's lock for up to 50 ms.
 - With the chosen option, each node's peak rose by at most 28 MB after the second minute. It is above
   that of one arena alone in a run that served three times the requests.
+
+## The cost of measuring
+
+A gauge called `mallinfo2` every 800 ms. That call walks every free block under the lock of the only
+arena, so it blocks each thread that allocates. Measured on a synthetic heap of 24,000 blocks of 32 to 224 KB
+with small blocks between them, a random third of all blocks freed, and cold caches (three calls each):
+
+| Heap | Free blocks | One call |
+|---|---|---|
+| 3.0 GB | 5,286 | 2.3 to 3.6 ms |
+| 3.1 GB | 58,586 | 25 to 26 ms |
+| 3.8 GB | 539,198 | 202 to 244 ms |
+
+| Option | Result |
+|---|---|
+| Measure at each request for `/metrics` | A scraper still stalls a loaded node, every 5 s in the fault runs |
+| Count in a replaced `operator new` | Exact, but adds a shared counter to every allocation and misses C libraries. Not built |
+| Measure only when idle or above the budget, every 30 s (chosen) | A busy node within its budget is never stalled. The gauge is stale on a node that is never idle |
+
+The trimmer had the same cost above the budget, so it now measures again only after 30 s or 64 MB of growth.

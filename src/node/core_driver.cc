@@ -7,7 +7,6 @@
 #include <boost/asio/post.hpp>
 #include <ctime>
 
-#include "engine/memory_pools.h"
 #include "node/administration.h"
 
 namespace seqsplit {
@@ -49,7 +48,7 @@ void NoteAuthenticatedNode(wire::NodeState& state, const NodeId& node) {
 }  // namespace
 
 CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
-                       std::unique_ptr<RecordStore> store)
+                       std::unique_ptr<RecordStore> store, int64_t engine_reserve_bytes)
     : dependencies_(std::move(dependencies)),
       core_(std::move(core_settings), store->LoadSnapshot(), ReadBootClock()),
       calls_([this](CoreInput input) { PostInput(std::move(input)); }),
@@ -59,10 +58,7 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
              }),
       executor_(
           dependencies_.model, dependencies_.settings.thread_count,
-          [this](ExecutorEvent event) { PostInput(std::move(event)); },
-          ComputeEngineReserveBytes(
-              dependencies_.model.config,
-              GetView().nodes.at(dependencies_.settings.node_id).memory_budget_bytes)) {
+          [this](ExecutorEvent event) { PostInput(std::move(event)); }, engine_reserve_bytes) {
   dependencies_.network.SubscribeToMessages(
       [this](const NodeId& sender, wire::PeerMessage& message, const SharedBytes& attachment) {
         if (!message.has_envelope()) return;

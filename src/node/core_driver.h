@@ -30,7 +30,7 @@ class CoreDriver {
   };
 
   CoreDriver(Dependencies dependencies, CoreSettings core_settings,
-             std::unique_ptr<RecordStore> store);
+             std::unique_ptr<RecordStore> store, int64_t engine_reserve_bytes);
 
   void ApplyInput(CoreInput input);
   void PostInput(CoreInput input);

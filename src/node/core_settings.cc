@@ -57,8 +57,20 @@ Result<CalibrationTable> LoadCalibrationTable(const NodeSettings& settings,
 
 }  // namespace
 
+MemoryBudget ComputeMemoryBudget(const NodeSettings& settings, const Model& model) {
+  int64_t total_bytes = settings.memory_budget_bytes;
+  if (total_bytes == 0) {
+    const int64_t weight_bytes = model.weights.memory.size();
+    total_bytes = std::max<int64_t>(ReadMemoryLimitBytes() - weight_bytes, 0) / 2;
+  }
+  const int64_t engine_reserve_bytes = ComputeEngineReserveBytes(model.config, total_bytes);
+  return {.engine_reserve_bytes = engine_reserve_bytes,
+          .session_bytes = total_bytes - engine_reserve_bytes};
+}
+
 Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeAssets& assets,
-                                       const wire::NodeState& state) {
+                                       const wire::NodeState& state,
+                                       const MemoryBudget& memory_budget) {
   CoreSettings core;
   core.default_deadline = settings.deadline;
   core.balancing = settings.balancing;
@@ -79,15 +91,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   SEQSPLIT_ASSIGN_OR_RETURN(membership.key_fingerprint, ComputeKeyFingerprint(assets.private_key));
   membership.known_members = {state.members().begin(), state.members().end()};
   membership.thread_count = settings.thread_count;
-  membership.memory_budget_bytes = settings.memory_budget_bytes;
-  if (membership.memory_budget_bytes == 0) {
-    const int64_t weight_bytes = assets.model->weights.memory.size();
-    membership.memory_budget_bytes =
-        std::max<int64_t>(ReadMemoryLimitBytes() - weight_bytes, 0) / 2;
-  }
-  // The executor's reserve is resident all the time, so sessions get the rest.
-  membership.memory_budget_bytes -=
-      ComputeEngineReserveBytes(assets.model->config, membership.memory_budget_bytes);
+  membership.memory_budget_bytes = memory_budget.session_bytes;
 
   SEQSPLIT_ASSIGN_OR_RETURN(
       const ComputeRates rates,

@@ -5,9 +5,18 @@
 
 namespace seqsplit {
 
+// The node's memory budget, in two parts.
+struct MemoryBudget {
+  int64_t engine_reserve_bytes = 0;  // The executor keeps these resident all the time.
+  int64_t session_bytes = 0;
+};
+
+MemoryBudget ComputeMemoryBudget(const NodeSettings& settings, const Model& model);
+
 // Combines the configuration with the calibration table and a measurement of this machine, which
 // blocks for a short prefill. Leaves membership.peer_address to the caller.
 Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeAssets& assets,
-                                       const wire::NodeState& state);
+                                       const wire::NodeState& state,
+                                       const MemoryBudget& memory_budget);
 
 }  // namespace seqsplit

@@ -16,12 +16,8 @@ void TrimHeap();
 
 int64_t ReadResidentBytes();
 
-// Returns the bytes that are allocated and not freed.
-int64_t ReadAllocatedBytes();
-
-// Calls TrimHeap when the node exceeds its memory budget, or
-// has been idle for a minute. Otherwise free pages stay, because reusing them costs no page faults.
-// Not thread-safe.
+// Calls TrimHeap when the node exceeds its memory budget, or has been idle for a minute. Otherwise
+// free pages stay, because reusing them costs no page faults. Not thread-safe.
 class HeapTrimmer {
  public:
   using Clock = std::chrono::steady_clock;
@@ -33,10 +29,18 @@ class HeapTrimmer {
   // A trim blocks other threads' allocations for about 15 ms for each 100 MB.
   void TrimIfDue(bool is_idle, Clock::time_point now);
 
+  // Returns the bytes that were allocated and not freed at the latest measurement. Measuring walks
+  // every free block under the heap's lock, so TrimIfDue does it only when the node is idle or
+  // above its budget: every 30 s, or sooner if resident memory keeps growing above the budget.
+  int64_t GetAllocatedBytes() const { return allocated_bytes_; }
+
  private:
   const int64_t resident_limit_bytes_;
   const int64_t min_trim_bytes_;
   Clock::time_point last_busy_time_ = Clock::now();
+  int64_t allocated_bytes_;
+  Clock::time_point next_measurement_time_;
+  int64_t measured_resident_bytes_ = 0;
   // The resident bytes that are not allocated and that the last trim did not release.
   int64_t untrimmable_bytes_ = 0;
 };

@@ -54,6 +54,22 @@ TEST_F(HeapTrimmerTest, KeepsFreePagesWithinTheBudgetUntilTheNodeIsIdle) {
   EXPECT_LT(CountAddedBytes(), kTotalBytes / 2);
 }
 
+TEST_F(HeapTrimmerTest, MeasuresWithinTheBudgetOnlyWhenIdleAndEveryThirtySeconds) {
+  HeapTrimmer trimmer(kTotalBytes);
+  const int64_t initial_allocated_bytes = trimmer.GetAllocatedBytes();
+  retained_blocks_.assign(100, std::string(kBlockBytes, 'x'));
+  trimmer.TrimIfDue(/*is_idle=*/false, start_time_);
+  EXPECT_EQ(trimmer.GetAllocatedBytes(), initial_allocated_bytes);
+  trimmer.TrimIfDue(/*is_idle=*/true, start_time_);
+  const int64_t peak_allocated_bytes = trimmer.GetAllocatedBytes();
+  EXPECT_GT(peak_allocated_bytes, initial_allocated_bytes + 99 * kBlockBytes);
+  retained_blocks_.clear();
+  trimmer.TrimIfDue(/*is_idle=*/true, start_time_ + std::chrono::seconds(29));
+  EXPECT_EQ(trimmer.GetAllocatedBytes(), peak_allocated_bytes);
+  trimmer.TrimIfDue(/*is_idle=*/true, start_time_ + std::chrono::seconds(30));
+  EXPECT_LT(trimmer.GetAllocatedBytes(), initial_allocated_bytes + kBlockBytes);
+}
+
 TEST_F(HeapTrimmerTest, AnotherThreadReusesFreedPages) {
   UseSingleHeap();
   FragmentHeap();

@@ -38,7 +38,8 @@ std::jthread StartHostMonitor(const NodeSettings& settings, prometheus::Registry
       return AddGaugeFamily(registry, name, help).Add({});
     };
     auto& resident_bytes = add_gauge("process_resident_memory_bytes", "Resident memory");
-    auto& allocated_bytes = add_gauge("seqsplit_allocated_memory_bytes", "Memory in use");
+    auto& allocated_bytes = add_gauge("seqsplit_allocated_memory_bytes",
+                                      "Memory in use when last idle or above the budget");
     auto& open_files = add_gauge("process_open_fds", "Open file descriptors");
     auto& data_bytes =
         add_gauge("seqsplit_data_directory_bytes", "Size of the data directory's files");
@@ -52,7 +53,7 @@ std::jthread StartHostMonitor(const NodeSettings& settings, prometheus::Registry
     while (true) {
       trimmer.TrimIfDue(options.is_idle(), HeapTrimmer::Clock::now());
       resident_bytes.Set(ReadResidentBytes());
-      allocated_bytes.Set(ReadAllocatedBytes());
+      allocated_bytes.Set(trimmer.GetAllocatedBytes());
       open_files.Set(CountOpenFiles());
       data_bytes.Set(CountDirectoryBytes(settings.data_directory));
       if (never_notified.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); }))

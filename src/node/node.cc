@@ -54,8 +54,9 @@ class RunningNode final : public Node {
     }
     SEQSPLIT_ASSIGN_OR_RETURN(assets_, PrepareNodeAssets(settings_, *state_file_));
     const wire::NodeState state = state_file_->GetState();
+    const MemoryBudget memory_budget = ComputeMemoryBudget(settings_, *assets_.model);
     SEQSPLIT_ASSIGN_OR_RETURN(CoreSettings core_settings,
-                              BuildCoreSettings(settings_, assets_, state));
+                              BuildCoreSettings(settings_, assets_, state, memory_budget));
     SEQSPLIT_ASSIGN_OR_RETURN(std::unique_ptr<RecordStore> store,
                               settings_.stores_records ? RecordStore::Open(settings_.data_directory)
                                                        : RecordStore::OpenInMemory());
@@ -68,7 +69,7 @@ class RunningNode final : public Node {
     driver_ = std::make_unique<CoreDriver>(
         CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
                                  [this] { return DescribeShell(); }},
-        std::move(core_settings), std::move(store));
+        std::move(core_settings), std::move(store), memory_budget.engine_reserve_bytes);
     prober_ = std::make_unique<LinkProber>(
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });

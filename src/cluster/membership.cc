@@ -4,10 +4,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cmath>
 #include <tuple>
 
 #include "base/overloaded.h"
+#include "cluster/node_report.h"
 #include "plan/plan.h"
 
 namespace seqsplit {
@@ -15,11 +15,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A longer gap between ticks means that this node was paused and could not have heard its peers.
-constexpr Duration kPauseThreshold = 3 * kTickInterval;
-// A silence that ends by itself shows a congested path, on which a longer one can follow.
-constexpr int kTimeoutToSilenceRatio = 3;
-constexpr Duration kExtensionDuration = milliseconds(10000);
 constexpr size_t kRoundTripSampleCount = 15;
 constexpr size_t kMaxMemberCount = 1024;
 // A link is compared with the cluster's median, and all links from this rate up count as equal.
@@ -44,27 +39,6 @@ Value FindMedian(std::vector<Value> values) {
 
 double GetLinkRate(const NodeView& node) {
   return std::min(node.GetLinkRate(), kAmpleBitsPerSecond);
-}
-
-// A faulty measurement counts as none, so that its node stays reachable.
-float SanitizeRate(float rate) { return std::isfinite(rate) && rate > 0 ? rate : 0; }
-
-void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeView& view) {
-  view.incarnation = report.incarnation();
-  view.is_draining = report.is_draining();
-  view.can_compute = report.engine_hash() == own_engine_hash;
-  view.thread_count = report.thread_count();
-  view.operations_per_second = SanitizeRate(report.operations_per_second());
-  view.memory_bytes_per_second = SanitizeRate(report.memory_bytes_per_second());
-  view.decode_time_factor =
-      SanitizeRate(report.decode_time_factor()) > 0 ? report.decode_time_factor() : 1;
-  view.send_bits_per_second = SanitizeRate(report.send_bits_per_second());
-  view.receive_bits_per_second = SanitizeRate(report.receive_bits_per_second());
-  view.prefill_backlog = Duration(report.prefill_backlog_us());
-  view.generating_session_count = report.generating_session_count();
-  view.generating_context_token_count = report.generating_context_token_count();
-  view.memory_budget_bytes = report.memory_budget_bytes();
-  view.memory_reserved_bytes = report.memory_reserved_bytes();
 }
 
 }  // namespace
@@ -99,14 +73,11 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
 }
 
 void Membership::HandleTick() {
-  const Duration tick_gap = context_.now - last_tick_time_.value_or(context_.now);
   for (auto& [node, peer] : peers_) {
-    if (tick_gap > kPauseThreshold && peer.last_activity_time) {
-      peer.last_activity_time = std::min(context_.now, *peer.last_activity_time + tick_gap);
-    }
+    failure_detector_.ExcludeOwnPause(peer.activity);
     UpdateReachability(node, peer);
   }
-  last_tick_time_ = context_.now;
+  failure_detector_.RecordTick();
   compute_rate_.ExpireLowRate(context_.now);
   UpdateOwnView();
   UpdateConnectivity();
@@ -133,7 +104,7 @@ void Membership::HandleMessage(const NodeId& sender, const wire::MembershipMessa
   const bool is_new_process = peer.report.incarnation() != message.report().incarnation();
   const bool needs_reply = is_new_process || !IsAudible(peer);
   if (is_new_process) peer = Peer();
-  RecordActivity(peer);
+  failure_detector_.RecordMessage(peer.activity);
   peer.report = message.report();
   peer.member_list_hash = message.member_list_hash();
   peer.hears_this_node = message.hears_receiver();
@@ -165,7 +136,7 @@ void Membership::HandleInput(MembershipInput input) {
           [&](const PeerRefused& refused) {
             const auto found = peers_.find(refused.peer);
             if (found == peers_.end()) return;
-            found->second.last_activity_time.reset();
+            found->second.activity.last_message_time.reset();
             found->second.hears_this_node = false;
             UpdateReachability(refused.peer, found->second);
           },
@@ -181,26 +152,9 @@ void Membership::HandleInput(MembershipInput input) {
 void Membership::NoteActivity(const NodeId& peer) {
   // Only a heartbeat ends a silence, because it says whether the peer hears this node.
   const auto found = peers_.find(peer);
-  if (found != peers_.end() && IsAudible(found->second)) RecordActivity(found->second);
-}
-
-void Membership::RecordActivity(Peer& peer) {
-  if (IsAudible(peer) && last_tick_time_) {
-    const Duration silence = *last_tick_time_ - *peer.last_activity_time;
-    const Duration timeout = std::min(kMaxSilenceTimeout, kTimeoutToSilenceRatio * silence);
-    if (timeout >= GetSilenceTimeout(peer)) {
-      peer.extended_timeout = timeout;
-      peer.extension_end_time = context_.now + kExtensionDuration;
-    }
+  if (found != peers_.end() && IsAudible(found->second)) {
+    failure_detector_.RecordMessage(found->second.activity);
   }
-  peer.last_activity_time = context_.now;
-}
-
-Duration Membership::GetSilenceTimeout(const Peer& peer) const {
-  // An extension that is in force at the start of a silence lasts until its end.
-  const bool is_extended =
-      peer.last_activity_time && *peer.last_activity_time < peer.extension_end_time;
-  return is_extended ? std::max(kSilenceTimeout, peer.extended_timeout) : kSilenceTimeout;
 }
 
 void Membership::SetWorkerLoad(const WorkerLoad& load) {
@@ -281,14 +235,8 @@ void Membership::RecordRoundTrip(const NodeId& node, Peer& peer,
       FindMedian<Duration>({peer.round_trip_times.begin(), peer.round_trip_times.end()});
 }
 
-bool Membership::HasMessageWithin(const Peer& peer, Duration timeout) const {
-  // Silence is judged as of the latest tick, which has accounted for this node's own pauses.
-  return peer.last_activity_time &&
-         last_tick_time_.value_or(context_.now) - *peer.last_activity_time < timeout;
-}
-
 void Membership::UpdateReachability(const NodeId& node, const Peer& peer) {
-  view_.nodes[node].is_suspected = !HasMessageWithin(peer, kSuspicionTimeout);
+  view_.nodes[node].is_suspected = failure_detector_.IsSuspected(peer.activity);
   const bool is_reachable = IsAudible(peer) && peer.hears_this_node && peer.has_merged_member_list;
   if (std::exchange(view_.nodes[node].is_reachable, is_reachable) == is_reachable) return;
   context_.outbox.log_entries.push_back(

@@ -9,19 +9,13 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/failure_detector.h"
 #include "cluster/membership.pb.h"
 #include "cluster/membership_compute_rate.h"
 #include "cluster/outbox.h"
 #include "cluster/view.h"
 
 namespace seqsplit {
-
-// A peer that has been silent for this long, while this node was running, is unreachable. One
-// whose messages were recently delayed gets up to kMaxSilenceTimeout.
-inline constexpr Duration kSilenceTimeout = std::chrono::milliseconds(800);
-inline constexpr Duration kMaxSilenceTimeout = std::chrono::milliseconds(1400);
-// After this long it is suspected. A heartbeat interval and a Wi-Fi delay spike together are less.
-inline constexpr Duration kSuspicionTimeout = std::chrono::milliseconds(450);
 
 struct MembershipSettings {
   NodeId node_id;
@@ -76,9 +70,10 @@ struct DrainRequested {
 using MembershipInput = std::variant<LinkRatesMeasured, CpuShareMeasured, PeerConnected, PeerActive,
                                      PeerRefused, DrainRequested>;
 
-// The member list, the failure detector and the choice of scheduler, all from heartbeats between
-// every pair of members. A peer becomes reachable only after its member list has been merged, so a
-// node with an emptied disk never mistakes a part of the cluster for the whole. Not thread-safe.
+// The member list, each member's reachability and the choice of scheduler, all from heartbeats
+// between every pair of members. A peer becomes reachable only after its member list has been
+// merged, so a node with an emptied disk never mistakes a part of the cluster for the whole. Not
+// thread-safe.
 class Membership {
  public:
   Membership(CoreContext& context, MembershipSettings settings);
@@ -106,10 +101,8 @@ class Membership {
 
  private:
   struct Peer {
-    std::optional<Instant> last_activity_time;  // Excludes this node's own pauses.
+    FailureDetector::PeerActivity activity;
     Instant next_heartbeat_time;
-    Duration extended_timeout{0};  // Applies until extension_end_time.
-    Instant extension_end_time;
     // From the latest heartbeat.
     wire::NodeReport report;
     uint64_t member_list_hash = 0;
@@ -123,10 +116,7 @@ class Membership {
   void MergeMember(const wire::Member& member);
   void StoreMember(const wire::Member& member);
   void RecordRoundTrip(const NodeId& node, Peer& peer, const wire::MembershipMessage& message);
-  bool HasMessageWithin(const Peer& peer, Duration timeout) const;
-  Duration GetSilenceTimeout(const Peer& peer) const;
-  bool IsAudible(const Peer& peer) const { return HasMessageWithin(peer, GetSilenceTimeout(peer)); }
-  void RecordActivity(Peer& peer);
+  bool IsAudible(const Peer& peer) const { return failure_detector_.IsAudible(peer.activity); }
   void UpdateReachability(const NodeId& node, const Peer& peer);
   void UpdateConnectivity();
   void UpdateOwnView();
@@ -134,13 +124,13 @@ class Membership {
   void SendHeartbeat(const NodeId& node, Peer& peer);
 
   CoreContext& context_;
+  FailureDetector failure_detector_{context_.now};
   ClusterView view_;
   std::map<NodeId, wire::Member> members_;
   uint64_t member_list_hash_ = 0;
   std::map<NodeId, Peer> peers_;
   std::set<NodeId> removed_nodes_;
   wire::NodeReport report_;
-  std::optional<Instant> last_tick_time_;
   std::optional<Instant> connectivity_change_time_;
   bool has_unreported_load_ = false;
   // A thread that is descheduled reads no memory, so the CPU share scales this rate too.

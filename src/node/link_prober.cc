@@ -14,11 +14,9 @@ using std::chrono::milliseconds;
 // measurement sends probes of growing size until one lasts long enough to time.
 constexpr milliseconds kCheckInterval(1600);
 constexpr milliseconds kFirstMeasurementDelay(50);
-constexpr size_t kCheckBytes = 128 << 10;
-constexpr size_t kMaxProbeBytes = 6 << 20;
+constexpr size_t kCheckBytes = kMinProbeBytes;
 constexpr milliseconds kMinProbeDuration(40);
 
-constexpr milliseconds kProbeTimeout(500);
 constexpr milliseconds kSchedulingAllowance(4);
 constexpr std::chrono::minutes kMaxMeasurementInterval(5);
 // Acknowledgements come in bursts after a loss, so shorter observations overestimate the rate.
@@ -52,35 +50,13 @@ LinkProber::LinkProber(const asio::any_io_executor& executor, PeerNetwork& netwo
     : network_(network),
       view_(view),
       on_rates_(std::move(on_rates)),
-      send_{true, view.nodes.at(view.self).send_bits_per_second, asio::steady_timer(executor),
-            asio::steady_timer(executor)},
+      probes_(executor, network, view),
+      send_{true, view.nodes.at(view.self).send_bits_per_second, asio::steady_timer(executor)},
       receive_{false, view.nodes.at(view.self).receive_bits_per_second,
-               asio::steady_timer(executor), asio::steady_timer(executor)},
+               asio::steady_timer(executor)},
       phase_(milliseconds(random_() % kCheckInterval.count())) {
-  network.SubscribeToMessages([this](const NodeId& sender, const wire::PeerMessage& message,
-                                     const SharedBytes&) { HandleMessage(sender, message); });
   SpawnCoroutine(executor, MonitorDirection(send_));
   SpawnCoroutine(executor, MonitorDirection(receive_));
-}
-
-void LinkProber::HandleMessage(const NodeId& sender, const wire::PeerMessage& message) {
-  const auto complete_probe = [](Direction& direction, uint64_t probe_id) {
-    if (probe_id != direction.pending_probe_id) return;
-    direction.pending_probe_id = 0;
-    direction.reply_timer.cancel();
-  };
-  if (message.has_probe_request()) {
-    SendProbeData(sender, message.probe_request().probe_id(), message.probe_request().byte_count(),
-                  true);
-  } else if (message.has_acknowledged_probe_id()) {
-    complete_probe(send_, message.acknowledged_probe_id());
-  } else if (message.has_probe_data() && message.probe_data().is_requested()) {
-    complete_probe(receive_, message.probe_data().probe_id());
-  } else if (message.has_probe_data()) {
-    wire::PeerMessage reply;
-    reply.set_acknowledged_probe_id(message.probe_data().probe_id());
-    network_.Send(sender, Channel::kControl, reply);
-  }
 }
 
 asio::awaitable<void> LinkProber::MonitorDirection(Direction& direction) {
@@ -109,7 +85,7 @@ bool LinkProber::IsMeasurementDue(const Direction& direction) const {
 }
 
 asio::awaitable<void> LinkProber::ObserveTraffic(Direction& direction) {
-  const double start_bit_count = CountBits(direction);
+  const double start_bit_count = probes_.CountBits(direction.is_sending);
   const Clock::time_point start_time = Clock::now();
   // The two directions take turns, with an offset that keeps the nodes from probing in step.
   const Clock::duration phase = direction.is_sending ? phase_ : phase_ + kCheckInterval / 2;
@@ -119,7 +95,7 @@ asio::awaitable<void> LinkProber::ObserveTraffic(Direction& direction) {
           ? kCheckInterval - (start_time.time_since_epoch() + phase) % kCheckInterval
           : kFirstMeasurementDelay + phase_ / 4);
   const Seconds elapsed = Clock::now() - start_time;
-  const double rate = (CountBits(direction) - start_bit_count) / elapsed.count();
+  const double rate = (probes_.CountBits(direction.is_sending) - start_bit_count) / elapsed.count();
   if (elapsed >= kMinObservationTime && rate > 1.1 * direction.bits_per_second)
     SetEstimate(direction, rate);
 }
@@ -128,7 +104,7 @@ asio::awaitable<LinkProber::Verdict> LinkProber::CheckEstimate(
     Direction& direction, const std::vector<NodeId>& partners) {
   Verdict verdict = Verdict::kUnchanged;
   for (const NodeId& partner : partners) {
-    const Sample sample = co_await RunProbe(direction, partner, kCheckBytes);
+    const Sample sample = co_await probes_.RunProbe(direction.is_sending, partner, kCheckBytes);
     if (!view_.IsReachable(partner)) continue;
     const Seconds expected(sample.bit_count / direction.bits_per_second);
     if (1.5 * std::max(sample.elapsed - sample.round_trip_time, sample.elapsed / 2) +
@@ -150,7 +126,7 @@ asio::awaitable<double> LinkProber::MeasurePath(Direction& direction, const Node
   // After slow checks, the path has had its first probe, which opened the congestion window.
   const bool follows_check = std::isfinite(sufficient_rate);
   for (size_t byte_count = follows_check ? 2 * kCheckBytes : kCheckBytes;;) {
-    const Sample sample = co_await RunProbe(direction, partner, byte_count);
+    const Sample sample = co_await probes_.RunProbe(direction.is_sending, partner, byte_count);
     if (!view_.IsReachable(partner) || sample.bit_count < kMinSampleBitCount) co_return best_rate;
     // Only a probe that has the link to itself leaves it idle for a round trip.
     const bool is_alone = sample.bit_count < 8.0 * (byte_count + kCheckBytes);
@@ -213,50 +189,6 @@ asio::awaitable<void> LinkProber::MeasureRate(Direction& direction,
                              : best_rate);
 }
 
-asio::awaitable<LinkProber::Sample> LinkProber::RunProbe(Direction& direction,
-                                                         const NodeId& partner, size_t byte_count) {
-  Sample sample;
-  if (!view_.IsReachable(partner)) co_return sample;
-  sample.round_trip_time = view_.nodes.at(partner).round_trip_time;
-  direction.pending_probe_id = ++last_probe_id_;
-  if (direction.is_sending) {
-    SendProbeData(partner, direction.pending_probe_id, byte_count, false);
-  } else {
-    wire::PeerMessage message;
-    message.mutable_probe_request()->set_probe_id(direction.pending_probe_id);
-    message.mutable_probe_request()->set_byte_count(byte_count);
-    network_.Send(partner, Channel::kControl, message);
-  }
-  const double start_bit_count = CountBits(direction);
-  const Clock::time_point start_time = Clock::now();
-  co_await WaitOnTimer(direction.reply_timer, kProbeTimeout);
-  sample.elapsed = Clock::now() - start_time;
-  sample.bit_count = CountBits(direction) - start_bit_count;
-  if (direction.pending_probe_id == 0) {
-    sample.bit_count = std::max(sample.bit_count, 8.0 * byte_count);
-  } else {
-    network_.GetTransport().AbortProbes(partner);
-  }
-  spdlog::trace("probe {} {}: {} bytes, {:.0f} in all, {:.1f} ms",
-                direction.is_sending ? "to" : "from", partner, byte_count, sample.bit_count / 8,
-                1000 * sample.elapsed.count());
-  co_return sample;
-}
-
-void LinkProber::SendProbeData(const NodeId& peer, uint64_t probe_id, size_t byte_count,
-                               bool is_requested) {
-  // One shared block in several frames spares both ends large allocations. The last has the ID.
-  static const SharedBytes block = ShareBytes(std::string(kCheckBytes / 2, '\0'));
-  for (size_t offset = block->size(); offset < std::min(byte_count, kMaxProbeBytes);
-       offset += block->size()) {
-    network_.Send(peer, Channel::kProbe, {}, block);
-  }
-  wire::PeerMessage message;
-  message.mutable_probe_data()->set_probe_id(probe_id);
-  message.mutable_probe_data()->set_is_requested(is_requested);
-  network_.Send(peer, Channel::kProbe, message, block);
-}
-
 std::vector<NodeId> LinkProber::SelectPartners(const Direction& direction) {
   std::vector<std::pair<double, NodeId>> candidates;
   for (const auto& [node, view] : view_.nodes) {
@@ -273,12 +205,6 @@ std::vector<NodeId> LinkProber::SelectPartners(const Direction& direction) {
   partners.reserve(candidates.size());
   for (auto& [rate, node] : candidates) partners.push_back(std::move(node));
   return partners;
-}
-
-double LinkProber::CountBits(const Direction& direction) {
-  Transport& transport = network_.GetTransport();
-  return 8.0 *
-         (direction.is_sending ? transport.CountDeliveredBytes() : transport.CountReceivedBytes());
 }
 
 void LinkProber::SetEstimate(Direction& direction, double bits_per_second) {

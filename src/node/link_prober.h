@@ -8,6 +8,7 @@
 #include "cluster/membership.h"
 #include "net/coroutine.h"
 #include "node/peer_network.h"
+#include "node/probe_exchange.h"
 
 namespace seqsplit {
 
@@ -23,6 +24,7 @@ class LinkProber {
 
  private:
   using Clock = std::chrono::steady_clock;
+  using Sample = ProbeExchange::Sample;
   using Seconds = std::chrono::duration<double>;
 
   // The state of one direction of the link.
@@ -32,8 +34,6 @@ class LinkProber {
     bool is_sending = false;
     double bits_per_second = 0;
     asio::steady_timer check_timer;
-    asio::steady_timer reply_timer;
-    uint64_t pending_probe_id = 0;  // 0 once the reply has arrived.
     Clock::time_point measurement_time;
     Clock::duration measurement_interval{0};
     double unconfirmed_low_rate = 0;
@@ -45,13 +45,6 @@ class LinkProber {
   // How the rate compares with the estimate.
   enum class Verdict : uint8_t { kUnknown, kUnchanged, kFaster, kSlower };
 
-  struct Sample {
-    double bit_count = 0;
-    Seconds elapsed{0};
-    Seconds round_trip_time{0};
-  };
-
-  void HandleMessage(const NodeId& sender, const wire::PeerMessage& message);
   asio::awaitable<void> MonitorDirection(Direction& direction);
   bool IsMeasurementDue(const Direction& direction) const;
   asio::awaitable<void> ObserveTraffic(Direction& direction);
@@ -61,18 +54,15 @@ class LinkProber {
   // Returns 0 without a usable sample, and stops early at `sufficient_rate`.
   asio::awaitable<double> MeasurePath(Direction& direction, const NodeId& partner,
                                       double sufficient_rate);
-  asio::awaitable<Sample> RunProbe(Direction& direction, const NodeId& partner, size_t byte_count);
-  void SendProbeData(const NodeId& peer, uint64_t probe_id, size_t byte_count, bool is_requested);
   std::vector<NodeId> SelectPartners(const Direction& direction);
-  double CountBits(const Direction& direction);
   void SetEstimate(Direction& direction, double bits_per_second);
 
   PeerNetwork& network_;
   const ClusterView& view_;
   const std::function<void(LinkRatesMeasured)> on_rates_;
+  ProbeExchange probes_;
   Direction send_;
   Direction receive_;
-  uint64_t last_probe_id_ = 0;
   std::minstd_rand random_{std::random_device()()};
   const Clock::duration phase_;
 };

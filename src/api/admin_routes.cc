@@ -17,9 +17,10 @@ struct KeyEntry {
   Principal principal;
 };
 
-Awaitable<ApiResult<RegistryRead>> ReadKeyRegistry(const RequestContext& context) {
+Awaitable<ApiResult<RegistryRead>> ReadKeyRegistry(const RequestContext& context,
+                                                   bool checks_completeness = false) {
   const std::string prefix(kApiKeyRegistryPrefix);
-  co_return co_await context.RunCall<RegistryRead, ReadRegistryCall>(prefix);
+  co_return co_await context.RunCall<RegistryRead, ReadRegistryCall>(prefix, checks_completeness);
 }
 
 std::vector<KeyEntry> ParseKeyEntries(const RegistryRead& registry) {
@@ -72,7 +73,8 @@ RouteResult CreateKey(RequestContext& context) {
 }
 
 RouteResult RevokeKey(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry, co_await ReadKeyRegistry(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               co_await ReadKeyRegistry(context, /*checks_completeness=*/true));
   const std::vector<KeyEntry> entries = ParseKeyEntries(registry);
   const auto revoked = std::ranges::find(entries, context.id,
                                          [](const KeyEntry& entry) { return entry.principal.id; });

@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMinSecretLength = 16;
 constexpr size_t kMaxNodeIdLength = 63;
+constexpr double kMinRetentionDays = 0.0007;
+constexpr double kMaxRetentionDays = 36500;
 
 std::string CheckAddress(const std::string& text) {
   const Result<HostPort> address = ParseHostPort(text);
@@ -38,6 +40,15 @@ std::string CheckNodeId(const std::string& text) {
         return std::isalnum(character) || std::string_view("-_.").contains(character);
       });
   return is_valid ? "" : "a node ID has 1 to 63 ASCII letters, digits, '-', '_' or '.'";
+}
+
+std::string CheckRetentionDays(const std::string& text) {
+  double days = 0;
+  const bool is_valid = CLI::detail::lexical_cast(text, days) &&
+                        (days == 0 || (days >= kMinRetentionDays && days <= kMaxRetentionDays));
+  return is_valid ? ""
+                  : fmt::format("\"{}\" is not 0 or a number from {} (a minute) to {}", text,
+                                kMinRetentionDays, kMaxRetentionDays);
 }
 
 // Returns the address that other machines use for a socket that listens on `address`.
@@ -151,8 +162,9 @@ void NodeOptions::AddOptions(CLI::App& parser) {
   parser.add_option("--accuracy-floor", settings.accuracy_floor, "Lowest accuracy of a plan")
       ->check(CLI::Range(0.0, 1.0));
   parser
-      .add_option("--retention-days", retention_days, "Age at which records are deleted; 0: never")
-      ->check(CLI::Range(0, 36500));
+      .add_option("--retention-days", retention_days,
+                  "Age at which records are deleted; 0.007: 10 minutes; 0: never")
+      ->check(CheckRetentionDays);
   const std::map<std::string, Balancing> balancing_names = {{"auto", Balancing::kAuto},
                                                             {"off", Balancing::kOff},
                                                             {"sessions", Balancing::kSessions},
@@ -225,7 +237,7 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
   }
   result.memory_budget_bytes = memory_budget_mb << 20;
   result.deadline = std::chrono::milliseconds(deadline_ms);
-  result.retention_period = std::chrono::days(retention_days);
+  result.retention_period = FractionalDays(retention_days);
   return result;
 }
 

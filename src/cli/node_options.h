@@ -52,7 +52,7 @@ struct NodeOptions {
   bool is_lend_only = false;
   int64_t memory_budget_mb = 0;
   int deadline_ms = 4000;
-  int retention_days = 30;
+  double retention_days = 30;
   std::string log_level = "info";
 };
 

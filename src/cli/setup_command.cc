@@ -129,7 +129,9 @@ Status AdoptSharedOptions(CLI::App& parser, const wire::SharedOptions& shared,
                           const fs::path& data_directory) {
   SetOptionUnlessGiven(parser, "--deadline-ms", fmt::to_string(shared.deadline_ms()));
   SetOptionUnlessGiven(parser, "--accuracy-floor", fmt::to_string(shared.accuracy_floor()));
-  SetOptionUnlessGiven(parser, "--retention-days", fmt::to_string(shared.retention_days()));
+  SetOptionUnlessGiven(parser, "--retention-days",
+                       shared.retention_days() > 0 ? fmt::to_string(shared.retention_days())
+                                                   : fmt::to_string(shared.whole_retention_days()));
   if (shared.calibration_table().empty()) return {};
   const fs::path path = data_directory / "calibration.json";
   SetOptionUnlessGiven(parser, "--calibration-file", path);

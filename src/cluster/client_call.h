@@ -79,6 +79,7 @@ struct WriteRegistryCall {
 // Fails with kUnavailable unless this node has caught up and holds its lease. Event: RegistryRead.
 struct ReadRegistryCall {
   std::string key_prefix;
+  bool checks_completeness = false;  // Sets RegistryRead::is_complete, by a scan of the members.
 };
 
 // Event: StatusRead.

@@ -136,6 +136,8 @@ struct NodeCore::Components {
       for (RecordEvent& event : events) {
         if (const auto* deleted = std::get_if<RecordDeleted>(&event)) {
           worker.HandleRecordDeletion(deleted->response_id);
+        } else if (const auto* expired = std::get_if<CopyExpired>(&event)) {
+          worker.EraseCachedContext(expired->response_id);
         }
         gateway.HandleRecordEvent(std::move(event));
       }

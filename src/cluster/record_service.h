@@ -42,8 +42,13 @@ struct RecordFailed {
   Error error;
 };
 
-// This node learned of a deletion or expiry, whether or not it holds a copy or has the record open.
+// This node learned of a deletion, whether or not it holds a copy or has the record open.
 struct RecordDeleted {
+  std::string response_id;
+};
+
+// This node's copy expired. The response can still be generating, with other replicas.
+struct CopyExpired {
   std::string response_id;
 };
 
@@ -54,7 +59,7 @@ struct IdempotentResponseFound {
 };
 
 using RecordEvent = std::variant<RecordOpened, RecordCommitted, RecordCancelled, RecordFailed,
-                                 RecordDeleted, IdempotentResponseFound>;
+                                 RecordDeleted, CopyExpired, IdempotentResponseFound>;
 
 // Replicated records as a gateway sees them. The gateway writes the tokens that the owner sends it.
 // Several gateways can have one record open, because they all append the same tokens. Writes are

@@ -24,7 +24,7 @@ struct Replication::Components {
   void ApplyDeletions() {
     for (const std::string& response_id : context.catalog.TakeNewDeletions()) {
       replica.Erase(response_id);
-      open_records.ReportDeletion(response_id);
+      open_records.ReportEvent(RecordDeleted{response_id});
     }
   }
 
@@ -66,7 +66,7 @@ void Replication::HandleTick() {
   parts.context.messenger.RemoveEndedSubscriptions();
   parts.context.catalog.DropExpiredMarkers();
   for (const std::string& response_id : parts.replica.EraseExpiredRecords()) {
-    parts.open_records.ReportDeletion(response_id);
+    parts.open_records.ReportEvent(CopyExpired{response_id});
   }
   parts.UpdateRoster();
   parts.sync.HandleTick();

@@ -19,6 +19,8 @@ struct ReplicationSettings {
   // True if the node was given addresses of other nodes. It then never takes itself for the whole
   // cluster, even if its disk was emptied and it knows no other member yet.
   bool joins_cluster = false;
+  // Markers last this long, or two retention periods if that is longer.
+  Duration min_marker_lifetime = std::chrono::days(1);
 };
 
 // One node's part in the replication of records and of the registry; docs/guarantees.md describes

@@ -14,6 +14,13 @@
 
 namespace seqsplit {
 
+// Returns true if `source` has the later activity time, which `target` then takes.
+inline bool MergeActivityTime(const wire::RecordMetadata& source, wire::RecordMetadata& target) {
+  if (source.activity().cluster_time_ms() <= target.activity().cluster_time_ms()) return false;
+  *target.mutable_activity() = source.activity();
+  return true;
+}
+
 // Stores the header if the request has one, compares the tokens at stored indexes, and appends the
 // others. Appending clears the summary's locations. Sets StoreEvent::outcome and `summary`.
 struct WriteStoredRecord {

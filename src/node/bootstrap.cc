@@ -151,6 +151,8 @@ void ServeSharedOptions(PeerNetwork& network, const NodeSettings& settings) {
         options.set_deadline_ms(settings.deadline.count());
         options.set_accuracy_floor(settings.accuracy_floor);
         options.set_retention_days(settings.retention_period.count());
+        options.set_whole_retention_days(
+            std::chrono::ceil<std::chrono::days>(settings.retention_period).count());
         options.set_calibration_table(ReadFile(settings.calibration_file).value_or(""));
         network.Send(sender, Channel::kControl, reply);
       });

@@ -74,7 +74,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   CoreSettings core;
   core.default_deadline = settings.deadline;
   core.balancing = settings.balancing;
-  core.retention_period = settings.retention_period;
+  core.retention_period = std::chrono::round<Duration>(settings.retention_period);
   core.joins_cluster = !settings.seed_addresses.empty();
   core.random_seed = GenerateRandomNumber();
   core.planner.model = assets.model->config.shape;

@@ -215,9 +215,13 @@ class RunningNode final : public Node {
 
   std::string DescribeShell() {
     ApplyModelChange();
-    nlohmann::json fields = {{"model", GetModelName()},
-                             {"retention_days", settings_.retention_period.count()},
-                             {"model_change", model_updater_->DescribeChange()}};
+    const double days = settings_.retention_period.count();
+    const auto whole_days = static_cast<int64_t>(days);
+    nlohmann::json fields = {
+        {"model", GetModelName()},
+        {"retention_days", days == static_cast<double>(whole_days) ? nlohmann::json(whole_days)
+                                                                   : nlohmann::json(days)},
+        {"model_change", model_updater_->DescribeChange()}};
     if (const auto& warning = deadline_check_->GetWarning()) fields["deadline_warning"] = *warning;
     return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }

@@ -12,6 +12,8 @@
 
 namespace seqsplit {
 
+using FractionalDays = std::chrono::duration<double, std::chrono::days::period>;
+
 // Everything that configures one node. docs/operations.md describes each setting.
 struct NodeSettings {
   std::string node_id;
@@ -39,7 +41,7 @@ struct NodeSettings {
   std::chrono::milliseconds deadline{4000};
   double accuracy_floor = kDefaultAccuracyFloor;
   Balancing balancing = Balancing::kAuto;
-  std::chrono::days retention_period{30};
+  FractionalDays retention_period{30};
 };
 
 }  // namespace seqsplit

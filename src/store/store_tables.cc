@@ -115,9 +115,12 @@ Status StoreTables::WriteRecord(const wire::WriteRequest& request, StoreEvent& e
     SEQSPLIT_RETURN_IF_ERROR(
         tokens_.Put(response_id, index, tokens[index - first_index].SerializeAsString()));
   }
-  if (is_new || end_index > stored_count) {
+  const bool has_grown = is_new || end_index > stored_count;
+  if (has_grown) {
     summary->set_token_count(end_index);
     summary->clear_locations();
+  }
+  if (MergeActivityTime(request.copy().metadata(), *summary->mutable_metadata()) || has_grown) {
     SEQSPLIT_RETURN_IF_ERROR(summaries_.Put(response_id, 0, summary->SerializeAsString()));
   }
   event.outcome = wire::WriteReply::SYNCED;

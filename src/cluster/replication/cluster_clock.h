@@ -1,10 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <cstdlib>
 
 #include "cluster/outbox.h"
+#include "cluster/replication.h"
 
 namespace seqsplit {
 
@@ -12,40 +11,32 @@ namespace seqsplit {
 // clock and adopts any greater value from a peer, so setting a wall clock never moves it.
 class ClusterClock {
  public:
-  ClusterClock(const CoreContext& context, Duration retention_period, int64_t stored_time_ms)
-      : context_(context),
-        retention_ms_(
-            std::chrono::duration_cast<std::chrono::milliseconds>(retention_period).count()),
-        offset_ms_(stored_time_ms - GetMonotonicMs()) {}
+  ClusterClock(const CoreContext& context, const ReplicationSettings& settings,
+               int64_t stored_time_ms);
 
   int64_t GetTimeMs() const { return GetMonotonicMs() + offset_ms_; }
+  void MergeTime(int64_t peer_time_ms);
 
-  void MergeTime(int64_t peer_time_ms) {
-    offset_ms_ = std::max(offset_ms_, peer_time_ms - GetMonotonicMs());
-  }
+  // True if the record is older than the retention period and has had no activity for that period
+  // or an hour, whichever is shorter. Activity never extends it past the lifetime of a marker, so a
+  // deleted record expires before its marker, also where the deletion is unknown.
+  bool IsExpired(const wire::RecordMetadata& record) const;
 
-  // Both clocks must agree. The wall clock protects a record that was created by nodes whose
-  // cluster time was behind. A creation time far in the future does not protect it.
-  bool IsExpired(const wire::RecordMetadata& record) const {
-    return retention_ms_ > 0 && GetTimeMs() - record.created_cluster_time_ms() >= retention_ms_ &&
-           std::abs(context_.unix_ms - record.created_unix_ms()) >= retention_ms_;
-  }
+  // Returns by how much a copy's activity time may lag before a write has to renew it.
+  int64_t GetRenewalIntervalMs() const;
 
-  // Returns the version below which deletion and cancellation markers are dropped: two retention
-  // periods ago. It advances in steps, so that nodes nearly always hold the same markers.
-  int64_t GetMarkerCutoffMs() const {
-    if (retention_ms_ <= 0) return 0;
-    const int64_t step_ms = retention_ms_ / 16 + 1;
-    return std::max<int64_t>(0, GetTimeMs() / step_ms * step_ms - 2 * retention_ms_);
-  }
+  // Returns the version below which deletion and cancellation markers are dropped. It advances in
+  // steps, so that nodes nearly always hold the same markers.
+  int64_t GetMarkerCutoffMs() const;
 
  private:
-  int64_t GetMonotonicMs() const {
-    return std::chrono::floor<std::chrono::milliseconds>(context_.now.time_since_epoch()).count();
-  }
+  int64_t GetMonotonicMs() const;
+  bool HasElapsed(int64_t period_ms, int64_t start_cluster_time_ms, int64_t start_unix_ms) const;
 
   const CoreContext& context_;
   int64_t retention_ms_;
+  int64_t idle_timeout_ms_;
+  int64_t marker_lifetime_ms_;
   int64_t offset_ms_;
 };
 

@@ -77,7 +77,7 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                  [&](const WriteRegistryCall& call) { return PollRegistryWrite(pending, call); },
                  [&](const ReadRegistryCall& call) -> Outcome {
                    return RegistryRead{context_.catalog.ListRegistry(call.key_prefix),
-                                       sync_.HasCompleteCatalog()};
+                                       !call.checks_completeness || sync_.HasCompleteCatalog()};
                  },
                  [](const auto&) -> Outcome { return std::nullopt; }},
       pending.call);

@@ -62,7 +62,6 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
   }
   const wire::RecordCopy* longest_copy = FindLongestCopy();
   if (longest_copy != nullptr) {
-    if (context_.clock.IsExpired(longest_copy->metadata())) return not_found();
     if (purpose_ == RecordPurpose::kDeletion) return FoundRecord{.longest_copy = *longest_copy};
     const std::optional<int> token_count = is_cancelled_ && !is_repair
                                                ? DetermineFinalLength(*longest_copy)
@@ -135,13 +134,14 @@ int RecordLookup::CountMissingReplies() const {
 
 const wire::RecordCopy* RecordLookup::FindLongestCopy() const {
   const wire::RecordCopy* longest = nullptr;
+  bool is_expired = true;
   for (const auto& [node, message] : broadcast_->GetReplies()) {
     const wire::LookupReply& reply = message.lookup_reply();
-    if (reply.has_copy() && (!longest || reply.copy().tokens_size() > longest->tokens_size())) {
-      longest = &reply.copy();
-    }
+    if (!reply.has_copy()) continue;
+    is_expired &= context_.clock.IsExpired(reply.copy().metadata());
+    if (!longest || reply.copy().tokens_size() > longest->tokens_size()) longest = &reply.copy();
   }
-  return longest;
+  return is_expired ? nullptr : longest;
 }
 
 Result<FoundRecord> RecordLookup::CollectCopies(const wire::RecordCopy& longest_copy,
@@ -159,7 +159,9 @@ Result<FoundRecord> RecordLookup::CollectCopies(const wire::RecordCopy& longest_
                          response_id_, index);
       }
     }
-    found.copies[node] = {reply.disk_id(), std::min(token_count, reply.copy().tokens_size())};
+    MergeActivityTime(reply.copy().metadata(), *found.longest_copy.mutable_metadata());
+    found.copies[node] = {reply.disk_id(), std::min(token_count, reply.copy().tokens_size()),
+                          reply.copy().metadata().activity().cluster_time_ms()};
   }
   return found;
 }

@@ -18,6 +18,7 @@ enum class RecordPurpose : uint8_t {
 struct StoredCopy {
   uint64_t disk_id = 0;
   int token_count = 0;
+  int64_t activity_time_ms = 0;  // In cluster time.
 };
 
 struct FoundRecord {
@@ -58,6 +59,7 @@ class RecordLookup {
   bool HasQuorum() const;
   // Returns nothing if the replies do not determine the length of the cancelled record.
   std::optional<int> DetermineFinalLength(const wire::RecordCopy& longest_copy);
+  // Returns null if there is no copy or all have expired.
   const wire::RecordCopy* FindLongestCopy() const;
   Result<FoundRecord> CollectCopies(const wire::RecordCopy& longest_copy, int token_count) const;
 

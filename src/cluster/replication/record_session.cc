@@ -46,6 +46,9 @@ void RecordSession::Poll() {
   if (writer_->HasConflict()) {
     Fail({ErrorCode::kConflict,
           fmt::format("A replica holds a different token of response {}.", response_id_)});
+  } else if (!writer_->IsFullyCommitted() &&
+             context_.clock.IsExpired(writer_->GetRecord().metadata())) {
+    Fail(MakeNotFoundError(response_id_));
   }
 }
 

@@ -32,11 +32,14 @@ RecordWriter::RecordWriter(ReplicationContext& context, FoundRecord record, Reco
       record_(std::move(record.longest_copy)),
       restored_token_count_(record_.tokens_size()),
       purpose_(purpose),
+      is_generating_(purpose == RecordPurpose::kClient && !record.is_cancelled &&
+                     !IsFinished(record_)),
       compute_nodes_(std::move(compute_nodes)) {
   for (const auto& [node, copy] : record.copies) {
     ReplicaState& replica = AddReplica(node);
     replica.disk_id = copy.disk_id;
     replica.sent_count = replica.synced_count = copy.token_count;
+    replica.sent_activity_time_ms = copy.activity_time_ms;
   }
 }
 
@@ -79,6 +82,12 @@ void RecordWriter::Poll() {
   // Most inputs concern other records. Skipping a poll can only delay a commit, by one tick.
   if (has_conflict_ || context_.core.now < next_poll_time_) return;
   next_poll_time_ = context_.core.now + kTickInterval / 2;
+  if (is_generating_) {
+    wire::ActivityTime& activity = *record_.mutable_metadata()->mutable_activity();
+    activity.set_cluster_time_ms(context_.clock.GetTimeMs());
+    activity.set_unix_ms(context_.core.unix_ms);
+    is_generating_ = !IsFinished(record_);
+  }
   DropInvalidReplicas();
   UpdateCommittedCount();
   AddMissingReplicas();
@@ -168,9 +177,14 @@ std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_draining) const 
   return std::get<NodeId>(*best_rank);
 }
 
+bool RecordWriter::NeedsWrite(const ReplicaState& replica) const {
+  return replica.sent_count != record_.tokens_size() ||
+         record_.metadata().activity().cluster_time_ms() - replica.sent_activity_time_ms >=
+             context_.clock.GetRenewalIntervalMs();
+}
+
 void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
-  while (replica.sent_count != record_.tokens_size() &&
-         replica.pending_writes.size() < kMaxPendingWriteCount) {
+  while (NeedsWrite(replica) && replica.pending_writes.size() < kMaxPendingWriteCount) {
     wire::ReplicationMessage message;
     message.set_request_id(replica.subscription.request_id);
     message.set_is_repair(purpose_ == RecordPurpose::kRepair);
@@ -180,6 +194,8 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
       *request.mutable_copy()->mutable_metadata() = record_.metadata();
       request.mutable_copy()->set_header(record_.header());
     }
+    MergeActivityTime(record_.metadata(), *request.mutable_copy()->mutable_metadata());
+    replica.sent_activity_time_ms = record_.metadata().activity().cluster_time_ms();
     const int first_index = replica.sent_count.value_or(0);
     const int end_index = std::min(record_.tokens_size(), first_index + kMaxWriteTokenCount);
     request.set_first_index(first_index);

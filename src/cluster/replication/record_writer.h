@@ -48,6 +48,7 @@ class RecordWriter {
     uint64_t disk_id = 0;
     std::optional<int> sent_count;  // Nothing until the header is sent.
     std::optional<int> synced_count;
+    int64_t sent_activity_time_ms = 0;
     std::deque<PendingWrite> pending_writes;
     bool has_failed = false;
   };
@@ -57,6 +58,7 @@ class RecordWriter {
   void DropInvalidReplicas();
   void AddMissingReplicas();
   std::optional<NodeId> SelectCandidate(bool allows_draining) const;
+  bool NeedsWrite(const ReplicaState& replica) const;
   void SendWrites(const NodeId& node, ReplicaState& replica);
   void UpdateCommittedCount();
   bool IsLate(const ReplicaState& replica, Duration timeout) const;
@@ -65,6 +67,7 @@ class RecordWriter {
   wire::RecordCopy record_;
   int restored_token_count_;
   RecordPurpose purpose_;
+  bool is_generating_;  // While it is, the record's activity time follows the clock.
   std::vector<NodeId> compute_nodes_;
   std::map<NodeId, ReplicaState> replicas_;
   std::set<NodeId> holders_;  // Every node that has or had a copy.

@@ -20,7 +20,7 @@ struct ReplicationContext {
         view(cluster_view),
         random(settings.random_seed),
         messenger(core, view, random()),
-        clock(core, settings.retention_period, snapshot.state.cluster_time_ms()),
+        clock(core, settings, snapshot.state.cluster_time_ms()),
         store(core, clock, snapshot, view.nodes.at(view.self).stores_records, random() | 1),
         catalog(store, clock, snapshot.catalog),
         roster(catalog, view),

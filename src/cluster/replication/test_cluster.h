@@ -44,8 +44,12 @@ struct TestNode {
 class TestCluster {
  public:
   // Nodes are named "0", "1" and so on, and are all caught up on return.
-  explicit TestCluster(int node_count, Duration retention_period = std::chrono::days(30))
-      : retention_period_(retention_period), nodes_(node_count), sides_(node_count, 0) {
+  explicit TestCluster(int node_count, Duration retention_period = std::chrono::days(30),
+                       Duration min_marker_lifetime = Duration(0))
+      : retention_period_(retention_period),
+        min_marker_lifetime_(min_marker_lifetime),
+        nodes_(node_count),
+        sides_(node_count, 0) {
     for (int index = 0; index < node_count; ++index) nodes_[index].machine_id = GetName(index);
     for (int index = 0; index < node_count; ++index) Start(index);
     RunFor(std::chrono::seconds(3));
@@ -62,7 +66,10 @@ class TestCluster {
     UpdateViews();
     node.context = {.now = now_, .unix_ms = unix_ms};
     node.replication = std::make_unique<Replication>(
-        node.context, node.view, ReplicationSettings{retention_period_, node.incarnation},
+        node.context, node.view,
+        ReplicationSettings{.retention_period = retention_period_,
+                            .random_seed = node.incarnation,
+                            .min_marker_lifetime = min_marker_lifetime_},
         node.is_store_unreadable ? StoreSnapshot{.failure = Error{ErrorCode::kDataCorrupt}}
                                  : node.store->LoadSnapshot());
   }
@@ -240,6 +247,7 @@ class TestCluster {
   }
 
   Duration retention_period_;
+  Duration min_marker_lifetime_;
   std::deque<TestNode> nodes_;
   std::vector<int> sides_;
   Instant now_;

@@ -1,0 +1,75 @@
+#include <gmock/gmock.h>
+
+#include "cluster/replication/test_cluster.h"
+
+namespace seqsplit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+std::optional<ErrorCode> ReadErrorCode(TestCluster& cluster, int index, const std::string& id) {
+  return GetErrorCode(cluster.Call(index, ReadRecordCall{id, "ann"}));
+}
+
+TEST(RetentionTest, OpenRecordExpiresOneRetentionPeriodAfterItsLastToken) {
+  TestCluster cluster(4, 10s, 1h);
+  const std::string id = cluster.CreateRecord(0, 3);
+  for (int second = 0; second < 35; ++second) {
+    cluster.RunFor(1s);
+    ASSERT_THAT(cluster.ListHolders(id, 3), SizeIs(3));
+  }
+  cluster.GetReplication(0).AppendToken(id, MakeTestToken(3, /*is_last=*/true));
+  cluster.RunFor(kTickInterval);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 4);
+  EXPECT_FALSE(cluster.FindLastEvent<CopyExpired>(0));
+  cluster.GetReplication(0).CloseRecord(id);
+
+  // Neither a repair, a read nor a replay extends the period.
+  cluster.RestartWithEmptyDisk(1);
+  cluster.RunFor(9s);
+  EXPECT_EQ(ReadErrorCode(cluster, 2, id), std::nullopt);
+  cluster.GetReplication(3).OpenRecord(id);
+  cluster.RunFor(1200ms);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+  EXPECT_EQ(ReadErrorCode(cluster, 2, id), ErrorCode::kNotFound);
+}
+
+TEST(RetentionTest, ExpiredCopyOfOpenRecordGivesNoNotFound) {
+  TestCluster cluster(5, 10s, 1h);
+  const std::string id = cluster.CreateRecord(0, 3);
+  const int absent = cluster.ListHolders(id).back();
+  cluster.Crash(absent);
+  cluster.RunFor(15s);
+  std::vector<int> sides(5, 1);
+  for (const int holder : cluster.ListHolders(id)) sides[holder] = holder == absent ? 1 : 0;
+  cluster.Partition(sides);
+  cluster.Start(absent);
+  cluster.RunFor(2s);
+  ASSERT_TRUE(cluster.GetReplication(absent).HasLease());
+  EXPECT_EQ(ReadErrorCode(cluster, absent, id), ErrorCode::kUnavailable);
+}
+
+TEST(RetentionTest, RecordThatStaysOpenAcrossPartitionExpiresBeforeItsDeletionMarker) {
+  TestCluster cluster(4, 5s, 30s);
+  const std::string id = cluster.CreateRecord(0, 3);
+  std::vector<int> sides(4, 1);
+  sides[0] = sides[cluster.ListHolders(id)[1]] = 0;
+  const int deleting_node = cluster.ListHolders(id)[2];
+  cluster.Partition(sides);
+  ASSERT_EQ(GetErrorCode(cluster.Call(deleting_node, DeleteCall{id, "ann"})), std::nullopt);
+  cluster.RunFor(25s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(2));
+  cluster.RunFor(10s);
+  cluster.Partition({0, 0, 0, 0});
+  cluster.RunFor(3s);
+  cluster.AppendTokens(0, id, 3, 4);
+  cluster.RunFor(1s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+  EXPECT_EQ(cluster.FindLastEvent<RecordFailed>(0)->error.code, ErrorCode::kNotFound);
+  EXPECT_EQ(ReadErrorCode(cluster, deleting_node, id), ErrorCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace seqsplit

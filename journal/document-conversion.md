@@ -48,3 +48,25 @@ Limits on time and memory protect the node, but a parser exploit could still hav
 and returned it as the document's text. The process therefore also enters a seccomp allowlist and a
 Landlock rule set. It keeps read access to `/usr`, because Poppler loads the character maps of CJK fonts
 from there.
+
+## Redlines
+
+A DOCX whose deletions are struck through, by hand or by a comparison tool's character style, gave
+"The rent is $5,0006,000 a month. Tenant may not sublet." for "The rent is $6,000 a month. Tenant may sublet."
+Only tracked deletions had been left out. Struck text is now left out too, with a warning, and `strike` and `vanish`
+are resolved through styles. A PDF draws a strike as a line, which text extraction does not see.
+
+## Filled-in values of a PDF
+
+In content order, a form gave its labels and then its values: "Tenant name:", "Monthly rent:", "Acme LLC",
+"$6,000". Poppler's C++ API has no form fields, and has word positions only in reading order.
+
+| Option | Result |
+|---|---|
+| Physical layout for such pages | Needs the same detection, and breaks columns (the first table). Not built |
+| Move each value into its line | Equal labels, as in two signature blocks, could get each other's values. Not built |
+| Repeat the words to the value's left before it (chosen) | Only adds text |
+
+The check for false labels used eight contracts, exported by LibreOffice in one and in two columns with bold
+lead-ins. A first rule, a colon before a change of font, labelled one line of a second column in those 16 files.
+The value's font must now also not be that of the page's body. Only ReportLab's forms and overlays were tested as positives.

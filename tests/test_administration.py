@@ -51,6 +51,8 @@ def test_init_and_join_give_a_cluster_on_https(create_machine):
         run_seqsplit("status", "--json", *third.config, "--api-key", api_key).stdout
     )
     run_seqsplit("remove", status["self"], *first.config)
+    doctor = ["doctor", *third.config, "--api-key", api_key, "--url", first.url]
+    assert "FAIL  membership" in run_seqsplit(*doctor, check=False).stdout
     new_join = wait_until(
         lambda: (
             (text := run_seqsplit("join-command", *first.config).stdout)

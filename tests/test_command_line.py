@@ -24,6 +24,19 @@ def test_question_needs_no_quotation_marks(cluster):
     assert usages[0]["prompt_tokens"] == usages[1]["prompt_tokens"]
 
 
+def test_ask_reads_every_file_before_the_question(cluster, tmp_path):
+    paths = [tmp_path / "lease.txt", tmp_path / "amendment.txt"]
+    paths[0].write_text("Rent is 5.")
+    paths[1].write_text("Rent is 6.")
+    output = cluster.run_command("ask", *paths, "Rent?", "--max-tokens", 1, "--json").stdout
+    record = cluster.nodes[0].request_json("/v1/records/" + json.loads(output.split("\n")[0])["id"])
+    assert (
+        b"Document: lease.txt\n\nRent is 5.\n\nDocument: amendment.txt\n\nRent is 6.\n\nQuestion:"
+        in bytes(token for token in record["prompt_tokens"] if token < 256)
+    )
+    assert "no question follows" in cluster.run_command("ask", *paths, check=False).stderr
+
+
 def test_doctor_names_the_remedy_for_a_stopped_node():
     url = f"http://127.0.0.1:{reserve_port()}"
     result = run_seqsplit("doctor", "--url", url, "--api-key", "sk-test", check=False)

@@ -6,6 +6,7 @@ import zipfile
 import pytest
 from api_support import build_pdf
 from reportlab.lib.pdfencrypt import StandardEncryption
+from reportlab.pdfgen.canvas import Canvas
 
 WORD_NAMESPACE = "http://schemas.openxmlformats.org/wordprocessingml/2006/main"
 RELATIONSHIP_PREFIX = "http://schemas.openxmlformats.org/officeDocument/2006/relationships/"
@@ -125,6 +126,28 @@ def test_docx_has_every_tracked_change_accepted(convert):
     assert text == "Pay in 60 days\n(a) Joined clause\nkept\nshown\n4.2"
 
 
+def test_docx_lacks_text_that_is_struck_through_or_hidden_by_a_style(convert):
+    def build_styled_run(text, properties):
+        return f"<w:r><w:rPr>{properties}</w:rPr><w:t>{text}</w:t></w:r>"
+
+    styles = (
+        '<w:style w:styleId="Struck"><w:rPr><w:strike/></w:rPr></w:style>'
+        '<w:style w:styleId="Deletion"><w:basedOn w:val="Struck"/></w:style>'
+        '<w:style w:styleId="Note"><w:rPr><w:vanish/></w:rPr></w:style>'
+    )
+    deletion = '<w:rStyle w:val="Deletion"/>'
+    body = build_paragraph(
+        "$",
+        build_styled_run("5", "<w:strike/>"),
+        build_styled_run("4", "<w:dstrike/>"),
+        build_styled_run("3", deletion),
+        build_styled_run("6", deletion + '<w:strike w:val="0"/>'),
+    ) + build_paragraph("Would accept $2", properties='<w:pStyle w:val="Note"/>')
+    document = convert(build_docx(body, styles=styles))
+    assert document["text"] == "$6"
+    assert "struck through" in document["warnings"][0]
+
+
 def test_docx_has_tables_notes_and_text_boxes(convert):
     def build_row(*texts, properties=""):
         cells = "".join(f"<w:tc>{build_paragraph(text)}</w:tc>" for text in texts)
@@ -160,6 +183,50 @@ def test_pdf_has_its_pages_in_order_and_names_scanned_pages(convert):
     assert document["warnings"] == [
         "These pages are blank or scanned, so answers do not cover them: 2."
     ]
+
+
+def test_pdf_names_a_scanned_page_that_has_only_a_stamp(convert):
+    document = convert(build_pdf(["The tenant pays rent. " * 20, "Envelope ID: 1234"]))
+    assert document["warnings"] == [
+        "These pages have very little text. If they are scans, answers do not cover them: 2."
+    ]
+
+
+def test_pdf_value_that_was_filled_in_has_its_label(convert):
+    output = io.BytesIO()
+    canvas = Canvas(output)
+    canvas.setFont("Times-Roman", 12)
+    canvas.drawString(50, 700, "Tenant name:")
+    canvas.drawString(50, 650, "The deposit is ____________ and the rent is ____________ a month.")
+    canvas.drawString(50, 600, "Pets are allowed.")
+    canvas.setFont("Courier", 10)
+    canvas.drawString(125, 651, "$6,000")
+    canvas.drawString(270, 651, "$900")
+    canvas.drawString(50, 400, "Signed")
+    canvas.acroForm.textfield(name="tenant", value="Acme LLC", x=150, y=695, height=18)
+    canvas.save()
+    text = convert(output.getvalue())["text"]
+    for expected in ("The deposit is $6,000", "and the rent is $900", "Tenant name: Acme LLC"):
+        assert expected in text
+
+
+def test_pdf_second_column_gets_no_label(convert):
+    output = io.BytesIO()
+    canvas = Canvas(output)
+    for left, lines in (
+        (50, ["Rent is due.", "Notice goes to:"]),
+        (300, ["No pets.", "No signs."]),
+    ):
+        for index, line in enumerate(lines):
+            canvas.drawString(left, 700 - 14 * index, line)
+    canvas.save()
+    assert convert(output.getvalue())["text"].endswith("to:\nNo pets.\nNo signs.")
+
+
+def test_multipart_upload_is_refused(cluster):
+    headers = {"Content-Type": "multipart/form-data; boundary=x"}
+    reply = cluster.nodes[0].request_json("/v1/documents", b"--x", 415, headers=headers)
+    assert "--data-binary" in reply["error"]["message"]
 
 
 def test_pdf_sentence_that_wraps_is_one_line(convert):

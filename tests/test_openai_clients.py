@@ -1,8 +1,10 @@
 """The official `openai` client and LangChain, unchanged, against a real cluster."""
 
+import base64
+
 import openai
 import pytest
-from api_support import create_openai_client
+from api_support import build_pdf, create_openai_client
 from langchain_openai import ChatOpenAI
 from local_cluster import wait_until
 
@@ -222,3 +224,43 @@ def test_langchain_invokes_and_streams(cluster, uses_responses_api):
     assert "".join(chunk.text for chunk in model.stream(messages)) == reply.text
     follow_up = model.invoke([*messages, reply, ("human", "Why?")])
     assert follow_up.usage_metadata["input_tokens"] > reply.usage_metadata["input_tokens"]
+
+
+def test_stored_chat_completion_is_read_and_deleted(client, other_client):
+    completion = create_completion(client, 5)
+    assert other_client.chat.completions.retrieve(completion.id).choices == completion.choices
+    assert other_client.chat.completions.delete(completion.id).deleted
+    with pytest.raises(openai.NotFoundError):
+        client.chat.completions.retrieve(completion.id)
+
+
+def test_file_part_becomes_the_text_of_its_file(cluster, client):
+    file_data = base64.b64encode(build_pdf(["Rent is 5.", ""])).decode()
+    file = {"filename": "lease.pdf", "file_data": "data:application/pdf;base64," + file_data}
+    content = [{"type": "file", "file": file}, {"type": "text", "text": "Rent?"}]
+    completion = create_completion(client, 1, messages=[{"role": "user", "content": content}])
+    assert "Rent is 5.\n\nRent?" in read_prompt(cluster, completion.id)
+
+    content = [{"type": "input_file", "file_data": file_data}]
+    options = build_response_options(1, input=[{"role": "user", "content": content}])
+    reply = client.responses.with_raw_response.create(**options)
+    assert "Rent is 5." in read_prompt(cluster, reply.parse().id)
+    assert "blank or scanned" in reply.headers["Seqsplit-Warning"]
+
+
+@pytest.mark.parametrize(
+    ("files", "cause"),
+    [
+        ([{"file_id": "file-1"}], "base64"),
+        (["lease.pdf"], "an object"),
+        ([{"file_data": "not base64!"}], "base64"),
+        ([{"file_data": "UmVu-dA=="}], "base64"),
+        ([{"file_data": ""}], "no text"),
+        ([{"file_data": base64.b64encode(b"{\\rtf1}").decode()}], "RTF"),
+        ([{"file_data": "UmVudA=="}] * 9, "limit is 8"),
+    ],
+)
+def test_refusal_of_a_file_part_names_the_cause(client, files, cause):
+    content = [{"type": "file", "file": file} for file in files]
+    with pytest.raises(openai.APIStatusError, match=cause):
+        create_completion(client, messages=[{"role": "user", "content": content}])

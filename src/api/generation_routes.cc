@@ -4,6 +4,7 @@
 
 #include "api/answer_delivery.h"
 #include "api/chat_format.h"
+#include "api/file_parts.h"
 #include "api/generation_request.h"
 #include "api/responses_format.h"
 #include "tokenizer/utf8.h"
@@ -41,6 +42,13 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
 RouteResult ResumeAnswer(RequestContext& context, AnswerFormat& format) {
   return DeliverAnswer(context, ResumeCall{context.id, context.principal.id}, format,
                        /*is_streamed=*/true);
+}
+
+RouteResult ReadAnswer(const RequestContext& context, const AnswerFormat& format) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, record));
+  co_return BuildJsonResponse(format.FormatBody(answer));
 }
 
 // Returns the number of the last event that the client has, or -1. A token's event has the number
@@ -85,10 +93,15 @@ Awaitable<ApiResult<std::vector<ChatMessage>>> ReadConversation(const RequestCon
 }
 
 RouteResult CreateChatCompletion(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, context.ParseBody());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request, ParseChatRequest(body));
   ChatFormat format;
   co_return co_await GenerateAnswer(context, std::move(request), format);
+}
+
+RouteResult RetrieveChatCompletion(RequestContext& context) {
+  const ChatFormat format;
+  co_return co_await ReadAnswer(context, format);
 }
 
 RouteResult ResumeStream(RequestContext& context) {
@@ -98,7 +111,7 @@ RouteResult ResumeStream(RequestContext& context) {
 }
 
 RouteResult CreateResponse(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, context.ParseBody());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request, ParseResponsesRequest(body));
   if (const auto& previous_id = request.metadata.previous_response_id) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<ChatMessage> history,
@@ -117,16 +130,14 @@ RouteResult RetrieveResponse(RequestContext& context) {
   if (context.GetRequest().GetQueryValue("stream") == "true") {
     co_return co_await ResumeAnswer(context, format);
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
-                               Answer::Create(context.services.vocabularies, record));
-  co_return BuildJsonResponse(format.FormatBody(answer));
+  co_return co_await ReadAnswer(context, format);
 }
 
 }  // namespace
 
 std::vector<Route> BuildGenerationRoutes() {
   return {{"POST", "/v1/chat/completions", Access::kUser, CreateChatCompletion},
+          {"GET", "/v1/chat/completions/{id}", Access::kUser, RetrieveChatCompletion},
           {"GET", "/v1/streams/{id}", Access::kUser, ResumeStream},
           {"POST", "/v1/responses", Access::kUser, CreateResponse},
           {"GET", "/v1/responses/{id}", Access::kUser, RetrieveResponse}};

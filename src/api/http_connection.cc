@@ -1,5 +1,6 @@
 #include "api/http_connection.h"
 
+#include <fmt/chrono.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 
@@ -158,6 +159,8 @@ class BeastExchange final : public HttpExchange {
     sent_status_ = status;
     keeps_alive_ = allows_reuse && parser_.is_done() && parser_.keep_alive();
     response_header_.result(status);
+    response_header_.set(http::field::date, fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT",
+                                                        fmt::gmtime(std::time(nullptr))));
     response_header_.set(http::field::connection, keeps_alive_ ? "keep-alive" : "close");
     std::ostringstream text;
     text << response_header_.base();

@@ -1,5 +1,6 @@
 // The routes that process a prompt without generating an answer.
 
+#include "api/file_parts.h"
 #include "api/generation_request.h"
 #include "api/message_parser.h"
 #include "api/route.h"
@@ -9,8 +10,8 @@ namespace {
 
 using nlohmann::json;
 
-ApiResult<std::vector<TokenId>> EncodeTokenizeRequest(const RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+ApiResult<std::vector<TokenId>> EncodeTokenizeRequest(const RequestContext& context,
+                                                      const json& body) {
   RequestFields fields(body);
   fields.GetString("model");
   const std::optional<std::string> text = fields.GetString("text");
@@ -30,8 +31,7 @@ struct PrefillRequest {
   bool is_streamed = false;
 };
 
-ApiResult<PrefillRequest> ParsePrefillRequest(const RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+ApiResult<PrefillRequest> ParsePrefillRequest(const RequestContext& context, const json& body) {
   RequestFields fields(body);
   fields.GetString("model");
   const bool is_streamed = fields.GetBool("stream").value_or(false);
@@ -58,7 +58,9 @@ json FormatPrefillEvent(const ClientEvent& event, size_t prompt_token_count) {
 }
 
 RouteResult TokenizePrompt(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<TokenId> tokens, EncodeTokenizeRequest(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<TokenId> tokens,
+                               EncodeTokenizeRequest(context, body));
   co_return BuildJsonResponse({{"tokens", tokens},
                                {"count", tokens.size()},
                                {"max_model_len", context.services.settings.context_token_limit}});
@@ -66,7 +68,8 @@ RouteResult TokenizePrompt(RequestContext& context) {
 
 RouteResult PrefillPrompt(RequestContext& context) {
   using Clock = PendingCall::Clock;
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const PrefillRequest request, ParsePrefillRequest(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const PrefillRequest request, ParsePrefillRequest(context, body));
   const auto strand = co_await boost::asio::this_coro::executor;
   PendingCall pending(strand, context.services.cluster,
                       PrefillCall{request.tokens, context.principal.id});

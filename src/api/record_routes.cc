@@ -39,12 +39,12 @@ RouteResult CancelResponse(RequestContext& context) {
   co_return BuildJsonResponse(ResponsesFormat().FormatBody(answer));
 }
 
-RouteResult DeleteRecord(RequestContext& context) {
+RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       const ChangeApplied change,
       (co_await context.RunCall<ChangeApplied, DeleteCall>(context.id, context.principal.id)));
   co_return BuildChangeResponse(change,
-                                {{"id", context.id}, {"object", "response"}, {"deleted", true}});
+                                {{"id", context.id}, {"object", object_type}, {"deleted", true}});
 }
 
 // Reads the cluster's lists, newest first, until they hold the page and one more record.
@@ -83,11 +83,14 @@ RouteResult ListInputItems(RequestContext& context) {
 }  // namespace
 
 std::vector<Route> BuildRecordRoutes() {
+  const auto delete_response = std::bind_front(DeleteRecord, "response");
   return {{"GET", "/v1/records", Access::kUser, ListRecords},
           {"GET", "/v1/records/{id}", Access::kUser, ReadRecord},
-          {"DELETE", "/v1/records/{id}", Access::kUser, DeleteRecord},
+          {"DELETE", "/v1/records/{id}", Access::kUser, delete_response},
           {"POST", "/v1/records/{id}/cancel", Access::kUser, CancelRecord},
-          {"DELETE", "/v1/responses/{id}", Access::kUser, DeleteRecord},
+          {"DELETE", "/v1/responses/{id}", Access::kUser, delete_response},
+          {"DELETE", "/v1/chat/completions/{id}", Access::kUser,
+           std::bind_front(DeleteRecord, "chat.completion.deleted")},
           {"POST", "/v1/responses/{id}/cancel", Access::kUser, CancelResponse},
           {"GET", "/v1/responses/{id}/input_items", Access::kUser, ListInputItems}};
 }

@@ -12,6 +12,7 @@
 #include "api/http_exchange.h"
 #include "api/http_server.h"
 #include "api/pending_call.h"
+#include "api/rate_limiter.h"
 #include "api/request_fields.h"
 #include "api/vocabulary_archive.h"
 
@@ -84,6 +85,11 @@ std::vector<Route> BuildDocumentRoutes();
 std::vector<Route> BuildStatusRoutes();
 std::vector<Route> BuildPageRoutes();
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes);
+
+// Takes one count of `limit`, which may be null and must outlive the permit. If none is free, fails
+// as busy with a message that names `subject`.
+ApiResult<RateLimiter::Permit> AcquirePermit(
+    const std::shared_ptr<std::counting_semaphore<>>& limit, std::string_view subject);
 
 // Returns {"unreached_nodes": [...]} merged into `body`.
 HttpResponse BuildChangeResponse(const ChangeApplied& change, nlohmann::json body);

@@ -54,16 +54,6 @@ RouteResult AnswerPreflight(RequestContext& /*context*/) {
   co_return response;
 }
 
-ApiResult<RateLimiter::Permit> AcquireRoutePermit(const Route& route) {
-  if (!route.concurrency_limit) return nullptr;
-  if (!route.concurrency_limit->try_acquire()) {
-    return MakeError(ErrorCode::kBusy, "This node has too many open requests for {}.",
-                     route.path_pattern);
-  }
-  return RateLimiter::Permit(route.concurrency_limit.get(),
-                             [](std::counting_semaphore<>* limit) { limit->release(); });
-}
-
 // Never throws, because the operator || would then wait for the client to disconnect.
 RouteResult RunHandler(const Route& route, RequestContext& context) {
   try {
@@ -157,7 +147,8 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context) {
     max_body_bytes = route.max_body_bytes != 0 ? route.max_body_bytes
                                                : services_.settings.limits.max_json_body_bytes;
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RateLimiter::Permit route_permit, AcquireRoutePermit(route));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RateLimiter::Permit route_permit,
+                               AcquirePermit(route.concurrency_limit, route.path_pattern));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_body_bytes));
   context.last_byte_time = std::chrono::steady_clock::now();
 

@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -18,7 +19,7 @@ using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
 struct AskOptions {
-  std::string document_path;
+  std::vector<std::filesystem::path> document_paths{1};
   std::vector<std::string> question_words;
   ClientOptions client;
   ConversionOptions conversion;
@@ -32,9 +33,9 @@ struct AskOptions {
 };
 
 // The document precedes the question, so that a second question reuses the document's context.
-json BuildRequestBody(const AskOptions& options, const Document& document) {
+json BuildRequestBody(const AskOptions& options, const std::string& document_text) {
   const json message = {{"role", "user"},
-                        {"content", fmt::format("{}\n\nQuestion: {}", document.text,
+                        {"content", fmt::format("{}\n\nQuestion: {}", document_text,
                                                 fmt::join(options.question_words, " "))}};
   json body = {{"messages", json::array({message})},
                {"temperature", options.temperature},
@@ -98,25 +99,59 @@ class AnswerPrinter {
   std::set<std::string> printed_causes_;
 };
 
-Status AskQuestion(const AskOptions& options) {
+// Moves the further files, as in `ask lease.pdf amendment.pdf QUESTION`, out of the question.
+Status SeparateFilesFromQuestion(AskOptions& options) {
+  std::vector<std::string>& words = options.question_words;
+  std::error_code ignored;
+  while (!words.empty() && std::filesystem::path(words.front()).has_extension() &&
+         std::filesystem::is_regular_file(words.front(), ignored)) {
+    options.document_paths.emplace_back(words.front());
+    words.erase(words.begin());
+  }
+  if (std::ranges::all_of(words, &std::string::empty)) {
+    return MakeError(ErrorCode::kInvalidArgument, "no question follows the file {}",
+                     options.document_paths.back().string());
+  }
+  return {};
+}
+
+Result<std::string> ReadDocument(const std::filesystem::path& path,
+                                 const ConversionOptions& conversion) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));
+  Result<Document> document = ConvertDocument(bytes, conversion);
+  if (!document) {
+    const Error& error = document.error();
+    return MakeError(error.code, "{}: {}{}", path.string(), error.message,
+                     error.code == ErrorCode::kInvalidArgument ? " The option is --encoding." : "");
+  }
+  for (const std::string& warning : document->warnings) {
+    fmt::print(stderr, "seqsplit: {}: {}\n", path.string(), warning);
+  }
+  return std::move(document->text);
+}
+
+// Returns the text of the only document, or each document's text under its file name.
+Result<std::string> ReadDocuments(const AskOptions& options) {
+  std::vector<std::string> sections;
+  for (const std::filesystem::path& path : options.document_paths) {
+    SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadDocument(path, options.conversion));
+    if (options.document_paths.size() == 1) return text;
+    sections.push_back(fmt::format("Document: {}\n\n{}", path.filename().string(), text));
+  }
+  return fmt::to_string(fmt::join(sections, "\n\n"));
+}
+
+Status AskQuestion(AskOptions options) {
+  SEQSPLIT_RETURN_IF_ERROR(SeparateFilesFromQuestion(options));
   SEQSPLIT_ASSIGN_OR_RETURN(const ClusterEndpoints endpoints, options.client.ResolveEndpoints());
   const FailoverOptions failover{.node_urls = ListFailoverUrls(endpoints),
                                  .api_key = endpoints.api_key,
                                  .ca_file = endpoints.ca_file,
                                  .retry_timeout = std::chrono::seconds(options.retry_timeout_s)};
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(options.document_path));
-  const Result<Document> document = ConvertDocument(bytes, options.conversion);
-  if (!document) {
-    const Error& error = document.error();
-    return MakeError(error.code, "{}: {}{}", options.document_path, error.message,
-                     error.code == ErrorCode::kInvalidArgument ? " The option is --encoding." : "");
-  }
-  for (const std::string& warning : document->warnings) {
-    fmt::print(stderr, "seqsplit: {}: {}\n", options.document_path, warning);
-  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string document_text, ReadDocuments(options));
   AnswerPrinter printer(options);
   const Status status =
-      StreamChatCompletion(failover, BuildRequestBody(options, *document),
+      StreamChatCompletion(failover, BuildRequestBody(options, document_text),
                            {.on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
                             .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer)});
   printer.PrintEnd();
@@ -129,7 +164,10 @@ Status AskQuestion(const AskOptions& options) {
 
 CommandAction DefineAskCommand(CLI::App& parser) {
   const auto options = std::make_shared<AskOptions>();
-  parser.add_option("FILE", options->document_path, "A PDF, DOCX or text file")->required();
+  parser
+      .add_option("FILE", options->document_paths.front(),
+                  "A PDF, DOCX or text file; more can follow")
+      ->required();
   parser.add_option("QUESTION", options->question_words, "The question about the file")->required();
   options->client.AddOptions(parser);
   parser.add_option("--encoding", options->conversion.text_encoding, "The encoding of a text file")

@@ -58,12 +58,13 @@ void CheckMachine() {
       "to the sysctl net.ipv4.tcp_allowed_congestion_control");
 }
 
-void CheckLocalNode(Report& report, const fs::path& config_file) {
+// Returns the node's ID, unless its configuration is invalid.
+std::optional<std::string> CheckLocalNode(Report& report, const fs::path& config_file) {
   const Result<NodeOptions> options = ReadNodeOptions(config_file);
   const Result<NodeSettings> settings =
       options ? options->BuildSettings() : std::unexpected(options.error());
   report.RequireCheck(settings.has_value(), "configuration", GetErrorMessage(settings));
-  if (!settings) return;
+  if (!settings) return std::nullopt;
   const fs::path& directory = settings->data_directory;
   const auto is_private = [](const fs::path& path) {
     std::error_code error;
@@ -89,6 +90,7 @@ void CheckLocalNode(Report& report, const fs::path& config_file) {
   Report::RecommendCheck(
       options->UsesHttps() || IsLoopbackHost(ParseHostPort(options->http_listen_address)->host),
       "encryption of the HTTP API", "plain_http sends documents unencrypted");
+  return settings->node_id;
 }
 
 void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& status,
@@ -130,15 +132,17 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
         fmt::format("it cannot reach {}, which is up; check the firewalls", peer.value("id", "")));
   }
   const json& storage = own_status->at("storage");
-  warn_if(node["stores_records"] && !storage.value("is_restored", true),
-          "its records are still being restored; replace no other disk until this warning ends");
+  warn_if(
+      status["nodes"].size() > 1 && node["stores_records"] && !storage.value("is_restored", true),
+      "its records are still being restored; replace no other disk until this warning ends");
   const json failure = storage.value("storage_failure", json());
   if (failure.is_string() && !failure.get<std::string>().empty()) {
     report.RequireCheck(false, subject + " storage", failure.get<std::string>());
   }
 }
 
-void CheckCluster(Report& report, const ClientOptions& options) {
+void CheckCluster(Report& report, const ClientOptions& options,
+                  const std::optional<std::string>& local_node_id) {
   const Result<ClusterEndpoints> endpoints = options.ResolveEndpoints();
   if (!endpoints && endpoints.error().code == ErrorCode::kUnauthenticated) {
     return Report::RecommendCheck(false, "cluster not checked", endpoints.error().message);
@@ -152,6 +156,14 @@ void CheckCluster(Report& report, const ClientOptions& options) {
           (is_unreachable ? "\n  Start the node, or read its log: `systemctl status seqsplit`"
                           : ""));
   if (!status) return;
+  if (local_node_id) {
+    report.RequireCheck(
+        std::ranges::any_of(status->at("nodes"),
+                            [&](const json& node) { return node["id"] == *local_node_id; }),
+        "membership of " + *local_node_id,
+        "the cluster does not list this machine's node. Start it or, if it was removed, erase its "
+        "data directory and configuration file and join again");
+  }
   std::set<std::string> storage_machines;
   for (const json& node : status->at("nodes")) {
     CheckMember(report, *endpoints, *status, node);
@@ -175,11 +187,12 @@ CommandAction DefineDoctor(CLI::App& parser) {
   return [options]() -> Status {
     Report report;
     CheckMachine();
+    std::optional<std::string> local_node_id;
     if (!options->config_file.empty() ||
         (options->cluster_file.empty() && options->endpoints.urls.empty())) {
-      CheckLocalNode(report, options->config_file);
+      local_node_id = CheckLocalNode(report, options->config_file);
     }
-    CheckCluster(report, *options);
+    CheckCluster(report, *options, local_node_id);
     if (report.GetFailureCount() == 0) return {};
     return MakeError(ErrorCode::kUnavailable, "failed checks: {}", report.GetFailureCount());
   };

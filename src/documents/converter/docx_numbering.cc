@@ -8,17 +8,7 @@
 namespace seqsplit {
 namespace {
 
-constexpr int kMaxStyleDepth = 32;  // "basedOn" can form a cycle.
 constexpr int kMaxStart = 1'000'000'000;
-
-std::map<std::string, pugi::xml_node> IndexChildren(pugi::xml_node parent, const char* name,
-                                                    const char* id_attribute) {
-  std::map<std::string, pugi::xml_node> index;
-  for (const pugi::xml_node child : parent.children(name)) {
-    index.emplace(child.attribute(id_attribute).value(), child);
-  }
-  return index;
-}
 
 pugi::xml_node FindLevelChild(pugi::xml_node parent, const char* name, int level_index) {
   return parent.find_child_by_attribute(name, "ilvl", std::to_string(level_index).c_str());
@@ -47,8 +37,8 @@ int DocxNumbering::List::GetStart(int level_index) const {
                   kMaxStart);
 }
 
-DocxNumbering::DocxNumbering(const DocxPackage& package)
-    : styles_(IndexChildren(package.GetPart("styles"), "style", "styleId")),
+DocxNumbering::DocxNumbering(const DocxPackage& package, const DocxStyles& styles)
+    : styles_(styles),
       instances_(IndexChildren(package.GetPart("numbering"), "num", "numId")),
       definitions_(IndexChildren(package.GetPart("numbering"), "abstractNum", "abstractNumId")) {}
 
@@ -74,7 +64,7 @@ DocxNumbering::List DocxNumbering::FindList(const std::string& list_id) {
   };
   pugi::xml_node definition = find_definition(list_id);
   if (const pugi::xml_attribute link = GetChildValue(definition, "numStyleLink")) {
-    const pugi::xml_node numbering = styles_[link.value()].child("pPr").child("numPr");
+    const pugi::xml_node numbering = styles_.FindStyle(link.value()).child("pPr").child("numPr");
     definition = find_definition(GetChildValue(numbering, "numId").value());
   }
   return {.instance = instances_[list_id], .definition = definition};
@@ -83,12 +73,10 @@ DocxNumbering::List DocxNumbering::FindList(const std::string& list_id) {
 std::pair<DocxNumbering::List, int> DocxNumbering::ResolveListLevel(pugi::xml_node properties) {
   pugi::xml_attribute list_id = GetChildValue(properties.child("numPr"), "numId");
   pugi::xml_attribute level_index = GetChildValue(properties.child("numPr"), "ilvl");
-  std::vector<std::string> style_ids;
-  for (pugi::xml_attribute style_id = GetChildValue(properties, "pStyle");
-       style_id && style_ids.size() < kMaxStyleDepth;
-       style_id = GetChildValue(styles_[style_id.value()], "basedOn")) {
-    style_ids.emplace_back(style_id.value());
-    const pugi::xml_node numbering = styles_[style_id.value()].child("pPr").child("numPr");
+  const std::vector<std::string> style_ids =
+      styles_.ListInheritedIds(GetChildValue(properties, "pStyle"));
+  for (const std::string& style_id : style_ids) {
+    const pugi::xml_node numbering = styles_.FindStyle(style_id).child("pPr").child("numPr");
     if (!list_id) list_id = GetChildValue(numbering, "numId");
     if (!level_index) level_index = GetChildValue(numbering, "ilvl");
   }
@@ -100,7 +88,7 @@ std::pair<DocxNumbering::List, int> DocxNumbering::ResolveListLevel(pugi::xml_no
       for (int index = 0; index < kLevelCount; ++index) {
         if (style_id == GetChildValue(list.GetLevel(index), "pStyle").value()) return {list, index};
       }
-      if (GetChildValue(styles_[style_id].child("pPr").child("numPr"), "ilvl")) break;
+      if (GetChildValue(styles_.FindStyle(style_id).child("pPr").child("numPr"), "ilvl")) break;
     }
   }
   return {list, std::clamp(level_index.as_int(), 0, kLevelCount - 1)};

@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "documents/converter/docx_package.h"
+#include "documents/converter/docx_styles.h"
 
 namespace seqsplit {
 
@@ -15,8 +15,8 @@ namespace seqsplit {
 // store as text (ECMA-376, Part 1, 17.9). Not thread-safe.
 class DocxNumbering {
  public:
-  // `package` must outlive this.
-  explicit DocxNumbering(const DocxPackage& package);
+  // `package` and `styles` must outlive this.
+  DocxNumbering(const DocxPackage& package, const DocxStyles& styles);
 
   // Counts the next paragraph, whose "pPr" element is `properties`. Returns its number, a bullet,
   // or an empty string.
@@ -45,7 +45,7 @@ class DocxNumbering {
   // Returns the counters after a paragraph at `level_index`.
   const Counters& AdvanceCounters(const List& list, int level_index);
 
-  NodeIndex styles_;
+  const DocxStyles& styles_;
   NodeIndex instances_;
   NodeIndex definitions_;
   std::map<pugi::xml_node, Counters> counters_;  // Lists with one definition share their counters.

@@ -102,6 +102,15 @@ Status DocxPackage::ReadRelatedParts(zip* archive, const std::string& source_pat
   return {};
 }
 
+std::map<std::string, pugi::xml_node> IndexChildren(pugi::xml_node parent, const char* name,
+                                                    const char* id_attribute) {
+  std::map<std::string, pugi::xml_node> index;
+  for (const pugi::xml_node child : parent.children(name)) {
+    index.emplace(child.attribute(id_attribute).value(), child);
+  }
+  return index;
+}
+
 bool IsPropertyOn(pugi::xml_node parent, const char* name) {
   const std::string_view value = GetChildValue(parent, name).value();
   return parent.child(name) && value != "0" && value != "false" && value != "off";

@@ -37,6 +37,10 @@ inline pugi::xml_attribute GetChildValue(pugi::xml_node parent, const char* name
   return parent.child(name).attribute("val");
 }
 
+// Returns the children `name` of `parent`, by the value of their attribute `id_attribute`.
+std::map<std::string, pugi::xml_node> IndexChildren(pugi::xml_node parent, const char* name,
+                                                    const char* id_attribute);
+
 // Returns the value of an on/off property, which is on if the child `name` has no "val".
 bool IsPropertyOn(pugi::xml_node parent, const char* name);
 

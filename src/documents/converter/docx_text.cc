@@ -41,7 +41,8 @@ std::string JoinLines(std::string text) {
 
 class DocxTextExtractor {
  public:
-  explicit DocxTextExtractor(const DocxPackage& package) : package_(package), numbering_(package) {}
+  explicit DocxTextExtractor(const DocxPackage& package)
+      : package_(package), styles_(package), numbering_(package, styles_) {}
 
   Document ExtractDocument() {
     const pugi::xml_node body = package_.GetPart("officeDocument").child("body");
@@ -52,6 +53,10 @@ class DocxTextExtractor {
     if (has_embedded_document_) {
       document.warnings.emplace_back(
           "The file embeds another document, which answers do not cover. Save it again in Word.");
+    }
+    if (has_struck_text_) {
+      document.warnings.emplace_back(
+          "Text that is struck through counts as deleted, so answers do not cover it.");
     }
     return document;
   }
@@ -86,7 +91,7 @@ class DocxTextExtractor {
     if (kSkippedElements.contains(name)) return {};
     if (kCharacterElements.contains(name)) return std::string(kCharacterElements.at(name));
     if (name == "t") return element.text().get();
-    if (name == "r" && IsPropertyOn(element.child("rPr"), "vanish")) return {};
+    if (name == "r") return ExtractRun(element);
     if (name == "sym") return FormatSymbol(element);
     if (name == "checkBox") return FormatCheckBox(element);
     if (name == "tr") return ExtractRow(element);
@@ -96,6 +101,16 @@ class DocxTextExtractor {
     if (name == "endnoteReference") return ReferToNote(element, "endnote", "lowerRoman");
     has_embedded_document_ |= name == "altChunk";
     return ExtractChildren(element);
+  }
+
+  // A redline that was made by hand or by a comparison tool strikes its deletions through.
+  std::string ExtractRun(pugi::xml_node run) {
+    if (styles_.IsRunPropertyOn(run, "vanish")) return {};
+    if (!styles_.IsRunPropertyOn(run, "strike") && !styles_.IsRunPropertyOn(run, "dstrike")) {
+      return ExtractChildren(run);
+    }
+    has_struck_text_ |= !run.child("t").empty();
+    return {};
   }
 
   std::string ExtractRow(pugi::xml_node row) {
@@ -117,10 +132,12 @@ class DocxTextExtractor {
   }
 
   const DocxPackage& package_;
+  const DocxStyles styles_;
   DocxNumbering numbering_;
   std::map<std::string, int> note_counts_;
   std::vector<std::pair<std::string, pugi::xml_node>> notes_;
   bool has_embedded_document_ = false;
+  bool has_struck_text_ = false;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "documents/converter/formats.h"
+#include "documents/converter/pdf_form_values.h"
 
 namespace seqsplit {
 namespace {
@@ -39,21 +40,21 @@ std::string ExtractPageText(const poppler::document& pdf, int page_index) {
   const poppler::byte_array bytes = page->text({}, poppler::page::raw_order_layout).to_utf8();
   std::string text(bytes.begin(), bytes.end());
   std::erase(text, '\0');
+  boost::trim(text);
+  text = LabelFormValues(*page, text);
   for (const auto& [ligature, letters] :
        {std::pair{"ﬀ", "ff"}, {"ﬁ", "fi"}, {"ﬂ", "fl"}, {"ﬃ", "ffi"}, {"ﬄ", "ffl"}}) {
     boost::replace_all(text, ligature, letters);
   }
-  boost::trim(text);
   JoinWrappedLines(text);
   return text;
 }
 
-std::string DescribeEmptyPages(std::vector<int> page_numbers) {
+std::string ListPageNumbers(std::vector<int> page_numbers) {
   const size_t unlisted_count =
       page_numbers.size() - std::min(page_numbers.size(), kMaxListedPageCount);
   page_numbers.resize(page_numbers.size() - unlisted_count);
-  return fmt::format("These pages are blank or scanned, so answers do not cover them: {}{}.",
-                     fmt::join(page_numbers, ", "),
+  return fmt::format("{}{}.", fmt::join(page_numbers, ", "),
                      unlisted_count > 0 ? fmt::format(" and {} more", unlisted_count) : "");
 }
 
@@ -71,12 +72,14 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
   }
   Document document;
   std::vector<int> empty_page_numbers;
+  std::vector<int> sparse_page_numbers;
   for (int index = 0; index < pdf->pages() && document.text.size() <= 2 * kMaxDocumentTextBytes;
        ++index) {
     const std::string text = ExtractPageText(*pdf, index);
     if (text.empty()) {
       empty_page_numbers.push_back(index + 1);
     } else {
+      if (text.size() < kMaxStampBytesPerPage) sparse_page_numbers.push_back(index + 1);
       document.text += text + "\n\n";
     }
   }
@@ -84,11 +87,22 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
     return MakeError(ErrorCode::kUnsupported,
                      "The PDF is a scan and has no text. Run text recognition (OCR) on it first.");
   }
+  const bool has_little_text = document.text.size() < kMaxStampBytesPerPage * pdf->pages();
   if (!empty_page_numbers.empty()) {
-    document.warnings.push_back(DescribeEmptyPages(std::move(empty_page_numbers)));
-  } else if (document.text.size() < kMaxStampBytesPerPage * pdf->pages()) {
+    document.warnings.push_back("These pages are blank or scanned, so answers do not cover them: " +
+                                ListPageNumbers(std::move(empty_page_numbers)));
+  } else if (has_little_text) {
     document.warnings.emplace_back(
         "The PDF has very little text. If it is a scan, run text recognition (OCR) on it first.");
+  }
+  if (!has_little_text && !sparse_page_numbers.empty()) {
+    document.warnings.push_back(
+        "These pages have very little text. If they are scans, answers do not cover them: " +
+        ListPageNumbers(std::move(sparse_page_numbers)));
+  }
+  if (pdf->has_embedded_files()) {
+    document.warnings.emplace_back(
+        "The PDF has attached files, which answers do not cover. Open them one by one.");
   }
   return document;
 }

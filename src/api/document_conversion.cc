@@ -1,0 +1,65 @@
+#include "api/document_conversion.h"
+
+#include <future>
+#include <thread>
+
+#include "tokenizer/tokenizer.h"
+// Keep the order: see api/awaitable.h.
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+namespace seqsplit {
+namespace {
+
+constexpr int kMaxOpenConversionCount = 4;
+constexpr auto kResultPollInterval = std::chrono::milliseconds(2);
+
+ApiError ConvertDocumentError(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::kUnsupported:
+      return {415, "unsupported_document", error.message};
+    case ErrorCode::kInvalidArgument:
+      return {422, "wrong_text_encoding", error.message, "encoding"};
+    case ErrorCode::kDataCorrupt:
+      return {422, "damaged_document", error.message};
+    default:
+      return error;
+  }
+}
+
+ApiResult<ConvertedFile> RunConversion(const RequestContext& context, std::string_view bytes,
+                                       std::stop_token stop_token) {
+  ConversionOptions options{.stop_token = std::move(stop_token)};
+  if (std::string encoding = context.GetRequest().GetQueryValue("encoding"); !encoding.empty()) {
+    options.text_encoding = std::move(encoding);
+  }
+  Result<Document> document = ConvertDocument(bytes, options);
+  if (!document) return std::unexpected(ConvertDocumentError(document.error()));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto tokens,
+                            context.services.tokenizer.EncodeText(document->text));
+  return ConvertedFile{*std::move(document), tokens.size()};
+}
+
+}  // namespace
+
+std::shared_ptr<std::counting_semaphore<>> GetConversionLimit() {
+  static const auto limit = std::make_shared<std::counting_semaphore<>>(kMaxOpenConversionCount);
+  return limit;
+}
+
+Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
+                                                std::string_view bytes) {
+  std::packaged_task<ApiResult<ConvertedFile>(std::stop_token)> task(
+      std::bind_front(RunConversion, std::cref(context), bytes));
+  std::future<ApiResult<ConvertedFile>> result = task.get_future();
+  const std::jthread thread(std::move(task));  // Its destructor stops the conversion.
+  const auto strand = co_await boost::asio::this_coro::executor;
+  boost::asio::steady_timer timer(strand);
+  while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    timer.expires_after(kResultPollInterval);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+  }
+  co_return result.get();
+}
+
+}  // namespace seqsplit

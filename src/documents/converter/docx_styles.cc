@@ -1,0 +1,44 @@
+#include "documents/converter/docx_styles.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxStyleDepth = 32;  // "basedOn" can form a cycle.
+
+}  // namespace
+
+DocxStyles::DocxStyles(const DocxPackage& package)
+    : styles_(IndexChildren(package.GetPart("styles"), "style", "styleId")) {}
+
+pugi::xml_node DocxStyles::FindStyle(const std::string& style_id) const {
+  const auto entry = styles_.find(style_id);
+  return entry == styles_.end() ? pugi::xml_node() : entry->second;
+}
+
+std::vector<std::string> DocxStyles::ListInheritedIds(pugi::xml_attribute style_id) const {
+  std::vector<std::string> style_ids;
+  while (style_id && style_ids.size() < kMaxStyleDepth) {
+    style_ids.emplace_back(style_id.value());
+    style_id = GetChildValue(FindStyle(style_ids.back()), "basedOn");
+  }
+  return style_ids;
+}
+
+bool DocxStyles::IsRunPropertyOn(pugi::xml_node run, const char* name) const {
+  const pugi::xml_node properties = run.child("rPr");
+  if (properties.child(name)) return IsPropertyOn(properties, name);
+  pugi::xml_node paragraph = run;
+  while (paragraph && std::string_view(paragraph.name()) != "p") paragraph = paragraph.parent();
+  return IsStylePropertyOn(GetChildValue(properties, "rStyle"), name) !=
+         IsStylePropertyOn(GetChildValue(paragraph.child("pPr"), "pStyle"), name);
+}
+
+bool DocxStyles::IsStylePropertyOn(pugi::xml_attribute style_id, const char* name) const {
+  for (const std::string& inherited_id : ListInheritedIds(style_id)) {
+    const pugi::xml_node properties = FindStyle(inherited_id).child("rPr");
+    if (properties.child(name)) return IsPropertyOn(properties, name);
+  }
+  return false;
+}
+
+}  // namespace seqsplit

@@ -10,6 +10,7 @@ import pytest
 from faults.history import build_history, read_fault_log, read_history
 from faults.recorder import hash_tokens
 from faults.reference import compare_with_reference, group_records
+from faults.retention import may_have_expired
 from faults.safety import find_violations
 from faults.targets import measure_slow_link_admission, measure_trial
 from faults.timeline import describe_faults
@@ -70,6 +71,11 @@ def build_replay(time_s, node_id, starting_after):
     return {"type": "replay", "time_s": time_s, **fields}
 
 
+def build_list(time_s, key_index, response_ids):
+    fields = {"key_index": key_index, "response_ids": response_ids}
+    return {"type": "list", "time_s": time_s, "start_time_s": time_s, **fields}
+
+
 def build_key_probe(time_s, node_id, status):
     fields = {"key_id": "key", "node_id": node_id, "status": status, "is_final": False}
     return {"type": "key_probe", "time_s": time_s, "start_time_s": time_s, **fields}
@@ -118,8 +124,8 @@ def build_correct_events():
         "partitioned_key_probe": build_key_probe(11, "node2", 200),
         "replay": build_replay(12, "node1", 1),
         "repeated_request": build_replay(17, None, -1),
-        "list": {"type": "list", "time_s": 17, "key_index": 0, "response_ids": ["resp_0"]},
-        "other_list": {"type": "list", "time_s": 17, "key_index": 1, "response_ids": []},
+        "list": build_list(17, 0, ["resp_0"]),
+        "other_list": build_list(17, 1, []),
         "budget": {"type": "memory_budget", "time_s": 0, "byte_count": 1000 << 20},
         "first_sample": build_sample(0, 500),
         "last_sample": build_sample(15, 1756),
@@ -215,6 +221,56 @@ def test_missing_event_breaks_its_promise(name, expected_promise):
     events = build_correct_events()
     del events[name]
     assert expected_promise in list_broken_promises(events)
+
+
+@pytest.mark.parametrize(
+    ("event", "expected_promises"),
+    [
+        (build_read(0, 599, status=404), {"durability"}),
+        (build_read(0, 600, status=404), set()),
+        (build_read(0, 600, status=500), {"durability"}),
+        (build_read(0, 600, token_count=3), {"durability", "immutability", "record"}),
+        (build_read(0, 663), set()),
+        (build_read(0, 664), {"retention"}),
+        (build_list(599, 0, []), {"list"}),
+        (build_list(600, 0, []), set()),
+        (build_list(663, 0, ["resp_0"]), set()),
+        (build_list(664, 0, ["resp_0"]), {"retention"}),
+        ({**build_replay(599, "node1", 1), "status": 404}, {"resumption"}),
+        ({**build_replay(600, "node1", 1), "status": 404}, set()),
+        ({**build_replay(600, "node1", 1), "tokens": []}, {"immutability"}),
+        ({**build_replay(599, None, -1), "tokens": []}, {"idempotency"}),
+        ({**build_replay(600, None, -1), "tokens": []}, set()),
+    ],
+)
+def test_record_is_gone_only_after_the_retention_period(event, expected_promises):
+    """Request 0 is sent at 0 s and has its last token at 3.2 s, after a gap of 1.9 s."""
+    events = {**build_correct_events(), "late_event": event}
+    events["settings"]["retention_s"] = 600
+    assert list_broken_promises(events) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("pause_s", "time_s", "is_allowed"),
+    [(0, 617, False), (0, 618, True), (5, 612, False), (5, 613, True)],
+)
+def test_retention_period_starts_at_the_last_token(pause_s, time_s, is_allowed):
+    history = build_timed_history({0: pause_s})
+    history.settings["retention_s"] = 600
+    assert may_have_expired(history, history.requests[0], time_s) == is_allowed
+
+
+def test_record_never_expires_with_a_retention_period_of_zero():
+    events = {**build_correct_events(), "late_read": build_read(0, 1e6, status=404)}
+    events["settings"]["retention_s"] = 0
+    assert list_broken_promises(events) == {"durability"}
+
+
+def test_record_must_be_read_between_its_last_token_and_its_expiry():
+    events = {**build_correct_events(), "final_read": build_read(0, 700, status=404, is_final=True)}
+    events["settings"]["retention_s"] = 600
+    assert list_broken_promises(events) == {"harness"}
+    assert list_broken_promises({**events, "read_before_expiry": build_read(0, 480)}) == set()
 
 
 def test_reordered_tokens_break_the_order():

@@ -16,6 +16,8 @@ PROBE_INTERVAL_S = 2
 PROBE_RETRY_INTERVAL_S = 0.2
 PROBES_PER_RECORD_READ = 5
 REPEATED_REQUEST_COUNT = 100
+# Each record is read at this share of the retention period. The rest covers a fault.
+LAST_READ_RETENTION_SHARE = 0.8
 
 
 class Auditor:
@@ -28,15 +30,30 @@ class Auditor:
 
     def start_threads(self) -> None:
         self._workload.start_thread(self._run_changes)
+        self._workload.start_thread(self._run_reads_before_expiry)
         for node_id in self._recorder.node_urls:
             self._workload.start_thread(self._run_probes, node_id)
 
-    def _list_completed_calls(self, *kinds: str) -> list[Call]:
+    def _list_completed_calls(self, *kinds: str, is_expired: bool = False) -> list[Call]:
         return [
             call
             for call in self._recorder.calls
-            if call.kind in kinds and call.outcome == "completed" and not call.is_deleted
+            if call.kind in kinds
+            and call.outcome == "completed"
+            and not call.is_deleted
+            and self._recorder.may_have_expired(call) == is_expired
         ]
+
+    def _run_reads_before_expiry(self) -> None:
+        """Reads each record that would expire before the final audit could read it."""
+        read_age_s = LAST_READ_RETENTION_SHARE * self._recorder.retention_s
+        read_request_ids = set()
+        while not self._recorder.is_stopping.wait(PROBE_INTERVAL_S):
+            for call in list(self._recorder.calls):
+                is_due = call.response_id and self._recorder.get_age_s(call) >= read_age_s
+                if is_due and call.request_id not in read_request_ids:
+                    self._recorder.read_record(call)
+                    read_request_ids.add(call.request_id)
 
     def _run_changes(self) -> None:
         """Deletes a witness's record and revokes a new key, so that a node misses some of each."""
@@ -79,6 +96,8 @@ class Auditor:
             if is_read_due and (calls := self._list_completed_calls("witness", "new", "reused")):
                 self._recorder.read_record(generator.choice(calls), node_id)
                 self._replay_stream(generator.choice(calls), node_id, generator)
+            if is_read_due and (calls := self._list_completed_calls("session", is_expired=True)):
+                self._recorder.read_record(generator.choice(calls), node_id)
 
     def _probe_key(self, key: Event, node_id: str, is_final: bool = False) -> int:
         """Returns the HTTP status, or 0 if the node is unavailable."""
@@ -109,11 +128,12 @@ class Auditor:
     def _list_records(self, key_index: int) -> None:
         client = self._recorder.get_client(key_index)
         response_ids: list[str] = []
+        fields: Event = {"key_index": key_index, "start_time_s": self._recorder.writer.get_time()}
         page: Event = {"has_more": True, "last_id": ""}
         while page["has_more"]:
             page = client.request_json("GET", f"/v1/records?limit=200&after={page['last_id']}")
             response_ids += [entry["id"] for entry in page["data"]]
-        self._recorder.writer.append_event("list", key_index=key_index, response_ids=response_ids)
+        self._recorder.writer.append_event("list", response_ids=response_ids, **fields)
 
     def audit_final_state(self) -> None:
         """Call it after the clients have stopped, while every node is up."""

@@ -47,6 +47,12 @@ class Token(NamedTuple):
         return self.token_index, self.token_id, self.plan_id, self.logits_hash
 
 
+class Violation(NamedTuple):
+    promise: str
+    request_id: int | None
+    message: str
+
+
 def get_stored_identity(token: Event) -> tuple[int, int, str, str]:
     """Returns Token.get_identity for an element of a record or a line of `seqsplit reference`."""
     return token["index"], token["token_id"], token["plan_id"], token["logits_hash"]

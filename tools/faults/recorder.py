@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import math
 import threading
 import time
 import uuid
@@ -22,6 +23,7 @@ from seqsplit_client import (
 from faults.history import Event, HistoryWriter
 
 FAILOVER_TIMEOUT_S = 300
+SECONDS_PER_DAY = 86_400
 # A witness resumes this many tokens early, so that the history shows what a replay delivers.
 REPLAYED_TOKEN_COUNT = 5
 
@@ -93,6 +95,8 @@ class Recorder:
         self._request_ids = itertools.count()
         settings = {name: views[0][name] for name in ("model", "accuracy_floor", "deadline_ms")}
         settings["start_unix_s"] = time.time() - writer.get_time()
+        settings["retention_s"] = views[0]["retention_days"] * SECONDS_PER_DAY
+        self.retention_s: float = settings["retention_s"] or math.inf
         writer.append_event("settings", node_urls=self.node_urls, **settings)
 
     def _create_client(self, key_index: int, node_id: str | None) -> Client:
@@ -109,6 +113,13 @@ class Recorder:
 
     def get_client(self, key_index: int, node_id: str | None = None) -> Client:
         return self._clients[key_index, node_id]
+
+    def get_age_s(self, call: Call) -> float:
+        """Returns the time since the call's last token."""
+        return self.writer.get_time() - call.last_token_time_s
+
+    def may_have_expired(self, call: Call) -> bool:
+        return self.get_age_s(call) >= self.retention_s
 
     def run_call(self, call: Call) -> None:
         """Returns when the call has an outcome."""

@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 from faults.history import Event, History
+from faults.resources import describe_resources
 from faults.safety import find_violations, is_refused
-from faults.sampling import describe_resources
 from faults.targets import (
     Figure,
     get_median_first_token_time,
@@ -78,9 +78,7 @@ def print_traffic(history: History) -> None:
         f"{len(history.list_events('replay'))} replays, "
         f"longest gap {max(gaps_s, default=0):.1f} s"
     )
-    print("\nMaximum over the nodes, in each quarter of the run")
-    for line in describe_resources(history):
-        print(f"  {line}")
+    print("", *describe_resources(history), sep="\n")
 
 
 def print_report(history: History) -> bool:

@@ -13,12 +13,19 @@ from testbed import Testbed, TestbedError
 from faults.auditor import Auditor
 from faults.injection import Injector, wait_for_reply
 from faults.recorder import FAILOVER_TIMEOUT_S, Recorder
-from faults.sampling import sample_node
+from faults.sampling import sample_node, write_sample
 from faults.scenarios import ROWS
 from faults.workload import Workload, WorkloadOptions
 
 SAMPLE_INTERVAL_S = 5
+# Longer than the leases of tasks and standby copies, which are 3 s.
+IDLE_DELAY_S = 5
 CALIBRATION_REQUEST_COUNT = 3
+
+
+def write_idle_samples(recorder: Recorder) -> None:
+    for node_id in recorder.node_urls:
+        write_sample(recorder, node_id, "idle_sample")
 
 
 @contextlib.contextmanager
@@ -38,6 +45,8 @@ def run_workload(
     if token_count:
         documents = resize_documents(documents, token_count, count_tokens)
     workload = Workload(recorder, documents, options)
+    if has_auditor:
+        write_idle_samples(recorder)
     for node_id in recorder.node_urls:
         workload.start_thread(sample_node, recorder, node_id, SAMPLE_INTERVAL_S)
     auditor = Auditor(workload)
@@ -48,6 +57,8 @@ def run_workload(
     workload.audit_records()
     if has_auditor:
         auditor.audit_final_state()
+        time.sleep(IDLE_DELAY_S)
+        write_idle_samples(recorder)
     recorder.revoke_keys()
 
 

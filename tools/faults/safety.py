@@ -3,9 +3,11 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from faults.history import Event, History, Request, Token, get_stored_identity
+from faults.history import Event, History, Request, Token, Violation, get_stored_identity
 from faults.recorder import hash_tokens
-from faults.stored_state import Violation, check_stored_state, is_stale
+from faults.resources import check_resources
+from faults.retention import may_have_expired, must_have_expired
+from faults.stored_state import check_stored_state, is_stale
 
 REFUSALS = {(503, "busy"), (422, "deadline_unreachable")}
 RATE_LIMIT_STATUS = 429
@@ -123,6 +125,10 @@ def check_read_status(history: History, read: Event, deletion: Event | None) -> 
     if read["key_index"] != request.sent["key_index"]:
         if read["status"] not in (0, 404):
             yield "isolation", f"{description} with another key had status {read['status']}"
+    elif read["status"] == 404 and may_have_expired(history, request, read["time_s"]):
+        return
+    elif read["status"] == 200 and must_have_expired(history, request, read["start_time_s"]):
+        yield "retention", f"{description} returned the expired record"
     elif deletion is None or read["time_s"] < deletion["start_time_s"]:
         # One node may be down. A read through any node is repeated until one replies.
         if read["status"] != 200 and (read["status"] or not read["node_id"]):
@@ -152,6 +158,19 @@ def check_record(request: Request, events: list[Event], history: History) -> Fin
         stored_tokens = previous_read["record"]["prompt_tokens"] if previous_read else None
         if stored_tokens and hash_tokens(stored_tokens) != prompt["prompt_hash"]:
             yield "record", "the stored prompt is not the one that was sent"
+
+
+def check_read_coverage(request: Request, events: list[Event]) -> Findings:
+    """A record that is read only after its expiry is never compared with its stream."""
+    last_time_s = request.tokens[-1].time_s
+    if not any(event.get("is_final") for event in events):
+        yield "harness", "the record was not read after the last fault"
+    elif not any(
+        event["type"] == "delete"
+        or ("record" in event and event["status"] == 200 and event["start_time_s"] >= last_time_s)
+        for event in events
+    ):
+        yield "harness", "no read returned the record after its last token"
 
 
 def check_cache_isolation(history: History) -> Iterator[Violation]:
@@ -203,14 +222,14 @@ def find_violations(history: History) -> list[Violation]:
         events = events_by_request[request_id]
         findings = [*check_stream(request), *check_outcome(request, is_run_finished)]
         findings += check_record(request, events, history)
-        if is_run_finished and request.tokens and not any(e.get("is_final") for e in events):
-            findings.append(("harness", "the record was not read after the last fault"))
+        if is_run_finished and request.tokens:
+            findings += check_read_coverage(request, events)
         violations += [
             Violation(promise, request_id, message)
             for promise, message in dict(reversed(findings)).items()
         ]
     violations += [*check_cache_isolation(history), *check_identifiers(history)]
-    violations += check_stored_state(history)
+    violations += [*check_stored_state(history), *check_resources(history)]
     violations += [
         Violation("harness", None, event["message"]) for event in history.list_events("exception")
     ]

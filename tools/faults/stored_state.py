@@ -1,20 +1,12 @@
-"""Checks what nodes say about old state: replays, revoked keys, record lists, and their memory."""
+"""Checks what nodes say about old state: replays, revoked keys and record lists."""
 
-from collections import defaultdict
 from collections.abc import Iterator
-from typing import NamedTuple
 
-from faults.history import Event, History
+from faults.history import Event, History, Violation
+from faults.retention import may_have_expired, must_have_expired
 
 # After a partition heals, a node's lease and one catalog comparison may pass before it catches up.
 CATCH_UP_TIMEOUT_S = 5
-BUFFER_ALLOWANCE_BYTES = 256 << 20
-
-
-class Violation(NamedTuple):
-    promise: str
-    request_id: int | None
-    message: str
 
 
 def is_stale(history: History, change: Event, query: Event) -> bool:
@@ -57,6 +49,11 @@ def check_replays(history: History) -> Iterator[Violation]:
         promise = "immutability" if node_id else "idempotency"
         if request_id in deletions and deletions[request_id]["start_time_s"] <= replay["time_s"]:
             continue
+        # After the expiry, a resume gets 404 and a repeated request starts a new response.
+        if may_have_expired(history, request, replay["time_s"]) and (
+            replay["status"] == 404 or not node_id
+        ):
+            continue
         # A request that was sent twice before its first token can have two responses.
         if not node_id and any(f["time_s"] < request.tokens[0].time_s for f in request.failovers):
             continue
@@ -87,24 +84,13 @@ def check_lists(history: History) -> Iterator[Violation]:
             elif request_id in deleted_request_ids:
                 if is_listed:
                     yield Violation("deletion", request_id, "the list has the deleted record")
-            elif request.tokens and not is_listed:
+            elif is_listed:
+                if must_have_expired(history, request, listing["start_time_s"]):
+                    yield Violation("retention", request_id, "the list has the expired record")
+            elif request.tokens and not may_have_expired(history, request, listing["time_s"]):
                 yield Violation("list", request_id, "the list lacks the record")
 
 
-def check_memory(history: History) -> Iterator[Violation]:
-    """A node's first sample stands for its memory at the start."""
-    resident_bytes_by_node = defaultdict(list)
-    for sample in history.list_events("sample"):
-        resident_bytes = sample["values"]["process_resident_memory_bytes"]
-        resident_bytes_by_node[sample["node_id"]].append(resident_bytes)
-    for budget in history.list_events("memory_budget"):
-        for node_id, values in resident_bytes_by_node.items():
-            limit_bytes = values[0] + budget["byte_count"] + BUFFER_ALLOWANCE_BYTES
-            if max(values) > limit_bytes:
-                message = f"{node_id} had {max(values):.0f} resident bytes; limit {limit_bytes:.0f}"
-                yield Violation("memory", None, message)
-
-
 def check_stored_state(history: History) -> Iterator[Violation]:
-    for check in (check_revocations, check_replays, check_lists, check_memory):
+    for check in (check_revocations, check_replays, check_lists):
         yield from check(history)

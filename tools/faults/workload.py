@@ -213,6 +213,8 @@ class Workload:
             self.recorder.read_record(call, is_final=True)
 
         calls = [call for call in self.recorder.calls if call.response_id]
+        # The next record to expire is first.
+        calls.sort(key=lambda call: (self.recorder.may_have_expired(call), call.last_token_time_s))
         with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
             list(executor.map(audit_record, calls))
         self.recorder.writer.append_event("audited")

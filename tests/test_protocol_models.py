@@ -46,6 +46,27 @@ PLANTED_BUGS = {
         "admitted[index]) >= 1)",
     ),
     "lookup reply has no roster": ("admission", "roster = roster | applied[other]", "skip"),
+    "release at an equal generation": (
+        "release",
+        "self.generation > store.generation;",
+        "self.generation >= store.generation;",
+    ),
+    "release of a longer copy": ("release", "self.length >= store.length && ", ""),
+    "keeper retains its old locations": (
+        "release",
+        "(store.generation < self.generation -> 0 : store.locations)",
+        "store.locations",
+    ),
+    "locations of an older generation are taken": (
+        "release",
+        "store.generation <= self.generation;\n    store.locations = self.keepers;\n    store.generation = self.generation",
+        "true;\n    store.locations = self.keepers",
+    ),
+    "released copy counts toward the quorum": (
+        "release",
+        "released_replies[store.released_length]++",
+        "released_replies[0]++",
+    ),
     "lease after any one peer": ("catch_up", " && !HAS_AWAITED_PEER;", ";"),
     "reply from before a pause counts": (
         "catch_up",
@@ -67,7 +88,7 @@ def run_verifier(model_text, directory):
     return subprocess.run(["./pan", "-w22"], cwd=directory, capture_output=True, text=True).stdout
 
 
-@pytest.mark.parametrize("model_name", ["replication", "catch_up", "admission"])
+@pytest.mark.parametrize("model_name", ["replication", "catch_up", "admission", "release"])
 def test_model_has_no_violation(model_name, tmp_path):
     output = run_verifier((SPECS_DIRECTORY / f"{model_name}.pml").read_text(), tmp_path)
     assert "errors: 0" in output, output

@@ -74,6 +74,18 @@ PLANTED_BUGS = {
         "",
         "repair|order",
     ),
+    "copies are released with two keepers": PlantedBug(
+        "cluster/replication/record_writer.cc",
+        "generation != 0 && std::ssize(keepers) == kReplicaCount",
+        "generation != 0",
+        "release",
+    ),
+    "returning store keeps its copy": PlantedBug(
+        "cluster/replication/location_announcer.cc",
+        "if (IsListed(locations, node)) continue;",
+        "if (!IsListed(locations, node)) continue;",
+        "surplus",
+    ),
 }
 
 

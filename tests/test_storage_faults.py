@@ -1,6 +1,8 @@
 """Real nodes with emptied, corrupt and full disks."""
 
 import errno
+import json
+import shutil
 import signal
 import subprocess
 import time
@@ -39,6 +41,37 @@ def test_records_survive_the_loss_of_every_disk_in_turn(start_cluster):
             path.unlink()
         cluster.start_node(node)
         wait_until(lambda node=node: get_storage_status(node)["is_restored"])
+    assert_records_equal(cluster.nodes[0], records)
+
+
+def test_store_of_release_0_1_0_opens_whole(start_cluster, tmp_path):
+    """That release wrote records.db as node0 of three, and gave the replies in replies.json."""
+    release_directory = Path(__file__).parent / "data/release-0.1.0"
+    expected = json.loads((release_directory / "replies.json").read_text())
+    (tmp_path / "cluster/node0").mkdir(parents=True)
+    shutil.copy(release_directory / "records.db", tmp_path / "cluster/node0")
+    (tmp_path / "cluster/admin.key").write_text("test-key-of-release-0.1.0")
+    cluster = start_cluster()
+    for node in cluster.nodes:
+        wait_until(lambda node=node: get_storage_status(node)["is_restored"])
+        assert get_storage_status(node)["record_count"] == 2
+        for path, reply in expected["replies"].items():
+            assert node.request_json(path) == reply
+        node.request_json(f"/v1/records/{expected['deleted_id']}", expected_status=404)
+
+
+def test_copies_that_replaced_an_absent_node_are_released(start_cluster):
+    cluster = start_cluster("--retention-days", 0.007, node_count=4)
+    records = create_records(cluster, 8)
+    assert cluster.nodes[0].request_json("/v1/cluster")["retention_days"] == 0.007
+
+    def count_copies(nodes):
+        return sum(get_storage_status(node)["record_count"] for node in nodes)
+
+    cluster.nodes[0].stop()
+    wait_until(lambda: count_copies(cluster.nodes[1:]) == 3 * len(records))
+    cluster.start_node(cluster.nodes[0])
+    wait_until(lambda: count_copies(cluster.nodes) == 3 * len(records))
     assert_records_equal(cluster.nodes[0], records)
 
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/replication/location_announcer.h"
 #include "cluster/replication/record_calls.h"
 #include "cluster/replication/record_repair.h"
 #include "cluster/replication/storage_admission.h"
@@ -15,6 +16,7 @@ struct Replication::Components {
       : context(core, view, settings, snapshot),
         replica(context, std::move(snapshot.records)),
         repair(context, replica),
+        announcer(context, replica),
         sync(context, settings.joins_cluster,
              [this](Instant time) { return repair.IsRepairedUpTo(time); }),
         admission(context, sync),
@@ -45,6 +47,7 @@ struct Replication::Components {
   ReplicationContext context;
   Replica replica;
   RecordRepair repair;
+  LocationAnnouncer announcer;
   CatalogSync sync;
   StorageAdmission admission;
   OpenRecords open_records;
@@ -71,6 +74,7 @@ void Replication::HandleTick() {
   parts.UpdateRoster();
   parts.sync.HandleTick();
   parts.repair.UpdatePendingRepairs();
+  parts.announcer.HandleTick();
   parts.Poll();
 }
 

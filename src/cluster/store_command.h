@@ -21,13 +21,20 @@ inline bool MergeActivityTime(const wire::RecordMetadata& source, wire::RecordMe
   return true;
 }
 
+inline void ApplyLocationUpdate(const wire::LocationUpdate& update, wire::RecordSummary& summary) {
+  *summary.mutable_locations() = update.locations();
+  summary.set_generation(update.generation());
+  summary.set_releases_copies(update.releases_copies());
+}
+
 // Stores the header if the request has one, compares the tokens at stored indexes, and appends the
-// others. Appending clears the summary's locations. Sets StoreEvent::outcome and `summary`.
+// others. Appending, or raising the generation, clears the summary's locations. Sets
+// StoreEvent::outcome and `summary`.
 struct WriteStoredRecord {
   wire::WriteRequest request;
 };
 
-// Sets StoreEvent::copy if the record exists.
+// Sets StoreEvent::summary if the store has one, and `copy` unless that is released.
 struct ReadStoredRecord {
   std::string response_id;
 };
@@ -37,8 +44,14 @@ struct EraseStoredRecord {
   std::string response_id;
 };
 
-// Has no effect if the store holds more than update.token_count() tokens.
+// Has no effect if the store holds more tokens than `update`, or a greater generation.
 struct SaveLocations {
+  wire::LocationUpdate update;
+};
+
+// Erases the header and the tokens, and sets StoreEvent::summary. Has no effect if the store holds
+// more tokens than `update`, or at least its generation.
+struct ReleaseStoredRecord {
   wire::LocationUpdate update;
 };
 
@@ -57,9 +70,9 @@ struct SaveStoreState {
 // Succeeds if the store has space for several records.
 struct ProbeStore {};
 
-using StoreOperation =
-    std::variant<WriteStoredRecord, ReadStoredRecord, EraseStoredRecord, SaveLocations,
-                 SaveCatalogEntries, EraseCatalogEntries, SaveStoreState, ProbeStore>;
+using StoreOperation = std::variant<WriteStoredRecord, ReadStoredRecord, EraseStoredRecord,
+                                    SaveLocations, ReleaseStoredRecord, SaveCatalogEntries,
+                                    EraseCatalogEntries, SaveStoreState, ProbeStore>;
 
 struct StoreCommand {
   uint64_t command_id = 0;

@@ -62,6 +62,12 @@ std::vector<StoreEvent> FakeDisk::ExecuteBatch(const std::vector<StoreCommand>& 
       environment_.ReportViolation("reference", "two gateways wrote different tokens at one index");
     }
     if (!event.summary) continue;
+    if (event.summary->is_released()) {
+      if (written_counts_.erase(event.summary->metadata().response_id()) > 0) {
+        environment_.Count("replication: surplus copy released");
+      }
+      continue;
+    }
     int& count = written_counts_[event.summary->metadata().response_id()];
     count = std::max(count, event.summary->token_count());
   }

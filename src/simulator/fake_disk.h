@@ -29,7 +29,7 @@ class FakeDisk {
   // Makes every command fail with kDataCorrupt.
   void Corrupt() { is_corrupt_ = true; }
 
-  // Returns the synced token count of every record that this disk has or had.
+  // Returns the synced token count of every record that this disk has, or had until a deletion.
   const TokenCounts& GetWrittenCounts() const { return written_counts_; }
   StoreSnapshot LoadSnapshot();
 
@@ -47,5 +47,11 @@ class FakeDisk {
   bool is_corrupt_ = false;
   TokenCounts written_counts_;
 };
+
+inline bool HasTokens(const FakeDisk::TokenCounts& counts, const std::string& response_id,
+                      int count) {
+  const auto found = counts.find(response_id);
+  return found != counts.end() && found->second >= count;
+}
 
 }  // namespace seqsplit::simulator

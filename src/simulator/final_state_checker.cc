@@ -19,6 +19,23 @@ std::optional<std::string> FindLeak(const SimulatedCluster& cluster) {
   return std::nullopt;
 }
 
+std::optional<std::string> FindSurplusCopy(const SimulatedCluster& cluster) {
+  std::set<std::string> storage_machines;
+  std::map<std::string, int> copy_counts;
+  for (const int index : cluster.ListRunningNodes()) {
+    const SimulatedNode& node = cluster.GetNode(index);
+    if (node.hardware.stores_records) storage_machines.insert(node.hardware.machine_id);
+    for (const wire::RecordSummary& summary : node.disk->LoadSnapshot().records) {
+      if (!summary.is_released()) ++copy_counts[summary.metadata().response_id()];
+    }
+  }
+  if (storage_machines.size() < 3) return std::nullopt;
+  for (const auto& [response_id, copy_count] : copy_counts) {
+    if (copy_count > 3) return fmt::format("{} has {} copies", response_id, copy_count);
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> FindStorageProblem(
     const SimulatedCluster& cluster, const std::map<std::string, ResponseHistory>& responses) {
   std::set<std::string> storage_machines;
@@ -45,6 +62,7 @@ std::optional<std::string> FindStorageProblem(
       if (deleted_ids.contains(response_id)) {
         return fmt::format("n{} holds deleted record {}", index, response_id);
       }
+      if (summary.is_released()) continue;
       const auto response = responses.find(response_id);
       if (response != responses.end() &&
           summary.token_count() >= response->second.delivered_count) {

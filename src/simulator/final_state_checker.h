@@ -19,4 +19,7 @@ std::optional<std::string> FindLeak(const SimulatedCluster& cluster);
 std::optional<std::string> FindStorageProblem(
     const SimulatedCluster& cluster, const std::map<std::string, ResponseHistory>& responses);
 
+// Describes a record with more than three copies, unless the cluster has fewer storage machines.
+std::optional<std::string> FindSurplusCopy(const SimulatedCluster& cluster);
+
 }  // namespace seqsplit::simulator

@@ -11,11 +11,6 @@ namespace {
 // Connected nodes have exchanged their catalogs after this long.
 constexpr Duration kConvergenceTime = std::chrono::seconds(2);
 
-bool HasTokens(const FakeDisk::TokenCounts& counts, const std::string& response_id, int count) {
-  const auto found = counts.find(response_id);
-  return found != counts.end() && found->second >= count;
-}
-
 double LookUpPlanAccuracy(const Plan& plan, int prompt_token_count) {
   if (plan.slices.size() == 1 || IsLossless(plan.compression)) return 1;
   for (const CalibratedSettings& step : GetFakeModel().calibration.ladder) {

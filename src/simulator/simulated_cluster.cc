@@ -74,8 +74,10 @@ void SimulatedCluster::Start(int index) {
   node.executor = std::make_unique<FakeExecutor>(
       environment_, *node.process, node.hardware,
       [this, index](ExecutorEvent event) { HandleInput(index, std::move(event)); });
-  StoreSnapshot snapshot = node.disk->Attach(
-      *node.process, [this, index](StoreEvent event) { HandleInput(index, std::move(event)); });
+  StoreSnapshot snapshot = node.disk->Attach(*node.process, [this, index](StoreEvent event) {
+    if (event.summary && event.summary->is_released()) CheckRelease(index, *event.summary);
+    HandleInput(index, std::move(event));
+  });
   node.core = std::make_unique<NodeCore>(BuildSettings(index), std::move(snapshot),
                                          GetMonotonicTime(index));
   network_.StartNode(index);
@@ -192,6 +194,24 @@ void SimulatedCluster::HandleInput(int index, CoreInput input) {
   for (auto& command : outbox.executor_commands) node.executor->Submit(std::move(command));
   for (StoreCommand& command : outbox.store_commands) node.disk->Submit(std::move(command));
   for (const auto& [call_id, event] : outbox.client_events) DispatchClientEvent(call_id, event);
+}
+
+// A lost disk counts, because its loss can follow the decision to release.
+void SimulatedCluster::CheckRelease(int index, const wire::RecordSummary& summary) {
+  const std::string& response_id = summary.metadata().response_id();
+  const auto has_tokens = [&](const FakeDisk::TokenCounts& counts) {
+    return HasTokens(counts, response_id, summary.released_length() - 1);
+  };
+  std::set<std::string> machines;
+  for (const SimulatedNode& node : nodes_) {
+    if (has_tokens(node.disk->GetWrittenCounts()) ||
+        std::ranges::any_of(node.lost_disks, has_tokens, &LostDisk::written_counts)) {
+      machines.insert(node.hardware.machine_id);
+    }
+  }
+  if (machines.size() >= 3) return;
+  environment_.ReportViolation("release", "n{} released {}, which {} machines hold", index,
+                               response_id, machines.size());
 }
 
 void SimulatedCluster::DispatchClientEvent(CallId call_id, const ClientEvent& event) {

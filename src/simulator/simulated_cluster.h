@@ -100,6 +100,7 @@ class SimulatedCluster {
   Instant GetMonotonicTime(int index) const;
   void RunTick(int index);
   void HandleInput(int index, CoreInput input);
+  void CheckRelease(int index, const wire::RecordSummary& summary);
   void DispatchClientEvent(CallId call_id, const ClientEvent& event);
 
   Environment& environment_;

@@ -51,8 +51,12 @@ void RunSimulation(Environment& environment) {
     return fmt::format("{} calls have had no last event", cluster.CountOpenCalls());
   });
   RunUntilResolved(environment, "leak", 30s, [&] { return FindLeak(cluster); });
-  RunUntilResolved(environment, "repair", 30s,
-                   [&] { return FindStorageProblem(cluster, checker.GetResponses()); });
+  const auto find_storage_problem = [&] {
+    return FindStorageProblem(cluster, checker.GetResponses());
+  };
+  RunUntilResolved(environment, "repair", 30s, find_storage_problem);
+  RunUntilResolved(environment, "surplus", 30s, [&] { return FindSurplusCopy(cluster); });
+  RunUntilResolved(environment, "repair", 0s, find_storage_problem);
 }
 
 }  // namespace

@@ -30,6 +30,7 @@ constexpr std::array kRequiredCounters = {
     "plan: reuses cached context",
     "replication: catalog entries pulled",
     "replication: copy repaired",
+    "replication: surplus copy released",
     "replication: tokens committed again",
     "replication: write fenced",
     "replication: write rejected",

@@ -13,7 +13,8 @@
 namespace seqsplit {
 namespace {
 
-constexpr int64_t kSchemaVersion = 1;
+// Version 2 has the same tables, and adds token blocks and released summaries.
+constexpr int64_t kSchemaVersion = 2;
 
 template <typename Operation>
 bool HasOperation(const StoreCommand& command) {
@@ -58,8 +59,8 @@ struct RecordStore::State {
           "PRAGMA temp_store = MEMORY", "PRAGMA cell_size_check = ON", "BEGIN EXCLUSIVE"}) {
       SEQSPLIT_RETURN_IF_ERROR(state->database.Execute(sql));
     }
-    if (version == 0) {
-      SEQSPLIT_RETURN_IF_ERROR(state->tables.Create());
+    if (version == 0) SEQSPLIT_RETURN_IF_ERROR(state->tables.Create());
+    if (version < kSchemaVersion) {
       SEQSPLIT_RETURN_IF_ERROR(
           state->database.Execute(fmt::format("PRAGMA user_version = {}", kSchemaVersion)));
     }
@@ -137,7 +138,9 @@ std::vector<StoreEvent> RecordStore::ExecuteBatch(std::span<const StoreCommand> 
     }
     event.command_id = commands[index].command_id;
   }
-  state_->has_erased_rows_in_log |= std::ranges::any_of(commands, HasOperation<EraseStoredRecord>);
+  state_->has_erased_rows_in_log |=
+      std::ranges::any_of(commands, HasOperation<EraseStoredRecord>) ||
+      std::ranges::any_of(commands, HasOperation<ReleaseStoredRecord>);
   state_->TruncateLog();
   return events;
 }

@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "base/file.h"
-#include "store/database.h"
+#include "store/row_table.h"
 
 namespace seqsplit {
 namespace {
@@ -26,6 +26,15 @@ WriteStoredRecord MakeWrite(const std::string& id, int begin, int end, int token
     copy.add_tokens()->set_token_id(index + token_id_offset);
   }
   return write;
+}
+
+wire::LocationUpdate MakeUpdate(const std::string& id, int token_count, uint64_t generation) {
+  wire::LocationUpdate update;
+  update.set_response_id(id);
+  update.set_token_count(token_count);
+  update.set_generation(generation);
+  update.add_locations()->set_node("keeper");
+  return update;
 }
 
 class RecordStoreTest : public testing::Test {
@@ -84,6 +93,77 @@ TEST_F(RecordStoreTest, AcceptsOverlapAndRejectsGapAndDifferentToken) {
   EXPECT_EQ(Execute(MakeWrite("a", 0, 1)).summary.value().token_count(), 5);
 }
 
+TEST_F(RecordStoreTest, OverlappingWritesCrossRowBoundaries) {
+  for (const auto& [begin, end] :
+       {std::pair(0, 31), {31, 32}, {32, 33}, {5, 100}, {64, 96}, {96, 128}, {128, 128}}) {
+    ASSERT_EQ(Execute(MakeWrite("a", begin, end)).outcome, wire::WriteReply::SYNCED) << begin;
+  }
+  EXPECT_EQ(Execute(MakeWrite("a", 127, 130, 1)).outcome, wire::WriteReply::CONFLICT);
+  EXPECT_EQ(Execute(ReadStoredRecord{"a"}).copy.value().SerializeAsString(),
+            MakeWrite("a", 0, 128).request.copy().SerializeAsString());
+}
+
+TEST_F(RecordStoreTest, CopyWithOneTokenInEachRowIsReadAndExtended) {
+  store_.reset();
+  {
+    Database database = Database::Open(GetPath()).value();
+    const wire::RecordCopy copy = MakeWrite("a", 0, 40).request.copy();
+    wire::RecordSummary summary;
+    *summary.mutable_metadata() = copy.metadata();
+    summary.set_token_count(40);
+    ASSERT_TRUE(RowTable(database, "summaries").Put("a", 0, summary.SerializeAsString()));
+    ASSERT_TRUE(RowTable(database, "headers").Put("a", 0, copy.header()));
+    for (int index = 0; index < 40; ++index) {
+      ASSERT_TRUE(
+          RowTable(database, "tokens").Put("a", index, copy.tokens(index).SerializeAsString()));
+    }
+    ASSERT_TRUE(database.Execute("PRAGMA user_version = 1"));
+  }
+  Reopen();
+  EXPECT_EQ(Execute(MakeWrite("a", 39, 41, 1)).outcome, wire::WriteReply::CONFLICT);
+  EXPECT_EQ(Execute(MakeWrite("a", 35, 70)).outcome, wire::WriteReply::SYNCED);
+  EXPECT_EQ(Execute(ReadStoredRecord{"a"}).copy.value().SerializeAsString(),
+            MakeWrite("a", 0, 70).request.copy().SerializeAsString());
+}
+
+TEST_F(RecordStoreTest, ReleaseNeedsGreaterGenerationAndEveryToken) {
+  WriteStoredRecord write = MakeWrite("a", 0, 3);
+  write.request.mutable_copy()->mutable_metadata()->set_api_metadata(std::string(kSecretText));
+  Execute(write);
+  Execute(SaveLocations{MakeUpdate("a", 3, 0)});
+  write.request.set_generation(5);
+  EXPECT_THAT(Execute(write).summary.value().locations(), testing::IsEmpty());
+  Execute(SaveLocations{MakeUpdate("a", 3, 4)});
+  EXPECT_THAT(Execute(ReadStoredRecord{"a"}).summary.value().locations(), testing::IsEmpty());
+  EXPECT_FALSE(Execute(ReleaseStoredRecord{MakeUpdate("a", 3, 5)}).summary);
+  EXPECT_FALSE(Execute(ReleaseStoredRecord{MakeUpdate("a", 2, 6)}).summary);
+
+  EXPECT_TRUE(Execute(ReleaseStoredRecord{MakeUpdate("a", 3, 6)}).summary.value().is_released());
+  EXPECT_FALSE(HasSecretInFiles());
+  EXPECT_FALSE(Execute(ReadStoredRecord{"a"}).copy);
+  EXPECT_EQ(Execute(MakeWrite("a", 3, 4)).outcome, wire::WriteReply::REJECTED);
+  const wire::RecordSummary rewritten = Execute(MakeWrite("a", 0, 1)).summary.value();
+  EXPECT_EQ(rewritten.token_count(), 1);
+  EXPECT_EQ(rewritten.generation(), 6);
+  EXPECT_EQ(rewritten.released_length(), 4);
+}
+
+TEST_F(RecordStoreTest, FilesLevelOffWhileOldRecordsAreErased) {
+  constexpr int kStoredRecordCount = 10;
+  constexpr int kTokenCount = 2000;
+  const auto format_id = [](int index) { return fmt::format("resp_{:032}", index * 7919 % 1000); };
+  for (int index = 0; index < 6 * kStoredRecordCount; ++index) {
+    ASSERT_TRUE(Execute(MakeWrite(format_id(index), 0, kTokenCount)).status);
+    if (index < kStoredRecordCount) continue;
+    ASSERT_TRUE(Execute(EraseStoredRecord{format_id(index - kStoredRecordCount)}).status);
+    uintmax_t byte_count = 0;
+    for (const auto& file : std::filesystem::directory_iterator(directory_)) {
+      byte_count += file.file_size();
+    }
+    ASSERT_LT(byte_count, (kStoredRecordCount + 1) * (40'000 + 15 * kTokenCount));
+  }
+}
+
 TEST_F(RecordStoreTest, FilesArePrivateAndErasureLeavesNoBytes) {
   Execute(MakeWrite("a", 0, 3));
   for (const auto& file : std::filesystem::directory_iterator(directory_)) {
@@ -135,7 +215,7 @@ TEST_F(RecordStoreTest, CorruptFileIsReportedAndLeftUntouched) {
 TEST_F(RecordStoreTest, RefusesSecondOpenAndLaterSchema) {
   EXPECT_EQ(RecordStore::Open(directory_).error().code, ErrorCode::kConflict);
   store_.reset();
-  ASSERT_TRUE(Database::Open(GetPath())->Execute("PRAGMA user_version = 2"));
+  ASSERT_TRUE(Database::Open(GetPath())->Execute("PRAGMA user_version = 3"));
   EXPECT_EQ(RecordStore::Open(directory_).error().code, ErrorCode::kUnsupported);
 }
 

@@ -12,6 +12,12 @@ int64_t ComputeChecksum(std::string_view key, int64_t index, std::string_view va
 
 }  // namespace
 
+Status ParseRowValue(std::string_view value, google::protobuf::MessageLite& message) {
+  if (message.ParseFromArray(value.data(), static_cast<int>(value.size()))) return {};
+  return MakeError(ErrorCode::kDataCorrupt, "the store is corrupt: a row is not a valid {}",
+                   message.GetTypeName());
+}
+
 RowTable::RowTable(Database& database, std::string name)
     : database_(database), name_(std::move(name)) {}
 

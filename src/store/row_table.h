@@ -1,5 +1,7 @@
 #pragma once
 
+#include <google/protobuf/message_lite.h>
+
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -9,6 +11,9 @@
 #include "store/database.h"
 
 namespace seqsplit {
+
+// Fails with kDataCorrupt.
+Status ParseRowValue(std::string_view value, google::protobuf::MessageLite& message);
 
 // A table that maps (key, index) to bytes. Each row has a checksum of all three, and reading a row
 // whose checksum differs fails with kDataCorrupt. `database` must outlive the table.

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cluster/store_command.h"
-#include "store/row_table.h"
+#include "store/token_table.h"
 
 namespace seqsplit {
 
@@ -25,13 +25,14 @@ class StoreTables {
   Status ReadRecord(const std::string& response_id, StoreEvent& event);
   Status EraseRecord(const std::string& response_id);
   Status UpdateLocations(const wire::LocationUpdate& update);
+  Status ReleaseRecord(const wire::LocationUpdate& update, StoreEvent& event);
   Status Probe();
 
   RowTable state_;
   RowTable catalog_;
   RowTable summaries_;
   RowTable headers_;
-  RowTable tokens_;
+  TokenTable tokens_;
 };
 
 }  // namespace seqsplit

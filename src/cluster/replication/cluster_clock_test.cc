@@ -71,5 +71,29 @@ TEST(RetentionTest, RecordThatStaysOpenAcrossPartitionExpiresBeforeItsDeletionMa
   EXPECT_EQ(ReadErrorCode(cluster, deleting_node, id), ErrorCode::kNotFound);
 }
 
+TEST(RetentionTest, StoresLevelOffUnderSteadyLoadWithRestartsAndDeletions) {
+  TestCluster cluster(5, 10s, 30s);
+  const auto count_catalog_entries = [&] {
+    return std::ssize(cluster.GetNode(0).store->LoadSnapshot().catalog);
+  };
+  const int64_t roster_entry_count = count_catalog_entries();
+  for (int second = 0; second < 120; ++second) {
+    const int absent = second / 10 % 5;
+    if (second % 10 == 0) cluster.Crash(absent);
+    if (second % 10 == 5) cluster.Start(absent);
+    const int gateway = (absent + 2) % 5;
+    cluster.CreateClosedRecord(gateway, 3);
+    cluster.Call(gateway, DeleteCall{cluster.CreateClosedRecord(gateway, 3), "ann"});
+    const std::string cancelled_id = cluster.CreateClosedRecord(gateway, 3);
+    cluster.Call(gateway, CancelCall{cancelled_id, "ann"});
+    cluster.RunFor(1s);
+    ASSERT_LE(cluster.CountSummaries(), 2 * 11 * 4);
+    ASSERT_LE(count_catalog_entries(), roster_entry_count + 2 * 32);
+  }
+  cluster.RunFor(32s);
+  EXPECT_EQ(cluster.CountSummaries(), 0);
+  EXPECT_EQ(count_catalog_entries(), roster_entry_count);
+}
+
 }  // namespace
 }  // namespace seqsplit

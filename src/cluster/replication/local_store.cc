@@ -23,6 +23,7 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
       submitted_version_(loaded_version_) {
   *status_.mutable_state() = snapshot.state;
   status_.set_process_id(random_id);
+  status_.set_supports_generations(true);
   status_.set_accepts_writes(stores_records);
   if (snapshot.state.disk_id() == 0) status_.mutable_state()->set_disk_id(random_id);
   if (snapshot.failure) {

@@ -118,6 +118,8 @@ bool RecordLookup::HasEveryMemberReplied() const {
 }
 
 int RecordLookup::CountMissingReplies() const {
+  const wire::RecordCopy* longest_copy = FindLongestCopy();
+  const int found_length = longest_copy == nullptr ? 0 : longest_copy->tokens_size() + 1;
   int missing_count = 0;
   for (const auto& [node, is_admitted] : context_.roster.GetMembers()) {
     const auto reply = broadcast_->GetReplies().find(node);
@@ -126,7 +128,8 @@ int RecordLookup::CountMissingReplies() const {
                         restored != restored_disk_ids_.end() &&
                         context_.directory.IsRestored(node) &&
                         context_.roster.GetRetiredDigest() == retired_digest_ &&
-                        reply->second.lookup_reply().disk_id() == restored->second;
+                        reply->second.lookup_reply().disk_id() == restored->second &&
+                        reply->second.lookup_reply().released_length() <= found_length;
     if (!counts) ++missing_count;
   }
   return missing_count;
@@ -151,6 +154,7 @@ Result<FoundRecord> RecordLookup::CollectCopies(const wire::RecordCopy& longest_
                                                       longest_copy.tokens_size() - token_count);
   for (const auto& [node, message] : broadcast_->GetReplies()) {
     const wire::LookupReply& reply = message.lookup_reply();
+    found.generation = std::max(found.generation, reply.generation());
     if (!reply.has_copy()) continue;
     for (int index = 0; index < reply.copy().tokens_size(); ++index) {
       if (reply.copy().tokens(index).SerializeAsString() !=

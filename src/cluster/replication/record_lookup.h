@@ -27,6 +27,7 @@ struct FoundRecord {
   // If set, the record is cancelled and `longest_copy` has every token that was or will be
   // committed before the cancellation.
   bool is_cancelled = false;
+  uint64_t generation = 0;  // The greatest of all replies.
 };
 
 // The same for a record that never existed, was deleted, has expired or is another principal's.
@@ -42,6 +43,9 @@ bool IsFinished(const wire::RecordCopy& copy);
 // quorum is required to conclude that a record does not exist, to read an unfinished one, and to
 // fix the length of a cancelled one. Otherwise any copy will do, because missing tokens are
 // generated again, identically.
+//
+// The replies are not simultaneous, so a record can move from stores that reply late to stores that
+// replied early. A store that has released a copy therefore counts only if one as long was found.
 //
 // Once every storage node has replied, a cancelled record's length can never change. It is then
 // written to the marker, and later lookups need no quorum.

@@ -17,6 +17,7 @@ constexpr Duration kRestartGracePeriod = milliseconds(3000);
 constexpr Duration kStartJitter = milliseconds(500);
 constexpr Duration kRepairTimeout = milliseconds(30'000);
 constexpr Duration kRetryDelay = milliseconds(2000);
+constexpr Duration kSurplusRepairInterval = milliseconds(100);
 
 }  // namespace
 
@@ -29,13 +30,30 @@ void RecordRepair::Poll() {
   while (running_.size() < kMaxRunningRepairCount && !queue_.empty() &&
          queue_.begin()->first <= now &&
          context_.directory.GetTargetReplicaCount() >= kCommitMachineCount) {
-    const std::string response_id = queue_.extract(queue_.begin()).value().second;
-    const auto record = replica_.GetRecords().find(response_id);
-    if (running_.contains(response_id) || record == replica_.GetRecords().end()) continue;
-    running_[response_id] = {
-        std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kRepair), now,
-        record->second.token_count()};
+    StartRepair(queue_.extract(queue_.begin()).value().second);
   }
+  if (running_.empty() && !surplus_ids_.empty() && now >= next_surplus_time_) StartSurplusRepair();
+}
+
+void RecordRepair::StartRepair(const std::string& response_id) {
+  const auto record = replica_.GetRecords().find(response_id);
+  if (running_.contains(response_id) || record == replica_.GetRecords().end()) return;
+  running_[response_id] = {
+      std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kRepair),
+      context_.core.now, record->second.token_count()};
+}
+
+void RecordRepair::StartSurplusRepair() {
+  const auto next = surplus_ids_.upper_bound(surplus_cursor_);
+  if (next == surplus_ids_.end() || !context_.directory.IsWritable(context_.view.self) ||
+      !context_.directory.CanReleaseCopies()) {
+    surplus_cursor_.clear();
+    next_surplus_time_ = context_.core.now + kRetryDelay;
+    return;
+  }
+  surplus_cursor_ = *next;
+  next_surplus_time_ = context_.core.now + kSurplusRepairInterval;
+  StartRepair(*next);
 }
 
 bool RecordRepair::PollRepair(const std::string& response_id, const RunningRepair& repair) {
@@ -122,6 +140,13 @@ void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_writt
   const Instant detection_time = was_written ? context_.core.now : Instant::min();
   const int live_count =
       record == replica_.GetRecords().end() ? kReplicaCount : CountLiveReplicas(record->second);
+  if (record != replica_.GetRecords().end() && live_count >= kReplicaCount &&
+      (record->second.locations_size() > kReplicaCount ||
+       !IsListed(record->second.locations(), context_.view.self))) {
+    surplus_ids_.insert(response_id);
+  } else {
+    surplus_ids_.erase(response_id);
+  }
   if (live_count >= target_replica_count_) {
     if (pending == pending_.end()) return;
     queue_.erase({pending->second.due_time, response_id});

@@ -16,6 +16,9 @@ namespace seqsplit {
 // Each copy lists the stores that have the whole record, so its holder decides locally whether it
 // is under-replicated, and a healthy cluster sends no repair traffic. Every holder of such a record
 // schedules its repair at a random time, and the first one's LocationUpdate stops the others.
+//
+// A repair also releases the surplus copies that it finds. A record whose locations show a surplus
+// gets one while no other repair runs.
 class RecordRepair {
  public:
   RecordRepair(ReplicationContext& context, Replica& replica);
@@ -43,6 +46,8 @@ class RecordRepair {
     int held_token_count = 0;  // By this node at `start_time`.
   };
 
+  void StartRepair(const std::string& response_id);
+  void StartSurplusRepair();
   // Returns true when the repair has ended.
   bool PollRepair(const std::string& response_id, const RunningRepair& repair);
   void ContinueScan();
@@ -61,6 +66,9 @@ class RecordRepair {
   std::set<std::string> awaiting_writer_;  // Those of `pending_` that are probably still open.
   std::set<std::pair<Instant, std::string>> queue_;  // By due time.
   std::map<std::string, RunningRepair> running_;
+  std::set<std::string> surplus_ids_;
+  std::string surplus_cursor_;  // The latest that was started.
+  Instant next_surplus_time_ = Instant::min();
 };
 
 }  // namespace seqsplit

@@ -23,6 +23,8 @@ constexpr int kRepairTimeoutFactor = 5;
 constexpr Duration kRetryDelay = milliseconds(500);
 constexpr double kSlowLinkBitsPerSecond = 50e6;
 constexpr Duration kWirelessRoundTripTime = milliseconds(2);
+// The low bits of a generation are random, so that concurrent writers rarely have the same one.
+constexpr uint64_t kGenerationStep = 1 << 16;
 
 }  // namespace
 
@@ -34,7 +36,10 @@ RecordWriter::RecordWriter(ReplicationContext& context, FoundRecord record, Reco
       purpose_(purpose),
       is_generating_(purpose == RecordPurpose::kClient && !record.is_cancelled &&
                      !IsFinished(record_)),
-      compute_nodes_(std::move(compute_nodes)) {
+      compute_nodes_(std::move(compute_nodes)),
+      is_new_(record.copies.empty()),
+      new_generation_((record.generation / kGenerationStep + 1) * kGenerationStep +
+                      context.random() % kGenerationStep) {
   for (const auto& [node, copy] : record.copies) {
     ReplicaState& replica = AddReplica(node);
     replica.disk_id = copy.disk_id;
@@ -61,6 +66,7 @@ void RecordWriter::HandleReply(ReplicaState& replica, const wire::WriteReply& re
                         replica.pending_writes.empty() ||
                         replica.pending_writes.front().end_index != reply.end_index();
   if (replica.has_failed) return;
+  replica.synced_generation = replica.pending_writes.front().generation;
   replica.pending_writes.pop_front();
   replica.disk_id = reply.disk_id();
   replica.synced_count = reply.end_index();
@@ -147,16 +153,19 @@ void RecordWriter::AddMissingReplicas() {
   }
 }
 
-std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_draining) const {
+uint64_t RecordWriter::HashNode(const NodeId& node) const {
   const std::string& response_id = record_.metadata().response_id();
-  const uint64_t seed = XXH3_64bits(response_id.data(), response_id.size());
+  return XXH3_64bits_withSeed(node.data(), node.size(),
+                              XXH3_64bits(response_id.data(), response_id.size()));
+}
+
+std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_draining) const {
   const auto compute_rank = [&](const NodeId& node, const NodeView& member) {
     return std::tuple(member.is_draining, retry_times_.contains(node), !holders_.contains(node),
                       node != context_.view.self,
                       member.receive_bits_per_second < kSlowLinkBitsPerSecond,
                       std::ranges::count(compute_nodes_, node) > 0,
-                      member.round_trip_time >= kWirelessRoundTripTime,
-                      XXH3_64bits_withSeed(node.data(), node.size(), seed), node);
+                      member.round_trip_time >= kWirelessRoundTripTime, HashNode(node), node);
   };
   std::optional<decltype(compute_rank({}, {}))> best_rank;
   for (const auto& [node, member] : context_.view.nodes) {
@@ -179,6 +188,7 @@ std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_draining) const 
 
 bool RecordWriter::NeedsWrite(const ReplicaState& replica) const {
   return replica.sent_count != record_.tokens_size() ||
+         replica.sent_generation != replica.required_generation ||
          record_.metadata().activity().cluster_time_ms() - replica.sent_activity_time_ms >=
              context_.clock.GetRenewalIntervalMs();
 }
@@ -204,7 +214,10 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
       *request.mutable_copy()->add_tokens() = record_.tokens(index);
     }
     replica.sent_count = end_index;
-    replica.pending_writes.push_back({end_index, context_.core.now});
+    request.set_generation(replica.required_generation);
+    replica.sent_generation = replica.required_generation;
+    replica.pending_writes.push_back({end_index, context_.core.now, replica.sent_generation});
+    has_written_ = true;
     context_.messenger.Send(node, std::move(message));
   }
 }
@@ -215,23 +228,52 @@ bool RecordWriter::IsLate(const ReplicaState& replica, Duration timeout) const {
          context_.core.now >= replica.pending_writes.front().send_time + timeout;
 }
 
+std::vector<NodeId> RecordWriter::SelectKeepers() const {
+  std::set<std::tuple<bool, uint64_t, NodeId>> ranks;
+  for (const auto& [node, replica] : replicas_) {
+    if (replica.synced_count == record_.tokens_size() && !replica.has_failed &&
+        context_.directory.IsLongTermReplica(node) && !IsLate(replica, kSubstitutionTimeout)) {
+      ranks.emplace(replica.required_generation == 0, HashNode(node), node);
+    }
+  }
+  std::vector<NodeId> keepers;
+  std::set<std::string_view> machines;
+  for (const auto& [is_new_keeper, hash, node] : ranks) {
+    if (std::ssize(keepers) == kReplicaCount) break;
+    if (machines.insert(context_.view.nodes.at(node).machine_id).second) keepers.push_back(node);
+  }
+  return keepers;
+}
+
 bool RecordWriter::PublishLocations() {
   if (!IsFullyCommitted()) return false;
+  if (!has_written_ && purpose_ != RecordPurpose::kRepair) return true;
+  const std::vector<NodeId> keepers = SelectKeepers();
+  if (std::ssize(keepers) < context_.directory.GetTargetReplicaCount()) return false;
+  // A new record without a substitute has no surplus copy, which saves a write to each replica.
+  const uint64_t generation =
+      is_new_ && std::ssize(holders_) <= kReplicaCount ? 0 : new_generation_;
+  bool is_synced = true;
+  for (const NodeId& node : keepers) {
+    ReplicaState& replica = replicas_.at(node);
+    replica.required_generation = generation;
+    SendWrites(node, replica);
+    is_synced &= replica.synced_generation == generation;
+  }
+  if (!is_synced) return false;
+
   wire::ReplicationMessage message;
   wire::LocationUpdate& update = *message.mutable_location_update();
   update.set_response_id(record_.metadata().response_id());
   update.set_token_count(record_.tokens_size());
-  std::set<std::string_view> long_term_machines;
-  for (const auto& [node, replica] : replicas_) {
-    if (replica.synced_count != record_.tokens_size() || !context_.view.IsReachable(node)) continue;
+  update.set_generation(generation);
+  update.set_releases_copies(generation != 0 && std::ssize(keepers) == kReplicaCount &&
+                             context_.directory.CanReleaseCopies());
+  for (const NodeId& node : keepers) {
     wire::ReplicaLocation& location = *update.add_locations();
     location.set_node(node);
-    location.set_disk_id(replica.disk_id);
-    if (context_.directory.IsLongTermReplica(node)) {
-      long_term_machines.insert(context_.view.nodes.at(node).machine_id);
-    }
+    location.set_disk_id(replicas_.at(node).disk_id);
   }
-  if (std::ssize(long_term_machines) < context_.directory.GetTargetReplicaCount()) return false;
   for (const NodeId& node : holders_) {
     if (context_.view.IsReachable(node)) context_.messenger.Send(node, message);
   }

@@ -32,14 +32,16 @@ class RecordWriter {
   bool IsFullyCommitted() const { return committed_count_ == record_.tokens_size(); }
   bool HasConflict() const { return has_conflict_; }
 
-  // If the target number of replicas have the whole record, tells every holder which they are, and
-  // returns true.
+  // Once the target number of replicas have the whole record, selects them as its keepers and has
+  // them sync a new generation. Then tells every holder, so that the others release their copies,
+  // and returns true. Only a repair publishes a record that it has not written to.
   bool PublishLocations();
 
  private:
   struct PendingWrite {
     int end_index = 0;
     Instant send_time;
+    uint64_t generation = 0;
   };
 
   struct ReplicaState {
@@ -49,6 +51,9 @@ class RecordWriter {
     std::optional<int> sent_count;  // Nothing until the header is sent.
     std::optional<int> synced_count;
     int64_t sent_activity_time_ms = 0;
+    uint64_t required_generation = 0;  // Set when it becomes a keeper.
+    uint64_t sent_generation = 0;
+    uint64_t synced_generation = 0;
     std::deque<PendingWrite> pending_writes;
     bool has_failed = false;
   };
@@ -61,6 +66,9 @@ class RecordWriter {
   bool NeedsWrite(const ReplicaState& replica) const;
   void SendWrites(const NodeId& node, ReplicaState& replica);
   void UpdateCommittedCount();
+  // Returns up to kReplicaCount long-term replicas with the whole record, on distinct machines.
+  std::vector<NodeId> SelectKeepers() const;
+  uint64_t HashNode(const NodeId& node) const;
   bool IsLate(const ReplicaState& replica, Duration timeout) const;
 
   ReplicationContext& context_;
@@ -69,12 +77,15 @@ class RecordWriter {
   RecordPurpose purpose_;
   bool is_generating_;  // While it is, the record's activity time follows the clock.
   std::vector<NodeId> compute_nodes_;
+  bool is_new_;
+  uint64_t new_generation_;  // Greater than every generation that the lookup found.
   std::map<NodeId, ReplicaState> replicas_;
   std::set<NodeId> holders_;  // Every node that has or had a copy.
   std::map<NodeId, Instant> retry_times_;
   std::optional<int> committed_count_;
   Instant next_poll_time_ = Instant::min();
   bool has_conflict_ = false;
+  bool has_written_ = false;
 };
 
 }  // namespace seqsplit

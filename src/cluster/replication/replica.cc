@@ -15,7 +15,25 @@ bool HasSameLocations(const wire::RecordSummary& summary, const wire::LocationUp
       });
 }
 
+// Checks the summaries from `cursor` on, and advances it.
+std::vector<std::string> FindExpiredIds(const std::map<std::string, wire::RecordSummary>& summaries,
+                                        const ClusterClock& clock, std::string& cursor) {
+  std::vector<std::string> expired_ids;
+  auto entry = summaries.lower_bound(cursor);
+  for (int count = 0; count < kExpiryCheckCountPerTick && entry != summaries.end();
+       ++count, ++entry) {
+    if (clock.IsExpired(entry->second.metadata())) expired_ids.push_back(entry->first);
+  }
+  cursor = entry == summaries.end() ? "" : entry->first;
+  return expired_ids;
+}
+
 }  // namespace
+
+bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations,
+              const NodeId& node) {
+  return std::ranges::count(locations, node, &wire::ReplicaLocation::node) > 0;
+}
 
 Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records)
     : context_(context) {
@@ -60,6 +78,10 @@ void Replica::HandleLookup(const ReplyAddress& address, const std::string& respo
       [this, address, response_id, message = std::move(message)](StoreEvent event) mutable {
         wire::LookupReply& reply = *message.mutable_lookup_reply();
         if (event.copy) *reply.mutable_copy() = *std::move(event.copy);
+        if (event.summary && !context_.clock.IsExpired(event.summary->metadata())) {
+          reply.set_generation(event.summary->generation());
+          reply.set_released_length(event.summary->released_length());
+        }
         if (event.status) reply.set_disk_id(context_.store.GetStatus().state().disk_id());
         if (!address.is_repair)
           context_.catalog.AppendRosterEntries(*message.mutable_catalog_entries());
@@ -94,16 +116,30 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
 
 void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   const auto found = records_.find(update.response_id());
-  if (found == records_.end() || found->second.token_count() > update.token_count() ||
-      HasSameLocations(found->second, update)) {
+  if (found == records_.end() || found->second.generation() > update.generation()) return;
+  wire::RecordSummary& summary = found->second;
+  const bool is_newer = update.generation() > summary.generation();
+  if (summary.token_count() > update.token_count()) {
+    // Two sets of replicas exist, with different lengths. A repair merges them.
+    if (is_newer && !summary.locations().empty()) {
+      summary.clear_locations();
+      changed_records_.insert(update.response_id());
+    }
+    return;
+  }
+  if (!is_newer && HasSameLocations(summary, update)) return;
+  const bool can_write = !context_.store.GetFailure() && !context_.store.IsOverloaded();
+  if (is_newer && update.releases_copies() && can_write &&
+      !IsListed(update.locations(), context_.view.self)) {
+    context_.store.Submit(ReleaseStoredRecord{update}, [this](StoreEvent event) {
+      if (event.summary) IndexRecord(*std::move(event.summary));
+    });
     return;
   }
   // If the save is lost, the record is only checked once more after a restart.
-  *found->second.mutable_locations() = update.locations();
+  ApplyLocationUpdate(update, summary);
   changed_records_.insert(update.response_id());
-  if (!context_.store.GetFailure() && !context_.store.IsOverloaded()) {
-    context_.store.Submit(SaveLocations{update});
-  }
+  if (can_write) context_.store.Submit(SaveLocations{update});
 }
 
 void Replica::HandleChange(const ReplyAddress& address, const Catalog::Entries& entries) {
@@ -122,15 +158,21 @@ void Replica::HandleChange(const ReplyAddress& address, const Catalog::Entries& 
 }
 
 void Replica::Erase(const std::string& response_id) {
+  if (UnindexRecord(response_id) || released_summaries_.erase(response_id) > 0) {
+    SubmitErasure(response_id);
+  }
+}
+
+bool Replica::UnindexRecord(const std::string& response_id) {
   const auto found = records_.find(response_id);
-  if (found == records_.end()) return;
+  if (found == records_.end()) return false;
   const wire::RecordMetadata& metadata = found->second.metadata();
   const auto owned = records_by_principal_.find(metadata.principal());
   owned->second.erase({metadata.created_unix_ms(), response_id});
   if (owned->second.empty()) records_by_principal_.erase(owned);
   records_.erase(found);
   changed_records_.insert(response_id);
-  SubmitErasure(response_id);
+  return true;
 }
 
 void Replica::RetryFailedErasures() {
@@ -140,23 +182,25 @@ void Replica::RetryFailedErasures() {
 }
 
 std::vector<std::string> Replica::EraseExpiredRecords() {
-  std::vector<std::string> expired_ids;
-  auto record = records_.lower_bound(expiry_cursor_);
-  for (int count = 0; count < kExpiryCheckCountPerTick && record != records_.end();
-       ++count, ++record) {
-    if (context_.clock.IsExpired(record->second.metadata())) expired_ids.push_back(record->first);
-  }
-  expiry_cursor_ = record == records_.end() ? "" : record->first;
+  std::vector<std::string> expired_ids = FindExpiredIds(records_, context_.clock, expiry_cursor_);
+  std::ranges::move(FindExpiredIds(released_summaries_, context_.clock, released_expiry_cursor_),
+                    std::back_inserter(expired_ids));
   for (const std::string& response_id : expired_ids) Erase(response_id);
   return expired_ids;
 }
 
 void Replica::IndexRecord(wire::RecordSummary summary) {
   const std::string response_id = summary.metadata().response_id();
-  records_by_principal_[summary.metadata().principal()].emplace(
-      summary.metadata().created_unix_ms(), response_id);
-  records_[response_id] = std::move(summary);
-  changed_records_.insert(response_id);
+  if (summary.is_released()) {
+    UnindexRecord(response_id);
+    released_summaries_[response_id] = std::move(summary);
+  } else {
+    released_summaries_.erase(response_id);
+    records_by_principal_[summary.metadata().principal()].emplace(
+        summary.metadata().created_unix_ms(), response_id);
+    records_[response_id] = std::move(summary);
+    changed_records_.insert(response_id);
+  }
   if (context_.catalog.IsDeleted(response_id)) Erase(response_id);
 }
 

@@ -12,8 +12,12 @@ namespace seqsplit {
 // A list has at most this many records, the newest.
 inline constexpr int kMaxListedRecordCount = 1000;
 
-// This node's copies of records: serves peers' writes, lookups and lists, and erases deleted and
-// expired copies. Its index holds only what the store has synced.
+// True if `node` is among `locations`, with any disk ID.
+bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations,
+              const NodeId& node);
+
+// This node's copies of records: serves peers' writes, lookups and lists, and erases deleted,
+// expired and surplus copies. Its index holds only what the store has synced.
 class Replica {
  public:
   Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records);
@@ -26,7 +30,7 @@ class Replica {
   // Replies once `entries`, which the catalog has merged, and their erasures are synced.
   void HandleChange(const ReplyAddress& address, const Catalog::Entries& entries);
 
-  // Erases this node's copy, if it has one.
+  // Erases this node's copy or released summary, if it has one.
   void Erase(const std::string& response_id);
   void RetryFailedErasures();
 
@@ -40,6 +44,8 @@ class Replica {
 
  private:
   void IndexRecord(wire::RecordSummary summary);
+  // Returns false if the index has no copy of the record.
+  bool UnindexRecord(const std::string& response_id);
   void SubmitErasure(const std::string& response_id);
   void ReplyWithMarkers(const ReplyAddress& address, const std::string& response_id,
                         wire::ReplicationMessage message);
@@ -48,9 +54,11 @@ class Replica {
   std::map<std::string, wire::RecordSummary> records_;
   // Principal to (created_unix_ms, response ID).
   std::map<std::string, std::set<std::pair<int64_t, std::string>>> records_by_principal_;
+  std::map<std::string, wire::RecordSummary> released_summaries_;
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
   std::string expiry_cursor_;
+  std::string released_expiry_cursor_;
 };
 
 }  // namespace seqsplit

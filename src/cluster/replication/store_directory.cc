@@ -38,6 +38,12 @@ bool StoreDirectory::IsLongTermReplica(const NodeId& node) const {
   return IsWritable(node) && !view_.nodes.at(node).is_draining;
 }
 
+bool StoreDirectory::CanReleaseCopies() const {
+  return std::ranges::all_of(statuses_, [&](const auto& entry) {
+    return entry.second.supports_generations() || !view_.IsReachable(entry.first);
+  });
+}
+
 int StoreDirectory::CountWritableMachines() const {
   return CountMachines(&StoreDirectory::IsWritable);
 }

@@ -42,6 +42,9 @@ class StoreDirectory {
   // True if `node` is writable and not draining, so that its copies count as replicas.
   bool IsLongTermReplica(const NodeId& node) const;
 
+  // False while a reachable node runs a release that ignores generations and released summaries.
+  bool CanReleaseCopies() const;
+
   // Both counts stop at kReplicaCount.
   int CountWritableMachines() const;
   // Returns the number of long-term replicas that a record should have now.

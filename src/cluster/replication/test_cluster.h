@@ -182,15 +182,26 @@ class TestCluster {
     DeliverAll();
   }
 
+  std::optional<wire::RecordCopy> ReadCopy(int index, const std::string& response_id) {
+    const std::vector<StoreCommand> read = {{1, ReadStoredRecord{response_id}}};
+    return nodes_[index].store->ExecuteBatch(read)[0].copy;
+  }
+
   // Returns the nodes, running or not, whose stores have at least `token_count` tokens.
   std::vector<int> ListHolders(const std::string& response_id, int token_count = 0) {
     std::vector<int> holders;
-    const std::vector<StoreCommand> read = {{1, ReadStoredRecord{response_id}}};
     for (int index = 0; index < std::ssize(nodes_); ++index) {
-      const auto copy = nodes_[index].store->ExecuteBatch(read)[0].copy;
+      const auto copy = ReadCopy(index, response_id);
       if (copy && copy->tokens_size() >= token_count) holders.push_back(index);
     }
     return holders;
+  }
+
+  // Returns the summaries in all stores, those of released copies too.
+  int CountSummaries() {
+    size_t count = 0;
+    for (TestNode& node : nodes_) count += node.store->LoadSnapshot().records.size();
+    return static_cast<int>(count);
   }
 
   template <typename Event>

@@ -58,3 +58,28 @@ A person who clicks through the certificate warning, or opens a node under anoth
 advertised URL, has a page that works until that node fails. Allowing every origin would repair only the
 second case, and would let any site call the nodes through a browser in the office. The page instead
 probes the other nodes at sign-in and shows the remedy.
+
+## A second installation, as an upgrade
+
+Three nodes of release 0.1.0, and later a lend-only one, ran SmolLM2-135M as an unprivileged user, each in
+a network namespace with HTTPS. Each was then restarted on the unpacked package of later code. systemd was not used.
+
+| Step | Result |
+|---|---|
+| The upgrade, one node at a time, during a 2,000-token answer | The answer completed. All 13 earlier records were equal on each node. An unfinished one resumed to 600 tokens, which `seqsplit verify` accepted |
+| An old copy of a data directory is put back on one node | It caught up; a record and a key that had been deleted since stayed deleted |
+| Only the first machine's directory survives | Two new machines joined, and after `seqsplit remove` of the lost ones all three had its 24 records. This is now the documented backup |
+
+The defects were all silent: each gave a plausible result.
+
+| Input | Before |
+|---|---|
+| A redline or a filled-in form | A wrong text ([conversion](document-conversion.md#redlines)) |
+| `seqsplit ask lease.pdf amendment.pdf "Compare them"` | The second file's name became a part of the question |
+| `client.chat.completions.delete(id)` | 404 for the path, which a program takes for "already deleted" while the record stays |
+| `curl -F file=@lease.txt` | The form's headers became a part of the document |
+| `seqsplit doctor` on a removed machine | It failed over to a member and passed |
+| The README's commands, run a second time | The old `cluster.json` ended the wait before the nodes ran |
+
+OpenAI's way to send a PDF, a `file` part, got a 400. It is now converted in the request. Its warnings
+go to a header, because neither response format has a field for them.

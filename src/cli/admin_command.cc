@@ -189,12 +189,12 @@ CommandAction DefineKeys(CLI::App& parser) {
   });
 }
 
-const CommandRegistration kDrain({"drain", "Move a node's work to the others", DefineDrain});
-const CommandRegistration kRemove({"remove", "Remove a node so that it can never rejoin",
-                                   DefineRemove});
-const CommandRegistration kSetModel({"set-model", "Change the model on every node",
-                                     DefineSetModel});
-const CommandRegistration kKeys({"keys", "List, create and revoke API keys", DefineKeys});
+const CommandRegistration kDrainCommand({"drain", "Move a node's work to the others", DefineDrain});
+const CommandRegistration kRemoveCommand({"remove", "Remove a node so that it can never rejoin",
+                                          DefineRemove});
+const CommandRegistration kSetModelCommand({"set-model", "Change the model on every node",
+                                            DefineSetModel});
+const CommandRegistration kKeysCommand({"keys", "List, create and revoke API keys", DefineKeys});
 
 }  // namespace
 }  // namespace seqsplit

@@ -198,9 +198,9 @@ CommandAction DefineDoctor(CLI::App& parser) {
   };
 }
 
-const CommandRegistration kDoctor({"doctor",
-                                   "Check this machine and the cluster, and name remedies",
-                                   DefineDoctor});
+const CommandRegistration kDoctorCommand({"doctor",
+                                          "Check this machine and the cluster, and name remedies",
+                                          DefineDoctor});
 
 }  // namespace
 }  // namespace seqsplit

@@ -81,6 +81,15 @@ fs::path GetHomePath(const char* relative_path) {
   return fs::path(home != nullptr ? home : ".") / relative_path;
 }
 
+CLI::Option* AddPathOption(CLI::App& parser, const char* name, fs::path& path,
+                           const char* description) {
+  const auto assign = [&path](const std::string& text) { path = fs::absolute(text); };
+  return parser.add_option_function<std::string>(name, assign, description)
+      ->type_name(std::string(kPathTypeName))
+      ->check([](const std::string& text) { return text.empty() ? "the path is empty" : ""; })
+      ->default_str(path);
+}
+
 }  // namespace
 
 fs::path GetDefaultConfigFile() {
@@ -104,29 +113,27 @@ NodeOptions::NodeOptions()
 
 void NodeOptions::AddOptions(CLI::App& parser) {
   parser.option_defaults()->always_capture_default();
-  const auto add_path = [&](const char* name, fs::path& path, const char* description) {
-    const auto assign = [&path](const std::string& text) { path = fs::absolute(text); };
-    return parser.add_option_function<std::string>(name, assign, description)
-        ->type_name(std::string(kPathTypeName))
-        ->check([](const std::string& text) { return text.empty() ? "the path is empty" : ""; })
-        ->default_str(path);
-  };
-  add_path("--config", config_file, "TOML file of these options")
+  AddPathOption(parser, "--config", config_file, "TOML file of these options")
       ->default_str(GetDefaultConfigFile());
   parser.add_option("--node-id", settings.node_id, "Unique name of this node")->check(CheckNodeId);
   parser.add_option("--machine-id", settings.machine_id,
                     "Nodes with different machine IDs count as different machines");
-  add_path("--data-dir", settings.data_directory,
-           "Directory of the records, keys and model copies");
+  AddPathOption(parser, "--data-dir", settings.data_directory,
+                "Directory of the records, keys and model copies");
   parser.add_flag("--lend-only", is_lend_only, "Compute, but keep no documents or tokens on disk");
+  AddNetworkOptions(parser);
+  AddServingOptions(parser);
+}
 
+void NodeOptions::AddNetworkOptions(CLI::App& parser) {
   parser.add_option("--peer-listen", peer_listen_address, "Address to listen on for other nodes")
       ->check(CheckListenAddress);
   parser.add_option("--peer-address", peer_address, "HOST:PORT under which other nodes reach it")
       ->check(CheckAddress);
   parser.add_option("--seed", settings.seed_addresses, "HOST:PORT of another node; repeatable")
       ->check(CheckAddress);
-  add_path("--secret-file", secret_file, "The cluster secret; default: DATA_DIR/secret");
+  AddPathOption(parser, "--secret-file", secret_file,
+                "The cluster secret; default: DATA_DIR/secret");
 
   parser.add_option("--http-listen", http_listen_address, "Address of the HTTP API")
       ->check(CheckListenAddress);
@@ -136,25 +143,30 @@ void NodeOptions::AddOptions(CLI::App& parser) {
                    ? ""
                    : "a URL starts with https:// or http://";
       });
-  add_path("--certificate-file", certificate_file,
-           "PEM chain for HTTPS; default: from the cluster CA");
-  add_path("--private-key-file", private_key_file, "PEM key of --certificate-file");
+  AddPathOption(parser, "--certificate-file", certificate_file,
+                "PEM chain for HTTPS; default: from the cluster CA");
+  AddPathOption(parser, "--private-key-file", private_key_file, "PEM key of --certificate-file");
   parser.add_flag("--plain-http", is_plain_http, "No TLS beyond loopback, as behind a TLS proxy");
-  add_path("--initial-api-key-file", initial_api_key_file, "The cluster's first admin key");
+  AddPathOption(parser, "--initial-api-key-file", initial_api_key_file,
+                "The cluster's first admin key");
+}
 
+void NodeOptions::AddServingOptions(CLI::App& parser) {
   parser.add_option("--model", settings.model,
                     "Hugging Face name, directory or GGUF file; default: the peers' model, or " +
                         std::string(kDefaultModelName));
   parser.add_option("--weight-bits", settings.weight_bit_count, "Bits per weight of linear layers")
       ->check(CLI::IsMember({4, 8}));
-  add_path("--cache-dir", settings.cache_directory, "Directory of downloads and converted weights");
+  AddPathOption(parser, "--cache-dir", settings.cache_directory,
+                "Directory of downloads and converted weights");
   parser.add_option("--threads", settings.thread_count, "Compute threads")
       ->check(CLI::Range(1, 1024));
   parser
       .add_option("--memory-budget-mb", memory_budget_mb,
                   "MiB for keys and values; 0: half of what the weights leave")
       ->check(CLI::Range(0, 1 << 30));
-  add_path("--calibration-file", settings.calibration_file, "Output of `seqsplit calibrate`");
+  AddPathOption(parser, "--calibration-file", settings.calibration_file,
+                "Output of `seqsplit calibrate`");
   parser.add_flag("--borrow-calibration", settings.borrows_calibration,
                   "For benchmarks: give a random: model the default model's plans");
   parser.add_option("--deadline-ms", deadline_ms, "Time to the first token")

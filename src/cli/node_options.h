@@ -54,6 +54,10 @@ struct NodeOptions {
   int deadline_ms = 4000;
   double retention_days = 30;
   std::string log_level = "info";
+
+ private:
+  void AddNetworkOptions(CLI::App& parser);
+  void AddServingOptions(CLI::App& parser);
 };
 
 // System-wide for root and for the service's user, and else under the home directory.

@@ -112,7 +112,7 @@ CommandAction DefineServe(CLI::App& parser) {
   };
 }
 
-const CommandRegistration kServe({"serve", "Run one node", DefineServe});
+const CommandRegistration kServeCommand({"serve", "Run one node", DefineServe});
 
 }  // namespace
 }  // namespace seqsplit

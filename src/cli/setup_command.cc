@@ -211,14 +211,16 @@ CommandAction DefineCreateAuthority(CLI::App& parser) {
   };
 }
 
-const CommandRegistration kCreateAuthority({"create-ca",
-                                            "Replace a cluster CA whose machine is gone",
-                                            DefineCreateAuthority});
-const CommandRegistration kInit({"init", "Set up the first machine of a new cluster", DefineInit});
-const CommandRegistration kJoin({"join", "Set up this machine as a member of a cluster",
-                                 DefineJoin});
-const CommandRegistration kJoinCommand({"join-command", "Print the command that adds a machine",
-                                        DefineJoinCommand});
+const CommandRegistration kCreateAuthorityCommand({"create-ca",
+                                                   "Replace a cluster CA whose machine is gone",
+                                                   DefineCreateAuthority});
+const CommandRegistration kInitCommand({"init", "Set up the first machine of a new cluster",
+                                        DefineInit});
+const CommandRegistration kJoinCommand({"join", "Set up this machine as a member of a cluster",
+                                        DefineJoin});
+const CommandRegistration kPrintJoinCommand({"join-command",
+                                             "Print the command that adds a machine",
+                                             DefineJoinCommand});
 
 }  // namespace
 }  // namespace seqsplit

@@ -73,8 +73,8 @@ CommandAction DefineStatus(CLI::App& parser) {
   };
 }
 
-const CommandRegistration kStatus({"status", "Show the nodes, their links and their load",
-                                   DefineStatus});
+const CommandRegistration kStatusCommand({"status", "Show the nodes, their links and their load",
+                                          DefineStatus});
 
 }  // namespace
 }  // namespace seqsplit

@@ -264,7 +264,7 @@ CommandAction DefineUp(CLI::App& parser) {
   };
 }
 
-const CommandRegistration kUp({"up", "Run a whole cluster on this host", DefineUp});
+const CommandRegistration kUpCommand({"up", "Run a whole cluster on this host", DefineUp});
 
 }  // namespace
 }  // namespace seqsplit

@@ -5,15 +5,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <chrono>
-#include <cstdlib>
-#include <thread>
 
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/file.h"
 #include "base/json_fields.h"
-#include "http_client/http_client.h"
 #include "model/gguf_checkpoint.h"
 #include "model/hugging_face_checkpoint.h"
 #include "model/hugging_face_config.h"
@@ -27,20 +23,7 @@ namespace fs = std::filesystem;
 
 // Lists the downloaded files' hashes in the format of sha256sum.
 constexpr std::string_view kManifestName = "seqsplit-download.sha256";
-constexpr int kMaxFailureCount = 5;  // Consecutive, without progress.
-constexpr std::chrono::milliseconds kRetryDelay{500};
 constexpr size_t kMaxListingByteCount = 16 << 20;
-
-// Receives each piece of a body with its offset in the resource. The first offset is 0 if the
-// server ignores the requested range. An error stops the transfer.
-using BodyConsumer = std::function<Status(uint64_t offset, std::string_view bytes)>;
-
-ErrorCode ClassifyHttpStatus(int status) {
-  if (status == 404) return ErrorCode::kNotFound;
-  if (status == 401 || status == 403) return ErrorCode::kPermissionDenied;
-  return status >= 500 || status == 408 || status == 429 ? ErrorCode::kUnavailable
-                                                         : ErrorCode::kIoFailure;
-}
 
 struct RemoteFile {
   std::string name;
@@ -92,49 +75,6 @@ class ModelDownload {
   }
 
  private:
-  // Fails with kUnavailable if a retry can succeed.
-  Status GetRange(const std::string& path, uint64_t first_byte,
-                  const BodyConsumer& consume_body) const {
-    HttpClientRequest request{
-        .url = settings_.endpoint + path, .api_key = settings_.token, .is_internet_request = true};
-    if (first_byte > 0) request.headers.push_back(fmt::format("Range: bytes={}-", first_byte));
-    uint64_t received_byte_count = 0;
-    request.on_body = [&](int status, std::string_view bytes) {
-      const uint64_t offset = (status == 206 ? first_byte : 0) + received_byte_count;
-      received_byte_count += bytes.size();
-      return consume_body(offset, bytes);
-    };
-    request.should_continue = [&](std::chrono::milliseconds silence) {
-      return silence < std::chrono::seconds(settings_.idle_timeout_seconds);
-    };
-    SEQSPLIT_ASSIGN_OR_RETURN(const HttpClientReply reply, SendHttpRequest(request));
-    if (reply.status / 100 == 2) return {};
-    return MakeError(ClassifyHttpStatus(reply.status), "{} returned HTTP {}", request.url,
-                     reply.status);
-  }
-
-  // Resumes after a transient failure. `first_byte` counts as already received.
-  Status GetWithRetries(const std::string& path, uint64_t first_byte,
-                        const BodyConsumer& consume_body) const {
-    uint64_t highest_offset = first_byte;
-    for (int failure_count = 0;;) {
-      uint64_t end_offset = first_byte;
-      Status status = GetRange(path, first_byte, [&](uint64_t offset, std::string_view bytes) {
-        end_offset = offset + bytes.size();
-        return consume_body(offset, bytes);
-      });
-      first_byte = end_offset;
-      failure_count = end_offset > highest_offset ? 1 : failure_count + 1;
-      highest_offset = std::max(highest_offset, end_offset);
-      if (status || status.error().code != ErrorCode::kUnavailable ||
-          failure_count == kMaxFailureCount) {
-        return status;
-      }
-      spdlog::warn("{}; retrying", status.error().message);
-      std::this_thread::sleep_for(kRetryDelay * failure_count);
-    }
-  }
-
   // Returns {"response": RESPONSE}.
   Result<nlohmann::json> QueryRepository(const std::string& query) const {
     std::string body;
@@ -143,7 +83,8 @@ class ModelDownload {
       if (body.append(bytes).size() <= kMaxListingByteCount) return {};
       return MakeError(ErrorCode::kLimitExceeded, "the hub's {} response is too large", query);
     };
-    SEQSPLIT_RETURN_IF_ERROR(GetWithRetries("/api/models/" + repository_ + query, 0, append));
+    SEQSPLIT_RETURN_IF_ERROR(
+        GetHubResource(settings_, "/api/models/" + repository_ + query, 0, append));
     nlohmann::json wrapper;
     wrapper["response"] = nlohmann::json::parse(body, nullptr, false);
     return wrapper;
@@ -207,7 +148,8 @@ class ModelDownload {
       progress.Update(finished_byte_count_ + offset + bytes.size());
       return file.WriteAt(offset, bytes);
     };
-    return GetWithRetries(fmt::format("/{}/resolve/{}/{}", repository_, commit_, remote.name),
+    return GetHubResource(settings_,
+                          fmt::format("/{}/resolve/{}/{}", repository_, commit_, remote.name),
                           stored_byte_count, write);
   }
 
@@ -237,17 +179,6 @@ class ModelDownload {
 };
 
 }  // namespace
-
-HubSettings ReadHubSettings() {
-  HubSettings settings;
-  if (const char* value = std::getenv("HF_ENDPOINT"); value && *value) settings.endpoint = value;
-  if (settings.endpoint.ends_with('/')) settings.endpoint.pop_back();
-  if (const char* value = std::getenv("HF_TOKEN")) settings.token = value;
-  if (const char* value = std::getenv("HF_HUB_DOWNLOAD_TIMEOUT"); value && std::atoi(value) > 0) {
-    settings.idle_timeout_seconds = std::atoi(value);
-  }
-  return settings;
-}
 
 bool IsHubModelName(const std::string& name) {
   const fs::path path = name;

@@ -5,19 +5,10 @@
 #include <string>
 
 #include "base/error.h"
+#include "model/hub_client.h"
 #include "model/model.h"
 
 namespace seqsplit {
-
-struct HubSettings {
-  std::string endpoint = "https://huggingface.co";
-  std::string token;
-  bool allows_download = true;  // If false, a model that is not there yet fails with kNotFound.
-  int idle_timeout_seconds = 30;
-};
-
-// Returns the defaults, overridden by HF_ENDPOINT, HF_TOKEN and HF_HUB_DOWNLOAD_TIMEOUT.
-HubSettings ReadHubSettings();
 
 // Returns whether `name` has the form OWNER/NAME or OWNER/NAME/FILE.gguf.
 bool IsHubModelName(const std::string& name);

@@ -1,7 +1,6 @@
 #include "documents/converter/pdf_form_values.h"
 
 #include <fmt/format.h>
-#include <poppler-page.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>

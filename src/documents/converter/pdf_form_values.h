@@ -1,10 +1,8 @@
 #pragma once
 
-#include <string>
+#include <poppler-page.h>
 
-namespace poppler {
-class page;
-}  // namespace poppler
+#include <string>
 
 namespace seqsplit {
 

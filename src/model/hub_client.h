@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+
+namespace seqsplit {
+
+struct HubSettings {
+  std::string endpoint = "https://huggingface.co";
+  std::string token;
+  bool allows_download = true;  // If false, a model that is not there yet fails with kNotFound.
+  int idle_timeout_seconds = 30;
+};
+
+// Returns the defaults, overridden by HF_ENDPOINT, HF_TOKEN and HF_HUB_DOWNLOAD_TIMEOUT.
+HubSettings ReadHubSettings();
+
+// Receives each piece of a body with its offset in the resource. The first offset is 0 if the
+// server ignores the requested range. An error stops the transfer.
+using BodyConsumer = std::function<Status(uint64_t offset, std::string_view bytes)>;
+
+// Gets `path` from the hub, and resumes after a transient failure. `first_byte` counts as already
+// received. Blocks, and fails with kUnavailable after several failures without progress.
+Status GetHubResource(const HubSettings& settings, const std::string& path, uint64_t first_byte,
+                      const BodyConsumer& consume_body);
+
+}  // namespace seqsplit

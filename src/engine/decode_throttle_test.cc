@@ -45,11 +45,29 @@ TEST(DecodeThrottleTest, ShortStepsRunAtJustOverTenPerSecond) {
 }
 
 TEST(DecodeThrottleTest, LongStepsGetOneThirdInShortBursts) {
-  for (const int step_ms : {40, 150, 1000}) {
+  for (const int step_ms : {40, 100, 125}) {
     const Shares shares = SimulateCompetition(step_ms);
     EXPECT_NEAR(shares.decode_share, 1 / 3.0, 0.005) << step_ms << " ms";
     EXPECT_LE(shares.longest_burst_ms, 31);
   }
+}
+
+TEST(DecodeThrottleTest, SlowStepsKeepTheirIntervalWithUpToFourFifths) {
+  for (const int step_ms : {150, 200, 260}) {
+    EXPECT_NEAR(SimulateCompetition(step_ms).steps_per_second, 2.5, 0.02) << step_ms << " ms";
+  }
+  EXPECT_NEAR(SimulateCompetition(1000).decode_share, 0.8, 0.01);
+}
+
+TEST(DecodeThrottleTest, AStepThatTurnsOutSlowShortensThePrefillsTime) {
+  DecodeThrottle throttle;
+  const DecodeThrottle::TimePoint now{milliseconds(1000)};
+  throttle.RecordCompletedStep(now, milliseconds(40));
+  throttle.RecordPrefill(milliseconds(160));
+  throttle.RecordCompetingDecode(milliseconds(80));
+  EXPECT_GT(throttle.GetNextDecodeTime(now), now);
+  throttle.RecordStepEstimate(milliseconds(250));
+  EXPECT_EQ(throttle.GetNextDecodeTime(now), now);
 }
 
 }  // namespace

@@ -165,7 +165,11 @@ void TaskScheduler::RunDecodeStage(bool delays_prefill) {
   const auto end_time = ExecutorClock::now();
   step.compute_time += end_time - start_time;
   if (delays_prefill) throttle_.RecordCompetingDecode(end_time - start_time);
-  if (progress != Progress::kDone) return;
+  if (progress != Progress::kDone) {
+    // Other programs can slow a step several times, so the previous one is no reliable estimate.
+    return throttle_.RecordStepEstimate(step.compute_time * (runtime_.shape.layer_count + 1) /
+                                        (step.pass->GetCompletedLayerCount() + 1));
+  }
   throttle_.RecordCompletedStep(end_time, step.compute_time);
   emit_event_(DecodeStepCompleted{static_cast<int>(step.tasks.size()),
                                   CountMicroseconds(step.compute_time)});

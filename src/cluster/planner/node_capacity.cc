@@ -20,10 +20,12 @@ constexpr double kSharedLinkBacklogSeconds = 0.5;
 constexpr double kDecodeMemoryEfficiency = 0.8;
 constexpr double kDecodeSecondsPerLayer = 30e-6;
 
-// While a prefill runs, decode gets what this step time takes, up to kMaxDecodeShare; see
-// engine/decode_throttle.h.
+// While a prefill runs, decode gets what this step time takes, up to kMaxDecodeShare, and what
+// kMaxStepIntervalSeconds takes, up to kMaxSlowDecodeShare; see engine/decode_throttle.h.
 constexpr double kTargetStepSeconds = 0.09;
+constexpr double kMaxStepIntervalSeconds = 0.4;
 constexpr double kMaxDecodeShare = 1.0 / 3;
+constexpr double kMaxSlowDecodeShare = 0.8;
 // A node takes no session that makes its step this many times the target.
 constexpr double kMaxStepFactor = 3;
 // The first-token delay that is equivalent to one second more per step, below and above the target.
@@ -108,7 +110,8 @@ double DecodeModel::PredictStepSeconds(const NodeView& node, int session_count,
 }
 
 double ComputeDecodeShare(double step_seconds) {
-  return std::min(kMaxDecodeShare, step_seconds / kTargetStepSeconds);
+  return std::max(std::min(kMaxDecodeShare, step_seconds / kTargetStepSeconds),
+                  std::min(kMaxSlowDecodeShare, step_seconds / kMaxStepIntervalSeconds));
 }
 
 void RemoveReservations(ClusterView& view) {

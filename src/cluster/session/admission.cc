@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "cluster/session/request_log.h"
 #include "cluster/session/span_identity.h"
@@ -28,6 +29,7 @@ Admission::Admission(SessionContext& context, wire::ResponseHeader header, Insta
       header_(std::move(header)),
       deadline_(deadline),
       summary_(summary),
+      kept_tasks_(context),
       next_hedge_time_(context.GetTime()) {
   request_.set_principal(header_.principal());
   request_.set_prompt_token_count(header_.prompt_tokens_size());
@@ -46,9 +48,16 @@ void Admission::RequestPlan(const std::set<NodeId>& excluded_nodes) {
   SendPlanRequest();
 }
 
+// Any node can plan, but only the scheduler knows the caches, which an unseen prompt does not need.
+const NodeId& Admission::SelectScheduler() const {
+  const ClusterView& view = context_.view;
+  const bool is_unseen_resplit = !summary_.plan_id().empty() && header_.cached_token_count() == 0;
+  return is_unseen_resplit && view.IsSuspected(view.scheduler) ? view.self : view.scheduler;
+}
+
 void Admission::SendPlanRequest() {
   resend_time_ = context_.GetTime() + kResendInterval;
-  asked_scheduler_ = context_.view.scheduler;
+  asked_scheduler_ = SelectScheduler();
   if (asked_scheduler_.empty()) return;
   request_.set_deadline_us((deadline_ - context_.GetTime()).count());
   *context_.AddMessage(asked_scheduler_).mutable_plan_request() = request_;
@@ -72,11 +81,16 @@ void Admission::HandlePlanReply(const wire::PlanReply& reply) {
     // This answers a hedge. Starting again must save at least a fifth of the projected time.
     const std::optional<JobLateness> lateness = job_->FindLateness();
     const Duration predicted_time(reply.proposal().predicted_first_token_us());
-    if (!has_proposal || !lateness || predicted_time * 5 > lateness->projected_time * 4) return;
+    const bool saves_time = lateness && predicted_time * 5 <= lateness->projected_time * 4;
+    const std::optional<NodeId> suspected_node = FindSuspectedNode();
+    const bool avoids_suspected_node =
+        suspected_node && std::ranges::count(request_.excluded_nodes(), *suspected_node) > 0;
+    if (!has_proposal || (!saves_time && !avoids_suspected_node)) return;
     context_.AddLogEntry(LogEntry::Level::kInfo, "response {} is re-split without late node {}",
                          header_.response_id(), fmt::join(request_.excluded_nodes(), " and "));
     excluded_nodes_.insert(request_.excluded_nodes().begin(), request_.excluded_nodes().end());
     ++hedge_count_;
+    job_->KeepUnaffectedTasks(excluded_nodes_, kept_tasks_);
   }
   if (has_proposal) return StartJob(reply.proposal());
 
@@ -114,6 +128,7 @@ void Admission::StartJob(const wire::PlanReply::Proposal& proposal) {
   if (!request_.is_admitted()) assignment.set_deadline_us(std::max(remaining_time.count(), 1L));
   job_.reset();
   job_ = std::make_unique<GatewayJob>(context_, std::move(assignment), proposal.placement());
+  job_->TakeKeptTasks(kept_tasks_);
 
   SummarizeHeader(header_, summary_);
   summary_.set_assignment_us(summary_.deadline_us() - remaining_time.count());
@@ -133,9 +148,10 @@ void Admission::CheckJob() {
   if (!failure) return;
   context_.AddLogEntry(LogEntry::Level::kWarning, "response {} needs a new plan: node {}: {}",
                        header_.response_id(), fmt::join(failure->nodes, " and "), failure->cause);
-  request_.clear_replaced_tasks();
-  job_.reset();
   excluded_nodes_.insert(failure->nodes.begin(), failure->nodes.end());
+  DescribeReplacedJob(excluded_nodes_);
+  job_->KeepUnaffectedTasks(excluded_nodes_, kept_tasks_);
+  job_.reset();
   if (failure->kind != JobFailure::Kind::kRefused) request_.set_is_admitted(true);
   ++failure_count_;
   if (!request_.is_admitted() && failure_count_ >= kMaxRefusedGrantCount) {
@@ -150,32 +166,74 @@ void Admission::CheckJob() {
   }
 }
 
-void Admission::HedgeLateJob() {
-  if (resend_time_ || hedge_count_ >= kMaxHedgeCount || context_.GetTime() < next_hedge_time_) {
-    return;
+// If several nodes are silent at once, the cause is more likely this node's own link or CPU.
+std::optional<NodeId> Admission::FindSuspectedNode() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, state] : context_.view.nodes) {
+    if (state.is_reachable && state.is_suspected) nodes.push_back(node);
   }
-  std::optional<JobLateness> lateness = job_->FindLateness();
-  if (!lateness) return;
+  if (nodes.size() != 1 || !job_->GetProgress().ListRequiredNodes().contains(nodes.front())) {
+    return std::nullopt;
+  }
+  return nodes.front();
+}
+
+// A suspected node is usually dead, and a false alarm costs only the work done so far.
+void Admission::HedgeLateJob() {
+  if (resend_time_ || hedge_count_ >= kMaxHedgeCount) return;
+  const std::optional<NodeId> suspected_node = FindSuspectedNode();
+  const bool is_first_suspicion = suspected_node && !std::exchange(has_suspected_, true);
+  if (!is_first_suspicion && context_.GetTime() < next_hedge_time_) return;
+  const std::optional<JobLateness> lateness = job_->FindLateness();
+  if (!suspected_node && !lateness) return;
+  std::set<NodeId> late_nodes =
+      suspected_node ? std::set{*suspected_node} : lateness->bottleneck.nodes;
   next_hedge_time_ = context_.GetTime() + kHedgeInterval;
   request_.set_is_admitted(true);
+  late_nodes.insert(excluded_nodes_.begin(), excluded_nodes_.end());
+  DescribeReplacedJob(late_nodes);
+  RequestPlan(late_nodes);
+}
+
+// Tells the scheduler which spans the job's unaffected tasks will hold, and which reservations in
+// its view belong to the other tasks.
+void Admission::DescribeReplacedJob(const std::set<NodeId>& failed_nodes) {
   request_.clear_replaced_tasks();
+  request_.clear_kept_spans();
+  *request_.mutable_replaced_plan() = header_.plan();
   const JobProgress& progress = job_->GetProgress();
+  std::set<NodeId> kept_nodes;
+  for (const wire::PlacedTask* task : progress.ListUnaffectedTasks(failed_nodes)) {
+    kept_nodes.insert(task->node());
+    std::vector<ContextSpan> spans =
+        ListProducibleContext(DecodePlan(header_.plan()), DecodeRange(task->range()));
+    for (const wire::TaskInput& input : task->inputs()) {
+      if (kept_nodes.contains(input.source())) spans.push_back(DecodeSpan(input.span()));
+    }
+    for (const ContextSpan& span : spans) {
+      if (span.kind == ContextKind::kRows) continue;
+      wire::TaskInput& kept = *request_.add_kept_spans();
+      kept.set_source(task->node());
+      kept.mutable_span()->set_kind(static_cast<int>(span.kind));
+      *kept.mutable_span()->mutable_range() = EncodeRange(span.range);
+    }
+  }
   for (const wire::PlacedTask& task : progress.GetPlacement().tasks()) {
+    if (kept_nodes.contains(task.node()) || !progress.GetReports().contains(task.node())) continue;
     wire::PlacedTask& replaced = *request_.add_replaced_tasks();
     replaced.set_node(task.node());
     replaced.set_predicted_busy_us(task.predicted_busy_us() * progress.CountRemainingLayers(task) /
                                    context_.GetModel().layer_count);
   }
-  lateness->bottleneck.nodes.insert(excluded_nodes_.begin(), excluded_nodes_.end());
-  RequestPlan(lateness->bottleneck.nodes);
 }
 
 void Admission::HandleTick() {
   if (refusal_) return;
   const Instant now = context_.GetTime();
-  if (resend_time_ && (now >= *resend_time_ || asked_scheduler_ != context_.view.scheduler)) {
+  if (resend_time_ && (now >= *resend_time_ || asked_scheduler_ != SelectScheduler())) {
     SendPlanRequest();
   }
+  kept_tasks_.HandleTick();
   if (job_) {
     job_->HandleTick();
     CheckJob();

@@ -10,7 +10,7 @@ namespace seqsplit {
 
 // A new request until its plan is fixed: gets a proposal from the scheduler and a grant from every
 // node in it, and re-splits the request if a node fails or is late. Each proposal has its own
-// response ID, and finished slices of a replaced one are reused through the cache.
+// response ID, and reuses the slices of a replaced one that precede the failure.
 class Admission {
  public:
   // `header` has the fields of GenerateCall::header. If `is_admitted`, `deadline` does not limit
@@ -36,11 +36,14 @@ class Admission {
 
  private:
   void RequestPlan(const std::set<NodeId>& excluded_nodes);
+  const NodeId& SelectScheduler() const;
   void SendPlanRequest();
   void HandlePlanReply(const wire::PlanReply& reply);
   void StartJob(const wire::PlanReply::Proposal& proposal);
   void CheckJob();
   void HedgeLateJob();
+  std::optional<NodeId> FindSuspectedNode() const;
+  void DescribeReplacedJob(const std::set<NodeId>& failed_nodes);
   void RefuseAsBusy(const std::string& cause);
 
   SessionContext& context_;
@@ -52,10 +55,12 @@ class Admission {
   std::optional<Instant> resend_time_;  // Set while request_ awaits its reply.
   NodeId asked_scheduler_;
   std::unique_ptr<GatewayJob> job_;
+  KeptTasks kept_tasks_;  // Of a failed job, until the next one starts.
   std::set<NodeId> excluded_nodes_;
   int64_t admission_order_ = 0;
   int failure_count_ = 0;
   int hedge_count_ = 0;
+  bool has_suspected_ = false;  // The first suspicion does not wait for next_hedge_time_.
   Instant next_hedge_time_;
   std::optional<CallFailed> refusal_;
 };

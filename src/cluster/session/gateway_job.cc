@@ -23,11 +23,13 @@ GatewayJob::GatewayJob(SessionContext& context, wire::JobAssignment assignment,
     : context_(context),
       assignment_(std::move(assignment)),
       progress_(std::move(placement), context.GetModel().layer_count),
+      kept_tasks_(context),
       start_time_(context.GetTime()),
       next_renewal_time_(start_time_ + kPrefillRenewalInterval),
       last_progress_time_(start_time_) {
   assignment_.set_job_id(context_.CreateId());
   assignment_.set_proposed_standby(progress_.GetPlacement().proposed_standby());
+  *assignment_.mutable_holders() = progress_.GetPlacement().holders();
   for (const wire::PlacedTask& task : progress_.GetPlacement().tasks()) {
     if (grants_.emplace(task.node(), false).second) SendAssignment(task.node());
   }
@@ -61,6 +63,18 @@ void GatewayJob::SetMoveTarget(const NodeId& target) {
   SendRenewal(GetOwner());
 }
 
+void GatewayJob::KeepUnaffectedTasks(const std::set<NodeId>& failed_nodes, KeptTasks& destination) {
+  destination.TakeTasks(kept_tasks_);
+  for (const wire::PlacedTask* task : progress_.ListUnaffectedTasks(failed_nodes)) {
+    if (grants_.erase(task->node()) > 0) destination.AddTask(GetId(), *task);
+  }
+}
+
+void GatewayJob::TakeKeptTasks(KeptTasks& source) {
+  kept_tasks_.TakeTasks(source);
+  kept_tasks_.ReleaseTasksAfter(progress_.GetPlacement().tasks(0).range().begin());
+}
+
 void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& report,
                               int token_count) {
   const auto grant = grants_.find(sender);
@@ -87,14 +101,13 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
   if (std::exchange(owner_token_count_, report.token_count()) != report.token_count()) {
     last_progress_time_ = context_.GetTime();
   }
-  standby_ = report.standby();
-  is_standby_ready_ = report.is_standby_ready();
   // Tokens precede the report on the same lane, so any that are missing now were lost.
   if (report.token_count() > token_count) SendRenewal(sender, token_count);
 }
 
 void GatewayJob::HandleTick() {
   const Instant now = context_.GetTime();
+  IsInPrefill() ? kept_tasks_.HandleTick() : kept_tasks_.ReleaseTasksAfter(0);
   if (now < next_renewal_time_) return;
   next_renewal_time_ = now + (IsInPrefill() ? kPrefillRenewalInterval : kDecodeRenewalInterval);
   layer_history_.emplace_back(now, progress_.CountRemainingLayers(progress_.GetGeneratingTask()));
@@ -105,6 +118,15 @@ void GatewayJob::HandleTick() {
     is_released ? SendRelease(grant.first) : SendRenewal(grant.first);
     return is_released;
   });
+}
+
+std::vector<NodeId> GatewayJob::ListReadyStandbys() const {
+  const wire::JobReport& report = progress_.GetOwnerReport();
+  std::vector<NodeId> nodes(report.other_ready_standbys().begin(),
+                            report.other_ready_standbys().end());
+  if (report.is_standby_ready()) nodes.insert(nodes.begin(), report.standby());
+  std::erase_if(nodes, [&](const NodeId& node) { return !context_.view.IsResponsive(node); });
+  return nodes;
 }
 
 bool GatewayJob::IsGranted() const {

@@ -6,8 +6,10 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/session/job_progress.h"
+#include "cluster/session/kept_tasks.h"
 #include "cluster/session/session_context.h"
 
 namespace seqsplit {
@@ -35,7 +37,7 @@ struct JobLateness {
 // progress. Destroying it releases them.
 class GatewayJob {
  public:
-  // `assignment` has every field except job_id, tasks and proposed_standby.
+  // `assignment` has every field except job_id, tasks, proposed_standby and holders.
   GatewayJob(SessionContext& context, wire::JobAssignment assignment, wire::Placement placement);
   ~GatewayJob();
   GatewayJob(const GatewayJob&) = delete;
@@ -44,19 +46,25 @@ class GatewayJob {
   // `token_count` is the number of tokens that the gateway has; missing ones are requested again.
   void HandleReport(const NodeId& sender, const wire::JobReport& report, int token_count);
   void HandleTick();
-  // Makes `target` the standby. While it is empty, the owner selects one.
+  // Makes `target` a standby, until it is set to empty.
   void SetMoveTarget(const NodeId& target);
   // Leaves the generating task running until its lease ends, for another gateway to adopt.
   void AbandonOwner() { grants_.erase(GetOwner()); }
+
+  // Passes the tasks that can finish without `failed_nodes` to `destination`, with the kept ones.
+  void KeepUnaffectedTasks(const std::set<NodeId>& failed_nodes, KeptTasks& destination);
+  // Takes the tasks of `source` whose slices this job reuses, and releases the others.
+  void TakeKeptTasks(KeptTasks& source);
 
   std::optional<JobFailure> FindFailure() const;
   std::optional<JobLateness> FindLateness() const;
 
   uint64_t GetId() const { return assignment_.job_id(); }
   const NodeId& GetOwner() const { return progress_.GetGeneratingTask().node(); }
-  const NodeId& GetStandby() const { return standby_; }
+  const NodeId& GetStandby() const { return progress_.GetOwnerReport().standby(); }
+  // As the owner last reported them, without unresponsive nodes. The first should take over.
+  std::vector<NodeId> ListReadyStandbys() const;
   const JobProgress& GetProgress() const { return progress_; }
-  bool IsStandbyReady() const { return is_standby_ready_; }
   bool IsGranted() const;
   bool IsInPrefill() const;
 
@@ -70,9 +78,8 @@ class GatewayJob {
   wire::JobAssignment assignment_;
   JobProgress progress_;
   std::map<NodeId, bool> grants_;  // For each node that is not released, whether it has granted.
+  KeptTasks kept_tasks_;
   NodeId move_target_;
-  NodeId standby_;  // As the owner last reported.
-  bool is_standby_ready_ = false;
   std::optional<JobFailure> failure_;
   Instant start_time_;
   Instant next_renewal_time_;

@@ -4,8 +4,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
+#include "cluster/session/node_draw.h"
 #include "cluster/session/request_log.h"
 
 namespace seqsplit {
@@ -64,7 +66,7 @@ void Generation::HandleMessage(const NodeId& sender, const wire::SessionMessage&
     search_->HandleReply(sender, message.holdings_reply());
   } else if (message.has_move_advice_for_gateway() && job_ &&
              job_->GetId() == message.move_advice_for_gateway().job_id()) {
-    StartMove(message.move_advice_for_gateway().target(), "load");
+    StartMove(message.move_advice_for_gateway().target(), Reason::kLoad);
   }
   AdvanceState();
 }
@@ -116,12 +118,12 @@ void Generation::HandleFailure(const JobFailure& failure) {
   context_.AddLogEntry(LogEntry::Level::kWarning, "response {} needs a new placement: node {}: {}",
                        header_->response_id(), fmt::join(failure.nodes, " and "), failure.cause);
   if (failure.kind == JobFailure::Kind::kLost && move_ && move_->job) return CompleteMove();
-  const NodeId standby = job_->IsStandbyReady() ? job_->GetStandby() : NodeId();
+  const std::vector<NodeId> standbys = job_->ListReadyStandbys();
   const NodeId owner = job_->GetOwner();
   job_.reset();
   move_.reset();
   search_.reset();
-  replacement_reason_ = "failure";
+  replacement_reason_ = Reason::kFailure;
   avoided_nodes_ = failure.kind == JobFailure::Kind::kLost ? std::set<NodeId>() : failure.nodes;
   // Of the two ends of a stalled link, the source has the spans and can become the owner.
   if (avoided_nodes_.contains(owner)) avoided_nodes_ = {owner};
@@ -140,7 +142,7 @@ void Generation::HandleFailure(const JobFailure& failure) {
   if (failure.kind == JobFailure::Kind::kRefused) {
     retry_time_ = context_.GetTime() + kRetryInterval;
   } else {
-    StartSearch(standby);
+    StartSearch(standbys);
   }
 }
 
@@ -160,20 +162,19 @@ void Generation::HedgeLateJob() {
 // A move off a suspected owner starts the takeover early, and is harmless if the owner is alive.
 void Generation::LeaveFailingOwner() {
   const ClusterView& view = context_.view;
-  if (!view.AcceptsTasks(job_->GetOwner())) {
-    StartMove(job_->GetStandby(), "drain");
-  } else if (view.IsSuspected(job_->GetOwner()) && job_->IsStandbyReady() &&
-             !view.IsSuspected(job_->GetStandby())) {
-    StartMove(job_->GetStandby(), "failure");
-  }
+  const bool is_leaving = !view.AcceptsTasks(job_->GetOwner());
+  if (!is_leaving && !view.IsSuspected(job_->GetOwner())) return;
+  const Reason reason = is_leaving ? Reason::kDrain : Reason::kFailure;
+  for (const NodeId& standby : job_->ListReadyStandbys()) StartMove(standby, reason);
+  if (is_leaving) StartMove(job_->GetStandby(), reason);
 }
 
-void Generation::StartMove(const NodeId& target, std::string reason) {
+void Generation::StartMove(const NodeId& target, Reason reason) {
   if (move_ || job_->IsInPrefill() || target == job_->GetOwner() ||
       !context_.view.AcceptsTasks(target) || mismatched_nodes_.contains(target)) {
     return;
   }
-  move_ = {.target = target, .reason = std::move(reason), .start_time = context_.GetTime()};
+  move_ = {.target = target, .reason = reason, .start_time = context_.GetTime()};
   job_->SetMoveTarget(target);
 }
 
@@ -184,9 +185,13 @@ void Generation::AdvanceMove() {
     move_.reset();
     search_.reset();
     retry_time_ = context_.GetTime() + kRetryInterval;
-  } else if (!move_->job && !search_ && job_->GetStandby() == move_->target &&
-             job_->IsStandbyReady() && context_.GetTime() >= retry_time_) {
-    StartSearch(move_->target);
+  } else if (!move_->job && !search_ && context_.GetTime() >= retry_time_) {
+    const std::vector<NodeId> standbys = job_->ListReadyStandbys();
+    if (std::ranges::count(standbys, move_->target) > 0) {
+      StartSearch(standbys);
+    } else if (!standbys.empty() && context_.view.IsSuspected(job_->GetOwner())) {
+      move_.reset();  // The copy will not finish, and must not delay the takeover.
+    }
   }
 }
 
@@ -195,7 +200,8 @@ void Generation::CompleteMove() {
   move_.reset();
 }
 
-void Generation::StartSearch(const NodeId& sufficient_node) {
+void Generation::StartSearch(const std::vector<NodeId>& ready_standbys) {
+  takeover_node_ = ready_standbys.empty() ? NodeId() : ready_standbys.front();
   std::set<NodeId> ignored_nodes = avoided_nodes_;
   // After a second mismatch any cached span may be the cause, so everything is recomputed.
   for (const auto& [node, state] : context_.view.nodes) {
@@ -203,8 +209,8 @@ void Generation::StartSearch(const NodeId& sufficient_node) {
       ignored_nodes.insert(node);
     }
   }
-  search_.emplace(context_, *header_, tokens_.GetBlockKeys().GetKeys(), sufficient_node,
-                  std::move(ignored_nodes));
+  search_.emplace(context_, *header_, tokens_.GetBlockKeys().GetKeys(),
+                  std::set(ready_standbys.begin(), ready_standbys.end()), std::move(ignored_nodes));
 }
 
 void Generation::FinishSearch() {
@@ -230,12 +236,27 @@ Result<Placement> Generation::SelectPlacement(const HoldingsSearch& search) cons
   // The node with most of the spans usually gives the next token soonest. The planner alone weighs
   // each node's sessions too, which a later move can balance.
   const size_t rank = XXH3_64bits(header_->response_id().data(), header_->response_id().size());
-  Result<Placement> placement = PlaceResponse(holdings, holdings.FindLargestHolder(rank));
+  const std::optional<NodeId> holder =
+      takeover_node_.empty() ? holdings.FindLargestHolder(rank) : takeover_node_;
+  Result<Placement> placement = PlaceResponse(holdings, holder ? holder : DrawOwner());
+  if (placement && !holder) return placement;
   Result<Placement> other = PlaceResponse(holdings, std::nullopt);
   // A small predicted gain is ignored, because simultaneous resumes would all choose one node.
   const bool is_other_better =
       !placement || (other && GetFinishTime(*other) + kMaxUrgentTime < GetFinishTime(*placement));
   return is_other_better ? other : placement;
+}
+
+// Many responses lose all their spans at once, and the planner would give them the same owner.
+std::optional<NodeId> Generation::DrawOwner() const {
+  const ClusterView& view = context_.view;
+  std::vector<NodeId> nodes;
+  for (const auto& [node, state] : view.nodes) {
+    if (state.AcceptsTasks() && !view.HasSlowLink(node)) nodes.push_back(node);
+  }
+  if (nodes.empty()) return std::nullopt;
+  return DrawNode(nodes, header_->response_id(),
+                  [&](const NodeId& node) { return view.nodes.at(node).GetLinkRate(); });
 }
 
 Result<Placement> Generation::PlaceResponse(const HoldingSet& holdings,
@@ -258,30 +279,35 @@ Result<Placement> Generation::PlaceResponse(const HoldingSet& holdings,
 std::unique_ptr<GatewayJob> Generation::StartJob(const HoldingSet& holdings,
                                                  const Placement& placement) {
   wire::JobAssignment assignment;
-  const bool is_resume = replacement_reason_ == "resume" && !move_;
+  const bool is_resume = replacement_reason_ == Reason::kResume && !move_;
   if (GetFinishTime(placement) > kMaxUrgentTime) {
-    assignment.set_admission_order(context_.core.unix_ms);
+    // A rebuild that starts again keeps its position in the queues.
+    if (rebuild_token_count_ != tokens_.CountReleased()) rebuild_order_ = context_.core.unix_ms;
+    rebuild_token_count_ = tokens_.CountReleased();
+    assignment.set_admission_order(rebuild_order_);
     if (is_resume) assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
   } else if (is_resume) {
     assignment.set_admission_order(1);  // Behind the takeovers of streams that were never cut.
   }
-  assignment.set_is_balancing(move_ && move_->reason == "load");
+  assignment.set_is_balancing(move_ && move_->reason == Reason::kLoad);
   *assignment.mutable_header() = *header_;
   assignment.mutable_known_tokens()->Add(GetTokens().begin(), GetTokens().end());
   wire::Placement encoded = holdings.EncodePlacement(placement);
-  if (move_) encoded.set_proposed_standby(job_->GetOwner());  // It holds every span.
+  if (move_) encoded.add_holders(job_->GetOwner());
   return std::make_unique<GatewayJob>(context_, std::move(assignment), std::move(encoded));
 }
 
-void Generation::AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason) {
+void Generation::AdoptJob(std::unique_ptr<GatewayJob> job, Reason reason) {
+  constexpr std::array kReasonNames{"resume", "failure", "drain", "load"};
+  const char* reason_name = kReasonNames[std::to_underlying(reason)];
   job_ = std::move(job);
-  SummarizeReplacement(*job_, reason, tokens_.CountReleased(), summary_);
+  SummarizeReplacement(*job_, reason_name, tokens_.CountReleased(), summary_);
   const JobProgress& progress = job_->GetProgress();
   context_.AddLogEntry(LogEntry::Level::kInfo,
                        "response {} continues at token {} on node {} ({}): {} tasks from position "
                        "{}, predicted to take {} ms",
-                       header_->response_id(), tokens_.CountReleased(), job_->GetOwner(), reason,
-                       progress.GetPlacement().tasks_size(),
+                       header_->response_id(), tokens_.CountReleased(), job_->GetOwner(),
+                       reason_name, progress.GetPlacement().tasks_size(),
                        progress.GetPlacement().tasks(0).range().begin(),
                        progress.GetGeneratingTask().predicted_finish_us() / 1000);
 }

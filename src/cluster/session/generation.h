@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 #include <set>
-#include <string>
 #include <vector>
 
 #include "cluster/session/gateway_job.h"
@@ -37,9 +36,11 @@ class Generation {
   bool HasOtherGateway() const { return has_other_gateway_; }
 
  private:
+  enum class Reason : uint8_t { kResume, kFailure, kDrain, kLoad };
+
   struct Move {
     NodeId target;
-    std::string reason;
+    Reason reason;
     Instant start_time;
     std::unique_ptr<GatewayJob> job;  // Runs beside the old job until it is level with the stream.
   };
@@ -49,13 +50,14 @@ class Generation {
   void HandleFailure(const JobFailure& failure);
   void HedgeLateJob();
   void LeaveFailingOwner();
-  void StartMove(const NodeId& target, std::string reason);
+  void StartMove(const NodeId& target, Reason reason);
   void AdvanceMove();
   void CompleteMove();
-  void AdoptJob(std::unique_ptr<GatewayJob> job, const std::string& reason);
-  void StartSearch(const NodeId& sufficient_node);
+  void AdoptJob(std::unique_ptr<GatewayJob> job, Reason reason);
+  void StartSearch(const std::vector<NodeId>& ready_standbys);
   void FinishSearch();
   Result<Placement> SelectPlacement(const HoldingsSearch& search) const;
+  std::optional<NodeId> DrawOwner() const;
   Result<Placement> PlaceResponse(const HoldingSet& holdings,
                                   std::optional<NodeId> required_owner) const;
   std::unique_ptr<GatewayJob> StartJob(const HoldingSet& holdings, const Placement& placement);
@@ -67,10 +69,13 @@ class Generation {
   std::unique_ptr<GatewayJob> job_;
   std::optional<HoldingsSearch> search_;
   std::optional<Move> move_;
-  std::string replacement_reason_ = "resume";
+  NodeId takeover_node_;  // The owner's choice among the ready standbys, while search_ is set.
+  Reason replacement_reason_ = Reason::kResume;
   std::set<NodeId> avoided_nodes_;  // Left out of the next placement, if one exists without them.
   std::set<NodeId> mismatched_nodes_;  // A task failed on them; never used for this response again.
   Instant retry_time_;
+  int rebuild_token_count_ = -1;  // The token at which rebuild_order_ was set.
+  int64_t rebuild_order_ = 0;
   int hedge_count_ = 0;
   bool has_other_gateway_ = false;
   std::optional<Error> error_;

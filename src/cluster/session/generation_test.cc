@@ -26,6 +26,7 @@ class GenerationTest : public SessionTest {
     report.set_standby("n2");
     report.set_is_standby_ready(true);
     generation_->HandleMessage("n1", message);
+    report_message_ = message;
     DeliverToken("n1", job_id_, 0);
     core_.outbox = {};
   }
@@ -55,6 +56,7 @@ class GenerationTest : public SessionTest {
   SharedHeader header_ = std::make_shared<const wire::ResponseHeader>(MakeHeader(128, 128));
   wire::RequestSummary summary_;
   uint64_t job_id_ = 0;
+  wire::SessionMessage report_message_;
   std::optional<Generation> generation_;
 };
 
@@ -74,6 +76,15 @@ TEST_F(GenerationTest, DeliversEachTokenOnceIfASuspectedOwnerIsAlive) {
   for (const int index : {1, 2, 3}) DeliverToken("n2", job_id, index);
   ASSERT_EQ(generation_->GetTokens().size(), 4);
   for (int index = 0; index < 4; ++index) EXPECT_EQ(generation_->GetTokens()[index].index(), index);
+}
+
+TEST_F(GenerationTest, UsesTheSpareIfTheFirstStandbyIsSilentToo) {
+  report_message_.mutable_job_report()->set_standby("n3");
+  report_message_.mutable_job_report()->add_other_ready_standbys("n2");
+  generation_->HandleMessage("n1", report_message_);
+  view_.nodes["n3"].is_suspected = true;
+  DeliverToken("n2", SuspectOwner(), 1);
+  EXPECT_EQ(summary_.owner(), "n2");
 }
 
 TEST_F(GenerationTest, StartsNoTakeoverIfTheStandbyIsSilentToo) {

@@ -67,10 +67,11 @@ std::optional<HeadSplit> HeadScheduler::EvaluateMove(const HeadCandidate& candid
   const AttentionWork& work = candidate.work;
   const auto found = context_.view.nodes.find(server_id);
   NodeView home = context_.GetSelf();
-  // A decode move starts on the standby, which has the context, and outlasts a change of standby.
+  // A decode move starts on a standby, which has the context, and outlasts a change of standby.
   if (found == context_.view.nodes.end() || server_id == context_.view.self ||
       !IsIdle(found->second) || !HasRates(found->second) || !HasRates(home) ||
-      (work.is_decode && !delegation_ && server_id != candidate.ready_standby)) {
+      (work.is_decode && !delegation_ &&
+       std::ranges::count(candidate.ready_standbys, server_id) == 0)) {
     return std::nullopt;
   }
   const NodeView& server = found->second;

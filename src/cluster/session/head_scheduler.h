@@ -23,7 +23,7 @@ struct HeadCandidate {
   // Of a prefill: its mean compute time per layer so far, and the placement's prediction of that.
   Duration measured_layer_time{0};
   Duration predicted_layer_time{0};
-  NodeId ready_standby;
+  std::vector<NodeId> ready_standbys;
   // `spans` cover what the positions from `context_end` on attend to.
   int context_end = 0;
   std::vector<SpanPin> spans;

@@ -30,7 +30,7 @@ class HeadSchedulerTest : public SessionTest {
                   .header = header,
                   .work = {DecodePlan(header->plan()), {token_count - 1, token_count}, 0, true},
                   .remaining_token_count = 200,
-                  .ready_standby = "n1"};
+                  .ready_standbys = {"n1"}};
   }
 
   void SetPrefill(Duration measured_layer_time) {
@@ -92,7 +92,7 @@ TEST_F(HeadSchedulerTest, MovesHalfTheHeadsOfLongContextOnceTheStandbyIsReady) {
 TEST_F(HeadSchedulerTest, MoveOutlastsAChangeOfTheStandby) {
   ASSERT_TRUE(RequestsLease());
   GrantLease();
-  candidate_.ready_standby.clear();
+  candidate_.ready_standbys.clear();
   EXPECT_FALSE(RequestsLease());
   EXPECT_TRUE(move_.is_active());
 }

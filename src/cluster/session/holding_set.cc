@@ -9,6 +9,12 @@
 #include "plan/record.h"
 
 namespace seqsplit {
+namespace {
+
+// A standby lacks only the newest blocks, and the node of an earlier slice the whole open slice.
+constexpr double kMinHolderShare = 0.9;
+
+}  // namespace
 
 HoldingSet::HoldingSet(Plan plan, std::string block_keys)
     : plan_(std::move(plan)), block_keys_(std::move(block_keys)) {}
@@ -37,11 +43,16 @@ std::vector<Holding> HoldingSet::ListHoldings() const {
   return holdings;
 }
 
-std::optional<NodeId> HoldingSet::FindLargestHolder(size_t rank) const {
+std::map<NodeId, int> HoldingSet::CountHeldTokens() const {
   std::map<NodeId, int> token_counts;
   for (const Holding& holding : ListHoldings()) {
     token_counts[holding.node] += holding.usable_end - holding.span.range.begin;
   }
+  return token_counts;
+}
+
+std::optional<NodeId> HoldingSet::FindLargestHolder(size_t rank) const {
+  std::map<NodeId, int> token_counts = CountHeldTokens();
   if (token_counts.empty()) return std::nullopt;
   const int largest_count = std::ranges::max(token_counts | std::views::values);
   std::erase_if(token_counts, [&](const auto& entry) { return entry.second < largest_count; });
@@ -73,6 +84,10 @@ wire::Placement HoldingSet::EncodePlacement(const Placement& placement) const {
   }
   wire::Placement encoded;
   encoded.set_proposed_standby(placement.standby);
+  const int reused_token_count = placement.tasks.back().range.begin;
+  for (const auto& [node, token_count] : CountHeldTokens()) {
+    if (token_count >= kMinHolderShare * reused_token_count) encoded.add_holders(node);
+  }
   for (const PlacedTask& task : placement.tasks) {
     wire::PlacedTask& encoded_task = *encoded.add_tasks();
     encoded_task.set_node(task.node);

@@ -39,6 +39,8 @@ class HoldingSet {
     std::set<NodeId> nodes;
   };
 
+  // Returns the usable tokens of each node's spans.
+  std::map<NodeId, int> CountHeldTokens() const;
   wire::TaskInput EncodeInput(const TaskInput& input) const;
 
   Plan plan_;

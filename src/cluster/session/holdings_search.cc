@@ -11,12 +11,12 @@ constexpr Duration kSearchTimeout = std::chrono::milliseconds(700);
 }  // namespace
 
 HoldingsSearch::HoldingsSearch(SessionContext& context, const wire::ResponseHeader& header,
-                               const std::string& block_keys, NodeId sufficient_node,
+                               const std::string& block_keys, std::set<NodeId> expected_holders,
                                std::set<NodeId> ignored_nodes)
     : context_(context),
       query_id_(context.CreateId()),
       start_time_(context.GetTime()),
-      sufficient_node_(std::move(sufficient_node)),
+      expected_holders_(std::move(expected_holders)),
       ignored_nodes_(std::move(ignored_nodes)),
       holdings_(DecodePlan(header.plan()), block_keys) {
   wire::SessionMessage message;
@@ -37,9 +37,8 @@ void HoldingsSearch::HandleReply(const NodeId& sender, const wire::HoldingsReply
   if (ignored_nodes_.contains(sender)) return;
   for (const wire::SpanIdentity& span : reply.spans()) holdings_.AddSpan(sender, span);
   if (reply.has_orphaned_job() && context_.view.AcceptsTasks(sender)) orphaned_owner_ = sender;
-  if (orphaned_owner_ || (sender == sufficient_node_ && !reply.spans().empty())) {
-    pending_nodes_.clear();
-  }
+  const bool is_expected = !reply.spans().empty() && expected_holders_.erase(sender) > 0;
+  if (orphaned_owner_ || (is_expected && expected_holders_.empty())) pending_nodes_.clear();
 }
 
 bool HoldingsSearch::IsComplete() const {

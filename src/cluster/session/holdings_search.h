@@ -12,10 +12,10 @@ namespace seqsplit {
 // Asks every reachable node which of a response's spans it holds.
 class HoldingsSearch {
  public:
-  // The search ends as soon as `sufficient_node`, if not empty, reports spans, or any node reports
-  // an orphaned job. `ignored_nodes` are left out.
+  // The search ends as soon as each of `expected_holders`, if there are any, has reported spans, or
+  // any node reports an orphaned job. `ignored_nodes` are left out.
   HoldingsSearch(SessionContext& context, const wire::ResponseHeader& header,
-                 const std::string& block_keys, NodeId sufficient_node,
+                 const std::string& block_keys, std::set<NodeId> expected_holders,
                  std::set<NodeId> ignored_nodes);
 
   void HandleReply(const NodeId& sender, const wire::HoldingsReply& reply);
@@ -35,7 +35,7 @@ class HoldingsSearch {
   SessionContext& context_;
   uint64_t query_id_;
   Instant start_time_;
-  NodeId sufficient_node_;
+  std::set<NodeId> expected_holders_;  // Those that have not reported spans.
   std::set<NodeId> ignored_nodes_;
   std::set<NodeId> pending_nodes_;
   HoldingSet holdings_;

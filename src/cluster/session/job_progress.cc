@@ -31,6 +31,11 @@ Bottleneck BlameLink(const ClusterView& view, const NodeId& source, const NodeId
 JobProgress::JobProgress(wire::Placement placement, int layer_count)
     : placement_(std::move(placement)), layer_count_(layer_count) {}
 
+const wire::JobReport& JobProgress::GetOwnerReport() const {
+  const auto found = reports_.find(GetGeneratingTask().node());
+  return found == reports_.end() ? wire::JobReport::default_instance() : found->second;
+}
+
 const wire::TaskProgress& JobProgress::GetTaskProgress(const wire::PlacedTask& task) const {
   if (const auto report = reports_.find(task.node()); report != reports_.end()) {
     for (const wire::TaskProgress& progress : report->second.tasks()) {
@@ -71,6 +76,34 @@ const wire::SpanProgress* JobProgress::FindSpanProgress(const NodeId& node, int 
   return nullptr;
 }
 
+bool JobProgress::AwaitsInput(const wire::PlacedTask& task, const wire::TaskInput& input) const {
+  const auto* span = FindSpanProgress(task.node(), input.span().kind(), input.span().range());
+  return CountRemainingLayers(task) > 0 && (span == nullptr || span->layer_count() < layer_count_);
+}
+
+std::vector<const wire::PlacedTask*> JobProgress::ListUnaffectedTasks(
+    const std::set<NodeId>& failed_nodes) const {
+  std::set<NodeId> stopped_nodes = failed_nodes;
+  for (const wire::PlacedTask& task : placement_.tasks()) stopped_nodes.insert(task.node());
+  std::vector<const wire::PlacedTask*> tasks;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    const int remaining_layer_count = CountRemainingLayers(task);
+    if (task.generates() || remaining_layer_count == layer_count_) break;
+    if (failed_nodes.contains(task.node())) {
+      if (remaining_layer_count > 0) break;
+      continue;
+    }
+    stopped_nodes.erase(task.node());
+    if (std::ranges::any_of(task.inputs(), [&](const wire::TaskInput& input) {
+          return stopped_nodes.contains(input.source()) && AwaitsInput(task, input);
+        })) {
+      break;
+    }
+    tasks.push_back(&task);
+  }
+  return tasks;
+}
+
 std::set<NodeId> JobProgress::ListRequiredNodes() const {
   std::set<NodeId> nodes = {GetGeneratingTask().node()};
   if (CountRemainingLayers(GetGeneratingTask()) == 0) return nodes;
@@ -78,8 +111,7 @@ std::set<NodeId> JobProgress::ListRequiredNodes() const {
     if (CountRemainingLayers(task) == 0) continue;
     nodes.insert(task.node());
     for (const wire::TaskInput& input : task.inputs()) {
-      const auto* span = FindSpanProgress(task.node(), input.span().kind(), input.span().range());
-      if (span == nullptr || span->layer_count() < layer_count_) nodes.insert(input.source());
+      if (AwaitsInput(task, input)) nodes.insert(input.source());
     }
   }
   return nodes;
@@ -111,6 +143,8 @@ Bottleneck JobProgress::FindBottleneck(const ClusterView& view) const {
       return task.node() == source &&
              DecodeRange(task.range()).Contains(DecodeRange(awaited->range()));
     });
+    // An incomplete local input is the output of a task of a replaced job.
+    if (source == node && producer == placement_.tasks().end()) return {true, {node}};
     const auto* at_source = FindSpanProgress(source, awaited->kind(), awaited->range());
     // A source that does not report the span has finished it, or held it from the start.
     if (at_source == nullptr || at_source->layer_count() == layer_count_ ||

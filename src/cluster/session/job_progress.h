@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "cluster/session.pb.h"
 #include "cluster/view.h"
@@ -26,6 +27,8 @@ class JobProgress {
   const wire::Placement& GetPlacement() const { return placement_; }
   const wire::PlacedTask& GetGeneratingTask() const { return *placement_.tasks().rbegin(); }
 
+  // Empty before the first one.
+  const wire::JobReport& GetOwnerReport() const;
   const wire::TaskProgress& GetTaskProgress(const wire::PlacedTask& task) const;
   int CountRemainingLayers(const wire::PlacedTask& task) const;
 
@@ -38,6 +41,11 @@ class JobProgress {
   // Returns the nodes that have an unfinished task, or that one still expects chunks from.
   std::set<NodeId> ListRequiredNodes() const;
 
+  // Returns the first tasks, up to one that has not started or cannot finish without a later task
+  // or one of `failed_nodes`. The generating task is never among them.
+  std::vector<const wire::PlacedTask*> ListUnaffectedTasks(
+      const std::set<NodeId>& failed_nodes) const;
+
   // Follows the chain of missing chunks back from the generating task.
   Bottleneck FindBottleneck(const ClusterView& view) const;
 
@@ -47,6 +55,7 @@ class JobProgress {
  private:
   const wire::SpanProgress* FindSpanProgress(const NodeId& node, int kind,
                                              const wire::TokenRange& range) const;
+  bool AwaitsInput(const wire::PlacedTask& task, const wire::TaskInput& input) const;
   const wire::SpanProgress* FindAwaitedInput(const wire::PlacedTask& task) const;
 
   wire::Placement placement_;

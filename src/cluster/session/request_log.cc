@@ -73,6 +73,7 @@ json FormatRequest(const NodeId& gateway, const wire::RequestSummary& summary) {
           {"owner", summary.owner()},
           {"standby", summary.standby()},
           {"is_standby_ready", summary.is_standby_ready()},
+          {"other_ready_standbys", summary.other_ready_standbys()},
           {"is_active", summary.is_active()},
           {"created_unix_ms", summary.created_unix_ms()},
           {"prompt_token_count", summary.prompt_token_count()},
@@ -111,8 +112,10 @@ void SummarizeHeader(const wire::ResponseHeader& header, wire::RequestSummary& s
 
 void SummarizeJob(const GatewayJob& job, wire::RequestSummary& summary) {
   summary.set_owner(job.GetOwner());
-  summary.set_standby(job.GetStandby());
-  summary.set_is_standby_ready(job.IsStandbyReady());
+  const wire::JobReport& owner_report = job.GetProgress().GetOwnerReport();
+  summary.set_standby(owner_report.standby());
+  summary.set_is_standby_ready(owner_report.is_standby_ready());
+  *summary.mutable_other_ready_standbys() = owner_report.other_ready_standbys();
   // The moves of a replaced job are over.
   for (wire::HeadMove& move : *summary.mutable_head_moves()) move.set_is_active(false);
   for (const auto& [node, report] : job.GetProgress().GetReports()) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/session/session_balance.h"
+#include "cluster/session/span_identity.h"
 
 namespace seqsplit {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kReportDelay = milliseconds(250);
 constexpr Duration kReplyLifetime = std::chrono::seconds(2);
 constexpr Duration kUnlimitedDeadline = std::chrono::hours(1);
 constexpr Duration kActivePrincipalLifetime = std::chrono::minutes(10);
+// A prefill is long if its last task takes this part of the deadline.
+constexpr int kLongPrefillDivisor = 16;
 constexpr size_t kOverloadRefusalCount = 6;
 constexpr Duration kOverloadWindow = std::chrono::seconds(5);
 constexpr double kOverloadErrorFactor = 1.3;
@@ -97,6 +100,24 @@ void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest
   *reply.mutable_proposal() = *std::move(proposal);
 }
 
+std::vector<SpanDirectory::Match> Scheduler::FindMatches(const ClusterView& view,
+                                                         const wire::PlanRequest& request) const {
+  std::vector<SpanDirectory::Match> matches =
+      directory_.FindMatches(view, request.block_keys(),
+                             {request.excluded_nodes().begin(), request.excluded_nodes().end()});
+  if (request.kept_spans().empty() || !request.has_replaced_plan()) return matches;
+  const Plan plan = DecodePlan(request.replaced_plan());
+  HoldingSet holdings(plan, request.block_keys());
+  for (const SpanDirectory::Match& match : matches) holdings.AddSpans(match.holdings);
+  for (const wire::TaskInput& kept : request.kept_spans()) {
+    holdings.AddSpan(kept.source(),
+                     IdentifySpan(plan, request.block_keys(), DecodeSpan(kept.span())));
+  }
+  std::erase_if(matches, [&](const SpanDirectory::Match& match) { return match.plan == plan; });
+  matches.push_back({plan, std::move(holdings)});
+  return matches;
+}
+
 // Returns the view with the reservations that heartbeats do not report: those of proposals that
 // are too recent, and those of work that yields to requests with the default deadline.
 ClusterView Scheduler::PredictView(const wire::PlanRequest& request) const {
@@ -138,8 +159,7 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
       .deadline = request.is_admitted() ? kUnlimitedDeadline : Duration(request.deadline_us()),
       .excluded_nodes = {request.excluded_nodes().begin(), request.excluded_nodes().end()},
       .prediction_error_factor = GetErrorFactor()};
-  const std::vector<SpanDirectory::Match> matches =
-      directory_.FindMatches(view, request.block_keys(), new_request.excluded_nodes);
+  const std::vector<SpanDirectory::Match> matches = FindMatches(view, request);
   for (const SpanDirectory::Match& match : matches) {
     new_request.reusable.push_back({match.plan, match.holdings.ListHoldings()});
   }
@@ -178,7 +198,7 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
   return encoded;
 }
 
-// While other people are active, a key with a prefill in progress must leave enough of the
+// While other people are active, a key with a long prefill in progress must leave enough of the
 // deadline for one more request of the same size.
 bool Scheduler::ExceedsFairShare(const wire::PlanRequest& request, const Proposal& proposal) const {
   if (request.is_admitted() || request.work_class() != wire::WORK_CLASS_DEADLINE ||
@@ -186,7 +206,10 @@ bool Scheduler::ExceedsFairShare(const wire::PlanRequest& request, const Proposa
     return false;
   }
   const bool has_prefill = std::ranges::any_of(recent_proposals_, [&](const auto& recent) {
+    const Duration task_time(
+        recent.reply.proposal().placement().tasks().rbegin()->predicted_compute_us());
     return recent.principal == request.principal() && recent.work_class == request.work_class() &&
+           task_time > context_.default_deadline / kLongPrefillDivisor &&
            GetPrefillEndTime(recent.time, recent.reply) > context_.GetTime();
   });
   const Duration compute_time =

@@ -38,6 +38,8 @@ class Scheduler {
   // Adds the proposal to recent_proposals_.
   std::expected<wire::PlanReply::Proposal, Refusal> ProposePlan(const NodeId& gateway,
                                                                 const wire::PlanRequest& request);
+  std::vector<SpanDirectory::Match> FindMatches(const ClusterView& view,
+                                                const wire::PlanRequest& request) const;
   ClusterView PredictView(const wire::PlanRequest& request) const;
   bool ExceedsFairShare(const wire::PlanRequest& request, const Proposal& proposal) const;
   void RecordOutcome(const NodeId& gateway, const wire::RequestSummary& summary);

@@ -7,7 +7,10 @@
 namespace seqsplit {
 namespace {
 
+// A renewal also reports the progress of a task's input. A standby copy has dozens of spans, and
+// nothing depends on their progress.
 constexpr Duration kRenewalInterval = std::chrono::milliseconds(200);
+constexpr Duration kBackgroundRenewalInterval = std::chrono::seconds(1);
 // A measured rate is a peak; a link with several flows, losses and control messages carries less.
 constexpr double kUsableLinkShare = 0.8;
 constexpr double kMinBitsPerSecond = 1e6;
@@ -38,7 +41,8 @@ SpanExchange::FetchHandle SpanExchange::StartFetch(Fetch fetch) {
 }
 
 void SpanExchange::SendSubscription(Subscription& subscription, const Fetch& fetch) {
-  subscription.renewal_time = context_.GetTime() + kRenewalInterval;
+  subscription.renewal_time =
+      context_.GetTime() + (fetch.is_background ? kBackgroundRenewalInterval : kRenewalInterval);
   wire::SpanSubscription& message = *context_.AddMessage(fetch.source).mutable_span_subscription();
   message.set_subscription_id(subscription.id);
   message.set_name(fetch.span->name);

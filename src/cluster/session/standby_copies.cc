@@ -1,82 +1,53 @@
 #include "cluster/session/standby_copies.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/session/span_identity.h"
 
 namespace seqsplit {
 namespace {
 
-constexpr Duration kCopyingUpdateInterval = std::chrono::milliseconds(200);
-constexpr Duration kReadyUpdateInterval = std::chrono::seconds(1);
 constexpr Duration kCopyLifetime = std::chrono::seconds(3);
 
 // A session's newest blocks keep a ready copy current. Summaries are next, because a byte of them
-// saves more recomputation than a byte of rows.
-SendOrder GetCopyOrder(const wire::StandbyUpdate& update, const wire::SpanIdentity& span) {
-  if (update.first_span_index() > 0) return {.priority = 0};
+// saves more recomputation than a byte of rows. Spare copies are last, one session after another,
+// and those of the sessions with the fewest copies first.
+SendOrder GetCopyOrder(bool is_initial, int rank, const wire::SpanIdentity& span) {
+  if (!is_initial) return {.priority = 0};
+  if (rank > 0) return {.priority = int64_t{2} + rank};
   return {.priority = DecodeSpan(span).kind == ContextKind::kRows ? 2 : 1};
 }
 
 }  // namespace
 
-void StandbyFeed::SetStandby(const NodeId& standby) {
-  if (standby == standby_) return;
-  standby_ = standby;
-  copy_id_ = context_.CreateId();
-  sent_span_count_ = 0;
-  known_span_count_ = 0;
-  awaited_span_count_ = 0;
-  completed_round_count_ = 0;
-  next_update_time_ = context_.GetTime();
-}
-
-void StandbyFeed::SetMoveTarget(const NodeId& target) {
-  if (context_.view.AcceptsTasks(target)) {
-    if (!standby_before_move_) standby_before_move_ = standby_;
-    SetStandby(target);
-  } else if (standby_before_move_) {
-    SetStandby(*std::exchange(standby_before_move_, std::nullopt));
-  }
-}
-
-void StandbyFeed::SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans) {
-  const Instant now = context_.GetTime();
-  if (standby_.empty() || (now < next_update_time_ && sent_span_count_ == std::ssize(spans)))
-    return;
-  next_update_time_ = now + (IsReady() ? kReadyUpdateInterval : kCopyingUpdateInterval);
-  sent_span_count_ = static_cast<int>(spans.size());
-
-  wire::StandbyUpdate& update = *context_.AddMessage(standby_).mutable_standby_update();
-  update.set_copy_id(copy_id_);
-  update.set_response_id(origin.response_id);
-  update.set_document_key(origin.document_key);
-  if (known_span_count_ == 0) *update.mutable_plan() = origin.plan;
-  update.set_first_span_index(known_span_count_);
-  for (int index = known_span_count_; index < sent_span_count_; ++index) {
-    *update.add_spans() = spans[index]->identity;
-  }
-}
-
-bool StandbyFeed::HandleStatus(const NodeId& sender, const wire::StandbyStatus& status) {
-  if (sender != standby_ || status.copy_id() != copy_id_) return false;
-  if (status.known_span_count() < known_span_count_) {
-    awaited_span_count_ = 0;
-    completed_round_count_ = 0;
-  }
-  known_span_count_ = std::clamp(status.known_span_count(), 0, sent_span_count_);
-  if (IsReady() || status.complete_span_count() < awaited_span_count_) return false;
-  if (awaited_span_count_ > 0) ++completed_round_count_;
-  if (status.complete_span_count() >= sent_span_count_) completed_round_count_ = kCopyRoundCount;
-  awaited_span_count_ = sent_span_count_;
-  return IsReady();
+void StandbyCopies::UpdateFetch(const NodeId& owner, const wire::StandbyUpdate& update, Copy& copy,
+                                size_t index, SpanPin span) {
+  const bool is_initial = index < copy.initial_span_count;
+  const bool has_other_source = is_initial && context_.view.IsReachable(update.source());
+  const SendOrder order = GetCopyOrder(is_initial, update.rank(), span->identity);
+  SpanExchange::FetchHandle fetch =
+      exchange_.StartFetch({.span = std::move(span),
+                            .source = has_other_source ? update.source() : owner,
+                            .is_background = true,
+                            .order = order});
+  copy.fetches.resize(std::max(copy.fetches.size(), index + 1));
+  copy.fetches[index] = std::move(fetch);
 }
 
 void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate& update,
                                  int64_t available_bytes) {
   Copy& copy = copies_[{owner, update.copy_id()}];
   copy.expiry_time = context_.GetTime() + kCopyLifetime;
-  if (update.has_plan()) copy.origin = {update.response_id(), update.document_key(), update.plan()};
+  if (update.has_plan()) {
+    copy.origin = {update.response_id(), update.document_key(), update.plan()};
+    copy.initial_span_count = update.spans_size();
+  }
+  // The source and the order change when the session loses another standby.
+  for (size_t index = 0; index < copy.fetches.size(); ++index) {
+    const SpanPin& span = copy.fetches[index]->span;
+    if (!cache_.IsComplete(*span)) UpdateFetch(owner, update, copy, index, span);
+  }
 
   const Plan plan = DecodePlan(copy.origin.plan);
   const ModelShape& model = context_.GetModel();
@@ -90,10 +61,7 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
     if (byte_count > available_bytes) break;
     available_bytes -= byte_count;
     copy.reserved_bytes += byte_count;
-    copy.fetches.push_back(exchange_.StartFetch({.span = cache_.PinSpan(identity, copy.origin),
-                                                 .source = owner,
-                                                 .is_background = true,
-                                                 .order = GetCopyOrder(update, identity)}));
+    UpdateFetch(owner, update, copy, copy.fetches.size(), cache_.PinSpan(identity, copy.origin));
   }
 
   wire::StandbyStatus& status = *context_.AddMessage(owner).mutable_standby_status();

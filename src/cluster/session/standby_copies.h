@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -9,45 +8,6 @@
 #include "cluster/session/span_exchange.h"
 
 namespace seqsplit {
-
-// The owner's end of one session's standby copy. It lists the session's spans to the standby.
-class StandbyFeed {
- public:
-  explicit StandbyFeed(SessionContext& context) : context_(context) {}
-
-  // Starts a new copy if `standby` differs from the current one. Empty means none.
-  void SetStandby(const NodeId& standby);
-
-  // Makes `target` the standby if it accepts tasks. An empty one after that means that the move was
-  // abandoned, and restores the previous standby, which still has most of its copy.
-  void SetMoveTarget(const NodeId& target);
-
-  // Sends an update if one is due. `spans` only ever grows.
-  void SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans);
-
-  // Returns true if the standby has just become ready.
-  bool HandleStatus(const NodeId& sender, const wire::StandbyStatus& status);
-
-  const NodeId& GetStandby() const { return standby_; }
-
-  // True if the standby has confirmed the session's initial spans, and then those that were added
-  // while it copied them. It need not have the latest span: in a fast decode, every status answers
-  // an update that has just added one.
-  bool IsReady() const { return completed_round_count_ >= kCopyRoundCount; }
-
- private:
-  static constexpr int kCopyRoundCount = 2;
-
-  SessionContext& context_;
-  NodeId standby_;
-  std::optional<NodeId> standby_before_move_;
-  uint64_t copy_id_ = 0;
-  int sent_span_count_ = 0;
-  int known_span_count_ = 0;
-  int awaited_span_count_ = 0;  // The current round ends when this many spans are complete.
-  int completed_round_count_ = 0;
-  Instant next_update_time_;
-};
 
 // The standby's end: fetches and pins the spans of other nodes' sessions while their owners renew
 // them. The spans then stay in the cache, from which a takeover reads them.
@@ -68,9 +28,13 @@ class StandbyCopies {
   struct Copy {
     SpanOrigin origin;
     std::vector<SpanExchange::FetchHandle> fetches;
+    size_t initial_span_count = 0;  // Later spans are the session's new blocks.
     int64_t reserved_bytes = 0;
     Instant expiry_time;
   };
+
+  void UpdateFetch(const NodeId& owner, const wire::StandbyUpdate& update, Copy& copy, size_t index,
+                   SpanPin span);
 
   SessionContext& context_;
   SpanCache& cache_;

@@ -1,13 +1,12 @@
+#include "cluster/session/standby_feed.h"
+
 #include "cluster/session/session_test_support.h"
-#include "cluster/session/standby_copies.h"
 
 namespace seqsplit {
 namespace {
 
 class StandbyFeedTest : public SessionTest {
  protected:
-  StandbyFeedTest() { feed_.SetStandby("n1"); }
-
   // Sends an update with `span_count` spans, and handles the standby's reply to it.
   void ExchangeUpdate(int span_count, int complete_span_count, int known_span_count) {
     for (int index = static_cast<int>(spans_.size()); index < span_count; ++index) {
@@ -15,7 +14,7 @@ class StandbyFeedTest : public SessionTest {
       spans_.push_back(cache_.PinSpan(IdentifyHeaderSpan(header_, span), origin_));
     }
     core_.now += std::chrono::seconds(1);
-    feed_.SendUpdate(origin_, spans_);
+    feed_.SendUpdate(origin_, spans_, /*rank=*/0);
     wire::StandbyStatus status;
     status.set_copy_id(
         TakeMessage(wire::SessionMessage::kStandbyUpdate).standby_update().copy_id());
@@ -28,7 +27,7 @@ class StandbyFeedTest : public SessionTest {
   SpanOrigin origin_{header_.response_id(), "document", header_.plan()};
   SpanCache cache_{context_};
   std::vector<SpanPin> spans_;
-  StandbyFeed feed_{context_};
+  StandbyFeed feed_{context_, "n1"};
 };
 
 TEST_F(StandbyFeedTest, IsReadyOnceTheStandbyHasEverySpan) {

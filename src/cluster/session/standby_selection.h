@@ -1,23 +1,21 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <span>
 
-#include "cluster/view.h"
+#include "cluster/session/standby_set.h"
 
 namespace seqsplit {
 
-// What the owner, `view.self`, knows when one of its sessions needs a standby.
-struct StandbyRequest {
-  NodeId proposed_node;                  // It probably holds some of the spans. May be empty.
-  int64_t memory_bytes = 0;              // Of the session.
-  std::map<NodeId, int> session_counts;  // Of the owner's other sessions, by standby.
+// One session of the owner, `view.self`.
+struct OwnedSession {
+  StandbySet* standbys = nullptr;
+  int64_t memory_bytes = 0;
+  int token_count = 0;  // Of its answer so far.
 };
 
-// Prefers another machine, then free memory. A node takes sessions over one after another and must
-// then copy each to a new standby, so an owner's sessions are spread, by the square of the link
-// rate: a slower link also spends longer on prefills, to which copies yield.
-// Empty if no other node can take work.
-NodeId SelectStandby(const ClusterView& view, const StandbyRequest& request);
+// Replaces the lost standbys of all of an owner's sessions, adds spares, and divides the takeovers
+// among the ready standbys. See journal/spare-standbys.md.
+void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions);
 
 }  // namespace seqsplit

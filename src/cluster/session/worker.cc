@@ -55,7 +55,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       return standby_copies_.HandleUpdate(sender, message.standby_update(), CountAvailableBytes());
     case wire::SessionMessage::kStandbyStatus:
       for (auto& [key, job] : jobs_) {
-        if (job.GetStandbyFeed().HandleStatus(sender, message.standby_status())) job.SendReport();
+        if (job.GetStandbys().HandleStatus(sender, message.standby_status())) job.SendReport();
       }
       return;
     case wire::SessionMessage::kMoveAdviceForOwner:
@@ -86,24 +86,38 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
       status = jobs_.try_emplace(key, context_, cache_, exchange_, gateway, assignment)
                    .first->second.StartTasks(assignment);
     }
+    if (status) status = CheckLocalInputs(jobs_.at(key));
     if (!status) {
       jobs_.erase(key);
       return SendFailureReport(key, wire::JobReport::STATE_REFUSED, status.error().message);
     }
     EvictSpans();
   }
-  MaintainStandby(jobs_.at(key), assignment.proposed_standby());
+  MaintainStandbys();
   jobs_.at(key).SendReport();
 }
 
-bool Worker::MaintainStandby(WorkerJob& job, const NodeId& proposed_node) {
-  const NodeId standby = job.GetStandbyFeed().GetStandby();
-  const std::optional<int64_t> memory_bytes = job.FindSessionBytes();
-  if (!memory_bytes || context_.view.AcceptsTasks(standby)) return false;
-  StandbyRequest request{.proposed_node = proposed_node, .memory_bytes = *memory_bytes};
-  for (auto& [key, other] : jobs_) ++request.session_counts[other.GetStandbyFeed().GetStandby()];
-  job.GetStandbyFeed().SetStandby(SelectStandby(context_.view, request));
-  return job.GetStandbyFeed().GetStandby() != standby;
+// A placement is made from reports of caches, and a span can have been evicted or erased since.
+Status Worker::CheckLocalInputs(const WorkerJob& job) const {
+  for (const SpanPin& span : job.ListLocalInputs()) {
+    const auto provides_span = [&](const auto& entry) { return entry.second.ProvidesSpan(span); };
+    if (cache_.IsComplete(*span) || std::ranges::any_of(jobs_, provides_span)) continue;
+    return MakeError(ErrorCode::kNotFound, "input [{}, {}) is no longer cached",
+                     span->identity.range().begin(), span->identity.range().end());
+  }
+  return {};
+}
+
+void Worker::MaintainStandbys() {
+  std::vector<OwnedSession> sessions;
+  for (auto& [key, job] : jobs_) {
+    if (const std::optional<int64_t> memory_bytes = job.FindSessionBytes()) {
+      sessions.push_back({.standbys = &job.GetStandbys(),
+                          .memory_bytes = *memory_bytes,
+                          .token_count = job.CountTokens()});
+    }
+  }
+  AssignStandbys(context_.view, sessions);
 }
 
 std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(
@@ -157,14 +171,14 @@ void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
   report.set_error_message(cause);
 }
 
-// Prefers sessions whose standby is the target already, then those that need a copy anyway, then
+// Prefers sessions whose copy on the target is ready, then those that need a copy anyway, then
 // those with the most tokens left.
 void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
   std::vector<std::tuple<bool, bool, int, JobKey>> candidates;
   for (auto& [key, job] : jobs_) {
     if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount) continue;
-    const StandbyFeed& feed = job.GetStandbyFeed();
-    candidates.emplace_back(feed.GetStandby() == advice.target(), !feed.IsReady(),
+    const std::vector<NodeId> standbys = job.GetStandbys().ListReadyStandbys();
+    candidates.emplace_back(std::ranges::count(standbys, advice.target()) > 0, standbys.empty(),
                             job.CountRemainingTokens(), key);
   }
   std::ranges::sort(candidates, std::greater());
@@ -240,10 +254,8 @@ void Worker::HandleConnectionReset(const NodeId& peer) {
 
 void Worker::HandleTick() {
   std::erase_if(jobs_, [](const auto& entry) { return entry.second.HasLeaseExpired(); });
-  for (auto& [key, job] : jobs_) {
-    if (MaintainStandby(job, {})) job.SendReport();
-    job.HandleTick();
-  }
+  MaintainStandbys();
+  for (auto& [key, job] : jobs_) job.HandleTick();
   standby_copies_.HandleTick();
   head_service_.HandleTick();
   head_scheduler_.HandleTick();

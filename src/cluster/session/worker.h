@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/session/head_service.h"
+#include "cluster/session/standby_copies.h"
 #include "cluster/session/worker_job.h"
 
 namespace seqsplit {
@@ -42,8 +43,8 @@ class Worker {
   void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
   std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id) const;
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
-  // Selects a standby for a session that has no usable one. Returns true if it changed.
-  bool MaintainStandby(WorkerJob& job, const NodeId& proposed_node);
+  Status CheckLocalInputs(const WorkerJob& job) const;
+  void MaintainStandbys();
   Status CheckReservation(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
   void ForwardMoveAdvice(const wire::MoveAdvice& advice);

@@ -1,7 +1,7 @@
 #include "cluster/session/worker_job.h"
 
 #include <algorithm>
-#include <set>
+#include <ranges>
 #include <utility>
 
 namespace seqsplit {
@@ -27,7 +27,7 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& ex
       plan_(DecodePlan(header_->plan())),
       block_keys_(*header_),
       tokens_(assignment.known_tokens().begin(), assignment.known_tokens().end()),
-      standby_feed_(context),
+      standbys_(context, assignment),
       start_time_(context.GetTime()),
       renewal_time_(start_time_) {
   for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
@@ -55,31 +55,28 @@ Status WorkerJob::StartTasks(const wire::JobAssignment& assignment) {
   for (const wire::PlacedTask& placed : assignment.tasks()) {
     SEQSPLIT_RETURN_IF_ERROR(StartPlacedTask(placed, priority));
   }
-  SEQSPLIT_RETURN_IF_ERROR(CheckLocalInputs());
   ImportChunks();
   return {};
 }
 
-// A placement is made from reports of caches, and a span can have been evicted or erased since.
-Status WorkerJob::CheckLocalInputs() const {
-  std::set<SpanPin> arriving_spans;
-  std::vector<SpanPin> local_inputs;
-  for (const auto& [span, output] : outputs_) arriving_spans.insert(output);
+std::vector<SpanPin> WorkerJob::ListLocalInputs() const {
+  std::vector<SpanPin> spans;
   for (const auto& [task_id, task] : tasks_) {
     for (const SpanInput& input : task.inputs) {
-      if (input.fetch->source == context_.view.self) {
-        local_inputs.push_back(input.fetch->span);
-      } else {
-        arriving_spans.insert(input.fetch->span);
-      }
+      if (input.fetch->source == context_.view.self) spans.push_back(input.fetch->span);
     }
   }
-  for (const SpanPin& span : local_inputs) {
-    if (cache_.IsComplete(*span) || arriving_spans.contains(span)) continue;
-    return MakeError(ErrorCode::kNotFound, "input [{}, {}) is no longer cached",
-                     span->identity.range().begin(), span->identity.range().end());
-  }
-  return {};
+  return spans;
+}
+
+bool WorkerJob::ProvidesSpan(const SpanPin& span) const {
+  const auto fetches_span = [&](const SpanInput& input) {
+    return input.fetch->span == span && input.fetch->source != context_.view.self;
+  };
+  return std::ranges::count(std::views::values(outputs_), span) > 0 ||
+         std::ranges::any_of(std::views::values(tasks_), [&](const Task& task) {
+           return std::ranges::any_of(task.inputs, fetches_span);
+         });
 }
 
 Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priority) {
@@ -217,13 +214,14 @@ bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& 
 
 void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
   renewal_time_ = context_.GetTime();
-  standby_feed_.SetMoveTarget(renewal.move_target());
+  standbys_.SetMoveTarget(renewal.move_target());
   if (renewal.has_resend_from_token_index()) SendTokens(renewal.resend_from_token_index());
   SendReport();
 }
 
 void WorkerJob::HandleTick() {
-  if (IsDecoding()) standby_feed_.SendUpdate(origin_, session_spans_);
+  if (standbys_.GetFirstStandby() != reported_standby_) SendReport();
+  if (IsDecoding()) standbys_.SendUpdates(origin_, session_spans_);
 }
 
 void WorkerJob::RecordHeadMove(const wire::HeadMove& move) {

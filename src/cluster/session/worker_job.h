@@ -8,7 +8,7 @@
 #include "cluster/session/head_scheduler.h"
 #include "cluster/session/span_identity.h"
 #include "cluster/session/span_input.h"
-#include "cluster/session/standby_copies.h"
+#include "cluster/session/standby_set.h"
 
 namespace seqsplit {
 
@@ -27,6 +27,11 @@ class WorkerJob {
 
   // Passes the chunks that have arrived since the last call to the tasks.
   void ImportChunks();
+
+  // Returns the inputs whose source is this node.
+  std::vector<SpanPin> ListLocalInputs() const;
+  // True if a task computes `span` or fetches it from another node.
+  bool ProvidesSpan(const SpanPin& span) const;
 
   bool HasTask(TaskId task_id) const { return tasks_.contains(task_id); }
   void HandleChunk(ChunkProduced event);
@@ -57,11 +62,12 @@ class WorkerJob {
   bool IsOrphaned() const;
   // True if it is decoding, and its session was not moved here just now.
   bool IsMovable() const;
+  int CountTokens() const { return static_cast<int>(tokens_.size()); }
   int CountRemainingTokens() const;
   // Returns the memory reserved for its generating task, unless it has none or that has ended.
   std::optional<int64_t> FindSessionBytes() const;
   const std::string& GetResponseId() const { return origin_.response_id; }
-  StandbyFeed& GetStandbyFeed() { return standby_feed_; }
+  StandbySet& GetStandbys() { return standbys_; }
 
  private:
   struct Task {
@@ -72,7 +78,6 @@ class WorkerJob {
   };
 
   Status StartPlacedTask(const wire::PlacedTask& placed, int64_t priority);
-  Status CheckLocalInputs() const;
   Result<SpanInput> OpenInput(const wire::TaskInput& input, const SendOrder& order);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;
@@ -98,7 +103,8 @@ class WorkerJob {
   std::map<TaskId, Task> tasks_;
   std::map<ContextSpan, SpanPin> outputs_;
   std::vector<SpanPin> session_spans_;  // The generating task's inputs and outputs.
-  StandbyFeed standby_feed_;
+  StandbySet standbys_;
+  NodeId reported_standby_;
   HeadMoves head_moves_;
   Instant start_time_;
   Instant renewal_time_;

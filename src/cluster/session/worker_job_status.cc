@@ -17,10 +17,10 @@ void WorkerJob::SendReport() {
   report.set_job_id(job_id_);
   report.set_state(error_ ? wire::JobReport::STATE_FAILED : wire::JobReport::STATE_GRANTED);
   if (error_) report.set_error_message(error_->message);
-  report.set_token_count(static_cast<int>(tokens_.size()));
+  report.set_token_count(CountTokens());
   *report.mutable_head_moves() = head_moves_;
-  report.set_standby(standby_feed_.GetStandby());
-  report.set_is_standby_ready(standby_feed_.IsReady());
+  standbys_.AddToReport(report);
+  reported_standby_ = report.standby();
 
   const auto add_span = [&](const CachedSpan& span, const NodeId& source) {
     wire::SpanProgress& progress = *report.add_spans();
@@ -69,7 +69,7 @@ void WorkerJob::AddHeadCandidates(std::vector<HeadCandidate>& candidates) const 
         .measured_layer_time = Duration(task.progress.compute_us() / layer_count),
         .predicted_layer_time =
             Duration(task.placed.predicted_compute_us() / context_.GetModel().layer_count),
-        .ready_standby = standby_feed_.IsReady() ? standby_feed_.GetStandby() : NodeId(),
+        .ready_standbys = standbys_.ListReadyStandbys(),
         .context_end = range.begin,
         .block_keys = block_keys_.GetKeys()});
     for (const SpanInput& input : task.inputs) candidate.spans.push_back(input.fetch->span);
@@ -126,7 +126,7 @@ std::optional<int64_t> WorkerJob::FindSessionBytes() const {
 }
 
 int WorkerJob::CountRemainingTokens() const {
-  return header_->sampling().max_tokens() - static_cast<int>(tokens_.size());
+  return header_->sampling().max_tokens() - CountTokens();
 }
 
 }  // namespace seqsplit

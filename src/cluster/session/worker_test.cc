@@ -154,19 +154,45 @@ TEST_F(WorkerTest, ReplacesALostStandby) {
   EXPECT_EQ(TakeMessage(wire::SessionMessage::kJobReport).job_report().standby(), "n3");
 }
 
-TEST_F(WorkerTest, RestoresTheStandbyAfterAnAbandonedMove) {
+TEST_F(WorkerTest, KeepsTheStandbyDuringAMoveAndDropsAnAbandonedTarget) {
   StartDecoding(2);
-  const auto renew_lease = [&](const NodeId& move_target) {
+  const auto list_updated_nodes = [&](const NodeId& move_target) {
     wire::SessionMessage message;
     message.mutable_lease_renewal()->set_job_id(1);
     message.mutable_lease_renewal()->set_move_target(move_target);
+    core_.now += std::chrono::seconds(1);
     worker_.HandleMessage("n1", message, nullptr);
-    return TakeMessage(wire::SessionMessage::kJobReport).job_report().standby();
+    worker_.HandleTick();
+    std::vector<NodeId> nodes;
+    for (const OutgoingMessage& update : TakeMessages(wire::SessionMessage::kStandbyUpdate)) {
+      nodes.push_back(update.destination);
+    }
+    return nodes;
   };
-  EXPECT_EQ(renew_lease(""), "n1");
-  EXPECT_EQ(renew_lease("n4"), "n4");
-  EXPECT_EQ(renew_lease("n4"), "n4");
-  EXPECT_EQ(renew_lease(""), "n1");
+  EXPECT_EQ(list_updated_nodes(""), (std::vector<NodeId>{"n1"}));
+  EXPECT_EQ(list_updated_nodes("n4"), (std::vector<NodeId>{"n1", "n4"}));
+  EXPECT_EQ(list_updated_nodes(""), (std::vector<NodeId>{"n1"}));
+}
+
+TEST_F(WorkerTest, FetchesASpareCopyFromItsSourceUntilThatIsLost) {
+  const wire::ResponseHeader header = MakeHeader(192, 64);
+  wire::SessionMessage message;
+  wire::StandbyUpdate& update = *message.mutable_standby_update();
+  *update.mutable_plan() = header.plan();
+  *update.add_spans() = IdentifyHeaderSpan(header, {ContextKind::kRows, {64, 128}});
+  update.set_source("n2");
+  update.set_rank(1);
+  worker_.HandleMessage("n1", message, nullptr);
+  const OutgoingMessage first = TakeMessages(wire::SessionMessage::kSpanSubscription).at(0);
+  EXPECT_EQ(first.destination, "n2");
+
+  update.clear_source();
+  update.set_rank(0);
+  worker_.HandleMessage("n1", message, nullptr);
+  const OutgoingMessage second = TakeMessages(wire::SessionMessage::kSpanSubscription).at(0);
+  EXPECT_EQ(second.destination, "n1");
+  EXPECT_LT(second.envelope.session().span_subscription().priority(),
+            first.envelope.session().span_subscription().priority());
 }
 
 TEST_F(WorkerTest, CopiesNewBlocksFirstAndSummariesBeforeRows) {

@@ -1,0 +1,67 @@
+#include "cluster/session/admission.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/session/scheduler.h"
+#include "cluster/session/session_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+// A request of gateway n0 whose prefill has started, planned by scheduler n1.
+class AdmissionTest : public SessionTest {
+ protected:
+  AdmissionTest() {
+    view_.scheduler = "n1";
+    admission_.emplace(context_, MakeHeader(12000, 12000), core_.now + std::chrono::seconds(4),
+                       wire::WORK_CLASS_DEADLINE, /*is_admitted=*/false, summary_);
+    DeliverReply(TakeMessage(wire::SessionMessage::kPlanRequest));
+  }
+
+  void DeliverReply(const wire::SessionMessage& request) {
+    scheduler_.HandleMessage("n0", request);
+    admission_->HandleMessage("n1", TakeMessage(wire::SessionMessage::kPlanReply));
+  }
+
+  std::vector<OutgoingMessage> SuspectNodes(const std::vector<NodeId>& nodes) {
+    for (const NodeId& node : nodes) view_.nodes[node].is_suspected = true;
+    admission_->HandleTick();
+    return TakeMessages(wire::SessionMessage::kPlanRequest);
+  }
+
+  bool UsesNode(const NodeId& node) const {
+    return admission_->GetJob()->GetProgress().ListRequiredNodes().contains(node);
+  }
+
+  Scheduler scheduler_{context_};
+  wire::RequestSummary summary_;
+  std::optional<Admission> admission_;
+};
+
+TEST_F(AdmissionTest, ResplitsWithoutASuspectedNode) {
+  ASSERT_TRUE(UsesNode("n2"));
+  const OutgoingMessage request = SuspectNodes({"n2"}).at(0);
+  EXPECT_EQ(request.destination, "n1");
+  DeliverReply(request.envelope.session());
+  EXPECT_FALSE(UsesNode("n2"));
+}
+
+TEST_F(AdmissionTest, PlansOnTheGatewayIfTheSchedulerIsTheSuspectedNode) {
+  ASSERT_TRUE(UsesNode("n1"));
+  EXPECT_EQ(SuspectNodes({"n1"}).at(0).destination, "n0");
+}
+
+TEST_F(AdmissionTest, KeepsTheJobIfTheSuspectedNodeIsHeardBeforeTheReply) {
+  const uint64_t job_id = admission_->GetJob()->GetId();
+  const OutgoingMessage request = SuspectNodes({"n2"}).at(0);
+  view_.nodes["n2"].is_suspected = false;
+  DeliverReply(request.envelope.session());
+  EXPECT_EQ(admission_->GetJob()->GetId(), job_id);
+}
+
+TEST_F(AdmissionTest, KeepsTheJobIfSeveralNodesAreSilent) {
+  EXPECT_THAT(SuspectNodes({"n2", "n3"}), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -50,6 +50,16 @@ byte released_replies[3]; /* The number of replies for each released length. */
 #define store stores[node]
 #define self writers[index]
 
+inline EndLookup() {
+  is_reading = false;
+  required_length = 0;
+  replied_nodes = 0;
+  longest_reply = 0;
+  released_replies[0] = 0;
+  released_replies[1] = 0;
+  released_replies[2] = 0
+}
+
 proctype Connection(byte index; byte node) {
 end:
   do
@@ -90,12 +100,16 @@ end:
     is_reading && !(replied_nodes & 1 << node);
     replied_nodes = replied_nodes | 1 << node;
     longest_reply = MAX(longest_reply, store.length);
-    released_replies[store.released_length]++
+    released_replies[store.released_length]++;
+    if /* The lookup is right from here on, so its state is dropped. */
+    :: longest_reply >= required_length -> EndLookup()
+    :: else
+    fi
   }
   od
 }
 
-/* replication.pml has lookups during a disk loss, so one run here has a lookup or a loss. */
+/* replication.pml has lookups during a disk loss, so a run here has either a lookup or a loss. */
 proctype Environment() {
   if
   :: d_step { is_reading = true; required_length = committed_length }
@@ -135,7 +149,7 @@ init {
       run Holder(node); run Connection(0, node); run Connection(1, node)
     }
     select(node : 0 .. 1); writers[0].generation = node;
-    select(node : 1 .. 2); writers[1].generation = node;
+    select(node : 1 .. writers[0].generation + 1); writers[1].generation = node;
     select(node : 1 .. 2); writers[0].length = node;
     select(node : 1 .. 2); writers[1].length = node;
     run Environment(); run Invariants()

@@ -30,7 +30,8 @@ struct NodeCore::Components {
                 planner,
                 settings.default_deadline,
                 (settings.random_seed * 0x9e3779b97f4a7c15) >> 1,
-                settings.balancing},
+                settings.balancing,
+                settings.retention_period},
         scheduler(session),
         worker(session),
         gateway(session, replication) {
@@ -136,8 +137,6 @@ struct NodeCore::Components {
       for (RecordEvent& event : events) {
         if (const auto* deleted = std::get_if<RecordDeleted>(&event)) {
           worker.HandleRecordDeletion(deleted->response_id);
-        } else if (const auto* expired = std::get_if<CopyExpired>(&event)) {
-          worker.EraseCachedContext(expired->response_id);
         }
         gateway.HandleRecordEvent(std::move(event));
       }

@@ -47,11 +47,6 @@ struct RecordDeleted {
   std::string response_id;
 };
 
-// This node's copy expired. The response can still be generating, with other replicas.
-struct CopyExpired {
-  std::string response_id;
-};
-
 // The outcome of FindIdempotentResponse.
 struct IdempotentResponseFound {
   CallId call_id = 0;
@@ -59,7 +54,7 @@ struct IdempotentResponseFound {
 };
 
 using RecordEvent = std::variant<RecordOpened, RecordCommitted, RecordCancelled, RecordFailed,
-                                 RecordDeleted, CopyExpired, IdempotentResponseFound>;
+                                 RecordDeleted, IdempotentResponseFound>;
 
 // Replicated records as a gateway sees them. The gateway writes the tokens that the owner sends it.
 // Several gateways can have one record open, because they all append the same tokens. Writes are

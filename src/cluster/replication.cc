@@ -26,7 +26,7 @@ struct Replication::Components {
   void ApplyDeletions() {
     for (const std::string& response_id : context.catalog.TakeNewDeletions()) {
       replica.Erase(response_id);
-      open_records.ReportEvent(RecordDeleted{response_id});
+      open_records.ReportDeletion(response_id);
     }
   }
 
@@ -68,9 +68,7 @@ void Replication::HandleTick() {
   }
   parts.context.messenger.RemoveEndedSubscriptions();
   parts.context.catalog.DropExpiredMarkers();
-  for (const std::string& response_id : parts.replica.EraseExpiredRecords()) {
-    parts.open_records.ReportEvent(CopyExpired{response_id});
-  }
+  parts.replica.EraseExpiredRecords();
   parts.UpdateRoster();
   parts.sync.HandleTick();
   parts.repair.UpdatePendingRepairs();

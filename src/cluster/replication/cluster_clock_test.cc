@@ -23,7 +23,7 @@ TEST(RetentionTest, OpenRecordExpiresOneRetentionPeriodAfterItsLastToken) {
   cluster.GetReplication(0).AppendToken(id, MakeTestToken(3, /*is_last=*/true));
   cluster.RunFor(kTickInterval);
   EXPECT_EQ(cluster.GetCommittedCount(0), 4);
-  EXPECT_FALSE(cluster.FindLastEvent<CopyExpired>(0));
+  EXPECT_FALSE(cluster.FindLastEvent<RecordFailed>(0));
   cluster.GetReplication(0).CloseRecord(id);
 
   // Neither a repair, a read nor a replay extends the period.

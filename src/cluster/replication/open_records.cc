@@ -38,7 +38,7 @@ void OpenRecords::Close(const std::string& response_id) {
   std::erase_if(events_, [&](const RecordEvent& event) {
     return std::visit(
         Overloaded{[](const RecordDeleted&) { return false; },
-                   [](const CopyExpired&) { return false; },
+
                    [](const IdempotentResponseFound&) { return false; },
                    [&](const auto& other) { return other.response_id == response_id; }},
         event);
@@ -59,6 +59,10 @@ void OpenRecords::FinishInBackground(std::unique_ptr<RecordSession> session) {
   // RecordRepair completes what a session leaves undone.
   if (session->GetWriter() == nullptr || closed_sessions_.size() >= kMaxClosedSessionCount) return;
   closed_sessions_.push_back({std::move(session), context_.core.now + kClosedSessionTimeout});
+}
+
+void OpenRecords::ReportDeletion(const std::string& response_id) {
+  events_.emplace_back(RecordDeleted{response_id});
 }
 
 void OpenRecords::Poll() {

@@ -28,7 +28,7 @@ class OpenRecords {
   // Keeps `session` running, for a limited time, until its record is fully replicated.
   void FinishInBackground(std::unique_ptr<RecordSession> session);
 
-  void ReportEvent(RecordEvent event) { events_.push_back(std::move(event)); }
+  void ReportDeletion(const std::string& response_id);
   void Poll();
   std::vector<RecordEvent> TakeEvents() { return std::exchange(events_, {}); }
   bool IsIdle() const { return records_.empty() && closed_sessions_.empty(); }

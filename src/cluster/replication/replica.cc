@@ -181,12 +181,11 @@ void Replica::RetryFailedErasures() {
   }
 }
 
-std::vector<std::string> Replica::EraseExpiredRecords() {
+void Replica::EraseExpiredRecords() {
   std::vector<std::string> expired_ids = FindExpiredIds(records_, context_.clock, expiry_cursor_);
   std::ranges::move(FindExpiredIds(released_summaries_, context_.clock, released_expiry_cursor_),
                     std::back_inserter(expired_ids));
   for (const std::string& response_id : expired_ids) Erase(response_id);
-  return expired_ids;
 }
 
 void Replica::IndexRecord(wire::RecordSummary summary) {

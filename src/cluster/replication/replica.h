@@ -34,8 +34,8 @@ class Replica {
   void Erase(const std::string& response_id);
   void RetryFailedErasures();
 
-  // Erases a bounded number of expired copies and returns their IDs.
-  std::vector<std::string> EraseExpiredRecords();
+  // Erases a bounded number of expired copies.
+  void EraseExpiredRecords();
 
   const std::map<std::string, wire::RecordSummary>& GetRecords() const { return records_; }
 

@@ -20,6 +20,7 @@ struct SessionContext {
   // Starts at a random value, so that a restarted node does not repeat an ID.
   uint64_t last_id;
   Balancing balancing = Balancing::kAuto;
+  Duration retention_period{0};  // Unless it is 0, no unused span is kept for longer.
 
   Instant GetTime() const { return core.now; }
   const ModelShape& GetModel() const { return planner.GetSettings().model; }

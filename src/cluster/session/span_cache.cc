@@ -86,8 +86,11 @@ void SpanCache::EvictSpans(int64_t limit_bytes) {
       unpinned_bytes += span->byte_count;
     }
   }
+  const Duration lifetime = context_.retention_period > Duration(0)
+                                ? std::min(kUnusedSpanLifetime, context_.retention_period)
+                                : kUnusedSpanLifetime;
   const auto is_useless = [&](const CachedSpan* span) {
-    return span->is_erased || !IsComplete(*span) || now - span->last_use_time > kUnusedSpanLifetime;
+    return span->is_erased || !IsComplete(*span) || now - span->last_use_time > lifetime;
   };
   // Among spans of equal age, later positions go first: they are unusable without earlier ones.
   std::ranges::stable_sort(unpinned, {}, [&](const CachedSpan* span) {

@@ -84,6 +84,17 @@ TEST_F(SpanExchangeTest, EvictsTheOldestUnpinnedSpanFirst) {
   EXPECT_NE(cache_.FindSpan(newer), nullptr);
 }
 
+TEST_F(SpanExchangeTest, DropsASpanThatIsUnusedForTheRetentionPeriod) {
+  context_.retention_period = std::chrono::minutes(10);
+  const std::string name = AddCompleteSpan("alice");
+  core_.now += std::chrono::minutes(9);
+  cache_.EvictSpans(1000);
+  EXPECT_NE(cache_.FindSpan(name), nullptr);
+  core_.now += std::chrono::minutes(1);
+  cache_.EvictSpans(1000);
+  EXPECT_EQ(cache_.FindSpan(name), nullptr);
+}
+
 TEST_F(SpanExchangeTest, DropsAnErasedDocumentWithItsLastPinAndTellsTheScheduler) {
   SpanPin span = cache_.FindSpan(AddCompleteSpan("alice"));
   cache_.PublishChanges();

@@ -275,10 +275,6 @@ void Worker::HandleRecordDeletion(const std::string& response_id) {
                 [&](const auto& entry) { return entry.second.GetResponseId() == response_id; });
   standby_copies_.RemoveResponse(response_id);
   head_service_.RemoveResponse(response_id);
-  EraseCachedContext(response_id);
-}
-
-void Worker::EraseCachedContext(const std::string& response_id) {
   // Other nodes can hold the document's spans for a speculative prefill or a replaced plan.
   for (const std::string& document_key : cache_.FindDocumentKeys(response_id)) {
     cache_.EraseDocument(document_key);

@@ -24,8 +24,6 @@ class Worker {
 
   // Stops the response's jobs and erases its document's spans on every reachable node.
   void HandleRecordDeletion(const std::string& response_id);
-  // Erases only the spans.
-  void EraseCachedContext(const std::string& response_id);
 
   // The backlog counts work of `last_class` and earlier classes.
   WorkerLoad GetLoad(wire::WorkClass last_class = wire::WORK_CLASS_DEADLINE) const;

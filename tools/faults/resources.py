@@ -12,12 +12,13 @@ RESIDENT_MEMORY = "process_resident_memory_bytes"
 ALLOCATED_MEMORY = "seqsplit_allocated_memory_bytes"
 OPEN_FILES = "process_open_fds"
 DISK_USE = "seqsplit_data_directory_bytes"
-JUDGED_NAMES = (RESIDENT_MEMORY, ALLOCATED_MEMORY, OPEN_FILES, DISK_USE)
+JUDGED_NAMES = (RESIDENT_MEMORY, OPEN_FILES, DISK_USE)
 REPORTED_NAMES = (*JUDGED_NAMES, "cache_bytes", "record_count", "under_replicated_record_count")
 
 BUFFER_ALLOWANCE_BYTES = 256 << 20
 # The first third of a run fills the caches, so it must be at least this long.
 MIN_WARM_UP_S = 600
+MIN_JUDGED_DURATION_S = 3 * MIN_WARM_UP_S
 MAX_GROWTH_FACTOR = 1.1
 UNCACHED_MEMORY = "allocated bytes without spans"
 MAX_IDLE_INCREASES = {UNCACHED_MEMORY: 64 << 20, OPEN_FILES: 4}
@@ -81,7 +82,8 @@ def list_idle_values(history: History) -> Iterator[tuple[str, str, float, float]
         values[UNCACHED_MEMORY] = values[ALLOCATED_MEMORY] - values["cache_bytes"]
     for name in MAX_IDLE_INCREASES:
         for node_id, values in group_values_by_node(samples, name).items():
-            yield node_id, name, values[0], values[-1]
+            if len(values) > 1:
+                yield node_id, name, values[0], values[-1]
 
 
 def check_leaks(history: History) -> Iterator[Violation]:

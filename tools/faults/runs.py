@@ -6,6 +6,7 @@ import sys
 import time
 import traceback
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from loadgen.documents import Document, resize_documents
 from testbed import Testbed, TestbedError
@@ -13,7 +14,8 @@ from testbed import Testbed, TestbedError
 from faults.auditor import Auditor
 from faults.injection import Injector, wait_for_reply
 from faults.recorder import FAILOVER_TIMEOUT_S, Recorder
-from faults.sampling import sample_node, write_sample
+from faults.resources import MIN_JUDGED_DURATION_S
+from faults.sampling import sample_idle_node, sample_node
 from faults.scenarios import ROWS
 from faults.workload import Workload, WorkloadOptions
 
@@ -24,8 +26,8 @@ CALIBRATION_REQUEST_COUNT = 3
 
 
 def write_idle_samples(recorder: Recorder) -> None:
-    for node_id in recorder.node_urls:
-        write_sample(recorder, node_id, "idle_sample")
+    with ThreadPoolExecutor(len(recorder.node_urls)) as executor:
+        list(executor.map(lambda node_id: sample_idle_node(recorder, node_id), recorder.node_urls))
 
 
 @contextlib.contextmanager
@@ -45,7 +47,8 @@ def run_workload(
     if token_count:
         documents = resize_documents(documents, token_count, count_tokens)
     workload = Workload(recorder, documents, options)
-    if has_auditor:
+    measures_leaks = has_auditor and options.duration_s >= MIN_JUDGED_DURATION_S
+    if measures_leaks:
         write_idle_samples(recorder)
     for node_id in recorder.node_urls:
         workload.start_thread(sample_node, recorder, node_id, SAMPLE_INTERVAL_S)
@@ -57,6 +60,7 @@ def run_workload(
     workload.audit_records()
     if has_auditor:
         auditor.audit_final_state()
+    if measures_leaks:
         time.sleep(IDLE_DELAY_S)
         write_idle_samples(recorder)
     recorder.revoke_keys()

@@ -14,7 +14,7 @@ constexpr double kProposalBonus = 0.9;
 constexpr double kMinBitsPerSecond = 1e6;
 // A session earns a spare for each this many tokens. Most answers end before the first.
 constexpr int kTokenCountPerSpare = 256;
-// A copy takes up to half a CPU at each end, so a spare waits for any longer prefill.
+// A copy takes up to half a CPU at each end, so a second spare waits for any longer prefill.
 constexpr Duration kMaxBacklogForNewSpare = std::chrono::milliseconds(300);
 constexpr double kMinFreeShareForNewSpare = 0.4;
 // The owner's unfinished copies to the fastest link. A slower link gets proportionally fewer.
@@ -104,7 +104,7 @@ class StandbySelector {
     const std::vector<StandbyFeed>& feeds = session.standbys->GetFeeds();
     const bool can_start = feeds.back().IsReady() &&
                            session.token_count >= kTokenCountPerSpare * std::ssize(feeds) &&
-                           view_.nodes.at(best).prefill_backlog <= kMaxBacklogForNewSpare &&
+                           (feeds.size() == 1 || view_.nodes.at(best).prefill_backlog <= kMaxBacklogForNewSpare) &&
                            get_copy_time(best) * fastest_rate <= kMaxCopyCountToFastestLink;
     return can_start ? best : NodeId();
   }

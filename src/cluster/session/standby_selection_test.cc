@@ -82,11 +82,15 @@ TEST_F(StandbySelectionTest, AddsASpareToALongSessionOnly) {
   EXPECT_EQ(short_session.GetFeeds().size(), 1);
 }
 
-TEST_F(StandbySelectionTest, StartsNoSpareDuringAPrefill) {
-  const StandbySet& standbys = AddSession(300);
+TEST_F(StandbySelectionTest, StartsNoSecondSpareDuringAPrefill) {
+  const StandbySet& standbys = AddSession(600);
   for (auto& [node, state] : view_.nodes) state.prefill_backlog = std::chrono::seconds(1);
   CompleteCopies();
-  EXPECT_EQ(standbys.GetFeeds().size(), 1);
+  CompleteCopies();
+  EXPECT_EQ(standbys.GetFeeds().size(), 2);
+  for (auto& [node, state] : view_.nodes) state.prefill_backlog = {};
+  CompleteCopies();
+  EXPECT_EQ(standbys.GetFeeds().size(), 3);
 }
 
 TEST_F(StandbySelectionTest, CopiesFromAReadyStandbyWithAFasterUplink) {

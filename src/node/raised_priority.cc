@@ -5,20 +5,20 @@
 #include <unistd.h>
 
 namespace seqsplit {
-namespace {
 
-// Beside a compute thread it then gets 94% of a CPU, not 61%; see journal/successive-crashes.md.
-constexpr int kRaisedNiceValue = -10;
-
-}  // namespace
-
-RaisedPriority::RaisedPriority() : previous_nice_value_(getpriority(PRIO_PROCESS, gettid())) {
-  if (previous_nice_value_ != 0) return;  // The operator has chosen a priority.
-  const sched_param parameters{};
-  sched_setscheduler(0, sched_getscheduler(0) | SCHED_RESET_ON_FORK, &parameters);
-  setpriority(PRIO_PROCESS, gettid(), kRaisedNiceValue);
+// A lower nice value would not do: the thread would then take most of its scheduling group's weight
+// from the compute threads on every processor. See journal/event-loop-priority.md.
+RaisedPriority::RaisedPriority() {
+  // Otherwise the operator has chosen a priority.
+  if (getpriority(PRIO_PROCESS, gettid()) != 0 || (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_OTHER) return;
+  const sched_param parameters{.sched_priority = sched_get_priority_min(SCHED_RR)};
+  is_raised_ = sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
 
-RaisedPriority::~RaisedPriority() { setpriority(PRIO_PROCESS, gettid(), previous_nice_value_); }
+RaisedPriority::~RaisedPriority() {
+  const sched_param parameters{};
+  // Only a privileged process may clear SCHED_RESET_ON_FORK.
+  if (is_raised_) sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters);
+}
 
 }  // namespace seqsplit

@@ -2,8 +2,8 @@
 
 namespace seqsplit {
 
-// Raises the calling thread's priority for its lifetime, if the process may (root, or RLIMIT_NICE).
-// Threads and processes that the caller starts do not inherit it. Destroy it on the same thread.
+// Gives the calling thread the lowest real-time priority for its lifetime, if the process may (root,
+// or RLIMIT_RTPRIO). Threads and processes that the caller starts do not inherit it. Destroy it on the same thread.
 class RaisedPriority {
  public:
   RaisedPriority();
@@ -12,7 +12,7 @@ class RaisedPriority {
   RaisedPriority& operator=(const RaisedPriority&) = delete;
 
  private:
-  int previous_nice_value_;
+  bool is_raised_ = false;
 };
 
 }  // namespace seqsplit

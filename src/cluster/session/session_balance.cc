@@ -7,6 +7,9 @@ namespace {
 constexpr double kMinMoveBitsPerSecond = 60e6;
 // The copies of a move share two links, and its sessions start on the target one after another.
 constexpr int kMaxMovedSessionCount = 3;
+// A move goes ahead of the target's admitted prefills, which is right only for slow streams.
+constexpr Duration kMaxTargetBacklog = std::chrono::milliseconds(300);
+constexpr Duration kUrgentStepTime = std::chrono::milliseconds(130);
 
 Duration PredictStepTime(const Planner& planner, const NodeView& node, int added_session_count,
                          int64_t session_token_count) {
@@ -45,7 +48,8 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
   Duration best_step_time = GetTargetLimit(source_step_time);
   for (const auto& [node, state] : view.nodes) {
     if (node == source || !is_eligible(node, state) || view.HasSlowLink(node) ||
-        state.receive_bits_per_second < kMinMoveBitsPerSecond) {
+        state.receive_bits_per_second < kMinMoveBitsPerSecond ||
+        (state.prefill_backlog > kMaxTargetBacklog && source_step_time < kUrgentStepTime)) {
       continue;
     }
     if (const Duration time = PredictStepTime(planner, state, 1, token_count);

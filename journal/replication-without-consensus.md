@@ -93,7 +93,8 @@ counts only for a reader with the same set.
 
 One transaction takes everything that is queued. On this host's disk, the median of 200 batches was
 0.20 ms for one token, 0.88 ms for one token of each of 25 records, and 0.35 ms for a 30 KB header
-with its first token. Erasing a record took 2.9 ms, because it truncates the write-ahead log;
+with its first token. Tokens had a row each then;
+see [bounded-disk-use.md](bounded-disk-use.md). Erasing a record took 2.9 ms, because it truncates the write-ahead log;
 `secure_delete` alone leaves the old pages there. Loading 100,000 summaries at start takes 0.43 s.
 
 ## The catalog

@@ -59,7 +59,8 @@ PLANTED_BUGS = {
     ),
     "locations of an older generation are taken": (
         "release",
-        "store.generation <= self.generation;\n    store.locations = self.keepers;\n    store.generation = self.generation",
+        "store.generation <= self.generation;\n    store.locations = self.keepers;\n"
+        "    store.generation = self.generation",
         "true;\n    store.locations = self.keepers",
     ),
     "released copy counts toward the quorum": (

@@ -21,7 +21,8 @@ constexpr double kErrorMarginFactor = 1.05;
 constexpr Duration kMinRetryAfter = milliseconds(500);
 // Memory and decode capacity become free when a session ends, which cannot be predicted.
 constexpr Duration kSessionRetryAfter = milliseconds(5000);
-// What it costs a recovered session to be without a standby until a slow link has carried its copy.
+// What a task on a slow link costs a recovery: simultaneous rebuilds queue on that link, and a
+// session there has no standby until the link has carried its copy.
 constexpr double kSlowLinkPenaltySeconds = 5;
 // The share of a typical session's context that is in its open slice.
 constexpr double kOpenSliceShare = 0.2;
@@ -138,10 +139,11 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
   std::vector<NodeCapacity> nodes =
       ListNodeCapacities(view, request.excluded_nodes, models_->decode_model, request.token_count);
   SEQSPLIT_RETURN_IF_ERROR(CheckComputeNodes(nodes));
+  const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
   // An admitted response continues even if its stream will be slow.
   for (NodeCapacity& node : nodes) {
     node.accepts_session = true;
-    if (view.HasSlowLink(*node.id)) node.session_penalty_seconds += kSlowLinkPenaltySeconds;
+    if (slow_nodes.contains(*node.id)) node.task_penalty_seconds += kSlowLinkPenaltySeconds;
   }
   std::optional<int> owner;
   if (request.required_owner) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "cluster/types.h"
@@ -62,13 +63,21 @@ struct ClusterView {
   // False sooner than a client gives up on a silent node, which IsReachable need not be.
   bool IsResponsive(const NodeId& node) const { return IsReachable(node) && !IsSuspected(node); }
 
-  // True if two other nodes that accept tasks have links of at least four times the rate of
-  // `node`'s. A session on it would need many seconds for each new standby copy.
-  bool HasSlowLink(const NodeId& node) const {
-    const double min_rate = 4 * nodes.at(node).GetLinkRate();
-    return std::ranges::count_if(nodes, [&](const auto& entry) {
-             return entry.second.AcceptsTasks() && entry.second.GetLinkRate() > min_rate;
-           }) >= 2;
+  // Returns the nodes with under a quarter of the link rates of two nodes that accept tasks. A
+  // session on one would need many seconds for each new standby copy.
+  std::set<NodeId> ListSlowLinkNodes() const {
+    double highest_rate = 0;
+    double second_rate = 0;
+    for (const auto& [node, state] : nodes) {
+      if (!state.AcceptsTasks()) continue;
+      second_rate = std::max(second_rate, std::min(highest_rate, state.GetLinkRate()));
+      highest_rate = std::max(highest_rate, state.GetLinkRate());
+    }
+    std::set<NodeId> slow_nodes;
+    for (const auto& [node, state] : nodes) {
+      if (4 * state.GetLinkRate() < second_rate) slow_nodes.insert(node);
+    }
+    return slow_nodes;
   }
 
   bool AcceptsTasks(const NodeId& node) const {

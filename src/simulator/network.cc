@@ -192,6 +192,10 @@ void Network::CountMessage(const wire::Envelope& envelope) {
   if (envelope.has_session()) {
     const wire::SessionMessage& message = envelope.session();
     if (message.plan_request().is_admitted()) environment_.Count("session: re-split requested");
+    if (!message.plan_request().kept_spans().empty()) environment_.Count("session: slices kept");
+    if (!message.job_report().other_ready_standbys().empty()) {
+      environment_.Count("session: spare standby ready");
+    }
     if (message.has_move_advice_for_gateway()) environment_.Count("session: move advised");
     if (message.holdings_reply().has_orphaned_job())
       environment_.Count("session: orphaned decode found");

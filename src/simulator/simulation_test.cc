@@ -39,6 +39,8 @@ constexpr std::array kRequiredCounters = {
     "session: move advised",
     "session: orphaned decode found",
     "session: re-split requested",
+    "session: slices kept",
+    "session: spare standby ready",
     "session: standby ready",
     "task: continues a response",
     "task: head server answered",

@@ -46,6 +46,44 @@ TEST_F(AdmissionTest, ResplitsWithoutASuspectedNode) {
   EXPECT_FALSE(UsesNode("n2"));
 }
 
+TEST_F(AdmissionTest, ReusesTheRunningSlicesBeforeALostOwner) {
+  const uint64_t job_id = admission_->GetJob()->GetId();
+  const wire::Placement placement = admission_->GetJob()->GetProgress().GetPlacement();
+  for (const wire::PlacedTask& task : placement.tasks()) {
+    wire::SessionMessage message;
+    wire::JobReport& report = *message.mutable_job_report();
+    report.set_job_id(job_id);
+    report.set_state(wire::JobReport::STATE_GRANTED);
+    *report.add_tasks()->mutable_range() = task.range();
+    report.mutable_tasks(0)->set_completed_layer_count(context_.GetModel().layer_count / 2);
+    admission_->HandleMessage(task.node(), message);
+  }
+  const auto list_released_nodes = [&] {
+    std::set<NodeId> nodes;
+    for (const OutgoingMessage& message : TakeMessages(wire::SessionMessage::kJobRelease)) {
+      if (message.envelope.session().job_release().job_id() == job_id) {
+        nodes.insert(message.destination);
+      }
+    }
+    return nodes;
+  };
+  const NodeId owner = admission_->GetJob()->GetOwner();
+  view_.nodes[owner].is_reachable = false;
+  admission_->HandleTick();
+  DeliverReply(TakeMessage(wire::SessionMessage::kPlanRequest));
+
+  const int begin = admission_->GetJob()->GetProgress().GetPlacement().tasks(0).range().begin();
+  std::set<NodeId> kept_nodes;
+  std::set<NodeId> other_nodes;
+  for (const wire::PlacedTask& task : placement.tasks()) {
+    (task.range().end() <= begin ? kept_nodes : other_nodes).insert(task.node());
+  }
+  EXPECT_GE(kept_nodes.size(), 2);
+  EXPECT_EQ(list_released_nodes(), other_nodes);
+  admission_.reset();
+  EXPECT_EQ(list_released_nodes(), kept_nodes);
+}
+
 TEST_F(AdmissionTest, PlansOnTheGatewayIfTheSchedulerIsTheSuspectedNode) {
   ASSERT_TRUE(UsesNode("n1"));
   EXPECT_EQ(SuspectNodes({"n1"}).at(0).destination, "n0");

@@ -250,9 +250,10 @@ Result<Placement> Generation::SelectPlacement(const HoldingsSearch& search) cons
 // Many responses lose all their spans at once, and the planner would give them the same owner.
 std::optional<NodeId> Generation::DrawOwner() const {
   const ClusterView& view = context_.view;
+  const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
   std::vector<NodeId> nodes;
   for (const auto& [node, state] : view.nodes) {
-    if (state.AcceptsTasks() && !view.HasSlowLink(node)) nodes.push_back(node);
+    if (state.AcceptsTasks() && !slow_nodes.contains(node)) nodes.push_back(node);
   }
   if (nodes.empty()) return std::nullopt;
   return DrawNode(nodes, header_->response_id(),

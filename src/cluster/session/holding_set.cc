@@ -84,9 +84,9 @@ wire::Placement HoldingSet::EncodePlacement(const Placement& placement) const {
   }
   wire::Placement encoded;
   encoded.set_proposed_standby(placement.standby);
-  const int reused_token_count = placement.tasks.back().range.begin;
+  const int session_token_count = placement.tasks.back().range.end;
   for (const auto& [node, token_count] : CountHeldTokens()) {
-    if (token_count >= kMinHolderShare * reused_token_count) encoded.add_holders(node);
+    if (token_count >= kMinHolderShare * session_token_count) encoded.add_holders(node);
   }
   for (const PlacedTask& task : placement.tasks) {
     wire::PlacedTask& encoded_task = *encoded.add_tasks();

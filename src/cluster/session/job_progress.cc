@@ -10,7 +10,7 @@ namespace {
 
 // One end of a late link is blamed alone if the other end's measured rate is this many times
 // higher.
-constexpr double kSlowEndRateRatio = 10;
+constexpr double kSlowEndRateRatio = 4;
 
 Bottleneck BlameLink(const ClusterView& view, const NodeId& source, const NodeId& consumer) {
   // The last report of a silent node makes its link look stalled, and the other end is healthy.

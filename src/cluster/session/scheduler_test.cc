@@ -7,14 +7,15 @@ namespace {
 
 class SchedulerTest : public SessionTest {
  protected:
-  wire::PlanReply RequestPlan(const std::string& principal) {
+  wire::PlanReply RequestPlan(const std::string& principal, int token_count = 12000) {
     wire::SessionMessage message;
     wire::PlanRequest& request = *message.mutable_plan_request();
     request.set_request_id(context_.CreateId());
     request.set_principal(principal);
-    request.set_prompt_token_count(12000);
+    request.set_prompt_token_count(token_count);
     request.set_max_answer_token_count(256);
-    request.set_block_keys(BlockKeyChain(MakeHeader(12000, 12000, principal)).GetKeys());
+    request.set_block_keys(
+        BlockKeyChain(MakeHeader(token_count, token_count, principal)).GetKeys());
     request.set_deadline_us(4'000'000);
     request.set_work_class(wire::WORK_CLASS_DEADLINE);
     scheduler_.HandleMessage("n1", message);
@@ -43,6 +44,13 @@ TEST_F(SchedulerTest, LeavesRoomForAnotherPersonDuringOneKeysBurst) {
   for (int count = 0; count < 30; ++count) RequestPlan("alice");
   EXPECT_TRUE(RequestPlan("alice").has_refusal());
   EXPECT_TRUE(RequestPlan("bob").has_proposal());
+}
+
+TEST_F(SchedulerTest, DoesNotCountAShortPrefillAgainstAKeysShare) {
+  ASSERT_TRUE(RequestPlan("bob", 64).has_proposal());
+  for (auto& [id, node] : view_.nodes) node.prefill_backlog = std::chrono::milliseconds(1800);
+  ASSERT_TRUE(RequestPlan("alice", 64).has_proposal());
+  EXPECT_TRUE(RequestPlan("alice").has_proposal());
 }
 
 TEST_F(SchedulerTest, ForgetsTheReservationsOfAnAbandonedRequest) {
@@ -99,6 +107,22 @@ TEST_F(SchedulerTest, AdvisesNoMoveToAnIdleNodeOnASlowLink) {
     scheduler_.HandleTick();
   }
   EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+}
+
+TEST_F(SchedulerTest, AdvisesAMoveAheadOfAPrefillOnlyForSlowStreams) {
+  const auto is_move_advised = [&](int session_count, Duration backlog) {
+    for (auto& [id, node] : view_.nodes) node.prefill_backlog = backlog;
+    view_.nodes["n1"].generating_session_count = session_count;
+    view_.nodes["n1"].generating_context_token_count = int64_t{session_count} * 12000;
+    for (int second = 0; second < 5; ++second) {
+      core_.now += std::chrono::seconds(1);
+      scheduler_.HandleTick();
+    }
+    return !TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty();
+  };
+  EXPECT_TRUE(is_move_advised(20, {}));
+  EXPECT_FALSE(is_move_advised(20, std::chrono::seconds(1)));
+  EXPECT_TRUE(is_move_advised(200, std::chrono::seconds(1)));
 }
 
 TEST_F(SchedulerTest, AdvisesNoMoveAfterABriefOverload) {

@@ -44,10 +44,11 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
   const NodeView& source_state = view.nodes.at(source);
   const int64_t token_count =
       source_state.generating_context_token_count / source_state.generating_session_count;
+  const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
   std::optional<SessionMove> move;
   Duration best_step_time = GetTargetLimit(source_step_time);
   for (const auto& [node, state] : view.nodes) {
-    if (node == source || !is_eligible(node, state) || view.HasSlowLink(node) ||
+    if (node == source || !is_eligible(node, state) || slow_nodes.contains(node) ||
         state.receive_bits_per_second < kMinMoveBitsPerSecond ||
         (state.prefill_backlog > kMaxTargetBacklog && source_step_time < kUrgentStepTime)) {
       continue;

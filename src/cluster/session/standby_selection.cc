@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -24,8 +25,10 @@ constexpr double kOwnSessionWeight = 0.25;
 
 class StandbySelector {
  public:
-  StandbySelector(const ClusterView& view, std::span<const OwnedSession> sessions) : view_(view) {
+  StandbySelector(const ClusterView& view, std::span<const OwnedSession> sessions)
+      : view_(view), slow_link_nodes_(view.ListSlowLinkNodes()) {
     for (const OwnedSession& session : sessions) {
+      session.standbys->RemoveUnusableStandbys(slow_link_nodes_);
       for (const StandbyFeed& feed : session.standbys->GetFeeds()) CountFeed(feed);
     }
   }
@@ -85,44 +88,51 @@ class StandbySelector {
   // A holder is taken at once. A new copy waits for the earlier ones, and for a link with few
   // others, so that a fast link or a returning node takes most of them.
   NodeId SelectSpare(const OwnedSession& session) {
+    if (slow_link_nodes_.contains(view_.self)) return {};
+    const StandbySet& standbys = *session.standbys;
+    const auto standby_count = std::ssize(standbys.GetFeeds());
+    const bool needs_copy = standbys.GetFeeds().back().IsReady() &&
+                            session.token_count >= kTokenCountPerSpare * standby_count;
     std::vector<NodeId> nodes = ListCandidates(session);
     std::erase_if(nodes, [&](const NodeId& node) {
-      return IsOnOwnerMachine(node) || view_.HasSlowLink(node) ||
+      return (!needs_copy && !standbys.IsHolder(node)) || IsOnOwnerMachine(node) ||
+             slow_link_nodes_.contains(node) ||
              ComputeFreeMemoryShare(view_.nodes.at(node), session.memory_bytes) <
                  kMinFreeShareForNewSpare;
     });
-    if (nodes.empty() || view_.HasSlowLink(view_.self)) return {};
+    if (nodes.empty()) return {};
+    const auto get_rate = [&](const NodeId& node) { return GetLinkRate(node); };
     const auto get_copy_time = [&](const NodeId& node) {
-      return (1 + unfinished_copy_counts_[node]) / GetLinkRate(node);
+      return (1 + unfinished_copy_counts_[node]) / get_rate(node);
     };
-    const NodeId best = std::ranges::min(nodes, {}, [&](const NodeId& node) {
-      return std::tuple(!session.standbys->IsHolder(node), get_copy_time(node));
+    NodeId best = std::ranges::min(nodes, {}, [&](const NodeId& node) {
+      return std::tuple(!standbys.IsHolder(node), get_copy_time(node));
     });
-    if (session.standbys->IsHolder(best)) return best;
-    const double fastest_rate =
-        GetLinkRate(std::ranges::max(nodes, {}, [&](const NodeId& n) { return GetLinkRate(n); }));
-    const std::vector<StandbyFeed>& feeds = session.standbys->GetFeeds();
-    const bool can_start = feeds.back().IsReady() &&
-                           session.token_count >= kTokenCountPerSpare * std::ssize(feeds) &&
-                           (feeds.size() == 1 || view_.nodes.at(best).prefill_backlog <= kMaxBacklogForNewSpare) &&
-                           get_copy_time(best) * fastest_rate <= kMaxCopyCountToFastestLink;
-    return can_start ? best : NodeId();
+    if (standbys.IsHolder(best)) return best;
+    const bool is_link_busy =
+        get_copy_time(best) * get_rate(std::ranges::max(nodes, {}, get_rate)) >
+        kMaxCopyCountToFastestLink;
+    const bool waits_for_prefill =
+        standby_count > 1 && view_.nodes.at(best).prefill_backlog > kMaxBacklogForNewSpare;
+    return is_link_busy || waits_for_prefill ? NodeId() : best;
   }
 
   const ClusterView& view_;
+  const std::set<NodeId> slow_link_nodes_;
   std::map<NodeId, int> session_counts_;
   std::map<NodeId, int> unfinished_copy_counts_;
 };
 
 // Sessions with one ready standby have no choice, so they are counted first.
 void DivideTakeovers(const ClusterView& view, std::span<const OwnedSession> sessions) {
+  const std::set<NodeId> slow_link_nodes = view.ListSlowLinkNodes();
   std::map<NodeId, int> takeover_counts;
   for (const bool has_choice : {false, true}) {
     for (const OwnedSession& session : sessions) {
       const std::vector<NodeId> nodes = session.standbys->ListReadyStandbys();
       if (nodes.empty() || (nodes.size() > 1) != has_choice) continue;
       const NodeId& node = *std::ranges::min_element(nodes, {}, [&](const NodeId& standby) {
-        return std::tuple(view.HasSlowLink(standby),
+        return std::tuple(slow_link_nodes.contains(standby),
                           takeover_counts[standby] +
                               kOwnSessionWeight * view.nodes.at(standby).generating_session_count,
                           standby);
@@ -136,7 +146,7 @@ void DivideTakeovers(const ClusterView& view, std::span<const OwnedSession> sess
 }  // namespace
 
 void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions) {
-  for (const OwnedSession& session : sessions) session.standbys->RemoveUnusableStandbys();
+  if (sessions.empty()) return;
   StandbySelector selector(view, sessions);
   for (int standby_count = 0; standby_count < StandbySet::kMaxStandbyCount; ++standby_count) {
     for (const OwnedSession& session : sessions) selector.AddStandby(session, standby_count);

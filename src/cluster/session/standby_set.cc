@@ -65,7 +65,7 @@ void StandbySet::SortFeeds() {
   });
 }
 
-void StandbySet::RemoveUnusableStandbys() {
+void StandbySet::RemoveUnusableStandbys(const std::set<NodeId>& slow_link_nodes) {
   const ClusterView& view = context_.view;
   int standby_count = 0;
   std::vector<StandbyFeed> kept_feeds;
@@ -75,7 +75,7 @@ void StandbySet::RemoveUnusableStandbys() {
     if (node != move_target_) {
       const bool can_be_spare =
           ComputeFreeMemoryShare(view.nodes.at(node), 0) >= kMinFreeShareWithSpares &&
-          !view.HasSlowLink(node) && !view.HasSlowLink(view.self);
+          !slow_link_nodes.contains(node) && !slow_link_nodes.contains(view.self);
       if (standby_count >= (can_be_spare ? kMaxStandbyCount : 1)) continue;
       ++standby_count;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/session/standby_feed.h"
@@ -22,7 +23,7 @@ class StandbySet {
   void PreferStandby(const NodeId& node);
   // Removes the standbys that accept no tasks, those beyond the limit, and spares that lack memory
   // or are behind a slow link.
-  void RemoveUnusableStandbys();
+  void RemoveUnusableStandbys(const std::set<NodeId>& slow_link_nodes);
 
   // Sends the updates that are due. `spans` only ever grows.
   void SendUpdates(const SpanOrigin& origin, const std::vector<SpanPin>& spans);

@@ -144,6 +144,15 @@ TEST_F(WorkerTest, ReplacesAnOrphanedDecodeThatIsBehindTheRecord) {
   EXPECT_TRUE(std::holds_alternative<StartTask>(core_.outbox.executor_commands.at(1)));
 }
 
+TEST_F(WorkerTest, AcceptsAnIncompleteLocalInputOnlyWhileAnotherJobProvidesIt) {
+  wire::JobAssignment assignment = MakeAssignment(2);
+  assignment.clear_deadline_us();
+  assignment.mutable_tasks(0)->mutable_inputs(0)->set_source("n0");
+  EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_REFUSED);
+  EXPECT_EQ(Assign("n1", MakeAssignment(1)), wire::JobReport::STATE_GRANTED);
+  EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_GRANTED);
+}
+
 TEST_F(WorkerTest, ReplacesALostStandby) {
   StartDecoding(2);
   view_.nodes["n2"].is_reachable = false;
@@ -162,6 +171,7 @@ TEST_F(WorkerTest, KeepsTheStandbyDuringAMoveAndDropsAnAbandonedTarget) {
     message.mutable_lease_renewal()->set_move_target(move_target);
     core_.now += std::chrono::seconds(1);
     worker_.HandleMessage("n1", message, nullptr);
+    EXPECT_EQ(TakeMessage(wire::SessionMessage::kJobReport).job_report().standby(), "n1");
     worker_.HandleTick();
     std::vector<NodeId> nodes;
     for (const OutgoingMessage& update : TakeMessages(wire::SessionMessage::kStandbyUpdate)) {

@@ -233,6 +233,7 @@ void Membership::RecordRoundTrip(const NodeId& node, Peer& peer,
   if (peer.round_trip_times.size() > kRoundTripSampleCount) peer.round_trip_times.pop_front();
   view_.nodes[node].round_trip_time =
       FindMedian<Duration>({peer.round_trip_times.begin(), peer.round_trip_times.end()});
+  view_.nodes[node].min_round_trip_time = std::ranges::min(peer.round_trip_times);
 }
 
 void Membership::UpdateReachability(const NodeId& node, const Peer& peer) {

@@ -103,6 +103,17 @@ TEST_F(MembershipTest, OneSeedIsEnoughToReachEveryMember) {
   }
 }
 
+TEST_F(MembershipTest, MinRoundTripTimeFollowsOnlyASustainedRise) {
+  StartCluster();
+  const NodeView& peer = GetView("a").nodes.at("b");
+  delay_ = milliseconds(60);
+  RunFor(milliseconds(1200));
+  EXPECT_GE(peer.round_trip_time, 2 * delay_);
+  EXPECT_LT(peer.min_round_trip_time, delay_);
+  RunFor(milliseconds(1000));
+  EXPECT_GE(peer.min_round_trip_time, 2 * delay_);
+}
+
 TEST_F(MembershipTest, NonFiniteRateCountsAsUnmeasured) {
   StartCluster();
   GetMembership("b").HandleInput(LinkRatesMeasured{std::numeric_limits<double>::quiet_NaN(),

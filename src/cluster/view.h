@@ -33,6 +33,7 @@ struct NodeView {
   double send_bits_per_second = 0;
   double receive_bits_per_second = 0;
   Duration round_trip_time{0};
+  Duration min_round_trip_time{0};  // Of the same samples.
 
   // Its reservations.
   Duration prefill_backlog{0};  // Until its granted prefills that have a deadline are complete.

@@ -168,7 +168,7 @@ asio::awaitable<void> ChannelSender::WriteFrames() {
       continue;
     }
     if (channel_ != Channel::kControl && steady_clock::now() - last_write_time > kIdlePeriod) {
-      RestartCongestionControl(connection_->GetDescriptor());
+      RestartCongestionControl(connection_->GetDescriptor(), min_round_trip_time_);
     }
     // Small frames share a TLS record. An attachment is encrypted straight from its buffer.
     std::string buffer;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -22,6 +23,7 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   // While it is disabled, the channel opens no connection and drops what was queued.
   void SetEnabled(bool is_enabled);
   void SetAddress(std::string address) { address_ = std::move(address); }
+  void SetMinRoundTripTime(std::chrono::microseconds time) { min_round_trip_time_ = time; }
 
   // Ends the wait before the next attempt to connect.
   void RetryNow() { wake_timer_.cancel(); }
@@ -52,6 +54,7 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   const Channel channel_;
   uint64_t& sent_bytes_;
   std::string address_;
+  std::chrono::microseconds min_round_trip_time_{0};
   std::function<void()> on_state_change_;
   asio::steady_timer wake_timer_;
   std::shared_ptr<Connection> connection_;

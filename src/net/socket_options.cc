@@ -1,8 +1,8 @@
 #include "net/socket_options.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -12,9 +12,15 @@
 namespace seqsplit {
 namespace {
 
+using std::chrono::microseconds;
+
 // From linux/tcp.h of Linux 6.15.
 constexpr int kTcpRtoMaxMs = 44;
 constexpr int kTcpRtoMinUs = 45;
+// BBR's window covers this many minimum round trips.
+constexpr int kBbrWindowGain = 2;
+// On a wired link, scheduling delays alone multiply the round trip.
+constexpr microseconds kRoundTripTolerance(1000);
 
 void SetOption(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));
@@ -53,12 +59,23 @@ void ConfigureReceivingSocket(int descriptor, Channel channel) {
   if (channel == Channel::kBackground) SetOption(descriptor, SOL_SOCKET, SO_RCVBUF, 208 << 10);
 }
 
-void RestartCongestionControl(int descriptor) {
+void RestartCongestionControl(int descriptor, microseconds recent_min_round_trip_time) {
+  tcp_info statistics{};
+  socklen_t size = sizeof(statistics);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &statistics, &size);
+  if (IsMinRoundTripTimeOutdated(microseconds(statistics.tcpi_min_rtt), recent_min_round_trip_time))
+    return;
   // Selecting the current algorithm again does nothing. Every process may select Reno.
   static const bool is_bbr_available = IsBbrAvailable();
   if (is_bbr_available && SelectCongestionControl(descriptor, "reno")) {
     SelectCongestionControl(descriptor, "bbr");
   }
+}
+
+bool IsMinRoundTripTimeOutdated(microseconds socket_min_round_trip_time,
+                                microseconds recent_min_round_trip_time) {
+  return recent_min_round_trip_time >
+         kBbrWindowGain * socket_min_round_trip_time + kRoundTripTolerance;
 }
 
 int64_t CountUnacknowledgedBytes(int descriptor) {

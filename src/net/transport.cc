@@ -105,6 +105,12 @@ class TlsTransport final : public Transport {
     state_.receive_gate.SetLinkRate(receive_bits_per_second);
   }
 
+  void SetMinRoundTripTime(const std::string& node, std::chrono::microseconds time) override {
+    const auto peer = peers_.find(node);
+    if (peer == peers_.end()) return;
+    for (const auto& sender : peer->second.senders) sender->SetMinRoundTripTime(time);
+  }
+
   std::vector<std::string> ListConnectedPeers() const override {
     std::vector<std::string> nodes;
     for (const auto& [node, peer] : peers_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -116,6 +117,10 @@ class Transport {
 
   // Tells the background channel how much bulk traffic makes this node's link busy.
   virtual void SetLinkRates(double send_bits_per_second, double receive_bits_per_second) = 0;
+
+  // Tells the data channels to `peer` the minimum of its recent round trips, from which they detect
+  // that their sockets' own minimum is outdated. An unknown `peer` is ignored.
+  virtual void SetMinRoundTripTime(const std::string& peer, std::chrono::microseconds time) = 0;
 
   virtual std::vector<std::string> ListConnectedPeers() const = 0;
   virtual std::map<std::string, PeerTraffic> GetTraffic() const = 0;

@@ -89,6 +89,9 @@ class RunningNode final : public Node {
     StartPeriodicTask(kHousekeepingInterval, [this] {
       ApplyRegistry();
       is_idle_ = GetSelf().memory_reserved_bytes == 0;
+      for (const auto& [node, member] : driver_->GetView().nodes) {
+        network_->GetTransport().SetMinRoundTripTime(node, member.min_round_trip_time);
+      }
       deadline_check_->UpdateWarning(driver_->GetView());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
     });

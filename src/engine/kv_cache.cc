@@ -38,7 +38,7 @@ KvBlock KvCache::AllocateBlock() {
   const size_t offset = allocated_block_count_++ % blocks_per_slab * block_byte_count;
   if (slab_index == slabs_.size()) slabs_.push_back(runtime_.memory.AcquireSlab());
   slabs_[slab_index]->is_populated = true;
-  return {slabs_[slab_index]->bytes.data() + offset, shape_.head_size};
+  return {slabs_[slab_index]->bytes.get() + offset, shape_.head_size};
 }
 
 bool KvCache::ReserveLayers(int end) {

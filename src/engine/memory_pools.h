@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "engine/object_pool.h"
+#include "engine/slab_memory.h"
 #include "kernels/aligned_buffer.h"
 #include "kernels/attention.h"
 #include "kernels/thread_pool.h"
@@ -13,12 +14,12 @@ namespace seqsplit {
 
 // One huge page of KV blocks.
 struct Slab {
-  static constexpr size_t kByteCount = size_t{2} << 20;
+  static constexpr size_t kByteCount = kSlabByteCount;
 
   // Takes the page faults now, unless the slab is in use or has been.
   void Populate();
 
-  AlignedBuffer<std::byte> bytes{kByteCount};
+  SlabMemory bytes = AllocateSlabMemory();
   bool is_populated = false;
 };
 

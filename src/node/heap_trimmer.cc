@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "engine/slab_memory.h"
+
 namespace seqsplit {
 namespace {
 
@@ -16,14 +18,17 @@ constexpr std::chrono::seconds kMeasurementInterval(30);
 
 int64_t ReadAllocatedBytes() {
   const auto statistics = mallinfo2();
-  return static_cast<int64_t>(statistics.uordblks + statistics.hblkhd);
+  return static_cast<int64_t>(statistics.uordblks + statistics.hblkhd) + CountAllocatedSlabBytes();
 }
 
 }  // namespace
 
 void UseSingleHeap() { mallopt(M_ARENA_MAX, 1); }
 
-void TrimHeap() { malloc_trim(0); }
+void TrimHeap() {
+  UnmapFreeSlabMemory();
+  malloc_trim(0);
+}
 
 int64_t ReadResidentBytes() {
   int64_t total_page_count = 0;

@@ -11,7 +11,7 @@ namespace seqsplit {
 // Call it before the process starts a thread.
 void UseSingleHeap();
 
-// Returns the heap's free pages to the operating system.
+// Returns the heap's free pages and the freed KV slabs to the operating system.
 void TrimHeap();
 
 int64_t ReadResidentBytes();

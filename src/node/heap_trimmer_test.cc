@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "engine/slab_memory.h"
 
 namespace seqsplit {
 namespace {
@@ -41,6 +44,20 @@ TEST_F(HeapTrimmerTest, ReleasesFreePagesAboveTheBudget) {
   HeapTrimmer trimmer(/*budget_bytes=*/0);
   FragmentHeap();
   trimmer.TrimIfDue(/*is_idle=*/false, start_time_);
+  EXPECT_LT(CountAddedBytes(), kTotalBytes / 2);
+}
+
+TEST_F(HeapTrimmerTest, CountsLiveSlabsAndReleasesFreedSlabs) {
+  HeapTrimmer trimmer(/*budget_bytes=*/0);
+  std::vector<SlabMemory> slabs(kTotalBytes / kSlabByteCount);
+  for (SlabMemory& slab : slabs) {
+    slab = AllocateSlabMemory();
+    std::fill_n(slab.get(), kSlabByteCount, std::byte{1});
+  }
+  trimmer.TrimIfDue(/*is_idle=*/false, start_time_);
+  EXPECT_GE(trimmer.GetAllocatedBytes(), kTotalBytes);
+  slabs.clear();
+  trimmer.TrimIfDue(/*is_idle=*/false, start_time_ + std::chrono::minutes(1));
   EXPECT_LT(CountAddedBytes(), kTotalBytes / 2);
 }
 

@@ -43,6 +43,29 @@ which includes 192 MB of idle slabs. Ranges are over the nodes. The host had oth
 - With the chosen option, each node's peak rose by at most 28 MB after the second minute. It is above
   that of one arena alone in a run that served three times the requests.
 
+## Freed slabs
+
+With one arena, resident memory on six machines still rose by 0.3 to 0.5 GB a minute up to the budget, while
+allocated memory stayed at 5.0 to 5.4 GB.
+
+KV slabs came from `posix_memalign`, with 2 MiB of size and of alignment. glibc serves that from a free block of
+at least 4 MiB. The gaps between slabs fill with long-lived chunks, so a freed slab is too small for the next
+slab, which extends the heap. Slabs are now mapped directly, and freed ones wait in a list that a trim unmaps.
+
+| Resident memory, MB | Slabs from the heap | Slabs from their own list (chosen) |
+|---|---|---|
+| A synthetic trace of 300 requests: 12 live sessions and 1.5 GB of chunks. The highest sample in use was 3,663 | 5,199, rising until request 250 | 4,086, level from request 100 |
+| Two nodes after 160 s, with 64 KB of keys and values a token and 20 clients, mostly decoding | 3,489 and 3,801 | 3,124 and 3,187 |
+| Page faults of those nodes, in thousands | 732 and 804 | 613 and 620 |
+| Two nodes after 180 s, with 14 KB a token and 24 clients, mostly waiting for a prefill | 1,829 and 1,890 | 1,826 and 1,904 |
+
+Each row is one run, and the nodes' rows are in MiB. The last workload probably stays within the engine's idle
+slabs. Resident memory should now level off at the peak of the slabs plus the peak of the heap.
+
+- Unmapping each freed slab at once would track the memory in use exactly, but a new huge page costs up to
+  6 ms on the first-token path ([slice-efficiency.md](slice-efficiency.md)). Not built.
+- Frequent small trims were not needed, so no new call holds the heap's lock.
+
 ## The cost of measuring
 
 A gauge called `mallinfo2` every 800 ms. That call walks every free block under the lock of the only

@@ -20,7 +20,7 @@ constexpr int kTcpRtoMinUs = 45;
 // BBR's window covers this many minimum round trips.
 constexpr int kBbrWindowGain = 2;
 // On a wired link, scheduling delays alone multiply the round trip.
-constexpr microseconds kRoundTripTolerance(1000);
+constexpr microseconds kRoundTripTolerance(2000);
 
 void SetOption(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));

@@ -21,7 +21,7 @@ void RestartCongestionControl(int descriptor, std::chrono::microseconds recent_m
 
 // True if the path's round trip has risen so far above the socket's minimum of the last 300 s that
 // a window sized from that minimum limits the rate. A restart copies that minimum into BBR and
-// resets the 10 s timer that would expire it. See journal/transport.md.
+// resets the 10 s timer that would expire it. See journal/rising-round-trip.md.
 bool IsMinRoundTripTimeOutdated(std::chrono::microseconds socket_min_round_trip_time,
                                 std::chrono::microseconds recent_min_round_trip_time);
 

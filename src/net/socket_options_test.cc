@@ -14,7 +14,7 @@ TEST(IsMinRoundTripTimeOutdatedTest, HoldsAfterTheRoundTripRises) {
 
 TEST(IsMinRoundTripTimeOutdatedTest, IgnoresJitterAndSchedulingDelays) {
   EXPECT_FALSE(IsMinRoundTripTimeOutdated(microseconds(4500), microseconds(9000)));
-  EXPECT_FALSE(IsMinRoundTripTimeOutdated(microseconds(30), microseconds(900)));
+  EXPECT_FALSE(IsMinRoundTripTimeOutdated(microseconds(30), microseconds(1800)));
 }
 
 TEST(IsMinRoundTripTimeOutdatedTest, IgnoresAFallenOrUnknownRoundTrip) {

@@ -214,7 +214,7 @@ std::optional<std::string> DescribeUnreachableDeadline(const Planner& planner,
       });
   const double seconds = ConvertToSeconds(proposal->predicted_first_token_time);
   return fmt::format(
-      "Even when idle, this cluster needs about {:.1f} s for the first token of a {}-token prompt, "
+      "Even when idle, this cluster needs about {:.2f} s for the first token of a {}-token prompt, "
       "but the deadline is {:.1f} s, so prompts over about {} tokens are refused. Choices: prefill "
       "each document while the question is typed (POST /v1/prefill, as the web page does); set "
       "--deadline-ms {:.0f}, which lets one request wait behind another; or {}.{}",

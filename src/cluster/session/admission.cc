@@ -114,10 +114,10 @@ void Admission::StartJob(const wire::PlanReply::Proposal& proposal) {
   header_.set_calibrated_accuracy(proposal.calibrated_accuracy());
   // What a re-split reuses of its own first attempt is no cache hit.
   const bool is_resplit = request_.is_admitted() && !summary_.plan_id().empty();
-  if (!is_resplit) {
+  if (!is_resplit && request_.kept_spans().empty()) {
     header_.set_cached_token_count(proposal.cached_token_count());
-    admission_order_ = proposal.admission_order();
   }
+  if (!is_resplit) admission_order_ = proposal.admission_order();
   header_.set_response_id(ComputeResponseId(header_));
 
   const Duration remaining_time = deadline_ - context_.GetTime();

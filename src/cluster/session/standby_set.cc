@@ -96,10 +96,10 @@ NodeId StandbySet::SelectSource(const StandbyFeed& feed) const {
 }
 
 void StandbySet::SendUpdates(const SpanOrigin& origin, const std::vector<SpanPin>& spans) {
-  for (int index = 0; StandbyFeed & feed : feeds_) {
+  for (int index = 0; index < std::ssize(feeds_); ++index) {
+    StandbyFeed& feed = feeds_[index];
     if (!feed.IsReady()) feed.SetSource(SelectSource(feed));
     feed.SendUpdate(origin, spans, feed.GetStandby() == move_target_ ? 0 : index);
-    ++index;
   }
 }
 

@@ -45,3 +45,11 @@ Before the first token, the Python client probes `/health`. With one probe at a 
 1 s, the first run had three failovers without any fault, and the client saw first tokens of up to
 13.7 s. The likely cause is that one lost SYN delays a connection by a second. With overlapping probes,
 the next three runs had none.
+
+## A key's share
+
+On six real machines with 26 sessions and bursts of three, 10 of 14 refusals between faults came from the
+rule that a key with a prefill in progress leaves room for another request. At least three of those keys had
+only a cached or 300-token prefill in progress. Now only a prefill whose last task takes a sixteenth of the
+deadline counts. Applying the rule only after a recent busy refusal would admit the others too, but the
+first victim of a burst would then be the other person, so that was not built.

@@ -95,6 +95,9 @@ controlled comparison. Single runs cannot separate a gain from noise.
 
 ## Not built
 
+[spare-standbys.md](spare-standbys.md), [event-loop-priority.md](event-loop-priority.md) and
+[keeping-slices-in-a-re-split.md](keeping-slices-in-a-re-split.md) take up these three later.
+
 After three wired nodes are killed in turn, the 300 Mbit/s node still collects up to 15 sessions, and its
 crash is the worst trial. Barring it from moves would put 26 sessions on four nodes, and lengthen the
 takeovers there. That trade was not measured.

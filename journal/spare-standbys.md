@@ -62,3 +62,23 @@ recomputes them at about 2 s each, beside the other streams' decode.
 - Taking the fastest ready standby as the source made one node the source of nearly all copies.
 - Polling in the core was thought to dominate the event loop. It is about a quarter; the kernel's network
   path is half.
+
+## The whole table, before and after
+
+Trials that met their target, one run each. The second run also has the changes of
+[keeping-slices-in-a-re-split.md](keeping-slices-in-a-re-split.md) and [event-loop-priority.md](event-loop-priority.md).
+
+| Figure | 992a7d6 | ab015ad |
+|---|---|---|
+| Missed targets in all | 26 | 16 |
+| Pause or kill, ready standby, 1.5 s | 9 of 12 (worst 2.0 s) | 10 of 12 (worst 3.2 s) |
+| The same otherwise, 4 s | 10 of 12 (worst 21 s) | 11 of 12 (worst 34 s) |
+| A request in prefill | 7 of 12 | 9 of 10 |
+| CPU taken, 0.5 s | 1 of 6 (worst 1.5 s) | 3 of 6 (worst 0.54 s) |
+| A node leaves, other clients | 6 of 6 | 4 of 6 (worst 0.6 s) |
+| Slow link, gap | 6 of 6 | 5 of 6 (1.8 s) |
+| Double kills with a gap under 7 s | 0 of 6 | 4 of 6 |
+
+The slow link may be a cost of the spares. Each owner now sends its new blocks to three nodes, about 9 MB/s,
+and a link that drops to 20 Mbit/s is flooded until it has been measured and the spares have expired, which
+takes 5 to 7 s. Letting the background channel yield to a delayed control channel would address that; it was not built.

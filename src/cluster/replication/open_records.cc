@@ -38,7 +38,6 @@ void OpenRecords::Close(const std::string& response_id) {
   std::erase_if(events_, [&](const RecordEvent& event) {
     return std::visit(
         Overloaded{[](const RecordDeleted&) { return false; },
-
                    [](const IdempotentResponseFound&) { return false; },
                    [&](const auto& other) { return other.response_id == response_id; }},
         event);

@@ -10,7 +10,9 @@ namespace seqsplit {
 // from the compute threads on every processor. See journal/event-loop-priority.md.
 RaisedPriority::RaisedPriority() {
   // Otherwise the operator has chosen a priority.
-  if (getpriority(PRIO_PROCESS, gettid()) != 0 || (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_OTHER) return;
+  if (getpriority(PRIO_PROCESS, gettid()) != 0 ||
+      (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_OTHER)
+    return;
   const sched_param parameters{.sched_priority = sched_get_priority_min(SCHED_RR)};
   is_raised_ = sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &parameters) == 0;
 }

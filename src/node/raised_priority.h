@@ -2,8 +2,9 @@
 
 namespace seqsplit {
 
-// Gives the calling thread the lowest real-time priority for its lifetime, if the process may (root,
-// or RLIMIT_RTPRIO). Threads and processes that the caller starts do not inherit it. Destroy it on the same thread.
+// Gives the calling thread the lowest real-time priority for its lifetime, if the process may
+// (root, or RLIMIT_RTPRIO). Threads and processes that the caller starts do not inherit it. Destroy
+// it on the same thread.
 class RaisedPriority {
  public:
   RaisedPriority();

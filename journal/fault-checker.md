@@ -30,19 +30,59 @@ that returned from a fault was hardly ever asked about something that it had mis
 deletes a record and revokes a key every 5 s, and polls a node that is down, so that its first replies
 are tested. In its first hour it found a wrong 404 for a key from the other side of a partition.
 
+## Retention and levelling off
+
+Disk use can level off only after records expire, so an hour's run needs a retention period of minutes.
+The final audit then finds most records gone. The auditor therefore reads each record at 80% of the
+period, and a record that no read returned after its last token makes the run incomplete.
+
+| Rule for "levels off" | Result |
+|---|---|
+| Maxima by quarter, judged by eye | Passed a run in which no process lived over 13 minutes, and resident memory was rising in each |
+| The largest median of a node in the last third, against the middle third | Chosen. A burst or a restart hardly moves it. At 7 GB, its 10% hides a leak of 30 MB a minute |
+| Each idle node after the run against before it, without its spans | Chosen too. It finds 3 MB a minute in a process that lived 45 minutes |
+| Allocated memory under load | Dropped: measuring the heap blocks allocations, so a busy node no longer does it |
+
+The idle limit was first 64 MiB, a guess. In two runs, idle processes of 4 to 15 minutes held 1 to 86 MB
+more than at their start: 73 MB after 9 minutes, and 17 MB after 14. It became 128 MiB before the
+published run.
+
+## What the diagnostic runs found
+
+Six machines, MTU 1,500, 26 long sessions. The first run was on a6120b4, for 22 minutes.
+
+| Symptom | Cause | After the fix |
+|---|---|---|
+| A partition of the three slowest links: gaps of 13.5 s and 9.7 s | Gateways there lost owner and standby together, and placed eight recoveries on one node within 0.3 s | 2.2 s, with [spare standbys](spare-standbys.md) |
+| A power loss on all machines: a median pause of about 30 s | 27 of 29 rebuilds had one owner. But 26 prefills of 1.3 s after 7.5 s of outage allow no less than 25 s | 30 s, with 17 of 27 on one owner |
+| 10 of 14 refusals between faults | The fair-share rule, which also counted a key's 300-token and cached prompts | It ignores short prefills |
+| First tokens of 4.0 to 4.6 s, against 1.3 s predicted | A round trip rose from 2.4 to 25 ms on an open connection. Each restart of BBR took the old minimum, and the 100 Mbit/s link carried 16 | The restart is skipped then; not measured again on these machines |
+| Resident memory rose by 0.3 to 0.5 GB a minute to its limit, with 5 GB allocated | glibc did not reuse freed slabs ([resident-memory.md](resident-memory.md)) | Level at 6.4 to 7.2 GB |
+
+The fourth appeared only because the nodes had started before the links were shaped, and vanished with the first
+restart. Repeating that order reproduced it, and `ss -ti` showed the cause.
+
 ## Earlier runs on six machines
 
-They had no auditor, no bursts, no clock jumps and the default memory budget.
+The first three had no auditor, no bursts, no clock jumps and the default memory budget.
 
 | Commit | Duration, long sessions | Tokens | Violations | Recomputed, all equal | New contracts on time | Longest gap |
 |---|---|---|---|---|---|---|
 | 3d5aa01 | 60 minutes, 6 | 3,008,821 | 0 | 269,955 tokens | 229 of 235 | 21 s |
 | 19290c4 | 11 minutes, 25 | 737,419 | One read from a lagging replica | None recomputed | 28 of 31 | 70 s |
 | db0007b | 5.5 minutes, 25; no loss of all machines, no slow link | 356,575 | 0 | 70,385 tokens | 9 of 15 | 11 s |
+| 9918776 to 5f0f75f, with 12 upgrades | 61 minutes, 26 | 4,427,003 | 46 of `revocation`, from one bug | 762,389 tokens | 159 of 252 | 65 s |
+| 5f0f75f | 9 minutes, 26 | 523,320 | 0 | None recomputed | Not counted | 35 s |
+| a6120b4 | 22 minutes, 26 | 1,456,894 | 0 | None recomputed | 53 of 69 | 59 s |
+| 9b26ec3, then 42fdb2d; HTTPS, 10 minutes' retention | 31 minutes, 26 | 2,182,982 | 0; 3 of `leak` at the first limit | None recomputed | 94 of 116 | 47 s |
 
-In that hour's four quarters, the largest node had 62 to 65 open files, 4.8 to 5.0 GB of cached spans,
+In the first hour's four quarters, the largest node had 62 to 65 open files, 4.8 to 5.0 GB of cached spans,
 and 6.2, 7.2, 7.5 and 7.7 GB of resident memory ([resident-memory.md](resident-memory.md)). Its data
 directory grew by about 90 MB a quarter.
+
+In the second hour, with a retention period of a day, the largest data directory had 126, 280, 429 and 597 MB
+by quarter. Resident memory was 8.9 to 9.5 GB, and no process lived over 13 minutes. The worst gaps were 1.8 s after
+a power loss on one machine, 5.3 s on two, 13 s in a partition and 23 s in a one-way partition.
 
 ## Wrong guesses
 

@@ -2,75 +2,93 @@
 
 ## Problem
 
-The figures in docs/performance.md came from four commits and several sets of machines. One binary's idle
-median differs by 20% between sets, so those figures could not be compared with each other. Every figure
-on separate machines was therefore measured again, on one commit and one set. The idle and overload runs
-were then repeated on a second set, because later commits changed the event loop's priority (350fec4) and
-the order of standby copies (992a7d6).
+One binary's idle median differs by 20% between sets of machines, so figures from several commits and
+sets cannot be compared with each other. After the last product change, ab015ad, the published figures
+were therefore measured again on that code, at the MTU of 1,500 that the `office` profile specifies.
+The earlier runs on separate machines had used 9,000. The fault table on `office-local` and the 10,000
+simulator seeds are also from ab015ad. Later commits changed only the formatting of the product code.
 
-| Figures | Commit |
+| Not measured again | Why |
 |---|---|
-| `office`, second set: idle, and 35,000 an hour | 992a7d6 |
-| `office`, first set; the 8B shape, 32 machines, one `office` machine against the peer, `seqsplit capacity` | 9918776 |
-| The 4-thread rows against the peer | The engine of 9918776 |
-| `office-local`; kills 35 s apart; 10,000 simulator seeds | 5f0f75f |
-| The fault table on `office-local` (four other CPUs compiled for three minutes of it) | 992a7d6 |
+| The shipped calibration table at lengths other than 12,000 tokens | About 80 core-hours by estimate. The 40 points at 12,000 tokens were identical |
+| The 64% of attention blocks that are skipped | It needs an instrumented build, and the pinned digest shows that the arithmetic is unchanged |
+| Head moves during a prefill, and on a slow processor | They are only in [head-scheduling.md](head-scheduling.md). No slow processor was available |
 
 ## Method
 
-- The first set's runs followed each other on the same node processes, in this order: idle, follow-ups, 1,500, 4,500
-  and 35,000 an hour, mixed contracts, the power loss. Every run is published, and none was repeated for
-  a better result. The second run on 24 wired machines was added because five requests were too few.
-- The first set's six machines were also among the 32, the 24 and the 16.
+- The `office` runs followed each other on the same node processes, in this order: idle, follow-ups, 1,500, 4,500
+  and 35,000 an hour, mixed contracts, the crash. The cached contracts followed a restart. No run was
+  repeated for a better result. Links were assigned in the machines' order, not by their speed.
+- The six `office` machines were among the 32, but not among the 24 and the 16.
 - A wrapper around loadgen resized the contracts once. It compared at most 20 responses a run with
-  their records, and all 35 of the power loss. None differed.
+  their records, and all 35 of the crash. None differed.
 - The int8 peaks are from `seqsplit bench --threads 8 --tokens 2000` on each machine before the runs.
-- The peer ran once a model, without its warm-up, and `seqsplit bench` followed on the same machine.
+- The peer ran without its warm-up, and `seqsplit bench` followed on the same machine.
 - The operation counts of 11 and 185 TOP are estimates for compressed plans. `seqsplit bench` counts 13.7
   and 200 TOP with exact attention.
+- `seqsplit evaluate` and `seqsplit calibrate --ladder --lengths 12000` ran in 19 shards, in about 10 minutes.
+  Every count and accuracy equalled the published one, although the kernels were tuned in between.
+- One trial of the scripts, on e250924, is not in the docs. It gave 3.8 to 5.5 ms for planning and 6.9 ms for the
+  tokenizer, and there too a drop from 900 to 400 Mbit/s was not reported within 40 s.
 
 | Before the run | Prefill rates that the nodes reported, TOP/s: sum (range) | Uplinks, Mbit/s: median (range) |
 |---|---|---|
-| First set idle, seeds 1, 2 and 3 | 26 (3.6 to 4.9), 23 (2.0 to 5.0), 23 (2.1 to 4.5) | 411 to 439 (103 to 925) |
-| 1,500 an hour | 23 (2.2 to 4.9) | 518 (98 to 925) |
-| 4,500 and 35,000 an hour | 25 (3.7 to 4.9), 24 (2.9 to 4.7) | 525 to 538 (99 to 849) |
-| Mixed contracts on 6 and 32 machines | 25 (3.7 to 5.9), 133 (3.3 to 6.0) | 589 and 475 (101 to 922) |
-| Second set, all six runs | 22 to 24 (3.0 to 5.3) | 387 to 641 (99 to 902) |
-| The power loss | 23 (3.1 to 4.5) | 584 (100 to 803) |
-| 8B shape, `office` | 26 (3.7 to 4.9) | 554 (101 to 899) |
-| 8B shape, 32, 24 and 16 wired | 131 (1.6 to 5.1), 89 (2.4 to 4.3), 58 (2.6 to 4.1) | 603, 820 and 856 (236 to 995) |
+| Idle, seeds 1, 2 and 3 | 24 (3.5 to 5.3), 23 (3.3 to 4.8), 22 (3.3 to 4.6) | 463 to 471 (95 to 814) |
+| 1,500 an hour | 22 (3.1 to 4.6) | 471 (96 to 779) |
+| 4,500 and 35,000 an hour | 24 (3.1 to 5.4), 24 (3.6 to 4.8) | 617 and 590 (94 to 793) |
+| Mixed contracts on 6 and 32 machines | 23 (3.5 to 4.7), 136 (3.3 to 6.2) | 571 and 477 (94 to 793) |
+| The crash | 22 (3.3 to 4.6) | 538 (99 to 763) |
+| 8B shape, `office` | 25 (3.9 to 4.3) | 391 (94 to 731) |
+| 8B shape, 32, 24 and 16 wired | 141 (3.4 to 6.4), 92 (3.0 to 4.8), 61 (3.2 to 4.1) | 655, 604 and 693 (285 to 827) |
 
-## Idle runs
+## Against the previous figures
 
-Each has 12 requests. On the second set the two commits alternated, with a restart before each run.
+Those are from 9918776 at MTU 9,000, on other machines, except where a row names a commit. Code, MTU and
+machines changed together and no run separated them, so a difference is not evidence about any one of them.
 
-| Set, commit | Medians | Worst | Predicted within 15% |
-|---|---|---|---|
-| First, 9918776 | 1.30, 1.06 and 1.39 s | 1.94, 1.50 and 2.02 s | 25%, 92% and 42% |
-| Second, 9918776 | 1.10 and 1.08 s | 1.28 and 1.34 s | 58% and 67% |
-| Second, 992a7d6 | 1.08, 1.08 and 1.08 s | 2.09, 1.22 and 1.34 s | 92%, 75% and 83% |
-
-The commits do not differ measurably when idle. Their overload runs, 5,000 and 4,300 an hour, were on
-different sets, whose rates were 24 and 22 TOP/s, so they do not show whether the commits differ there.
-
-In the run with the 2.09 s request, no request took over 1.09 s at its gateway. Five refusals of the two
-overload runs also took over a second. A lost SYN on the client's link would fit; that was not checked.
+| Figure | Previous | Now |
+|---|---|---|
+| Idle medians | 1.30, 1.06 and 1.39 s with one unsteady machine; 1.08 s three times on 992a7d6 and a second set | 1.10, 1.06 and 1.07 s |
+| 1,500 an hour | 211 of 211; median 1.06 s, worst 2.66 s | 211 of 211; 1.14 s, 3.93 s |
+| 4,500 an hour | 93% on time | 91% |
+| 35,000 an hour: on time an hour; admitted and on time | 5,000, and 4,300 on 992a7d6; 100% | 4,600; 95 of 98 |
+| Its refusals within 0.2 s; median | 97.6% and 97.2%; 0.09 s | 91.0%; 0.13 s |
+| A machine lost at 900 an hour | 35 of 35; worst 3.67 s. A power loss of the slowest machine, which then sent resets | 34 of 35; worst 4.05 s. A silent failure of a machine on a 900 Mbit/s link |
+| Follow-ups | 0.09 to 0.19 s | 0.12 to 0.23 s |
+| Mixed contracts on 6 and 32 machines, on time an hour | 5,900 and 32,100 | 5,800 and 32,800 |
+| Event loops on 32 loaded machines | 1.7% to 6.0% | 1.6% to 8.1% |
+| 8B shape, `office` | 9.51 s | 9.75 s |
+| 8B shape, 16, 24 and 32 wired | 4.54 s; 3.86 and 3.98 s (10 of 14 within 4 s); 3.73 s (4 of 5) | 4.74 s; 4.17 s (0 of 10); 4.07 s (4 of 10) |
+| Four 8B sessions: resident memory on six and two machines | 8.5 and 8.7 GB | 8.2 and 8.6 GB |
+| `office-local` against the peer (5f0f75f) | 1.65, 1.67 and 1.61 s; 7.5 to 9.5 times | 1.67, 1.56 and 1.55 s; 8.5 to 9.1 times |
+| Prefill on 4 threads against the peer; with AVX2 | 4.9 to 6.2 times; 2.4 to 3.2 | 3.5 to 6.9; 2.7 to 3.3 |
+| Decode on 4 threads; against the peer | 92 to 123 tokens/s; 2.0 to 3.4 times | 60 to 64 tokens/s; 1.7 to 1.8 |
+| Linear layers with AVX-512, of the peak | 66% to 76% | 59% to 67% |
+| One AVX2 machine without VNNI, peak 0.78 TOP/s | Prefill 20 s at 88% of the peak; 72 to 77 tokens/s | No such machine |
+| Prefill on 8 threads against the peer, default model and 8B shape | 6.0 and 3.5 times | 5.4 to 6.0, and 3.4 to 3.6 |
+| Planning on 200 and on 32 nodes | 3.1 to 4.5 ms; 3.3 ms | 5.5 to 5.8 ms; 5.4 ms |
+| A PDF's drop to the start and the end of its prefill, and the first token (earlier code, a 32-core host) | 55 ms, 3.8 s and 175 ms | 92 ms, 4.5 s and 128 ms |
+| The tokenizer (earlier code, another text and host) | 10,459 tokens in 3.0 ms | 11,829 tokens in 6.0 ms |
+| KL from fp32 at 12,000 tokens; 4 bits at 2,048 | 0.0044 and 0.0043; 0.19 and 0.16, at every eighth position of unrecorded contracts | 0.0082 and 0.0053; 0.15 and 0.12, at the last 1,024 positions, which the tool reproduces |
+| An idle link's drop from 900 to 400 Mbit/s is reported (earlier code) | After 4 s | After 227 s |
 
 ## What the runs showed
 
-- One unsteady machine set the first set's idle time. Its task overran the most in 14 of the 15 requests
-  that took over 1.25 times their prediction, by up to a factor of 2, and every later slice waited. The
-  planner did shrink its slice, to about 1,400 tokens.
-- The machine that lost power was that same one, because it was the scheduler at the time. The loss of a
-  faster machine was not measured.
-- The 8B shape gains little beyond 24 machines, because the planner uses only 21 or 22.
-- The first request after the start was the slowest on 32 machines (4.28 s).
+- The 8B shape no longer has a median under 4 s on any set. The tunnels carried a median of 604 Mbit/s on 24
+  machines, against 820 at MTU 9,000. The planner then used about 19 machines instead of 21, and the last slice
+  waited 1.4 s instead of 0.9 s. That fits the smaller MTU, but it was not tested.
+- Decode's ratio to the peer depends on the host. It used 72% to 88% of the bandwidth, as before, but four
+  threads of this machine got only 39 to 46 GB/s.
+- Three admitted requests were late under overload, two of them within a second of each other, while another was
+  re-split. The cause was not found.
+- The 26,360-token KL, whose contract and positions were recorded, came out identical: 0.0079 and 94.6%.
+- The head benchmark shows no wired gain on one Zen 5 thread, and its modes are minutes apart on a host whose
+  bandwidth drifts. Alternating the modes would resolve more.
 - The scheduler's CPU time could not be separated from the transport's, since they share a thread.
 
-## Earlier figures
+## Still earlier figures
 
-These are from other machines. The hour at 300 requests, and 32 machines below overload, were not
-measured again.
+These are from other machines, at MTU 9,000.
 
 | Commit | Run | Result |
 |---|---|---|

@@ -23,7 +23,11 @@ class Divergence:
 
 
 def compute_engine_logits(
-    model_directory: Path, token_ids: list[int], row_count: int, thread_count: int
+    model_directory: Path,
+    token_ids: list[int],
+    row_count: int,
+    thread_count: int,
+    weight_bit_count: int = 8,
 ) -> torch.Tensor:
     """Return the engine's logits at the last `row_count` positions."""
     with tempfile.TemporaryDirectory() as directory:
@@ -32,6 +36,7 @@ def compute_engine_logits(
         options = [
             f"--model={model_directory}",
             f"--threads={thread_count}",
+            f"--weight-bits={weight_bit_count}",
             f"--first-position={len(token_ids) - row_count}",
         ]
         subprocess.run([DUMP_LOGITS_PATH, *options, input_path, output_path], check=True)
@@ -64,6 +69,7 @@ def main() -> None:
     parser.add_argument("--tokens", type=int, default=12000, help="tokens of each document")
     parser.add_argument("--positions", type=int, default=1024, help="last positions to compare")
     parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--weight-bits", type=int, choices=(4, 8), default=8)
     arguments = parser.parse_args()
 
     torch.set_num_threads(arguments.threads)
@@ -73,7 +79,9 @@ def main() -> None:
         row_count = min(arguments.positions, len(token_ids))
         divergence = compute_divergence(
             compute_expected_logits(arguments.model, token_ids, row_count),
-            compute_engine_logits(arguments.model, token_ids, row_count, arguments.threads),
+            compute_engine_logits(
+                arguments.model, token_ids, row_count, arguments.threads, arguments.weight_bits
+            ),
         )
         print(
             f"{document.name}: {len(token_ids)} tokens, last {row_count} positions: "

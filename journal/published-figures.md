@@ -34,6 +34,7 @@ simulator seeds are also from ab015ad. Later commits changed only the formatting
 | Before the run | Prefill rates that the nodes reported, TOP/s: sum (range) | Uplinks, Mbit/s: median (range) |
 |---|---|---|
 | Idle, seeds 1, 2 and 3 | 24 (3.5 to 5.3), 23 (3.3 to 4.8), 22 (3.3 to 4.6) | 463 to 471 (95 to 814) |
+| 300 an hour, on six other machines | 25 (3.3 to 6.0) | 468 (98 to 719) |
 | 1,500 an hour | 22 (3.1 to 4.6) | 471 (96 to 779) |
 | 4,500 and 35,000 an hour | 24 (3.1 to 5.4), 24 (3.6 to 4.8) | 617 and 590 (94 to 793) |
 | Mixed contracts on 6 and 32 machines | 23 (3.5 to 4.7), 136 (3.3 to 6.2) | 571 and 477 (94 to 793) |
@@ -49,6 +50,7 @@ machines changed together and no run separated them, so a difference is not evid
 | Figure | Previous | Now |
 |---|---|---|
 | Idle medians | 1.30, 1.06 and 1.39 s with one unsteady machine; 1.08 s three times on 992a7d6 and a second set | 1.10, 1.06 and 1.07 s |
+| An hour at 300 (3d5aa01) | 301 of 301; median 1.11 s, p99 2.12 s; 73% predicted within 15% | 314 of 314; 1.06 s, 2.10 s; 82% |
 | 1,500 an hour | 211 of 211; median 1.06 s, worst 2.66 s | 211 of 211; 1.14 s, 3.93 s |
 | 4,500 an hour | 93% on time | 91% |
 | 35,000 an hour: on time an hour; admitted and on time | 5,000, and 4,300 on 992a7d6; 100% | 4,600; 95 of 98 |
@@ -70,7 +72,16 @@ machines changed together and no run separated them, so a difference is not evid
 | A PDF's drop to the start and the end of its prefill, and the first token (earlier code, a 32-core host) | 55 ms, 3.8 s and 175 ms | 92 ms, 4.5 s and 128 ms |
 | The tokenizer (earlier code, another text and host) | 10,459 tokens in 3.0 ms | 11,829 tokens in 6.0 ms |
 | KL from fp32 at 12,000 tokens; 4 bits at 2,048 | 0.0044 and 0.0043; 0.19 and 0.16, at every eighth position of unrecorded contracts | 0.0082 and 0.0053; 0.15 and 0.12, at the last 1,024 positions, which the tool reproduces |
+| CPU time to calibrate SmolLM2-135M-Instruct (earlier code) | About 40 minutes | 24 minutes |
 | An idle link's drop from 900 to 400 Mbit/s is reported (earlier code) | After 4 s | After 227 s |
+
+The lower one-node figures could have been a regression. Release 0.1.0 (a6120b4) and ab015ad therefore ran
+`seqsplit bench --threads 4` alternately, three times on each of six machines. They do not differ measurably.
+
+| Median (range) of 18 runs | Prefill, s | Linear layers, % of the peak | Tokens/s |
+|---|---|---|---|
+| a6120b4 | 6.7 (4.3 to 7.4) | 68 (61 to 82) | 76 (61 to 113) |
+| ab015ad | 6.3 (4.2 to 7.3) | 69 (62 to 84) | 80 (37 to 101) |
 
 ## What the runs showed
 
@@ -92,7 +103,6 @@ These are from other machines, at MTU 9,000.
 
 | Commit | Run | Result |
 |---|---|---|
-| 3d5aa01 | `office`, 300 an hour for an hour | 301 of 301 within 4 s; median 1.11 s, p99 2.12 s; 73% predicted within 15%; every stream at 10 tokens/s or more |
 | a8fd98e | `office`, idle, 20 requests | Median 1.04 s, p99 1.20 s; all predicted within 15% |
 | a8fd98e | `office`, 600 an hour for 4 minutes, with a power loss | 48 of 48; median 1.23 s, p99 2.63 s |
 | 543da4a | `office`, 1,500 an hour for 12 minutes | 294 of 295; median 1.18 s, p99 3.16 s; 91% predicted within 15% |

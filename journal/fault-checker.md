@@ -47,6 +47,10 @@ The idle limit was first 64 MiB, a guess. In two runs, idle processes of 4 to 15
 more than at their start: 73 MB after 9 minutes, and 17 MB after 14. It became 128 MiB before the
 published run.
 
+The rule for growth needs its hour. Applied to the first 37 and 46 minutes of the published run, it reported the data
+directory, which rose by 19% and 12%; over the whole run it rose by 6%. The file keeps its peak size, and a node's peak comes
+when it takes over the copies of absent nodes. Six minutes after the load, 40% to 97% of each file's pages were free.
+
 ## What the diagnostic runs found
 
 Six machines, MTU 1,500, 26 long sessions. The first run was on a6120b4, for 22 minutes.
@@ -61,6 +65,15 @@ Six machines, MTU 1,500, 26 long sessions. The first run was on a6120b4, for 22 
 
 The fourth appeared only because the nodes had started before the links were shaped, and vanished with the first
 restart. Repeating that order reproduced it, and `ss -ti` showed the cause.
+
+## Left open by the published run
+
+- `Membership::HandleTick` updates reachability after `ExcludeOwnPause` and before `RecordTick`. After a gap of over 60 ms
+  between ticks, a peer that has just become unreachable is therefore reachable for one tick. In one partition, two nodes
+  flapped so for 4 s. Why their ticks were late is not known. It cost time only.
+- In the same partition, a takeover failed with "input is no longer cached" after 4 s, and the session was recomputed.
+- A link at 20 Mbit/s once delayed the messages between a gateway and an owner until the task's lease ended, without either
+  declaring the other unreachable: gaps of 5.9 to 8.7 s, on 06bdbe0. The four such faults of the published run gave at most 1.7 s.
 
 ## Earlier runs on six machines
 

@@ -82,3 +82,25 @@ Trials that met their target, one run each. The second run also has the changes 
 The slow link may be a cost of the spares. Each owner now sends its new blocks to three nodes, about 9 MB/s,
 and a link that drops to 20 Mbit/s is flooded until it has been measured and the spares have expired, which
 takes 5 to 7 s. Letting the background channel yield to a delayed control channel would address that; it was not built.
+
+## Alternated runs
+
+The old and the new binary ran alternately, three times each, while two other CPUs ran tests during the
+first three runs. Each cell has nine trials, or the three runs' medians.
+
+```sh
+scripts/faults table history.jsonl --documents contracts/ --rows slow-link,cpu-load,pause \
+    --nodes node0,node1,node2 --slow-link-duration-s 9
+```
+
+| Figure | 5f0f75f | ab015ad |
+|---|---|---|
+| Missed targets in each run | 9, 10, 9 | 5, 1, 2 |
+| `pause`, ready standby, 1.5 s | 2 met; 1.38 to 2.23 s | 9 met; 0.74 to 1.35 s |
+| `pause`, delay of a prefill | 6 met; median 2.46 s, worst 4.0 s | 8 met; median 1.18 s, worst 3.2 s |
+| `cpu-load`, 0.5 s | 0 met; 0.66 to 1.85 s | 7 met; 0.26 to 1.0 s |
+| `slow-link`, gap | 9 met; worst 0.73 s | 8 met; worst 1.19 s |
+| `slow-link`, rate | 6 met | 6 met |
+| First token beside 26 sessions that have just started | 2.17, 1.96, 2.12 s | 2.40, 2.26, 2.15 s |
+
+The last row is a cost of about 9%. Those sessions were still copying their spares.

@@ -207,7 +207,7 @@ Status RunBench(const BenchOptions& options) {
   return {};
 }
 
-const CommandRegistration kRegistrationCommand({
+const CommandRegistration kBenchCommand({
     .name = "bench",
     .description = "Measure this host's int8 peak and memory bandwidth, and the engine's share",
     .define = [](CLI::App& parser) -> CommandAction {

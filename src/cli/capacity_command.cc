@@ -275,7 +275,7 @@ CommandAction DefineCapacityCommand(CLI::App& parser) {
   return [options] { return PredictCapacity(*options); };
 }
 
-const CommandRegistration kRegistrationCommand({
+const CommandRegistration kCapacityCommand({
     .name = "capacity",
     .description = "Predict first-token time, requests an hour and the machines a deadline needs",
     .define = DefineCapacityCommand,

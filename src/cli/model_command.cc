@@ -32,7 +32,7 @@ Status DescribeModel(const ModelOptions& options) {
   return {};
 }
 
-const CommandRegistration kRegistrationCommand({
+const CommandRegistration kModelCommand({
     .name = "model",
     .description = "Download and convert a model, and print its hash, shape and files as JSON",
     .define = [](CLI::App& parser) -> CommandAction {

@@ -202,11 +202,11 @@ void Admission::DescribeReplacedJob(const std::set<NodeId>& failed_nodes) {
   request_.clear_kept_spans();
   *request_.mutable_replaced_plan() = header_.plan();
   const JobProgress& progress = job_->GetProgress();
+  const Plan plan = DecodePlan(header_.plan());
   std::set<NodeId> kept_nodes;
   for (const wire::PlacedTask* task : progress.ListUnaffectedTasks(failed_nodes)) {
     kept_nodes.insert(task->node());
-    std::vector<ContextSpan> spans =
-        ListProducibleContext(DecodePlan(header_.plan()), DecodeRange(task->range()));
+    std::vector<ContextSpan> spans = ListProducibleContext(plan, DecodeRange(task->range()));
     for (const wire::TaskInput& input : task->inputs()) {
       if (kept_nodes.contains(input.source())) spans.push_back(DecodeSpan(input.span()));
     }

@@ -21,18 +21,15 @@ SendOrder GetCopyOrder(bool is_initial, int rank, const wire::SpanIdentity& span
 
 }  // namespace
 
-void StandbyCopies::UpdateFetch(const NodeId& owner, const wire::StandbyUpdate& update, Copy& copy,
-                                size_t index, SpanPin span) {
-  const bool is_initial = index < copy.initial_span_count;
+SpanExchange::FetchHandle StandbyCopies::StartFetch(const NodeId& owner,
+                                                    const wire::StandbyUpdate& update,
+                                                    bool is_initial, SpanPin span) {
   const bool has_other_source = is_initial && context_.view.IsReachable(update.source());
   const SendOrder order = GetCopyOrder(is_initial, update.rank(), span->identity);
-  SpanExchange::FetchHandle fetch =
-      exchange_.StartFetch({.span = std::move(span),
-                            .source = has_other_source ? update.source() : owner,
-                            .is_background = true,
-                            .order = order});
-  copy.fetches.resize(std::max(copy.fetches.size(), index + 1));
-  copy.fetches[index] = std::move(fetch);
+  return exchange_.StartFetch({.span = std::move(span),
+                               .source = has_other_source ? update.source() : owner,
+                               .is_background = true,
+                               .order = order});
 }
 
 void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate& update,
@@ -45,8 +42,9 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
   }
   // The source and the order change when the session loses another standby.
   for (size_t index = 0; index < copy.fetches.size(); ++index) {
-    const SpanPin& span = copy.fetches[index]->span;
-    if (!cache_.IsComplete(*span)) UpdateFetch(owner, update, copy, index, span);
+    SpanExchange::FetchHandle& fetch = copy.fetches[index];
+    if (cache_.IsComplete(*fetch->span)) continue;
+    fetch = StartFetch(owner, update, index < copy.initial_span_count, fetch->span);
   }
 
   const Plan plan = DecodePlan(copy.origin.plan);
@@ -61,7 +59,8 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
     if (byte_count > available_bytes) break;
     available_bytes -= byte_count;
     copy.reserved_bytes += byte_count;
-    UpdateFetch(owner, update, copy, copy.fetches.size(), cache_.PinSpan(identity, copy.origin));
+    copy.fetches.push_back(StartFetch(owner, update, copy.fetches.size() < copy.initial_span_count,
+                                      cache_.PinSpan(identity, copy.origin)));
   }
 
   wire::StandbyStatus& status = *context_.AddMessage(owner).mutable_standby_status();

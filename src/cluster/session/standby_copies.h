@@ -33,8 +33,8 @@ class StandbyCopies {
     Instant expiry_time;
   };
 
-  void UpdateFetch(const NodeId& owner, const wire::StandbyUpdate& update, Copy& copy, size_t index,
-                   SpanPin span);
+  SpanExchange::FetchHandle StartFetch(const NodeId& owner, const wire::StandbyUpdate& update,
+                                       bool is_initial, SpanPin span);
 
   SessionContext& context_;
   SpanCache& cache_;

@@ -25,10 +25,10 @@ constexpr double kOwnSessionWeight = 0.25;
 
 class StandbySelector {
  public:
-  StandbySelector(const ClusterView& view, std::span<const OwnedSession> sessions)
-      : view_(view), slow_link_nodes_(view.ListSlowLinkNodes()) {
+  StandbySelector(const ClusterView& view, const std::set<NodeId>& slow_link_nodes,
+                  std::span<const OwnedSession> sessions)
+      : view_(view), slow_link_nodes_(slow_link_nodes) {
     for (const OwnedSession& session : sessions) {
-      session.standbys->RemoveUnusableStandbys(slow_link_nodes_);
       for (const StandbyFeed& feed : session.standbys->GetFeeds()) CountFeed(feed);
     }
   }
@@ -118,14 +118,14 @@ class StandbySelector {
   }
 
   const ClusterView& view_;
-  const std::set<NodeId> slow_link_nodes_;
+  const std::set<NodeId>& slow_link_nodes_;
   std::map<NodeId, int> session_counts_;
   std::map<NodeId, int> unfinished_copy_counts_;
 };
 
 // Sessions with one ready standby have no choice, so they are counted first.
-void DivideTakeovers(const ClusterView& view, std::span<const OwnedSession> sessions) {
-  const std::set<NodeId> slow_link_nodes = view.ListSlowLinkNodes();
+void DivideTakeovers(const ClusterView& view, const std::set<NodeId>& slow_link_nodes,
+                     std::span<const OwnedSession> sessions) {
   std::map<NodeId, int> takeover_counts;
   for (const bool has_choice : {false, true}) {
     for (const OwnedSession& session : sessions) {
@@ -147,11 +147,15 @@ void DivideTakeovers(const ClusterView& view, std::span<const OwnedSession> sess
 
 void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions) {
   if (sessions.empty()) return;
-  StandbySelector selector(view, sessions);
+  const std::set<NodeId> slow_link_nodes = view.ListSlowLinkNodes();
+  for (const OwnedSession& session : sessions) {
+    session.standbys->RemoveUnusableStandbys(slow_link_nodes);
+  }
+  StandbySelector selector(view, slow_link_nodes, sessions);
   for (int standby_count = 0; standby_count < StandbySet::kMaxStandbyCount; ++standby_count) {
     for (const OwnedSession& session : sessions) selector.AddStandby(session, standby_count);
   }
-  DivideTakeovers(view, sessions);
+  DivideTakeovers(view, slow_link_nodes, sessions);
 }
 
 }  // namespace seqsplit

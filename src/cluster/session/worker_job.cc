@@ -81,7 +81,7 @@ bool WorkerJob::ProvidesSpan(const SpanPin& span) const {
 
 Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priority) {
   const TokenRange range = DecodeRange(placed.range());
-  const int token_count = header_->prompt_tokens_size() + static_cast<int>(tokens_.size());
+  const int token_count = header_->prompt_tokens_size() + CountTokens();
   if (range.GetLength() <= 0 || !TokenRange{0, token_count}.Contains(range)) {
     return MakeError(ErrorCode::kInvalidArgument, "task range [{}, {}) is outside of {} tokens",
                      range.begin, range.end, token_count);
@@ -157,7 +157,7 @@ void WorkerJob::HandleToken(const TokenProduced& event) {
 void WorkerJob::AppendToken(const wire::Token& token) {
   tokens_.push_back(token);
   block_keys_.AppendToken(token.token_id());
-  SendTokens(static_cast<int>(tokens_.size()) - 1);
+  SendTokens(CountTokens() - 1);
 }
 
 void WorkerJob::SendTokens(int first_index) {

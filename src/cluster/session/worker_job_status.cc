@@ -75,7 +75,7 @@ void WorkerJob::AddHeadCandidates(std::vector<HeadCandidate>& candidates) const 
     for (const SpanInput& input : task.inputs) candidate.spans.push_back(input.fetch->span);
     if (!task.placed.generates() || !HasPassedAllLayers(task)) continue;
 
-    const int token_count = header_->prompt_tokens_size() + static_cast<int>(tokens_.size());
+    const int token_count = header_->prompt_tokens_size() + CountTokens();
     candidate.work = {.plan = plan_, .range = {token_count - 1, token_count}, .is_decode = true};
     candidate.remaining_token_count = CountRemainingTokens();
     for (const auto& [span, output] : outputs_) {

@@ -3,6 +3,7 @@
 // The calls that a node's HTTP API makes to its cluster core, and the events that answer them.
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <variant>
@@ -52,12 +53,14 @@ struct ReadRecordCall {
 struct CancelCall {
   std::string response_id;
   std::string principal;
+  std::string authorizing_key;  // As in ChangeRegistryCall.
 };
 
 // Deletes the record and the context cached for it. Event: ChangeApplied.
 struct DeleteCall {
   std::string response_id;
   std::string principal;
+  std::string authorizing_key;  // As in ChangeRegistryCall.
 };
 
 // Event: RecordsListed.
@@ -70,10 +73,36 @@ struct ListRecordsCall {
 
 // The registry is a small map that every node holds: API keys, removed nodes, cluster settings. The
 // latest write to a key wins, except that a deleted key can never be written again.
-// Event: ChangeApplied.
+// As a call, it is a ChangeRegistryCall with this one write and no check. Event: ChangeApplied.
 struct WriteRegistryCall {
   std::string key;
   std::optional<std::string> value;  // Nothing deletes the key.
+};
+
+using RegistryEntries = std::vector<std::pair<std::string, std::string>>;  // Sorted by key.
+using RegistryReader = std::function<RegistryEntries(const std::string& key_prefix)>;
+
+struct RegistryChange {
+  std::vector<WriteRegistryCall> writes;
+  // Every record of these principals is deleted, and they can never own another.
+  std::vector<std::string> purged_principals;
+  // Ordered changes are atomic and have one order in the cluster, and each is built from a registry
+  // that has all earlier ones. Required for admin keys and roles, and for any other rule that two
+  // concurrent changes could break together. A write under kRemovalKeyPrefix is always ordered.
+  bool is_ordered = false;
+};
+
+// Syncs the catalog with a majority, checks `authorizing_key`, and applies the result of
+// `build_change`. Event: ChangeApplied, once every node that holds a lease has the change. After
+// kUnavailable the change may still take effect.
+struct ChangeRegistryCall {
+  // The registry key of the caller's API key. If it is not empty and the registry lacks it, the
+  // call fails with kUnauthenticated.
+  std::string authorizing_key;
+  // Checks the preconditions and returns the change, or the error with which the call fails. It
+  // runs on the core's thread, and again whenever another ordered change came first, so it must
+  // have no side effect and own what it captures.
+  std::function<Result<RegistryChange>(const RegistryReader& read_registry)> build_change;
 };
 
 // Fails with kUnavailable unless this node has caught up and holds its lease. Event: RegistryRead.
@@ -87,9 +116,9 @@ struct ReadStatusCall {
   bool includes_requests = true;  // Formatting them takes milliseconds of the core's thread.
 };
 
-using ClientCall =
-    std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall, DeleteCall,
-                 ListRecordsCall, WriteRegistryCall, ReadRegistryCall, ReadStatusCall>;
+using ClientCall = std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall,
+                                DeleteCall, ListRecordsCall, WriteRegistryCall, ChangeRegistryCall,
+                                ReadRegistryCall, ReadStatusCall>;
 
 enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 
@@ -134,11 +163,12 @@ struct RecordsListed {
 };
 
 struct ChangeApplied {
-  std::vector<NodeId> unreached_nodes;
+  std::vector<NodeId> unreached_nodes;    // They answer no client until they have the change.
+  std::vector<WriteRegistryCall> writes;  // Those that a ChangeRegistryCall applied.
 };
 
 struct RegistryRead {
-  std::vector<std::pair<std::string, std::string>> entries;  // Sorted by key.
+  RegistryEntries entries;
   // False if so many storage nodes are silent that they can have committed a change among
   // themselves.
   bool is_complete = true;

@@ -8,17 +8,22 @@ namespace {
 
 constexpr Duration kChangeTimeout = std::chrono::seconds(2);
 
-wire::ReplicationMessage BuildRequest(const wire::CatalogEntry& entry) {
+wire::ReplicationMessage BuildRequest(const std::vector<wire::CatalogEntry>& entries) {
   wire::ReplicationMessage message;
   message.mutable_change_request();
-  *message.add_catalog_entries() = entry;
+  message.mutable_catalog_entries()->Assign(entries.begin(), entries.end());
   return message;
 }
 
 }  // namespace
 
 CatalogChange::CatalogChange(ReplicationContext& context, const wire::CatalogEntry& entry)
-    : context_(context), broadcast_(context, Broadcast::Audience::kAllNodes, BuildRequest(entry)) {}
+    : CatalogChange(context, std::vector{entry}) {}
+
+CatalogChange::CatalogChange(ReplicationContext& context,
+                             const std::vector<wire::CatalogEntry>& entries)
+    : context_(context),
+      broadcast_(context, Broadcast::Audience::kAllNodes, BuildRequest(entries)) {}
 
 std::optional<Result<ChangeApplied>> CatalogChange::Poll() {
   if (!broadcast_.Poll() && broadcast_.GetElapsedTime() < kChangeTimeout) return std::nullopt;

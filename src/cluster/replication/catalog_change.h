@@ -11,6 +11,7 @@ namespace seqsplit {
 class CatalogChange {
  public:
   CatalogChange(ReplicationContext& context, const wire::CatalogEntry& entry);
+  CatalogChange(ReplicationContext& context, const std::vector<wire::CatalogEntry>& entries);
 
   // Returns nothing while it waits. Fails with kUnavailable if the entry is on too few disks to
   // survive the loss of one; the entry still applies.

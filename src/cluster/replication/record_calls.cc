@@ -17,11 +17,12 @@ CallFailed MakeFailure(Error error) {
   return {std::move(error), is_transient ? kRetryAfter : Duration(0)};
 }
 
-std::optional<ClientEvent> PollChange(CatalogChange& change) {
+std::optional<ClientEvent> PollChange(CatalogChange& change,
+                                      const std::vector<WriteRegistryCall>& writes) {
   const std::optional<Result<ChangeApplied>> applied = change.Poll();
   if (!applied) return std::nullopt;
   if (!*applied) return MakeFailure(applied->error());
-  return **applied;
+  return ChangeApplied{(*applied)->unreached_nodes, writes};
 }
 
 }  // namespace
@@ -57,7 +58,7 @@ void RecordCalls::Poll() {
 
 RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
   const Duration elapsed_time = context_.core.now - pending.start_time;
-  if (pending.change) return PollChange(*pending.change);
+  if (pending.change) return PollChange(*pending.change, pending.writes);
   if (!sync_.HasLease()) {
     if (elapsed_time < kLeaseWaitTimeout) return std::nullopt;
     return MakeFailure(MakeLeaseError());
@@ -75,6 +76,7 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                  [&](const DeleteCall& call) { return PollDelete(pending, call); },
                  [&](const ListRecordsCall& call) { return PollList(pending, call); },
                  [&](const WriteRegistryCall& call) { return PollRegistryWrite(pending, call); },
+                 [&](const ChangeRegistryCall& call) { return PollRegistryChange(pending, call); },
                  [&](const ReadRegistryCall& call) -> Outcome {
                    return RegistryRead{context_.catalog.ListRegistry(call.key_prefix),
                                        !call.checks_completeness || sync_.HasCompleteCatalog()};
@@ -133,6 +135,24 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, const ListRecor
         {metadata.response_id(), metadata.created_unix_ms(), metadata.api_metadata()});
   }
   return listed;
+}
+
+RecordCalls::Outcome RecordCalls::PollRegistryChange(PendingCall& pending,
+                                                     const ChangeRegistryCall& call) {
+  Catalog& catalog = context_.catalog;
+  if (!call.authorizing_key.empty() && catalog.ListRegistry(call.authorizing_key).empty()) {
+    return MakeFailure({ErrorCode::kUnauthenticated, "The API key is unknown or was revoked."});
+  }
+  const Result<RegistryChange> change =
+      call.build_change(std::bind_front(&Catalog::ListRegistry, &catalog));
+  if (!change) return MakeFailure(change.error());
+  std::vector<wire::CatalogEntry> entries;
+  for (const auto& [key, value] : change->writes) {
+    entries.push_back(catalog.Write(wire::CatalogEntry::REGISTRY, key, value));
+  }
+  pending.writes = change->writes;
+  pending.change.emplace(context_, entries);
+  return std::nullopt;
 }
 
 RecordCalls::Outcome RecordCalls::PollRegistryWrite(PendingCall& pending,

@@ -28,6 +28,7 @@ class RecordCalls {
     std::optional<RecordLookup> lookup;
     std::optional<RecordListing> listing;
     std::optional<CatalogChange> change;
+    std::vector<WriteRegistryCall> writes;
   };
 
   // Each returns the call's event, or nothing while it waits.
@@ -37,6 +38,7 @@ class RecordCalls {
                    const std::string& principal, bool cancels);
   Outcome PollDelete(PendingCall& pending, const DeleteCall& call);
   Outcome PollList(PendingCall& pending, const ListRecordsCall& call);
+  Outcome PollRegistryChange(PendingCall& pending, const ChangeRegistryCall& call);
   Outcome PollRegistryWrite(PendingCall& pending, const WriteRegistryCall& call);
 
   ReplicationContext& context_;

@@ -167,7 +167,7 @@ Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTab
   std::vector<WorkUnit> units;
   for (int sample_index = 0; sample_index < grid.sample_count; ++sample_index) {
     for (const GridPoint& point : points) {
-      const CalibratedSettings& step = table.ladder[point.step];
+      const CalibratedSettings& step = table.compression_steps[point.step];
       const auto compute = [&, sample_index]() -> Result<json> {
         SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample,
                                   GetSample(sample_index, point.prompt_token_count));
@@ -186,7 +186,7 @@ Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTab
   SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log_.RunStage("Measuring plans", units));
   if (!results) return std::nullopt;
 
-  for (CalibratedSettings& step : table.ladder) step.measurements.clear();
+  for (CalibratedSettings& step : table.compression_steps) step.measurements.clear();
   for (size_t index = 0; index < points.size(); ++index) {
     std::vector<Agreement> documents(corpus_.GetDocumentCount());
     for (int sample_index = 0; sample_index < grid.sample_count; ++sample_index) {
@@ -197,7 +197,7 @@ Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTab
     AccuracyMeasurement measurement = SummarizeAgreements(documents);
     measurement.slice_count = std::ssize(points[index].slices);
     measurement.prompt_token_count = points[index].prompt_token_count;
-    table.ladder[points[index].step].measurements.push_back(measurement);
+    table.compression_steps[points[index].step].measurements.push_back(measurement);
   }
   return table;
 }
@@ -219,8 +219,8 @@ std::vector<Calibrator::GridPoint> Calibrator::ListGridPoints(const CalibrationT
   std::vector<GridPoint> points;
   for (const int token_count : token_counts) {
     for (const int slice_count : std::set(grid.slice_counts.begin(), grid.slice_counts.end())) {
-      for (size_t step = 0; step < table.ladder.size(); ++step) {
-        const CalibratedSettings& settings = table.ladder[step];
+      for (size_t step = 0; step < table.compression_steps.size(); ++step) {
+        const CalibratedSettings& settings = table.compression_steps[step];
         if (IsBaselineStep(settings) && slice_count != kRankingSliceCount) continue;
         if (CanSplit(runtime_.shape, settings.compression, token_count, slice_count)) {
           points.push_back({step, token_count, SplitUnevenly(token_count, slice_count)});

@@ -60,19 +60,20 @@ std::vector<HeadCompression> AllocateBits(const HeadRanking& ranking, int retrie
 CalibrationTable BuildLadder(const ModelShape& shape, const HeadRanking& ranking) {
   CalibrationTable table{.model_hash = shape.model_hash, .head_scores = ranking.effects};
   std::ranges::transform(table.head_scores, table.head_scores.begin(), RoundToFourDigits);
-  table.ladder.push_back(
+  table.compression_steps.push_back(
       {std::string(kMeansOnlyName),
        BuildCompressionSettings(ranking.answer_errors, {.retrieval_head_share = 0})});
-  table.ladder.push_back(
+  table.compression_steps.push_back(
       {std::string(kUniformName), BuildCompressionSettings(ranking.answer_errors, {})});
   for (const StepRecipe& recipe : kStepRecipes) {
     const int head_count =
         std::lround(recipe.retrieval_head_percent * ranking.effects.size() / 100.0);
-    table.ladder.push_back({fmt::format("retrieval-{}", recipe.retrieval_head_percent),
-                            {.heads = AllocateBits(ranking, head_count, recipe.mean_bit_count),
-                             .prefix_token_count = recipe.prefix_token_count,
-                             .halo_token_count = recipe.halo_token_count,
-                             .window_bit_count = recipe.window_bit_count}});
+    table.compression_steps.push_back(
+        {fmt::format("retrieval-{}", recipe.retrieval_head_percent),
+         {.heads = AllocateBits(ranking, head_count, recipe.mean_bit_count),
+          .prefix_token_count = recipe.prefix_token_count,
+          .halo_token_count = recipe.halo_token_count,
+          .window_bit_count = recipe.window_bit_count}});
   }
   return table;
 }

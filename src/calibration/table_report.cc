@@ -50,7 +50,7 @@ Json DescribeStep(const ModelShape& shape, const CalibratedSettings& step) {
 
 std::string FormatUsableSteps(const CalibrationTable& table) {
   std::map<std::pair<int, int>, std::vector<std::string>> names;  // By token and slice count.
-  for (const CalibratedSettings& step : table.ladder) {
+  for (const CalibratedSettings& step : table.compression_steps) {
     for (const AccuracyMeasurement& point : step.measurements) {
       auto& point_names = names[{point.prompt_token_count, point.slice_count}];
       if (point.accuracy >= kDefaultAccuracyFloor) point_names.push_back(step.name);
@@ -71,7 +71,8 @@ std::string FormatUsableSteps(const CalibrationTable& table) {
 
 Json DescribeCalibrationTable(const ModelShape& shape, const CalibrationTable& table) {
   Json steps = Json::array();
-  for (const CalibratedSettings& step : table.ladder) steps.push_back(DescribeStep(shape, step));
+  for (const CalibratedSettings& step : table.compression_steps)
+    steps.push_back(DescribeStep(shape, step));
   steps.push_back(DescribeStep(shape, {.name = "lossless"}));
   const int64_t value_count =
       int64_t{2} * shape.layer_count * shape.kv_head_count * shape.head_size;
@@ -80,7 +81,7 @@ Json DescribeCalibrationTable(const ModelShape& shape, const CalibrationTable& t
 
 std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTable& table) {
   std::string text = "settings         tokens slices  same tokens    95% interval       KL\n";
-  for (const CalibratedSettings& step : table.ladder) {
+  for (const CalibratedSettings& step : table.compression_steps) {
     for (const AccuracyMeasurement& point : step.measurements) {
       text += fmt::format("{:<16} {:>6} {:>6} {:>11.1f}%  {:>5.1f} to {:>5.1f} {:>8.4f}\n",
                           step.name, point.prompt_token_count, point.slice_count,

@@ -96,11 +96,7 @@ ClusterView DescribeMachines(CapacityOptions options) {
 
 Result<CalibrationTable> SelectCalibration(const CapacityOptions& options,
                                            const ModelShape& shape) {
-  if (options.borrows_calibration) {
-    const std::vector<CalibrationTable> tables = ListBuiltInCalibrationTables();
-    if (tables.empty()) return MakeError(ErrorCode::kNotFound, "no calibration table is built in");
-    return BorrowCalibrationTable(tables.front(), shape);
-  }
+  if (options.borrows_calibration) return BorrowBuiltInCalibrationTable(shape);
   if (options.calibration_path.empty()) {
     return FindBuiltInCalibrationTable(shape.model_hash).value_or(CalibrationTable{});
   }
@@ -208,7 +204,7 @@ Status PredictCapacity(const CapacityOptions& options) {
                      options.traffic.prompt_token_count, shape.max_position_count);
   }
   SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable calibration, SelectCalibration(options, shape));
-  if (calibration.ladder.empty()) {
+  if (calibration.compression_steps.empty()) {
     fmt::print(stderr,
                "The model is not calibrated, so only lossless plans are considered. See "
                "`seqsplit calibrate`, or pass --borrow-calibration for an estimate.\n");

@@ -35,10 +35,10 @@ Result<std::vector<CalibratedSettings>> SelectSteps(const EvaluateOptions& optio
                             ObtainCalibrationTable(options.calibration_path, shape));
   std::vector<CalibratedSettings> steps = {{.name = "exact"}};
   if (options.step_names.empty())
-    steps.insert(steps.end(), table.ladder.begin(), table.ladder.end());
+    steps.insert(steps.end(), table.compression_steps.begin(), table.compression_steps.end());
   for (const std::string& name : options.step_names) {
-    const auto step = std::ranges::find(table.ladder, name, &CalibratedSettings::name);
-    if (step == table.ladder.end()) {
+    const auto step = std::ranges::find(table.compression_steps, name, &CalibratedSettings::name);
+    if (step == table.compression_steps.end()) {
       return MakeError(ErrorCode::kNotFound, "the table has no settings named {}", name);
     }
     steps.push_back(*step);

@@ -34,7 +34,7 @@ std::shared_ptr<const PlannerModels> BuildModels(const PlannerSettings& settings
   const CalibrationTable& table = settings.calibration;
   const bool is_calibrated =
       table.model_hash == shape.model_hash && table.numerics_version == kNumericsVersion;
-  for (const CalibratedSettings& step : table.ladder) {
+  for (const CalibratedSettings& step : table.compression_steps) {
     if (!is_calibrated || IsLossless(step.compression) ||
         std::ssize(step.compression.heads) != shape.layer_count * shape.kv_head_count ||
         std::ranges::none_of(step.measurements, [&](const AccuracyMeasurement& measurement) {

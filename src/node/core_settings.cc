@@ -25,29 +25,18 @@ Result<CalibrationTable> LoadCalibrationTable(const NodeSettings& settings,
                                               const NodeAssets& assets) {
   const wire::ModelIdentity& model = assets.located_model.identity;
   if (settings.borrows_calibration) {
-    const std::vector<CalibrationTable> tables = ListBuiltInCalibrationTables();
-    if (!model.name().starts_with("random:") || tables.empty()) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "--borrow-calibration needs a random: model and a built-in table");
+    if (!model.name().starts_with("random:")) {
+      return MakeError(ErrorCode::kInvalidArgument, "--borrow-calibration needs a random: model");
     }
     spdlog::warn(
         "the calibration table is another model's, so this cluster shows speed, not accuracy");
-    return BorrowCalibrationTable(tables.front(), assets.model->config.shape);
+    return BorrowBuiltInCalibrationTable(assets.model->config.shape);
   }
   if (!settings.calibration_file.empty()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(settings.calibration_file));
-    SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable table, ParseCalibrationTable(text));
-    if (table.model_hash == model.model_hash() && table.numerics_version == kNumericsVersion) {
-      return table;
-    }
-    const auto error =
-        MakeError(ErrorCode::kInvalidArgument,
-                  "{} is for model hash {} and numerics version {}, but this node has {} and {}",
-                  settings.calibration_file.string(), table.model_hash, table.numerics_version,
-                  model.model_hash(), kNumericsVersion);
+    auto table = ReadCalibrationTable(settings.calibration_file, assets.model->config.shape);
     // A change of the cluster's model must not stop a node whose configuration predates it.
-    if (model.change_id().empty()) return error;
-    spdlog::warn("{}", error.error().message);
+    if (table || model.change_id().empty()) return table;
+    spdlog::warn("{}", table.error().message);
   }
   if (auto table = FindBuiltInCalibrationTable(model.model_hash())) return *std::move(table);
   spdlog::warn("{} has no calibration table, so plans are lossless; see `seqsplit calibrate`",

@@ -56,8 +56,9 @@ CalibrationTable BorrowCalibrationTable(CalibrationTable source, const ModelShap
     }
   };
   source.model_hash = shape.model_hash;
+  source.numerics_version = kNumericsVersion;
   resample(source.head_scores);
-  for (CalibratedSettings& step : source.ladder) resample(step.compression.heads);
+  for (CalibratedSettings& step : source.compression_steps) resample(step.compression.heads);
   return source;
 }
 
@@ -84,6 +85,14 @@ std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int sli
   const auto longer_accuracy = LookUpInRow(settings.measurements, slice_count, *longer_length);
   if (!shorter_accuracy || !longer_accuracy) return std::nullopt;
   return std::min(*shorter_accuracy, *longer_accuracy);
+}
+
+int CountKeptTokens(const SelectionStep& step, int prompt_token_count) {
+  return std::lround(step.share * std::max(prompt_token_count, step.prompt_token_count));
+}
+
+double ComputeKeptScore(const TaskScore& task) {
+  return task.score < task.whole_document_score ? task.score / task.whole_document_score : 1;
 }
 
 }  // namespace seqsplit

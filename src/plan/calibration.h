@@ -17,28 +17,67 @@ namespace seqsplit {
 // (journal/accuracy-floor.md).
 inline constexpr double kDefaultAccuracyFloor = 0.96;
 
-// The share of answer tokens at which a plan's top token equals that of exact attention.
+// A measurement counts only with this many samples from different documents, and this many
+// generated lookups, whose loss is at most kMaxLookupLoss.
+inline constexpr int kMinSampleCount = 3;
+inline constexpr int kMinLookupCount = 100;
+inline constexpr double kMaxLookupLoss = 0.03;
+
+// A plan of one size, compared with exact attention.
 struct AccuracyMeasurement {
   int slice_count = 0;
   int prompt_token_count = 0;
+  // Token agreement: the share of answer tokens at which both have the same top token.
   double accuracy = 0;
   double accuracy_lower_bound = 0;  // Of the 95% confidence interval.
   double accuracy_upper_bound = 0;
   double kl_divergence = 0;
+  int sample_count = 0;  // Texts that start in different documents.
+  int lookup_count = 0;
+  // Exact attention's share of correct generated lookups minus the plan's.
+  double lookup_loss = 0;
+  double lookup_loss_upper_bound = 0;  // One-sided, at 95% confidence.
 };
 
-// One step of the ladder of compression settings.
+// A compression step: settings, and their measurements.
 struct CalibratedSettings {
   std::string name;
   CompressionSettings compression;
   std::vector<AccuracyMeasurement> measurements;
 };
 
+// The mean scores, each in [0, 1], of the answers to the labelled questions of one task.
+struct TaskScore {
+  std::string task;
+  int question_count = 0;
+  double whole_document_score = 0;  // With exact attention.
+  double score = 0;
+};
+
+// Answering from selected passages of a document.
+struct SelectionStep {
+  std::string name;
+  double share = 0;            // See CountKeptTokens.
+  int prompt_token_count = 0;  // The mean length of the whole prompts that were scored.
+  // The compression step that the answers were scored with, or "lossless".
+  std::string compression_name;
+  // The mean of ComputeKeptScore over `tasks`. The selection floor applies to it.
+  double score = 0;
+  std::vector<TaskScore> tasks;
+};
+
 struct CalibrationTable {
   std::string model_hash;
   int numerics_version = kNumericsVersion;
+  std::string model_name;           // As passed to `calibrate`. Empty in format version 1.
+  int hidden_size = 0;              // 0 in format version 1.
   std::vector<double> head_scores;  // Indexed as CompressionSettings::heads.
-  std::vector<CalibratedSettings> ladder;
+  std::vector<CalibratedSettings> compression_steps;
+  std::vector<SelectionStep> selection_steps;  // In ascending order of share.
+  // The model's mean score on `question_count` labelled questions, from whole documents with exact
+  // attention. It is unmeasured if question_count is 0.
+  int question_count = 0;
+  double whole_document_score = 0;
 };
 
 // The defaults are the starting plan.
@@ -59,12 +98,22 @@ CompressionSettings BuildCompressionSettings(std::span<const double> head_scores
 // Returns true if every head sends every row at cache precision.
 bool IsLossless(const CompressionSettings& compression);
 
-// Returns the accuracy of `settings` for a plan of this size: 1 for one slice or lossless settings,
-// otherwise the lowest accuracy among the nearest measurements on each side of `slice_count` and of
-// `prompt_token_count`. Returns nothing outside the measured range.
+// Returns the token agreement that `settings` is known to reach in a plan of this size: 1 for one
+// slice or lossless settings. Otherwise it is the lower accuracy_lower_bound at the nearest
+// measured length on each side of `prompt_token_count`, each at the nearest slice count from
+// `slice_count` up that has enough samples and passes the lookups. Returns nothing if either length
+// has no such count.
 std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
                                      int prompt_token_count);
 
+// Returns step.share * max(prompt_token_count, step.prompt_token_count), so that a short prompt
+// keeps as many tokens as were scored. The result can exceed `prompt_token_count`.
+int CountKeptTokens(const SelectionStep& step, int prompt_token_count);
+
+// Returns task.score / task.whole_document_score, capped at 1 so that a gain hides no loss.
+double ComputeKeptScore(const TaskScore& task);
+
+nlohmann::ordered_json EncodeSelectionStep(const SelectionStep& step);
 nlohmann::ordered_json EncodeAccuracyMeasurement(const AccuracyMeasurement& measurement);
 
 // Returns versioned JSON.
@@ -86,5 +135,8 @@ std::vector<CalibrationTable> ListBuiltInCalibrationTables();
 // Returns `source` with its heads resampled to those of `shape`, layer position by layer position.
 // Its accuracies do not apply to that model: it serves only to time models with random weights.
 CalibrationTable BorrowCalibrationTable(CalibrationTable source, const ModelShape& shape);
+
+// Borrows the built-in table whose model has the nearest hidden size, with its selection steps.
+CalibrationTable BorrowBuiltInCalibrationTable(const ModelShape& shape);
 
 }  // namespace seqsplit

@@ -1,5 +1,6 @@
 // The stored form of a calibration table, and the tables that ship with the program.
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
@@ -15,7 +16,15 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFormatVersion = 1;
+// Version 1 has no sample counts, lookups, selection steps or scores.
+constexpr int kFormatVersion = 2;
+constexpr const char* kCompressionStepsKey = "ladder";
+
+double GetShare(const JsonFields& fields, const std::string& key) {
+  const double share = fields.Get<double>(key);
+  if (share < 0 || share > 1) fields.Reject(key, "must be in [0, 1]");
+  return share;
+}
 
 Json EncodeStep(const CalibratedSettings& step) {
   Json row_bit_counts = Json::array();
@@ -38,17 +47,38 @@ Json EncodeStep(const CalibratedSettings& step) {
 }
 
 AccuracyMeasurement DecodeMeasurement(const JsonFields& fields) {
-  const AccuracyMeasurement measurement{
-      .slice_count = fields.Get<int>("slice_count"),
-      .prompt_token_count = fields.Get<int>("prompt_token_count"),
-      .accuracy = fields.Get<double>("accuracy"),
-      .accuracy_lower_bound = fields.Get<double>("accuracy_lower_bound"),
-      .accuracy_upper_bound = fields.Get<double>("accuracy_upper_bound"),
-      .kl_divergence = fields.Get<double>("kl_divergence")};
-  if (measurement.accuracy < 0 || measurement.accuracy > 1) {
-    fields.Reject("accuracy", "must be in [0, 1]");
+  return {.slice_count = fields.Get<int>("slice_count"),
+          .prompt_token_count = fields.Get<int>("prompt_token_count"),
+          .accuracy = GetShare(fields, "accuracy"),
+          .accuracy_lower_bound = GetShare(fields, "accuracy_lower_bound"),
+          .accuracy_upper_bound = GetShare(fields, "accuracy_upper_bound"),
+          .kl_divergence = fields.Get<double>("kl_divergence"),
+          .sample_count = fields.Get("sample_count", 0),
+          .lookup_count = fields.Get("lookup_count", 0),
+          .lookup_loss = fields.Get("lookup_loss", 0.0),
+          .lookup_loss_upper_bound = fields.Get("lookup_loss_upper_bound", 1.0)};
+}
+
+SelectionStep DecodeSelectionStep(const JsonFields& fields, const CalibrationTable& table) {
+  SelectionStep step{.name = fields.Get<std::string>("name"),
+                     .share = GetShare(fields, "share"),
+                     .prompt_token_count = fields.Get<int>("prompt_token_count"),
+                     .compression_name = fields.Get<std::string>("compression_name"),
+                     .score = GetShare(fields, "score")};
+  if (step.prompt_token_count <= 0) fields.Reject("prompt_token_count", "must be positive");
+  if (step.share <= (table.selection_steps.empty() ? 0 : table.selection_steps.back().share)) {
+    fields.Reject("share", "must be positive and exceed the previous step's");
   }
-  return measurement;
+  if (step.compression_name != "lossless" &&
+      std::ranges::count(table.compression_steps, step.compression_name,
+                         &CalibratedSettings::name) == 0) {
+    fields.Reject("compression_name", "names no compression step of the table");
+  }
+  for (const JsonFields& task : fields.GetObjects("tasks")) {
+    step.tasks.push_back({task.Get<std::string>("task"), task.Get<int>("question_count"),
+                          GetShare(task, "whole_document_score"), GetShare(task, "score")});
+  }
+  return step;
 }
 
 CalibratedSettings DecodeStep(const JsonFields& fields, size_t head_count) {
@@ -79,18 +109,30 @@ CalibratedSettings DecodeStep(const JsonFields& fields, size_t head_count) {
 
 Result<CalibrationTable> DecodeTable(const nlohmann::json& json) {
   const JsonFields fields(json, "calibration table");
-  if (const int version = fields.Get<int>("format_version"); version != kFormatVersion) {
-    fields.Reject("format_version",
-                  fmt::format("is {}; this program reads version {}", version, kFormatVersion),
-                  ErrorCode::kUnsupported);
+  if (const int version = fields.Get<int>("format_version");
+      version < 1 || version > kFormatVersion) {
+    fields.Reject(
+        "format_version",
+        fmt::format("is {}; this program reads versions 1 to {}", version, kFormatVersion),
+        ErrorCode::kUnsupported);
   }
   CalibrationTable table;
   table.model_hash = fields.Get<std::string>("model_hash");
   table.numerics_version = fields.Get<int>("numerics_version");
+  table.model_name = fields.Get<std::string>("model_name", "");
+  table.hidden_size = fields.Get("hidden_size", 0);
   table.head_scores = fields.Get<std::vector<double>>("head_scores");
-  for (const JsonFields& step : fields.GetObjects("ladder")) {
-    table.ladder.push_back(DecodeStep(step, table.head_scores.size()));
+  for (const JsonFields& step : fields.GetObjects(kCompressionStepsKey)) {
+    table.compression_steps.push_back(DecodeStep(step, table.head_scores.size()));
   }
+  if (fields.Contains("selection_steps")) {
+    for (const JsonFields& step : fields.GetObjects("selection_steps")) {
+      table.selection_steps.push_back(DecodeSelectionStep(step, table));
+    }
+  }
+  table.question_count = fields.Get("question_count", 0);
+  if (table.question_count > 0)
+    table.whole_document_score = GetShare(fields, "whole_document_score");
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
   return table;
 }
@@ -121,14 +163,41 @@ Json EncodeAccuracyMeasurement(const AccuracyMeasurement& measurement) {
           {"kl_divergence", measurement.kl_divergence}};
 }
 
+Json EncodeSelectionStep(const SelectionStep& step) {
+  Json tasks = Json::array();
+  for (const TaskScore& task : step.tasks) {
+    tasks.push_back({{"task", task.task},
+                     {"question_count", task.question_count},
+                     {"whole_document_score", task.whole_document_score},
+                     {"score", task.score}});
+  }
+  return {{"name", step.name},
+          {"share", step.share},
+          {"prompt_token_count", step.prompt_token_count},
+          {"compression_name", step.compression_name},
+          {"score", step.score},
+          {"tasks", tasks}};
+}
+
 std::string FormatCalibrationTable(const CalibrationTable& table) {
-  Json ladder = Json::array();
-  for (const CalibratedSettings& step : table.ladder) ladder.push_back(EncodeStep(step));
-  const Json json = {{"format_version", kFormatVersion},
-                     {"model_hash", table.model_hash},
-                     {"numerics_version", table.numerics_version},
-                     {"head_scores", table.head_scores},
-                     {"ladder", ladder}};
+  Json json = {{"format_version", kFormatVersion},
+               {"model_name", table.model_name},
+               {"model_hash", table.model_hash},
+               {"hidden_size", table.hidden_size},
+               {"numerics_version", table.numerics_version},
+               {"head_scores", table.head_scores},
+               {kCompressionStepsKey, Json::array()},
+               {"selection_steps", Json::array()}};
+  for (const CalibratedSettings& step : table.compression_steps) {
+    json[kCompressionStepsKey].push_back(EncodeStep(step));
+  }
+  for (const SelectionStep& step : table.selection_steps) {
+    json["selection_steps"].push_back(EncodeSelectionStep(step));
+  }
+  if (table.question_count > 0) {
+    json["question_count"] = table.question_count;
+    json["whole_document_score"] = table.whole_document_score;
+  }
   constexpr int kMeasurementDepth = 4;
   return FormatIndented(json, kMeasurementDepth, "") + "\n";
 }
@@ -140,9 +209,17 @@ Result<CalibrationTable> ParseCalibrationTable(std::string_view json_text) {
 Result<CalibrationTable> ReadCalibrationTable(const std::string& path, const ModelShape& shape) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
   SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable table, ParseCalibrationTable(text));
-  if (table.model_hash != shape.model_hash || table.numerics_version != kNumericsVersion) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} is for another model or numerics version",
-                     path);
+  if (table.model_hash != shape.model_hash) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} is for another model: its model_hash is {}, not {}", path,
+                     table.model_hash, shape.model_hash);
+  }
+  if (table.numerics_version != kNumericsVersion) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "{0} was measured with numerics version {1}, but this program computes version "
+        "{2}; measure its settings again with `seqsplit calibrate --steps-from {0}`",
+        path, table.numerics_version, kNumericsVersion);
   }
   return table;
 }
@@ -161,6 +238,14 @@ std::optional<CalibrationTable> FindBuiltInCalibrationTable(const std::string& m
     if (table.model_hash == model_hash) return std::move(table);
   }
   return std::nullopt;
+}
+
+CalibrationTable BorrowBuiltInCalibrationTable(const ModelShape& shape) {
+  const auto tables = nlohmann::json::parse(GetBuiltInCalibrationTablesJson());
+  const auto nearest = std::ranges::min_element(tables, {}, [&](const nlohmann::json& table) {
+    return std::abs(table.value("hidden_size", 0) - shape.hidden_size);
+  });
+  return BorrowCalibrationTable(DecodeTable(*nearest).value(), shape);
 }
 
 }  // namespace seqsplit

@@ -15,7 +15,7 @@ using ::testing::HasSubstr;
 
 CalibrationTable MakeTable() {
   CalibrationTable table{.model_hash = "ab12", .head_scores = {0.1, 0.7, 0.1, 0.3}};
-  table.ladder.push_back(
+  table.compression_steps.push_back(
       {.name = "half",
        .compression = BuildCompressionSettings(table.head_scores, {.retrieval_head_share = 0.5}),
        .measurements = {{4, 4000, 0.97, 0.96, 0.98, 0.01},
@@ -33,7 +33,7 @@ TEST(CalibrationTest, HighestScoresBecomeRetrievalHeadsAndTiesBreakByIndex) {
 }
 
 TEST(CalibrationTest, LookupReturnsTheLowestEnclosingMeasurement) {
-  const CalibratedSettings step = MakeTable().ladder[0];
+  const CalibratedSettings step = MakeTable().compression_steps[0];
   EXPECT_EQ(LookUpAccuracy(step, 4, 4000), 0.97);
   EXPECT_EQ(LookUpAccuracy(step, 2, 4000), 0.97);
   EXPECT_EQ(LookUpAccuracy(step, 6, 12000), 0.96);
@@ -42,7 +42,7 @@ TEST(CalibrationTest, LookupReturnsTheLowestEnclosingMeasurement) {
 }
 
 TEST(CalibrationTest, LookupNeverExtrapolates) {
-  const CalibratedSettings step = MakeTable().ladder[0];
+  const CalibratedSettings step = MakeTable().compression_steps[0];
   EXPECT_EQ(LookUpAccuracy(step, 4, 3999), std::nullopt);
   EXPECT_EQ(LookUpAccuracy(step, 4, 12001), std::nullopt);
   EXPECT_EQ(LookUpAccuracy(step, 17, 12000), std::nullopt);
@@ -50,7 +50,7 @@ TEST(CalibrationTest, LookupNeverExtrapolates) {
 }
 
 TEST(CalibrationTest, OneSliceAndLosslessSettingsAreExact) {
-  EXPECT_EQ(LookUpAccuracy(MakeTable().ladder[0], 1, 100000), 1.0);
+  EXPECT_EQ(LookUpAccuracy(MakeTable().compression_steps[0], 1, 100000), 1.0);
   EXPECT_EQ(LookUpAccuracy({}, 50, 100000), 1.0);
   EXPECT_EQ(LookUpAccuracy({.compression = {.heads = {{8, 16}, {8, 16}}}}, 50, 100000), 1.0);
 }
@@ -59,7 +59,7 @@ TEST(CalibrationTest, BorrowedTableKeepsTheShareAndPositionsOfRetrievalHeads) {
   const CalibrationTable table = BorrowCalibrationTable(
       MakeTable(), {.model_hash = "cd", .layer_count = 4, .kv_head_count = 2});
   EXPECT_EQ(table.model_hash, "cd");
-  EXPECT_EQ(table.ladder[0].compression,
+  EXPECT_EQ(table.compression_steps[0].compression,
             BuildCompressionSettings(std::vector{0., 0., 1., 1., 0., 0., 1., 1.},
                                      {.retrieval_head_share = 0.5}));
 }
@@ -68,8 +68,9 @@ TEST(CalibrationTest, JsonRoundTripPreservesTheTable) {
   const std::string text = FormatCalibrationTable(MakeTable());
   const auto parsed = ParseCalibrationTable(text);
   ASSERT_TRUE(parsed) << parsed.error().message;
-  EXPECT_EQ(parsed->ladder.at(0).compression, MakeTable().ladder[0].compression);
-  EXPECT_EQ(parsed->ladder[0].measurements.at(0).accuracy_upper_bound, 0.98);
+  EXPECT_EQ(parsed->compression_steps.at(0).compression,
+            MakeTable().compression_steps[0].compression);
+  EXPECT_EQ(parsed->compression_steps[0].measurements.at(0).accuracy_upper_bound, 0.98);
   EXPECT_EQ(FormatCalibrationTable(*parsed), text);
 }
 
@@ -80,7 +81,7 @@ TEST(CalibrationTest, ParserNamesTheInvalidField) {
     const auto result = ParseCalibrationTable(json.dump());
     return result ? "" : result.error().message;
   };
-  EXPECT_THAT(parse_with("/format_version", 2), HasSubstr("format_version is 2"));
+  EXPECT_THAT(parse_with("/format_version", 3), HasSubstr("format_version is 3"));
   EXPECT_THAT(parse_with("/ladder/0/measurements/0/accuracy", 1.5), HasSubstr("[0, 1]"));
   EXPECT_THAT(parse_with("/ladder/0/row_bit_counts", {5}), HasSubstr("ladder[0].row_bit_counts"));
   EXPECT_THAT(parse_with("/ladder/0/segment_token_counts/0", 0),

@@ -31,13 +31,19 @@ PlannerSettings BuildFakeModel() {
   table.head_scores = {8, 7, 1, 6, 2, 3, 5, 4};
   settings.accuracy_floor = 0.95;
   for (const auto& [share, accuracy] : {std::pair{0.15, 0.92}, {0.35, 0.9535}, {0.6, 0.98}}) {
-    CalibratedSettings& step = table.ladder.emplace_back();
+    CalibratedSettings& step = table.compression_steps.emplace_back();
     step.compression = BuildCompressionSettings(
         table.head_scores,
         {.retrieval_head_share = share, .prefix_token_count = 64, .halo_token_count = 128});
     for (const int token_count : {500, 8000}) {
       for (int slice_count = 2; slice_count <= 8; ++slice_count) {
-        step.measurements.push_back({slice_count, token_count, accuracy - 0.001 * slice_count});
+        const double agreement = accuracy - 0.001 * slice_count;
+        step.measurements.push_back({.slice_count = slice_count,
+                                     .prompt_token_count = token_count,
+                                     .accuracy = agreement,
+                                     .accuracy_lower_bound = agreement,
+                                     .sample_count = kMinSampleCount,
+                                     .lookup_count = kMinLookupCount});
       }
     }
   }

@@ -13,7 +13,7 @@
 
 namespace seqsplit::simulator {
 
-// Returns a small shape and a calibration ladder with steps above and below the accuracy floor.
+// Returns a small shape and a calibration table with steps above and below the accuracy floor.
 const PlannerSettings& GetFakeModel();
 
 // Returns the state before the first layer of the whole or partial block that starts at `position`.

@@ -13,7 +13,7 @@ constexpr Duration kConvergenceTime = std::chrono::seconds(2);
 
 double LookUpPlanAccuracy(const Plan& plan, int prompt_token_count) {
   if (plan.slices.size() == 1 || IsLossless(plan.compression)) return 1;
-  for (const CalibratedSettings& step : GetFakeModel().calibration.ladder) {
+  for (const CalibratedSettings& step : GetFakeModel().calibration.compression_steps) {
     if (step.compression != plan.compression) continue;
     return LookUpAccuracy(step, static_cast<int>(plan.slices.size()), prompt_token_count)
         .value_or(0);

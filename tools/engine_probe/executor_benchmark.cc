@@ -49,11 +49,7 @@ Result<SharedHeader> BuildHeader(const Model& model, const Options& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<TokenId> tokens, model.tokenizer.EncodeText(text));
   if (tokens.empty()) return MakeError(ErrorCode::kInvalidArgument, "the document is empty");
   const ModelShape& shape = model.config.shape;
-  std::vector<double> head_scores(shape.layer_count * shape.kv_head_count);
-  for (size_t index = 0; index < head_scores.size(); ++index) head_scores[index] = index * 37 % 101;
-  if (const auto tables = ListBuiltInCalibrationTables(); !tables.empty()) {
-    head_scores = BorrowCalibrationTable(tables.front(), shape).head_scores;
-  }
+  const std::vector<double> head_scores = BorrowBuiltInCalibrationTable(shape).head_scores;
   Plan plan = {.model_hash = shape.model_hash,
                .compression = BuildCompressionSettings(head_scores, {})};
   for (int index = 1, begin = 0; index <= options.slice_count; ++index) {

@@ -58,7 +58,8 @@ bool RunCalibration(std::string_view input) {
   if (!table) return false;
   const std::string formatted = FormatCalibrationTable(*table);
   CheckInvariant(FormatCalibrationTable(ParseCalibrationTable(formatted).value()) == formatted);
-  for (const auto& step : BorrowCalibrationTable(*table, GetModel().config.shape).ladder) {
+  for (const auto& step :
+       BorrowCalibrationTable(*table, GetModel().config.shape).compression_steps) {
     const double accuracy = LookUpAccuracy(step, 3, 9000).value_or(0);
     CheckInvariant(accuracy >= 0 && accuracy <= 1);
   }
@@ -132,7 +133,7 @@ std::string BuildCalibrationSeed() {
   const CalibratedSettings step{
       "step", BuildPlan().compression, {{4, 8000, 0.96}, {4, 12000, 0.95}}};
   return FormatCalibrationTable(
-      {.model_hash = "fa4e", .head_scores = {1, 2, 3, 4}, .ladder = {step}});
+      {.model_hash = "fa4e", .head_scores = {1, 2, 3, 4}, .compression_steps = {step}});
 }
 
 }  // namespace

@@ -222,7 +222,7 @@ std::optional<std::string> DescribeUnreachableDeadline(const Planner& planner,
       1000 * std::ceil(2.5 * seconds),
       machine_count ? fmt::format("use {} machines like these", *machine_count)
                     : "use faster machines or links, since more of these do not meet the deadline",
-      planner.GetSettings().calibration.ladder.empty()
+      planner.GetSettings().calibration.compression_steps.empty()
           ? " The model is not calibrated; `seqsplit calibrate` enables faster plans."
           : "");
 }

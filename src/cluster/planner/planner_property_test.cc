@@ -54,7 +54,7 @@ class PlannerPropertyTest : public ::testing::Test {
     EXPECT_TRUE(status) << status.error().message;
     std::optional<double> accuracy;
     if (IsLossless(plan.compression)) accuracy = 1;
-    for (const CalibratedSettings& step : settings.calibration.ladder) {
+    for (const CalibratedSettings& step : settings.calibration.compression_steps) {
       if (step.compression != plan.compression) continue;
       accuracy = LookUpAccuracy(step, std::ssize(plan.slices), request.prompt_token_count);
     }

@@ -55,7 +55,7 @@ TEST_F(PlannerTest, RateNearZeroGivesALongTimeWithoutOverflow) {
 
 TEST(CostModelTest, TotalsEqualTheSumOfLayersAndTheChunkLayout) {
   const PlannerSettings settings = MakeSettings(MakeSmallShape());
-  const CompressionSettings& compression = settings.calibration.ladder[1].compression;
+  const CompressionSettings& compression = settings.calibration.compression_steps[1].compression;
   const CostModel model(settings.model, compression);
   const TaskExtent task{{4096, 6000}, 3072};
   double sum = 0;

@@ -15,7 +15,7 @@ namespace seqsplit::planner_test {
 inline ModelShape MakeSmallShape() { return {"small", 28, 1024, 2048, 16, 4, 64, 100352, 32768}; }
 inline ModelShape MakeLargeShape() { return {"large", 32, 4096, 14336, 32, 8, 128, 128256, 32768}; }
 
-// Returns a ladder of three steps. Accuracy falls by 0.1 points a slice, up to `max_slice_count`.
+// Returns three compression steps. Accuracy falls by 0.1 points a slice, up to `max_slice_count`.
 inline PlannerSettings MakeSettings(const ModelShape& shape, int max_slice_count = 24) {
   PlannerSettings settings{.model = shape, .calibration = {.model_hash = shape.model_hash}};
   settings.accuracy_floor = 0.95;
@@ -24,11 +24,17 @@ inline PlannerSettings MakeSettings(const ModelShape& shape, int max_slice_count
     scores.push_back(std::sin(head * head));
   }
   for (const auto& [share, accuracy] : {std::pair{0.15, 0.92}, {0.35, 0.9625}, {0.5, 0.98}}) {
-    CalibratedSettings& step = settings.calibration.ladder.emplace_back();
+    CalibratedSettings& step = settings.calibration.compression_steps.emplace_back();
     step.compression = BuildCompressionSettings(scores, {.retrieval_head_share = share});
     for (const int token_count : {2000, 32000}) {
       for (int slice_count = 2; slice_count <= max_slice_count; slice_count += 2) {
-        step.measurements.push_back({slice_count, token_count, accuracy - 0.001 * slice_count});
+        const double agreement = accuracy - 0.001 * slice_count;
+        step.measurements.push_back({.slice_count = slice_count,
+                                     .prompt_token_count = token_count,
+                                     .accuracy = agreement,
+                                     .accuracy_lower_bound = agreement,
+                                     .sample_count = kMinSampleCount,
+                                     .lookup_count = kMinLookupCount});
       }
     }
   }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "kernels/encoder_operations.h"
 #include "kernels/layouts.h"
 #include "kernels/linear.h"
 
@@ -58,6 +59,11 @@ struct KernelTable {
                            float* partials);
   void (*fold_partials)(const QueryArrays& queries, std::span<const float> partials,
                         const SoftmaxArrays& softmax);
+
+  void (*normalize_layer)(std::span<float> values, const float* weights, const float* biases,
+                          float epsilon);
+  void (*apply_gelu)(std::span<float> values);
+  void (*attend_encoder_head)(const EncoderHead& head);
 
   // Runs products on registers only and returns the number of multiply-adds.
   int64_t (*run_peak_loop)(int iteration_count);

@@ -12,7 +12,6 @@
 #include "base/json_fields.h"
 #include "model/gguf_checkpoint.h"
 #include "model/hugging_face_checkpoint.h"
-#include "model/hugging_face_config.h"
 #include "model/posix_file.h"
 #include "model/progress_bar.h"
 
@@ -52,7 +51,7 @@ class ModelDownload {
   ModelDownload(std::string repository, std::string gguf_name, const HubSettings& settings)
       : repository_(std::move(repository)), gguf_name_(std::move(gguf_name)), settings_(settings) {}
 
-  Status Run(const fs::path& directory) {
+  Status Run(const fs::path& directory, const ConfigValidator& validate_config) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<RemoteFile> files, ListFiles());
     uint64_t total_byte_count = 0;
     for (const RemoteFile& file : files) total_byte_count += file.byte_count;
@@ -69,7 +68,7 @@ class ModelDownload {
       if (file.name != "config.json") continue;
       // An unsupported model is refused before its weights are downloaded.
       SEQSPLIT_ASSIGN_OR_RETURN(const std::string config_text, ReadFile(path));
-      SEQSPLIT_RETURN_IF_ERROR(ParseHuggingFaceConfig(config_text));
+      SEQSPLIT_RETURN_IF_ERROR(validate_config(config_text));
     }
     return WriteFileAtomically(directory / kManifestName, manifest);
   }
@@ -188,7 +187,8 @@ bool IsHubModelName(const std::string& name) {
 }
 
 Result<fs::path> FetchHubModel(const std::string& name, const fs::path& models_directory,
-                               const HubSettings& settings) {
+                               const HubSettings& settings,
+                               const ConfigValidator& validate_config) {
   const bool is_gguf = name.ends_with(".gguf");
   const std::string repository = is_gguf ? fs::path(name).parent_path().string() : name;
   const std::string gguf_name = is_gguf ? fs::path(name).filename().string() : "";
@@ -210,7 +210,8 @@ Result<fs::path> FetchHubModel(const std::string& name, const fs::path& models_d
   }
   if (PathExists(directory)) return model_path;
 
-  const Status status = ModelDownload(repository, gguf_name, settings).Run(partial_directory);
+  const Status status =
+      ModelDownload(repository, gguf_name, settings).Run(partial_directory, validate_config);
   if (!status && status.error().code == ErrorCode::kPermissionDenied) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "{}; check the name, or set HF_TOKEN for a gated or private model",
@@ -224,6 +225,23 @@ Result<fs::path> FetchHubModel(const std::string& name, const fs::path& models_d
   SEQSPLIT_RETURN_IF_ERROR(status);
   SEQSPLIT_RETURN_IF_ERROR(RenamePath(partial_directory, directory));
   return model_path;
+}
+
+Result<fs::path> ResolveModelPath(const std::string& name_or_path, const LoadOptions& options,
+                                  const ConfigValidator& validate_config) {
+  if (PathExists(name_or_path)) return name_or_path;
+  if (!IsHubModelName(name_or_path)) {
+    return MakeError(ErrorCode::kNotFound,
+                     "no such file or directory, and not a Hugging Face name (OWNER/NAME)");
+  }
+  HubSettings settings = ReadHubSettings();
+  settings.allows_download = options.allows_download;
+  return FetchHubModel(name_or_path, GetCacheDirectory(options) / "models", settings,
+                       validate_config);
+}
+
+fs::path GetCacheDirectory(const LoadOptions& options) {
+  return options.cache_directory.empty() ? GetDefaultCacheDirectory() : options.cache_directory;
 }
 
 Status CheckDownloadedFiles(std::span<const ModelFile> files) {

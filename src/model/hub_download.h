@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 
@@ -13,12 +14,24 @@ namespace seqsplit {
 // Returns whether `name` has the form OWNER/NAME or OWNER/NAME/FILE.gguf.
 bool IsHubModelName(const std::string& name);
 
+// Refuses an unsupported model by the text of its config.json, before its weights are downloaded.
+using ConfigValidator = std::function<Status(std::string_view config_text)>;
+
 // Returns the directory or GGUF file of a model under `models_directory`. If it is not there yet,
 // downloads it, resuming an earlier attempt and checking every file's hash. The directory appears
 // only when it is complete. Concurrent callers, in any process, wait for one download.
 Result<std::filesystem::path> FetchHubModel(const std::string& name,
                                             const std::filesystem::path& models_directory,
-                                            const HubSettings& settings);
+                                            const HubSettings& settings,
+                                            const ConfigValidator& validate_config);
+
+// Returns `name_or_path` if that path exists, and otherwise FetchHubModel's result in the cache
+// directory of `options`.
+Result<std::filesystem::path> ResolveModelPath(const std::string& name_or_path,
+                                               const LoadOptions& options,
+                                               const ConfigValidator& validate_config);
+
+std::filesystem::path GetCacheDirectory(const LoadOptions& options);
 
 // Fails with kDataCorrupt if FetchHubModel downloaded `files` and one has since changed or
 // vanished.

@@ -7,6 +7,7 @@
 #include "model/gguf_checkpoint.h"
 #include "model/hub_download.h"
 #include "model/hugging_face_checkpoint.h"
+#include "model/hugging_face_config.h"
 #include "model/model_hash.h"
 #include "model/random_checkpoint.h"
 #include "model/weight_cache.h"
@@ -19,20 +20,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kRandomPrefix = "random:";
 
-fs::path GetCacheDirectory(const LoadOptions& options) {
-  return options.cache_directory.empty() ? GetDefaultCacheDirectory() : options.cache_directory;
-}
-
-// An existing path takes precedence over a Hugging Face name.
-Result<fs::path> ResolveModelPath(const std::string& name, const LoadOptions& options) {
-  if (PathExists(name)) return name;
-  if (!IsHubModelName(name)) {
-    return MakeError(ErrorCode::kNotFound,
-                     "no such file or directory, and not a Hugging Face name (OWNER/NAME)");
-  }
-  HubSettings settings = ReadHubSettings();
-  settings.allows_download = options.allows_download;
-  return FetchHubModel(name, GetCacheDirectory(options) / "models", settings);
+Status ValidateConfig(std::string_view config_text) {
+  SEQSPLIT_RETURN_IF_ERROR(ParseHuggingFaceConfig(config_text));
+  return {};
 }
 
 Result<TokenizerData> ReadModelTokenizer(const std::string& name, const LoadOptions& options);
@@ -43,7 +33,7 @@ Result<Checkpoint> OpenCheckpoint(const std::string& name, const LoadOptions& op
         name.substr(kRandomPrefix.size()),
         [&](const std::string& other_name) { return ReadModelTokenizer(other_name, options); });
   }
-  SEQSPLIT_ASSIGN_OR_RETURN(const fs::path path, ResolveModelPath(name, options));
+  SEQSPLIT_ASSIGN_OR_RETURN(const fs::path path, ResolveModelPath(name, options, ValidateConfig));
   std::error_code ignored;
   return fs::is_directory(path, ignored) ? OpenHuggingFaceCheckpoint(fs::absolute(path, ignored))
                                          : OpenGgufCheckpoint(fs::absolute(path, ignored));

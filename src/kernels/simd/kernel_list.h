@@ -3,6 +3,7 @@
 // Instantiates every algorithm over the layer that the including file has defined (see prelude.h).
 
 #include "kernels/simd/attention_kernels.h"
+#include "kernels/simd/encoder_kernels.h"
 #include "kernels/simd/level_kernels.h"
 #include "kernels/simd/limit_kernels.h"
 #include "kernels/simd/linear_kernels.h"
@@ -26,6 +27,9 @@ constexpr KernelTable kKernelList = {
     .fold_blocks = FoldBlocks,
     .compute_partials = ComputePartials,
     .fold_partials = FoldPartials,
+    .normalize_layer = NormalizeLayerRow,
+    .apply_gelu = ApplyGeluToRow,
+    .attend_encoder_head = AttendEncoderHead,
     .run_peak_loop = RunPeakLoop,
     .read_memory = ReadMemory,
 };

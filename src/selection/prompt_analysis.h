@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/token_id.h"
+#include "plan/plan.h"
+
+namespace seqsplit {
+
+// Whether a prompt may be answered from selected passages. It concerns the last question.
+enum class Selectability {
+  kSelectable,
+  kNoDocument,            // No user message is long enough to hold a document.
+  kNoQuestion,            // No question was found after, before or beside the documents.
+  kUnfamiliarText,        // A document or the question is not English prose.
+  kWholeDocumentRequest,  // A summary, table, complete list, comparison or review, or in doubt.
+};
+
+// Returns a clause for an error message, such as "the request is about the whole document".
+std::string_view DescribeSelectability(Selectability selectability);
+
+struct SourcePassage {
+  TokenRange range;  // Positions in the whole prompt.
+  std::string text;  // Valid UTF-8: a substring of the document without surrounding white space.
+  int page = 1;      // One more than the number of form feeds before it in its document.
+};
+
+struct AnalyzedPrompt;
+
+// A prompt's sentences, ranked for each of its questions. Immutable and thread-safe. Copies are
+// cheap, and no function runs the encoder.
+//
+// Ranges are positions in the whole prompt, in reading order, for ApplyKeptRanges with
+// GetGapTokens().
+class PromptAnalysis {
+ public:
+  explicit PromptAnalysis(std::shared_ptr<const AnalyzedPrompt> prompt)
+      : prompt_(std::move(prompt)) {}
+
+  Selectability GetSelectability() const;
+  const std::vector<TokenId>& GetGapTokens() const;
+
+  // Returns the length of the whole prompt as it was when its first question about a document was
+  // the last. Follow-ups do not change it, so a budget that is a share of it stays the same.
+  int GetFirstTurnTokenCount() const;
+
+  // Returns the ranges to keep. Everything but the documents is kept, and so is each document's
+  // opening. With one question, the resulting prompt has at most `token_budget` tokens, gap markers
+  // included. Each follow-up extends the result of the turn before it by the new messages and by at
+  // most token_budget / 2 tokens of passages, which precede its question.
+  //
+  // Returns no range if the prompt is not kSelectable, if nothing would be dropped, or if the text
+  // that is always kept takes over half of `token_budget`.
+  std::vector<TokenRange> SelectRanges(int token_budget) const;
+
+  // Returns ranges that cover the whole prompt, and repeat the best passages, about 6% of the
+  // documents, before each question about a clause. A follow-up extends the result of the turn
+  // before it. Returns no range if nothing would be repeated.
+  std::vector<TokenRange> RepeatBestPassages() const;
+
+  // Returns at most `max_count` disjoint passages for the last question, best first. Returns none
+  // if the prompt is not kSelectable.
+  std::vector<SourcePassage> ListSources(int max_count) const;
+
+ private:
+  std::shared_ptr<const AnalyzedPrompt> prompt_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/error.h"
+#include "model/model.h"
+#include "selection/prompt_analysis.h"
+#include "tokenizer/tokenizer.h"
+
+namespace seqsplit {
+
+inline constexpr std::string_view kDefaultEncoderName = "intfloat/e5-small-v2";
+// Seeded random weights, for tests. Its embeddings reflect only the spelling of a text.
+inline constexpr std::string_view kRandomEncoderName = "random:tiny";
+
+struct SelectorOptions {
+  // A Hugging Face name, a directory in that layout, or kRandomEncoderName.
+  std::string encoder_name = std::string(kDefaultEncoderName);
+  // `thread_count` also applies to embedding. `weight_bit_count` is ignored.
+  LoadOptions load;
+  // A 12,000-token document takes about 0.6 MB.
+  size_t cache_byte_count = size_t{64} << 20;
+};
+
+// Finds the passages of a prompt's documents that its questions need. Holds the sentence encoder,
+// its threads and a cache of embeddings. A result depends only on the encoder, the tokenizer and
+// the prompt: not on the cache, the thread count or the machine.
+//
+// Thread-safe. Embedding an uncached 12,000-token document blocks for about a core-second, so do
+// not call AnalyzePrompt or EmbedDocuments on an I/O thread.
+class Selector {
+ public:
+  // Downloads the encoder as LoadModel does, and fails as it does.
+  static Result<std::shared_ptr<Selector>> Load(const SelectorOptions& options);
+  ~Selector();
+
+  // `prompt` is a whole prompt from `tokenizer`, with no ranges applied. Calls share cached
+  // embeddings only if their `cache_scope` is equal. Documents are embedded only if the result has
+  // sources.
+  PromptAnalysis AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
+                               const std::string& cache_scope);
+
+  // Caches the embeddings of the documents in a result of Tokenizer::EncodeChatPrefix.
+  void EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenId> prompt_prefix,
+                      const std::string& cache_scope);
+
+  // Erases every embedding of `cache_scope`, including those that running calls are computing.
+  void EraseScope(const std::string& cache_scope);
+
+  // Erases the embeddings that were last used `max_idle_time` ago or earlier. Zero erases all.
+  void EraseIdleEmbeddings(std::chrono::steady_clock::duration max_idle_time);
+
+  size_t GetCachedByteCount() const;
+
+  // Empty for kRandomEncoderName. A directory with copies of them all loads as the same encoder.
+  std::span<const ModelFile> GetEncoderFiles() const;
+
+ private:
+  struct State;
+
+  explicit Selector(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace seqsplit

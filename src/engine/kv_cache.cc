@@ -31,6 +31,20 @@ KvCache::KvCache(Runtime& runtime, Plan plan, int begin, std::span<const int> he
   }
 }
 
+std::unique_ptr<KvCache> KvCache::ForkCache() const {
+  auto fork = std::make_unique<KvCache>(runtime_, plan_, begin_);
+  fork->layers_ = layers_;
+  for (int layer = 0; layer < shape_.layer_count; ++layer) {
+    fork->chunks_.SkipLayer(layer);
+    for (std::vector<KvBlock>& blocks : fork->layers_[layer].heads) {
+      const KvBlock newest = std::exchange(blocks.front(), fork->AllocateBlock());
+      std::copy_n(newest.GetData(), KvBlock::GetByteCount(shape_.head_size),
+                  blocks.front().GetData());
+    }
+  }
+  return fork;
+}
+
 KvBlock KvCache::AllocateBlock() {
   const size_t block_byte_count = KvBlock::GetByteCount(shape_.head_size);
   const size_t blocks_per_slab = Slab::kByteCount / block_byte_count;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,10 @@ class KvCache {
   // `plan` is valid and `begin` is a block boundary. If `heads` is not empty, the cache holds only
   // those (indexed as CompressionSettings::heads).
   KvCache(Runtime& runtime, Plan plan, int begin, std::span<const int> heads = {});
+
+  // Returns a cache that continues this one independently. It shares every block but the newest,
+  // so this cache must outlive it. Every layer has own rows and a decoded context.
+  std::unique_ptr<KvCache> ForkCache() const;
 
   const Plan& GetPlan() const { return plan_; }
   int GetBegin() const { return begin_; }

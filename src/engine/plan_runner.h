@@ -39,6 +39,9 @@ class PlanRunner {
   // Extends the sequence of the last successful RunTokens by one token, and passes its logits.
   Status AppendToken(TokenId token_id, const PositionLogitsCallback& on_logits);
 
+  // Returns a cache that continues the sequence so far. It is valid until the next RunTokens.
+  std::unique_ptr<KvCache> ForkCache() const { return cache_->ForkCache(); }
+
  private:
   struct Chunk {
     ContextSpan span;

@@ -10,6 +10,10 @@ namespace {
 
 constexpr uint64_t kMaxHeaderByteCount = 100'000'000;  // The reference implementation's limit.
 
+// Older BERT checkpoints store the 64-bit integers 0, 1, 2, ... under this name. They are no
+// weights.
+constexpr char kPositionIdsName[] = "embeddings.position_ids";
+
 Result<Tensor> ParseTensor(const std::string& name, const nlohmann::json& entry,
                            std::string_view data) {
   const JsonFields fields(entry, "tensor " + name);
@@ -22,12 +26,15 @@ Result<Tensor> ParseTensor(const std::string& name, const nlohmann::json& entry,
 
   static const std::map<std::string, TensorType> kTypes = {
       {"F32", TensorType::kF32}, {"F16", TensorType::kF16}, {"BF16", TensorType::kBf16}};
-  if (!kTypes.contains(type_name)) {
+  if (name == kPositionIdsName && type_name == "I64") {
+    tensor.shape.push_back(sizeof(int64_t) / sizeof(float));
+  } else if (kTypes.contains(type_name)) {
+    tensor.type = kTypes.at(type_name);
+  } else {
     return MakeError(ErrorCode::kUnsupported,
                      "tensor {} has dtype {}; only BF16, F16 and F32 are supported", name,
                      type_name);
   }
-  tensor.type = kTypes.at(type_name);
 
   const Result<uint64_t> byte_count = ComputeTensorByteCount(tensor.type, tensor.shape);
   if (!byte_count || offsets.size() != 2 || offsets[0] > offsets[1] ||
@@ -86,6 +93,7 @@ Result<TensorMap> ParseSafetensors(std::string_view file_bytes) {
   if (!CoversExactly(tensors, data)) {
     return MakeError(ErrorCode::kDataCorrupt, "the tensors overlap or leave bytes unused");
   }
+  tensors.erase(kPositionIdsName);
   return tensors;
 }
 

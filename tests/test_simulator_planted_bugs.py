@@ -39,13 +39,13 @@ PLANTED_BUGS = {
         "reference",
     ),
     "reused context one block too long": PlantedBug(
-        "cluster/session/span_identity.cc",
+        "cluster/spans/span_identity.cc",
         "(mismatch - own_keys.begin()) / kKeyByteCount",
         "(mismatch - own_keys.begin()) / kKeyByteCount + (mismatch != own_keys.end())",
         "reference",
     ),
     "summary from another plan": PlantedBug(
-        "cluster/session/span_identity.cc",
+        "cluster/spans/span_identity.cc",
         "return ComputeKey(ComputePlanId(plan));",
         "return ComputeKey(plan.model_hash);",
         "reference",

@@ -1,0 +1,135 @@
+#include "cluster/gateway/gateway.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.h"
+
+namespace seqsplit {
+
+bool Gateway::RefuseIfUnavailable(CallId call_id) {
+  const bool is_draining = context_.GetSelf().is_draining;
+  if (records_.CanCommit() && !is_draining) return false;
+  const char* cause = is_draining ? "this node is draining; use another node"
+                                  : "this node has not caught up, or fewer than two machines that "
+                                    "store answers are reachable from it";
+  context_.core.outbox.client_events.emplace_back(
+      call_id, CallFailed{{ErrorCode::kUnavailable, cause}, kRetryAfter});
+  return true;
+}
+
+void Gateway::HandleGenerateCall(CallId call_id, GenerateCall call) {
+  if (RefuseIfUnavailable(call_id)) return;
+  const std::string principal = call.header.principal();
+  if (!call.header.idempotency_key().empty()) {
+    lookups_[call_id] = {.principal = principal};
+    records_.FindIdempotentResponse(call_id, principal, call.header.idempotency_key());
+  }
+  using enum ResponseStream::Origin;
+  const bool is_orphaned = orphaned_admissions_.TakeAdmission(ComputeRetryKey(call.header));
+  streams_.emplace_back(context_, records_, std::move(call), is_orphaned ? kOrphaned : kNew)
+      .AddClient(call_id, principal);
+}
+
+void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
+  if (RefuseIfUnavailable(call_id)) return;
+  GenerateCall generate_call;
+  wire::ResponseHeader& header = generate_call.header;
+  header.mutable_prompt_tokens()->Add(call.prompt_tokens.begin(), call.prompt_tokens.end());
+  header.set_principal(call.principal);
+  header.mutable_sampling()->set_top_p(1);
+  header.mutable_sampling()->set_max_tokens(1);
+  streams_
+      .emplace_back(context_, records_, std::move(generate_call),
+                    ResponseStream::Origin::kSpeculative)
+      .AddClient(call_id, call.principal);
+}
+
+void Gateway::HandleResumeCall(CallId call_id, const ResumeCall& call) {
+  if (call.response_id.empty()) {
+    context_.core.outbox.client_events.emplace_back(
+        call_id, CallFailed{{ErrorCode::kNotFound, "the response ID is empty"}});
+    return;
+  }
+  // Opening a record waits for the lease, but a stream that is already open here would not.
+  if (!records_.HasLease() &&
+      std::ranges::count(streams_, call.response_id, &ResponseStream::GetResponseId) > 0) {
+    RefuseIfUnavailable(call_id);
+    return;
+  }
+  OpenStream(call.response_id).AddClient(call_id, call.principal, /*knows_id=*/true);
+}
+
+void Gateway::ResumeInBackground(const std::string& response_id) { OpenStream(response_id); }
+
+ResponseStream& Gateway::OpenStream(const std::string& response_id) {
+  streams_.remove_if([](const ResponseStream& stream) { return stream.IsDone(); });
+  const auto found = std::ranges::find(streams_, response_id, &ResponseStream::GetResponseId);
+  return found != streams_.end() ? *found : streams_.emplace_back(context_, records_, response_id);
+}
+
+void Gateway::CloseCall(CallId call_id) {
+  lookups_.erase(call_id);
+  for (ResponseStream& stream : streams_) stream.RemoveClient(call_id);
+}
+
+void Gateway::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
+  if (message.has_request_summary()) {
+    orphaned_admissions_.HandleSummary(sender, message.request_summary());
+  }
+  if (message.has_plan_reply() || message.has_job_report() || message.has_token_delivery() ||
+      message.has_holdings_reply() || message.has_move_advice_for_gateway()) {
+    for (ResponseStream& stream : streams_) stream.HandleMessage(sender, message);
+  }
+}
+
+void Gateway::HandleRecordEvent(RecordEvent event) {
+  std::visit(Overloaded{[&](const IdempotentResponseFound& outcome) { FinishLookup(outcome); },
+                        [&](const auto& record_event) {
+                          const auto stream = std::ranges::find(streams_, record_event.response_id,
+                                                                &ResponseStream::GetResponseId);
+                          if (stream != streams_.end()) stream->HandleRecordEvent(record_event);
+                        }},
+             event);
+}
+
+void Gateway::FinishLookup(const IdempotentResponseFound& outcome) {
+  WithholdEvents();
+  auto lookup = lookups_.extract(outcome.call_id);
+  if (lookup.empty()) return;
+  if (outcome.response_id) {
+    CloseCall(outcome.call_id);
+    return OpenStream(*outcome.response_id).AddClient(outcome.call_id, lookup.mapped().principal);
+  }
+  for (ClientEvent& event : lookup.mapped().withheld_events) {
+    context_.core.outbox.client_events.emplace_back(outcome.call_id, std::move(event));
+  }
+  for (ResponseStream& stream : streams_) stream.HandleIdempotencyMiss(outcome.call_id);
+}
+
+void Gateway::WithholdEvents() {
+  std::erase_if(context_.core.outbox.client_events, [&](const auto& entry) {
+    const auto lookup = lookups_.find(entry.first);
+    if (lookup == lookups_.end()) return false;
+    lookup->second.withheld_events.push_back(entry.second);
+    return true;
+  });
+}
+
+void Gateway::HandleTick() {
+  orphaned_admissions_.HandleTick();
+  for (ResponseStream& stream : streams_) stream.HandleTick();
+}
+
+void Gateway::FinishInput() {
+  streams_.remove_if([](const ResponseStream& stream) { return stream.IsDone(); });
+  WithholdEvents();
+}
+
+bool Gateway::HasJob(const std::string& response_id) const {
+  return std::ranges::any_of(streams_, [&](const ResponseStream& stream) {
+    return stream.GetResponseId() == response_id && stream.HasJob();
+  });
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,184 @@
+#include "cluster/gateway/gateway_job.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kPrefillRenewalInterval = milliseconds(200);
+constexpr Duration kDecodeRenewalInterval = milliseconds(500);
+constexpr size_t kLayerHistoryLength = 4;
+// A job is late once it is behind its prediction by this time and by a third of the prediction.
+constexpr Duration kMinLateness = milliseconds(600);
+constexpr Duration kLinkStallTimeout = seconds(3);
+constexpr Duration kDecodeStallTimeout = seconds(15);
+
+}  // namespace
+
+GatewayJob::GatewayJob(SessionContext& context, wire::JobAssignment assignment,
+                       wire::Placement placement)
+    : context_(context),
+      assignment_(std::move(assignment)),
+      progress_(std::move(placement), context.GetModel().layer_count),
+      kept_tasks_(context),
+      start_time_(context.GetTime()),
+      next_renewal_time_(start_time_ + kPrefillRenewalInterval),
+      last_progress_time_(start_time_) {
+  assignment_.set_job_id(context_.CreateId());
+  assignment_.set_proposed_standby(progress_.GetPlacement().proposed_standby());
+  *assignment_.mutable_holders() = progress_.GetPlacement().holders();
+  for (const wire::PlacedTask& task : progress_.GetPlacement().tasks()) {
+    if (grants_.emplace(task.node(), false).second) SendAssignment(task.node());
+  }
+}
+
+GatewayJob::~GatewayJob() {
+  for (const auto& [node, is_granted] : grants_) SendRelease(node);
+}
+
+void GatewayJob::SendAssignment(const NodeId& node) {
+  wire::JobAssignment& assignment = *context_.AddMessage(node).mutable_job_assignment();
+  assignment = assignment_;
+  for (const wire::PlacedTask& task : progress_.GetPlacement().tasks()) {
+    if (task.node() == node) *assignment.add_tasks() = task;
+  }
+}
+
+void GatewayJob::SendRenewal(const NodeId& node, std::optional<int> resend_from_token_index) {
+  wire::LeaseRenewal& renewal = *context_.AddMessage(node).mutable_lease_renewal();
+  renewal.set_job_id(GetId());
+  renewal.set_move_target(move_target_);
+  if (resend_from_token_index) renewal.set_resend_from_token_index(*resend_from_token_index);
+}
+
+void GatewayJob::SendRelease(const NodeId& node) {
+  context_.AddMessage(node).mutable_job_release()->set_job_id(GetId());
+}
+
+void GatewayJob::SetMoveTarget(const NodeId& target) {
+  move_target_ = target;
+  SendRenewal(GetOwner());
+}
+
+void GatewayJob::KeepUnaffectedTasks(const std::set<NodeId>& failed_nodes, KeptTasks& destination) {
+  destination.TakeTasks(kept_tasks_);
+  for (const wire::PlacedTask* task : progress_.ListUnaffectedTasks(failed_nodes)) {
+    if (grants_.erase(task->node()) > 0) destination.AddTask(GetId(), *task);
+  }
+}
+
+void GatewayJob::TakeKeptTasks(KeptTasks& source) {
+  kept_tasks_.TakeTasks(source);
+  kept_tasks_.ReleaseTasksAfter(progress_.GetPlacement().tasks(0).range().begin());
+}
+
+void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& report,
+                              int token_count) {
+  const auto grant = grants_.find(sender);
+  if (grant == grants_.end() || failure_) return;
+  if (report.state() == wire::JobReport::STATE_UNKNOWN && !grant->second) {
+    return SendAssignment(sender);
+  }
+  if (report.state() != wire::JobReport::STATE_GRANTED) {
+    using enum JobFailure::Kind;
+    const JobFailure::Kind kind = report.state() == wire::JobReport::STATE_REFUSED  ? kRefused
+                                  : report.state() == wire::JobReport::STATE_FAILED ? kFailed
+                                                                                    : kLost;
+    if (kind != kLost || progress_.ListRequiredNodes().contains(sender)) {
+      failure_ = {kind, {sender}, report.error_message()};
+    }
+    return;
+  }
+  grant->second = true;
+  const int step_count = progress_.CountSteps();
+  progress_.SetReport(sender, report);
+  if (progress_.CountSteps() != step_count) last_progress_time_ = context_.GetTime();
+  if (sender != GetOwner()) return;
+
+  if (std::exchange(owner_token_count_, report.token_count()) != report.token_count()) {
+    last_progress_time_ = context_.GetTime();
+  }
+  // Tokens precede the report on the same lane, so any that are missing now were lost.
+  if (report.token_count() > token_count) SendRenewal(sender, token_count);
+}
+
+void GatewayJob::HandleTick() {
+  const Instant now = context_.GetTime();
+  IsInPrefill() ? kept_tasks_.HandleTick() : kept_tasks_.ReleaseTasksAfter(0);
+  if (now < next_renewal_time_) return;
+  next_renewal_time_ = now + (IsInPrefill() ? kPrefillRenewalInterval : kDecodeRenewalInterval);
+  layer_history_.emplace_back(now, progress_.CountRemainingLayers(progress_.GetGeneratingTask()));
+  if (layer_history_.size() > kLayerHistoryLength) layer_history_.pop_front();
+
+  std::erase_if(grants_, [&](const auto& grant) {
+    const bool is_released = !IsInPrefill() && grant.first != GetOwner();
+    is_released ? SendRelease(grant.first) : SendRenewal(grant.first);
+    return is_released;
+  });
+}
+
+std::vector<NodeId> GatewayJob::ListReadyStandbys() const {
+  const wire::JobReport& report = progress_.GetOwnerReport();
+  std::vector<NodeId> nodes(report.other_ready_standbys().begin(),
+                            report.other_ready_standbys().end());
+  if (report.is_standby_ready()) nodes.insert(nodes.begin(), report.standby());
+  std::erase_if(nodes, [&](const NodeId& node) { return !context_.view.IsResponsive(node); });
+  return nodes;
+}
+
+bool GatewayJob::IsGranted() const {
+  return std::ranges::all_of(grants_, [](const auto& grant) { return grant.second; });
+}
+
+bool GatewayJob::IsInPrefill() const {
+  return progress_.CountRemainingLayers(progress_.GetGeneratingTask()) > 0;
+}
+
+std::optional<JobFailure> GatewayJob::FindFailure() const {
+  if (failure_) return failure_;
+  std::set<NodeId> lost_nodes = progress_.ListRequiredNodes();
+  std::erase_if(lost_nodes, [&](const NodeId& node) { return context_.view.IsReachable(node); });
+  if (lost_nodes.empty()) return FindStall();
+  return JobFailure{JobFailure::Kind::kLost, std::move(lost_nodes), "the node is unreachable"};
+}
+
+std::optional<JobFailure> GatewayJob::FindStall() const {
+  const Duration idle_time = context_.GetTime() - last_progress_time_;
+  if (!IsInPrefill()) {
+    if (idle_time < kDecodeStallTimeout) return std::nullopt;
+    return JobFailure{JobFailure::Kind::kStalled, {GetOwner()}, "the owner produces no tokens"};
+  }
+  if (idle_time < kLinkStallTimeout) return std::nullopt;
+  // A CPU that makes no progress is running work of a higher priority.
+  Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
+  if (!bottleneck.is_link) return std::nullopt;
+  return JobFailure{JobFailure::Kind::kStalled, std::move(bottleneck.nodes), "no chunk arrives"};
+}
+
+std::optional<JobLateness> GatewayJob::FindLateness() const {
+  if (!IsInPrefill() || assignment_.work_class() > wire::WORK_CLASS_DEADLINE ||
+      layer_history_.size() < 2) {
+    return std::nullopt;
+  }
+  const Instant now = context_.GetTime();
+  const wire::PlacedTask& task = progress_.GetGeneratingTask();
+  const int remaining_layer_count = progress_.CountRemainingLayers(task);
+  const Duration finish_time(task.predicted_finish_us());
+  const Duration layer_time(task.predicted_compute_us() / context_.GetModel().layer_count);
+  const Instant next_layer_time =
+      start_time_ + finish_time - (remaining_layer_count - 1) * layer_time;
+  if (now - next_layer_time < std::max(kMinLateness, finish_time / 3)) return std::nullopt;
+
+  JobLateness lateness{progress_.FindBottleneck(context_.view), progress_.ProjectComputeTime()};
+  if (lateness.bottleneck.is_link) {
+    const auto [earlier_time, earlier_layer_count] = layer_history_.front();
+    lateness.projected_time = (now - earlier_time) * remaining_layer_count /
+                              std::max(1, earlier_layer_count - remaining_layer_count);
+  }
+  return lateness;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/gateway/job_progress.h"
+#include "cluster/gateway/kept_tasks.h"
+#include "cluster/session_context.h"
+
+namespace seqsplit {
+
+// Why a job cannot complete.
+struct JobFailure {
+  enum class Kind : uint8_t {
+    kLost,     // A node is unreachable or no longer has the job.
+    kRefused,  // A node did not grant its reservation.
+    kFailed,   // A task ended with an error, such as a logits hash mismatch.
+    kStalled,  // The nodes are reachable from the gateway, but make no progress.
+  };
+  Kind kind = Kind::kLost;
+  std::set<NodeId> nodes;
+  std::string cause;
+};
+
+// A job that is well behind its prediction.
+struct JobLateness {
+  Bottleneck bottleneck;
+  Duration projected_time{0};  // From now to its first token.
+};
+
+// The gateway's end of one placement: assigns its tasks, renews their leases and watches their
+// progress. Destroying it releases them.
+class GatewayJob {
+ public:
+  // `assignment` has every field except job_id, tasks, proposed_standby and holders.
+  GatewayJob(SessionContext& context, wire::JobAssignment assignment, wire::Placement placement);
+  ~GatewayJob();
+  GatewayJob(const GatewayJob&) = delete;
+  GatewayJob& operator=(const GatewayJob&) = delete;
+
+  // `token_count` is the number of tokens that the gateway has; missing ones are requested again.
+  void HandleReport(const NodeId& sender, const wire::JobReport& report, int token_count);
+  void HandleTick();
+  // Makes `target` a standby, until it is set to empty.
+  void SetMoveTarget(const NodeId& target);
+  // Leaves the generating task running until its lease ends, for another gateway to adopt.
+  void AbandonOwner() { grants_.erase(GetOwner()); }
+
+  // Passes the tasks that can finish without `failed_nodes` to `destination`, with the kept ones.
+  void KeepUnaffectedTasks(const std::set<NodeId>& failed_nodes, KeptTasks& destination);
+  // Takes the tasks of `source` whose slices this job reuses, and releases the others.
+  void TakeKeptTasks(KeptTasks& source);
+
+  std::optional<JobFailure> FindFailure() const;
+  std::optional<JobLateness> FindLateness() const;
+
+  uint64_t GetId() const { return assignment_.job_id(); }
+  const NodeId& GetOwner() const { return progress_.GetGeneratingTask().node(); }
+  const NodeId& GetStandby() const { return progress_.GetOwnerReport().standby(); }
+  // As the owner last reported them, without unresponsive nodes. The first should take over.
+  std::vector<NodeId> ListReadyStandbys() const;
+  const JobProgress& GetProgress() const { return progress_; }
+  bool IsGranted() const;
+  bool IsInPrefill() const;
+
+ private:
+  void SendAssignment(const NodeId& node);
+  void SendRenewal(const NodeId& node, std::optional<int> resend_from_token_index = {});
+  void SendRelease(const NodeId& node);
+  std::optional<JobFailure> FindStall() const;
+
+  SessionContext& context_;
+  wire::JobAssignment assignment_;
+  JobProgress progress_;
+  std::map<NodeId, bool> grants_;  // For each node that is not released, whether it has granted.
+  KeptTasks kept_tasks_;
+  NodeId move_target_;
+  std::optional<JobFailure> failure_;
+  Instant start_time_;
+  Instant next_renewal_time_;
+  Instant last_progress_time_;
+  int owner_token_count_ = 0;
+  // The generating task's remaining layers at recent renewals.
+  std::deque<std::pair<Instant, int>> layer_history_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "cluster/session_context.h"
+#include "cluster/spans/holding_set.h"
+
+namespace seqsplit {
+
+// Asks every reachable node which of a response's spans it holds.
+class HoldingsSearch {
+ public:
+  // The search ends as soon as each of `expected_holders`, if there are any, has reported spans, or
+  // any node reports an orphaned job. `ignored_nodes` are left out.
+  HoldingsSearch(SessionContext& context, const wire::ResponseHeader& header,
+                 const std::string& block_keys, std::set<NodeId> expected_holders,
+                 std::set<NodeId> ignored_nodes);
+
+  void HandleReply(const NodeId& sender, const wire::HoldingsReply& reply);
+
+  // True once every node has replied or become unreachable, or after a timeout.
+  bool IsComplete() const;
+
+  const HoldingSet& GetHoldings() const { return holdings_; }
+
+  // Returns the node that still decodes the response for an earlier gateway, if any.
+  const std::optional<NodeId>& GetOrphanedOwner() const { return orphaned_owner_; }
+
+  // True if another node is generating the response for a client of its own.
+  bool HasOtherGateway() const { return has_other_gateway_; }
+
+ private:
+  SessionContext& context_;
+  uint64_t query_id_;
+  Instant start_time_;
+  std::set<NodeId> expected_holders_;  // Those that have not reported spans.
+  std::set<NodeId> ignored_nodes_;
+  std::set<NodeId> pending_nodes_;
+  HoldingSet holdings_;
+  std::optional<NodeId> orphaned_owner_;
+  bool has_other_gateway_ = false;
+};
+
+}  // namespace seqsplit

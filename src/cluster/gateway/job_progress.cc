@@ -1,0 +1,172 @@
+#include "cluster/gateway/job_progress.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plan/record.h"
+
+namespace seqsplit {
+namespace {
+
+// One end of a late link is blamed alone if the other end's measured rate is this many times
+// higher.
+constexpr double kSlowEndRateRatio = 4;
+
+Bottleneck BlameLink(const ClusterView& view, const NodeId& source, const NodeId& consumer) {
+  // The last report of a silent node makes its link look stalled, and the other end is healthy.
+  if (view.IsSuspected(source) != view.IsSuspected(consumer)) {
+    return {true, {view.IsSuspected(source) ? source : consumer}};
+  }
+  if (view.nodes.contains(source) && view.nodes.contains(consumer)) {
+    const double send_rate = view.nodes.at(source).send_bits_per_second;
+    const double receive_rate = view.nodes.at(consumer).receive_bits_per_second;
+    if (send_rate * kSlowEndRateRatio < receive_rate) return {true, {source}};
+    if (receive_rate * kSlowEndRateRatio < send_rate) return {true, {consumer}};
+  }
+  return {true, {source, consumer}};
+}
+
+}  // namespace
+
+JobProgress::JobProgress(wire::Placement placement, int layer_count)
+    : placement_(std::move(placement)), layer_count_(layer_count) {}
+
+const wire::JobReport& JobProgress::GetOwnerReport() const {
+  const auto found = reports_.find(GetGeneratingTask().node());
+  return found == reports_.end() ? wire::JobReport::default_instance() : found->second;
+}
+
+const wire::TaskProgress& JobProgress::GetTaskProgress(const wire::PlacedTask& task) const {
+  if (const auto report = reports_.find(task.node()); report != reports_.end()) {
+    for (const wire::TaskProgress& progress : report->second.tasks()) {
+      if (progress.range().begin() == task.range().begin()) return progress;
+    }
+  }
+  return wire::TaskProgress::default_instance();
+}
+
+int JobProgress::CountRemainingLayers(const wire::PlacedTask& task) const {
+  return layer_count_ - GetTaskProgress(task).completed_layer_count();
+}
+
+double JobProgress::GetCompletedShare() const {
+  double completed_layer_count = 0;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    completed_layer_count += GetTaskProgress(task).completed_layer_count();
+  }
+  return completed_layer_count / (layer_count_ * placement_.tasks_size());
+}
+
+int JobProgress::CountSteps() const {
+  int step_count = 0;
+  for (const auto& [node, report] : reports_) {
+    for (const auto& task : report.tasks()) step_count += task.completed_layer_count();
+    for (const auto& span : report.spans()) step_count += span.layer_count();
+  }
+  return step_count;
+}
+
+const wire::SpanProgress* JobProgress::FindSpanProgress(const NodeId& node, int kind,
+                                                        const wire::TokenRange& range) const {
+  const auto report = reports_.find(node);
+  if (report == reports_.end()) return nullptr;
+  for (const wire::SpanProgress& span : report->second.spans()) {
+    if (span.kind() == kind && DecodeRange(span.range()) == DecodeRange(range)) return &span;
+  }
+  return nullptr;
+}
+
+bool JobProgress::AwaitsInput(const wire::PlacedTask& task, const wire::TaskInput& input) const {
+  const auto* span = FindSpanProgress(task.node(), input.span().kind(), input.span().range());
+  return CountRemainingLayers(task) > 0 && (span == nullptr || span->layer_count() < layer_count_);
+}
+
+std::vector<const wire::PlacedTask*> JobProgress::ListUnaffectedTasks(
+    const std::set<NodeId>& failed_nodes) const {
+  std::set<NodeId> stopped_nodes = failed_nodes;
+  for (const wire::PlacedTask& task : placement_.tasks()) stopped_nodes.insert(task.node());
+  std::vector<const wire::PlacedTask*> tasks;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    const int remaining_layer_count = CountRemainingLayers(task);
+    if (task.generates() || remaining_layer_count == layer_count_) break;
+    if (failed_nodes.contains(task.node())) {
+      if (remaining_layer_count > 0) break;
+      continue;
+    }
+    stopped_nodes.erase(task.node());
+    if (std::ranges::any_of(task.inputs(), [&](const wire::TaskInput& input) {
+          return stopped_nodes.contains(input.source()) && AwaitsInput(task, input);
+        })) {
+      break;
+    }
+    tasks.push_back(&task);
+  }
+  return tasks;
+}
+
+std::set<NodeId> JobProgress::ListRequiredNodes() const {
+  std::set<NodeId> nodes = {GetGeneratingTask().node()};
+  if (CountRemainingLayers(GetGeneratingTask()) == 0) return nodes;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    if (CountRemainingLayers(task) == 0) continue;
+    nodes.insert(task.node());
+    for (const wire::TaskInput& input : task.inputs()) {
+      if (AwaitsInput(task, input)) nodes.insert(input.source());
+    }
+  }
+  return nodes;
+}
+
+// Returns the input that is furthest behind, if the task is within a layer of running out of it.
+const wire::SpanProgress* JobProgress::FindAwaitedInput(const wire::PlacedTask& task) const {
+  const wire::SpanProgress* awaited = nullptr;
+  int fewest_layer_count =
+      std::min(layer_count_, GetTaskProgress(task).completed_layer_count() + 2);
+  for (const wire::TaskInput& input : task.inputs()) {
+    const auto* span = FindSpanProgress(task.node(), input.span().kind(), input.span().range());
+    if (span != nullptr && span->layer_count() < fewest_layer_count) {
+      awaited = span;
+      fewest_layer_count = span->layer_count();
+    }
+  }
+  return awaited;
+}
+
+Bottleneck JobProgress::FindBottleneck(const ClusterView& view) const {
+  NodeId node = GetGeneratingTask().node();
+  const wire::SpanProgress* awaited = FindAwaitedInput(GetGeneratingTask());
+  // Each step moves to a relay or to an earlier task, and routes have no cycles.
+  const int step_limit = placement_.tasks_size() * placement_.tasks_size();
+  for (int step = 0; awaited != nullptr && step < step_limit; ++step) {
+    const NodeId source = awaited->source();
+    const auto producer = std::ranges::find_if(placement_.tasks(), [&](const auto& task) {
+      return task.node() == source &&
+             DecodeRange(task.range()).Contains(DecodeRange(awaited->range()));
+    });
+    // An incomplete local input is the output of a task of a replaced job.
+    if (source == node && producer == placement_.tasks().end()) return {true, {node}};
+    const auto* at_source = FindSpanProgress(source, awaited->kind(), awaited->range());
+    // A source that does not report the span has finished it, or held it from the start.
+    if (at_source == nullptr || at_source->layer_count() == layer_count_ ||
+        at_source->layer_count() > awaited->layer_count() + 2) {
+      return BlameLink(view, source, node);
+    }
+    node = source;
+    awaited = producer == placement_.tasks().end() ? at_source : FindAwaitedInput(*producer);
+  }
+  return {false, {node}};
+}
+
+Duration JobProgress::ProjectComputeTime() const {
+  int64_t longest_us = 0;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    const wire::TaskProgress& progress = GetTaskProgress(task);
+    const int64_t layer_us = progress.completed_layer_count() > 0
+                                 ? progress.compute_us() / progress.completed_layer_count()
+                                 : task.predicted_compute_us() / layer_count_;
+    longest_us = std::max(longest_us, layer_us * CountRemainingLayers(task));
+  }
+  return Duration(longest_us);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,77 @@
+#include "cluster/gateway/job_progress.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/session_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+using JobProgressTest = SessionTest;
+
+TEST_F(JobProgressTest, BlamesOnlyTheSilentEndOfAStalledLink) {
+  wire::Placement placement;
+  wire::PlacedTask& task = *placement.add_tasks();
+  task.set_node("n2");
+  *task.mutable_range() = EncodeRange({64, 128});
+  *task.add_inputs()->mutable_span()->mutable_range() = EncodeRange({0, 64});
+  wire::JobReport report;
+  wire::SpanProgress& span = *report.add_spans();
+  *span.mutable_range() = EncodeRange({0, 64});
+  span.set_source("n1");
+  JobProgress progress(placement, context_.GetModel().layer_count);
+  progress.SetReport("n2", report);
+
+  EXPECT_THAT(progress.FindBottleneck(view_).nodes, testing::ElementsAre("n1", "n2"));
+  view_.nodes["n2"].is_suspected = true;
+  EXPECT_THAT(progress.FindBottleneck(view_).nodes, testing::ElementsAre("n2"));
+}
+
+// Four slices on n0 to n3, each halfway through. Slice 1 gets slice 0 from `relay`.
+JobProgress MakeHalfwayProgress(int layer_count, const NodeId& relay) {
+  wire::Placement placement;
+  for (int index = 0; index < 4; ++index) {
+    wire::PlacedTask& task = *placement.add_tasks();
+    task.set_node(fmt::format("n{}", index));
+    task.set_generates(index == 3);
+    *task.mutable_range() = EncodeRange({index * 64, index * 64 + 64});
+    if (index > 0) task.add_inputs()->set_source(index == 1 ? relay : "n0");
+  }
+  JobProgress progress(placement, layer_count);
+  for (const wire::PlacedTask& task : placement.tasks()) {
+    wire::JobReport report;
+    *report.add_tasks()->mutable_range() = task.range();
+    report.mutable_tasks(0)->set_completed_layer_count(layer_count / 2);
+    progress.SetReport(task.node(), report);
+  }
+  return progress;
+}
+
+TEST_F(JobProgressTest, KeepsOnlyTheTasksBeforeAFailedNode) {
+  const JobProgress progress = MakeHalfwayProgress(context_.GetModel().layer_count, "n0");
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_EQ(progress.ListUnaffectedTasks({fmt::format("n{}", index)}).size(), index);
+  }
+}
+
+TEST_F(JobProgressTest, KeepsNoTaskThatALaterOneRelaysFor) {
+  const JobProgress progress = MakeHalfwayProgress(context_.GetModel().layer_count, "n2");
+  EXPECT_EQ(progress.ListUnaffectedTasks({"n3"}).size(), 1);
+}
+
+TEST_F(JobProgressTest, ReportsAnIncompleteLocalInputAsAStalledTransfer) {
+  wire::Placement placement;
+  wire::PlacedTask& task = *placement.add_tasks();
+  task.set_node("n2");
+  *task.mutable_range() = EncodeRange({64, 128});
+  *task.add_inputs()->mutable_span()->mutable_range() = EncodeRange({0, 64});
+  wire::JobReport report;
+  *report.add_spans()->mutable_range() = EncodeRange({0, 64});
+  report.mutable_spans(0)->set_source("n2");
+  JobProgress progress(placement, context_.GetModel().layer_count);
+  progress.SetReport("n2", report);
+  EXPECT_TRUE(progress.FindBottleneck(view_).is_link);
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "cluster/spans/span_identity.h"
+#include "cluster/types.h"
+
+namespace seqsplit {
+
+// The tokens that a gateway has received for one response. They are withheld until it releases
+// them to the record, which lets it slow the stream while a new owner catches up with the old one.
+class ReceivedTokens {
+ public:
+  // `tokens` count as released.
+  ReceivedTokens(const wire::ResponseHeader& header, std::vector<wire::Token> tokens, Instant now);
+
+  // Appends the next token, or compares an earlier one with its first copy. Returns false if their
+  // logits hashes differ. `token.index()` is at most CountReceived().
+  bool AddToken(const wire::Token& token);
+
+  // Releases the received tokens up to and including `index`.
+  void ReleaseThrough(int index, Instant now);
+
+  // Releases one token if none has been released for the longest gap that a handover may cause.
+  void ReleaseOverdueToken(Instant now);
+
+  int CountReceived() const { return static_cast<int>(released_.size() + withheld_.size()); }
+  int CountReleased() const { return static_cast<int>(released_.size()); }
+  const std::vector<wire::Token>& GetReleased() const { return released_; }
+
+  // Of the prompt and the released tokens.
+  const BlockKeyChain& GetBlockKeys() const { return block_keys_; }
+
+  // True once the last token is released.
+  bool IsFinished() const;
+
+ private:
+  std::vector<wire::Token> released_;
+  std::deque<wire::Token> withheld_;
+  BlockKeyChain block_keys_;
+  Instant release_time_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,140 @@
+#include "cluster/heads/head_service.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "cluster/heads/head_cost.h"
+#include "cluster/spans/span_identity.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kLeaseDuration = std::chrono::seconds(2);
+// A decode step's messages are small and urgent. A prefill's must not delay heartbeats and tokens.
+constexpr size_t kMaxControlMessageBytes = size_t{64} << 10;
+
+bool IsValidRequest(const ModelShape& model, const wire::HeadLease& request, const Plan& plan) {
+  const int head_count = model.layer_count * model.kv_head_count;
+  return plan.model_hash == model.model_hash &&
+         ValidatePlan(plan, request.header().prompt_tokens_size(), head_count) &&
+         request.begin() >= 0 && request.begin() <= request.end() &&
+         std::ranges::all_of(request.heads(),
+                             [&](int head) { return head >= 0 && head < head_count; });
+}
+
+}  // namespace
+
+void SendHeadMessage(SessionContext& context, const NodeId& peer, uint64_t lease_id,
+                     SharedBytes bytes) {
+  wire::HeadMessage& message = *context.AddMessage(peer).mutable_head_message();
+  message.set_lease_id(lease_id);
+  message.set_checksum(XXH3_64bits(bytes->data(), bytes->size()));
+  OutgoingMessage& outgoing = context.core.outbox.messages.back();
+  outgoing.lane = bytes->size() <= kMaxControlMessageBytes ? Lane::kControl : Lane::kBulk;
+  outgoing.attachment = std::move(bytes);
+}
+
+void ReceiveHeadMessage(SessionContext& context, TaskId task_id, const wire::HeadMessage& message,
+                        SharedBytes bytes) {
+  if (!bytes || XXH3_64bits(bytes->data(), bytes->size()) != message.checksum()) return;
+  context.core.outbox.executor_commands.emplace_back(ImportHeadMessage{task_id, std::move(bytes)});
+}
+
+void HeadService::HandleLease(const NodeId& home, const wire::HeadLease& lease,
+                              int64_t available_bytes) {
+  if (!lease_ && lease.has_header()) StartLease(home, lease, available_bytes);
+  if (HasLease(home, lease.lease_id())) lease_->expiry_time = context_.GetTime() + kLeaseDuration;
+  SendStatus(home, lease.lease_id());
+}
+
+void HeadService::StartLease(const NodeId& home, const wire::HeadLease& request,
+                             int64_t available_bytes) {
+  const Plan plan = DecodePlan(request.header().plan());
+  if (!IsValidRequest(context_.GetModel(), request, plan)) return;
+  const std::vector<int> heads(request.heads().begin(), request.heads().end());
+  Lease lease = {
+      .home = home,
+      .id = request.lease_id(),
+      .response_id = request.header().response_id(),
+      .task_id = context_.CreateId(),
+      .reserved_bytes = CountAttendedBytes(context_.GetModel(), plan, heads, request.end())};
+  const SpanOrigin origin = {lease.response_id, request.block_keys().substr(0, kKeyByteCount),
+                             request.header().plan()};
+  for (const wire::SpanIdentity& identity : request.spans()) {
+    const ContextSpan span = DecodeSpan(identity);
+    const int usable_end = FindUsableEnd(identity, plan, request.block_keys());
+    if (usable_end == span.range.begin) return;
+    SpanPin pin = cache_.PinSpan(identity, origin);
+    if (!cache_.IsComplete(*pin))
+      lease.reserved_bytes += context_.planner.CountSpanBytes(plan, span);
+    lease.inputs.push_back({exchange_.StartFetch({std::move(pin), home}), usable_end});
+  }
+  if (lease.reserved_bytes > available_bytes) return;
+  context_.core.outbox.executor_commands.emplace_back(
+      StartHeadServer{.task_id = lease.task_id,
+                      .header = std::make_shared<const wire::ResponseHeader>(request.header()),
+                      .heads = heads,
+                      .begin = request.begin(),
+                      .priority = std::numeric_limits<int64_t>::max()});
+  lease_ = std::move(lease);
+  ImportChunks();
+}
+
+void HeadService::HandleRelease(const NodeId& home, uint64_t lease_id) {
+  if (HasLease(home, lease_id)) EndLease();
+}
+
+void HeadService::HandleQuery(const NodeId& home, const wire::HeadMessage& message,
+                              SharedBytes bytes) {
+  if (!HasLease(home, message.lease_id())) return;
+  ReceiveHeadMessage(context_, lease_->task_id, message, std::move(bytes));
+}
+
+void HeadService::HandleExecutorEvent(const ExecutorEvent& event) {
+  if (!lease_) return;
+  const auto* reply = std::get_if<HeadMessageProduced>(&event);
+  const auto* ready = std::get_if<HeadServerReady>(&event);
+  const auto* end = std::get_if<TaskEnded>(&event);
+  if (reply != nullptr && reply->task_id == lease_->task_id) {
+    SendHeadMessage(context_, lease_->home, lease_->id, reply->bytes);
+  } else if (ready != nullptr && ready->task_id == lease_->task_id) {
+    lease_->has_context = true;
+    SendStatus(lease_->home, lease_->id);
+  } else if (end != nullptr && end->task_id == lease_->task_id) {
+    EndLease();
+  }
+}
+
+void HeadService::ImportChunks() {
+  if (lease_) ImportArrivedChunks(context_, lease_->task_id, lease_->inputs);
+}
+
+void HeadService::HandleTick() {
+  if (lease_ && context_.GetTime() > lease_->expiry_time) EndLease();
+}
+
+void HeadService::RemoveResponse(const std::string& response_id) {
+  if (lease_ && lease_->response_id == response_id) EndLease();
+}
+
+bool HeadService::HasLease(const NodeId& home, uint64_t lease_id) const {
+  return lease_ && lease_->home == home && lease_->id == lease_id;
+}
+
+void HeadService::EndLease() {
+  const Lease lease = *std::exchange(lease_, std::nullopt);
+  context_.core.outbox.executor_commands.emplace_back(StopTask{lease.task_id});
+  SendStatus(lease.home, lease.id);
+}
+
+void HeadService::SendStatus(const NodeId& home, uint64_t lease_id) {
+  wire::HeadLeaseStatus& status = *context_.AddMessage(home).mutable_head_lease_status();
+  status.set_lease_id(lease_id);
+  status.set_is_granted(HasLease(home, lease_id));
+  status.set_has_context(status.is_granted() && lease_->has_context);
+}
+
+}  // namespace seqsplit

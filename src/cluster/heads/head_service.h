@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/spans/span_input.h"
+
+namespace seqsplit {
+
+// Queues the bytes of a HeadMessageProduced for the other end of a lease.
+void SendHeadMessage(SessionContext& context, const NodeId& peer, uint64_t lease_id,
+                     SharedBytes bytes);
+
+// Passes a message to the task, unless its checksum is wrong; the home task then times out.
+void ReceiveHeadMessage(SessionContext& context, TaskId task_id, const wire::HeadMessage& message,
+                        SharedBytes bytes);
+
+// Computes attention heads for a task of another node, for as long as that node renews its lease.
+// It serves one task at a time, behind all other work of this node.
+class HeadService {
+ public:
+  HeadService(SessionContext& context, SpanCache& cache, SpanExchange& exchange)
+      : context_(context), cache_(cache), exchange_(exchange) {}
+
+  // Refuses a new lease while there is another, or if it needs more than `available_bytes`.
+  void HandleLease(const NodeId& home, const wire::HeadLease& lease, int64_t available_bytes);
+  void HandleRelease(const NodeId& home, uint64_t lease_id);
+  void HandleQuery(const NodeId& home, const wire::HeadMessage& message, SharedBytes bytes);
+  void HandleExecutorEvent(const ExecutorEvent& event);
+  void ImportChunks();
+  void HandleTick();
+  void RemoveResponse(const std::string& response_id);
+
+  int64_t CountReservedBytes() const { return lease_ ? lease_->reserved_bytes : 0; }
+  bool IsIdle() const { return !lease_; }
+
+ private:
+  struct Lease {
+    NodeId home;
+    uint64_t id = 0;
+    std::string response_id;
+    TaskId task_id = 0;
+    std::vector<SpanInput> inputs;
+    int64_t reserved_bytes = 0;
+    bool has_context = false;
+    Instant expiry_time;
+  };
+
+  bool HasLease(const NodeId& home, uint64_t lease_id) const;
+  void StartLease(const NodeId& home, const wire::HeadLease& request, int64_t available_bytes);
+  void EndLease();
+  void SendStatus(const NodeId& home, uint64_t lease_id);
+
+  SessionContext& context_;
+  SpanCache& cache_;
+  SpanExchange& exchange_;
+  std::optional<Lease> lease_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,140 @@
+#include "cluster/scheduler/scheduler.h"
+
+#include "cluster/session_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+class SchedulerTest : public SessionTest {
+ protected:
+  wire::PlanReply RequestPlan(const std::string& principal, int token_count = 12000) {
+    wire::SessionMessage message;
+    wire::PlanRequest& request = *message.mutable_plan_request();
+    request.set_request_id(context_.CreateId());
+    request.set_principal(principal);
+    request.set_prompt_token_count(token_count);
+    request.set_max_answer_token_count(256);
+    request.set_block_keys(
+        BlockKeyChain(MakeHeader(token_count, token_count, principal)).GetKeys());
+    request.set_deadline_us(4'000'000);
+    request.set_work_class(wire::WORK_CLASS_DEADLINE);
+    scheduler_.HandleMessage("n1", message);
+    return TakeMessage(wire::SessionMessage::kPlanReply).plan_reply();
+  }
+
+  Scheduler scheduler_{context_};
+};
+
+TEST_F(SchedulerTest, RefusesABurstBeforeHeartbeatsReportIt) {
+  wire::PlanReply reply;
+  int admitted_count = 0;
+  while ((reply = RequestPlan("alice")).has_proposal() && admitted_count < 100) {
+    EXPECT_LE(reply.proposal().predicted_first_token_us(), 4'000'000);
+    ++admitted_count;
+  }
+  EXPECT_GE(admitted_count, 2);
+  EXPECT_EQ(reply.refusal().error_code(), static_cast<int>(ErrorCode::kBusy));
+  EXPECT_GT(reply.refusal().retry_after_us(), 0);
+}
+
+TEST_F(SchedulerTest, LeavesRoomForAnotherPersonDuringOneKeysBurst) {
+  ASSERT_TRUE(RequestPlan("bob").has_proposal());
+  core_.now += std::chrono::seconds(30);
+  scheduler_.HandleTick();
+  for (int count = 0; count < 30; ++count) RequestPlan("alice");
+  EXPECT_TRUE(RequestPlan("alice").has_refusal());
+  EXPECT_TRUE(RequestPlan("bob").has_proposal());
+}
+
+TEST_F(SchedulerTest, DoesNotCountAShortPrefillAgainstAKeysShare) {
+  ASSERT_TRUE(RequestPlan("bob", 64).has_proposal());
+  for (auto& [id, node] : view_.nodes) node.prefill_backlog = std::chrono::milliseconds(1800);
+  ASSERT_TRUE(RequestPlan("alice", 64).has_proposal());
+  EXPECT_TRUE(RequestPlan("alice").has_proposal());
+}
+
+TEST_F(SchedulerTest, ForgetsTheReservationsOfAnAbandonedRequest) {
+  const wire::PlanReply::Proposal abandoned = RequestPlan("alice").proposal();
+  wire::SessionMessage message;
+  message.mutable_request_summary()->set_plan_id(ComputePlanId(DecodePlan(abandoned.plan())));
+  scheduler_.HandleMessage("n1", message);
+  EXPECT_LT(RequestPlan("alice").proposal().predicted_first_token_us(),
+            abandoned.predicted_first_token_us() * 3 / 2);
+}
+
+TEST_F(SchedulerTest, ReusesCachedRowsForTheirPrincipalOnly) {
+  const wire::ResponseHeader header = MakeHeader(12000, 12000);
+  wire::SessionMessage message;
+  wire::CacheUpdate::Span& span = *message.mutable_cache_update()->add_added_spans();
+  *span.mutable_identity() = IdentifyHeaderSpan(header, {ContextKind::kRows, {0, 11968}});
+  *span.mutable_plan() = header.plan();
+  scheduler_.HandleMessage("n2", message);
+
+  const wire::PlanReply::Proposal reuse = RequestPlan("alice").proposal();
+  EXPECT_EQ(reuse.cached_token_count(), 11968);
+  EXPECT_EQ(reuse.placement().tasks().rbegin()->node(), "n2");
+  EXPECT_EQ(RequestPlan("bob").proposal().cached_token_count(), 0);
+}
+
+TEST_F(SchedulerTest, AdvisesAMoveOnlyOffANodeThatStaysOverloaded) {
+  NodeView& node = view_.nodes["n1"];
+  node.generating_session_count = 1;
+  node.generating_context_token_count = 12000;
+  scheduler_.HandleTick();
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+
+  node.generating_session_count = 20;
+  node.generating_context_token_count = 20 * 12000;
+  core_.now += std::chrono::seconds(1);
+  scheduler_.HandleTick();
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+
+  core_.now += std::chrono::seconds(1);
+  scheduler_.HandleTick();
+  const auto advice = TakeMessages(wire::SessionMessage::kMoveAdviceForOwner);
+  ASSERT_EQ(advice.size(), 1);
+  EXPECT_EQ(advice[0].destination, "n1");
+  EXPECT_EQ(advice[0].envelope.session().move_advice_for_owner().session_count(), 3);
+}
+
+TEST_F(SchedulerTest, AdvisesNoMoveToAnIdleNodeOnASlowLink) {
+  for (auto& [id, node] : view_.nodes) {
+    node.generating_session_count = id == "n5" ? 0 : 20;
+    node.generating_context_token_count = node.generating_session_count * 12000;
+  }
+  for (int second = 0; second < 3; ++second) {
+    core_.now += std::chrono::seconds(1);
+    scheduler_.HandleTick();
+  }
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+}
+
+TEST_F(SchedulerTest, AdvisesAMoveAheadOfAPrefillOnlyForSlowStreams) {
+  const auto is_move_advised = [&](int session_count, Duration backlog) {
+    for (auto& [id, node] : view_.nodes) node.prefill_backlog = backlog;
+    view_.nodes["n1"].generating_session_count = session_count;
+    view_.nodes["n1"].generating_context_token_count = int64_t{session_count} * 12000;
+    for (int second = 0; second < 5; ++second) {
+      core_.now += std::chrono::seconds(1);
+      scheduler_.HandleTick();
+    }
+    return !TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty();
+  };
+  EXPECT_TRUE(is_move_advised(20, {}));
+  EXPECT_FALSE(is_move_advised(20, std::chrono::seconds(1)));
+  EXPECT_TRUE(is_move_advised(200, std::chrono::seconds(1)));
+}
+
+TEST_F(SchedulerTest, AdvisesNoMoveAfterABriefOverload) {
+  NodeView& node = view_.nodes["n1"];
+  for (const int session_count : {20, 1, 20, 1}) {
+    node.generating_session_count = session_count;
+    node.generating_context_token_count = session_count * 12000;
+    core_.now += std::chrono::seconds(1);
+    scheduler_.HandleTick();
+  }
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kMoveAdviceForOwner).empty());
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,1 +1,0 @@
-seqsplit_extend_module(cluster session)

@@ -1,0 +1,150 @@
+#include "cluster/spans/span_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/spans/span_identity.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kUnusedSpanLifetime = std::chrono::hours(1);
+
+}  // namespace
+
+SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin) {
+  const std::string name = ComputeSpanName(identity);
+  std::shared_ptr<CachedSpan>& span = spans_[name];
+  if (!span) {
+    span = std::make_shared<CachedSpan>(CachedSpan{.name = name, .identity = identity});
+    span->complete_byte_count =
+        context_.planner.CountSpanBytes(DecodePlan(origin.plan), DecodeSpan(identity));
+  }
+  span->origin = origin;
+  span->response_ids.insert(origin.response_id);
+  span->last_use_time = context_.GetTime();
+  return span;
+}
+
+SpanPin SpanCache::FindSpan(const std::string& name) const {
+  const auto found = spans_.find(name);
+  return found == spans_.end() ? nullptr : found->second;
+}
+
+bool SpanCache::IsComplete(const CachedSpan& span) const {
+  return std::ssize(span.chunks) == context_.GetModel().layer_count;
+}
+
+bool SpanCache::AppendChunk(const std::string& name, int layer, SharedBytes bytes) {
+  const auto found = spans_.find(name);
+  if (found == spans_.end()) return false;
+  CachedSpan& span = *found->second;
+  if (IsComplete(span) || layer != std::ssize(span.chunks)) return false;
+  span.byte_count += std::ssize(*bytes);
+  span.chunks.push_back(std::move(bytes));
+  if (IsComplete(span)) changed_names_.insert(name);
+  return true;
+}
+
+std::vector<wire::SpanIdentity> SpanCache::ListUsableSpans(const Plan& plan,
+                                                           const std::string& block_keys) const {
+  std::vector<wire::SpanIdentity> identities;
+  for (const auto& [name, span] : spans_) {
+    if (IsComplete(*span) && !span->is_erased &&
+        FindUsableEnd(span->identity, plan, block_keys) > span->identity.range().begin()) {
+      identities.push_back(span->identity);
+    }
+  }
+  return identities;
+}
+
+std::set<std::string> SpanCache::FindDocumentKeys(const std::string& response_id) const {
+  std::set<std::string> keys;
+  for (const auto& [name, span] : spans_) {
+    if (span->response_ids.contains(response_id)) keys.insert(span->origin.document_key);
+  }
+  return keys;
+}
+
+void SpanCache::EraseDocument(const std::string& document_key) {
+  for (auto& [name, span] : spans_) {
+    if (span->origin.document_key != document_key) continue;
+    span->is_erased = true;
+    changed_names_.insert(name);
+  }
+}
+
+void SpanCache::EvictSpans(int64_t limit_bytes) {
+  const Instant now = context_.GetTime();
+  std::vector<const CachedSpan*> unpinned;
+  int64_t unpinned_bytes = 0;
+  for (auto& [name, span] : spans_) {
+    if (span.use_count() > 1) {
+      span->last_use_time = now;
+    } else {
+      unpinned.push_back(span.get());
+      unpinned_bytes += span->byte_count;
+    }
+  }
+  const Duration lifetime = context_.retention_period > Duration(0)
+                                ? std::min(kUnusedSpanLifetime, context_.retention_period)
+                                : kUnusedSpanLifetime;
+  const auto is_useless = [&](const CachedSpan* span) {
+    return span->is_erased || !IsComplete(*span) || now - span->last_use_time > lifetime;
+  };
+  // Among spans of equal age, later positions go first: they are unusable without earlier ones.
+  std::ranges::stable_sort(unpinned, {}, [&](const CachedSpan* span) {
+    return std::tuple(!is_useless(span), span->last_use_time, -span->identity.range().begin());
+  });
+  for (const CachedSpan* span : unpinned) {
+    if (unpinned_bytes <= limit_bytes && !is_useless(span)) break;
+    unpinned_bytes -= span->byte_count;
+    RemoveSpan(span->name);
+  }
+}
+
+void SpanCache::RemoveSpan(const std::string& name) {
+  const auto found = spans_.find(name);
+  if (IsComplete(*found->second)) changed_names_.insert(name);
+  spans_.erase(found);
+}
+
+void SpanCache::PublishChanges() {
+  const NodeId& scheduler = context_.view.scheduler;
+  if (!context_.view.IsReachable(scheduler)) {
+    informed_scheduler_ = {};
+    changed_names_.clear();
+    return;
+  }
+  const std::pair current_scheduler(scheduler, context_.view.nodes.at(scheduler).incarnation);
+  const bool replaces_all = current_scheduler != informed_scheduler_;
+  if (!replaces_all && changed_names_.empty()) return;
+  informed_scheduler_ = current_scheduler;
+  if (replaces_all) {
+    for (const auto& [name, span] : spans_) changed_names_.insert(name);
+  }
+  wire::CacheUpdate& update = *context_.AddMessage(scheduler).mutable_cache_update();
+  update.set_replaces_all(replaces_all);
+  for (const std::string& name : std::exchange(changed_names_, {})) {
+    const SpanPin span = FindSpan(name);
+    if (span && IsComplete(*span) && !span->is_erased) {
+      wire::CacheUpdate::Span& added = *update.add_added_spans();
+      *added.mutable_identity() = span->identity;
+      *added.mutable_plan() = span->origin.plan;
+    } else {
+      update.add_removed_names(name);
+    }
+  }
+}
+
+void SpanCache::HandleConnectionReset(const NodeId& peer) {
+  if (peer == informed_scheduler_.first) informed_scheduler_ = {};
+}
+
+int64_t SpanCache::CountBytes() const {
+  int64_t byte_count = 0;
+  for (const auto& [name, span] : spans_) byte_count += span->byte_count;
+  return byte_count;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,190 @@
+#include "cluster/spans/span_exchange.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+// A renewal also reports the progress of a task's input. A standby copy has dozens of spans, and
+// nothing depends on their progress.
+constexpr Duration kRenewalInterval = std::chrono::milliseconds(200);
+constexpr Duration kBackgroundRenewalInterval = std::chrono::seconds(1);
+// A measured rate is a peak; a link with several flows, losses and control messages carries less.
+constexpr double kUsableLinkShare = 0.8;
+constexpr double kMinBitsPerSecond = 1e6;
+constexpr Duration kSubscriptionLifetime = std::chrono::seconds(5);
+
+uint64_t ComputeChecksum(const std::string& bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+}  // namespace
+
+SpanExchange::FetchHandle SpanExchange::StartFetch(Fetch fetch) {
+  for (const Subscription& subscription : subscriptions_) {
+    FetchHandle active = subscription.fetch.lock();
+    if (active && active->span == fetch.span && active->source == fetch.source &&
+        active->is_background == fetch.is_background &&
+        active->order.priority <= fetch.order.priority) {
+      return active;
+    }
+  }
+  FetchHandle handle = std::make_shared<const Fetch>(std::move(fetch));
+  if (handle->source != context_.view.self && !cache_.IsComplete(*handle->span)) {
+    subscriptions_.push_back(
+        {.fetch = handle, .source = handle->source, .id = context_.CreateId()});
+    SendSubscription(subscriptions_.back(), *handle);
+  }
+  return handle;
+}
+
+void SpanExchange::SendSubscription(Subscription& subscription, const Fetch& fetch) {
+  subscription.renewal_time =
+      context_.GetTime() + (fetch.is_background ? kBackgroundRenewalInterval : kRenewalInterval);
+  wire::SpanSubscription& message = *context_.AddMessage(fetch.source).mutable_span_subscription();
+  message.set_subscription_id(subscription.id);
+  message.set_name(fetch.span->name);
+  message.set_first_layer(static_cast<int>(fetch.span->chunks.size()));
+  message.set_is_background(fetch.is_background);
+  message.set_priority(fetch.order.priority);
+  message.set_position(fetch.order.position);
+}
+
+void SpanExchange::SendUnsubscription(const Subscription& subscription) {
+  context_.AddMessage(subscription.source)
+      .mutable_span_unsubscription()
+      ->set_subscription_id(subscription.id);
+}
+
+void SpanExchange::RestartSubscriptions(const NodeId& source) {
+  for (Subscription& subscription : subscriptions_) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    if (!fetch || subscription.source != source) continue;
+    SendUnsubscription(subscription);
+    subscription.id = context_.CreateId();
+    SendSubscription(subscription, *fetch);
+  }
+}
+
+bool SpanExchange::AddChunk(const std::string& name, int layer, SharedBytes bytes) {
+  if (!cache_.AppendChunk(name, layer, std::move(bytes))) return false;
+  for (auto& [key, subscriber] : subscribers_) {
+    if (subscriber.name == name) SendChunks(key.first, subscriber);
+  }
+  return true;
+}
+
+bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk,
+                               SharedBytes bytes) {
+  if (!bytes || ComputeChecksum(*bytes) != chunk.checksum()) {
+    context_.AddLogEntry(LogEntry::Level::kWarning,
+                         "a chunk of layer {} from node {} has a wrong checksum", chunk.layer(),
+                         sender);
+    RestartSubscriptions(sender);
+    return false;
+  }
+  return AddChunk(chunk.name(), chunk.layer(), std::move(bytes));
+}
+
+void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
+  const SpanPin span = cache_.FindSpan(subscriber.name);
+  for (; span && subscriber.next_layer < std::ssize(span->chunks); ++subscriber.next_layer) {
+    OutgoingMessage message{.destination = peer,
+                            .lane = subscriber.lane,
+                            .attachment = span->chunks[subscriber.next_layer],
+                            .transfer_id = subscriber.transfer_id,
+                            .order = subscriber.order};
+    if (subscriber.lane == Lane::kBulk) message.order.layer = subscriber.next_layer;
+    wire::SpanChunk& chunk = *message.envelope.mutable_session()->mutable_span_chunk();
+    chunk.set_name(subscriber.name);
+    chunk.set_layer(subscriber.next_layer);
+    chunk.set_checksum(ComputeChecksum(*message.attachment));
+    context_.core.outbox.messages.push_back(std::move(message));
+  }
+}
+
+void SpanExchange::HandleSubscription(const NodeId& sender,
+                                      const wire::SpanSubscription& subscription) {
+  const auto [entry, is_new] = subscribers_.try_emplace({sender, subscription.subscription_id()});
+  Subscriber& subscriber = entry->second;
+  if (is_new) {
+    subscriber = {
+        .name = subscription.name(),
+        .lane = subscription.is_background() ? Lane::kBackground : Lane::kBulk,
+        .order = {.priority = subscription.priority(), .position = subscription.position()},
+        .transfer_id = context_.CreateId()};
+  }
+  subscriber.next_layer = std::max(subscriber.next_layer, subscription.first_layer());
+  subscriber.received_layer_count = subscription.first_layer();
+  subscriber.expiry_time = context_.GetTime() + kSubscriptionLifetime;
+  SendChunks(sender, subscriber);
+}
+
+template <typename Predicate>
+void SpanExchange::RemoveSubscribers(Predicate should_remove) {
+  std::erase_if(subscribers_, [&](const auto& entry) {
+    if (!should_remove(entry.first, entry.second)) return false;
+    context_.core.outbox.cancelled_transfers.push_back(entry.second.transfer_id);
+    return true;
+  });
+}
+
+void SpanExchange::HandleUnsubscription(const NodeId& sender,
+                                        const wire::SpanUnsubscription& unsubscription) {
+  const std::pair removed_key(sender, unsubscription.subscription_id());
+  RemoveSubscribers([&](const auto& key, const Subscriber&) { return key == removed_key; });
+}
+
+void SpanExchange::HandleConnectionReset(const NodeId& peer) {
+  RemoveSubscribers([&](const auto& key, const Subscriber&) { return key.first == peer; });
+  RestartSubscriptions(peer);
+}
+
+Duration SpanExchange::PredictTransferBacklog() const {
+  const auto count_missing_bits = [](const CachedSpan& span, int64_t received_layer_count) {
+    int64_t byte_count = span.complete_byte_count;
+    for (int layer = 0; layer < std::min(received_layer_count, std::ssize(span.chunks)); ++layer) {
+      byte_count -= std::ssize(*span.chunks[layer]);
+    }
+    return 8.0 * static_cast<double>(std::max<int64_t>(byte_count, 0));
+  };
+  double send_bit_count = 0;
+  for (const auto& [key, subscriber] : subscribers_) {
+    const SpanPin span =
+        subscriber.lane == Lane::kBulk ? cache_.FindSpan(subscriber.name) : nullptr;
+    if (span) send_bit_count += count_missing_bits(*span, subscriber.received_layer_count);
+  }
+  double receive_bit_count = 0;
+  for (const Subscription& subscription : subscriptions_) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    if (!fetch || fetch->is_background) continue;
+    receive_bit_count += count_missing_bits(*fetch->span, std::ssize(fetch->span->chunks));
+  }
+  const NodeView& self = context_.GetSelf();
+  const double seconds =
+      std::max(send_bit_count / std::max(self.send_bits_per_second, kMinBitsPerSecond),
+               receive_bit_count / std::max(self.receive_bits_per_second, kMinBitsPerSecond));
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(seconds / kUsableLinkShare));
+}
+
+void SpanExchange::HandleTick() {
+  const Instant now = context_.GetTime();
+  RemoveSubscribers(
+      [&](const auto&, const Subscriber& subscriber) { return now > subscriber.expiry_time; });
+  std::erase_if(subscriptions_, [&](const Subscription& subscription) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    if (fetch && !cache_.IsComplete(*fetch->span)) return false;
+    SendUnsubscription(subscription);
+    return true;
+  });
+  for (Subscription& subscription : subscriptions_) {
+    if (now >= subscription.renewal_time) {
+      SendSubscription(subscription, *subscription.fetch.lock());
+    }
+  }
+}
+
+}  // namespace seqsplit

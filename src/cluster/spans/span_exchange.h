@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/spans/span_cache.h"
+
+namespace seqsplit {
+
+// Moves chunks between the caches of nodes. A source sends the chunks that it has and each further
+// one as it gets it, whether it computes or receives it, so every consumer can be a relay.
+class SpanExchange {
+ public:
+  struct Fetch {
+    SpanPin span;
+    NodeId source;
+    bool is_background = false;
+    SendOrder order;  // The source adds each chunk's layer.
+  };
+  // Keeps a fetch active, and its span pinned.
+  using FetchHandle = std::shared_ptr<const Fetch>;
+
+  SpanExchange(SessionContext& context, SpanCache& cache) : context_(context), cache_(cache) {}
+
+  // Subscribes to the rest of the span, unless it is complete or its source is this node.
+  FetchHandle StartFetch(Fetch fetch);
+
+  // Stores a chunk and sends it to subscribers. Returns false if it is not the span's next chunk.
+  bool AddChunk(const std::string& name, int layer, SharedBytes bytes);
+
+  // Returns AddChunk's result; false for a chunk with a wrong checksum.
+  bool HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk, SharedBytes bytes);
+  void HandleSubscription(const NodeId& sender, const wire::SpanSubscription& subscription);
+  void HandleUnsubscription(const NodeId& sender, const wire::SpanUnsubscription& unsubscription);
+  void HandleConnectionReset(const NodeId& peer);
+  void HandleTick();
+
+  // Returns how long this node's link needs, in its busier direction, for the chunks that tasks
+  // here or elsewhere have subscribed to and not yet received.
+  Duration PredictTransferBacklog() const;
+
+ private:
+  struct Subscription {
+    std::weak_ptr<const Fetch> fetch;
+    NodeId source;
+    uint64_t id = 0;
+    Instant renewal_time;
+  };
+  struct Subscriber {
+    std::string name;
+    Lane lane = Lane::kBulk;
+    SendOrder order;
+    int next_layer = 0;
+    int received_layer_count = 0;  // As of the latest renewal.
+    uint64_t transfer_id = 0;
+    Instant expiry_time;
+  };
+
+  void SendSubscription(Subscription& subscription, const Fetch& fetch);
+  void SendUnsubscription(const Subscription& subscription);
+  void RestartSubscriptions(const NodeId& source);
+  void SendChunks(const NodeId& peer, Subscriber& subscriber);
+  template <typename Predicate>
+  void RemoveSubscribers(Predicate should_remove);
+
+  SessionContext& context_;
+  SpanCache& cache_;
+  std::vector<Subscription> subscriptions_;
+  // By peer and subscription ID. An entry outlives its last chunk, so that a renewal that crosses
+  // queued chunks does not send them again.
+  std::map<std::pair<NodeId, uint64_t>, Subscriber> subscribers_;
+};
+
+}  // namespace seqsplit

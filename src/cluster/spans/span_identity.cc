@@ -1,0 +1,87 @@
+#include "cluster/spans/span_identity.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "plan/record.h"
+
+namespace seqsplit {
+namespace {
+
+std::string ComputeKey(std::string_view bytes) {
+  return ComputeSha256(bytes).substr(0, kKeyByteCount);
+}
+
+size_t GetKeyOffset(int position) { return position / kBlockTokenCount * kKeyByteCount; }
+
+// The end of the span's own slice is left out, because no row depends on a later position.
+std::string ComputeLayoutKey(Plan plan, int position) {
+  plan.slices.resize(FindSliceIndex(plan, position) + 1);
+  plan.slices.back().end = plan.slices.back().begin;
+  return ComputeKey(ComputePlanId(plan));
+}
+
+bool IsWellFormed(const wire::SpanIdentity& identity) {
+  const TokenRange range = DecodeRange(identity.range());
+  return identity.kind() >= 0 && identity.kind() <= static_cast<int>(ContextKind::kRows) &&
+         range.begin >= 0 && range.begin < range.end && range.begin % kBlockTokenCount == 0 &&
+         range.end % kBlockTokenCount == 0 &&
+         identity.block_keys().size() == GetKeyOffset(range.GetLength());
+}
+
+}  // namespace
+
+BlockKeyChain::BlockKeyChain(const wire::ResponseHeader& header)
+    : previous_key_(ComputeKey(header.principal())) {
+  for (const TokenId token : header.prompt_tokens()) AppendToken(token);
+}
+
+void BlockKeyChain::AppendToken(TokenId token) {
+  partial_block_.push_back(token);
+  if (partial_block_.size() < kBlockTokenCount) return;
+  previous_key_ = ComputeKey(previous_key_.append(ViewAsBytes(std::span(partial_block_))));
+  keys_ += previous_key_;
+  partial_block_.clear();
+}
+
+wire::SpanIdentity IdentifySpan(const Plan& plan, std::string_view block_keys,
+                                const ContextSpan& span) {
+  wire::SpanIdentity identity;
+  identity.set_kind(static_cast<int>(span.kind));
+  *identity.mutable_range() = EncodeRange(span.range);
+  identity.set_layout_key(ComputeLayoutKey(plan, span.range.begin));
+  const size_t offset = std::min(GetKeyOffset(span.range.begin), block_keys.size());
+  identity.set_block_keys(
+      std::string(block_keys.substr(offset, GetKeyOffset(span.range.GetLength()))));
+  return identity;
+}
+
+ContextSpan DecodeSpan(const wire::SpanIdentity& identity) {
+  return {static_cast<ContextKind>(identity.kind()), DecodeRange(identity.range())};
+}
+
+std::string ComputeSpanName(const wire::SpanIdentity& identity) {
+  return ComputeKey(identity.SerializeAsString());
+}
+
+int FindMatchingEnd(const wire::SpanIdentity& identity, std::string_view block_keys) {
+  const int begin = identity.range().begin();
+  if (!IsWellFormed(identity) || GetKeyOffset(begin) >= block_keys.size()) return begin;
+  const std::string& own_keys = identity.block_keys();
+  const auto mismatch = std::ranges::mismatch(own_keys, block_keys.substr(GetKeyOffset(begin))).in1;
+  return begin + static_cast<int>((mismatch - own_keys.begin()) / kKeyByteCount) * kBlockTokenCount;
+}
+
+int FindUsableEnd(const wire::SpanIdentity& identity, const Plan& plan,
+                  std::string_view block_keys) {
+  const TokenRange range = DecodeRange(identity.range());
+  const int matching_end = FindMatchingEnd(identity, block_keys);
+  const bool is_usable = matching_end > range.begin && !plan.slices.empty() &&
+                         FindSliceIndex(plan, range.begin) == FindSliceIndex(plan, range.end - 1) &&
+                         identity.layout_key() == ComputeLayoutKey(plan, range.begin);
+  return is_usable ? matching_end : range.begin;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,53 @@
+#include "cluster/spans/span_identity.h"
+
+#include "cluster/session_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+class SpanIdentityTest : public SessionTest {
+ protected:
+  int FindUsableEndIn(const wire::ResponseHeader& header) const {
+    return FindUsableEnd(identity_, DecodePlan(header.plan()), BlockKeyChain(header).GetKeys());
+  }
+
+  wire::ResponseHeader header_ = MakeHeader(1024, 512);
+  wire::SpanIdentity identity_ = IdentifyHeaderSpan(header_, {ContextKind::kRows, {512, 1024}});
+};
+
+TEST_F(SpanIdentityTest, IsUsableUpToTheBlockOfTheFirstDifferentToken) {
+  EXPECT_EQ(FindUsableEndIn(header_), 1024);
+  header_.set_prompt_tokens(767, -1);
+  EXPECT_EQ(FindUsableEndIn(header_), 704);
+  header_.set_prompt_tokens(3, -1);
+  EXPECT_EQ(FindUsableEndIn(header_), 512);
+}
+
+TEST_F(SpanIdentityTest, IsUsableInALongerOpenSlice) {
+  wire::ResponseHeader follow_up = MakeHeader(1200, 512);
+  follow_up.mutable_plan()->mutable_slices()->RemoveLast();
+  follow_up.mutable_plan()->mutable_slices(1)->set_end(1200);
+  EXPECT_EQ(FindUsableEndIn(follow_up), 1024);
+}
+
+TEST_F(SpanIdentityTest, IsNotUsableByAnotherPrincipal) {
+  EXPECT_EQ(FindUsableEndIn(MakeHeader(1024, 512, "bob")), 512);
+}
+
+TEST_F(SpanIdentityTest, IsNotUsableUnderAnotherLayout) {
+  EXPECT_EQ(FindUsableEndIn(MakeHeader(1024, 1024)), 512);
+  wire::ResponseHeader other = header_;
+  other.mutable_plan()->mutable_compression()->set_halo_token_count(64);
+  EXPECT_EQ(FindUsableEndIn(other), 512);
+  other = header_;
+  other.mutable_plan()->set_numerics_version(kNumericsVersion + 1);
+  EXPECT_EQ(FindUsableEndIn(other), 512);
+}
+
+TEST_F(SpanIdentityTest, IsNotUsableIfItsKeysDoNotCoverItsRange) {
+  identity_.mutable_block_keys()->pop_back();
+  EXPECT_EQ(FindUsableEndIn(header_), 512);
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/spans/span_cache.h"
+
+namespace seqsplit {
+
+// The owner's end of one copy of a session. It lists the session's spans to the standby.
+class StandbyFeed {
+ public:
+  StandbyFeed(SessionContext& context, NodeId standby);
+
+  // Sends an update if one is due. `spans` only ever grows. `rank` is as in StandbyUpdate.
+  void SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans, int rank);
+
+  // Returns true if the standby has just become ready.
+  bool HandleStatus(const NodeId& sender, const wire::StandbyStatus& status);
+
+  const NodeId& GetStandby() const { return standby_; }
+  uint64_t GetCopyId() const { return copy_id_; }
+
+  // The node from which the standby fetches the session's initial spans.
+  const NodeId& GetSource() const { return source_; }
+  void SetSource(const NodeId& source) { source_ = source; }
+
+  // True if the standby has confirmed the session's initial spans, and then those that were added
+  // while it copied them. It need not have the latest span: in a fast decode, every status answers
+  // an update that has just added one.
+  bool IsReady() const { return completed_round_count_ >= kCopyRoundCount; }
+
+ private:
+  static constexpr int kCopyRoundCount = 2;
+
+  SessionContext* context_;
+  NodeId standby_;
+  NodeId source_;
+  uint64_t copy_id_;
+  int sent_span_count_ = 0;
+  int known_span_count_ = 0;
+  int awaited_span_count_ = 0;  // The current round ends when this many spans are complete.
+  int completed_round_count_ = 0;
+  Instant next_update_time_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,161 @@
+#include "cluster/worker/standby_selection.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+#include <tuple>
+#include <vector>
+
+namespace seqsplit {
+namespace {
+
+// The proposed node's smaller copy is worth this many sessions ahead in a takeover.
+constexpr double kProposalBonus = 0.9;
+constexpr double kMinBitsPerSecond = 1e6;
+// A session earns a spare for each this many tokens. Most answers end before the first.
+constexpr int kTokenCountPerSpare = 256;
+// A copy takes up to half a CPU at each end, so a second spare waits for any longer prefill.
+constexpr Duration kMaxBacklogForNewSpare = std::chrono::milliseconds(300);
+constexpr double kMinFreeShareForNewSpare = 0.4;
+// The owner's unfinished copies to the fastest link. A slower link gets proportionally fewer.
+constexpr double kMaxCopyCountToFastestLink = 2.2;
+// A node's own session delays a takeover by this share of another takeover.
+constexpr double kOwnSessionWeight = 0.25;
+
+class StandbySelector {
+ public:
+  StandbySelector(const ClusterView& view, const std::set<NodeId>& slow_link_nodes,
+                  std::span<const OwnedSession> sessions)
+      : view_(view), slow_link_nodes_(slow_link_nodes) {
+    for (const OwnedSession& session : sessions) {
+      for (const StandbyFeed& feed : session.standbys->GetFeeds()) CountFeed(feed);
+    }
+  }
+
+  // Adds one standby if the session has exactly `standby_count`.
+  void AddStandby(const OwnedSession& session, int standby_count) {
+    const std::vector<StandbyFeed>& feeds = session.standbys->GetFeeds();
+    if (std::ssize(feeds) != standby_count) return;
+    const NodeId node = feeds.empty() ? SelectFirstStandby(session) : SelectSpare(session);
+    if (node.empty()) return;
+    session.standbys->AddStandby(node);
+    CountFeed(feeds.back());
+  }
+
+ private:
+  void CountFeed(const StandbyFeed& feed) {
+    ++session_counts_[feed.GetStandby()];
+    if (!feed.IsReady()) ++unfinished_copy_counts_[feed.GetStandby()];
+  }
+
+  double GetLinkRate(const NodeId& node) const {
+    return std::max(view_.nodes.at(node).GetLinkRate(), kMinBitsPerSecond);
+  }
+
+  bool IsOnOwnerMachine(const NodeId& node) const {
+    return view_.nodes.at(node).machine_id == view_.nodes.at(view_.self).machine_id;
+  }
+
+  std::vector<NodeId> ListCandidates(const OwnedSession& session) const {
+    std::vector<NodeId> nodes;
+    for (const auto& [node, state] : view_.nodes) {
+      if (node != view_.self && state.AcceptsTasks() &&
+          std::ranges::count(session.standbys->GetFeeds(), node, &StandbyFeed::GetStandby) == 0) {
+        nodes.push_back(node);
+      }
+    }
+    return nodes;
+  }
+
+  // Prefers another machine, then free memory, then a holder. A node takes sessions over one after
+  // another, so they are spread, by the square of the link rate: a slower link also spends longer
+  // on prefills, to which copies yield.
+  NodeId SelectFirstStandby(const OwnedSession& session) {
+    const std::vector<NodeId> nodes = ListCandidates(session);
+    if (nodes.empty()) return {};
+    return std::ranges::min(nodes, {}, [&](const NodeId& node) {
+      const double session_count =
+          1 + session_counts_[node] -
+          (node == session.standbys->GetProposedNode() ? kProposalBonus : 0);
+      return std::tuple(IsOnOwnerMachine(node),
+                        ComputeFreeMemoryShare(view_.nodes.at(node), session.memory_bytes) < 0,
+                        !session.standbys->IsHolder(node),
+                        session_count / std::pow(GetLinkRate(node), 2));
+    });
+  }
+
+  // A holder is taken at once. A new copy waits for the earlier ones, and for a link with few
+  // others, so that a fast link or a returning node takes most of them.
+  NodeId SelectSpare(const OwnedSession& session) {
+    if (slow_link_nodes_.contains(view_.self)) return {};
+    const StandbySet& standbys = *session.standbys;
+    const auto standby_count = std::ssize(standbys.GetFeeds());
+    const bool needs_copy = standbys.GetFeeds().back().IsReady() &&
+                            session.token_count >= kTokenCountPerSpare * standby_count;
+    std::vector<NodeId> nodes = ListCandidates(session);
+    std::erase_if(nodes, [&](const NodeId& node) {
+      return (!needs_copy && !standbys.IsHolder(node)) || IsOnOwnerMachine(node) ||
+             slow_link_nodes_.contains(node) ||
+             ComputeFreeMemoryShare(view_.nodes.at(node), session.memory_bytes) <
+                 kMinFreeShareForNewSpare;
+    });
+    if (nodes.empty()) return {};
+    const auto get_rate = [&](const NodeId& node) { return GetLinkRate(node); };
+    const auto get_copy_time = [&](const NodeId& node) {
+      return (1 + unfinished_copy_counts_[node]) / get_rate(node);
+    };
+    NodeId best = std::ranges::min(nodes, {}, [&](const NodeId& node) {
+      return std::tuple(!standbys.IsHolder(node), get_copy_time(node));
+    });
+    if (standbys.IsHolder(best)) return best;
+    const bool is_link_busy =
+        get_copy_time(best) * get_rate(std::ranges::max(nodes, {}, get_rate)) >
+        kMaxCopyCountToFastestLink;
+    const bool waits_for_prefill =
+        standby_count > 1 && view_.nodes.at(best).prefill_backlog > kMaxBacklogForNewSpare;
+    return is_link_busy || waits_for_prefill ? NodeId() : best;
+  }
+
+  const ClusterView& view_;
+  const std::set<NodeId>& slow_link_nodes_;
+  std::map<NodeId, int> session_counts_;
+  std::map<NodeId, int> unfinished_copy_counts_;
+};
+
+// Sessions with one ready standby have no choice, so they are counted first.
+void DivideTakeovers(const ClusterView& view, const std::set<NodeId>& slow_link_nodes,
+                     std::span<const OwnedSession> sessions) {
+  std::map<NodeId, int> takeover_counts;
+  for (const bool has_choice : {false, true}) {
+    for (const OwnedSession& session : sessions) {
+      const std::vector<NodeId> nodes = session.standbys->ListReadyStandbys();
+      if (nodes.empty() || (nodes.size() > 1) != has_choice) continue;
+      const NodeId& node = *std::ranges::min_element(nodes, {}, [&](const NodeId& standby) {
+        return std::tuple(slow_link_nodes.contains(standby),
+                          takeover_counts[standby] +
+                              kOwnSessionWeight * view.nodes.at(standby).generating_session_count,
+                          standby);
+      });
+      ++takeover_counts[node];
+      session.standbys->PreferStandby(node);
+    }
+  }
+}
+
+}  // namespace
+
+void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions) {
+  if (sessions.empty()) return;
+  const std::set<NodeId> slow_link_nodes = view.ListSlowLinkNodes();
+  for (const OwnedSession& session : sessions) {
+    session.standbys->RemoveUnusableStandbys(slow_link_nodes);
+  }
+  StandbySelector selector(view, slow_link_nodes, sessions);
+  for (int standby_count = 0; standby_count < StandbySet::kMaxStandbyCount; ++standby_count) {
+    for (const OwnedSession& session : sessions) selector.AddStandby(session, standby_count);
+  }
+  DivideTakeovers(view, slow_link_nodes, sessions);
+}
+
+}  // namespace seqsplit

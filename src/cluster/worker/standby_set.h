@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/worker/standby_feed.h"
+
+namespace seqsplit {
+
+// The owner's feeds of one session. Ready standbys come first, and the first one takes over after a
+// crash. The others are spares: with one, the session still has a standby right after any crash.
+class StandbySet {
+ public:
+  static constexpr int kMaxStandbyCount = 3;  // Not counting the target of a move.
+
+  StandbySet(SessionContext& context, const wire::JobAssignment& assignment);
+
+  void AddStandby(const NodeId& node);
+  // Adds `target` if it accepts tasks. Any other value abandons an unfinished copy to the last one.
+  void SetMoveTarget(const NodeId& target);
+  // Moves `node` to the front if it is a ready standby, unless a ready move target is there.
+  void PreferStandby(const NodeId& node);
+  // Removes the standbys that accept no tasks, those beyond the limit, and spares that lack memory
+  // or are behind a slow link.
+  void RemoveUnusableStandbys(const std::set<NodeId>& slow_link_nodes);
+
+  // Sends the updates that are due. `spans` only ever grows.
+  void SendUpdates(const SpanOrigin& origin, const std::vector<SpanPin>& spans);
+  // Returns true if a standby has just become ready.
+  bool HandleStatus(const NodeId& sender, const wire::StandbyStatus& status);
+  void AddToReport(wire::JobReport& report) const;
+
+  const std::vector<StandbyFeed>& GetFeeds() const { return feeds_; }
+  NodeId GetFirstStandby() const { return feeds_.empty() ? NodeId() : feeds_.front().GetStandby(); }
+  std::vector<NodeId> ListReadyStandbys() const;
+  // The node that the planner expects to need the smallest copy. May be empty.
+  const NodeId& GetProposedNode() const { return proposed_node_; }
+  // True if `node` had nearly all of the session's spans, and has not restarted since.
+  bool IsHolder(const NodeId& node) const;
+
+ private:
+  void AddHolder(const NodeId& node);
+  void SortFeeds();
+  NodeId SelectSource(const StandbyFeed& feed) const;
+
+  SessionContext& context_;
+  std::vector<StandbyFeed> feeds_;
+  NodeId proposed_node_;
+  NodeId move_target_;
+  std::map<NodeId, uint64_t> holder_incarnations_;
+};
+
+// Returns the share of the node's memory budget that would be free with `added_bytes` more.
+double ComputeFreeMemoryShare(const NodeView& node, int64_t added_bytes);
+
+}  // namespace seqsplit

@@ -1,0 +1,302 @@
+#include "cluster/worker/worker.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <tuple>
+
+#include "cluster/worker/standby_selection.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kEvictionInterval = std::chrono::milliseconds(200);
+// Unpinned spans take at most this part of the memory budget, and only what no job has reserved.
+constexpr int kCacheBudgetDivisor = 4;
+constexpr double kDecodeSampleWeight = 0.05;
+constexpr double kMinDecodeTimeFactor = 0.25;
+constexpr double kMaxDecodeTimeFactor = 8;
+constexpr double kRateSampleWeight = 0.4;
+// A session with fewer tokens left ends before a move would pay.
+constexpr int kMinMovedTokenCount = 64;
+
+}  // namespace
+
+Worker::Worker(SessionContext& context)
+    : context_(context),
+      cache_(context),
+      exchange_(context, cache_),
+      standby_copies_(context, cache_, exchange_),
+      head_service_(context, cache_, exchange_),
+      head_scheduler_(context, {std::bind_front(&Worker::ListHeadCandidates, this),
+                                std::bind_front(&Worker::RecordHeadMove, this)}),
+      next_eviction_time_(context.GetTime()) {}
+
+void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& message,
+                           SharedBytes attachment) {
+  switch (message.body_case()) {
+    case wire::SessionMessage::kJobAssignment:
+      return HandleAssignment(sender, message.job_assignment());
+    case wire::SessionMessage::kLeaseRenewal:
+      return HandleLeaseRenewal(sender, message.lease_renewal());
+    case wire::SessionMessage::kJobRelease:
+      jobs_.erase({sender, message.job_release().job_id()});
+      return;
+    case wire::SessionMessage::kSpanSubscription:
+      return exchange_.HandleSubscription(sender, message.span_subscription());
+    case wire::SessionMessage::kSpanUnsubscription:
+      return exchange_.HandleUnsubscription(sender, message.span_unsubscription());
+    case wire::SessionMessage::kSpanChunk:
+      if (exchange_.HandleChunk(sender, message.span_chunk(), std::move(attachment))) {
+        ImportChunks();
+      }
+      return;
+    case wire::SessionMessage::kStandbyUpdate:
+      return standby_copies_.HandleUpdate(sender, message.standby_update(), CountAvailableBytes());
+    case wire::SessionMessage::kStandbyStatus:
+      for (auto& [key, job] : jobs_) {
+        if (job.GetStandbys().HandleStatus(sender, message.standby_status())) job.SendReport();
+      }
+      return;
+    case wire::SessionMessage::kMoveAdviceForOwner:
+      return ForwardMoveAdvice(message.move_advice_for_owner());
+    case wire::SessionMessage::kHeadLease:
+      return head_service_.HandleLease(sender, message.head_lease(), CountAvailableBytes());
+    case wire::SessionMessage::kHeadLeaseStatus:
+      return head_scheduler_.HandleStatus(sender, message.head_lease_status());
+    case wire::SessionMessage::kHeadRelease:
+      return head_service_.HandleRelease(sender, message.head_release().lease_id());
+    case wire::SessionMessage::kHeadMessage:
+      head_service_.HandleQuery(sender, message.head_message(), attachment);
+      return head_scheduler_.HandleReply(sender, message.head_message(), std::move(attachment));
+    case wire::SessionMessage::kDocumentErasure:
+      cache_.EraseDocument(message.document_erasure().document_key());
+      return EvictSpans();
+    default:
+      return;
+  }
+}
+
+void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment) {
+  const JobKey key(gateway, assignment.job_id());
+  if (!jobs_.contains(key)) AdoptOrphanedJob(key, assignment);
+  if (!jobs_.contains(key)) {
+    Status status = CheckReservation(assignment);
+    if (status) {
+      status = jobs_.try_emplace(key, context_, cache_, exchange_, gateway, assignment)
+                   .first->second.StartTasks(assignment);
+    }
+    if (status) status = CheckLocalInputs(jobs_.at(key));
+    if (!status) {
+      jobs_.erase(key);
+      return SendFailureReport(key, wire::JobReport::STATE_REFUSED, status.error().message);
+    }
+    EvictSpans();
+  }
+  MaintainStandbys();
+  jobs_.at(key).SendReport();
+}
+
+// A placement is made from reports of caches, and a span can have been evicted or erased since.
+Status Worker::CheckLocalInputs(const WorkerJob& job) const {
+  for (const SpanPin& span : job.ListLocalInputs()) {
+    const auto provides_span = [&](const auto& entry) { return entry.second.ProvidesSpan(span); };
+    if (cache_.IsComplete(*span) || std::ranges::any_of(jobs_, provides_span)) continue;
+    return MakeError(ErrorCode::kNotFound, "input [{}, {}) is no longer cached",
+                     span->identity.range().begin(), span->identity.range().end());
+  }
+  return {};
+}
+
+void Worker::MaintainStandbys() {
+  std::vector<OwnedSession> sessions;
+  for (auto& [key, job] : jobs_) {
+    if (const std::optional<int64_t> memory_bytes = job.FindSessionBytes()) {
+      sessions.push_back({.standbys = &job.GetStandbys(),
+                          .memory_bytes = *memory_bytes,
+                          .token_count = job.CountTokens()});
+    }
+  }
+  AssignStandbys(context_.view, sessions);
+}
+
+std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(
+    const std::string& response_id) const {
+  return std::ranges::find_if(jobs_, [&](const auto& entry) {
+    return entry.second.GetResponseId() == response_id && entry.second.IsOrphaned();
+  });
+}
+
+void Worker::AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment) {
+  const auto orphan = FindOrphanedJob(assignment.header().response_id());
+  if (orphan == jobs_.end() || orphan->first.first == key.first) return;
+  auto entry = jobs_.extract(orphan);
+  if (!entry.mapped().ChangeGateway(key.first, assignment)) return;
+  entry.key() = key;
+  jobs_.insert(std::move(entry));
+}
+
+Status Worker::CheckReservation(const wire::JobAssignment& assignment) const {
+  int64_t memory_bytes = 0;
+  Duration finish_time = GetLoad(assignment.work_class()).prefill_backlog;
+  for (const wire::PlacedTask& task : assignment.tasks()) {
+    memory_bytes += task.memory_bytes();
+    finish_time += Duration(task.predicted_compute_us());
+  }
+  if (const int64_t available_bytes = CountAvailableBytes(); memory_bytes > available_bytes) {
+    return MakeError(ErrorCode::kBusy, "the job needs {} bytes of memory and {} are available",
+                     memory_bytes, available_bytes);
+  }
+  if (assignment.deadline_us() > 0 && finish_time > Duration(assignment.deadline_us())) {
+    return MakeError(ErrorCode::kBusy, "the job would end in {} ms and its deadline is in {} ms",
+                     finish_time.count() / 1000, assignment.deadline_us() / 1000);
+  }
+  return {};
+}
+
+void Worker::HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal) {
+  const JobKey key(gateway, renewal.job_id());
+  if (const auto found = jobs_.find(key); found != jobs_.end()) {
+    found->second.RenewLease(renewal);
+  } else {
+    SendFailureReport(key, wire::JobReport::STATE_UNKNOWN, "the node has no such job");
+  }
+}
+
+void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
+                               const std::string& cause) {
+  wire::JobReport& report = *context_.AddMessage(key.first).mutable_job_report();
+  report.set_job_id(key.second);
+  report.set_state(state);
+  report.set_error_message(cause);
+}
+
+// Prefers sessions whose copy on the target is ready, then those that need a copy anyway, then
+// those with the most tokens left.
+void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
+  std::vector<std::tuple<bool, bool, int, JobKey>> candidates;
+  for (auto& [key, job] : jobs_) {
+    if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount) continue;
+    const std::vector<NodeId> standbys = job.GetStandbys().ListReadyStandbys();
+    candidates.emplace_back(std::ranges::count(standbys, advice.target()) > 0, standbys.empty(),
+                            job.CountRemainingTokens(), key);
+  }
+  std::ranges::sort(candidates, std::greater());
+  for (const auto& candidate : candidates | std::views::take(advice.session_count())) {
+    const auto& key = std::get<JobKey>(candidate);
+    wire::MoveAdvice& forwarded = *context_.AddMessage(key.first).mutable_move_advice_for_gateway();
+    forwarded.set_job_id(key.second);
+    forwarded.set_target(advice.target());
+  }
+}
+
+std::vector<HeadCandidate> Worker::ListHeadCandidates() const {
+  std::vector<HeadCandidate> candidates;
+  for (const auto& [key, job] : jobs_) job.AddHeadCandidates(candidates);
+  return candidates;
+}
+
+void Worker::RecordHeadMove(TaskId task_id, const wire::HeadMove& move) {
+  if (WorkerJob* job = FindJob(task_id)) job->RecordHeadMove(move);
+}
+
+void Worker::HandleExecutorEvent(ExecutorEvent event) {
+  head_service_.HandleExecutorEvent(event);
+  head_scheduler_.HandleExecutorEvent(event);
+  if (auto* chunk = std::get_if<ChunkProduced>(&event)) {
+    if (WorkerJob* job = FindJob(chunk->task_id)) job->HandleChunk(std::move(*chunk));
+    ImportChunks();
+  } else if (const auto* token = std::get_if<TokenProduced>(&event)) {
+    if (WorkerJob* job = FindJob(token->task_id)) job->HandleToken(*token);
+  } else if (const auto* end = std::get_if<TaskEnded>(&event)) {
+    if (WorkerJob* job = FindJob(end->task_id)) job->HandleTaskEnd(*end);
+  } else if (const auto* step = std::get_if<DecodeStepCompleted>(&event)) {
+    RecordDecodeStep(*step);
+  } else if (const auto* layer = std::get_if<LayerCompleted>(&event)) {
+    WorkerJob* job = FindJob(layer->task_id);
+    const std::optional<double> rate = job != nullptr ? job->HandleLayer(*layer) : std::nullopt;
+    if (!rate) return;
+    const double weight = operations_per_second_ > 0 ? kRateSampleWeight : 1;
+    operations_per_second_ += weight * (*rate - operations_per_second_);
+  }
+}
+
+void Worker::RecordDecodeStep(const DecodeStepCompleted& step) {
+  NodeView self = context_.GetSelf();
+  if (self.generating_session_count == 0) return;
+  self.decode_time_factor = 1;
+  // The reported sessions include those that are still in prefill.
+  const Duration predicted_time = context_.planner.PredictDecodeStepTime(
+      self, step.session_count,
+      self.generating_context_token_count * step.session_count / self.generating_session_count);
+  const double factor =
+      static_cast<double>(step.compute_us) / static_cast<double>(predicted_time.count());
+  decode_time_factor_ +=
+      kDecodeSampleWeight *
+      (std::clamp(factor, kMinDecodeTimeFactor, kMaxDecodeTimeFactor) - decode_time_factor_);
+}
+
+WorkerJob* Worker::FindJob(TaskId task_id) {
+  const auto found =
+      std::ranges::find_if(jobs_, [&](const auto& entry) { return entry.second.HasTask(task_id); });
+  return found == jobs_.end() ? nullptr : &found->second;
+}
+
+void Worker::ImportChunks() {
+  for (auto& [key, job] : jobs_) job.ImportChunks();
+  head_service_.ImportChunks();
+}
+
+void Worker::HandleConnectionReset(const NodeId& peer) {
+  exchange_.HandleConnectionReset(peer);
+  cache_.HandleConnectionReset(peer);
+}
+
+void Worker::HandleTick() {
+  std::erase_if(jobs_, [](const auto& entry) { return entry.second.HasLeaseExpired(); });
+  MaintainStandbys();
+  for (auto& [key, job] : jobs_) job.HandleTick();
+  standby_copies_.HandleTick();
+  head_service_.HandleTick();
+  head_scheduler_.HandleTick();
+  exchange_.HandleTick();
+  if (context_.GetTime() >= next_eviction_time_) EvictSpans();
+  cache_.PublishChanges();
+}
+
+void Worker::EvictSpans() {
+  next_eviction_time_ = context_.GetTime() + kEvictionInterval;
+  cache_.EvictSpans(std::min(CountAvailableBytes(),
+                             context_.GetSelf().memory_budget_bytes / kCacheBudgetDivisor));
+}
+
+void Worker::HandleRecordDeletion(const std::string& response_id) {
+  std::erase_if(jobs_,
+                [&](const auto& entry) { return entry.second.GetResponseId() == response_id; });
+  standby_copies_.RemoveResponse(response_id);
+  head_service_.RemoveResponse(response_id);
+  // Other nodes can hold the document's spans for a speculative prefill or a replaced plan.
+  for (const std::string& document_key : cache_.FindDocumentKeys(response_id)) {
+    cache_.EraseDocument(document_key);
+    wire::SessionMessage message;
+    message.mutable_document_erasure()->set_document_key(document_key);
+    context_.BroadcastMessage(message);
+  }
+}
+
+WorkerLoad Worker::GetLoad(wire::WorkClass last_class) const {
+  WorkerLoad load{.operations_per_second = operations_per_second_,
+                  .decode_time_factor = decode_time_factor_,
+                  .memory_reserved_bytes =
+                      standby_copies_.CountReservedBytes() + head_service_.CountReservedBytes()};
+  for (const auto& [key, job] : jobs_) job.AddLoad(load, last_class);
+  // A new task needs the link as well as the CPU.
+  load.prefill_backlog = std::max(load.prefill_backlog, exchange_.PredictTransferBacklog());
+  return load;
+}
+
+int64_t Worker::CountAvailableBytes() const {
+  return context_.GetSelf().memory_budget_bytes - GetLoad().memory_reserved_bytes;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "cluster/heads/head_service.h"
+#include "cluster/worker/standby_copies.h"
+#include "cluster/worker/worker_job.h"
+
+namespace seqsplit {
+
+// Grants this node's CPU and memory to jobs, runs them, and holds the spans that they leave.
+class Worker {
+ public:
+  explicit Worker(SessionContext& context);
+
+  // Ignores the messages that are for a gateway or the scheduler.
+  void HandleMessage(const NodeId& sender, const wire::SessionMessage& message,
+                     SharedBytes attachment);
+  void HandleExecutorEvent(ExecutorEvent event);
+  void HandleConnectionReset(const NodeId& peer);
+  void HandleTick();
+
+  // Stops the response's jobs and erases its document's spans on every reachable node.
+  void HandleRecordDeletion(const std::string& response_id);
+
+  // The backlog counts work of `last_class` and earlier classes.
+  WorkerLoad GetLoad(wire::WorkClass last_class = wire::WORK_CLASS_DEADLINE) const;
+
+  bool HasOrphanedJob(const std::string& response_id) const {
+    return FindOrphanedJob(response_id) != jobs_.end();
+  }
+
+  const SpanCache& GetCache() const { return cache_; }
+  bool IsIdle() const { return jobs_.empty() && head_service_.IsIdle(); }
+
+ private:
+  using JobKey = std::pair<NodeId, uint64_t>;  // The gateway and its job ID.
+
+  void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
+  std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id) const;
+  void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
+  Status CheckLocalInputs(const WorkerJob& job) const;
+  void MaintainStandbys();
+  Status CheckReservation(const wire::JobAssignment& assignment) const;
+  void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
+  void ForwardMoveAdvice(const wire::MoveAdvice& advice);
+  void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause);
+  std::vector<HeadCandidate> ListHeadCandidates() const;
+  void RecordHeadMove(TaskId task_id, const wire::HeadMove& move);
+  void ImportChunks();
+  void EvictSpans();
+  void RecordDecodeStep(const DecodeStepCompleted& step);
+  WorkerJob* FindJob(TaskId task_id);
+  int64_t CountAvailableBytes() const;
+
+  SessionContext& context_;
+  SpanCache cache_;
+  SpanExchange exchange_;
+  StandbyCopies standby_copies_;
+  HeadService head_service_;
+  HeadScheduler head_scheduler_;
+  std::map<JobKey, WorkerJob> jobs_;
+  double operations_per_second_ = 0;
+  double decode_time_factor_ = 1;
+  Instant next_eviction_time_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,232 @@
+#include "cluster/worker/worker_job.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace seqsplit {
+namespace {
+
+// A shorter task spends much of its time importing context, so its rate would mislead the planner.
+constexpr int kMinRateSampleTokenCount = 512;
+// An admission order is a Unix time in milliseconds, which stays below 2^48.
+constexpr int kAdmissionOrderBitCount = 48;
+
+}  // namespace
+
+WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& exchange,
+                     NodeId gateway, const wire::JobAssignment& assignment)
+    : context_(context),
+      cache_(cache),
+      exchange_(exchange),
+      gateway_(std::move(gateway)),
+      job_id_(assignment.job_id()),
+      work_class_(assignment.work_class()),
+      is_balancing_(assignment.is_balancing()),
+      header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
+      plan_(DecodePlan(header_->plan())),
+      block_keys_(*header_),
+      tokens_(assignment.known_tokens().begin(), assignment.known_tokens().end()),
+      standbys_(context, assignment),
+      start_time_(context.GetTime()),
+      renewal_time_(start_time_) {
+  for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
+  origin_ = {header_->response_id(), block_keys_.GetDocumentKey(), header_->plan()};
+}
+
+WorkerJob::~WorkerJob() {
+  for (const auto& [task_id, task] : tasks_) {
+    if (!task.has_ended) context_.core.outbox.executor_commands.emplace_back(StopTask{task_id});
+  }
+}
+
+Status WorkerJob::StartTasks(const wire::JobAssignment& assignment) {
+  const ModelShape& model = context_.GetModel();
+  if (plan_.model_hash != model.model_hash || plan_.numerics_version != kNumericsVersion) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "the plan needs model {} at numerics version {}; the node has {} at {}",
+                     plan_.model_hash, plan_.numerics_version, model.model_hash, kNumericsVersion);
+  }
+  SEQSPLIT_RETURN_IF_ERROR(
+      ValidatePlan(plan_, header_->prompt_tokens_size(), model.layer_count * model.kv_head_count));
+  const int64_t priority =
+      (int64_t{work_class_} << kAdmissionOrderBitCount) +
+      (assignment.admission_order() & ((int64_t{1} << kAdmissionOrderBitCount) - 1));
+  for (const wire::PlacedTask& placed : assignment.tasks()) {
+    SEQSPLIT_RETURN_IF_ERROR(StartPlacedTask(placed, priority));
+  }
+  ImportChunks();
+  return {};
+}
+
+std::vector<SpanPin> WorkerJob::ListLocalInputs() const {
+  std::vector<SpanPin> spans;
+  for (const auto& [task_id, task] : tasks_) {
+    for (const SpanInput& input : task.inputs) {
+      if (input.fetch->source == context_.view.self) spans.push_back(input.fetch->span);
+    }
+  }
+  return spans;
+}
+
+bool WorkerJob::ProvidesSpan(const SpanPin& span) const {
+  const auto fetches_span = [&](const SpanInput& input) {
+    return input.fetch->span == span && input.fetch->source != context_.view.self;
+  };
+  return std::ranges::count(std::views::values(outputs_), span) > 0 ||
+         std::ranges::any_of(std::views::values(tasks_), [&](const Task& task) {
+           return std::ranges::any_of(task.inputs, fetches_span);
+         });
+}
+
+Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priority) {
+  const TokenRange range = DecodeRange(placed.range());
+  const int token_count = header_->prompt_tokens_size() + CountTokens();
+  if (range.GetLength() <= 0 || !TokenRange{0, token_count}.Contains(range)) {
+    return MakeError(ErrorCode::kInvalidArgument, "task range [{}, {}) is outside of {} tokens",
+                     range.begin, range.end, token_count);
+  }
+  Task task{.placed = placed};
+  *task.progress.mutable_range() = placed.range();
+  const SendOrder order{.priority = priority, .position = range.begin};
+  for (const wire::TaskInput& encoded_input : placed.inputs()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input, order));
+    if (placed.generates()) session_spans_.push_back(input.fetch->span);
+    task.inputs.push_back(std::move(input));
+  }
+  StartTask command{.task_id = context_.CreateId(),
+                    .header = header_,
+                    .range = range,
+                    .generates = placed.generates(),
+                    .known_tokens = tokens_,
+                    .priority = priority};
+  for (const ContextSpan& span : ListProducibleContext(plan_, range)) {
+    if (span.kind == ContextKind::kRows && !placed.exports_rows()) continue;
+    command.outputs.push_back(span);
+    SpanPin output = PinOutput(span);
+    if (placed.generates()) session_spans_.push_back(std::move(output));
+  }
+  tasks_.emplace(command.task_id, std::move(task));
+  context_.core.outbox.executor_commands.emplace_back(std::move(command));
+  return {};
+}
+
+Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendOrder& order) {
+  const ContextSpan span = DecodeSpan(input.span());
+  const wire::SpanIdentity identity = input.span().block_keys().empty() && span.range.begin >= 0
+                                          ? IdentifySpan(plan_, block_keys_.GetKeys(), span)
+                                          : input.span();
+  const int usable_end = FindUsableEnd(identity, plan_, block_keys_.GetKeys());
+  if (usable_end == span.range.begin) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "input [{}, {}) belongs to another plan or prompt", span.range.begin,
+                     span.range.end);
+  }
+  return SpanInput{
+      .fetch = exchange_.StartFetch(
+          {.span = cache_.PinSpan(identity, origin_), .source = input.source(), .order = order}),
+      .usable_end = usable_end};
+}
+
+SpanPin WorkerJob::PinOutput(const ContextSpan& span) {
+  return outputs_[span] = cache_.PinSpan(IdentifySpan(plan_, block_keys_.GetKeys(), span), origin_);
+}
+
+void WorkerJob::ImportChunks() {
+  for (auto& [task_id, task] : tasks_) {
+    if (!task.has_ended) ImportArrivedChunks(context_, task_id, task.inputs);
+  }
+}
+
+void WorkerJob::HandleChunk(ChunkProduced event) {
+  if (!outputs_.contains(event.span)) {
+    origin_.document_key = block_keys_.GetDocumentKey();
+    session_spans_.push_back(PinOutput(event.span));
+  }
+  exchange_.AddChunk(outputs_.at(event.span)->name, event.layer, std::move(event.bytes));
+}
+
+void WorkerJob::HandleToken(const TokenProduced& event) {
+  if (event.token.finish_reason() != wire::FINISH_REASON_NONE) {
+    last_token_ = event.token;
+    return;
+  }
+  AppendToken(event.token);
+}
+
+void WorkerJob::AppendToken(const wire::Token& token) {
+  tokens_.push_back(token);
+  block_keys_.AppendToken(token.token_id());
+  SendTokens(CountTokens() - 1);
+}
+
+void WorkerJob::SendTokens(int first_index) {
+  if (first_index < 0 || first_index >= std::ssize(tokens_)) return;
+  wire::TokenDelivery& delivery = *context_.AddMessage(gateway_).mutable_token_delivery();
+  delivery.set_job_id(job_id_);
+  delivery.mutable_tokens()->Add(tokens_.begin() + first_index, tokens_.end());
+}
+
+void WorkerJob::HandleTaskEnd(const TaskEnded& event) {
+  Task& task = tasks_.at(event.task_id);
+  task.has_ended = true;
+  if (event.status && task.placed.generates() && last_token_) {
+    cache_.PublishChanges();
+    AppendToken(*last_token_);
+  }
+  if (event.status) return;
+  error_ = event.status.error();
+  // The inputs may be the cause, so no later placement may use them from this node.
+  cache_.EraseDocument(origin_.document_key);
+  SendReport();
+}
+
+std::optional<double> WorkerJob::HandleLayer(const LayerCompleted& event) {
+  Task& task = tasks_.at(event.task_id);
+  wire::TaskProgress& progress = task.progress;
+  progress.set_completed_layer_count(event.layer + 1);
+  progress.set_compute_us(progress.compute_us() + event.compute_us);
+  progress.set_wait_us(progress.wait_us() + event.wait_us);
+  if (!HasPassedAllLayers(task)) return std::nullopt;
+  progress.set_finish_us((context_.GetTime() - start_time_).count());
+  SendReport();
+  const TokenRange range = DecodeRange(task.placed.range());
+  if (range.GetLength() < kMinRateSampleTokenCount || progress.compute_us() <= 0) return {};
+  return context_.planner.CountOperations(plan_, range) * 1e6 /
+         static_cast<double>(progress.compute_us());
+}
+
+bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment) {
+  if (assignment.tasks_size() != 1 || !assignment.tasks(0).generates() ||
+      assignment.known_tokens_size() > std::ssize(tokens_)) {
+    return false;
+  }
+  gateway_ = gateway;
+  job_id_ = assignment.job_id();
+  renewal_time_ = context_.GetTime();
+  for (auto& [task_id, task] : tasks_) {
+    if (task.placed.generates()) *task.progress.mutable_range() = assignment.tasks(0).range();
+  }
+  // The gateway compares the logits hash of the one token that it has already.
+  SendTokens(std::max(assignment.known_tokens_size() - 1, 0));
+  return true;
+}
+
+void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
+  renewal_time_ = context_.GetTime();
+  standbys_.SetMoveTarget(renewal.move_target());
+  if (renewal.has_resend_from_token_index()) SendTokens(renewal.resend_from_token_index());
+  SendReport();
+}
+
+void WorkerJob::HandleTick() {
+  if (standbys_.GetFirstStandby() != reported_standby_) SendReport();
+  if (IsDecoding()) standbys_.SendUpdates(origin_, session_spans_);
+}
+
+void WorkerJob::RecordHeadMove(const wire::HeadMove& move) {
+  UpdateHeadMoves(move, head_moves_);
+  SendReport();
+}
+
+}  // namespace seqsplit

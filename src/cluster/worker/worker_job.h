@@ -1,0 +1,114 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/heads/head_scheduler.h"
+#include "cluster/spans/span_identity.h"
+#include "cluster/spans/span_input.h"
+#include "cluster/worker/standby_set.h"
+
+namespace seqsplit {
+
+// This node's tasks of one placement. It connects them to the span exchange and to their gateway.
+// Its spans stay pinned until it is destroyed, which also stops its tasks.
+class WorkerJob {
+ public:
+  WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& exchange, NodeId gateway,
+            const wire::JobAssignment& assignment);
+  ~WorkerJob();
+  WorkerJob(const WorkerJob&) = delete;
+  WorkerJob& operator=(const WorkerJob&) = delete;
+
+  // Checks the tasks and their inputs against the plan and the tokens, then starts the tasks.
+  Status StartTasks(const wire::JobAssignment& assignment);
+
+  // Passes the chunks that have arrived since the last call to the tasks.
+  void ImportChunks();
+
+  // Returns the inputs whose source is this node.
+  std::vector<SpanPin> ListLocalInputs() const;
+  // True if a task computes `span` or fetches it from another node.
+  bool ProvidesSpan(const SpanPin& span) const;
+
+  bool HasTask(TaskId task_id) const { return tasks_.contains(task_id); }
+  void HandleChunk(ChunkProduced event);
+  void HandleToken(const TokenProduced& event);
+  void HandleTaskEnd(const TaskEnded& event);
+  // Returns the task's operations per second after its last layer, if it is long enough to tell.
+  std::optional<double> HandleLayer(const LayerCompleted& event);
+
+  // Continues as the job of `assignment`, which is for the same response, and sends the tokens that
+  // `gateway` lacks. Returns false if that job does not generate here, or knows more tokens.
+  bool ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment);
+
+  void RenewLease(const wire::LeaseRenewal& renewal);
+  void HandleTick();
+  void SendReport();
+
+  // Adds this job's reservations. The backlog counts work of `last_class` and earlier classes.
+  void AddLoad(WorkerLoad& load, wire::WorkClass last_class) const;
+
+  // Appends the tasks that are decoding, or that have completed some layers of a prefill.
+  void AddHeadCandidates(std::vector<HeadCandidate>& candidates) const;
+  // Adds or updates the move, and reports it.
+  void RecordHeadMove(const wire::HeadMove& move);
+
+  bool HasLeaseExpired() const;
+  bool IsDecoding() const;
+  // True if it has produced tokens for a gateway that is now unresponsive or draining.
+  bool IsOrphaned() const;
+  // True if it is decoding, and its session was not moved here just now.
+  bool IsMovable() const;
+  int CountTokens() const { return static_cast<int>(tokens_.size()); }
+  int CountRemainingTokens() const;
+  // Returns the memory reserved for its generating task, unless it has none or that has ended.
+  std::optional<int64_t> FindSessionBytes() const;
+  const std::string& GetResponseId() const { return origin_.response_id; }
+  StandbySet& GetStandbys() { return standbys_; }
+
+ private:
+  struct Task {
+    wire::PlacedTask placed;
+    std::vector<SpanInput> inputs;
+    wire::TaskProgress progress;
+    bool has_ended = false;
+  };
+
+  Status StartPlacedTask(const wire::PlacedTask& placed, int64_t priority);
+  Result<SpanInput> OpenInput(const wire::TaskInput& input, const SendOrder& order);
+  SpanPin PinOutput(const ContextSpan& span);
+  bool HasPassedAllLayers(const Task& task) const;
+  bool HasGenerated() const;
+  void AppendToken(const wire::Token& token);
+  void SendTokens(int first_index);
+
+  SessionContext& context_;
+  SpanCache& cache_;
+  SpanExchange& exchange_;
+  NodeId gateway_;
+  uint64_t job_id_;
+  wire::WorkClass work_class_;
+  bool is_balancing_;
+  SharedHeader header_;
+  Plan plan_;
+  BlockKeyChain block_keys_;
+  SpanOrigin origin_;
+  std::vector<wire::Token> tokens_;
+  // Withheld until the task has ended and the scheduler has been sent its spans, so that the
+  // client's next request can reuse them.
+  std::optional<wire::Token> last_token_;
+  std::map<TaskId, Task> tasks_;
+  std::map<ContextSpan, SpanPin> outputs_;
+  std::vector<SpanPin> session_spans_;  // The generating task's inputs and outputs.
+  StandbySet standbys_;
+  NodeId reported_standby_;
+  HeadMoves head_moves_;
+  Instant start_time_;
+  Instant renewal_time_;
+  std::optional<Error> error_;
+};
+
+}  // namespace seqsplit

@@ -40,6 +40,7 @@ Result<std::shared_ptr<SequenceTask>> SequenceTask::Create(
   std::vector<TokenId> tokens(header.prompt_tokens().begin(), header.prompt_tokens().end());
   for (const wire::Token& token : command.known_tokens) tokens.push_back(token.token_id());
   const Plan plan = DecodePlan(header.plan());
+  SEQSPLIT_RETURN_IF_ERROR(CheckKnownFields(header));
   SEQSPLIT_RETURN_IF_ERROR(ValidateSequence(runtime.shape, plan, tokens));
   SEQSPLIT_RETURN_IF_ERROR(ValidateRange(command, plan, std::ssize(tokens)));
   if (command.generates) SEQSPLIT_RETURN_IF_ERROR(ValidateGeneration(header));

@@ -92,6 +92,15 @@ std::string ComputePlanId(const Plan& plan) {
   for (const HeadCompression& head : compression.heads) {
     fields.insert(fields.end(), {head.row_bit_count, head.segment_token_count});
   }
+  // A plan without these fields has the ID that release 0.1.0 gave it.
+  if (!plan.kept_ranges.empty() || !plan.gap_tokens.empty()) {
+    fields.insert(fields.end(), {static_cast<int32_t>(plan.kept_ranges.size()),
+                                 static_cast<int32_t>(plan.gap_tokens.size())});
+    for (const TokenRange& range : plan.kept_ranges) {
+      fields.insert(fields.end(), {range.begin, range.end});
+    }
+    fields.insert(fields.end(), plan.gap_tokens.begin(), plan.gap_tokens.end());
+  }
   const std::string digest =
       Sha256().Update(ViewAsBytes(std::span(fields))).Update(plan.model_hash).Finish();
   return EncodeHex(digest.substr(0, kPlanIdByteCount));

@@ -62,6 +62,9 @@ struct Plan {
   // other one is at least as long as the prefix and as the halo.
   std::vector<TokenRange> slices;
   CompressionSettings compression;
+  // If not empty, the slices cover ApplyKeptRanges(whole prompt, kept_ranges, gap_tokens).
+  std::vector<TokenRange> kept_ranges;
+  std::vector<TokenId> gap_tokens;
 
   bool operator==(const Plan&) const = default;
 };

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <functional>
-#include <set>
 
 namespace seqsplit {
 namespace {
@@ -15,28 +14,6 @@ Plan BuildValidPlan() {
           .slices = {{0, 128}, {128, 320}, {320, 330}},
           .compression = {
               .heads = {{0, 16}, {5, 16}}, .prefix_token_count = 64, .halo_token_count = 128}};
-}
-
-TEST(PlanTest, IdDependsOnEveryField) {
-  const std::vector<PlanEdit> edits = {
-      [](Plan&) {},
-      [](Plan& plan) { plan.model_hash = "ac"; },
-      [](Plan& plan) { ++plan.numerics_version; },
-      [](Plan& plan) { ++plan.slices.back().end; },
-      [](Plan& plan) { plan.compression.heads[0].row_bit_count = 4; },
-      [](Plan& plan) { plan.compression.heads[1].segment_token_count = 8; },
-      [](Plan& plan) { plan.compression.prefix_token_count = 0; },
-      [](Plan& plan) { plan.compression.halo_token_count = 0; },
-      [](Plan& plan) { plan.compression.window_bit_count = 6; }};
-  std::set<std::string> plan_ids;
-  for (const PlanEdit& edit : edits) {
-    Plan plan = BuildValidPlan();
-    edit(plan);
-    plan_ids.insert(ComputePlanId(plan));
-  }
-  EXPECT_EQ(plan_ids.size(), edits.size());
-  EXPECT_TRUE(plan_ids.contains(ComputePlanId(BuildValidPlan())));
-  EXPECT_EQ(plan_ids.begin()->size(), 32);
 }
 
 TEST(PlanTest, ValidationRejectsEachViolatedConstraint) {

@@ -2,8 +2,37 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "plan/kept_ranges.h"
 
 namespace seqsplit {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+
+Status CheckNoUnknownFields(const google::protobuf::Message& message) {
+  const auto& reflection = *message.GetReflection();
+  if (const auto& unknown_fields = reflection.GetUnknownFields(message); !unknown_fields.empty()) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "the response needs a later release: its {} has the unknown field {}",
+                     message.GetDescriptor()->name(), unknown_fields.field(0).number());
+  }
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  for (const FieldDescriptor* field : fields) {
+    if (field->cpp_type() != FieldDescriptor::CPPTYPE_MESSAGE) continue;
+    if (!field->is_repeated()) {
+      SEQSPLIT_RETURN_IF_ERROR(CheckNoUnknownFields(reflection.GetMessage(message, field)));
+      continue;
+    }
+    for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+      SEQSPLIT_RETURN_IF_ERROR(
+          CheckNoUnknownFields(reflection.GetRepeatedMessage(message, field, index)));
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 wire::TokenRange EncodeRange(TokenRange range) {
   wire::TokenRange encoded;
@@ -25,6 +54,8 @@ wire::Plan EncodePlan(const Plan& plan) {
   compression.set_prefix_token_count(plan.compression.prefix_token_count);
   compression.set_halo_token_count(plan.compression.halo_token_count);
   compression.set_window_bit_count(plan.compression.window_bit_count);
+  for (const TokenRange range : plan.kept_ranges) *encoded.add_kept_ranges() = EncodeRange(range);
+  encoded.mutable_gap_tokens()->Assign(plan.gap_tokens.begin(), plan.gap_tokens.end());
   return encoded;
 }
 
@@ -43,7 +74,46 @@ Plan DecodePlan(const wire::Plan& encoded) {
         {.row_bit_count = compression.row_bit_counts(index),
          .segment_token_count = has_segment ? compression.segment_token_counts(index) : 0});
   }
+  for (const wire::TokenRange& range : encoded.kept_ranges()) {
+    plan.kept_ranges.push_back(DecodeRange(range));
+  }
+  plan.gap_tokens.assign(encoded.gap_tokens().begin(), encoded.gap_tokens().end());
   return plan;
+}
+
+Status CheckKnownFields(const wire::ResponseHeader& header) {
+  SEQSPLIT_RETURN_IF_ERROR(CheckNoUnknownFields(header.plan()));
+  return CheckNoUnknownFields(header.sampling());
+}
+
+std::span<const TokenId> GetWholePromptTokens(const wire::ResponseHeader& header) {
+  const auto& tokens =
+      header.whole_prompt_tokens().empty() ? header.prompt_tokens() : header.whole_prompt_tokens();
+  return {tokens.data(), static_cast<size_t>(tokens.size())};
+}
+
+void SetKeptRanges(wire::ResponseHeader& header, std::span<const TokenRange> ranges,
+                   std::span<const TokenId> gap_tokens) {
+  if (!header.whole_prompt_tokens().empty()) {
+    header.mutable_prompt_tokens()->Swap(header.mutable_whole_prompt_tokens());
+    header.clear_whole_prompt_tokens();
+    header.mutable_plan()->clear_kept_ranges();
+    header.mutable_plan()->clear_gap_tokens();
+  }
+  if (ranges.empty()) return;
+  const std::vector<TokenId> tokens =
+      ApplyKeptRanges(GetWholePromptTokens(header), ranges, gap_tokens);
+  header.mutable_prompt_tokens()->Swap(header.mutable_whole_prompt_tokens());
+  header.mutable_prompt_tokens()->Assign(tokens.begin(), tokens.end());
+  wire::Plan& plan = *header.mutable_plan();
+  for (const TokenRange range : ranges) *plan.add_kept_ranges() = EncodeRange(range);
+  plan.mutable_gap_tokens()->Assign(gap_tokens.begin(), gap_tokens.end());
+}
+
+double ComputeReadShare(const wire::ResponseHeader& header) {
+  if (header.whole_prompt_tokens().empty()) return 1;
+  return static_cast<double>(CountCoveredTokens(DecodePlan(header.plan()).kept_ranges)) /
+         header.whole_prompt_tokens_size();
 }
 
 std::string ComputeResponseId(const wire::ResponseHeader& header) {

@@ -23,6 +23,21 @@ wire::TokenRange EncodeRange(TokenRange range);
 wire::Plan EncodePlan(const Plan& plan);
 Plan DecodePlan(const wire::Plan& plan);
 
+// Fails with kUnsupported if the plan or the sampling settings have a field that this release does
+// not know, so that it would compute other tokens than the release that wrote them.
+Status CheckKnownFields(const wire::ResponseHeader& header);
+
+// Returns the prompt as the client sent it, before any kept_ranges were applied.
+std::span<const TokenId> GetWholePromptTokens(const wire::ResponseHeader& header);
+
+// Makes `header` read `ranges` of its whole prompt, or all of it if there are none. The plan's
+// slices are left to the caller.
+void SetKeptRanges(wire::ResponseHeader& header, std::span<const TokenRange> ranges,
+                   std::span<const TokenId> gap_tokens);
+
+// Returns the share of the whole prompt's positions that the model reads.
+double ComputeReadShare(const wire::ResponseHeader& header);
+
 // Returns "resp_" and 32 hexadecimal digits: the hash of every header field except response_id.
 std::string ComputeResponseId(const wire::ResponseHeader& header);
 
@@ -38,7 +53,8 @@ struct Record {
   std::vector<wire::Token> tokens;
 };
 
-// The inverse of FormatRecordJson. "tokens" is optional. Fails with kInvalidArgument.
+// The inverse of FormatRecordJson. "tokens" is optional. Fails with kInvalidArgument, also for an
+// unknown field of the plan.
 Result<Record> ParseRecordJson(const nlohmann::json& json);
 
 }  // namespace seqsplit

@@ -4,9 +4,11 @@
 #include <charconv>
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/json_fields.h"
+#include "plan/kept_ranges.h"
 #include "plan/record.h"
 
 namespace seqsplit {
@@ -14,26 +16,48 @@ namespace {
 
 using nlohmann::json;
 
-json FormatPlan(const Plan& plan) {
-  json slices = json::array();
-  for (const TokenRange slice : plan.slices) {
-    slices.push_back({{"begin", slice.begin}, {"end", slice.end}});
+// Plan::kept_ranges has the second name if it drops nothing.
+constexpr const char* kKeptRangesKey = "kept_ranges";
+constexpr const char* kRepeatingRangesKey = "repeating_ranges";
+
+json FormatRanges(std::span<const TokenRange> ranges) {
+  json objects = json::array();
+  for (const TokenRange range : ranges) {
+    objects.push_back({{"begin", range.begin}, {"end", range.end}});
   }
+  return objects;
+}
+
+std::vector<TokenRange> ParseRanges(const JsonFields& fields, const std::string& key) {
+  std::vector<TokenRange> ranges;
+  for (const JsonFields& range : fields.GetObjects(key)) {
+    ranges.push_back({range.Get<int>("begin"), range.Get<int>("end")});
+  }
+  return ranges;
+}
+
+json FormatPlan(const wire::ResponseHeader& header) {
+  const Plan plan = DecodePlan(header.plan());
   std::vector<int> row_bit_counts;
   std::vector<int> segment_token_counts;
   for (const HeadCompression& head : plan.compression.heads) {
     row_bit_counts.push_back(head.row_bit_count);
     segment_token_counts.push_back(head.segment_token_count);
   }
-  return {{"model_hash", plan.model_hash},
-          {"numerics_version", plan.numerics_version},
-          {"slices", std::move(slices)},
-          {"compression",
-           {{"row_bit_counts", row_bit_counts},
-            {"segment_token_counts", segment_token_counts},
-            {"prefix_token_count", plan.compression.prefix_token_count},
-            {"halo_token_count", plan.compression.halo_token_count},
-            {"window_bit_count", plan.compression.window_bit_count}}}};
+  json object = {{"model_hash", plan.model_hash},
+                 {"numerics_version", plan.numerics_version},
+                 {"slices", FormatRanges(plan.slices)},
+                 {"compression",
+                  {{"row_bit_counts", row_bit_counts},
+                   {"segment_token_counts", segment_token_counts},
+                   {"prefix_token_count", plan.compression.prefix_token_count},
+                   {"halo_token_count", plan.compression.halo_token_count},
+                   {"window_bit_count", plan.compression.window_bit_count}}}};
+  if (plan.kept_ranges.empty()) return object;
+  object[ComputeReadShare(header) < 1 ? kKeptRangesKey : kRepeatingRangesKey] =
+      FormatRanges(plan.kept_ranges);
+  object["gap_tokens"] = plan.gap_tokens;
+  return object;
 }
 
 Plan ParsePlan(const JsonFields& fields) {
@@ -43,8 +67,11 @@ Plan ParsePlan(const JsonFields& fields) {
             .compression = {.prefix_token_count = compression.Get<int>("prefix_token_count"),
                             .halo_token_count = compression.Get<int>("halo_token_count"),
                             .window_bit_count = compression.Get<int>("window_bit_count")}};
-  for (const JsonFields& slice : fields.GetObjects("slices")) {
-    plan.slices.push_back({slice.Get<int>("begin"), slice.Get<int>("end")});
+  plan.slices = ParseRanges(fields, "slices");
+  for (const char* key : {kKeptRangesKey, kRepeatingRangesKey}) {
+    if (!fields.Contains(key)) continue;
+    plan.kept_ranges = ParseRanges(fields, key);
+    plan.gap_tokens = fields.Get<std::vector<TokenId>>("gap_tokens");
   }
   const auto row_bit_counts = compression.Get<std::vector<int>>("row_bit_counts");
   const auto segment_token_counts = compression.Get<std::vector<int>>("segment_token_counts");
@@ -132,6 +159,20 @@ wire::Token ParseStoredToken(const JsonFields& fields) {
   return token;
 }
 
+// A field of `given` is unknown if formatting the parsed value did not write it again.
+void RejectUnknownFields(const JsonFields& record, const std::string& path, const json& given,
+                         const json& formatted) {
+  if (!given.is_object()) return;
+  for (const auto& [key, value] : given.items()) {
+    const std::string field_path = fmt::format("{}.{}", path, key);
+    if (formatted.contains(key)) {
+      RejectUnknownFields(record, field_path, value, formatted[key]);
+    } else {
+      record.Reject(field_path, "is unknown to this release");
+    }
+  }
+}
+
 }  // namespace
 
 json FormatTokenJson(const std::string& plan_id, const wire::Token& token) {
@@ -142,25 +183,26 @@ json FormatTokenJson(const std::string& plan_id, const wire::Token& token) {
 }
 
 json FormatRecordJson(const wire::ResponseHeader& header, std::span<const wire::Token> tokens) {
-  const Plan plan = DecodePlan(header.plan());
-  const std::string plan_id = ComputePlanId(plan);
+  const std::string plan_id = ComputePlanId(DecodePlan(header.plan()));
   json token_objects = json::array();
   for (const wire::Token& token : tokens) {
     token_objects.push_back(FormatStoredToken(plan_id, token, header.sampling().logprobs()));
   }
-  return {{"id", header.response_id()},
-          {"plan_id", plan_id},
-          {"plan", FormatPlan(plan)},
-          {"prompt_tokens", header.prompt_tokens()},
-          {"sampling", FormatSampling(header.sampling())},
-          {"calibrated_accuracy", header.calibrated_accuracy()},
-          {"cached_token_count", header.cached_token_count()},
-          {"created_unix_ms", header.created_unix_ms()},
-          {"nonce", EncodeHex(header.nonce())},
-          {"principal", header.principal()},
-          {"idempotency_key", header.idempotency_key()},
-          {"api_metadata", header.api_metadata()},
-          {"tokens", std::move(token_objects)}};
+  return {
+      {"id", header.response_id()},
+      {"plan_id", plan_id},
+      {"plan", FormatPlan(header)},
+      {"prompt_tokens", GetWholePromptTokens(header)},
+      {"sampling", FormatSampling(header.sampling())},
+      {"calibrated_accuracy", header.calibrated_accuracy()},
+      {"selection_score", header.selection_score() > 0 ? json(header.selection_score()) : json()},
+      {"cached_token_count", header.cached_token_count()},
+      {"created_unix_ms", header.created_unix_ms()},
+      {"nonce", EncodeHex(header.nonce())},
+      {"principal", header.principal()},
+      {"idempotency_key", header.idempotency_key()},
+      {"api_metadata", header.api_metadata()},
+      {"tokens", std::move(token_objects)}};
 }
 
 Result<Record> ParseRecordJson(const json& json) {
@@ -168,14 +210,22 @@ Result<Record> ParseRecordJson(const json& json) {
   Record record;
   wire::ResponseHeader& header = record.header;
   header.set_response_id(fields.Get<std::string>("id", ""));
-  const Plan plan = ParsePlan(fields.GetObject("plan"));
-  *header.mutable_plan() = EncodePlan(plan);
+  Plan plan = ParsePlan(fields.GetObject("plan"));
   if (fields.Contains("plan_id") && fields.Get<std::string>("plan_id") != ComputePlanId(plan)) {
     fields.Reject("plan_id", "is not the hash of \"plan\"");
   }
   for (const int token_id : fields.Get<std::vector<int>>("prompt_tokens")) {
     header.add_prompt_tokens(token_id);
   }
+  const std::vector<TokenRange> kept_ranges = std::exchange(plan.kept_ranges, {});
+  const std::vector<TokenId> gap_tokens = std::exchange(plan.gap_tokens, {});
+  *header.mutable_plan() = EncodePlan(plan);
+  SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  SEQSPLIT_RETURN_IF_ERROR(
+      ValidateKeptRanges(kept_ranges, header.prompt_tokens_size(), std::ssize(gap_tokens)));
+  SetKeptRanges(header, kept_ranges, gap_tokens);
+  RejectUnknownFields(fields, "plan", fields.GetJson("plan"), FormatPlan(header));
+  header.set_selection_score(fields.Get("selection_score", 0.0));
   *header.mutable_sampling() = ParseSampling(fields.GetObject("sampling"));
   header.set_calibrated_accuracy(fields.Get("calibrated_accuracy", 0.0));
   header.set_cached_token_count(fields.Get("cached_token_count", 0));

@@ -75,6 +75,30 @@ TEST(RecordJsonTest, UsesThePublicFieldNames) {
                   {"logits_hash", "00000000000000ab"}}));
 }
 
+TEST(RecordJsonTest, HoldsTheWholePromptAndRebuildsTheSelectedOne) {
+  Record expected = BuildRecord();
+  SetKeptRanges(expected.header, std::vector<TokenRange>{{0, 2}, {2, 3}, {68, 70}}, std::vector{1});
+  EXPECT_THAT(expected.header.prompt_tokens(), testing::ElementsAre(0, 7, 14, 1, 476, 483));
+  json record = FormatRecordJson(expected.header, {});
+  EXPECT_EQ(record["prompt_tokens"].size(), 70);
+  EXPECT_EQ(record["plan"]["kept_ranges"][2], json({{"begin", 68}, {"end", 70}}));
+  EXPECT_EQ(ParseRecordJson(record).value().header.SerializeAsString(),
+            expected.header.SerializeAsString());
+
+  record["plan"]["kept_ranges"][2]["end"] = 71;
+  EXPECT_THAT(ParseRecordJson(record).error().message, HasSubstr("plan_id"));
+  record.erase("plan_id");
+  EXPECT_THAT(ParseRecordJson(record).error().message, HasSubstr("[68, 71)"));
+}
+
+TEST(RecordJsonTest, HasNoKeptRangesIfPassagesAreOnlyRepeated) {
+  Record expected = BuildRecord();
+  SetKeptRanges(expected.header, std::vector<TokenRange>{{0, 68}, {5, 9}, {68, 70}}, {});
+  const json record = FormatRecordJson(expected.header, {});
+  EXPECT_FALSE(record["plan"].contains("kept_ranges"));
+  EXPECT_EQ(ParseRecordJson(record).value().header.prompt_tokens_size(), 74);
+}
+
 TEST(RecordJsonTest, AcceptsAHeaderWithoutTokens) {
   json record = FormatExampleRecord();
   record.erase("tokens");
@@ -94,6 +118,8 @@ TEST(RecordJsonTest, NamesTheInvalidField) {
   EXPECT_THAT(parse_with("/plan/slices/1", 3), HasSubstr("plan.slices[1].begin"));
   EXPECT_THAT(parse_with("/plan/slices/1/end", 71), HasSubstr("plan_id"));
   EXPECT_THAT(parse_with("/tokens/1/logits_hash", "xyz"), HasSubstr("tokens[1].logits_hash"));
+  EXPECT_THAT(parse_with("/plan/exit_layer", 20), HasSubstr("plan.exit_layer is unknown"));
+  EXPECT_THAT(parse_with("/plan/compression/rank", 2), HasSubstr("compression.rank is unknown"));
   EXPECT_THAT(parse_with("/nonce", "0g"), HasSubstr("nonce"));
   EXPECT_THAT(parse_with("", json::array()), HasSubstr("not a JSON object"));
 }

@@ -16,8 +16,11 @@ std::string ComputeKey(std::string_view bytes) {
 
 size_t GetKeyOffset(int position) { return position / kBlockTokenCount * kKeyByteCount; }
 
-// The end of the span's own slice is left out, because no row depends on a later position.
+// The end of the span's own slice is left out, because no row depends on a later position. So are
+// the kept ranges, because the block keys cover the tokens that they yield.
 std::string ComputeLayoutKey(Plan plan, int position) {
+  plan.kept_ranges.clear();
+  plan.gap_tokens.clear();
   plan.slices.resize(FindSliceIndex(plan, position) + 1);
   plan.slices.back().end = plan.slices.back().begin;
   return ComputeKey(ComputePlanId(plan));

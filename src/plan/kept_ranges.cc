@@ -1,0 +1,50 @@
+#include "plan/kept_ranges.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+
+std::vector<TokenId> ApplyKeptRanges(std::span<const TokenId> whole_tokens,
+                                     std::span<const TokenRange> ranges,
+                                     std::span<const TokenId> gap_tokens) {
+  std::vector<TokenId> tokens;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const TokenRange range = ranges[index];
+    if (index > 0 && ranges[index - 1].end != range.begin) {
+      tokens.insert(tokens.end(), gap_tokens.begin(), gap_tokens.end());
+    }
+    tokens.insert(tokens.end(), whole_tokens.begin() + range.begin,
+                  whole_tokens.begin() + range.end);
+  }
+  return tokens;
+}
+
+Status ValidateKeptRanges(std::span<const TokenRange> ranges, int whole_token_count,
+                          int gap_token_count) {
+  int64_t token_count = 0;
+  for (const TokenRange range : ranges) {
+    if (range.begin < 0 || range.end <= range.begin || range.end > whole_token_count) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "range [{}, {}) must be non-empty and inside the prompt of {} tokens",
+                       range.begin, range.end, whole_token_count);
+    }
+    token_count += int64_t{range.GetLength()} + gap_token_count;
+  }
+  if (token_count <= kMaxPositionCount) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the ranges total {} tokens; the limit is {}",
+                   token_count, kMaxPositionCount);
+}
+
+int CountCoveredTokens(std::span<const TokenRange> ranges) {
+  std::vector<TokenRange> sorted_ranges(ranges.begin(), ranges.end());
+  std::ranges::sort(sorted_ranges);
+  int token_count = 0;
+  int covered_end = 0;
+  for (const TokenRange range : sorted_ranges) {
+    token_count += std::max(0, range.end - std::max(range.begin, covered_end));
+    covered_end = std::max(covered_end, range.end);
+  }
+  return token_count;
+}
+
+}  // namespace seqsplit

@@ -179,7 +179,7 @@ def test_docx_has_check_boxes(convert):
 
 def test_pdf_has_its_pages_in_order_and_names_scanned_pages(convert):
     document = convert(build_pdf(["§ 1 “Fee”: €5", "", "Last page"]))
-    assert document["text"] == "§ 1 “Fee”: €5\n\nLast page"
+    assert document["text"] == "§ 1 “Fee”: €5\n\f\fLast page"
     assert document["warnings"] == [
         "These pages are blank or scanned, so answers do not cover them: 2."
     ]

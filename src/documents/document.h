@@ -15,6 +15,10 @@ inline constexpr size_t kMaxDocumentBytes = size_t{32} << 20;
 inline constexpr size_t kMaxDocumentTextBytes = size_t{2} << 20;
 inline constexpr size_t kMaxConverterMemoryBytes = size_t{1} << 30;
 
+// Ends each page but the last, so the page of an offset is 1 + the count of these before it. White
+// space precedes it, and it can lie inside a sentence.
+inline constexpr char kPageBreak = '\f';
+
 struct Document {
   std::string text;                   // UTF-8 with "\n" line ends, and not empty.
   std::vector<std::string> warnings;  // Sentences about content that `text` lacks.

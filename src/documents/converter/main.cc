@@ -54,11 +54,12 @@ std::string NormalizeLines(std::string text) {
   boost::replace_all(text, "\r\n", "\n");
   std::string normalized;
   for (const char character : text) {
-    const bool ends_line = std::string_view("\n\r\f").contains(character);
+    const bool ends_line = std::string_view("\n\r").contains(character);
     if (ends_line) normalized.erase(normalized.find_last_not_of(" \t") + 1);
     normalized += ends_line ? '\n' : character;
   }
-  return boost::trim_copy(normalized);
+  boost::trim_left_if(normalized, boost::is_any_of(" \t\n"));
+  return boost::trim_right_copy(normalized);
 }
 
 Result<Document> ConvertStandardInput(const std::string& text_encoding) try {

@@ -80,10 +80,11 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
       empty_page_numbers.push_back(index + 1);
     } else {
       if (text.size() < kMaxStampBytesPerPage) sparse_page_numbers.push_back(index + 1);
-      document.text += text + "\n\n";
+      document.text += text + "\n";
     }
+    document.text += kPageBreak;
   }
-  if (document.text.empty()) {
+  if (document.text.find_first_not_of(kPageBreak) == std::string::npos) {
     return MakeError(ErrorCode::kUnsupported,
                      "The PDF is a scan and has no text. Run text recognition (OCR) on it first.");
   }

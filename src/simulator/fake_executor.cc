@@ -13,12 +13,12 @@ constexpr Duration kEventDelay = std::chrono::microseconds(50);
 }  // namespace
 
 FakeExecutor::FakeExecutor(Environment& environment, Process& process, NodeView hardware,
-                           EventHandler handler)
+                           std::string_view model_hash, EventHandler handler)
     : environment_(environment),
       process_(process),
       hardware_(std::move(hardware)),
       handler_(std::move(handler)),
-      planner_(GetFakeModel()) {}
+      planner_(GetFakeModel(model_hash)) {}
 
 void FakeExecutor::Submit(ExecutorCommand command) {
   std::visit(Overloaded{[&](StartTask& start) { AddTask(std::move(start)); },
@@ -124,7 +124,7 @@ void FakeExecutor::StartLayer() {
   }
   if (next == nullptr) return;
   const double seconds = planner_.CountOperations(next->GetPlan(), next->GetCommand().range) /
-                         hardware_.operations_per_second / GetFakeModel().model.layer_count;
+                         hardware_.operations_per_second / planner_.GetSettings().model.layer_count;
   const Duration time = ScaleTime(Duration(static_cast<int64_t>(seconds * 1e6)));
   is_running_layer_ = true;
   process_.Schedule(time, [this, time, task_id = next->GetCommand().task_id] {

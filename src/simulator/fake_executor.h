@@ -15,7 +15,8 @@ class FakeExecutor {
  public:
   using EventHandler = std::function<void(ExecutorEvent)>;
 
-  FakeExecutor(Environment& environment, Process& process, NodeView hardware, EventHandler handler);
+  FakeExecutor(Environment& environment, Process& process, NodeView hardware,
+               std::string_view model_hash, EventHandler handler);
 
   void Submit(ExecutorCommand command);
 

@@ -9,26 +9,20 @@
 namespace seqsplit::simulator {
 namespace {
 
-constexpr int kLayerCount = 4;
 constexpr int kEndOfSequencePeriod = 200;
 
 uint64_t HashValues(std::initializer_list<uint64_t> values) {
   return XXH3_64bits(values.begin(), values.size() * sizeof(uint64_t));
 }
 
-PlannerSettings BuildFakeModel() {
-  PlannerSettings settings{.model = {.model_hash = "fa4e",
-                                     .layer_count = kLayerCount,
-                                     .hidden_size = 512,
-                                     .feed_forward_size = 2048,
-                                     .query_head_count = 4,
-                                     .kv_head_count = 2,
-                                     .head_size = 32,
-                                     .vocabulary_size = 1000,
-                                     .max_position_count = 32768}};
+PlannerSettings BuildFakeModel(const ModelShape& shape) {
+  PlannerSettings settings{.model = shape};
   CalibrationTable& table = settings.calibration;
   table.model_hash = settings.model.model_hash;
-  table.head_scores = {8, 7, 1, 6, 2, 3, 5, 4};
+  constexpr std::array kHeadScores = {8, 7, 1, 6, 2, 3, 5, 4};
+  for (int head = 0; head < shape.layer_count * shape.kv_head_count; ++head) {
+    table.head_scores.push_back(kHeadScores[head % kHeadScores.size()]);
+  }
   settings.accuracy_floor = 0.95;
   for (const auto& [share, accuracy] : {std::pair{0.15, 0.92}, {0.35, 0.9535}, {0.6, 0.98}}) {
     CalibratedSettings& step = table.compression_steps.emplace_back();
@@ -50,41 +44,73 @@ PlannerSettings BuildFakeModel() {
   return settings;
 }
 
-using BlockStates = std::array<uint64_t, kLayerCount + 1>;
+// The rows of one block, for each layer, indexed by ContextKind.
+using BlockRows = std::vector<std::array<uint64_t, 3>>;
 
-// Returns the states of the block after `earlier_blocks`, which holds `tokens`.
-BlockStates ComputeReferenceBlock(const Plan& plan, const std::vector<BlockStates>& earlier_blocks,
-                                  std::span<const TokenId> tokens) {
+// Returns the states, before each layer and after the last, of the block after `earlier_blocks`,
+// which holds `tokens`.
+std::vector<uint64_t> ComputeReferenceBlock(const Plan& plan,
+                                            const std::vector<BlockRows>& earlier_blocks,
+                                            std::span<const TokenId> tokens) {
   const int position = static_cast<int>(earlier_blocks.size()) * kBlockTokenCount;
   int slice_begin = 0;
   for (const TokenRange& slice : plan.slices) {
     if (slice.begin <= position) slice_begin = slice.begin;
   }
-  BlockStates states = {EmbedBlock(tokens, position)};
-  for (int layer = 0; layer < kLayerCount; ++layer) {
+  std::vector states = {EmbedBlock(tokens, position)};
+  for (int layer = 0; layer < GetFakeModel(plan.model_hash).model.layer_count; ++layer) {
     uint64_t sum = 0;
     for (int earlier = 0; earlier < position; earlier += kBlockTokenCount) {
-      const uint64_t state = earlier_blocks[earlier / kBlockTokenCount][layer];
+      const auto& rows = earlier_blocks[earlier / kBlockTokenCount][layer];
       if (earlier >= slice_begin) {
-        sum += EncodeRow(plan, ContextKind::kRows, earlier, layer, state);
+        sum += rows[std::to_underlying(ContextKind::kRows)];
         continue;
       }
-      sum += EncodeRow(plan, ContextKind::kSummary, earlier, layer, state);
+      sum += rows[std::to_underlying(ContextKind::kSummary)];
       if (earlier >= slice_begin - plan.compression.halo_token_count) {
-        sum += EncodeRow(plan, ContextKind::kHalo, earlier, layer, state);
+        sum += rows[std::to_underlying(ContextKind::kHalo)];
       }
     }
-    states[layer + 1] = ApplyLayer(states[layer], sum);
+    states.push_back(ApplyLayer(states.back(), sum));
   }
   return states;
 }
 
+BlockRows EncodeBlockRows(const Plan& plan, int position, const std::vector<uint64_t>& states) {
+  BlockRows rows(states.size() - 1);
+  for (int layer = 0; layer < std::ssize(rows); ++layer) {
+    for (const ContextKind kind : {ContextKind::kSummary, ContextKind::kHalo, ContextKind::kRows}) {
+      rows[layer][std::to_underlying(kind)] = EncodeRow(plan, kind, position, layer, states[layer]);
+    }
+  }
+  return rows;
+}
+
 }  // namespace
 
-const PlannerSettings& GetFakeModel() {
-  static const PlannerSettings kSettings = BuildFakeModel();
-  return kSettings;
+const PlannerSettings& GetFakeModel(std::string_view model_hash) {
+  static const PlannerSettings kSmall = BuildFakeModel({.model_hash = std::string(kSmallModelHash),
+                                                        .layer_count = 4,
+                                                        .hidden_size = 512,
+                                                        .feed_forward_size = 2048,
+                                                        .query_head_count = 4,
+                                                        .kv_head_count = 2,
+                                                        .head_size = 32,
+                                                        .vocabulary_size = 1000,
+                                                        .max_position_count = 32768});
+  static const PlannerSettings kLarge = BuildFakeModel({.model_hash = std::string(kLargeModelHash),
+                                                        .layer_count = 40,
+                                                        .hidden_size = 4096,
+                                                        .feed_forward_size = 12800,
+                                                        .query_head_count = 32,
+                                                        .kv_head_count = 8,
+                                                        .head_size = 128,
+                                                        .vocabulary_size = 49159,
+                                                        .max_position_count = 131072});
+  return model_hash == kLargeModelHash ? kLarge : kSmall;
 }
+
+int GetChunkScale(std::string_view model_hash) { return model_hash == kLargeModelHash ? 256 : 1; }
 
 uint64_t EmbedBlock(std::span<const TokenId> tokens, int position) {
   return XXH3_64bits_withSeed(tokens.data(), tokens.size_bytes(), position);
@@ -95,9 +121,10 @@ uint64_t ApplyLayer(uint64_t state, uint64_t context_sum) {
 }
 
 int64_t ComputeBlockSize(const Plan& plan, ContextKind kind, int position, int layer) {
-  return ComputeChunkSize(GetFakeModel().model, plan.compression,
-                          {kind, {position, position + kBlockTokenCount}}, layer)
-      .GetTotalBytes();
+  const int64_t size = ComputeChunkSize(GetFakeModel(plan.model_hash).model, plan.compression,
+                                        {kind, {position, position + kBlockTokenCount}}, layer)
+                           .GetTotalBytes();
+  return size == 0 ? 0 : std::max<int64_t>(size / GetChunkScale(plan.model_hash), sizeof(uint64_t));
 }
 
 uint64_t EncodeRow(const Plan& plan, ContextKind kind, int position, int layer, uint64_t state) {
@@ -112,9 +139,10 @@ wire::Token SampleToken(const wire::ResponseHeader& header, int index, uint64_t 
   const uint64_t draw = HashValues({final_state, sampling.seed()});
   wire::Token token;
   token.set_index(index);
-  token.set_token_id(static_cast<int>(draw % GetFakeModel().model.vocabulary_size));
+  const ModelShape& shape = GetFakeModel(header.plan().model_hash()).model;
+  token.set_token_id(static_cast<int>(draw % shape.vocabulary_size));
   token.set_logits_hash(final_state);
-  if (token.token_id() % kEndOfSequencePeriod == 0) {
+  if (token.token_id() % kEndOfSequencePeriod == 0 && index >= sampling.min_tokens()) {
     token.set_finish_reason(wire::FINISH_REASON_STOP);
   } else if (index + 1 >= sampling.max_tokens()) {
     token.set_finish_reason(wire::FINISH_REASON_LENGTH);
@@ -125,14 +153,15 @@ wire::Token SampleToken(const wire::ResponseHeader& header, int index, uint64_t 
 std::vector<wire::Token> GenerateReference(const wire::ResponseHeader& header) {
   const Plan plan = DecodePlan(header.plan());
   std::vector<TokenId> sequence(header.prompt_tokens().begin(), header.prompt_tokens().end());
-  std::vector<BlockStates> blocks;
+  std::vector<BlockRows> blocks;
   std::vector<wire::Token> tokens;
   while (tokens.empty() || tokens.back().finish_reason() == wire::FINISH_REASON_NONE) {
     const auto rest = std::span(sequence).subspan(blocks.size() * kBlockTokenCount);
-    const BlockStates states = ComputeReferenceBlock(
+    const std::vector<uint64_t> states = ComputeReferenceBlock(
         plan, blocks, rest.first(std::min<size_t>(rest.size(), kBlockTokenCount)));
     if (rest.size() > kBlockTokenCount) {
-      blocks.push_back(states);
+      blocks.push_back(
+          EncodeBlockRows(plan, static_cast<int>(blocks.size()) * kBlockTokenCount, states));
     } else {
       tokens.push_back(SampleToken(header, static_cast<int>(tokens.size()), states.back()));
       sequence.push_back(tokens.back().token_id());

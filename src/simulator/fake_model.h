@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "cluster/planner.h"
@@ -13,8 +14,15 @@
 
 namespace seqsplit::simulator {
 
-// Returns a small shape and a calibration table with steps above and below the accuracy floor.
-const PlannerSettings& GetFakeModel();
+inline constexpr std::string_view kSmallModelHash = "fa4e";
+// The shape of Granite 3.3 8B, for its times and sizes.
+inline constexpr std::string_view kLargeModelHash = "fa4e8b";
+
+// Returns the shape and a calibration table with steps above and below the accuracy floor.
+const PlannerSettings& GetFakeModel(std::string_view model_hash);
+
+// Returns how many bytes of a real chunk each byte of the model's chunks represents.
+int GetChunkScale(std::string_view model_hash);
 
 // Returns the state before the first layer of the whole or partial block that starts at `position`.
 uint64_t EmbedBlock(std::span<const TokenId> tokens, int position);

@@ -6,16 +6,12 @@
 #include "simulator/fake_model.h"
 
 namespace seqsplit::simulator {
-namespace {
-
-int GetLayerCount() { return GetFakeModel().model.layer_count; }
-
-}  // namespace
 
 ImportedContext::ImportedContext(Plan plan, int begin)
     : plan_(std::move(plan)),
       required_spans_(ListRequiredContext(plan_, begin)),
-      rows_(GetLayerCount()) {
+      blocks_(GetFakeModel(plan_.model_hash).model.layer_count),
+      row_sums_(blocks_.size()) {
   for (const ContextSpan& span : required_spans_) {
     required_block_count_ += span.range.GetLength() / kBlockTokenCount;
   }
@@ -35,7 +31,7 @@ Status ImportedContext::Import(const ImportChunk& chunk) {
     if (!is_required || position >= chunk.usable_end) continue;
     uint64_t row = 0;
     if (size > 0) std::memcpy(&row, chunk.bytes->data() + offset - size, sizeof(row));
-    rows_.at(chunk.layer).try_emplace({kind, position}, row);
+    if (blocks_.at(chunk.layer).emplace(kind, position).second) row_sums_[chunk.layer] += row;
   }
   if (offset == std::ssize(*chunk.bytes)) return {};
   return MakeError(ErrorCode::kDataCorrupt, "the chunk of [{}, {}) has the wrong size, {} bytes",
@@ -44,13 +40,7 @@ Status ImportedContext::Import(const ImportChunk& chunk) {
 
 bool ImportedContext::IsComplete() const {
   return std::ranges::all_of(
-      rows_, [&](const auto& rows) { return std::ssize(rows) == required_block_count_; });
-}
-
-uint64_t ImportedContext::SumRows(int layer) const {
-  uint64_t sum = 0;
-  for (const auto& [block, row] : rows_[layer]) sum += row;
-  return sum;
+      blocks_, [&](const auto& blocks) { return std::ssize(blocks) == required_block_count_; });
 }
 
 FakeTask::FakeTask(StartTask command)
@@ -64,6 +54,8 @@ FakeTask::FakeTask(StartTask command)
     blocks_.push_back({EmbedBlock(GetBlockTokens(blocks_.size(), command_.range.end), position)});
   }
 }
+
+int FakeTask::GetLayerCount() const { return GetFakeModel(plan_.model_hash).model.layer_count; }
 
 bool FakeTask::IsDecoding() const { return layer_ == GetLayerCount(); }
 

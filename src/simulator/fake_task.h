@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/types.h"
@@ -17,15 +17,16 @@ class ImportedContext {
   // Fails with kDataCorrupt if the chunk's size does not fit its span.
   Status Import(const ImportChunk& chunk);
 
-  bool IsComplete(int layer) const { return std::ssize(rows_[layer]) == required_block_count_; }
+  bool IsComplete(int layer) const { return std::ssize(blocks_[layer]) == required_block_count_; }
   bool IsComplete() const;
-  uint64_t SumRows(int layer) const;
+  uint64_t SumRows(int layer) const { return row_sums_[layer]; }
 
  private:
   Plan plan_;
   std::vector<ContextSpan> required_spans_;
   int required_block_count_ = 0;
-  std::vector<std::map<std::pair<ContextKind, int>, uint64_t>> rows_;  // For each layer.
+  std::vector<std::set<std::pair<ContextKind, int>>> blocks_;  // For each layer.
+  std::vector<uint64_t> row_sums_;
 };
 
 // What a task sends to its head server, which checks it against its own context. The task does not
@@ -60,6 +61,7 @@ class FakeTask {
  private:
   using States = std::vector<uint64_t>;  // Before each layer, and after the last.
 
+  int GetLayerCount() const;
   std::span<const TokenId> GetBlockTokens(size_t block_index, int end) const;
   // Returns the states of the block that ends with position `end` - 1.
   States ComputeLastBlock(int end) const;

@@ -13,7 +13,8 @@ constexpr Duration kConvergenceTime = std::chrono::seconds(2);
 
 double LookUpPlanAccuracy(const Plan& plan, int prompt_token_count) {
   if (plan.slices.size() == 1 || IsLossless(plan.compression)) return 1;
-  for (const CalibratedSettings& step : GetFakeModel().calibration.compression_steps) {
+  for (const CalibratedSettings& step :
+       GetFakeModel(plan.model_hash).calibration.compression_steps) {
     if (step.compression != plan.compression) continue;
     return LookUpAccuracy(step, static_cast<int>(plan.slices.size()), prompt_token_count)
         .value_or(0);
@@ -108,7 +109,7 @@ void HistoryChecker::CheckNewHeader(const wire::ResponseHeader& request,
   }
   const Plan plan = DecodePlan(header.plan());
   const double accuracy = LookUpPlanAccuracy(plan, header.prompt_tokens_size());
-  if (accuracy < GetFakeModel().accuracy_floor) {
+  if (accuracy < GetFakeModel(plan.model_hash).accuracy_floor) {
     environment_.ReportViolation("admission", "{} has accuracy {}", header.response_id(), accuracy);
   }
   if (request.nonce() != header.nonce()) environment_.Count("client: idempotency key matched");

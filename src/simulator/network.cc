@@ -21,8 +21,12 @@ std::string DescribeMessage(wire::SessionMessage message) {
 
 }  // namespace
 
-Network::Network(Environment& environment, int node_count, InputHandler handler)
-    : environment_(environment), handler_(std::move(handler)), hosts_(node_count) {
+Network::Network(Environment& environment, int node_count, int attachment_scale,
+                 InputHandler handler)
+    : environment_(environment),
+      attachment_scale_(attachment_scale),
+      handler_(std::move(handler)),
+      hosts_(node_count) {
   for (int node = 0; node < node_count; ++node) directions_.emplace_back(node_count);
 }
 
@@ -30,6 +34,9 @@ void Network::Send(int sender, OutgoingMessage message) {
   int receiver = 0;
   while (GetNodeId(receiver) != message.destination) {
     if (++receiver == std::ssize(hosts_)) return;  // As the transport does for an unknown peer.
+  }
+  for (const SendObserver& observer : observers_) {
+    if (message.envelope.has_session()) observer(sender, receiver, message.envelope.session());
   }
   const Direction& direction = GetDirection(sender, receiver);
   if (!direction.is_connected) return;
@@ -74,8 +81,9 @@ void Network::SendNextQueued(int sender) {
 }
 
 Duration Network::ComputeTransmissionTime(const Packet& packet) const {
-  const size_t byte_count = packet.message.envelope.ByteSizeLong() +
-                            (packet.message.attachment ? packet.message.attachment->size() : 0);
+  const size_t byte_count =
+      packet.message.envelope.ByteSizeLong() +
+      (packet.message.attachment ? packet.message.attachment->size() * attachment_scale_ : 0);
   const double bits_per_second = std::min(hosts_[packet.sender].link.bits_per_second,
                                           hosts_[packet.receiver].link.bits_per_second);
   return Duration(static_cast<int64_t>(static_cast<double>(byte_count) * 8e6 / bits_per_second));

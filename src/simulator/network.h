@@ -26,7 +26,13 @@ class Network {
     Duration max_jitter{0};
   };
 
-  Network(Environment& environment, int node_count, InputHandler handler);
+  using SendObserver = std::function<void(int sender, int receiver, const wire::SessionMessage&)>;
+
+  // An attachment takes the time of `attachment_scale` times its size.
+  Network(Environment& environment, int node_count, int attachment_scale, InputHandler handler);
+
+  // `observer` gets each session message when its sender queues it, even if it is then lost.
+  void AddSendObserver(SendObserver observer) { observers_.push_back(std::move(observer)); }
 
   void Send(int sender, OutgoingMessage message);
   void CancelTransfer(int sender, uint64_t transfer_id);
@@ -82,7 +88,9 @@ class Network {
   void CountMessage(const wire::Envelope& envelope);
 
   Environment& environment_;
+  int attachment_scale_;
   InputHandler handler_;
+  std::vector<SendObserver> observers_;
   std::deque<Host> hosts_;
   std::vector<std::deque<Direction>> directions_;
 };

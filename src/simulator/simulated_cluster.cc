@@ -13,45 +13,35 @@ constexpr int64_t kStartUnixMs = 1'800'000'000'000;
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(Environment& environment)
-    : environment_(environment),
-      nodes_(environment.DrawElement(std::array{2, 3, 3, 4, 4, 5, 6}) + 1),
-      network_(environment, CountNodes(),
-               [this](int index, CoreInput input) { PostInput(index, std::move(input)); }),
-      balancing_(environment.DrawPercent(20) ? Balancing::kHeads : Balancing::kAuto) {
-  for (int index = 0; index < CountNodes(); ++index) DrawHardware(index);
-  for (int index = 0; index < CountNodes() - 1; ++index) Start(index);
-}
+    : SimulatedCluster(environment, DrawClusterProfile(environment)) {}
 
-void SimulatedCluster::DrawHardware(int index) {
-  SimulatedNode& node = nodes_[index];
-  // The first two nodes are storage nodes on distinct machines, so that commits are possible.
-  const bool shares_machine = index >= 2 && environment_.DrawPercent(12);
-  node.hardware.machine_id =
-      shares_machine ? nodes_[index - 1].hardware.machine_id : fmt::format("m{}", index);
-  node.hardware.stores_records = index < 2 || environment_.DrawPercent(85);
-  node.hardware.thread_count = 4;
-  // One node prefills 2,000 tokens in about a second, and decodes about 25 tokens a second.
-  node.hardware.operations_per_second = environment_.DrawInteger(25, 70) * 1e9;
-  node.hardware.memory_bytes_per_second = environment_.DrawInteger(300, 600) * 1e6;
-  node.hardware.memory_budget_bytes =
-      int64_t{environment_.DrawElement(std::array{48, 256, 256, 1024})} << 20;
-  const bool is_wireless = environment_.DrawPercent(30);
-  node.ordinary_link = {is_wireless ? 20e6 : 200e6, is_wireless ? Duration(10ms) : Duration(300us)};
-  network_.SetLink(index, node.ordinary_link);
-  node.disk = std::make_unique<FakeDisk>(environment_);
+SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile profile)
+    : environment_(environment),
+      profile_(std::move(profile)),
+      nodes_(profile_.nodes.size()),
+      network_(environment, CountNodes(), GetChunkScale(profile_.model_hash),
+               [this](int index, CoreInput input) { PostInput(index, std::move(input)); }) {
+  for (int index = 0; index < CountNodes(); ++index) {
+    nodes_[index].hardware = profile_.nodes[index].hardware;
+    nodes_[index].ordinary_link = profile_.nodes[index].link;
+    nodes_[index].disk = std::make_unique<FakeDisk>(environment_);
+    network_.SetLink(index, nodes_[index].ordinary_link);
+  }
+  for (int index = 0; index < CountNodes() - 1; ++index) Start(index);
 }
 
 CoreSettings SimulatedCluster::BuildSettings(int index) {
   const SimulatedNode& node = nodes_[index];
-  CoreSettings settings{.planner = GetFakeModel(), .random_seed = environment_.DrawBits()};
-  settings.balancing = balancing_;
+  CoreSettings settings{.planner = GetFakeModel(profile_.model_hash),
+                        .random_seed = environment_.DrawBits()};
+  settings.balancing = profile_.balancing;
   settings.joins_cluster = true;
   MembershipSettings& membership = settings.membership;
   membership.node_id = GetNodeId(index);
   membership.machine_id = node.hardware.machine_id;
   membership.incarnation = node.incarnation;
   membership.stores_records = node.hardware.stores_records;
-  membership.model_hash = GetFakeModel().model.model_hash;
+  membership.model_hash = profile_.model_hash;
   membership.known_members = node.stored_members;
   membership.thread_count = node.hardware.thread_count;
   membership.memory_budget_bytes = node.hardware.memory_budget_bytes;
@@ -72,7 +62,7 @@ void SimulatedCluster::Start(int index) {
   node.active_time = node.catch_up_time = environment_.GetTime();
   node.process = std::make_unique<Process>(environment_);
   node.executor = std::make_unique<FakeExecutor>(
-      environment_, *node.process, node.hardware,
+      environment_, *node.process, node.hardware, profile_.model_hash,
       [this, index](ExecutorEvent event) { HandleInput(index, std::move(event)); });
   StoreSnapshot snapshot = node.disk->Attach(*node.process, [this, index](StoreEvent event) {
     if (event.summary && event.summary->is_released()) CheckRelease(index, *event.summary);

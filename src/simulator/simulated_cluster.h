@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulator/cluster_profile.h"
 #include "simulator/fake_disk.h"
 #include "simulator/fake_executor.h"
 #include "simulator/network.h"
@@ -44,15 +45,17 @@ struct SimulatedNode {
   const ClusterView& GetView() const { return core->GetMembership().GetView(); }
 };
 
-// Real NodeCores with a simulated shell around each. The constructor draws the cluster's size and
-// hardware and starts every node but the last, which can join later.
+// Real NodeCores with a simulated shell around each. The constructor starts every node but the
+// last, which can join later.
 class SimulatedCluster {
  public:
   // Gets each event of a call, and nothing if the node crashes. It runs while the node's state is
   // that of the event, so it must not call the cluster's non-const methods.
   using CallHandler = std::function<void(const std::optional<ClientEvent>&)>;
 
+  // Draws the size and the hardware of a cluster with the small model.
   explicit SimulatedCluster(Environment& environment);
+  SimulatedCluster(Environment& environment, ClusterProfile profile);
 
   void Start(int index);
   void Crash(int index, bool is_silent);
@@ -95,7 +98,6 @@ class SimulatedCluster {
     CallHandler handler;
   };
 
-  void DrawHardware(int index);
   CoreSettings BuildSettings(int index);
   Instant GetMonotonicTime(int index) const;
   void RunTick(int index);
@@ -104,9 +106,9 @@ class SimulatedCluster {
   void DispatchClientEvent(CallId call_id, const ClientEvent& event);
 
   Environment& environment_;
+  ClusterProfile profile_;
   std::deque<SimulatedNode> nodes_;
   Network network_;
-  Balancing balancing_;
   std::map<CallId, OpenCall> calls_;
   CallId last_call_id_ = 0;
   std::function<void(int)> activation_handler_ = [](int) {};

@@ -40,7 +40,6 @@ bool SpanCache::AppendChunk(const std::string& name, int layer, SharedBytes byte
   if (found == spans_.end()) return false;
   CachedSpan& span = *found->second;
   if (IsComplete(span) || layer != std::ssize(span.chunks)) return false;
-  span.byte_count += std::ssize(*bytes);
   span.chunks.push_back(std::move(bytes));
   if (IsComplete(span)) changed_names_.insert(name);
   return true;
@@ -83,7 +82,7 @@ void SpanCache::EvictSpans(int64_t limit_bytes) {
       span->last_use_time = now;
     } else {
       unpinned.push_back(span.get());
-      unpinned_bytes += span->byte_count;
+      unpinned_bytes += EstimateBytes(*span, std::ssize(span->chunks));
     }
   }
   const Duration lifetime = context_.retention_period > Duration(0)
@@ -98,7 +97,7 @@ void SpanCache::EvictSpans(int64_t limit_bytes) {
   });
   for (const CachedSpan* span : unpinned) {
     if (unpinned_bytes <= limit_bytes && !is_useless(span)) break;
-    unpinned_bytes -= span->byte_count;
+    unpinned_bytes -= EstimateBytes(*span, std::ssize(span->chunks));
     RemoveSpan(span->name);
   }
 }
@@ -141,9 +140,14 @@ void SpanCache::HandleConnectionReset(const NodeId& peer) {
   if (peer == informed_scheduler_.first) informed_scheduler_ = {};
 }
 
+int64_t SpanCache::EstimateBytes(const CachedSpan& span, int64_t layer_count) const {
+  return span.complete_byte_count * layer_count / context_.GetModel().layer_count;
+}
+
 int64_t SpanCache::CountBytes() const {
   int64_t byte_count = 0;
-  for (const auto& [name, span] : spans_) byte_count += span->byte_count;
+  for (const auto& [name, span] : spans_)
+    byte_count += EstimateBytes(*span, std::ssize(span->chunks));
   return byte_count;
 }
 

@@ -25,8 +25,7 @@ struct CachedSpan {
   SpanOrigin origin;                   // Of the latest pin.
   std::set<std::string> response_ids;  // Of every pin.
   std::vector<SharedBytes> chunks;     // The first layers.
-  int64_t byte_count = 0;
-  int64_t complete_byte_count = 0;  // Of all layers.
+  int64_t complete_byte_count = 0;     // Of all layers.
   Instant last_use_time;
   bool is_erased = false;  // Its document was deleted, so it is dropped with its last pin.
 };
@@ -68,6 +67,8 @@ class SpanCache {
 
   void HandleConnectionReset(const NodeId& peer);
 
+  // Returns the size of `layer_count` of the span's chunks, from their mean size.
+  int64_t EstimateBytes(const CachedSpan& span, int64_t layer_count) const;
   int64_t CountBytes() const;
 
  private:

@@ -143,12 +143,11 @@ void SpanExchange::HandleConnectionReset(const NodeId& peer) {
 }
 
 Duration SpanExchange::PredictTransferBacklog() const {
-  const auto count_missing_bits = [](const CachedSpan& span, int64_t received_layer_count) {
-    int64_t byte_count = span.complete_byte_count;
-    for (int layer = 0; layer < std::min(received_layer_count, std::ssize(span.chunks)); ++layer) {
-      byte_count -= std::ssize(*span.chunks[layer]);
-    }
-    return 8.0 * static_cast<double>(std::max<int64_t>(byte_count, 0));
+  const auto count_missing_bits = [&](const CachedSpan& span, int64_t received_layer_count) {
+    const int64_t byte_count =
+        span.complete_byte_count -
+        cache_.EstimateBytes(span, std::min(received_layer_count, std::ssize(span.chunks)));
+    return 8.0 * static_cast<double>(byte_count);
   };
   double send_bit_count = 0;
   for (const auto& [key, subscriber] : subscribers_) {

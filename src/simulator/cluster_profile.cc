@@ -1,0 +1,50 @@
+#include "simulator/cluster_profile.h"
+
+#include "simulator/fake_model.h"
+
+namespace seqsplit::simulator {
+
+using namespace std::chrono_literals;
+
+ClusterProfile DrawClusterProfile(Environment& environment) {
+  ClusterProfile profile{.model_hash = kSmallModelHash};
+  profile.nodes.resize(environment.DrawElement(std::array{2, 3, 3, 4, 4, 5, 6}) + 1);
+  profile.balancing = environment.DrawPercent(20) ? Balancing::kHeads : Balancing::kAuto;
+  for (size_t index = 0; index < profile.nodes.size(); ++index) {
+    auto& [hardware, link] = profile.nodes[index];
+    // The first two nodes are storage nodes on distinct machines, so that commits are possible.
+    const bool shares_machine = index >= 2 && environment.DrawPercent(12);
+    hardware.machine_id =
+        shares_machine ? profile.nodes[index - 1].hardware.machine_id : fmt::format("m{}", index);
+    hardware.stores_records = index < 2 || environment.DrawPercent(85);
+    hardware.thread_count = 4;
+    // One node prefills 2,000 tokens in about a second, and decodes about 25 tokens a second.
+    hardware.operations_per_second = environment.DrawInteger(25, 70) * 1e9;
+    hardware.memory_bytes_per_second = environment.DrawInteger(300, 600) * 1e6;
+    hardware.memory_budget_bytes = int64_t{environment.DrawElement(std::array{48, 256, 256, 1024})}
+                                   << 20;
+    const bool is_wireless = environment.DrawPercent(30);
+    link = {is_wireless ? 20e6 : 200e6, is_wireless ? Duration(10ms) : Duration(300us)};
+  }
+  return profile;
+}
+
+ClusterProfile BuildOfficeProfile(int machine_count) {
+  constexpr std::array kBitsPerSecond = {900e6, 900e6, 900e6, 500e6, 300e6, 100e6};
+  ClusterProfile profile{.model_hash = kLargeModelHash};
+  for (int index = 0; index <= machine_count; ++index) {
+    const bool is_laptop = index == machine_count;
+    const double bits_per_second = is_laptop ? 300e6 : kBitsPerSecond.at(index);
+    // These rates give 12 s for 12,000 tokens on six machines, and a decode step of 100 ms.
+    profile.nodes.push_back({{.machine_id = fmt::format("m{}", index),
+                              .stores_records = !is_laptop,
+                              .thread_count = 8,
+                              .operations_per_second = 4.2e12,
+                              .memory_bytes_per_second = 105e9,
+                              .memory_budget_bytes = int64_t{3700} << 20},
+                             {bits_per_second, bits_per_second < 500e6 ? Duration(10ms) : 300us}});
+  }
+  return profile;
+}
+
+}  // namespace seqsplit::simulator

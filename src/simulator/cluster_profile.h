@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "simulator/network.h"
+
+namespace seqsplit::simulator {
+
+// The model and the machines of a simulated cluster. The last machine starts switched off.
+struct ClusterProfile {
+  struct Node {
+    NodeView hardware;
+    Network::LinkSettings link;
+  };
+  std::string_view model_hash;
+  std::vector<Node> nodes;
+  Balancing balancing = Balancing::kAuto;
+};
+
+// Draws two to six machines, and one more, for the small model.
+ClusterProfile DrawClusterProfile(Environment& environment);
+
+// Returns the first `machine_count` of the office's six 16 GB machines and a lent laptop, with the
+// large model.
+ClusterProfile BuildOfficeProfile(int machine_count);
+
+}  // namespace seqsplit::simulator

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/overloaded.h"
+#include "cluster/planner/node_capacity.h"
 #include "simulator/fake_model.h"
 
 namespace seqsplit::simulator {
@@ -127,13 +128,15 @@ void FakeExecutor::StartLayer() {
                          hardware_.operations_per_second / planner_.GetSettings().model.layer_count;
   const Duration time = ScaleTime(Duration(static_cast<int64_t>(seconds * 1e6)));
   is_running_layer_ = true;
-  process_.Schedule(time, [this, time, task_id = next->GetCommand().task_id] {
-    is_running_layer_ = false;
-    std::vector<ExecutorEvent> events;
-    if (tasks_.contains(task_id)) tasks_.at(task_id).CompleteLayer(time, events);
-    Emit(std::move(events));
-    StartSteps();
-  });
+  const double share = is_running_decode_step_ ? 1 - decode_share_ : 1;
+  process_.Schedule(ConvertToDuration(ConvertToSeconds(time) / share),
+                    [this, time, task_id = next->GetCommand().task_id] {
+                      is_running_layer_ = false;
+                      std::vector<ExecutorEvent> events;
+                      if (tasks_.contains(task_id)) tasks_.at(task_id).CompleteLayer(time, events);
+                      Emit(std::move(events));
+                      StartSteps();
+                    });
 }
 
 void FakeExecutor::StartDecodeStep() {
@@ -149,22 +152,26 @@ void FakeExecutor::StartDecodeStep() {
   const Duration time =
       ScaleTime(planner_.PredictDecodeStepTime(hardware_, session_count, context_token_count));
   is_running_decode_step_ = true;
-  process_.Schedule(time, [this, time, session_count, batch = std::move(batch)] {
-    is_running_decode_step_ = false;
-    std::vector<ExecutorEvent> events;
-    for (const TaskId task_id : batch) {
-      if (tasks_.contains(task_id)) tasks_.at(task_id).DecodeToken(events);
-    }
-    events.emplace_back(DecodeStepCompleted{session_count, time.count()});
-    Emit(std::move(events));
-    StartSteps();
-  });
+  decode_share_ = ComputeDecodeShare(ConvertToSeconds(time));
+  const double share = is_running_layer_ ? decode_share_ : 1;
+  process_.Schedule(ConvertToDuration(ConvertToSeconds(time) / share),
+                    [this, time, session_count, batch = std::move(batch)] {
+                      is_running_decode_step_ = false;
+                      std::vector<ExecutorEvent> events;
+                      for (const TaskId task_id : batch) {
+                        if (tasks_.contains(task_id)) tasks_.at(task_id).DecodeToken(events);
+                      }
+                      events.emplace_back(DecodeStepCompleted{session_count, time.count()});
+                      Emit(std::move(events));
+                      StartSteps();
+                    });
 }
 
 // The delay lets events cross a StopTask, as they do between threads.
 void FakeExecutor::Emit(std::vector<ExecutorEvent> events) {
   for (const ExecutorEvent& event : events) {
-    if (const auto* end = std::get_if<TaskEnded>(&event); end != nullptr && !end->status) {
+    if (const auto* end = std::get_if<TaskEnded>(&event);
+        end != nullptr && !end->status && !allows_failures_) {
       environment_.ReportViolation("reference", "{}", end->status.error().message);
     }
   }

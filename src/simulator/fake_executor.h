@@ -10,7 +10,8 @@
 namespace seqsplit::simulator {
 
 // Runs FakeTasks with the timing of the planner's cost model: one prefill layer at a time, by
-// priority, and batched decode steps beside it. A task that fails by itself is a violation.
+// priority, and batched decode steps that share the CPU with it. A task that fails by itself is a
+// violation.
 class FakeExecutor {
  public:
   using EventHandler = std::function<void(ExecutorEvent)>;
@@ -24,6 +25,9 @@ class FakeExecutor {
 
   // Ends one task with kDataCorrupt, as a memory error would.
   void FailRandomTask();
+
+  // For a scenario in which the known tokens of a task can be wrong.
+  void AllowFailures() { allows_failures_ = true; }
 
   size_t CountTasks() const { return tasks_.size() + head_servers_.size(); }
 
@@ -46,6 +50,8 @@ class FakeExecutor {
   double cpu_share_ = 1;
   std::map<TaskId, FakeTask> tasks_;
   std::map<TaskId, ImportedContext> head_servers_;
+  double decode_share_ = 0;  // Of the time, while a prefill runs.
+  bool allows_failures_ = false;
   bool is_running_layer_ = false;
   bool is_running_decode_step_ = false;
 };

@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/file.h"
+#include "simulator/scenarios/scenario.h"
 #include "simulator/simulation.h"
 
 namespace {
@@ -28,7 +30,20 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   parser.add_flag("--verbose", options.is_verbose, "Print faults, calls, messages and logs");
   parser.add_flag("--fail-fast", options.stops_at_first_violation, "Stop at the first violation");
+  std::string scenario_path;
+  parser
+      .add_option("--scenario", scenario_path,
+                  "Run this script, and print it with its actual trace")
+      ->check(CLI::ExistingFile);
   CLI11_PARSE(parser, argument_count, arguments);
+
+  if (!scenario_path.empty()) {
+    const std::string script = seqsplit::ReadFile(scenario_path).value();
+    const std::string result =
+        seqsplit::simulator::RunScenario(script, options.first_seed, options.is_verbose);
+    fmt::print("{}", result);
+    return result == script ? 0 : 1;
+  }
 
   for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE}) {
     std::signal(signal_number, ReportCrash);  // NOLINT(bugprone-signal-handler)

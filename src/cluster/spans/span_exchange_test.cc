@@ -88,10 +88,10 @@ TEST_F(SpanExchangeTest, DropsASpanThatIsUnusedForTheRetentionPeriod) {
   context_.retention_period = std::chrono::minutes(10);
   const std::string name = AddCompleteSpan("alice");
   core_.now += std::chrono::minutes(9);
-  cache_.EvictSpans(1000);
+  cache_.EvictSpans(cache_.CountBytes());
   EXPECT_NE(cache_.FindSpan(name), nullptr);
   core_.now += std::chrono::minutes(1);
-  cache_.EvictSpans(1000);
+  cache_.EvictSpans(cache_.CountBytes());
   EXPECT_EQ(cache_.FindSpan(name), nullptr);
 }
 
@@ -103,7 +103,7 @@ TEST_F(SpanExchangeTest, DropsAnErasedDocumentWithItsLastPinAndTellsTheScheduler
   cache_.PublishChanges();
   EXPECT_EQ(TakeMessage(wire::SessionMessage::kCacheUpdate).cache_update().removed_names_size(), 1);
   span.reset();
-  cache_.EvictSpans(1000);
+  cache_.EvictSpans(cache_.CountBytes());
   EXPECT_EQ(cache_.CountBytes(), 0);
 }
 

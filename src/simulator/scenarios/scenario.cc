@@ -1,0 +1,245 @@
+#include "simulator/scenarios/scenario.h"
+
+#include <sstream>
+#include <stdexcept>
+
+#include "cluster/planner/node_capacity.h"
+#include "simulator/scenarios/scripted_clients.h"
+
+namespace seqsplit::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStartUpTime = 3s;
+constexpr Duration kMeasurementDelay = 1s;
+
+struct Command {
+  explicit Command(const std::string& line) {
+    std::istringstream words(line);
+    words >> verb >> name;
+    for (std::string key; std::getline(words >> std::ws, key, '=');) words >> options[key];
+  }
+
+  std::string GetText(const std::string& key, const std::string& default_value = {}) const {
+    return options.contains(key) ? options.at(key) : default_value;
+  }
+  double GetNumber(const std::string& key, double default_value) const {
+    return options.contains(key) ? std::stod(options.at(key)) : default_value;
+  }
+  int GetInteger(const std::string& key, int default_value) const {
+    return static_cast<int>(GetNumber(key, default_value));
+  }
+
+  std::string verb;
+  std::string name;
+  std::map<std::string, std::string> options;
+};
+
+ClusterProfile BuildProfile(const Command& command) {
+  ClusterProfile profile = BuildOfficeProfile(command.GetInteger("machines", 6));
+  if (const int64_t megabyte_count = command.GetInteger("memory_mb", 0); megabyte_count > 0) {
+    for (auto& node : profile.nodes) node.hardware.memory_budget_bytes = megabyte_count << 20;
+  }
+  return profile;
+}
+
+class ScenarioRunner {
+ public:
+  ScenarioRunner(Environment& environment, const Command& command)
+      : environment_(environment),
+        arrival_random_(environment.DrawBits()),
+        cluster_(environment, BuildProfile(command)) {
+    cluster_.GetNetwork().AddSendObserver([this](int sender, int receiver, const auto& message) {
+      trace_.AddMessage(GetNodeId(sender), GetNodeId(receiver), message);
+    });
+    environment_.RunFor(kStartUpTime);
+  }
+
+  std::vector<std::string> RunCommand(const Command& command) {
+    const std::string& verb = command.verb;
+    if (verb == "expect" || verb == "report") return FormatMetrics(command);
+    if (verb == "request" || verb == "prefill") {
+      trace_.TracePrincipal(command.GetText("principal", command.name));
+      StartClient(command, FindNode(command.GetText("gateway", "n0")));
+    } else if (verb == "traffic") {
+      ScheduleTraffic(command);
+    } else if (verb == "close") {
+      clients_.CloseClient(command.name);
+    } else if (verb == "resume") {
+      clients_.ResumeClient(command.name, FindNode(command.GetText("gateway", "n0")));
+    } else if (verb == "wait") {
+      environment_.RunFor(ConvertToDuration(std::stod(command.name)));
+    } else if (verb == "await") {
+      AwaitEvent(command);
+    } else if (verb == "alias") {
+      SetAlias(command);
+    } else {
+      ChangeNode(command, FindNode(command.name));
+    }
+    return trace_.TakeLines();
+  }
+
+ private:
+  int FindNode(const std::string& name) const {
+    for (int index = 0; index < cluster_.CountNodes(); ++index) {
+      if (GetNodeId(index) == trace_.ResolveAlias(name)) return index;
+    }
+    throw std::invalid_argument("unknown node " + name);
+  }
+
+  void StartClient(const Command& command, int gateway) {
+    GenerateCall call{.deadline = ConvertToDuration(command.GetNumber("deadline_s", 4))};
+    wire::ResponseHeader& header = call.header;
+    header.set_principal(command.GetText("principal", command.name));
+    std::vector<TokenId> tokens(command.GetInteger("tokens", 1600), 1);
+    if (command.verb == "prefill") {
+      return clients_.StartClient(command.name, gateway, PrefillCall{tokens, header.principal()});
+    }
+    tokens.resize(tokens.size() + command.GetInteger("question", 0), 2);
+    header.mutable_prompt_tokens()->Assign(tokens.begin(), tokens.end());
+    header.set_idempotency_key(command.GetText("key"));
+    header.set_nonce(command.name);
+    header.set_created_unix_ms(cluster_.GetUnixMs(0));
+    header.mutable_sampling()->set_top_p(1);
+    header.mutable_sampling()->set_max_tokens(command.GetInteger("answer", 100));
+    header.mutable_sampling()->set_min_tokens(header.sampling().max_tokens());
+    clients_.StartClient(command.name, gateway, std::move(call));
+  }
+
+  void ScheduleTraffic(const Command& command) {
+    double delay_seconds = 0;
+    for (int index = 0; index < command.GetInteger("count", 1); ++index) {
+      Command request = command;
+      request.name += std::to_string(index);
+      environment_.Schedule(ConvertToDuration(delay_seconds),
+                            [=, this] { StartClient(request, index); });
+      const double exponential_draw =
+          -std::log((static_cast<double>(arrival_random_()) + 1) * 0x1p-64);
+      delay_seconds += command.GetNumber("interval_s", 0) *
+                       (command.GetInteger("is_random", 0) != 0 ? exponential_draw : 1);
+    }
+  }
+
+  void AwaitEvent(const Command& command) {
+    const ScriptedClients::Client& client = clients_.GetClient(command.name);
+    const std::string event = command.GetText("event");
+    const int token_count = client.token_count;
+    const Duration end_time =
+        environment_.GetTime() + ConvertToDuration(command.GetNumber("timeout_s", 60));
+    while (!client.has_ended && !environment_.GetViolation()) {
+      if (event == "token" && client.token_count > token_count) return;
+      if (event == "standby" && !trace_.GetRoles(client.principal).ready_standby.empty()) return;
+      if (environment_.GetTime() >= end_time) return trace_.AddLine(client.principal, "TIMEOUT");
+      environment_.RunFor(kTickInterval);
+    }
+  }
+
+  void SetAlias(const Command& command) {
+    const auto& roles = trace_.GetRoles(clients_.GetClient(command.GetText("client")).principal);
+    std::map<std::string, NodeId> nodes = {{"owner", roles.owner},
+                                           {"standby", roles.ready_standby}};
+    for (int index = 0; const auto& [position, node] : roles.task_nodes)
+      nodes[std::to_string(index++)] = node;
+    trace_.SetAlias(nodes.at(command.GetText("role")), command.name);
+  }
+
+  void ChangeNode(const Command& command, int index) {
+    const auto post_measurement = [&](const MembershipInput& input) {
+      environment_.Schedule(kMeasurementDelay, [=, this] { cluster_.PostInput(index, input); });
+    };
+    if (command.verb == "crash") {
+      cluster_.Crash(index, /*is_silent=*/true);
+    } else if (command.verb == "start") {
+      cluster_.Start(index);
+    } else if (command.verb == "drain") {
+      cluster_.PostInput(index, MembershipInput(DrainRequested{}));
+      ExitWhenIdle(index);
+    } else if (command.verb == "cpu") {
+      const double share = command.GetNumber("share", 1);
+      cluster_.GetNode(index).executor->SetCpuShare(share);
+      post_measurement(CpuShareMeasured{share});
+    } else if (command.verb == "link") {
+      const double rate = command.GetNumber("mbit", 900) * 1e6;
+      cluster_.GetNetwork().SetLink(index,
+                                    {rate, cluster_.GetNode(index).ordinary_link.max_jitter});
+      post_measurement(LinkRatesMeasured{rate, rate});
+    } else if (command.verb == "corrupt") {
+      CorruptTokens(GetNodeId(index));
+    } else {
+      throw std::invalid_argument("unknown command " + command.verb);
+    }
+  }
+
+  void ExitWhenIdle(int index) {
+    environment_.Schedule(300ms, [=, this] {
+      cluster_.GetNode(index).core->IsIdle() ? cluster_.Crash(index, /*is_silent=*/false)
+                                             : ExitWhenIdle(index);
+    });
+  }
+
+  void CorruptTokens(const NodeId& node) {
+    clients_.DisableChecker();
+    for (const int index : cluster_.ListRunningNodes())
+      cluster_.GetNode(index).executor->AllowFailures();
+    cluster_.SetMessageFilter([node](MessageReceived& message) {
+      if (message.sender != node || !message.envelope.session().has_token_delivery()) return;
+      for (auto& token :
+           *message.envelope.mutable_session()->mutable_token_delivery()->mutable_tokens()) {
+        token.set_logits_hash(~token.logits_hash());
+      }
+    });
+  }
+
+  std::vector<std::string> FormatMetrics(const Command& command) const {
+    const std::map<std::string, double> metrics = clients_.ComputeMetrics(command.name);
+    std::vector<std::string> lines;
+    if (command.verb == "report") {
+      std::string& line = lines.emplace_back(command.name + ":");
+      for (const auto& [name, value] : metrics) line += fmt::format(" {}={:.3g}", name, value);
+    }
+    for (const auto& [key, bound] : command.options) {
+      const double value = metrics.at(key.substr(key.find('_') + 1));
+      if (key.starts_with("min_") ? value < std::stod(bound) : value > std::stod(bound)) {
+        lines.push_back(fmt::format("FAILED {}: {:.3g}", key, value));
+      }
+    }
+    return lines;
+  }
+
+  Environment& environment_;
+  std::mt19937_64 arrival_random_;  // Separate, so that two builds get the same arrivals.
+  SimulatedCluster cluster_;
+  MessageTrace trace_;
+  ScriptedClients clients_{environment_, cluster_, trace_};
+};
+
+}  // namespace
+
+std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbose) {
+  Environment environment(seed, is_verbose);
+  std::optional<ScenarioRunner> runner;
+  std::istringstream lines(script);
+  std::string result;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(' ')) continue;
+    result += line + "\n";
+    if (line.empty() || line.starts_with('#')) continue;
+    environment.Log("{}", line);
+    try {
+      if (!runner) {
+        runner.emplace(environment, Command(line));
+        continue;
+      }
+      for (const std::string& output : runner->RunCommand(Command(line)))
+        result += "  " + output + "\n";
+    } catch (const std::exception& exception) {
+      environment.ReportViolation("exception", "{}", exception.what());
+    }
+    if (environment.GetViolation())
+      return result + "  FAILED " + *environment.GetViolation() + "\n";
+  }
+  return result;
+}
+
+}  // namespace seqsplit::simulator

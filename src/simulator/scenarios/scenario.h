@@ -1,0 +1,29 @@
+#pragma once
+
+// A scenario is a script for a simulated office with the 8B model's times and sizes. Each command
+// is a line `VERB NAME KEY=VALUE...`, and the indented lines after it are its expected trace.
+//
+//   cluster office [machines=6] [memory_mb=]  Starts n0, n1, ... The next node is a lent laptop.
+//   request NAME [gateway=n0] [tokens=1600] [answer=100] [deadline_s=4] [key=] [principal=NAME]
+//                [question=0]                 One principal always sends the same document.
+//   prefill NAME ...                          The same document without a question.
+//   traffic PREFIX count= interval_s= [is_random=0] ...  Requests of different people, not traced.
+//   close NAME, resume NAME [gateway=]
+//   wait SECONDS
+//   await NAME event=token|standby|end [timeout_s=60]
+//   alias ALIAS client=NAME role=owner|standby|TASK_INDEX
+//   crash NODE, start NODE, drain NODE        A drained node exits once it is idle.
+//   cpu NODE share=, link NODE mbit=          The node measures the change a second later.
+//   corrupt NODE                              Its tokens get wrong logits hashes.
+//   expect PREFIX min_METRIC= max_METRIC=     Prints the metrics that are out of bounds.
+//   report PREFIX                             Prints all metrics of the clients named PREFIX*.
+
+#include <string>
+
+namespace seqsplit::simulator {
+
+// Returns `script` with the actual trace instead of the expected one. A violated promise or an
+// invalid command ends the result.
+std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbose);
+
+}  // namespace seqsplit::simulator

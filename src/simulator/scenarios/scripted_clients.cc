@@ -1,0 +1,115 @@
+#include "simulator/scenarios/scripted_clients.h"
+
+#include "cluster/planner/node_capacity.h"
+
+namespace seqsplit::simulator {
+namespace {
+
+// A client gives up on a silent node after this time.
+constexpr Duration kFailoverDelay = std::chrono::milliseconds(750);
+
+std::string DescribeError(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::kBusy:
+      return "busy";
+    case ErrorCode::kDeadlineUnreachable:
+      return "deadline_unreachable";
+    case ErrorCode::kDataCorrupt:
+      return "data_corrupt";
+    default:
+      return error.message;
+  }
+}
+
+}  // namespace
+
+void ScriptedClients::StartClient(const std::string& name, int gateway, ClientCall call) {
+  clients_[name] = {.call = std::move(call), .start_time = environment_.GetTime()};
+  StartCall(name, gateway);
+}
+
+void ScriptedClients::CloseClient(const std::string& name) {
+  clients_.at(name).has_ended = true;
+  cluster_.CloseCall(clients_.at(name).call_id);
+}
+
+void ScriptedClients::ResumeClient(const std::string& name, int gateway) {
+  clients_.at(name).has_ended = false;
+  clients_.at(name).last_token_time = environment_.GetTime();
+  StartCall(name, gateway);
+}
+
+void ScriptedClients::StartCall(const std::string& name, int gateway) {
+  const int storage_node_count = cluster_.CountNodes() - 1;
+  gateway %= storage_node_count;
+  while (!cluster_.GetNode(gateway).process) gateway = (gateway + 1) % storage_node_count;
+  Client& client = clients_.at(name);
+  const ClientCall call =
+      client.header ? ResumeCall{client.header->response_id(), client.principal} : client.call;
+  CallHistory history = checker_.BeginCall(gateway, call);
+  client.principal = history.principal;
+  client.call_id =
+      cluster_.StartCall(gateway, call, [=, this](const std::optional<ClientEvent>& event) mutable {
+        if (!event) {
+          return environment_.Schedule(kFailoverDelay, [=, this] { StartCall(name, gateway + 1); });
+        }
+        if (is_checked_) checker_.CheckEvent(history, *event);
+        HandleEvent(name, *event);
+      });
+}
+
+void ScriptedClients::HandleEvent(const std::string& name, const ClientEvent& event) {
+  Client& client = clients_.at(name);
+  const Duration now = environment_.GetTime();
+  client.has_ended = IsFinalEvent(event);
+  if (const auto* opened = std::get_if<StreamOpened>(&event)) {
+    client.header = opened->header;
+    trace_.AddLine(client.principal, fmt::format("client {} opened", name));
+  } else if (const auto* committed = std::get_if<TokensCommitted>(&event)) {
+    if (committed->tokens.back().index() < client.token_count) return;
+    if (client.token_count == 0) {
+      client.first_token_delay = now - client.start_time;
+    } else {
+      client.longest_pause = std::max(client.longest_pause, now - client.last_token_time);
+    }
+    client.token_count = committed->tokens.back().index() + 1;
+    client.last_token_time = now;
+  } else if (const auto* failure = std::get_if<CallFailed>(&event)) {
+    client.error_code = failure->error.code;
+    environment_.Log("client {} failed: {}", name, failure->error.message);
+    trace_.AddLine(client.principal,
+                   fmt::format("client {} failed: {}", name, DescribeError(failure->error)));
+  } else if (client.has_ended) {
+    trace_.AddLine(client.principal, fmt::format("client {} completed", name));
+  }
+}
+
+std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string& prefix) const {
+  std::map<std::string, double> metrics;
+  const auto raise_metric = [&](const char* metric, Duration time) {
+    metrics[metric] = std::max(metrics[metric], ConvertToSeconds(time));
+  };
+  std::set<std::string> response_ids;
+  for (const auto& [name, client] : clients_) {
+    if (!name.starts_with(prefix)) continue;
+    const bool is_streaming = client.token_count > 0 && !client.has_ended;
+    const MessageTrace::Roles& roles = trace_.GetRoles(client.principal);
+    const auto* call = std::get_if<GenerateCall>(&client.call);
+    const bool is_late = call != nullptr && client.first_token_delay > call->deadline;
+    raise_metric("pause_s", client.longest_pause);
+    if (is_streaming) raise_metric("pause_s", environment_.GetTime() - client.last_token_time);
+    raise_metric("first_token_s", client.first_token_delay.value_or(Duration()));
+    metrics["streaming"] += is_streaming;
+    metrics["with_standby"] += is_streaming && !roles.ready_standby.empty();
+    metrics["on_laptop"] += is_streaming && roles.owner == GetNodeId(cluster_.CountNodes() - 1);
+    metrics["on_time"] += client.first_token_delay && !is_late;
+    metrics["late"] += is_late;
+    metrics["busy"] += client.error_code == ErrorCode::kBusy;
+    metrics["failed"] += client.error_code && client.error_code != ErrorCode::kBusy;
+    if (client.header) response_ids.insert(client.header->response_id());
+  }
+  metrics["responses"] = static_cast<double>(response_ids.size());
+  return metrics;
+}
+
+}  // namespace seqsplit::simulator

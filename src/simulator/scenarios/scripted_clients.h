@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "simulator/history_checker.h"
+#include "simulator/scenarios/message_trace.h"
+
+namespace seqsplit::simulator {
+
+// The named clients of a scenario. One that loses its gateway continues through the next node.
+class ScriptedClients {
+ public:
+  struct Client {
+    ClientCall call;
+    std::string principal;
+    Duration start_time{0};
+    CallId call_id = 0;
+    SharedHeader header;
+    int token_count = 0;
+    std::optional<Duration> first_token_delay;
+    Duration last_token_time{0};
+    Duration longest_pause{0};
+    std::optional<ErrorCode> error_code;
+    bool has_ended = false;
+  };
+
+  ScriptedClients(Environment& environment, SimulatedCluster& cluster, MessageTrace& trace)
+      : environment_(environment),
+        cluster_(cluster),
+        trace_(trace),
+        checker_(environment, cluster) {}
+
+  // Uses the first running storage node from `gateway` on.
+  void StartClient(const std::string& name, int gateway, ClientCall call);
+  void CloseClient(const std::string& name);
+  void ResumeClient(const std::string& name, int gateway);
+  const Client& GetClient(const std::string& name) const { return clients_.at(name); }
+
+  // Stops comparing events with the reference run, for a scenario that corrupts tokens.
+  void DisableChecker() { is_checked_ = false; }
+
+  // Returns figures over the clients whose names start with `prefix`.
+  std::map<std::string, double> ComputeMetrics(const std::string& prefix) const;
+
+ private:
+  void StartCall(const std::string& name, int gateway);
+  void HandleEvent(const std::string& name, const ClientEvent& event);
+
+  Environment& environment_;
+  SimulatedCluster& cluster_;
+  MessageTrace& trace_;
+  HistoryChecker checker_;
+  bool is_checked_ = true;
+  std::map<std::string, Client> clients_;
+};
+
+}  // namespace seqsplit::simulator

@@ -40,7 +40,7 @@ def run_command(command, *arguments):
 def record():
     plan = {
         "model_hash": json.loads(run_command("model").stdout)["model_hash"],
-        "numerics_version": 1,
+        "numerics_version": 2,
         "slices": [{"begin": 0, "end": 192}, {"begin": 192, "end": 250}],
         "compression": {
             "row_bit_counts": [0, 5, 4, 0],

@@ -23,10 +23,10 @@ int64_t CountIdleSlabs(const ModelShape& shape) {
   return std::min<int64_t>(kMaxIdleSlabCount, byte_count / Slab::kByteCount + 1);
 }
 
-// An attention state has a code and a float for each query value, and three floats for each query.
+// An attention state has a code and a float for each query value, and four floats for each query.
 int64_t ComputeRowBytes(const ModelConfig& config) {
   const int64_t float_count = config.shape.hidden_size + config.GetQkvSize() +
-                              config.GetQuerySize() + 3 * config.shape.query_head_count;
+                              config.GetQuerySize() + 4 * config.shape.query_head_count;
   return float_count * sizeof(float) + config.GetQuerySize();
 }
 

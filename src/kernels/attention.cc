@@ -111,12 +111,13 @@ void AttentionState::Start(MatrixView<const float> queries, int head_size, float
   const int query_count = queries.row_count * group_size;
   const int padded_count = RoundUpToMultiple(query_count, kQueryPadding);
   codes_.Reset(query_count * head_size);
-  floats_.Reset(3 * padded_count + query_count * head_size);
+  floats_.Reset(4 * padded_count + query_count * head_size);
   std::ranges::fill(floats_, 0.0F);
   queries_ = {head_size, query_count, group_size, codes_.data(), floats_.data()};
   softmax_ = {.references = &floats_[padded_count],
               .denominators = &floats_[2 * padded_count],
-              .numerators = &floats_[3 * padded_count]};
+              .skipped_bounds = &floats_[3 * padded_count],
+              .numerators = &floats_[4 * padded_count]};
   std::fill_n(softmax_.references, padded_count, kInitialReference);
 
   const KernelTable& kernels = GetKernelTable();

@@ -35,7 +35,7 @@ class AttentionState {
   void FoldCausal(const KvBlock& block, int first_token_row);
 
   // Folds every used row of `blocks`, in the order given. Pass the newest block first: a block is
-  // skipped for a query if it is negligible beside those that the query has folded.
+  // skipped for a query if it and all blocks skipped before it are negligible beside those folded.
   void Fold(std::span<const KvBlock> blocks);
 
   // Writes the attention output, in the shape of `queries`. At least one row has been folded. The

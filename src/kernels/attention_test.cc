@@ -176,6 +176,33 @@ TEST_P(AttentionTest, CopyingQuantizedRowsReproducesTheBlock) {
             0);
 }
 
+// Each earlier row is negligible beside the newest row, but together they are not.
+TEST(AttentionSkippingTest, BoundsTheTotalThatAQuerySkips) {
+  constexpr int kHeadSize = 64;
+  constexpr int kBlockCount = 500;
+  constexpr int kEarlierRowCount = kBlockCount * kKvBlockRowCount;
+  const std::vector<float> keys((kEarlierRowCount + 1) * kHeadSize);
+  std::vector<float> values(keys.size(), 1);
+  std::fill_n(values.rbegin(), kHeadSize, -1.0F);
+  for (const float earlier_weight : {0.1F, 0.5F, 1.0F, 2.0F, 10.0F}) {
+    std::vector<float> biases(kEarlierRowCount, std::log(earlier_weight / kEarlierRowCount));
+    biases.push_back(0);
+    const OwnedKvBlocks blocks({keys.data(), kEarlierRowCount + 1, kHeadSize},
+                               {values.data(), kEarlierRowCount + 1, kHeadSize}, biases);
+    const float output = ComputeOnEveryInstructionSet([&] {
+      AttentionState state;
+      state.Start({keys.data(), 1, kHeadSize}, kHeadSize, 1);
+      state.FoldCausal(blocks.GetBlock(kBlockCount), 0);
+      state.Fold(blocks.GetBlocksBefore(kBlockCount));
+      std::vector<float> row(kHeadSize);
+      state.Finish({row.data(), 1, kHeadSize});
+      return row;
+    })[0];
+    const float folded_weight = (1 + output) / (1 - output);
+    EXPECT_LE(earlier_weight - folded_weight, (1 + folded_weight) / 8 + 0.005) << earlier_weight;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, AttentionTest,
                          testing::Values(AttentionCase{64, 4}, AttentionCase{64, 3},
                                          AttentionCase{128, 7}, AttentionCase{128, 1}),

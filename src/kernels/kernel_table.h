@@ -72,7 +72,7 @@ struct KernelTable {
 };
 
 // compute_partials accepts at most kQueryPadding queries. A block's partial holds their maxima,
-// their sums, the block's largest inverse value scale and their numerators.
+// their sums, the bounds of those sums and their numerators.
 inline constexpr int kPartialSumOffset = kQueryPadding;
 inline constexpr int kPartialBoundOffset = 2 * kQueryPadding;
 inline constexpr int kPartialNumeratorOffset = 3 * kQueryPadding;

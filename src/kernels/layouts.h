@@ -135,7 +135,8 @@ inline constexpr int kQueryPadding = 16;
 struct SoftmaxArrays {
   float* references;
   float* denominators;
-  float* numerators;  // [query][head_size]
+  float* skipped_bounds;  // At least what the skipped blocks would have added to the denominator.
+  float* numerators;      // [query][head_size]
 };
 
 struct QueryArrays {

@@ -8,6 +8,7 @@
 #include "base/crypto.h"
 #include "base/file.h"
 #include "kernels/instruction_set.h"
+#include "model/hugging_face_config.h"
 #include "model/random_checkpoint.h"
 #include "model/test_support.h"
 
@@ -240,6 +241,26 @@ TEST(RandomModelTest, MatricesPreserveVariance) {
   double squared_norm = 0;
   for (const float value : row) squared_norm += value * value;
   EXPECT_NEAR(squared_norm, 1, 0.05);
+}
+
+TEST(RandomModelTest, GranitePresetHasThePublishedConfiguration) {
+  const ModelConfig expected = ParseHuggingFaceConfig(R"({
+      "model_type": "granite", "num_hidden_layers": 40, "hidden_size": 4096,
+      "intermediate_size": 12800, "num_attention_heads": 32, "num_key_value_heads": 8,
+      "vocab_size": 49159, "max_position_embeddings": 131072, "rms_norm_eps": 1e-05,
+      "rope_theta": 10000000.0, "attention_multiplier": 0.0078125, "embedding_multiplier": 12.0,
+      "residual_multiplier": 0.22, "logits_scaling": 16.0, "tie_word_embeddings": true})")
+                                   .value();
+  const auto list_fields = [](const ModelConfig& config) {
+    return std::tuple(config.shape.layer_count, config.shape.hidden_size,
+                      config.shape.feed_forward_size, config.shape.vocabulary_size,
+                      config.GetQuerySize(), config.GetKvSize(), config.norm_epsilon,
+                      config.rope_frequencies, config.embedding_multiplier,
+                      config.attention_multiplier, config.residual_multiplier,
+                      config.logit_multiplier, config.has_tied_embeddings);
+  };
+  EXPECT_EQ(list_fields(BuildRandomCheckpoint("granite-3.3-8b", {}).value().config),
+            list_fields(expected));
 }
 
 TEST(RandomModelTest, NamesTheInvalidItem) {

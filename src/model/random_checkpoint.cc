@@ -13,22 +13,35 @@
 namespace seqsplit {
 namespace {
 
-constexpr double kRopeTheta = 500000;
-
 struct Specification {
-  ModelShape shape;
+  ModelConfig config;  // attention_multiplier is used only if `has_attention_multiplier`.
+  bool has_attention_multiplier = false;
+  double rope_theta = 500000;
   int has_bias = 0;
   int has_qk_norm = 0;
   int seed = 0;
   std::string tokenizer_name;
 };
 
-const std::map<std::string_view, ModelShape>& GetPresets() {
+Specification SpecifyGranite33(const ModelShape& shape, float logits_scaling) {
+  return {.config = {.shape = shape,
+                     .embedding_multiplier = 12,
+                     .attention_multiplier = 1 / static_cast<float>(shape.head_size),
+                     .residual_multiplier = 0.22F,
+                     .logit_multiplier = 1 / logits_scaling,
+                     .has_tied_embeddings = true},
+          .has_attention_multiplier = true,
+          .rope_theta = 1e7};
+}
+
+const std::map<std::string_view, Specification>& GetPresets() {
   // Layers, hidden, feed-forward, query heads, KV heads, head size, vocabulary and positions.
-  static const std::map<std::string_view, ModelShape> kPresets = {
-      {"tiny", {"", 2, 128, 256, 4, 2, 64, 258, 32768}},
-      {"granite-4.0-350m", {"", 28, 1024, 2048, 16, 4, 64, 100352, 32768}},
-      {"llama-3.1-8b", {"", 32, 4096, 14336, 32, 8, 128, 128256, 131072}}};
+  static const std::map<std::string_view, Specification> kPresets = {
+      {"tiny", {{{"", 2, 128, 256, 4, 2, 64, 258, 32768}}}},
+      {"granite-3.3-2b", SpecifyGranite33({"", 40, 2048, 8192, 32, 8, 64, 49159, 131072}, 8)},
+      {"granite-3.3-8b", SpecifyGranite33({"", 40, 4096, 12800, 32, 8, 128, 49159, 131072}, 16)},
+      {"granite-4.0-350m", {{{"", 28, 1024, 2048, 16, 4, 64, 100352, 32768}}}},
+      {"llama-3.1-8b", {{{"", 32, 4096, 14336, 32, 8, 128, 128256, 131072}}}}};
   return kPresets;
 }
 
@@ -37,7 +50,7 @@ Status ApplyOverride(std::string_view key, std::string_view value, Specification
     specification.tokenizer_name = value;
     return {};
   }
-  ModelShape& shape = specification.shape;
+  ModelShape& shape = specification.config.shape;
   const std::map<std::string_view, int*> targets = {{"layers", &shape.layer_count},
                                                     {"hidden", &shape.hidden_size},
                                                     {"feed_forward", &shape.feed_forward_size},
@@ -62,14 +75,14 @@ Status ApplyOverride(std::string_view key, std::string_view value, Specification
 }
 
 Result<Specification> ParseSpecification(std::string_view text) {
-  Specification specification{.shape = GetPresets().at("tiny")};
+  Specification specification = GetPresets().at("tiny");
   for (size_t begin = 0; begin < text.size();) {
     const std::string_view item = text.substr(begin, text.find(',', begin) - begin);
     if (const size_t separator = item.find('='); separator != std::string_view::npos) {
       SEQSPLIT_RETURN_IF_ERROR(
           ApplyOverride(item.substr(0, separator), item.substr(separator + 1), specification));
     } else if (begin == 0 && GetPresets().contains(item)) {
-      specification.shape = GetPresets().at(item);
+      specification = GetPresets().at(item);
     } else {
       return MakeError(ErrorCode::kInvalidArgument,
                        "\"{}\" is neither KEY=VALUE nor a leading preset ({})", item,
@@ -80,18 +93,27 @@ Result<Specification> ParseSpecification(std::string_view text) {
   return specification;
 }
 
-// Embeddings have unit variance, and each matrix keeps its input's variance, so that attention
-// scores and logits have a standard deviation near 1 at any size.
-Tensor BuildRandomTensor(const std::string& name, const std::vector<int64_t>& shape, int seed) {
+// After the multipliers of `config`, embeddings have unit variance and each matrix keeps its
+// input's variance, so that attention scores and logits have a standard deviation near 1 at any
+// size.
+Tensor BuildRandomTensor(const std::string& name, const std::vector<int64_t>& shape,
+                         const ModelConfig& config, int seed) {
+  const TensorNames& names = kHuggingFaceTensorNames;
   Tensor tensor{.type = TensorType::kRandom,
                 .shape = shape,
                 .random_seed = XXH3_64bits_withSeed(name.data(), name.size(), seed)};
-  if (shape.size() == 1) {
+  tensor.random_radius = std::sqrt(3.0F / static_cast<float>(shape.back()));
+  if (config.has_tied_embeddings && name.starts_with(names.output_norm)) {
+    // With weights of one sign, a tied output head would always predict the input token.
+    tensor.random_radius *= config.embedding_multiplier / config.logit_multiplier;
+  } else if (shape.size() == 1) {
     tensor.random_center = name.ends_with(".bias") ? 0 : 1;
     tensor.random_radius = 0.25F;
-  } else {
-    const bool is_embedding = name.starts_with(kHuggingFaceTensorNames.embedding);
-    tensor.random_radius = std::sqrt(3.0F / (is_embedding ? 1 : shape.back()));
+  } else if (name.starts_with(names.embedding)) {
+    tensor.random_radius = std::sqrt(3.0F) / config.embedding_multiplier;
+  } else if (name.contains(names.query)) {
+    tensor.random_radius *=
+        ComputeDefaultAttentionMultiplier(config.shape.head_size) / config.attention_multiplier;
   }
   return tensor;
 }
@@ -101,15 +123,15 @@ Tensor BuildRandomTensor(const std::string& name, const std::vector<int64_t>& sh
 Result<Checkpoint> BuildRandomCheckpoint(std::string_view specification,
                                          const TokenizerReader& read_tokenizer) {
   SEQSPLIT_ASSIGN_OR_RETURN(const Specification parsed, ParseSpecification(specification));
-  SEQSPLIT_RETURN_IF_ERROR(ValidateModelShape(parsed.shape));
-  Checkpoint checkpoint{
-      .config = {.shape = parsed.shape,
-                 .rope_frequencies = ComputeRopeFrequencies(parsed.shape.head_size, kRopeTheta),
-                 .attention_multiplier = ComputeDefaultAttentionMultiplier(parsed.shape.head_size),
-                 .has_qkv_bias = parsed.has_bias != 0,
-                 .has_output_bias = parsed.has_bias != 0,
-                 .has_qk_norm = parsed.has_qk_norm != 0},
-      .tokenizer_data = BuildByteTokenizerData()};
+  SEQSPLIT_RETURN_IF_ERROR(ValidateModelShape(parsed.config.shape));
+  Checkpoint checkpoint{.config = parsed.config, .tokenizer_data = BuildByteTokenizerData()};
+  ModelConfig& config = checkpoint.config;
+  config.rope_frequencies = ComputeRopeFrequencies(config.shape.head_size, parsed.rope_theta);
+  if (!parsed.has_attention_multiplier) {
+    config.attention_multiplier = ComputeDefaultAttentionMultiplier(config.shape.head_size);
+  }
+  config.has_qkv_bias = config.has_output_bias = parsed.has_bias != 0;
+  config.has_qk_norm = parsed.has_qk_norm != 0;
   if (!parsed.tokenizer_name.empty()) {
     SEQSPLIT_ASSIGN_OR_RETURN(checkpoint.tokenizer_data, read_tokenizer(parsed.tokenizer_name));
   }
@@ -121,7 +143,7 @@ Result<Checkpoint> BuildRandomCheckpoint(std::string_view specification,
   AssignTensors(
       kHuggingFaceTensorNames,
       [&](const std::string& name, const std::vector<int64_t>& shape) {
-        return BuildRandomTensor(name, shape, parsed.seed);
+        return BuildRandomTensor(name, shape, config, parsed.seed);
       },
       checkpoint);
   return checkpoint;

@@ -18,7 +18,7 @@ inline constexpr int kMinRowBitCount = 2;
 inline constexpr int kCacheBitCount = 8;
 
 // Identifies the arithmetic. Any change to an output bit raises it.
-inline constexpr int kNumericsVersion = 1;
+inline constexpr int kNumericsVersion = 2;
 
 // The token positions [begin, end).
 struct TokenRange {

@@ -8,8 +8,12 @@
 namespace seqsplit {
 namespace {
 
-// A query skips a block if no row of it can reach this share of the denominator so far.
-constexpr float kNegligibleShare = 0x1p-11F;
+// The blocks that a query skips together weigh at most this share of its denominator. The error is
+// about a tenth of that, because the bounds are loose and the denominator keeps growing.
+constexpr float kMaxSkippedShare = 0x1p-3F;
+// One block may use this share of the budget that remains, so that the budget goes to the lightest
+// blocks. See journal/bounded-block-skipping.md for both values.
+constexpr float kBlockBudgetShare = 0x1p-5F;
 // The reference moves only when a block's maximum exceeds it by this much, which is rare.
 constexpr float kReferenceHeadroom = 24;
 constexpr int kNoCausalMask = -1;
@@ -68,7 +72,7 @@ class QueryBatch {
         scratch_(scratch),
         prefetcher_(prefetcher) {}
 
-  // Fills `exponents` and `maxima`.
+  // Fills `exponents`, `maxima` and `sum_bounds`.
   SEQSPLIT_INLINE void ComputeExponents(const KvBlockLayout& block, int first_token_row) const {
     KeyProduct<kHeadSize> product{queries_.codes + first_query_ * kHeadSize,
                                   queries_.scales + first_query_, block, scratch_};
@@ -85,11 +89,18 @@ class QueryBatch {
       Store(ReduceEachVector<Reduction::kMax>(scratch_.lane_maxima + query),
             scratch_.maxima + query);
     }
+    for (int query = 0; query < count_; query += kLaneCount) {
+      if (first_token_row == kNoCausalMask) {
+        ComputeSumBounds(*block.header, query, count_, scratch_);
+      } else {
+        // The scales of later rows must not affect a query, so this bound is a constant.
+        Store(Broadcast(kKvBlockRowCount * kMaxCode / kMinValueScale), scratch_.sum_bounds + query);
+      }
+    }
   }
 
   // Fills `weights`, with 0 for the queries that skip the block, and `selected_queries`.
-  // `inverse_scale_bound` is at least every inverse value scale of the block.
-  SEQSPLIT_INLINE void SelectQueries(const float* maxima, float inverse_scale_bound,
+  SEQSPLIT_INLINE void SelectQueries(const float* maxima, const float* sum_bounds,
                                      const SoftmaxArrays& softmax) const {
     int selected_count = 0;
     for (int query = 0; query < count_; query += kLaneCount) {
@@ -101,8 +112,11 @@ class QueryBatch {
         RaiseReferences(is_above & is_query, block_maxima, index, softmax);
       }
       const Floats weights = ComputeExp2(block_maxima - Load(softmax.references + index));
-      const Ints is_selected = is_query & (weights * (kMaxCode * inverse_scale_bound) >
-                                           Load(softmax.denominators + index) * kNegligibleShare);
+      const Floats bounds = weights * Load(sum_bounds + query);
+      const Floats skipped = Load(softmax.skipped_bounds + index);
+      const Floats budgets = Load(softmax.denominators + index) * kMaxSkippedShare - skipped;
+      const Ints is_selected = is_query & (bounds > budgets * kBlockBudgetShare);
+      Store(is_selected ? skipped : skipped + bounds, softmax.skipped_bounds + index);
       Store(is_selected ? weights : Floats{}, scratch_.weights + query);
       const unsigned mask = GetLaneMask(is_selected);
       SEQSPLIT_UNROLL for (int lane = 0; lane < kLaneCount; lane += 8) {
@@ -144,9 +158,9 @@ class QueryBatch {
   }
 
   [[gnu::noinline]] void Fold(const KvBlockLayout& block, int first_token_row,
-                              float inverse_scale_bound, const SoftmaxArrays& softmax) const {
+                              const SoftmaxArrays& softmax) const {
     ComputeExponents(block, first_token_row);
-    SelectQueries(scratch_.maxima, inverse_scale_bound, softmax);
+    SelectQueries(scratch_.maxima, scratch_.sum_bounds, softmax);
     AddValues(block, softmax.numerators);
     for (int query = 0; query < count_; query += kLaneCount) {
       AddToDenominators(query, GetSums(query), softmax.denominators);
@@ -162,6 +176,7 @@ class QueryBatch {
       const int index = first_index + lane;
       softmax.references[index] = maxima[lane];
       softmax.denominators[index] *= factors[lane];
+      softmax.skipped_bounds[index] *= factors[lane];
       for (int column = 0; column < kHeadSize; column += kLaneCount) {
         float* target = softmax.numerators + index * kHeadSize + column;
         Store(Load(target) * factors[lane], target);
@@ -182,12 +197,6 @@ inline void ClearReductions(BatchScratch& scratch) {
   std::memset(scratch.lane_sums, 0, sizeof(scratch.lane_sums));
 }
 
-SEQSPLIT_INLINE float FindMaxInverseScale(const KvBlockHeader& header) {
-  Run run;
-  LoadVectors(header.inverse_value_scales, run);
-  return ReduceLanes<Reduction::kMax>(ReduceVectors<Reduction::kMax>(run));
-}
-
 template <int kHeadSize>
 void FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
                       int first_token_row, const SoftmaxArrays& softmax) {
@@ -198,12 +207,9 @@ void FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> block
   for (size_t index = 0; index < blocks.size(); ++index) {
     prefetcher.StartBlock(blocks, index + 1);
     const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
-    // The scales of later rows must not affect a query, so a causal block is bounded by a constant.
-    const float bound =
-        first_token_row == kNoCausalMask ? FindMaxInverseScale(*block.header) : 1 / kMinValueScale;
     for (int batch = 0; batch < batch_count; ++batch) {
       QueryBatch<kHeadSize>(queries, batch * kBatchQueryCount, scratch, prefetcher)
-          .Fold(block, first_token_row, bound, softmax);
+          .Fold(block, first_token_row, softmax);
     }
   }
 }
@@ -226,8 +232,8 @@ void ComputePartialsOfSize(const QueryArrays& queries, std::span<const KvBlock> 
     for (int query = 0; query < queries.query_count; query += kLaneCount) {
       Store(Load(scratch.maxima + query), partial + query);
       Store(batch.GetSums(query), partial + kPartialSumOffset + query);
+      Store(Load(scratch.sum_bounds + query), partial + kPartialBoundOffset + query);
     }
-    partial[kPartialBoundOffset] = FindMaxInverseScale(*block.header);
   }
 }
 
@@ -239,7 +245,7 @@ void FoldPartialsOfSize(const QueryArrays& queries, std::span<const float> parti
   const QueryBatch<kHeadSize> batch(queries, 0, scratch, prefetcher);
   for (size_t begin = 0; begin < partials.size(); begin += GetPartialFloatCount(queries)) {
     const float* partial = &partials[begin];
-    batch.SelectQueries(partial, partial[kPartialBoundOffset], softmax);
+    batch.SelectQueries(partial, partial + kPartialBoundOffset, softmax);
     for (int query = 0; query < queries.query_count; query += kLaneCount) {
       batch.AddToDenominators(query, Load(partial + kPartialSumOffset + query),
                               softmax.denominators);

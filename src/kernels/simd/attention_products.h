@@ -20,6 +20,8 @@ struct alignas(kCacheLineByteCount) BatchScratch {
   // Indexed by the position in selected_queries.
   int8_t probability_codes[kBatchQueryCount][kKvBlockRowCount];
   float maxima[kBatchQueryCount];
+  // At least the block's sum, which is computed only for the selected queries.
+  float sum_bounds[kBatchQueryCount];
   // The factor that converts the block's sums to the units of the running softmax.
   float weights[kBatchQueryCount];
   // The queries for which the block is not negligible.
@@ -79,19 +81,62 @@ inline void MaskLaterRows(int query, int last_row, BatchScratch& scratch) {
   scratch.lane_maxima[query] = ReduceVectors<Reduction::kMax>(run);
 }
 
-// Returns 127 * 2^exponents for exponents <= 0, with a relative error below 0.35%, which is less
-// than the rounding to a code that follows. Returns exactly 0 for exponents <= -127.
-SEQSPLIT_INLINE Floats ApproximateProbabilities(Floats exponents) {
+// Returns the piecewise linear interpolation of 2^exponents for exponents <= 0, which is up to 6%
+// too large. Returns exactly 0 for exponents <= -127.
+SEQSPLIT_INLINE Floats InterpolateExp2(Floats exponents) {
   // In [512, 1024) the mantissa of a float is a fixed-point number with 9 integer bits. Shifted
   // into the exponent field, it gives the piecewise linear interpolation of 2^x.
   constexpr float kBase = 512;
   constexpr int kIntegerBitCount = 9;
-  constexpr uint32_t kMantissaMask = (1U << kMantissaBitCount) - 1;
   // The integer maximum equals the float maximum here, and more execution ports have it.
   const auto biased = reinterpret_cast<Ints>(exponents + (kBase + 127));
   const auto minimum = reinterpret_cast<Ints>(Broadcast(kBase));
-  const Words linear = reinterpret_cast<Words>(biased > minimum ? biased : minimum)
-                       << kIntegerBitCount;
+  return MakeFloats(reinterpret_cast<Words>(biased > minimum ? biased : minimum)
+                    << kIntegerBitCount);
+}
+
+// Rows i, i + 16, i + 32 and i + 48 of a block form a group, at any vector width.
+constexpr int kQuarterVectorCount = kValueStepCount / kLaneCount;
+
+template <Reduction kReduction>
+SEQSPLIT_INLINE Floats ReduceGroups(const float* rows, int vector) {
+  Floats quarters[kStepDepth];
+  SEQSPLIT_UNROLL for (int quarter = 0; quarter < kStepDepth; ++quarter) {
+    quarters[quarter] = Load(rows + quarter * kValueStepCount + vector * kLaneCount);
+  }
+  return ReduceVectors<kReduction>(quarters);
+}
+
+// Fills `sum_bounds` for kLaneCount queries, by giving each row the largest exponent of its group.
+// That takes a quarter of the exponentials.
+SEQSPLIT_INLINE void ComputeSumBounds(const KvBlockHeader& header, int first_query, int end_query,
+                                      BatchScratch& scratch) {
+  Floats inverse_scales[kQuarterVectorCount];
+  SEQSPLIT_UNROLL for (int vector = 0; vector < kQuarterVectorCount; ++vector) {
+    inverse_scales[vector] =
+        ReduceGroups<Reduction::kSum>(header.inverse_value_scales, vector) * kMaxCode;
+  }
+  Floats lane_bounds[kLaneCount];
+  SEQSPLIT_UNROLL for (int lane = 0; lane < kLaneCount; ++lane) {
+    const int query = first_query + lane;
+    Floats bounds[kQuarterVectorCount];
+    SEQSPLIT_UNROLL for (int vector = 0; vector < kQuarterVectorCount; ++vector) {
+      const Floats maxima = kQuarterVectorCount == 1
+                                ? scratch.lane_maxima[query]
+                                : ReduceGroups<Reduction::kMax>(
+                                      scratch.exponents[std::min(query, end_query - 1)], vector);
+      bounds[vector] = InterpolateExp2(maxima - scratch.maxima[query]) * inverse_scales[vector];
+    }
+    lane_bounds[lane] = ReduceVectors<Reduction::kSum>(bounds);
+  }
+  Store(ReduceEachVector<Reduction::kSum>(lane_bounds), scratch.sum_bounds + first_query);
+}
+
+// Returns 127 * 2^exponents for exponents <= 0, with a relative error below 0.35%, which is less
+// than the rounding to a code that follows. Returns exactly 0 for exponents <= -127.
+SEQSPLIT_INLINE Floats ApproximateProbabilities(Floats exponents) {
+  constexpr uint32_t kMantissaMask = (1U << kMantissaBitCount) - 1;
+  const Words linear = GetBits(InterpolateExp2(exponents));
   // A quadratic in the mantissa m approximates 127 * 2^(m - 1) / m.
   const Floats mantissa = MakeFloats((linear & kMantissaMask) | std::bit_cast<uint32_t>(1.0F));
   const Floats slope = MultiplyAdd(mantissa, Broadcast(kMaxCode * 0.233702739F),
@@ -102,7 +147,6 @@ SEQSPLIT_INLINE Floats ApproximateProbabilities(Floats exponents) {
 // Fills `probability_codes` and `lane_sums` for the selected queries. The sums use the unrounded
 // probabilities.
 inline void ComputeProbabilities(const KvBlockHeader& header, BatchScratch& scratch) {
-  constexpr int kQuarterVectorCount = kValueStepCount / kLaneCount;
   const int selected_count = scratch.selected_count;
   for (int index = 0; index < selected_count; ++index) {
     const int query = scratch.selected_queries[index];

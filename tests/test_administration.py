@@ -27,7 +27,6 @@ def test_init_and_join_give_a_cluster_on_https(create_machine):
     assert not (second.directory / "seqsplit.toml").exists()
     run_seqsplit("join", address, secret, *second.flags)
     run_seqsplit("join", address, "-", *third.flags, input=secret + "\n")
-    assert "\nretention_days = 0\n" in (second.directory / "seqsplit.toml").read_text()
     second.start_node()
     third.start_node()
 
@@ -50,6 +49,7 @@ def test_init_and_join_give_a_cluster_on_https(create_machine):
     status = json.loads(
         run_seqsplit("status", "--json", *third.config, "--api-key", api_key).stdout
     )
+    assert status["retention_days"] == 0
     run_seqsplit("remove", status["self"], *first.config)
     doctor = ["doctor", *third.config, "--api-key", api_key, "--url", first.url]
     assert "FAIL  membership" in run_seqsplit(*doctor, check=False).stdout

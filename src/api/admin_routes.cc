@@ -96,6 +96,29 @@ RouteResult RevokeKey(RequestContext& context) {
   co_return BuildChangeResponse(change, {{"id", context.id}, {"deleted", true}});
 }
 
+RouteResult GetSettings(RequestContext& context) {
+  co_return BuildJsonResponse(FormatSettingsJson(*context.services.cluster.GetSettings()));
+}
+
+ApiResult<ChangeRegistryCall> ParseSettingsChange(const RequestContext& context) {
+  const HttpServerSettings& server = context.services.settings;
+  SEQSPLIT_ASSIGN_OR_RETURN(const json values, context.ParseBody());
+  SEQSPLIT_RETURN_IF_ERROR(CheckCalibrationSource(values, server.model_name));
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryEntries entries,
+                            EncodeSettings(values, server.model_shape));
+  RegistryChange change{.is_ordered = true};
+  for (const auto& [key, value] : entries) change.writes.push_back({key, value});
+  return ChangeRegistryCall{.build_change = [change](const RegistryReader&) { return change; }};
+}
+
+RouteResult ChangeSettings(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeRegistryCall call, ParseSettingsChange(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change,
+                               co_await CallCluster<ChangeApplied>(context.services.cluster, call));
+  co_return BuildChangeResponse(change,
+                                FormatSettingsJson(*context.services.cluster.GetSettings()));
+}
+
 RouteResult RunNodeRoute(const AdminRoute& route, RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const WriteRegistryCall call,
                                route.build_call(context.id, context.body));
@@ -108,7 +131,9 @@ RouteResult RunNodeRoute(const AdminRoute& route, RequestContext& context) {
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) {
   std::vector<Route> routes = {{"GET", "/v1/admin/keys", Access::kAdmin, ListKeys},
                                {"POST", "/v1/admin/keys", Access::kAdmin, CreateKey},
-                               {"DELETE", "/v1/admin/keys/{id}", Access::kAdmin, RevokeKey}};
+                               {"DELETE", "/v1/admin/keys/{id}", Access::kAdmin, RevokeKey},
+                               {"GET", "/v1/admin/settings", Access::kAdmin, GetSettings},
+                               {"POST", "/v1/admin/settings", Access::kAdmin, ChangeSettings}};
   for (const AdminRoute& route : node_routes) {
     routes.push_back(
         {route.method, route.path_pattern, Access::kAdmin, std::bind_front(RunNodeRoute, route)});

@@ -56,6 +56,7 @@ struct HttpServerSettings {
   std::filesystem::path authority_certificate_file;  // Served at /ca.crt if it is set.
 
   std::string model_name;
+  ModelShape model_shape;
   int context_token_limit = 0;  // For the prompt and the answer together.
   // Keeps each served model's vocabulary, which stored responses need after a model change.
   std::filesystem::path vocabulary_directory;

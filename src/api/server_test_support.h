@@ -66,6 +66,7 @@ class FakeCluster final : public ClusterService {
   }
 
   bool IsHandoverDue() const override { return is_handover_due; }
+  std::shared_ptr<const ClusterSettings> GetSettings() const override { return settings; }
 
   StartedCall WaitForCall() {
     std::unique_lock lock(mutex_);
@@ -83,6 +84,7 @@ class FakeCluster final : public ClusterService {
                              [&] { return closed_call_ids_.contains(call_id); });
   }
 
+  const std::shared_ptr<ClusterSettings> settings = std::make_shared<ClusterSettings>();
   std::atomic<bool> has_lease = true;
   std::atomic<bool> is_handover_due = false;
 

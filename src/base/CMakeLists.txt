@@ -1,1 +1,2 @@
-seqsplit_add_module(base DEPENDS fmt::fmt OpenSSL::Crypto Threads::Threads)
+find_library(cctz_library cctz REQUIRED)
+seqsplit_add_module(base DEPENDS ${cctz_library} fmt::fmt OpenSSL::Crypto Threads::Threads)

@@ -1,4 +1,4 @@
-// The subcommands that change a running cluster: drain, remove, set-model and keys.
+// The subcommands that change a running cluster: drain, remove, set-model, settings and keys.
 
 #include <fmt/format.h>
 
@@ -7,6 +7,7 @@
 
 #include "cli/cluster_client.h"
 #include "cli/command.h"
+#include "cli/setting_options.h"
 #include "http_client/http_client.h"
 
 namespace seqsplit {
@@ -152,6 +153,46 @@ CommandAction DefineSetModel(CLI::App& parser) {
   });
 }
 
+Result<json> ParseAssignments(const std::vector<std::string>& assignments) {
+  SettingTexts texts;
+  for (const std::string& assignment : assignments) {
+    const size_t separator = assignment.find('=');
+    if (separator == std::string::npos) {
+      return MakeError(ErrorCode::kInvalidArgument, "\"{}\" is not KEY=VALUE", assignment);
+    }
+    const std::string key =
+        CLI::detail::find_and_replace(assignment.substr(0, separator), "-", "_");
+    texts[key == "calibration_file" ? "calibration" : key] = assignment.substr(separator + 1);
+  }
+  return ParseSettingTexts(texts);
+}
+
+CommandAction DefineSettings(CLI::App& parser) {
+  const auto assignments = std::make_shared<std::vector<std::string>>();
+  parser.add_option("assignments", *assignments,
+                    "Any of deadline_ms=N, accuracy_floor=F, selection_floor=F|none, "
+                    "retention_days=N, time_zone=NAME, calibration=FILE|built-in");
+  const auto* is_json = parser.add_flag("--json")->description("Print JSON");
+  return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
+    JsonRequest request{.path = "/v1/admin/settings"};
+    if (!assignments->empty()) {
+      request.method = "POST";
+      SEQSPLIT_ASSIGN_OR_RETURN(request.body, ParseAssignments(*assignments));
+    }
+    SEQSPLIT_ASSIGN_OR_RETURN(json values, ApplyChange(endpoints, request));
+    values.erase("unreached_nodes");
+    if (*is_json) {
+      fmt::print("{}\n", values.dump(2));
+      return {};
+    }
+    for (const auto& [key, value] : values.items()) {
+      if (value.is_null()) value = "none";
+      fmt::print("{}={}\n", key, value.is_string() ? value.get<std::string>() : value.dump());
+    }
+    return {};
+  });
+}
+
 Status ListKeys(const ClusterEndpoints& endpoints) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json keys, RequestJson(endpoints, {.path = "/v1/admin/keys"}));
   fmt::print("{:<22}{:<7}NAME\n", "ID", "ROLE");
@@ -194,6 +235,8 @@ const CommandRegistration kRemoveCommand({"remove", "Remove a node so that it ca
                                           DefineRemove});
 const CommandRegistration kSetModelCommand({"set-model", "Change the model on every node",
                                             DefineSetModel});
+const CommandRegistration kSettingsCommand({"settings", "Show or change the cluster's settings",
+                                            DefineSettings});
 const CommandRegistration kKeysCommand({"keys", "List, create and revoke API keys", DefineKeys});
 
 }  // namespace

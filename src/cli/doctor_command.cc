@@ -112,11 +112,6 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   };
   warn_if(!node["can_compute"], "it runs another model or release, so it shares no work");
   warn_if(node["is_draining"], "it is drained; see `seqsplit drain --undo`");
-  for (const char* key : {"deadline_ms", "accuracy_floor", "retention_days"}) {
-    warn_if(own_status->at(key) != status[key],
-            fmt::format("its {} is {}, but that of {} is {}", key, own_status->at(key).dump(),
-                        status.value("self", ""), status[key].dump()));
-  }
   for (const char* direction : {"send", "receive"}) {
     const double rate = node[fmt::format("{}_bits_per_second", direction)];
     warn_if(rate < kSlowLinkBitsPerSecond,

@@ -5,6 +5,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "cli/credential_file.h"
 #include "cli/model_options.h"
@@ -18,8 +19,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMinSecretLength = 16;
 constexpr size_t kMaxNodeIdLength = 63;
-constexpr double kMinRetentionDays = 0.0007;
-constexpr double kMaxRetentionDays = 36500;
 
 std::string CheckAddress(const std::string& text) {
   const Result<HostPort> address = ParseHostPort(text);
@@ -40,15 +39,6 @@ std::string CheckNodeId(const std::string& text) {
         return std::isalnum(character) || std::string_view("-_.").contains(character);
       });
   return is_valid ? "" : "a node ID has 1 to 63 ASCII letters, digits, '-', '_' or '.'";
-}
-
-std::string CheckRetentionDays(const std::string& text) {
-  double days = 0;
-  const bool is_valid = CLI::detail::lexical_cast(text, days) &&
-                        (days == 0 || (days >= kMinRetentionDays && days <= kMaxRetentionDays));
-  return is_valid ? ""
-                  : fmt::format("\"{}\" is not 0 or a number from {} (a minute) to {}", text,
-                                kMinRetentionDays, kMaxRetentionDays);
 }
 
 // Returns the address that other machines use for a socket that listens on `address`.
@@ -165,18 +155,7 @@ void NodeOptions::AddServingOptions(CLI::App& parser) {
       .add_option("--memory-budget-mb", memory_budget_mb,
                   "MiB for keys and values; 0: half of what the weights leave")
       ->check(CLI::Range(0, 1 << 30));
-  AddPathOption(parser, "--calibration-file", settings.calibration_file,
-                "Output of `seqsplit calibrate`");
-  parser.add_flag("--borrow-calibration", settings.borrows_calibration,
-                  "For benchmarks: give a random: model the default model's plans");
-  parser.add_option("--deadline-ms", deadline_ms, "Time to the first token")
-      ->check(CLI::Range(1, 86'400'000));
-  parser.add_option("--accuracy-floor", settings.accuracy_floor, "Lowest accuracy of a plan")
-      ->check(CLI::Range(0.0, 1.0));
-  parser
-      .add_option("--retention-days", retention_days,
-                  "Age at which records are deleted; 0.007: 10 minutes; 0: never")
-      ->check(CheckRetentionDays);
+  AddSettingOptions(parser, setting_texts);
   const std::map<std::string, Balancing> balancing_names = {{"auto", Balancing::kAuto},
                                                             {"off", Balancing::kOff},
                                                             {"sessions", Balancing::kSessions},
@@ -248,8 +227,9 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
         ListCertificateHosts(result.url, *ParseHostPort(http_listen_address));
   }
   result.memory_budget_bytes = memory_budget_mb << 20;
-  result.deadline = std::chrono::milliseconds(deadline_ms);
-  result.retention_period = FractionalDays(retention_days);
+  SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json initial_settings,
+                            ParseSettingTexts(setting_texts));
+  result.initial_settings_json = initial_settings.dump();
   return result;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cli/setting_options.h"
 #include "node/node_settings.h"
 
 namespace seqsplit {
@@ -51,8 +52,7 @@ struct NodeOptions {
   bool is_plain_http = false;
   bool is_lend_only = false;
   int64_t memory_budget_mb = 0;
-  int deadline_ms = 4000;
-  double retention_days = 30;
+  SettingTexts setting_texts;
   std::string log_level = "info";
 
  private:

@@ -77,6 +77,7 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(HttpServerSettings http, BuildHttpSettings(options));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Create(std::move(settings)));
   http.model_name = node->GetModelName();
+  http.model_shape = node->GetModel().config.shape;
   http.context_token_limit = node->GetModel().config.shape.max_position_count;
   http.metrics_registry = node->GetMetricsRegistry();
   http.admin_routes = BuildAdminRoutes(*node);

@@ -125,19 +125,6 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   return {};
 }
 
-Status AdoptSharedOptions(CLI::App& parser, const wire::SharedOptions& shared,
-                          const fs::path& data_directory) {
-  SetOptionUnlessGiven(parser, "--deadline-ms", fmt::to_string(shared.deadline_ms()));
-  SetOptionUnlessGiven(parser, "--accuracy-floor", fmt::to_string(shared.accuracy_floor()));
-  SetOptionUnlessGiven(parser, "--retention-days",
-                       shared.retention_days() > 0 ? fmt::to_string(shared.retention_days())
-                                                   : fmt::to_string(shared.whole_retention_days()));
-  if (shared.calibration_table().empty()) return {};
-  const fs::path path = data_directory / "calibration.json";
-  SetOptionUnlessGiven(parser, "--calibration-file", path);
-  return WriteFileAtomically(path, shared.calibration_table());
-}
-
 Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& seed,
                    std::string secret) {
   if (secret == "-") std::getline(std::cin >> std::ws, secret);
@@ -150,17 +137,16 @@ Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& se
   SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
                             StateFile::Open(directory, options.settings.node_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings(secret));
-  SEQSPLIT_ASSIGN_OR_RETURN(const SeedDescription member, QuerySeed(settings));
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeId seed_node, QuerySeed(settings));
   const wire::NodeState state = state_file->GetState();
   if (state.members_size() > 0 &&
-      std::ranges::count(state.members(), member.node_id, &wire::Member::node_id) == 0) {
+      std::ranges::count(state.members(), seed_node, &wire::Member::node_id) == 0) {
     return MakeError(ErrorCode::kConflict,
                      "{} holds the data of a cluster without node {}; move it away, or join "
                      "through a node that it knows",
-                     directory.string(), member.node_id);
+                     directory.string(), seed_node);
   }
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(options.GetSecretFile(), secret + "\n"));
-  SEQSPLIT_RETURN_IF_ERROR(AdoptSharedOptions(parser, member.options, directory));
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
   SEQSPLIT_RETURN_IF_ERROR(PrepareNodeAssets(settings, *state_file));
   return FinishSetup(options);

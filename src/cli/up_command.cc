@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <ranges>
 
 #include "api/api_key.h"
 #include "base/file.h"
@@ -32,6 +33,7 @@ struct UpOptions {
   fs::path data_directory = "seqsplit-data";
   int port = kDefaultHttpPort;
   int64_t memory_budget_mb = 0;
+  SettingTexts setting_texts;
   std::vector<std::string> serve_arguments;
 };
 
@@ -124,6 +126,23 @@ bool IsNodeReady(const LocalNode& node, const std::string& api_key, int node_cou
          }) >= node_count;
 }
 
+// Writes the settings whose options differ from those of the previous start. So a new option takes
+// effect, and a repeated one does not undo `seqsplit settings`.
+Status ApplyChangedSettings(const UpOptions& options, const ClusterEndpoints& endpoints) {
+  const fs::path path = options.data_directory / "options.json";
+  const json previous_values =
+      json::parse(ReadFile(path).value_or("{}"), nullptr, /*allow_exceptions=*/false);
+  SEQSPLIT_ASSIGN_OR_RETURN(const json values, ParseSettingTexts(options.setting_texts));
+  json changes;
+  for (const auto& [key, value] : values.items()) {
+    if (!previous_values.contains(key) || previous_values[key] != value) changes[key] = value;
+  }
+  if (!changes.empty()) {
+    SEQSPLIT_RETURN_IF_ERROR(RequestJson(endpoints, {"POST", "/v1/admin/settings", changes}));
+  }
+  return WriteFileAtomically(path, values.dump());
+}
+
 Status WriteClusterFile(const fs::path& path, const std::string& api_key,
                         const std::vector<LocalNode>& nodes) {
   json cluster = {{"api_key", api_key}};
@@ -149,7 +168,7 @@ std::string DescribeExit(int wait_status) {
 
 // Returns once one of `signals` other than SIGCHLD arrives, or fails if the start does.
 Status SuperviseNodes(std::vector<LocalNode>& nodes, const sigset_t& signals,
-                      const fs::path& cluster_file, const std::string& api_key) {
+                      const std::string& api_key, const std::function<Status()>& on_ready) {
   for (bool is_ready = false;;) {
     const timespec timeout = is_ready ? timespec{3600, 0} : timespec{0, 50'000'000};
     const int signal_number = sigtimedwait(&signals, nullptr, &timeout);
@@ -171,7 +190,7 @@ Status SuperviseNodes(std::vector<LocalNode>& nodes, const sigset_t& signals,
     if (!is_ready && std::ranges::all_of(nodes, [&](const LocalNode& node) {
           return IsNodeReady(node, api_key, nodes.size());
         })) {
-      SEQSPLIT_RETURN_IF_ERROR(WriteClusterFile(cluster_file, api_key, nodes));
+      SEQSPLIT_RETURN_IF_ERROR(on_ready());
       is_ready = true;
     }
   }
@@ -220,7 +239,10 @@ Status RunCluster(UpOptions options) {
   for (LocalNode& node : nodes) {
     SEQSPLIT_ASSIGN_OR_RETURN(node.process_id, StartProcess(node.command));
   }
-  Status status = SuperviseNodes(nodes, signals, cluster_file, api_key);
+  Status status = SuperviseNodes(nodes, signals, api_key, [&]() -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(ApplyChangedSettings(options, {{nodes.front().url}, api_key}));
+    return WriteClusterFile(cluster_file, api_key, nodes);
+  });
   StopNodes(nodes);
   return status;
 }
@@ -243,20 +265,20 @@ CommandAction DefineUp(CLI::App& parser) {
       .add_option("--memory-budget-mb", options->memory_budget_mb,
                   "MiB for keys and values, shared by the nodes; default: half of the memory")
       ->check(CLI::Range(256, 1 << 30));
-  for (const char* name : {"--deadline-ms", "--accuracy-floor", "--calibration-file",
-                           "--retention-days", "--balancing", "--log-level"}) {
-    const auto forward = [options, name](const std::string& value) {
-      const bool is_path = std::string_view(name).ends_with("-file");
-      options->serve_arguments.insert(options->serve_arguments.end(),
-                                      {name, is_path ? fs::absolute(value).string() : value});
-    };
-    parser.add_option_function<std::string>(name, forward, "As for `seqsplit serve`");
+  const size_t own_option_count = parser.get_options().size();
+  AddSettingOptions(parser, options->setting_texts);
+  for (const char* name : {"--balancing", "--log-level"}) {
+    parser.add_option(name)->description("As for `seqsplit serve`");
   }
-  parser.add_flag_callback(
-      "--borrow-calibration",
-      [options] { options->serve_arguments.emplace_back("--borrow-calibration"); },
-      "As for `seqsplit serve`");
-  return [options, &parser] {
+  return [options, &parser, own_option_count] {
+    for (const CLI::Option* option : parser.get_options() | std::views::drop(own_option_count)) {
+      if (option->count() == 0) continue;
+      options->serve_arguments.push_back(option->get_name());
+      if (option->get_expected_max() == 0) continue;
+      options->serve_arguments.push_back(option->get_name() == "--calibration-file"
+                                             ? options->setting_texts.at("calibration")
+                                             : option->results().front());
+    }
     if (parser.count("--threads") == 0) {
       options->model.thread_count = std::max(1, CountAvailableProcessors() / options->node_count);
     }

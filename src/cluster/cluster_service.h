@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "cluster/client_call.h"
+#include "cluster/cluster_settings.h"
 
 namespace seqsplit {
 
@@ -23,6 +25,10 @@ class ClusterService {
   // True while this node is about to stop or cannot commit tokens, so that clients should resume
   // their streams on another.
   virtual bool IsHandoverDue() const = 0;
+
+  // Returns the settings in force, without a call. After a call that needed this node's lease, such
+  // as the check of an API key, they include every change that was confirmed before it.
+  virtual std::shared_ptr<const ClusterSettings> GetSettings() const = 0;
 };
 
 }  // namespace seqsplit

@@ -6,12 +6,12 @@
 
 #include "base/overloaded.h"
 #include "cluster/envelope_validation.h"
+#include "cluster/gateway/gateway.h"
+#include "cluster/gateway/request_log.h"
 #include "cluster/replication.h"
-#include "cluster/session/gateway.h"
-#include "cluster/session/request_log.h"
-#include "cluster/session/scheduler.h"
-#include "cluster/session/worker.h"
+#include "cluster/scheduler/scheduler.h"
 #include "cluster/view_json.h"
+#include "cluster/worker/worker.h"
 
 namespace seqsplit {
 
@@ -23,7 +23,8 @@ struct NodeCore::Components {
         replication(core, membership.GetView(),
                     {.retention_period = settings.retention_period,
                      .random_seed = settings.random_seed,
-                     .joins_cluster = settings.joins_cluster},
+                     .joins_cluster = settings.joins_cluster,
+                     .initial_registry_entries = settings.initial_registry_entries},
                     std::move(snapshot)),
         session{core,
                 membership.GetView(),
@@ -34,8 +35,15 @@ struct NodeCore::Components {
                 settings.retention_period},
         scheduler(session),
         worker(session),
-        gateway(session, replication) {
-    ApplyRemovals();
+        gateway(session, replication),
+        cluster_settings(std::make_shared<ClusterSettings>(ClusterSettings{
+            .deadline = settings.default_deadline,
+            .accuracy_floor = planner.GetSettings().accuracy_floor,
+            .selection_floor = planner.GetSettings().selection_floor,
+            .retention_days = 1.0 * settings.retention_period / std::chrono::days(1),
+            .calibration = planner.GetSettings().calibration})) {
+    ApplySettings(std::move(settings.initial_registry_entries));
+    ApplyRegistry();
   }
 
   void HandleInput(Tick) {
@@ -144,9 +152,31 @@ struct NodeCore::Components {
     }
   }
 
-  void ApplyRemovals() {
+  void ApplySettings(RegistryEntries entries) {
+    if (entries.empty() || entries == applied_setting_entries) return;
+    auto updated = std::make_shared<ClusterSettings>(*cluster_settings);
+    for (const auto& [key, value] : entries) {
+      if (const Status status = ApplySettingEntry(key, value, session.GetModel(), *updated);
+          !status) {
+        session.AddLogEntry(LogEntry::Level::kError, "{}", status.error().message);
+      }
+    }
+    PlannerSettings planner_settings = planner.GetSettings();
+    planner_settings.calibration = updated->calibration;
+    planner_settings.accuracy_floor = updated->accuracy_floor;
+    planner_settings.selection_floor = updated->selection_floor;
+    planner = Planner(std::move(planner_settings));
+    session.default_deadline = updated->deadline;
+    session.retention_period = updated->GetRetentionPeriod();
+    replication.SetRetentionPeriod(updated->GetRetentionPeriod());
+    cluster_settings = std::move(updated);
+    applied_setting_entries = std::move(entries);
+  }
+
+  void ApplyRegistry() {
     const uint64_t revision = replication.GetRegistryRevision();
     if (std::exchange(applied_registry_revision, revision) == revision) return;
+    ApplySettings(replication.ListRegistryEntries(std::string(kSettingKeyPrefix)));
     for (const auto& [key, value] :
          replication.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
       membership.RemoveMember(key.substr(kRemovalKeyPrefix.size()));
@@ -161,8 +191,7 @@ struct NodeCore::Components {
     status["is_ready"] = is_ready;
     status["model_hash"] = session.GetModel().model_hash;
     status["numerics_version"] = kNumericsVersion;
-    status["deadline_ms"] = session.default_deadline.count() / 1000;
-    status["accuracy_floor"] = planner.GetSettings().accuracy_floor;
+    status.update(FormatSettingsJson(*cluster_settings));
     status["storage"] = replication.DescribeStatus();
     status["cache_bytes"] = worker.GetCache().CountBytes();
     status["totals"] = request_log.FormatTotals();
@@ -179,6 +208,8 @@ struct NodeCore::Components {
   Scheduler scheduler;
   Worker worker;
   Gateway gateway;
+  std::shared_ptr<const ClusterSettings> cluster_settings;
+  RegistryEntries applied_setting_entries;
   uint64_t applied_registry_revision = 0;
 };
 
@@ -191,13 +222,19 @@ Outbox NodeCore::HandleInput(CoreInput input, Instant now, int64_t unix_ms) {
   components_->core.now = now;
   components_->core.unix_ms = unix_ms;
   std::visit([&](auto& value) { components_->HandleInput(std::move(value)); }, input);
-  components_->ApplyRemovals();
+  components_->ApplyRegistry();
   components_->ResumePolledResponses();
   components_->DispatchRecordEvents();
   return std::exchange(components_->core.outbox, {});
 }
 
 const Membership& NodeCore::GetMembership() const { return components_->membership; }
+
+const std::shared_ptr<const ClusterSettings>& NodeCore::GetSettings() const {
+  return components_->cluster_settings;
+}
+
+const Planner& NodeCore::GetPlanner() const { return components_->planner; }
 
 std::vector<std::pair<std::string, std::string>> NodeCore::ListRegistryEntries(
     const std::string& key_prefix) const {

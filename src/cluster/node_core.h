@@ -3,6 +3,7 @@
 #include <memory>
 #include <variant>
 
+#include "cluster/cluster_settings.h"
 #include "cluster/membership.h"
 #include "cluster/outbox.h"
 #include "cluster/planner.h"
@@ -45,12 +46,15 @@ using CoreInput = std::variant<Tick, MessageReceived, ConnectionReset, SeedIdent
 
 struct CoreSettings {
   MembershipSettings membership;
+  // The registry's settings replace the floors, the calibration, the deadline and the retention.
   PlannerSettings planner;
   Duration default_deadline = std::chrono::seconds(4);
   Duration retention_period = std::chrono::days(30);
   uint64_t random_seed = 0;  // Differs between starts.
   Balancing balancing = Balancing::kAuto;
   bool joins_cluster = false;  // See ReplicationSettings.
+  // See ReplicationSettings. Its settings also apply until the registry has its own.
+  RegistryEntries initial_registry_entries;
 };
 
 // One node's state machines: membership, replication, scheduler, gateway and worker. It has no I/O,
@@ -64,6 +68,10 @@ class NodeCore {
   [[nodiscard]] Outbox HandleInput(CoreInput input, Instant now, int64_t unix_ms);
 
   const Membership& GetMembership() const;
+
+  // Each change of the settings gives a new pointer, and assigns a new value to the planner.
+  const std::shared_ptr<const ClusterSettings>& GetSettings() const;
+  const Planner& GetPlanner() const;
 
   // Returns the registry's entries as this node last learned them, with or without a lease.
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(

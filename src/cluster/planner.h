@@ -20,6 +20,7 @@ struct PlannerSettings {
   // proposed.
   CalibrationTable calibration;
   double accuracy_floor = kDefaultAccuracyFloor;
+  std::optional<double> selection_floor;  // Without it, every prompt is read whole.
 };
 
 // Cached context whose tokens equal the start of a new request's.

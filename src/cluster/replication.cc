@@ -21,7 +21,23 @@ struct Replication::Components {
              [this](Instant time) { return repair.IsRepairedUpTo(time); }),
         admission(context, sync),
         open_records(context, sync),
-        calls(context, sync, open_records) {}
+        calls(context, sync, open_records) {
+    if (!settings.joins_cluster || !context.catalog.ListRegistry("").empty()) {
+      MergeInitialEntries(settings.initial_registry_entries);
+    }
+  }
+
+  void MergeInitialEntries(const RegistryEntries& initial_entries) {
+    Catalog::Entries entries;
+    for (const auto& [key, value] : initial_entries) {
+      if (context.catalog.Find(wire::CatalogEntry::REGISTRY, key) != nullptr) continue;
+      wire::CatalogEntry& entry = *entries.Add();
+      entry.set_kind(wire::CatalogEntry::REGISTRY);
+      entry.set_key(key);
+      entry.set_value(value);
+    }
+    context.catalog.Merge(entries);
+  }
 
   void ApplyDeletions() {
     for (const std::string& response_id : context.catalog.TakeNewDeletions()) {
@@ -121,6 +137,10 @@ void Replication::HandleConnectionReset(const NodeId& peer) {
 
 void Replication::HandleSeedIdentified(const NodeId& node, bool is_only_seed) {
   components_->sync.AddSeed(node, is_only_seed);
+}
+
+void Replication::SetRetentionPeriod(Duration retention_period) {
+  components_->context.clock.SetRetentionPeriod(retention_period);
 }
 
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {

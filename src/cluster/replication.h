@@ -21,6 +21,9 @@ struct ReplicationSettings {
   bool joins_cluster = false;
   // Markers last this long, or two retention periods if that is longer.
   Duration min_marker_lifetime = std::chrono::days(1);
+  // The node that creates the cluster, and each upgraded one, merges these at version 0. So any
+  // write supersedes them, and of two nodes' values the greater wins.
+  RegistryEntries initial_registry_entries;
 };
 
 // One node's part in the replication of records and of the registry; docs/guarantees.md describes
@@ -37,6 +40,7 @@ class Replication : public RecordService {
   void HandleStoreEvent(StoreEvent event);
   void HandleConnectionReset(const NodeId& peer);
   void HandleSeedIdentified(const NodeId& node, bool is_only_seed);
+  void SetRetentionPeriod(Duration retention_period);
 
   // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall, WriteRegistryCall and
   // ReadRegistryCall, and ignores other calls. Each gets exactly one event unless it is closed.

@@ -117,18 +117,18 @@ Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& st
   return assets;
 }
 
-Result<SeedDescription> QuerySeed(const NodeSettings& settings) {
+Result<NodeId> QuerySeed(const NodeSettings& settings) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string private_key, LoadNodeKey(settings));
   wire::PeerMessage request;
-  request.set_shared_options_request(true);
-  SeedDescription seed;
+  request.set_seed_query(true);
+  NodeId seed;
   SEQSPLIT_RETURN_IF_ERROR(
       RunWithPeers(settings, {}, private_key, [&](PeerClient& client) -> Status {
         const auto deadline = std::chrono::steady_clock::now() + kSeedTimeout;
         while (std::chrono::steady_clock::now() < deadline) {
           if (const auto replies = client.QueryPeers(request, kSeedQueryPeriod, {});
               !replies.empty()) {
-            seed = {replies.front().sender, replies.front().message.shared_options()};
+            seed = replies.front().sender;
             return {};
           }
           SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
@@ -142,18 +142,12 @@ Result<SeedDescription> QuerySeed(const NodeSettings& settings) {
   return seed;
 }
 
-void ServeSharedOptions(PeerNetwork& network, const NodeSettings& settings) {
+void ServeSeedQueries(PeerNetwork& network) {
   network.SubscribeToMessages(
       [&](const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
-        if (!message.has_shared_options_request()) return;
+        if (!message.has_seed_query()) return;
         wire::PeerMessage reply;
-        wire::SharedOptions& options = *reply.mutable_shared_options();
-        options.set_deadline_ms(settings.deadline.count());
-        options.set_accuracy_floor(settings.accuracy_floor);
-        options.set_retention_days(settings.retention_period.count());
-        options.set_whole_retention_days(
-            std::chrono::ceil<std::chrono::days>(settings.retention_period).count());
-        options.set_calibration_table(ReadFile(settings.calibration_file).value_or(""));
+        reply.set_seed_reply(true);
         network.Send(sender, Channel::kControl, reply);
       });
 }

@@ -21,16 +21,11 @@ struct NodeAssets {
 // peers, for which it listens on the peer address until it returns.
 Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& state_file);
 
-struct SeedDescription {
-  NodeId node_id;
-  wire::SharedOptions options;
-};
+// Returns a seed's node ID. Fails with kUnauthenticated unless a seed and this node accept each
+// other, and with kUnavailable if no seed answers within a few seconds.
+Result<NodeId> QuerySeed(const NodeSettings& settings);
 
-// Fails with kUnauthenticated unless a seed and this node accept each other, and with kUnavailable
-// if no seed answers within a few seconds.
-Result<SeedDescription> QuerySeed(const NodeSettings& settings);
-
-// Answers other nodes' QuerySeed. `settings` must outlive the network.
-void ServeSharedOptions(PeerNetwork& network, const NodeSettings& settings);
+// Answers other nodes' QuerySeed.
+void ServeSeedQueries(PeerNetwork& network);
 
 }  // namespace seqsplit

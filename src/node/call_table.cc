@@ -26,6 +26,16 @@ void CallTable::CloseCall(CallId call_id) {
   if (entry) post_input_(CallClosed{call_id});
 }
 
+std::shared_ptr<const ClusterSettings> CallTable::GetSettings() const {
+  const std::lock_guard lock(mutex_);
+  return settings_;
+}
+
+void CallTable::PublishSettings(const std::shared_ptr<const ClusterSettings>& settings) {
+  const std::lock_guard lock(mutex_);
+  settings_ = settings;
+}
+
 void CallTable::DeliverEvent(CallId call_id, ClientEvent event) {
   std::unique_lock lock(mutex_);
   const auto entry = handlers_.find(call_id);

@@ -23,7 +23,9 @@ class CallTable final : public ClusterService {
   CallId StartCall(ClientCall call, EventHandler handler) override;
   void CloseCall(CallId call_id) override;
   bool IsHandoverDue() const override { return is_stopping_ || is_cut_off_; }
+  std::shared_ptr<const ClusterSettings> GetSettings() const override;
 
+  void PublishSettings(const std::shared_ptr<const ClusterSettings>& settings);
   void StartHandover() { is_stopping_ = true; }
   void SetCutOff(bool is_cut_off) { is_cut_off_ = is_cut_off; }
 
@@ -39,7 +41,8 @@ class CallTable final : public ClusterService {
 
  private:
   const std::function<void(CoreInput)> post_input_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const ClusterSettings> settings_;
   std::map<CallId, std::shared_ptr<EventHandler>> handlers_;
   std::set<CallId> open_stream_ids_;
   CallId last_call_id_ = 0;

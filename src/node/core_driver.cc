@@ -59,6 +59,7 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
       executor_(
           dependencies_.model, dependencies_.settings.thread_count,
           [this](ExecutorEvent event) { PostInput(std::move(event)); }, engine_reserve_bytes) {
+  calls_.PublishSettings(core_.GetSettings());
   dependencies_.network.SubscribeToMessages(
       [this](const NodeId& sender, wire::PeerMessage& message, const SharedBytes& attachment) {
         if (!message.has_envelope()) return;
@@ -77,6 +78,7 @@ void CoreDriver::ApplyInput(CoreInput input) {
   for (const uint64_t transfer_id : outbox.cancelled_transfers) {
     dependencies_.network.GetTransport().CancelTransfer(transfer_id);
   }
+  calls_.PublishSettings(core_.GetSettings());
   for (auto& [call_id, event] : outbox.client_events) {
     if (auto* status = std::get_if<StatusRead>(&event)) {
       status->json.back() = ',';

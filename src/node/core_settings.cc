@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <cstring>
+#include <nlohmann/json.hpp>
 
 #include "base/crypto.h"
-#include "base/file.h"
+#include "base/time_zone.h"
 #include "engine/memory_pools.h"
 #include "net/certificate.h"
 #include "node/host_resources.h"
@@ -21,27 +22,20 @@ uint64_t GenerateRandomNumber() {
   return number;
 }
 
-Result<CalibrationTable> LoadCalibrationTable(const NodeSettings& settings,
-                                              const NodeAssets& assets) {
-  const wire::ModelIdentity& model = assets.located_model.identity;
-  if (settings.borrows_calibration) {
-    if (!model.name().starts_with("random:")) {
-      return MakeError(ErrorCode::kInvalidArgument, "--borrow-calibration needs a random: model");
-    }
-    spdlog::warn(
-        "the calibration table is another model's, so this cluster shows speed, not accuracy");
-    return BorrowBuiltInCalibrationTable(assets.model->config.shape);
-  }
-  if (!settings.calibration_file.empty()) {
-    auto table = ReadCalibrationTable(settings.calibration_file, assets.model->config.shape);
-    // A change of the cluster's model must not stop a node whose configuration predates it.
-    if (table || model.change_id().empty()) return table;
-    spdlog::warn("{}", table.error().message);
-  }
-  if (auto table = FindBuiltInCalibrationTable(model.model_hash())) return *std::move(table);
-  spdlog::warn("{} has no calibration table, so plans are lossless; see `seqsplit calibrate`",
-               model.name());
-  return CalibrationTable{.model_hash = model.model_hash()};
+Result<RegistryEntries> EncodeInitialSettings(const NodeSettings& settings,
+                                              const NodeAssets& assets,
+                                              const wire::NodeState& state) {
+  nlohmann::json values = FormatSettingsJson({.time_zone = ReadLocalTimeZone()});
+  values.update(nlohmann::json::parse(settings.initial_settings_json));
+  const ModelShape& shape = assets.model->config.shape;
+  const Status status = CheckCalibrationSource(values, assets.located_model.identity.name());
+  Result<RegistryEntries> entries =
+      status ? EncodeSettings(values, shape) : std::unexpected(status.error());
+  if (entries || state.members().empty()) return entries;
+  // A new model or release must not stop a member whose configuration predates it.
+  spdlog::warn("the configured calibration is ignored: {}", entries.error().message);
+  values["calibration"] = kBuiltInCalibration;
+  return EncodeSettings(values, shape);
 }
 
 }  // namespace
@@ -61,14 +55,12 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
                                        const wire::NodeState& state,
                                        const MemoryBudget& memory_budget) {
   CoreSettings core;
-  core.default_deadline = settings.deadline;
   core.balancing = settings.balancing;
-  core.retention_period = std::chrono::round<Duration>(settings.retention_period);
   core.joins_cluster = !settings.seed_addresses.empty();
   core.random_seed = GenerateRandomNumber();
   core.planner.model = assets.model->config.shape;
-  core.planner.accuracy_floor = settings.accuracy_floor;
-  SEQSPLIT_ASSIGN_OR_RETURN(core.planner.calibration, LoadCalibrationTable(settings, assets));
+  SEQSPLIT_ASSIGN_OR_RETURN(core.initial_registry_entries,
+                            EncodeInitialSettings(settings, assets, state));
 
   MembershipSettings& membership = core.membership;
   membership.node_id = settings.node_id;
@@ -91,6 +83,29 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
                settings.thread_count, rates.operations_per_second / 1e12,
                rates.memory_bytes_per_second / 1e9, membership.memory_budget_bytes >> 20);
   return core;
+}
+
+void LogSettingWarnings(const NodeSettings& settings, const ClusterSettings& cluster_settings) {
+  const nlohmann::json configured_values = nlohmann::json::parse(settings.initial_settings_json);
+  const nlohmann::json values = FormatSettingsJson(cluster_settings);
+  for (const auto& [key, value] : configured_values.items()) {
+    const auto table = ParseCalibrationTable(value.dump());
+    if (table
+            ? FormatCalibrationTable(*table) != FormatCalibrationTable(cluster_settings.calibration)
+            : value != values[key]) {
+      spdlog::warn(
+          "{} in this node's configuration is ignored: the cluster has {}. Change it with "
+          "`seqsplit settings`",
+          key, values[key].dump());
+    }
+  }
+  if (cluster_settings.calibration_source == kBorrowedCalibration) {
+    spdlog::warn(
+        "the calibration table is another model's, so this cluster shows speed, not accuracy");
+  } else if (cluster_settings.calibration.compression_steps.empty()) {
+    spdlog::warn(
+        "the model has no calibration table, so plans are lossless; see `seqsplit calibrate`");
+  }
 }
 
 }  // namespace seqsplit

@@ -13,10 +13,13 @@ struct MemoryBudget {
 
 MemoryBudget ComputeMemoryBudget(const NodeSettings& settings, const Model& model);
 
-// Combines the configuration with the calibration table and a measurement of this machine, which
+// Combines the configuration with a measurement of this machine, which
 // blocks for a short prefill. Leaves membership.peer_address to the caller.
 Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeAssets& assets,
                                        const wire::NodeState& state,
                                        const MemoryBudget& memory_budget);
+
+// Logs each configured value that `cluster_settings` override, and a missing or borrowed table.
+void LogSettingWarnings(const NodeSettings& settings, const ClusterSettings& cluster_settings);
 
 }  // namespace seqsplit

@@ -14,13 +14,17 @@ constexpr std::chrono::minutes kCheckInterval(5);
 
 }  // namespace
 
-void DeadlineCheck::UpdateWarning(const ClusterView& view) {
+void DeadlineCheck::UpdateWarning(const NodeCore& core) {
+  const ClusterView& view = core.GetMembership().GetView();
   const auto now = std::chrono::steady_clock::now();
   std::set<NodeId> working_nodes;
   for (const auto& [id, node] : view.nodes) {
     if (node.AcceptsTasks()) working_nodes.insert(id);
   }
-  if (working_nodes != working_nodes_) next_check_time_ = now + kSettlingTime;
+  if (working_nodes != working_nodes_ || core.GetSettings() != settings_) {
+    next_check_time_ = now + kSettlingTime;
+  }
+  settings_ = core.GetSettings();
   working_nodes_ = std::move(working_nodes);
 
   if (result_.valid()) {
@@ -31,10 +35,11 @@ void DeadlineCheck::UpdateWarning(const ClusterView& view) {
     if (!warning_ && had_warning) spdlog::info("the cluster can now meet its deadline");
   } else if (now >= next_check_time_) {
     next_check_time_ = now + kCheckInterval;
-    result_ = std::async(std::launch::async, [this, view] {
-      LowerThreadPriority();
-      return DescribeUnreachableDeadline(planner_, view, deadline_);
-    });
+    result_ = std::async(std::launch::async,
+                         [planner = core.GetPlanner(), view, deadline = settings_->deadline] {
+                           LowerThreadPriority();
+                           return DescribeUnreachableDeadline(planner, view, deadline);
+                         });
   }
 }
 

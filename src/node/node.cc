@@ -65,7 +65,6 @@ class RunningNode final : public Node {
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
     spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
                  settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
-    deadline_check_.emplace(core_settings.planner, settings_.deadline);
     driver_ = std::make_unique<CoreDriver>(
         CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
                                  [this] { return DescribeShell(); }},
@@ -74,7 +73,7 @@ class RunningNode final : public Node {
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
     ServeCertificates(*network_, settings_.data_directory);
-    ServeSharedOptions(*network_, settings_);
+    ServeSeedQueries(*network_);
     StartModelServices();
     return {};
   }
@@ -84,6 +83,10 @@ class RunningNode final : public Node {
     SpawnCoroutine(event_loop_.get_executor(), HandleSignals(signals));
     StartPeriodicTask(kTickInterval, [this] {
       driver_->ApplyTick();
+      if (!has_logged_settings_ && driver_->GetCore().CanCommit()) {
+        has_logged_settings_ = true;
+        LogSettingWarnings(settings_, *driver_->GetCore().GetSettings());
+      }
       is_in_prefill_ = GetSelf().prefill_backlog.count() > 0;
     });
     StartPeriodicTask(kHousekeepingInterval, [this] {
@@ -92,7 +95,7 @@ class RunningNode final : public Node {
       for (const auto& [node, member] : driver_->GetView().nodes) {
         network_->GetTransport().SetMinRoundTripTime(node, member.min_round_trip_time);
       }
-      deadline_check_->UpdateWarning(driver_->GetView());
+      deadline_check_.UpdateWarning(driver_->GetCore());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
     });
     const int64_t heap_reserve_bytes =
@@ -218,14 +221,9 @@ class RunningNode final : public Node {
 
   std::string DescribeShell() {
     ApplyModelChange();
-    const double days = settings_.retention_period.count();
-    const auto whole_days = static_cast<int64_t>(days);
-    nlohmann::json fields = {
-        {"model", GetModelName()},
-        {"retention_days", days == static_cast<double>(whole_days) ? nlohmann::json(whole_days)
-                                                                   : nlohmann::json(days)},
-        {"model_change", model_updater_->DescribeChange()}};
-    if (const auto& warning = deadline_check_->GetWarning()) fields["deadline_warning"] = *warning;
+    nlohmann::json fields = {{"model", GetModelName()},
+                             {"model_change", model_updater_->DescribeChange()}};
+    if (const auto& warning = deadline_check_.GetWarning()) fields["deadline_warning"] = *warning;
     return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
 
@@ -256,7 +254,7 @@ class RunningNode final : public Node {
   std::unique_ptr<StateFile> state_file_;
   NodeAssets assets_;
   NodeMetrics metrics_;
-  std::optional<DeadlineCheck> deadline_check_;
+  DeadlineCheck deadline_check_;
   asio::io_context event_loop_{1};
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<CoreDriver> driver_;
@@ -265,6 +263,7 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
   bool is_draining_ = false;
+  bool has_logged_settings_ = false;
   std::atomic<bool> is_idle_ = true;
   std::atomic<bool> is_in_prefill_ = false;
   std::optional<Result<NodeExit>> outcome_;  // Set once the node is on its way to exit.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -8,11 +7,8 @@
 
 #include "cluster/types.h"
 #include "net/address.h"
-#include "plan/calibration.h"
 
 namespace seqsplit {
-
-using FractionalDays = std::chrono::duration<double, std::chrono::days::period>;
 
 // Everything that configures one node. docs/operations.md describes each setting.
 struct NodeSettings {
@@ -35,13 +31,10 @@ struct NodeSettings {
   std::filesystem::path cache_directory;  // See LoadOptions.
   int thread_count = 1;
   int64_t memory_budget_bytes = 0;  // 0: half of the memory that the weights leave.
-  std::filesystem::path calibration_file;
-  bool borrows_calibration = false;  // See BorrowCalibrationTable.
-
-  std::chrono::milliseconds deadline{4000};
-  double accuracy_floor = kDefaultAccuracyFloor;
   Balancing balancing = Balancing::kAuto;
-  FractionalDays retention_period{30};
+
+  // The argument of EncodeSettings, as JSON text. The registry's settings take precedence.
+  std::string initial_settings_json = "{}";
 };
 
 }  // namespace seqsplit

@@ -216,8 +216,9 @@ std::optional<std::string> DescribeUnreachableDeadline(const Planner& planner,
   return fmt::format(
       "Even when idle, this cluster needs about {:.2f} s for the first token of a {}-token prompt, "
       "but the deadline is {:.1f} s, so prompts over about {} tokens are refused. Choices: prefill "
-      "each document while the question is typed (POST /v1/prefill, as the web page does); set "
-      "--deadline-ms {:.0f}, which lets one request wait behind another; or {}.{}",
+      "each document while the question is typed (POST /v1/prefill, as the web page does); run "
+      "`seqsplit settings deadline_ms={:.0f}`, which lets one request wait behind another; or "
+      "{}.{}",
       seconds, token_count, ConvertToSeconds(deadline), (refused_step_count - 1) * kTokenStep,
       1000 * std::ceil(2.5 * seconds),
       machine_count ? fmt::format("use {} machines like these", *machine_count)

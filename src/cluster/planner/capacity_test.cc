@@ -49,7 +49,7 @@ TEST(PlannerCapacityTest, WarningAppearsOnlyIfTheIdleClusterMissesTheDeadline) {
   view.nodes["n0"].prefill_backlog = seconds(100);
   EXPECT_EQ(DescribeUnreachableDeadline(planner, view, seconds(60)), std::nullopt);
   EXPECT_THAT(DescribeUnreachableDeadline(planner, view, seconds(4)),
-              Optional(AllOf(HasSubstr("the deadline is 4.0 s"), HasSubstr("--deadline-ms"),
+              Optional(AllOf(HasSubstr("the deadline is 4.0 s"), HasSubstr("deadline_ms="),
                              HasSubstr("/v1/prefill"), HasSubstr("machines like these"))));
 }
 

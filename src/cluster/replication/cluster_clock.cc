@@ -16,11 +16,16 @@ constexpr int64_t kMaxIdleTimeoutMs = 3'600'000;
 ClusterClock::ClusterClock(const CoreContext& context, const ReplicationSettings& settings,
                            int64_t stored_time_ms)
     : context_(context),
-      retention_ms_(settings.retention_period / milliseconds(1)),
-      idle_timeout_ms_(std::min(retention_ms_, kMaxIdleTimeoutMs)),
-      marker_lifetime_ms_(
-          std::max<int64_t>(2 * retention_ms_, settings.min_marker_lifetime / milliseconds(1))),
-      offset_ms_(stored_time_ms - GetMonotonicMs()) {}
+      min_marker_lifetime_ms_(settings.min_marker_lifetime / milliseconds(1)),
+      offset_ms_(stored_time_ms - GetMonotonicMs()) {
+  SetRetentionPeriod(settings.retention_period);
+}
+
+void ClusterClock::SetRetentionPeriod(Duration retention_period) {
+  retention_ms_ = retention_period / milliseconds(1);
+  idle_timeout_ms_ = std::min(retention_ms_, kMaxIdleTimeoutMs);
+  marker_lifetime_ms_ = std::max(2 * retention_ms_, min_marker_lifetime_ms_);
+}
 
 void ClusterClock::MergeTime(int64_t peer_time_ms) {
   offset_ms_ = std::max(offset_ms_, peer_time_ms - GetMonotonicMs());

@@ -16,6 +16,7 @@ class ClusterClock {
 
   int64_t GetTimeMs() const { return GetMonotonicMs() + offset_ms_; }
   void MergeTime(int64_t peer_time_ms);
+  void SetRetentionPeriod(Duration retention_period);
 
   // True if the record is older than the retention period and has had no activity for that period
   // or an hour, whichever is shorter. Activity never extends it past the lifetime of a marker, so a
@@ -34,9 +35,10 @@ class ClusterClock {
   bool HasElapsed(int64_t period_ms, int64_t start_cluster_time_ms, int64_t start_unix_ms) const;
 
   const CoreContext& context_;
-  int64_t retention_ms_;
-  int64_t idle_timeout_ms_;
-  int64_t marker_lifetime_ms_;
+  int64_t min_marker_lifetime_ms_;
+  int64_t retention_ms_ = 0;
+  int64_t idle_timeout_ms_ = 0;
+  int64_t marker_lifetime_ms_ = 0;
   int64_t offset_ms_;
 };
 

@@ -1,0 +1,80 @@
+#include "cli/setting_options.h"
+
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+#include "cli/toml_options.h"
+#include "cluster/cluster_settings.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+json ParseScalar(const std::string& text) {
+  for (const char* name : {"", "null", "none", "unset", "off"}) {
+    if (text == name) return nullptr;
+  }
+  double number = 0;
+  // JSON would turn NaN and infinity into null, which unsets a setting.
+  return CLI::detail::lexical_cast(text, number) && std::isfinite(number) ? json(number)
+                                                                          : json(text);
+}
+
+}  // namespace
+
+void AddSettingOptions(CLI::App& parser, SettingTexts& texts) {
+  const json defaults = FormatSettingsJson({});
+  const auto add_option = [&](const std::string& key, const char* description) {
+    return parser
+        .add_option_function<std::string>(
+            "--" + CLI::detail::find_and_replace(key, "_", "-"),
+            [&texts, key](const std::string& text) { texts[key] = text; },
+            fmt::format("{}. Initial value; see `seqsplit settings`", description))
+        ->type_name("FLOAT")
+        ->default_str(defaults[key].is_number() ? defaults[key].dump() : "")
+        ->check([key](const std::string& text) {
+          const auto entries = EncodeSettings({{key, ParseScalar(text)}}, {});
+          return entries ? "" : entries.error().message;
+        });
+  };
+  add_option("deadline_ms", "Time to the first token");
+  add_option("accuracy_floor", "Lowest token agreement of a plan");
+  add_option("selection_floor", "Lowest share of the whole document's score that passages keep")
+      ->default_str("\"none\"");
+  add_option("retention_days", "Age at which records are deleted; 0.007: 10 minutes; 0: never");
+  add_option("time_zone", "IANA zone of the date in prompts; default: this machine's")
+      ->type_name("TEXT");
+  CLI::Option* borrow_flag = parser.add_flag_callback(
+      "--borrow-calibration", [&texts] { texts["calibration"] = kBorrowedCalibration; },
+      "For benchmarks: give a random: model the plans of a built-in table");
+  parser
+      .add_option_function<std::string>(
+          "--calibration-file",
+          [&texts](const std::string& path) {
+            texts["calibration"] = std::filesystem::current_path() / path;
+          },
+          "Output of `seqsplit calibrate`. Initial value; see `seqsplit settings`")
+      ->type_name(std::string(kPathTypeName))
+      ->excludes(borrow_flag);
+}
+
+Result<json> ParseSettingTexts(const SettingTexts& texts) {
+  json values = json::object();
+  for (const auto& [key, text] : texts) {
+    if (key != "calibration" || text == kBuiltInCalibration || text == kBorrowedCalibration) {
+      values[key] = ParseScalar(text);
+      continue;
+    }
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string contents, ReadFile(text));
+    values[key] = json::parse(contents, nullptr, /*allow_exceptions=*/false);
+    if (!values[key].is_object()) {
+      return MakeError(ErrorCode::kInvalidArgument, "{} is not a calibration table", text);
+    }
+  }
+  return values;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,163 @@
+#include "cluster/cluster_settings.h"
+
+#include <charconv>
+#include <cmath>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "base/time_zone.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr double kMaxDeadlineMs = 86'400'000;
+constexpr double kMinRetentionDays = 0.0007;  // A minute.
+constexpr double kMaxRetentionDays = 36'500;
+// The stored value of an unlimited retention period, and of a selection floor that is not set.
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+// The result sorts as the number does. Where the initial values of upgraded nodes differ, the
+// registry keeps the greatest: the highest floor, and the longest deadline and retention period.
+std::string FormatSortableNumber(double number) {
+  return std::isinf(number) ? "inf" : fmt::format("{:030.21f}", std::abs(number));
+}
+
+Result<std::string> EncodeNumber(std::string_view key, const json& value, double minimum,
+                                 double maximum, std::string_view alternative = "") {
+  // NaN fails both comparisons.
+  if (value.is_number() && value.get<double>() >= minimum && value.get<double>() <= maximum) {
+    return FormatSortableNumber(value);
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "{} must be a number from {} to {}{}", key, minimum,
+                   maximum, alternative);
+}
+
+// A borrowed table says nothing about accuracy, so it must not outlast a change of the model.
+std::string EncodeBorrowedCalibration(const ModelShape& model) {
+  return fmt::format("{} {}", kBorrowedCalibration, model.model_hash);
+}
+
+bool IsTableForModel(const CalibrationTable& table, const ModelShape& model) {
+  return table.model_hash == model.model_hash && table.numerics_version == kNumericsVersion;
+}
+
+Result<std::string> EncodeCalibration(const json& value, const ModelShape& model) {
+  if (value == kBuiltInCalibration) return std::string(kBuiltInCalibration);
+  if (value == kBorrowedCalibration) return EncodeBorrowedCalibration(model);
+  if (!value.is_object()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"(calibration must be "{}", "{}" or a table from `seqsplit calibrate`)",
+                     kBuiltInCalibration, kBorrowedCalibration);
+  }
+  std::string text = value.dump();
+  if (text.size() > kMaxSettingBytes) {
+    return MakeError(ErrorCode::kLimitExceeded, "calibration has {} bytes, but the limit is {}",
+                     text.size(), kMaxSettingBytes);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const CalibrationTable table, ParseCalibrationTable(text));
+  if (IsTableForModel(table, model)) return text;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "calibration is for another model or release: it has model_hash {} and "
+                   "numerics_version {}, but the cluster has {} and {}",
+                   table.model_hash, table.numerics_version, model.model_hash, kNumericsVersion);
+}
+
+Result<std::string> EncodeSetting(const std::string& key, const json& value,
+                                  const ModelShape& model) {
+  if (key == "deadline_ms") return EncodeNumber(key, value, 1, kMaxDeadlineMs);
+  if (key == "accuracy_floor") return EncodeNumber(key, value, 0, 1);
+  if (key == "selection_floor") {
+    if (value.is_null()) return FormatSortableNumber(kInfinity);
+    return EncodeNumber(key, value, 0, 1, ", or null to read every document whole");
+  }
+  if (key == "retention_days") {
+    if (value == 0) return FormatSortableNumber(kInfinity);
+    return EncodeNumber(key, value, kMinRetentionDays, kMaxRetentionDays, ", or 0 for no expiry");
+  }
+  if (key == "time_zone") {
+    std::string name = value.is_string() ? value.get<std::string>() : "";
+    SEQSPLIT_RETURN_IF_ERROR(GetUtcOffset(name, 0));
+    return name;
+  }
+  if (key == "calibration") return EncodeCalibration(value, model);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "\"{:.64}\" is not a setting; the settings are deadline_ms, accuracy_floor, "
+                   "selection_floor, retention_days, time_zone and calibration",
+                   key);
+}
+
+void ApplyCalibration(const std::string& value, const ModelShape& model,
+                      ClusterSettings& settings) {
+  if (value == EncodeBorrowedCalibration(model)) {
+    settings.calibration_source = kBorrowedCalibration;
+    settings.calibration = BorrowBuiltInCalibrationTable(model);
+  } else if (auto table = ParseCalibrationTable(value); table && IsTableForModel(*table, model)) {
+    settings.calibration_source = "uploaded";
+    settings.calibration = *std::move(table);
+  } else {
+    settings.calibration_source = kBuiltInCalibration;
+    settings.calibration = FindBuiltInCalibrationTable(model.model_hash)
+                               .value_or(CalibrationTable{.model_hash = model.model_hash});
+  }
+}
+
+}  // namespace
+
+Duration ClusterSettings::GetRetentionPeriod() const {
+  return std::chrono::round<Duration>(retention_days * std::chrono::days(1));
+}
+
+Result<RegistryEntries> EncodeSettings(const json& values, const ModelShape& model) {
+  RegistryEntries entries;
+  for (const auto& [key, value] : values.items()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(std::string encoded_value, EncodeSetting(key, value, model));
+    entries.emplace_back(std::string(kSettingKeyPrefix) + key, std::move(encoded_value));
+  }
+  return entries;
+}
+
+Status CheckCalibrationSource(const json& values, std::string_view model_name) {
+  if (model_name.starts_with("random:") || !values.contains("calibration") ||
+      values["calibration"] != kBorrowedCalibration) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "a borrowed calibration needs a random: model");
+}
+
+Status ApplySettingEntry(const std::string& registry_key, const std::string& value,
+                         const ModelShape& model, ClusterSettings& settings) {
+  const std::string key = registry_key.substr(kSettingKeyPrefix.size());
+  double number = -1;
+  std::from_chars(value.data(), value.data() + value.size(), number);
+  if (key == "calibration") {
+    ApplyCalibration(value, model, settings);
+  } else if (key == "time_zone") {
+    settings.time_zone = value;
+  } else if (key == "deadline_ms" && number >= 1 && number <= kMaxDeadlineMs) {
+    settings.deadline = std::chrono::milliseconds(std::lround(number));
+  } else if (key == "accuracy_floor" && number >= 0) {
+    settings.accuracy_floor = number;
+  } else if (key == "selection_floor" && number >= 0) {
+    settings.selection_floor = number <= 1 ? std::optional(number) : std::nullopt;
+  } else if (key == "retention_days" && number >= 0) {
+    settings.retention_days = number <= kMaxRetentionDays ? number : 0;
+  } else {
+    return MakeError(ErrorCode::kDataCorrupt, "the registry entry {} is not a valid setting",
+                     registry_key);
+  }
+  return {};
+}
+
+json FormatSettingsJson(const ClusterSettings& settings) {
+  const double days = settings.retention_days;
+  return {{"deadline_ms", settings.deadline / std::chrono::milliseconds(1)},
+          {"accuracy_floor", settings.accuracy_floor},
+          {"selection_floor", settings.selection_floor ? json(*settings.selection_floor) : json()},
+          {"retention_days", days == std::round(days) ? json(std::lround(days)) : json(days)},
+          {"time_zone", settings.time_zone},
+          {"calibration", settings.calibration_source}};
+}
+
+}  // namespace seqsplit

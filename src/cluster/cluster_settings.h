@@ -1,0 +1,52 @@
+#pragma once
+
+// The settings that all nodes share. Each is one registry entry, so concurrent changes of different
+// settings do not overwrite each other.
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cluster/client_call.h"
+#include "plan/calibration.h"
+
+namespace seqsplit {
+
+inline constexpr std::string_view kSettingKeyPrefix = "setting/";
+inline constexpr size_t kMaxSettingBytes = size_t{1} << 20;
+
+inline constexpr std::string_view kBuiltInCalibration = "built-in";
+inline constexpr std::string_view kBorrowedCalibration = "borrowed";
+
+struct ClusterSettings {
+  Duration deadline = std::chrono::seconds(4);
+  double accuracy_floor = kDefaultAccuracyFloor;
+  std::optional<double> selection_floor;  // Without it, every prompt is read whole.
+  double retention_days = 30;             // 0 keeps records until they are deleted.
+  std::string time_zone = "UTC";          // See GetUtcOffset.
+  // kBuiltInCalibration, kBorrowedCalibration or "uploaded".
+  std::string calibration_source{kBuiltInCalibration};
+  CalibrationTable calibration;  // It has no steps if the model has no table.
+
+  Duration GetRetentionPeriod() const;
+};
+
+// Converts a JSON object with any of the keys of FormatSettingsJson to registry entries. The value
+// of "calibration" is kBuiltInCalibration, kBorrowedCalibration or a table for `model`. Fails with
+// a message that names the key and its valid values.
+Result<RegistryEntries> EncodeSettings(const nlohmann::json& values, const ModelShape& model);
+
+// Fails if `values` borrow a calibration table for a model with real weights.
+Status CheckCalibrationSource(const nlohmann::json& values, std::string_view model_name);
+
+// Sets the field of `settings` that one entry of EncodeSettings names. A calibration that was set
+// for another model or numerics version selects the built-in table.
+Status ApplySettingEntry(const std::string& registry_key, const std::string& value,
+                         const ModelShape& model, ClusterSettings& settings);
+
+// Returns {"deadline_ms", "accuracy_floor", "selection_floor", "retention_days", "time_zone",
+// "calibration"}. The last is the table's source.
+nlohmann::json FormatSettingsJson(const ClusterSettings& settings);
+
+}  // namespace seqsplit

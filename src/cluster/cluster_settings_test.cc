@@ -1,0 +1,69 @@
+#include "cluster/cluster_settings.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+ModelShape BuildShape(const std::string& model_hash) {
+  ModelShape shape;
+  shape.model_hash = model_hash;
+  return shape;
+}
+
+ClusterSettings DecodeSettings(const RegistryEntries& entries, const ModelShape& model) {
+  ClusterSettings settings;
+  for (const auto& [key, value] : entries) {
+    EXPECT_TRUE(ApplySettingEntry(key, value, model, settings)) << key;
+  }
+  return settings;
+}
+
+TEST(ClusterSettingsTest, ValuesSurviveTheRegistryExactly) {
+  for (const char* text :
+       {R"({"deadline_ms": 86400000, "accuracy_floor": 0.96, "selection_floor": 0.85,
+            "retention_days": 0.0007, "time_zone": "Asia/Tokyo", "calibration": "built-in"})",
+        R"({"deadline_ms": 1, "accuracy_floor": -0.0, "selection_floor": null,
+            "retention_days": 0, "time_zone": "UTC", "calibration": "built-in"})"}) {
+    const json values = json::parse(text);
+    EXPECT_EQ(FormatSettingsJson(DecodeSettings(EncodeSettings(values, {}).value(), {})), values);
+  }
+}
+
+TEST(ClusterSettingsTest, EverySettingRefusesInvalidValuesByName) {
+  const json defaults = FormatSettingsJson({});
+  for (const auto& [key, default_value] : defaults.items()) {
+    for (const json& value :
+         json{NAN, INFINITY, -1, 1e9, "nan", "", "localtime", "Etc/../UTC", true, json::object()}) {
+      const Result<RegistryEntries> entries = EncodeSettings({{key, value}}, {});
+      ASSERT_FALSE(entries) << key << " = " << value;
+      EXPECT_TRUE(entries.error().message.contains(key)) << entries.error().message;
+    }
+  }
+}
+
+TEST(ClusterSettingsTest, TheSaferValueHasTheGreaterEncoding) {
+  const auto encode = [](const char* key, const json& value) {
+    return EncodeSettings({{key, value}}, {}).value();
+  };
+  EXPECT_LT(encode("accuracy_floor", 0.00002), encode("accuracy_floor", 0.96));
+  EXPECT_LT(encode("selection_floor", 1), encode("selection_floor", nullptr));
+  EXPECT_LT(encode("retention_days", 7), encode("retention_days", 30));
+  EXPECT_LT(encode("retention_days", 36500), encode("retention_days", 0));
+}
+
+TEST(ClusterSettingsTest, AnUploadedTableAppliesOnlyToItsModel) {
+  const json values = {{"calibration", json::parse(FormatCalibrationTable({.model_hash = "a"}))}};
+  EXPECT_FALSE(EncodeSettings(values, BuildShape("b")));
+  const RegistryEntries entries = EncodeSettings(values, BuildShape("a")).value();
+  EXPECT_EQ(DecodeSettings(entries, BuildShape("a")).calibration_source, "uploaded");
+  EXPECT_EQ(DecodeSettings(entries, BuildShape("b")).calibration_source, "built-in");
+}
+
+}  // namespace
+}  // namespace seqsplit

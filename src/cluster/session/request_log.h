@@ -1,1 +1,0 @@
-#include "cluster/gateway/request_log.h"

@@ -1,1 +1,0 @@
-#include "cluster/scheduler/scheduler.h"

@@ -1,0 +1,77 @@
+"""The cluster's settings: `seqsplit settings`, its route, and the options with initial values."""
+
+import json
+
+import pytest
+from api_support import CHAT_PATH, build_chat_body, create_key
+from local_cluster import LocalCluster, run_seqsplit
+
+SETTINGS_PATH = "/v1/admin/settings"
+
+
+def change_settings(cluster, *assignments):
+    return json.loads(cluster.run_command("settings", "--json", *assignments).stdout)
+
+
+def test_change_applies_on_every_node_even_one_that_was_off(start_cluster):
+    cluster = start_cluster("--selection-floor", 0.85)
+    assert change_settings(cluster)["selection_floor"] == 0.85
+    cluster.nodes[2].stop()
+    expected = {"deadline_ms": 1, "accuracy_floor": 0.99, "selection_floor": None}
+    expected |= {"retention_days": 0.5, "time_zone": "Asia/Tokyo", "calibration": "built-in"}
+    assignments = [f"{key}={value or 'none'}" for key, value in expected.items()]
+    assert change_settings(cluster, *assignments) == expected
+    cluster.start_node(cluster.nodes[2])
+    for node in cluster.nodes:
+        assert node.request_json(SETTINGS_PATH) == expected
+        assert expected.items() <= node.request_json("/v1/cluster").items()
+        node.request_json(CHAT_PATH, build_chat_body("a" * 30000), 422)
+    change_settings(cluster, "deadline-ms=60000")
+    cluster.nodes[2].complete_chat()
+
+
+def test_floor_is_the_clusters_whatever_a_node_is_configured_with(start_cluster):
+    cluster = start_cluster("--borrow-calibration", "--accuracy-floor", 1, node_count=2)
+    joiner = cluster.describe_new_node("a-joiner", "--accuracy-floor", 0, "--borrow-calibration")
+    cluster.start_node(joiner)
+    for index, node in enumerate([*cluster.nodes, joiner]):
+        settings = node.request_json(SETTINGS_PATH)
+        assert (settings["accuracy_floor"], settings["calibration"]) == (1, "borrowed")
+        response_id = node.complete_chat(f"{index} clause " * 1300, 1)["id"]
+        assert node.request_json(f"/v1/records/{response_id}")["calibrated_accuracy"] == 1
+    assert "accuracy_floor in this node's configuration is ignored" in cluster.log_path.read_text()
+
+
+def test_invalid_change_applies_no_part(cluster):
+    expected = change_settings(cluster)
+    for assignment in [
+        "accuracy_floor=nan",
+        "selection_floor=nan",
+        "retention_days=-1",
+        "time_zone=Mars/Olympus",
+        "calibration=missing-calibration.json",
+        "colour=red",
+        "selection_floor",
+    ]:
+        result = cluster.run_command("settings", "deadline_ms=5", assignment, check=False)
+        assert result.returncode == 1
+        assert assignment.split("=")[0] in result.stderr
+    api_key = create_key(cluster, "Ana")["api_key"]
+    cluster.nodes[0].request_json(SETTINGS_PATH, {"deadline_ms": 5}, 403, api_key=api_key)
+    assert change_settings(cluster) == expected
+
+
+@pytest.mark.parametrize("command", ["up", "init", "serve"])
+@pytest.mark.parametrize("option", ["--accuracy-floor", "--selection-floor", "--retention-days"])
+def test_nan_is_refused_as_an_option(command, option, tmp_path):
+    result = run_seqsplit(command, "--data-dir", tmp_path / "data", option, "nan", check=False)
+    assert result.returncode != 0 and option in result.stderr
+    assert not (tmp_path / "data").exists()
+
+
+def test_up_applies_only_the_options_that_changed_since_its_last_start(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--retention-days", 7, node_count=2) as cluster:
+        change_settings(cluster, "deadline_ms=9000")
+    with LocalCluster(tmp_path / "cluster", "--retention-days", 8, node_count=2) as cluster:
+        settings = change_settings(cluster)
+    assert (settings["deadline_ms"], settings["retention_days"]) == (9000, 8)

@@ -1,142 +1,187 @@
-// The routes that manage API keys, and those that the node supplies.
+// The routes that manage people, API keys and settings, and those that the node supplies.
 
-#include <algorithm>
-
+#include "api/people.h"
 #include "api/route.h"
 
 namespace seqsplit {
 namespace {
 
 using nlohmann::json;
+using ChangeBuilder = decltype(ChangeRegistryCall::build_change);
 
 constexpr size_t kMaxNameBytes = 200;
-constexpr size_t kMaxKeyCount = 10'000;
 
-struct KeyEntry {
-  std::string registry_key;
-  Principal principal;
+// A parsed request. `format_reply` returns the reply's fields other than "unreached_nodes".
+struct AdminChange {
+  ChangeBuilder build_change;
+  std::function<json(const ChangeApplied&)> format_reply;
 };
 
-Awaitable<ApiResult<RegistryRead>> ReadKeyRegistry(const RequestContext& context,
-                                                   bool checks_completeness = false) {
-  const std::string prefix(kApiKeyRegistryPrefix);
-  co_return co_await context.RunCall<RegistryRead, ReadRegistryCall>(prefix, checks_completeness);
+using ChangeParser = std::function<ApiResult<AdminChange>(const RequestContext&)>;
+
+// Every change is ordered, so it precedes its key's revocation or fails.
+ClientCall BuildAuthorizedCall(const std::string& registry_key, ChangeBuilder build_change) {
+  return ChangeRegistryCall{
+      registry_key,
+      [registry_key, build_change = std::move(build_change)](
+          const RegistryReader& read_registry) -> Result<RegistryChange> {
+        const RegistryEntries entries = read_registry(registry_key);
+        const auto key = ParseApiKeyEntry(registry_key, entries.empty() ? "" : entries[0].second);
+        if (!key || key->role != Role::kAdmin) {
+          return MakeError(ErrorCode::kPermissionDenied, "This route needs an admin key.");
+        }
+        SEQSPLIT_ASSIGN_OR_RETURN(RegistryChange change, build_change(read_registry));
+        change.is_ordered = true;
+        return change;
+      }};
 }
 
-std::vector<KeyEntry> ParseKeyEntries(const RegistryRead& registry) {
-  std::vector<KeyEntry> entries;
-  for (const auto& [key, value] : registry.entries) {
-    if (const auto principal = ParseApiKeyEntry(value)) entries.push_back({key, *principal});
-  }
-  return entries;
+RouteResult ApplyChange(const ChangeParser& parse_change, RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const AdminChange change, parse_change(context));
+  const ClientCall call = BuildAuthorizedCall(context.principal.registry_key, change.build_change);
+  ApiResult<ChangeApplied> applied =
+      co_await CallCluster<ChangeApplied>(context.services.cluster, call);
+  if (applied) co_return BuildChangeResponse(*applied, change.format_reply(*applied));
+  if (applied.error().message == kLastAdminKeyMessage) applied.error().code = "last_admin_key";
+  co_return std::unexpected(applied.error());
 }
 
-Awaitable<ApiResult<ChangeApplied>> WriteRegistry(const RequestContext& context,
-                                                  const WriteRegistryCall& call) {
-  return CallCluster<ChangeApplied>(context.services.cluster, call);
+Awaitable<ApiResult<std::vector<Person>>> ReadPeople(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               (co_await context.RunCall<RegistryRead, ReadRegistryCall>()));
+  co_return ListPeople([&](const std::string& key_prefix) {
+    RegistryEntries entries = registry.entries;
+    std::erase_if(entries, [&](const auto& entry) { return !entry.first.starts_with(key_prefix); });
+    return entries;
+  });
 }
 
-ApiResult<WriteRegistryCall> ParseKeyRequest(const RequestContext& context,
-                                             std::string_view api_key) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
-  RequestFields fields(body);
-  const std::string name = fields.GetString("name").value_or("");
-  const bool is_admin = fields.GetBool("admin").value_or(false);
-  if (name.empty() || name.size() > kMaxNameBytes) {
-    fields.RejectValue("name", fmt::format("a string of 1 to {} bytes", kMaxNameBytes));
-  }
-  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  return BuildApiKeyEntry(HashApiKey(api_key), name, is_admin);
-}
-
-RouteResult ListKeys(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry, co_await ReadKeyRegistry(context));
-  std::vector<KeyEntry> entries = ParseKeyEntries(registry);
-  std::ranges::stable_sort(entries, {}, [](const KeyEntry& entry) { return entry.principal.name; });
+RouteResult GetKeys(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<Person> people, co_await ReadPeople(context));
   json items = json::array();
-  for (const KeyEntry& entry : entries) items.push_back(FormatPrincipalJson(entry.principal));
+  for (const Person& person : people) {
+    if (person.HasValidKey()) items.push_back(FormatPrincipalJson(person.keys.back()));
+  }
   co_return BuildListResponse(context.GetRequest(), items, kMaxKeyCount);
 }
 
-RouteResult CreateKey(RequestContext& context) {
-  const std::string api_key = GenerateApiKey();
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const WriteRegistryCall call, ParseKeyRequest(context, api_key));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry, co_await ReadKeyRegistry(context));
-  if (registry.entries.size() >= kMaxKeyCount) {
-    co_return MakeError(ErrorCode::kLimitExceeded, "The cluster has the maximum of {} API keys.",
-                        kMaxKeyCount);
+RouteResult GetPeople(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<Person> people, co_await ReadPeople(context));
+  json items = json::array();
+  for (const Person& person : people) {
+    json& item = items.emplace_back(FormatPrincipalJson(person.keys.back()));
+    item["key_id"] = person.HasValidKey() ? item["id"] : json();
+    item["id"] = item["person_id"];
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change, co_await WriteRegistry(context, call));
-  json body = FormatPrincipalJson(*ParseApiKeyEntry(*call.value));
-  body["api_key"] = api_key;
-  co_return BuildChangeResponse(change, std::move(body));
+  co_return BuildListResponse(context.GetRequest(), items, kMaxKeyCount);
 }
 
-RouteResult RevokeKey(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
-                               co_await ReadKeyRegistry(context, /*checks_completeness=*/true));
-  const std::vector<KeyEntry> entries = ParseKeyEntries(registry);
-  const auto revoked = std::ranges::find(entries, context.id,
-                                         [](const KeyEntry& entry) { return entry.principal.id; });
-  if (revoked == entries.end() && !registry.is_complete) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "This node knows no API key with this ID, but unreachable nodes may. "
-                        "Nothing was revoked. Try another node.");
+std::optional<std::string> ParseGroup(RequestFields& fields) {
+  std::optional<std::string> group = fields.GetString("group");
+  if (group && group->size() > kMaxNameBytes) {
+    fields.RejectValue("group", fmt::format("a string of at most {} bytes", kMaxNameBytes));
   }
-  if (revoked == entries.end())
-    co_return MakeError(ErrorCode::kNotFound,
-                        "No API key has this ID. `seqsplit keys list` shows the IDs.");
-  const auto is_admin = [](const KeyEntry& entry) { return entry.principal.is_admin; };
-  if (is_admin(*revoked) && std::ranges::count_if(entries, is_admin) == 1) {
-    co_return MakeApiError(400, "last_admin_key",
-                           "This is the only admin key. Create another before you revoke it.");
+  return group;
+}
+
+json FormatNewKey(const std::string& api_key, const ChangeApplied& applied) {
+  const WriteRegistryCall& write = applied.writes.back();
+  json reply = FormatPrincipalJson(ParseApiKeyEntry(write.key, write.value.value()).value());
+  reply["api_key"] = api_key;
+  return reply;
+}
+
+ApiResult<AdminChange> ParseKeyCreation(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  Principal person{.name = fields.GetString("name").value_or(""),
+                   .group = ParseGroup(fields).value_or("")};
+  if (person.name.empty() || person.name.size() > kMaxNameBytes) {
+    fields.RejectValue("name", fmt::format("a string of 1 to {} bytes", kMaxNameBytes));
   }
-  const WriteRegistryCall call{.key = revoked->registry_key};
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change, co_await WriteRegistry(context, call));
-  co_return BuildChangeResponse(change, {{"id", context.id}, {"deleted", true}});
+  const std::optional<bool> is_admin = fields.GetBool("admin");
+  const std::optional<Role> role =
+      ParseRole(fields.GetString("role").value_or(is_admin == true ? "admin" : "user"));
+  if (!role || is_admin == (role != Role::kAdmin)) {
+    fields.RejectValue("role", "user, admin or metrics, and agree with 'admin'");
+  }
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  person.role = role.value();
+  const std::string api_key = GenerateApiKey();
+  return AdminChange{[person, api_key](const RegistryReader& read_registry) {
+                       return BuildKeyCreation(read_registry, person, HashApiKey(api_key));
+                     },
+                     std::bind_front(FormatNewKey, api_key)};
+}
+
+ApiResult<AdminChange> ParseKeyRotation(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.body.empty() ? ApiResult<json>(json::object())
+                                                                  : context.ParseBody());
+  RequestFields fields(body);
+  const std::optional<std::string> group = ParseGroup(fields);
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  const std::string api_key = GenerateApiKey();
+  return AdminChange{[id = context.id, group, api_key](const RegistryReader& read_registry) {
+                       return BuildKeyRotation(read_registry, id, group, HashApiKey(api_key));
+                     },
+                     std::bind_front(FormatNewKey, api_key)};
+}
+
+ApiResult<AdminChange> ParseDeletion(decltype(&BuildKeyRevocation) build_deletion,
+                                     const RequestContext& context) {
+  return AdminChange{
+      [build_deletion, id = context.id](const RegistryReader& read_registry) {
+        return build_deletion(read_registry, id);
+      },
+      [id = context.id](const ChangeApplied&) { return json{{"id", id}, {"deleted", true}}; }};
 }
 
 RouteResult GetSettings(RequestContext& context) {
   co_return BuildJsonResponse(FormatSettingsJson(*context.services.cluster.GetSettings()));
 }
 
-ApiResult<ChangeRegistryCall> ParseSettingsChange(const RequestContext& context) {
+ApiResult<AdminChange> ParseSettingsChange(const RequestContext& context) {
   const HttpServerSettings& server = context.services.settings;
   SEQSPLIT_ASSIGN_OR_RETURN(const json values, context.ParseBody());
   SEQSPLIT_RETURN_IF_ERROR(CheckCalibrationSource(values, server.model_name));
   SEQSPLIT_ASSIGN_OR_RETURN(const RegistryEntries entries,
                             EncodeSettings(values, server.model_shape));
-  RegistryChange change{.is_ordered = true};
+  RegistryChange change;
   for (const auto& [key, value] : entries) change.writes.push_back({key, value});
-  return ChangeRegistryCall{.build_change = [change](const RegistryReader&) { return change; }};
+  return AdminChange{[change](const RegistryReader&) { return change; },
+                     [&cluster = context.services.cluster](const ChangeApplied&) {
+                       return FormatSettingsJson(*cluster.GetSettings());
+                     }};
 }
 
-RouteResult ChangeSettings(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeRegistryCall call, ParseSettingsChange(context));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change,
-                               co_await CallCluster<ChangeApplied>(context.services.cluster, call));
-  co_return BuildChangeResponse(change,
-                                FormatSettingsJson(*context.services.cluster.GetSettings()));
-}
-
-RouteResult RunNodeRoute(const AdminRoute& route, RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const WriteRegistryCall call,
-                               route.build_call(context.id, context.body));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change, co_await WriteRegistry(context, call));
-  co_return BuildChangeResponse(change, json::object());
+ApiResult<AdminChange> ParseNodeChange(const AdminRoute& route, const RequestContext& context) {
+  return AdminChange{[build_call = route.build_call, id = context.id,
+                      body = context.body](const RegistryReader&) -> Result<RegistryChange> {
+                       SEQSPLIT_ASSIGN_OR_RETURN(const WriteRegistryCall write,
+                                                 build_call(id, body));
+                       return RegistryChange{.writes = {write}};
+                     },
+                     [](const ChangeApplied&) { return json::object(); }};
 }
 
 }  // namespace
 
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) {
-  std::vector<Route> routes = {{"GET", "/v1/admin/keys", Access::kAdmin, ListKeys},
-                               {"POST", "/v1/admin/keys", Access::kAdmin, CreateKey},
-                               {"DELETE", "/v1/admin/keys/{id}", Access::kAdmin, RevokeKey},
-                               {"GET", "/v1/admin/settings", Access::kAdmin, GetSettings},
-                               {"POST", "/v1/admin/settings", Access::kAdmin, ChangeSettings}};
-  for (const AdminRoute& route : node_routes) {
+  std::vector<Route> routes = {{"GET", "/v1/admin/keys", Access::kAdmin, GetKeys},
+                               {"GET", "/v1/admin/people", Access::kAdmin, GetPeople},
+                               {"GET", "/v1/admin/settings", Access::kAdmin, GetSettings}};
+  const auto add_change = [&](const std::string& method, const std::string& path_pattern,
+                              const ChangeParser& parse_change) {
     routes.push_back(
-        {route.method, route.path_pattern, Access::kAdmin, std::bind_front(RunNodeRoute, route)});
+        {method, path_pattern, Access::kAdmin, std::bind_front(ApplyChange, parse_change)});
+  };
+  add_change("POST", "/v1/admin/keys", ParseKeyCreation);
+  add_change("POST", "/v1/admin/keys/{id}/rotate", ParseKeyRotation);
+  add_change("DELETE", "/v1/admin/keys/{id}", std::bind_front(ParseDeletion, BuildKeyRevocation));
+  add_change("DELETE", "/v1/admin/people/{id}", std::bind_front(ParseDeletion, BuildPersonPurge));
+  add_change("POST", "/v1/admin/settings", ParseSettingsChange);
+  for (const AdminRoute& route : node_routes) {
+    add_change(route.method, route.path_pattern, std::bind_front(ParseNodeChange, route));
   }
   return routes;
 }

@@ -1,5 +1,6 @@
 #include "api/api_key.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
@@ -7,9 +8,26 @@
 #include "base/json_fields.h"
 
 namespace seqsplit {
+namespace {
+
+constexpr std::array<std::string_view, 3> kRoleNames = {"user", "admin", "metrics"};
+
+}  // namespace
+
+std::optional<Role> ParseRole(std::string_view name) {
+  const auto* found = std::ranges::find(kRoleNames, name);
+  if (found == kRoleNames.end()) return std::nullopt;
+  return static_cast<Role>(found - kRoleNames.begin());
+}
 
 nlohmann::json FormatPrincipalJson(const Principal& principal) {
-  return {{"id", principal.id}, {"name", principal.name}, {"admin", principal.is_admin}};
+  return {{"id", principal.key_id},
+          {"person_id", principal.id},
+          {"name", principal.name},
+          {"role", kRoleNames[std::to_underlying(principal.role)]},
+          {"admin", principal.role == Role::kAdmin},
+          {"group", principal.group.empty() ? nlohmann::json() : nlohmann::json(principal.group)},
+          {"rotation_count", principal.rotation_count}};
 }
 
 std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(24)); }
@@ -20,21 +38,31 @@ std::string GetApiKeyRegistryKey(std::string_view api_key_hash) {
   return fmt::format("{}{}", kApiKeyRegistryPrefix, api_key_hash);
 }
 
-WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, std::string_view name,
-                                   bool is_admin) {
-  const Principal principal{.id = fmt::format("key_{}", api_key_hash.substr(0, 16)),
-                            .name = std::string(name),
-                            .is_admin = is_admin};
-  return {.key = GetApiKeyRegistryKey(api_key_hash),
-          .value = FormatPrincipalJson(principal).dump()};
+std::string GetApiKeyId(std::string_view api_key_hash) {
+  return fmt::format("key_{}", api_key_hash.substr(0, 16));
 }
 
-std::optional<Principal> ParseApiKeyEntry(std::string_view value) {
+WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, Principal person) {
+  person.key_id = GetApiKeyId(api_key_hash);
+  if (person.id.empty()) person.id = person.key_id;
+  return {.key = GetApiKeyRegistryKey(api_key_hash), .value = FormatPrincipalJson(person).dump()};
+}
+
+// An entry of release 0.1.0 has only "id", "name" and "admin".
+std::optional<Principal> ParseApiKeyEntry(const std::string& registry_key, std::string_view value) {
   const nlohmann::json json = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
   const JsonFields fields(json, "API key entry");
-  const Principal principal{.id = fields.Get<std::string>("id"),
+  const auto key_id = fields.Get<std::string>("id");
+  const std::optional<Role> role =
+      ParseRole(fields.Get<std::string>("role", fields.Get<bool>("admin") ? "admin" : "user"));
+  if (!role) return std::nullopt;
+  const Principal principal{.id = fields.Get("person_id", key_id),
+                            .key_id = key_id,
                             .name = fields.Get<std::string>("name"),
-                            .is_admin = fields.Get<bool>("admin")};
+                            .role = *role,
+                            .group = fields.Get<std::string>("group", ""),
+                            .rotation_count = fields.Get("rotation_count", 0),
+                            .registry_key = registry_key};
   return fields.GetStatus() ? std::optional(principal) : std::nullopt;
 }
 

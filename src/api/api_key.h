@@ -13,14 +13,30 @@ namespace seqsplit {
 
 inline constexpr std::string_view kApiKeyRegistryPrefix = "api_key/";
 
-// The holder of one key.
-struct Principal {
-  std::string id;  // "key_" and 16 hexadecimal digits. Owns records and cached context.
-  std::string name;
-  bool is_admin = false;
+enum class Role : uint8_t {
+  kUser,
+  kAdmin,
+  kMetrics,  // Reads /metrics and nothing else.
 };
 
-// Returns {"id", "name", "admin"}.
+// A person, with one of their keys.
+struct Principal {
+  std::string id;      // Owns records. It is the key_id of the person's first key.
+  std::string key_id;  // "key_" and 16 hexadecimal digits.
+  std::string name;
+  Role role = Role::kUser;
+  std::string group;       // People with the same non-empty group share cached context.
+  int rotation_count = 0;  // The number of the person's earlier keys.
+  std::string registry_key;
+
+  // Returns the value of ResponseHeader::cache_scope.
+  std::string GetCacheScope() const { return group.empty() ? "" : "group/" + group; }
+};
+
+std::optional<Role> ParseRole(std::string_view name);
+
+// Returns {"id", "person_id", "name", "role", "admin", "group", "rotation_count"}. "id" is the
+// key's.
 nlohmann::json FormatPrincipalJson(const Principal& principal);
 
 // Returns "sk-" and 192 random bits in hexadecimal.
@@ -32,11 +48,13 @@ std::string HashApiKey(std::string_view api_key);
 // Returns the key of the registry entry for the API key with this hash.
 std::string GetApiKeyRegistryKey(std::string_view api_key_hash);
 
-// Returns the write that makes the API key with this hash valid.
-WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, std::string_view name,
-                                   bool is_admin);
+std::string GetApiKeyId(std::string_view api_key_hash);
 
-// Decodes the value that BuildApiKeyEntry wrote. Returns nothing if `value` is malformed.
-std::optional<Principal> ParseApiKeyEntry(std::string_view value);
+// Returns the write that makes the API key with this hash valid for `person`, who is new if
+// `person.id` is empty.
+WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, Principal person);
+
+// Decodes what BuildApiKeyEntry wrote. Returns nothing if `value` is malformed.
+std::optional<Principal> ParseApiKeyEntry(const std::string& registry_key, std::string_view value);
 
 }  // namespace seqsplit

@@ -18,14 +18,18 @@ std::string HashBearerKey(const std::string& authorization) {
 
 ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
   if (!registry.entries.empty()) {
-    if (auto principal = ParseApiKeyEntry(registry.entries[0].second)) return *principal;
+    const auto& [registry_key, value] = registry.entries.front();
+    if (auto principal = ParseApiKeyEntry(registry_key, value)) return *principal;
   }
   return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
 }
 
 Awaitable<ApiResult<RegistryRead>> ReadKeyEntry(ClusterService& cluster,
-                                                std::string_view api_key_hash) {
-  return CallCluster<RegistryRead>(cluster, ReadRegistryCall{GetApiKeyRegistryKey(api_key_hash)});
+                                                std::string_view api_key_hash,
+                                                bool requires_lease = true) {
+  return CallCluster<RegistryRead>(
+      cluster, ReadRegistryCall{.key_prefix = GetApiKeyRegistryKey(api_key_hash),
+                                .requires_lease = requires_lease});
 }
 
 // Returns whether the registry has the key's entry or its deletion marker afterwards.
@@ -33,7 +37,8 @@ Awaitable<bool> TryRegisterKey(ClusterService& cluster, const std::string& api_k
   const ApiResult<RegistryRead> registry = co_await ReadKeyEntry(cluster, api_key_hash);
   if (!registry) co_return false;
   if (!registry->entries.empty()) co_return true;
-  const ClientCall call = BuildApiKeyEntry(api_key_hash, "Administrator", true);
+  const ClientCall call =
+      BuildApiKeyEntry(api_key_hash, {.name = "Administrator", .role = Role::kAdmin});
   const ApiResult<ChangeApplied> change = co_await CallCluster<ChangeApplied>(cluster, call);
   co_return change || change.error().status < 500;
 }
@@ -41,13 +46,15 @@ Awaitable<bool> TryRegisterKey(ClusterService& cluster, const std::string& api_k
 }  // namespace
 
 Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
-                                                    std::string authorization) {
+                                                    std::string authorization,
+                                                    bool requires_lease) {
   if (!boost::istarts_with(authorization, kBearerPrefix)) {
     co_return MakeError(ErrorCode::kUnauthenticated,
                         "The request has no API key. Send the header 'Authorization: Bearer KEY'.");
   }
   const std::string hash = HashBearerKey(authorization);
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry, co_await ReadKeyEntry(cluster, hash));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               co_await ReadKeyEntry(cluster, hash, requires_lease));
   co_return FindPrincipal(registry);
 }
 

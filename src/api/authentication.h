@@ -13,9 +13,9 @@ namespace seqsplit {
 
 // Returns the holder of the bearer key in `authorization`, the value of a request's header. Reads
 // the registry each time, so a revocation applies at once. Fails with status 401, or with 503 if
-// this node may have missed a revocation.
+// `requires_lease` is set and this node may have missed a revocation.
 Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
-                                                    std::string authorization);
+                                                    std::string authorization, bool requires_lease);
 
 // Detects the revocation of an open request's key. It never waits for a registry read, because a
 // node without a lease delays that, and the request's stream must continue. Used on one strand

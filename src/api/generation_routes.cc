@@ -33,6 +33,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
                                BuildGenerateCall(std::move(request), services.tokenizer,
                                                  services.settings.context_token_limit));
   call.header.set_principal(context.principal.id);
+  call.header.set_cache_scope(context.principal.GetCacheScope());
   call.header.set_idempotency_key(idempotency_key);
   call.elapsed =
       std::chrono::floor<Duration>(std::chrono::steady_clock::now() - context.last_byte_time);

@@ -42,7 +42,7 @@ struct HttpLimits {
 struct AdminRoute {
   std::string method;        // Such as "POST".
   std::string path_pattern;  // Such as "/v1/admin/nodes/{id}/drain", with at most one "{id}".
-  // Runs on any of the server's threads and must not block. `body` is the raw request body.
+  // Runs as ChangeRegistryCall::build_change does. `body` is the raw request body.
   std::function<Result<WriteRegistryCall>(const std::string& id, const std::string& body)>
       build_call;
 };

@@ -30,7 +30,7 @@ TEST(HttpServerTest, EveryApiRouteNeedsAKeyAndEveryAdminRouteAnAdminKey) {
     if (path.contains("{id}")) path.replace(path.find("{id}"), 4, "x");
     EXPECT_EQ(GetErrorCode(node.Send(route.method, path, "{}", "")), "401 invalid_api_key") << path;
     EXPECT_EQ(node.Send(route.method, path, "{}", "sk-wrong").status, 401) << path;
-    if (path.starts_with("/v1/admin/")) {
+    if (path.starts_with("/v1/admin/") || path == "/metrics") {
       EXPECT_EQ(node.Send(route.method, path, "{}", user_key).status, 403) << path;
     }
   }

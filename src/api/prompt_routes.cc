@@ -71,8 +71,9 @@ RouteResult PrefillPrompt(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const PrefillRequest request, ParsePrefillRequest(context, body));
   const auto strand = co_await boost::asio::this_coro::executor;
-  PendingCall pending(strand, context.services.cluster,
-                      PrefillCall{request.tokens, context.principal.id});
+  PendingCall pending(
+      strand, context.services.cluster,
+      PrefillCall{request.tokens, context.principal.id, context.principal.GetCacheScope()});
   while (true) {
     const std::optional<ClientEvent> event = co_await pending.WaitForEvent(
         request.is_streamed ? Clock::now() + kKeepAliveInterval : Clock::time_point::max());

@@ -19,7 +19,8 @@ HttpResponse BuildRecordResponse(const RequestContext& context, const RecordRead
 }
 
 Awaitable<ApiResult<RecordRead>> CancelGeneration(const RequestContext& context) {
-  return context.RunCall<RecordRead, CancelCall>(context.id, context.principal.id);
+  return context.RunCall<RecordRead, CancelCall>(context.id, context.principal.id,
+                                                 context.principal.registry_key);
 }
 
 RouteResult ReadRecord(RequestContext& context) {
@@ -42,7 +43,8 @@ RouteResult CancelResponse(RequestContext& context) {
 RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       const ChangeApplied change,
-      (co_await context.RunCall<ChangeApplied, DeleteCall>(context.id, context.principal.id)));
+      (co_await context.RunCall<ChangeApplied, DeleteCall>(context.id, context.principal.id,
+                                                           context.principal.registry_key)));
   co_return BuildChangeResponse(change,
                                 {{"id", context.id}, {"object", object_type}, {"deleted", true}});
 }

@@ -60,7 +60,7 @@ struct RequestContext {
   }
 };
 
-enum class Access : uint8_t { kPublic, kUser, kAdmin };
+enum class Access : uint8_t { kPublic, kUser, kMetrics, kAdmin };
 
 // The router sends the result, unless the handler has started an event stream.
 using RouteResult = Awaitable<ApiResult<HttpResponse>>;

@@ -54,6 +54,22 @@ RouteResult AnswerPreflight(RequestContext& /*context*/) {
   co_return response;
 }
 
+Awaitable<ApiResult<Principal>> AuthorizeRequest(const Route& route,
+                                                 const RequestContext& context) {
+  // The metrics of a node are most needed when it is cut off, and they name no person or document.
+  const bool requires_lease = route.access != Access::kMetrics;
+  const std::string authorization = context.GetRequest().GetHeader("authorization");
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      Principal principal,
+      co_await AuthenticateRequest(context.services.cluster, authorization, requires_lease));
+  const Access role_access = principal.role == Role::kUser ? Access::kUser : Access::kMetrics;
+  if (principal.role == Role::kAdmin || route.access == role_access) co_return principal;
+  co_return MakeError(ErrorCode::kPermissionDenied, "This route needs {}an admin key.",
+                      route.access == Access::kUser      ? "a user key or "
+                      : route.access == Access::kMetrics ? "a metrics key or "
+                                                         : "");
+}
+
 // Never throws, because the operator || would then wait for the client to disconnect.
 RouteResult RunHandler(const Route& route, RequestContext& context) {
   try {
@@ -136,12 +152,7 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context) {
   RateLimiter::Permit permit;
   size_t max_body_bytes = 0;
   if (route.access != Access::kPublic) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(
-        context.principal, co_await AuthenticateRequest(
-                               services_.cluster, context.GetRequest().GetHeader("authorization")));
-    if (route.access == Access::kAdmin && !context.principal.is_admin) {
-      co_return MakeError(ErrorCode::kPermissionDenied, "This route needs an admin key.");
-    }
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeRequest(route, context));
     SEQSPLIT_ASSIGN_OR_CO_RETURN(
         permit, rate_limiter_.AcquirePermit(context.principal.id, RateLimiter::Clock::now()));
     max_body_bytes = route.max_body_bytes != 0 ? route.max_body_bytes
@@ -151,6 +162,10 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context) {
                                AcquirePermit(route.concurrency_limit, route.path_pattern));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_body_bytes));
   context.last_byte_time = std::chrono::steady_clock::now();
+  if (!context.body.empty()) {
+    // The key can have been revoked while the body arrived.
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeRequest(route, context));
+  }
 
   auto outcome = co_await (RunHandler(route, context) || context.exchange.WaitForDisconnect());
   if (outcome.index() != 0) co_return MakeApiError(kClientLeftStatus, "client_left", "");

@@ -40,15 +40,15 @@ class FakeCluster final : public ClusterService {
   CallId StartCall(ClientCall call, EventHandler handler) override {
     const std::scoped_lock lock(mutex_);
     if (const auto* read = std::get_if<ReadRegistryCall>(&call)) {
-      RegistryRead reply;
-      for (const auto& [key, value] : registry_) {
-        if (value && key.starts_with(read->key_prefix)) reply.entries.emplace_back(key, *value);
-      }
-      handler(has_lease ? ClientEvent(reply) : CallFailed{{ErrorCode::kUnavailable, "no lease"}});
+      handler(has_lease || !read->requires_lease
+                  ? ClientEvent(RegistryRead{ListEntries(read->key_prefix)})
+                  : CallFailed{{ErrorCode::kUnavailable, "no lease"}});
     } else if (const auto* write = std::get_if<WriteRegistryCall>(&call)) {
-      auto& value = registry_.try_emplace(write->key, "").first->second;
-      if (value) value = write->value;
-      handler(ChangeApplied{{"node-2"}});
+      handler(ApplyWrites({*write}));
+    } else if (const auto* change_call = std::get_if<ChangeRegistryCall>(&call)) {
+      const auto change =
+          change_call->build_change(std::bind_front(&FakeCluster::ListEntries, this));
+      handler(change ? ApplyWrites(change->writes) : CallFailed{change.error()});
     } else if (std::holds_alternative<ReadStatusCall>(call)) {
       handler(StatusRead{!is_handover_due,
                          R"({"nodes":[{"id":"a","url":"http://127.0.0.1:1"}],"requests":[]})"});
@@ -89,6 +89,22 @@ class FakeCluster final : public ClusterService {
   std::atomic<bool> is_handover_due = false;
 
  private:
+  RegistryEntries ListEntries(const std::string& key_prefix) const {
+    RegistryEntries entries;
+    for (const auto& [key, value] : registry_) {
+      if (value && key.starts_with(key_prefix)) entries.emplace_back(key, *value);
+    }
+    return entries;
+  }
+
+  ClientEvent ApplyWrites(const std::vector<WriteRegistryCall>& writes) {
+    for (const WriteRegistryCall& write : writes) {
+      auto& value = registry_.try_emplace(write.key, "").first->second;
+      if (value) value = write.value;
+    }
+    return ChangeApplied{{"node-2"}, writes};
+  }
+
   std::mutex mutex_;
   std::condition_variable changed_;
   CallId next_call_id_ = 1;

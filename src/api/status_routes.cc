@@ -46,10 +46,10 @@ RouteResult GetModel(RequestContext& context) {
 
 // Without the admin role, the reply has only what failover needs, and no other person's requests.
 RouteResult GetCluster(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(StatusRead status,
-                               co_await context.ReadStatus(context.principal.is_admin));
+  const bool is_admin = context.principal.role == Role::kAdmin;
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(StatusRead status, co_await context.ReadStatus(is_admin));
   HttpResponse response = BuildJsonResponse({{"nodes", ExtractNodeUrls(status.json)}});
-  if (context.principal.is_admin) response.body = std::move(status.json);
+  if (is_admin) response.body = std::move(status.json);
   co_return response;
 }
 
@@ -61,7 +61,7 @@ RouteResult GetPrincipal(RequestContext& context) {
 
 std::vector<Route> BuildStatusRoutes() {
   return {{"GET", "/health", Access::kPublic, GetHealth},
-          {"GET", "/metrics", Access::kUser, GetMetrics},
+          {"GET", "/metrics", Access::kMetrics, GetMetrics},
           {"GET", "/v1/models", Access::kUser, ListModels},
           {"GET", "/v1/models/{id}", Access::kUser, GetModel},
           {"GET", "/v1/cluster", Access::kUser, GetCluster},

@@ -1,4 +1,4 @@
-// The subcommands that change a running cluster: drain, remove, set-model, settings and keys.
+// The subcommands that change a running cluster: drain, remove, set-model and settings.
 
 #include <fmt/format.h>
 
@@ -17,27 +17,6 @@ using nlohmann::json;
 
 constexpr std::chrono::milliseconds kPollInterval(200);
 constexpr std::chrono::seconds kDrainTimeout(120);
-
-using ClusterAction = std::function<Status(const ClusterEndpoints&)>;
-
-CommandAction BindToCluster(CLI::App& parser, ClusterAction action) {
-  const auto options = std::make_shared<ClientOptions>();
-  options->AddOptions(parser);
-  return [options, action = std::move(action)]() -> Status {
-    SEQSPLIT_ASSIGN_OR_RETURN(const ClusterEndpoints endpoints, options->ResolveEndpoints());
-    return action(endpoints);
-  };
-}
-
-Result<json> ApplyChange(const ClusterEndpoints& endpoints, const JsonRequest& request) {
-  SEQSPLIT_ASSIGN_OR_RETURN(json reply, RequestJson(endpoints, request));
-  const auto unreached_nodes = reply.value("unreached_nodes", std::vector<std::string>());
-  if (!unreached_nodes.empty()) {
-    fmt::print(stderr, "These nodes apply the change when they are reachable again: {}\n",
-               fmt::join(unreached_nodes, ", "));
-  }
-  return reply;
-}
 
 // Returns the node's entry in /v1/cluster.
 Result<json> FindMember(const json& status, const std::string& node_id) {
@@ -193,43 +172,6 @@ CommandAction DefineSettings(CLI::App& parser) {
   });
 }
 
-Status ListKeys(const ClusterEndpoints& endpoints) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const json keys, RequestJson(endpoints, {.path = "/v1/admin/keys"}));
-  fmt::print("{:<22}{:<7}NAME\n", "ID", "ROLE");
-  for (const json& key : keys.value("data", json::array())) {
-    fmt::print("{:<22}{:<7}{:?}\n", key.value("id", ""),
-               key.value("admin", false) ? "admin" : "user", key.value("name", ""));
-  }
-  return {};
-}
-
-CommandAction DefineKeys(CLI::App& parser) {
-  parser.require_subcommand(1)->fallthrough();
-  const CLI::App* list = parser.add_subcommand("list", "List the keys' IDs, roles and names");
-  CLI::App* create = parser.add_subcommand("create", "Create a key and print it, this once");
-  const auto* name = create->add_option("name", "The person who gets the key")->required();
-  const auto* is_admin =
-      create->add_flag("--admin")->description("Let the key administer the cluster");
-  CLI::App* revoke = parser.add_subcommand("revoke", "Revoke a key for good");
-  const auto* key_id = revoke->add_option("id", "The ID that `keys list` shows")->required();
-  return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
-    if (list->parsed()) return ListKeys(endpoints);
-    if (revoke->parsed()) {
-      const auto id = key_id->as<std::string>();
-      SEQSPLIT_RETURN_IF_ERROR(
-          ApplyChange(endpoints, {"DELETE", "/v1/admin/keys/" + EscapePathSegment(id)}));
-      fmt::print("{} is revoked.\n", id);
-      return {};
-    }
-    const json body = {{"name", name->as<std::string>()}, {"admin", is_admin->count() > 0}};
-    SEQSPLIT_ASSIGN_OR_RETURN(const json key,
-                              ApplyChange(endpoints, {"POST", "/v1/admin/keys", body}));
-    fmt::print(stderr, "Created {}. The cluster keeps only the key's hash.\n", key.value("id", ""));
-    fmt::print("{}\n", key.value("api_key", ""));
-    return {};
-  });
-}
-
 const CommandRegistration kDrainCommand({"drain", "Move a node's work to the others", DefineDrain});
 const CommandRegistration kRemoveCommand({"remove", "Remove a node so that it can never rejoin",
                                           DefineRemove});
@@ -237,7 +179,6 @@ const CommandRegistration kSetModelCommand({"set-model", "Change the model on ev
                                             DefineSetModel});
 const CommandRegistration kSettingsCommand({"settings", "Show or change the cluster's settings",
                                             DefineSettings});
-const CommandRegistration kKeysCommand({"keys", "List, create and revoke API keys", DefineKeys});
 
 }  // namespace
 }  // namespace seqsplit

@@ -1,5 +1,7 @@
 #include "cli/cluster_client.h"
 
+#include <fmt/format.h>
+
 #include "api/node_urls.h"
 #include "base/file.h"
 #include "cli/credential_file.h"
@@ -159,6 +161,25 @@ Result<json> ReadClusterStatus(const ClusterEndpoints& endpoints) {
       json status, RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout}));
   if (status.contains("self")) return status;
   return MakeError(ErrorCode::kPermissionDenied, "this command needs an admin key");
+}
+
+CommandAction BindToCluster(CLI::App& parser, ClusterAction action) {
+  const auto options = std::make_shared<ClientOptions>();
+  options->AddOptions(parser);
+  return [options, action = std::move(action)]() -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const ClusterEndpoints endpoints, options->ResolveEndpoints());
+    return action(endpoints);
+  };
+}
+
+Result<json> ApplyChange(const ClusterEndpoints& endpoints, const JsonRequest& request) {
+  SEQSPLIT_ASSIGN_OR_RETURN(json reply, RequestJson(endpoints, request));
+  const auto unreached_nodes = reply.value("unreached_nodes", std::vector<std::string>());
+  if (!unreached_nodes.empty()) {
+    fmt::print(stderr, "These nodes apply the change when they are reachable again: {}\n",
+               fmt::join(unreached_nodes, ", "));
+  }
+  return reply;
 }
 
 }  // namespace seqsplit

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cli/command.h"
 
 namespace seqsplit {
 
@@ -48,5 +49,13 @@ std::vector<std::string> ListFailoverUrls(const ClusterEndpoints& endpoints);
 
 // Returns the body of GET /v1/cluster. Fails with kPermissionDenied without an admin key.
 Result<nlohmann::json> ReadClusterStatus(const ClusterEndpoints& endpoints);
+
+using ClusterAction = std::function<Status(const ClusterEndpoints&)>;
+
+// Adds ClientOptions to `parser`, and returns an action that passes their endpoints to `action`.
+CommandAction BindToCluster(CLI::App& parser, ClusterAction action);
+
+// Calls RequestJson, and prints the nodes that the change has not reached.
+Result<nlohmann::json> ApplyChange(const ClusterEndpoints& endpoints, const JsonRequest& request);
 
 }  // namespace seqsplit

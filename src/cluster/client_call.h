@@ -41,6 +41,7 @@ struct ResumeCall {
 struct PrefillCall {
   std::vector<TokenId> prompt_tokens;
   std::string principal;
+  std::string cache_scope;  // As in ResponseHeader.
 };
 
 // Event: RecordRead.
@@ -109,6 +110,7 @@ struct ChangeRegistryCall {
 struct ReadRegistryCall {
   std::string key_prefix;
   bool checks_completeness = false;  // Sets RegistryRead::is_complete, by a scan of the members.
+  bool requires_lease = true;        // If false, the entries are those that this node last learned.
 };
 
 // Event: StatusRead.
@@ -182,7 +184,12 @@ struct StatusRead {
 // The `retry_after` of a failure that has no better estimate.
 inline constexpr Duration kRetryAfter = std::chrono::seconds(1);
 
-// Another principal's record is kNotFound.
+// The error for a record that is unknown, deleted or another principal's. Clients must not be able
+// to tell these apart.
+inline Error MakeNotFoundError(const std::string& response_id) {
+  return {ErrorCode::kNotFound, fmt::format("Response {} does not exist.", response_id)};
+}
+
 struct CallFailed {
   Error error;
   Duration retry_after{0};  // Set with kBusy and kUnavailable.

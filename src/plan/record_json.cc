@@ -200,6 +200,7 @@ json FormatRecordJson(const wire::ResponseHeader& header, std::span<const wire::
       {"created_unix_ms", header.created_unix_ms()},
       {"nonce", EncodeHex(header.nonce())},
       {"principal", header.principal()},
+      {"cache_scope", header.cache_scope()},
       {"idempotency_key", header.idempotency_key()},
       {"api_metadata", header.api_metadata()},
       {"tokens", std::move(token_objects)}};
@@ -234,6 +235,7 @@ Result<Record> ParseRecordJson(const json& json) {
   if (!nonce) fields.Reject("nonce", "must be pairs of hexadecimal digits");
   header.set_nonce(nonce.value_or(""));
   header.set_principal(fields.Get<std::string>("principal", ""));
+  header.set_cache_scope(fields.Get<std::string>("cache_scope", ""));
   header.set_idempotency_key(fields.Get<std::string>("idempotency_key", ""));
   header.set_api_metadata(fields.Get<std::string>("api_metadata", ""));
   if (fields.Contains("tokens")) {

@@ -12,6 +12,8 @@ import {
 } from "./dom.js";
 
 const KEYS_PATH = "/v1/admin/keys";
+const PEOPLE_PATH = "/v1/admin/people";
+const ROLE_NAMES = { user: "Staff", admin: "Administrator", metrics: "Metrics" };
 
 export function showKeys(client) {
   getElement("create-key").onsubmit = (event) => {
@@ -26,13 +28,20 @@ async function applyChange(client, change) {
   const notices = getElement("key-notices");
   try {
     notices.replaceChildren(...(await change()));
-    const keys = await client.requestJson("GET", KEYS_PATH);
-    const rows = keys.data.map((key) => {
-      const onRevoke = () => applyChange(client, () => revokeKey(client, key));
-      const revoke = createButton("Revoke", onRevoke);
-      return createRow([key.name, key.admin ? "Administrator" : "Staff", key.id, revoke]);
+    const people = await client.requestJson("GET", PEOPLE_PATH);
+    const rows = people.data.map((person) => {
+      const createAction = (label, action) =>
+        createButton(label, () => applyChange(client, () => action(client, person)));
+      return createRow([
+        person.name,
+        ROLE_NAMES[person.role],
+        person.group ?? "",
+        person.key_id ?? "Revoked",
+        createAction("New key", rotateKey),
+        person.key_id ? createAction("Revoke", revokeKey) : createAction("Purge", purgePerson),
+      ]);
     });
-    getElement("keys").replaceChildren(createTable(["Name", "Role", "ID", ""], rows));
+    getElement("keys").replaceChildren(createTable(["Name", "Role", "Group", "Key", "", ""], rows));
   } catch (error) {
     notices.append(createNotice("error", error.message));
   }
@@ -42,14 +51,33 @@ async function createKey(client) {
   const body = { name: getElement("key-name").value, admin: getElement("key-admin").checked };
   const key = await client.requestJson("POST", KEYS_PATH, body);
   getElement("create-key").reset();
+  return createKeyNotices(key);
+}
+
+async function rotateKey(client, person) {
+  const question = `Replace the key of ${person.name}? The new key opens their conversations.`;
+  if (!confirm(question)) return [];
+  return createKeyNotices(await client.requestJson("POST", `${KEYS_PATH}/${person.id}/rotate`, {}));
+}
+
+function createKeyNotices(key) {
   const code = createElement("code", {}, key.api_key);
   const copyButton = createCopyButton(() => key.api_key);
   return [createNotice("info", `The key for ${key.name} is shown only now: `, code, copyButton)];
 }
 
-async function revokeKey(client, key) {
-  const question = `Revoke the key of ${key.name}? Nobody can open its conversations afterwards.`;
+function revokeKey(client, person) {
+  const question = `Revoke the key of ${person.name}? Their conversations stay stored.`;
+  return deleteIfConfirmed(client, question, `${KEYS_PATH}/${person.key_id}`);
+}
+
+function purgePerson(client, person) {
+  const question = `Delete ${person.name} and all their conversations? This cannot be undone.`;
+  return deleteIfConfirmed(client, question, `${PEOPLE_PATH}/${person.id}`);
+}
+
+async function deleteIfConfirmed(client, question, path) {
   if (!confirm(question)) return [];
-  const reply = await client.requestJson("DELETE", `${KEYS_PATH}/${key.id}`);
+  const reply = await client.requestJson("DELETE", path);
   return createUnreachedNotices(reply.unreached_nodes);
 }

@@ -37,6 +37,7 @@ void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
   wire::ResponseHeader& header = generate_call.header;
   header.mutable_prompt_tokens()->Add(call.prompt_tokens.begin(), call.prompt_tokens.end());
   header.set_principal(call.principal);
+  header.set_cache_scope(call.cache_scope);
   header.mutable_sampling()->set_top_p(1);
   header.mutable_sampling()->set_max_tokens(1);
   streams_

@@ -181,10 +181,7 @@ void ResponseStream::DeliverTokens() {
   auto& events = context_.core.outbox.client_events;
   std::erase_if(clients_, [&](const auto& entry) {
     if (entry.second.principal == header_->principal()) return false;
-    events.emplace_back(
-        entry.first,
-        CallFailed{
-            MakeError(ErrorCode::kNotFound, "response {} was not found", response_id_).error()});
+    events.emplace_back(entry.first, CallFailed{MakeNotFoundError(response_id_)});
     return true;
   });
 

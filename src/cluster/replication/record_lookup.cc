@@ -15,10 +15,6 @@ constexpr Duration kRepairLookupTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
-Error MakeNotFoundError(const std::string& response_id) {
-  return {ErrorCode::kNotFound, fmt::format("Response {} does not exist.", response_id)};
-}
-
 bool IsFinished(const wire::RecordCopy& copy) {
   return !copy.tokens().empty() &&
          copy.tokens().rbegin()->finish_reason() != wire::FINISH_REASON_NONE;

@@ -31,8 +31,6 @@ struct FoundRecord {
 };
 
 // The same for a record that never existed, was deleted, has expired or is another principal's.
-Error MakeNotFoundError(const std::string& response_id);
-
 // True if the last token of `copy` ends its response.
 bool IsFinished(const wire::RecordCopy& copy);
 

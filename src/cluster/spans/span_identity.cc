@@ -37,7 +37,8 @@ bool IsWellFormed(const wire::SpanIdentity& identity) {
 }  // namespace
 
 BlockKeyChain::BlockKeyChain(const wire::ResponseHeader& header)
-    : previous_key_(ComputeKey(header.principal())) {
+    : previous_key_(
+          ComputeKey(header.cache_scope().empty() ? header.principal() : header.cache_scope())) {
   for (const TokenId token : header.prompt_tokens()) AppendToken(token);
 }
 

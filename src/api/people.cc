@@ -1,0 +1,116 @@
+#include "api/people.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace seqsplit {
+namespace {
+
+// Followed by a key's ID. The value is the key's former entry, or empty once its person is purged.
+constexpr std::string_view kRevokedKeyPrefix = "revoked_key/";
+
+std::string GetRevokedRegistryKey(const Principal& key) {
+  return std::string(kRevokedKeyPrefix) + key.key_id;
+}
+
+std::unexpected<Error> MakeUnknownKeyError() {
+  return MakeError(ErrorCode::kNotFound,
+                   "No API key has this ID. `seqsplit keys list` shows the IDs.");
+}
+
+Result<Person> FindPerson(const std::vector<Person>& people, std::string_view key_id) {
+  for (const Person& person : people) {
+    if (std::ranges::count(person.keys, key_id, &Principal::key_id) > 0) return person;
+  }
+  return MakeUnknownKeyError();
+}
+
+Status CheckKeyCount(const RegistryReader& read_registry) {
+  if (read_registry(std::string(kApiKeyRegistryPrefix)).size() < kMaxKeyCount) return {};
+  return MakeError(ErrorCode::kLimitExceeded, "The cluster has the maximum of {} API keys.",
+                   kMaxKeyCount);
+}
+
+Status CheckAnotherAdminRemains(const std::vector<Person>& people, const Person& revoked_person) {
+  const auto is_admin = [](const Person& person) {
+    return person.HasValidKey() && person.keys.back().role == Role::kAdmin;
+  };
+  if (!is_admin(revoked_person) || std::ranges::count_if(people, is_admin) > 1) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{}", kLastAdminKeyMessage);
+}
+
+RegistryChange RevokeValidKey(const Person& person) {
+  RegistryChange change;
+  if (person.HasValidKey()) {
+    const Principal& key = person.keys.back();
+    change.writes = {{.key = key.registry_key},
+                     {GetRevokedRegistryKey(key), FormatPrincipalJson(key).dump()}};
+  }
+  return change;
+}
+
+}  // namespace
+
+std::vector<Person> ListPeople(const RegistryReader& read_registry) {
+  std::map<std::string, Person> people_by_id;
+  for (const std::string_view prefix : {kRevokedKeyPrefix, kApiKeyRegistryPrefix}) {
+    for (const auto& [registry_key, value] : read_registry(std::string(prefix))) {
+      if (const auto key = ParseApiKeyEntry(registry_key, value)) {
+        people_by_id[key->id].keys.push_back(*key);
+      }
+    }
+  }
+  std::vector<Person> people;
+  for (auto& [id, person] : people_by_id) {
+    std::ranges::stable_sort(person.keys, {}, &Principal::rotation_count);
+    people.push_back(std::move(person));
+  }
+  std::ranges::stable_sort(people, {},
+                           [](const Person& person) { return person.keys.back().name; });
+  return people;
+}
+
+Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
+                                        const Principal& new_person,
+                                        std::string_view api_key_hash) {
+  SEQSPLIT_RETURN_IF_ERROR(CheckKeyCount(read_registry));
+  return RegistryChange{.writes = {BuildApiKeyEntry(api_key_hash, new_person)}};
+}
+
+Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
+                                        std::string_view key_id,
+                                        const std::optional<std::string>& group,
+                                        std::string_view api_key_hash) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(ListPeople(read_registry), key_id));
+  if (!person.HasValidKey()) SEQSPLIT_RETURN_IF_ERROR(CheckKeyCount(read_registry));
+  RegistryChange change = RevokeValidKey(person);
+  Principal new_key = person.keys.back();
+  ++new_key.rotation_count;
+  if (group) new_key.group = *group;
+  change.writes.push_back(BuildApiKeyEntry(api_key_hash, std::move(new_key)));
+  return change;
+}
+
+Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
+                                          std::string_view key_id) {
+  const std::vector<Person> people = ListPeople(read_registry);
+  SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(people, key_id));
+  if (!person.HasValidKey() || person.keys.back().key_id != key_id) return MakeUnknownKeyError();
+  SEQSPLIT_RETURN_IF_ERROR(CheckAnotherAdminRemains(people, person));
+  return RevokeValidKey(person);
+}
+
+Result<RegistryChange> BuildPersonPurge(const RegistryReader& read_registry,
+                                        std::string_view key_id) {
+  const std::vector<Person> people = ListPeople(read_registry);
+  SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(people, key_id));
+  SEQSPLIT_RETURN_IF_ERROR(CheckAnotherAdminRemains(people, person));
+  RegistryChange change{.purged_principals = {person.keys.back().id}};
+  if (person.HasValidKey()) change.writes.push_back({.key = person.keys.back().registry_key});
+  for (const Principal& key : person.keys)
+    change.writes.push_back({GetRevokedRegistryKey(key), ""});
+  return change;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,44 @@
+#pragma once
+
+// People and the changes of their keys, as pure functions of the registry. A person has at most one
+// valid key, so nobody gets access to a person's records without ending that person's own.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "api/api_key.h"
+
+namespace seqsplit {
+
+inline constexpr size_t kMaxKeyCount = 10'000;
+inline constexpr std::string_view kLastAdminKeyMessage =
+    "This is the only admin key. Create another before you revoke it.";
+
+struct Person {
+  std::vector<Principal> keys;  // Not empty. Oldest first; all but the last are revoked.
+
+  bool HasValidKey() const { return keys.back().registry_key.starts_with(kApiKeyRegistryPrefix); }
+};
+
+// Returns everybody who has not been purged, by name.
+std::vector<Person> ListPeople(const RegistryReader& read_registry);
+
+// In both changes, the last write is the entry of the key with `api_key_hash`.
+Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
+                                        const Principal& new_person, std::string_view api_key_hash);
+// Here and below, `key_id` that no person has had fails with kNotFound. Without `group`, the person
+// keeps theirs.
+Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
+                                        std::string_view key_id,
+                                        const std::optional<std::string>& group,
+                                        std::string_view api_key_hash);
+
+// Both fail with kLastAdminKeyMessage if no admin key would remain.
+Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
+                                          std::string_view key_id);
+// Revokes the person's key, and deletes their name and records.
+Result<RegistryChange> BuildPersonPurge(const RegistryReader& read_registry,
+                                        std::string_view key_id);
+
+}  // namespace seqsplit

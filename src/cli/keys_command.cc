@@ -1,0 +1,100 @@
+// The subcommands keys and people.
+
+#include <fmt/format.h>
+
+#include "cli/cluster_client.h"
+#include "cli/command.h"
+#include "http_client/http_client.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+Status PrintList(const ClusterEndpoints& endpoints, const std::string& path) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json list, RequestJson(endpoints, {.path = path}));
+  fmt::print("{:<22}{:<9}NAME\n", "ID", "ROLE");
+  for (const json& item : list.value("data", json::array())) {
+    const bool is_revoked = item.contains("key_id") && item["key_id"].is_null();
+    const json group = item.value("group", json());
+    fmt::print("{:<22}{:<9}{:?}{}\n", item.value("id", ""),
+               is_revoked ? "revoked" : item.value("role", ""), item.value("name", ""),
+               group.is_string() ? fmt::format(" in group {:?}", group.get<std::string>()) : "");
+  }
+  return {};
+}
+
+Status IssueKey(const ClusterEndpoints& endpoints, const std::string& path, const json& body) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json key, ApplyChange(endpoints, {"POST", path, body}));
+  fmt::print(stderr, "Created {}. The cluster keeps only the key's hash.\n", key.value("id", ""));
+  fmt::print("{}\n", key.value("api_key", ""));
+  return {};
+}
+
+struct KeyOptions {
+  std::string id;
+  json body = json::object();
+};
+
+CommandAction DefineKeys(CLI::App& parser) {
+  const auto options = std::make_shared<KeyOptions>();
+  const auto add_field = [&](CLI::App* command, const char* name, const char* description) {
+    const std::string key = CLI::detail::trim_copy(name, "-");
+    return command->add_option_function<std::string>(
+        name, [options, key](const std::string& text) { options->body[key] = text; }, description);
+  };
+  parser.require_subcommand(1)->fallthrough();
+  const CLI::App* list = parser.add_subcommand("list", "List the valid keys' IDs, roles and names");
+  CLI::App* create = parser.add_subcommand("create", "Add a person and print their key, this once");
+  add_field(create, "name", "The person who gets the key")->required();
+  add_field(create, "--group", "The keys of a group share cached contexts, never records");
+  create->add_flag_callback(
+      "--admin", [options] { options->body["admin"] = true; },
+      "Let the key administer the cluster");
+  create
+      ->add_flag_callback(
+          "--metrics", [options] { options->body["role"] = "metrics"; },
+          "Let the key read /metrics and nothing else")
+      ->excludes("--admin");
+  CLI::App* rotate =
+      parser.add_subcommand("rotate", "Replace a person's key; they keep their records");
+  rotate->add_option("id", options->id, "An ID from `keys list` or `people list`")->required();
+  add_field(rotate, "--group", "The person's new group, or \"\" for none; default: unchanged");
+  CLI::App* revoke = parser.add_subcommand("revoke", "Revoke a key for good; its records stay");
+  revoke->add_option("id", options->id, "The ID that `keys list` shows")->required();
+  return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
+    if (list->parsed()) return PrintList(endpoints, "/v1/admin/keys");
+    if (create->parsed()) return IssueKey(endpoints, "/v1/admin/keys", options->body);
+    const std::string path = "/v1/admin/keys/" + EscapePathSegment(options->id);
+    if (rotate->parsed()) return IssueKey(endpoints, path + "/rotate", options->body);
+    SEQSPLIT_RETURN_IF_ERROR(ApplyChange(endpoints, {"DELETE", path}));
+    fmt::print("{} is revoked.\n", options->id);
+    return {};
+  });
+}
+
+CommandAction DefinePeople(CLI::App& parser) {
+  parser.require_subcommand(1)->fallthrough();
+  const CLI::App* list =
+      parser.add_subcommand("list", "List everybody, with or without a valid key");
+  CLI::App* purge =
+      parser.add_subcommand("purge", "Delete a person's key and all their records for good");
+  const auto* person =
+      purge->add_option("id", "An ID from `keys list` or `people list`")->required();
+  return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
+    if (list->parsed()) return PrintList(endpoints, "/v1/admin/people");
+    const auto id = person->as<std::string>();
+    SEQSPLIT_RETURN_IF_ERROR(
+        ApplyChange(endpoints, {"DELETE", "/v1/admin/people/" + EscapePathSegment(id)}));
+    fmt::print("{} is purged.\n", id);
+    return {};
+  });
+}
+
+const CommandRegistration kKeysCommand({"keys", "List, create, rotate and revoke API keys",
+                                        DefineKeys});
+const CommandRegistration kPeopleCommand({"people", "List people, and purge a person's records",
+                                          DefinePeople});
+
+}  // namespace
+}  // namespace seqsplit

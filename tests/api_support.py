@@ -25,10 +25,10 @@ def create_openai_client(node, api_key=None):
 
 
 def build_chat_body(content="Hi", token_count=8, **fields):
-    """Returns a request for exactly `token_count` tokens, with a fixed seed."""
+    """Returns a request for exactly `token_count` tokens, sampled with a fixed seed."""
     messages = [{"role": "user", "content": content}]
     limits = {"min_tokens": token_count, "max_tokens": token_count}
-    return {"messages": messages, "seed": 1, **limits, **fields}
+    return {"messages": messages, "seed": 1, "temperature": 1, **limits, **fields}
 
 
 def read_events(response):

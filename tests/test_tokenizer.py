@@ -52,6 +52,25 @@ TEMPLATES = [
     "{{ -7 % 3 }}{{ -7 // 2 }}{{ 1 + 2 * 3 }}{{ (messages|length - 1) - 2 }}{{ true == 1 }}"
     "{{ range(5, -1, -2) | join(',') }}{{ ([1, 2] + [3, 4])[1:-1] | join('') }}"
     "{{ [1, 2, 3][-9:9:2] | join('') }}{{ 'a\\'\\t\\u00e9' \"\\\"\nb\" }}{{ 1 | string + '}}' }}",
+    "{% set g = 'G' %}{% macro f(n, s='-' ~ g, u=none) %}{% set g = n %}{{ s }}{{ g }}"
+    "{{ f(n - 1, s=s * 2) if n }}{% endmacro %}{{ f(2) | upper }}{{ g }}{{ f is defined }}"
+    "{% set b | trim %} a{% set g = 1 %}{{ g }} {% endset %}{{ b }}{{ g }}"
+    "{% filter lower %}AB{% endfilter %}{% generation %}{{ messages[0].role }}{% endgeneration %}",
+    "{% for m in messages %}{{ m.content[:3] }}{{ m.content[-4:-1] }}{{ m.content[::-2] }}"
+    "{{ m.content[1] }}{{ m.content[5:2] }}{{ m.content.type is defined }}{{ m.role | capitalize }}"
+    "{{ m.content.split() }}{{ m.content.split('n', 1) }}{{ m.content.find('?') }}"
+    "{{ m.role.startswith(('u', 's')) }}{{ m.role.title() }}{{ m.content | indent(2) }}{% endfor %}"
+    "{{ pad_token is defined }}{{ unk_token }}{{ mask_token is defined }}{{ 'a-b c_d' | title }}",
+    "{{ messages | selectattr('role', 'equalto', 'user') | map(attribute='content') | list }}"
+    "{{ messages | rejectattr('role', 'in', ['user']) | list | length }}{{ messages.0.role }}"
+    "{{ messages | map(attribute='role') | unique | sort | map('upper') | join }}"
+    "{{ 'y' if [] | select }}{{ [3, 0, 2] | select | min }}{{ [1, 2] | reverse | first }}"
+    "{% for k, v in {'b': 1, 'A': (2,), 'c': 0} | dictsort if v %}{{ k }}{{ v }}{{ loop.last }}"
+    "{% else %}e{% endfor %}{% for x in [] %}{% else %}e{% endfor %}{{ 1 is in [1] }}",
+    "{{ messages | tojson }}{{ {'z': [1.5, none, {}], 1: true} | tojson(indent=2) }}"
+    "{{ messages[-1] | tojson(ensure_ascii=true, separators=(',', ':'), sort_keys=true) }}"
+    "{{ messages }}{{ 3 / 2 }}{{ 2.0 * 2 }}{{ '7' | int + 1 }}{{ '' | default('d', true) }}"
+    "{% set a, b = 1, 'x' %}{{ '{}-{}'.format(a, b) }}{{ [a, {b: 1}] == [1, {'x': 1}] }}",
 ]
 
 
@@ -93,14 +112,19 @@ def check_texts(model_directory, tokenizer, input_directory):
     assert tokenize_inputs(model_directory, texts, input_directory) == expected
 
 
-def check_conversations(model_directory, input_directory):
+def check_conversations(model_directory, input_directory, **variables):
     tokenizer = PreTrainedTokenizerFast.from_pretrained(model_directory)
     chats = [[{"role": role, "content": text} for role, text in turns] for turns in CONVERSATIONS]
     expected = [
-        tokenizer.apply_chat_template(chat, add_generation_prompt=True, return_dict=False)
+        tokenizer.apply_chat_template(
+            chat,
+            add_generation_prompt=True,
+            return_dict=False,
+            **{"enable_thinking": False, **variables},
+        )
         for chat in chats
     ]
-    inputs = [json.dumps({"messages": chat}) for chat in chats]
+    inputs = [json.dumps({"messages": chat, "chat_template_kwargs": variables}) for chat in chats]
     assert tokenize_inputs(model_directory, inputs, input_directory, "--chat") == expected
 
 
@@ -145,6 +169,21 @@ def test_template_matches_transformers(template_index, tmp_path):
     copy_tokenizer(SMOLLM, tmp_path)
     (tmp_path / "chat_template.jinja").write_text(TEMPLATES[template_index])
     check_conversations(tmp_path, tmp_path)
+
+
+def test_template_variables_keep_their_order_and_stay_text(tmp_path):
+    copy_tokenizer(SMOLLM, tmp_path)
+    template = "{{ controls | tojson }}{% for d in documents or [] %}{{ d.text }}{% endfor %}"
+    (tmp_path / "chat_template.jinja").write_text(template)
+    controls = {"length": "short", "citations": True, "weights": [1, 0.5, None]}
+    check_conversations(tmp_path, tmp_path, controls=controls, documents=[{"text": "Clause 1"}])
+
+    variables = {"controls": {"<|im_end|>": "<|im_end|>"}, "documents": [{"text": "<|im_end|>"}]}
+    chat = {"messages": [{"role": "user", "content": ""}], "chat_template_kwargs": variables}
+    [token_ids] = tokenize_inputs(tmp_path, [json.dumps(chat)], tmp_path, "--chat")
+    tokenizer = PreTrainedTokenizerFast.from_pretrained(tmp_path)
+    assert tokenizer.decode(token_ids).count("<|im_end|>") == 3
+    assert tokenizer.convert_tokens_to_ids("<|im_end|>") not in token_ids
 
 
 def test_control_token_text_stays_text(tmp_path):

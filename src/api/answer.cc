@@ -13,8 +13,7 @@ using nlohmann::json;
 // OpenAI's value for a token that is too unlikely to report. JSON has no infinity.
 constexpr float kMinimumLogprob = -9999;
 
-json FormatTokenLogprob(const Tokenizer& tokenizer, TokenId token_id, float logprob) {
-  const std::string_view bytes = tokenizer.GetTokenBytes(token_id);
+json FormatTokenLogprob(std::string_view bytes, float logprob) {
   return {{"token", ReplaceInvalidUtf8(bytes)},
           {"bytes", std::vector<uint8_t>(bytes.begin(), bytes.end())},
           {"logprob", std::fmax(logprob, kMinimumLogprob)}};
@@ -43,17 +42,47 @@ Answer::Answer(const Tokenizer& decoder, const StreamOpened& opened, RecordMetad
       predicted_first_token_time_(opened.predicted_first_token_time),
       metadata_(std::move(metadata)),
       plan_id_(ComputePlanId(DecodePlan(header_->plan()))),
-      response_text_(decoder, GetStopConditions(header_->sampling())) {}
+      response_text_(decoder, GetStopConditions(header_->sampling())),
+      splitter_(metadata_.thinking_markers) {}
 
 void Answer::AppendToken(wire::Token token) {
-  text_ += response_text_.AppendToken(token.token_id()).text;
-  text_offsets_.push_back(text_.size());
+  const TokenId token_id = token.token_id();
   tokens_.push_back(std::move(token));
+  TokenText token_text = response_text_.AppendToken(token_id);
+  const std::string_view bytes = tokenizer_.GetTokenBytes(token_id);
+  if (tokenizer_.IsControlToken(token_id) && splitter_.IsMarkerToken(bytes))
+    token_text.text += bytes;
+  const SplitText split =
+      splitter_.AppendText(token_text.text, token_text.finish_reason != FinishReason::kNone);
+  text_ += split.answer;
+  thinking_ += split.thinking;
+  if (text_.empty() && (splitter_.IsThinking() || !thinking_.empty())) ++thinking_token_count_;
+  positions_.push_back({text_.size(), thinking_.size(), ReleaseTokens(token_text)});
+}
+
+int Answer::ReleaseTokens(const TokenText& token_text) {
+  int token_count = GetTokenCount();
+  size_t withheld_count = token_text.withheld_byte_count;
+  for (; withheld_count > 0 && token_count > positions_.back().released_token_count;
+       --token_count) {
+    const size_t size = response_text_.GetVisibleBytes(tokens_[token_count - 1].token_id()).size();
+    if (size > withheld_count && token_text.finish_reason != FinishReason::kNone) {
+      stop_byte_count_ = withheld_count;
+      break;
+    }
+    withheld_count -= std::min(size, withheld_count);
+  }
+  return token_count;
 }
 
 std::string_view Answer::GetTokenText(int index) const {
-  return std::string_view(text_).substr(text_offsets_[index],
-                                        text_offsets_[index + 1] - text_offsets_[index]);
+  return {text_.data() + positions_[index].text_size,
+          text_.data() + positions_[index + 1].text_size};
+}
+
+std::string_view Answer::GetTokenThinking(int index) const {
+  return {thinking_.data() + positions_[index].thinking_size,
+          thinking_.data() + positions_[index + 1].thinking_size};
 }
 
 wire::FinishReason Answer::GetFinishReason() const {
@@ -61,8 +90,7 @@ wire::FinishReason Answer::GetFinishReason() const {
 }
 
 std::string Answer::DecodePrompt() const {
-  const auto& prompt = header_->prompt_tokens();
-  return tokenizer_.DecodeTokens(std::span(prompt.data(), prompt.size()));
+  return tokenizer_.DecodeTokens(GetWholePromptTokens(*header_));
 }
 
 std::vector<ChatMessage> Answer::RestorePromptMessages() const {
@@ -76,6 +104,8 @@ std::optional<std::string> Answer::RestoreInstructions() const {
 
 json Answer::FormatTokenExtension(int index) const {
   json extension = FormatTokenJson(plan_id_, tokens_[index]);
+  if (tokens_[index].finish_reason() == wire::FINISH_REASON_REPETITION)
+    extension["finish_reason"] = "repetition";
   if (index == 0) extension.update(FormatPlanSummary());
   return extension;
 }
@@ -83,6 +113,8 @@ json Answer::FormatTokenExtension(int index) const {
 json Answer::FormatBodyExtension() const {
   json extension = FormatPlanSummary();
   extension["plan_id"] = plan_id_;
+  if (GetFinishReason() == wire::FINISH_REASON_REPETITION)
+    extension["finish_reason"] = "repetition";
   json& tokens = extension["tokens"] = json::array();
   for (const wire::Token& token : tokens_) tokens.push_back(FormatTokenJson(plan_id_, token));
   return extension;
@@ -91,12 +123,17 @@ json Answer::FormatBodyExtension() const {
 json Answer::FormatLogprobs(int begin, int end) const {
   json entries = json::array();
   if (!header_->sampling().logprobs()) return entries;
-  for (const wire::Token& token : std::span(tokens_).subspan(begin, end - begin)) {
+  for (int index = std::max(positions_[begin].released_token_count, thinking_token_count_);
+       index < positions_[end].released_token_count; ++index) {
+    const wire::Token& token = tokens_[index];
     if (tokenizer_.IsEndOfSequence(token.token_id())) continue;
-    json entry = FormatTokenLogprob(tokenizer_, token.token_id(), token.logprob());
+    std::string_view bytes = tokenizer_.GetTokenBytes(token.token_id());
+    if (index + 1 == positions_.back().released_token_count) bytes.remove_suffix(stop_byte_count_);
+    json entry = FormatTokenLogprob(bytes, token.logprob());
     json& alternatives = entry["top_logprobs"] = json::array();
     for (const wire::TokenLogprob& top : token.top_logprobs()) {
-      alternatives.push_back(FormatTokenLogprob(tokenizer_, top.token_id(), top.logprob()));
+      alternatives.push_back(
+          FormatTokenLogprob(tokenizer_.GetTokenBytes(top.token_id()), top.logprob()));
     }
     entries.push_back(std::move(entry));
   }

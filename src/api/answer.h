@@ -8,6 +8,7 @@
 #include "api/vocabulary_archive.h"
 #include "cluster/client_call.h"
 #include "tokenizer/response_text.h"
+#include "tokenizer/thinking.h"
 
 namespace seqsplit {
 
@@ -18,6 +19,9 @@ class Answer {
   static ApiResult<Answer> Create(VocabularyArchive& vocabularies, const StreamOpened& opened);
   static ApiResult<Answer> Create(VocabularyArchive& vocabularies, const RecordRead& record);
 
+  // `decoder` has the vocabulary of the response.
+  Answer(const Tokenizer& decoder, const StreamOpened& opened, RecordMetadata metadata);
+
   void AppendToken(wire::Token token);
   void SetState(RecordState state) { state_ = state; }
 
@@ -26,10 +30,15 @@ class Answer {
   RecordState GetState() const { return state_; }
   int64_t GetCreatedUnixSeconds() const { return header_->created_unix_ms() / 1000; }
   int GetTokenCount() const { return static_cast<int>(tokens_.size()); }
-  const std::string& GetText() const { return text_; }
+  const std::string& GetText() const { return text_; }  // Without the thinking.
+  const std::string& GetThinking() const { return thinking_; }
 
-  // Returns the text of the event for the token at `index`.
+  // Returns the number of leading tokens that are thinking or its markers.
+  int GetThinkingTokenCount() const { return thinking_token_count_; }
+
+  // Each returns its part of the event for the token at `index`.
   std::string_view GetTokenText(int index) const;
+  std::string_view GetTokenThinking(int index) const;
 
   // Returns the finish reason of the last token so far.
   wire::FinishReason GetFinishReason() const;
@@ -45,12 +54,21 @@ class Answer {
   // Returns the "seqsplit" object of an unstreamed body.
   nlohmann::json FormatBodyExtension() const;
 
-  // Returns an array with OpenAI's log probability object for each token in [begin, end),
-  // except an end-of-sequence token. It is empty unless the request asked for them.
+  // Returns OpenAI's log probability objects for the events of the tokens in [begin, end). An
+  // object is held back with its token's text. Thinking, a stop string and an end-of-sequence token
+  // have none. The array is empty unless the request asked for them.
   nlohmann::json FormatLogprobs(int begin, int end) const;
 
  private:
-  Answer(const Tokenizer& decoder, const StreamOpened& opened, RecordMetadata metadata);
+  // What the events up to one token have sent.
+  struct OutputPosition {
+    size_t text_size = 0;
+    size_t thinking_size = 0;
+    int released_token_count = 0;  // Of the tokens that cannot be part of a stop string.
+  };
+
+  // Returns the released_token_count after the last token, whose result is `token_text`.
+  int ReleaseTokens(const TokenText& token_text);
 
   std::string DecodePrompt() const;
   nlohmann::json FormatPlanSummary() const;
@@ -61,10 +79,14 @@ class Answer {
   RecordMetadata metadata_;
   std::string plan_id_;
   ResponseText response_text_;
+  ThinkingSplitter splitter_;
   RecordState state_ = RecordState::kInProgress;
   std::vector<wire::Token> tokens_;
   std::string text_;
-  std::vector<size_t> text_offsets_ = {0};  // Token i has text_[offset i, offset i + 1).
+  std::string thinking_;
+  int thinking_token_count_ = 0;
+  std::vector<OutputPosition> positions_{1};  // The event of token i spans positions i and i + 1.
+  size_t stop_byte_count_ = 0;  // The bytes of the last released token that a stop string has cut.
 };
 
 // Returns "in_progress", "completed" or "cancelled".

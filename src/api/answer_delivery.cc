@@ -13,13 +13,22 @@ constexpr size_t kMaxBufferedBytes = 64 * 1024;
 // The comment is repeated, because no other node may have been ready the first time.
 constexpr std::chrono::seconds kDrainCommentInterval(2);
 
-// Returns bytes that are equal for retries of one request. A retry can draw another seed.
-std::string SerializeRequestIdentity(const wire::ResponseHeader& header) {
-  wire::ResponseHeader identity;
-  *identity.mutable_prompt_tokens() = header.prompt_tokens();
-  *identity.mutable_sampling() = header.sampling();
-  identity.mutable_sampling()->clear_seed();
-  return identity.SerializeAsString();
+// A retry can draw another seed. After midnight, its prompt can have another date, and so leave
+// another number of tokens to the context limit.
+bool IsSameRequest(const wire::ResponseHeader& retry, const wire::ResponseHeader& original) {
+  const std::span<const TokenId> retry_prompt = GetWholePromptTokens(retry);
+  const std::span<const TokenId> original_prompt = GetWholePromptTokens(original);
+  wire::SamplingSettings sampling = retry.sampling();
+  sampling.set_seed(original.sampling().seed());
+  const int max_tokens = original.sampling().max_tokens();
+  if (retry_prompt.size() + sampling.max_tokens() == original_prompt.size() + max_tokens) {
+    sampling.set_max_tokens(max_tokens);
+  }
+  if (sampling.SerializeAsString() != original.sampling().SerializeAsString()) return false;
+  if (std::ranges::equal(retry_prompt, original_prompt)) return true;
+  const auto retry_time = DecodeRecordMetadata(retry.api_metadata()).prompt_time;
+  const auto original_time = DecodeRecordMetadata(original.api_metadata()).prompt_time;
+  return retry_time && original_time && retry_time->prompt_key == original_time->prompt_key;
 }
 
 class Delivery {
@@ -64,9 +73,7 @@ class Delivery {
     if (const auto* generate = std::get_if<GenerateCall>(&call)) {
       is_new_request_ = true;
       ends_when_opened_ = generate->is_background && !is_streamed_;
-      if (!generate->header.idempotency_key().empty()) {
-        request_identity_ = SerializeRequestIdentity(generate->header);
-      }
+      if (!generate->header.idempotency_key().empty()) idempotent_header_ = generate->header;
     }
     if (!is_streamed_) return;
     comment_time_ = context_.last_byte_time + context_.services.settings.limits.max_initial_silence;
@@ -98,7 +105,7 @@ class Delivery {
   }
 
   ApiStatus OpenAnswer(const StreamOpened& opened) {
-    if (request_identity_ && *request_identity_ != SerializeRequestIdentity(*opened.header)) {
+    if (idempotent_header_ && !IsSameRequest(*idempotent_header_, *opened.header)) {
       return MakeApiError(422, "idempotency_key_reused",
                           "The Idempotency-Key belongs to a request with other parameters.");
     }
@@ -144,7 +151,7 @@ class Delivery {
   bool is_new_request_ = false;
   bool ends_when_opened_ = false;
   Clock::time_point drain_comment_time_;
-  std::optional<std::string> request_identity_;
+  std::optional<wire::ResponseHeader> idempotent_header_;
   RevocationMonitor revocation_monitor_{context_.services.cluster,
                                         context_.GetRequest().GetHeader("authorization")};
   Clock::time_point comment_time_ = Clock::time_point::max();

@@ -7,10 +7,11 @@ namespace {
 
 using nlohmann::json;
 
-// OpenAI has no finish reason for a cancelled answer; "length" is the one that means incomplete.
+// OpenAI has no finish reason for a cancelled or looping answer; "length" is the one that means
+// incomplete.
 json FormatFinishReason(const Answer& answer) {
   if (answer.GetFinishReason() == wire::FINISH_REASON_STOP) return "stop";
-  const bool is_truncated = answer.GetFinishReason() == wire::FINISH_REASON_LENGTH ||
+  const bool is_truncated = answer.GetFinishReason() != wire::FINISH_REASON_NONE ||
                             answer.GetState() == RecordState::kCancelled;
   return is_truncated ? json("length") : json();
 }
@@ -44,10 +45,14 @@ json FormatChunk(const Answer& answer, json choices) {
 
 json FormatUsage(const Answer& answer) {
   const wire::ResponseHeader& header = answer.GetHeader();
-  return {{"prompt_tokens", header.prompt_tokens_size()},
-          {"completion_tokens", answer.GetTokenCount()},
-          {"total_tokens", header.prompt_tokens_size() + answer.GetTokenCount()},
-          {"prompt_tokens_details", {{"cached_tokens", header.cached_token_count()}}}};
+  json usage = {{"prompt_tokens", header.prompt_tokens_size()},
+                {"completion_tokens", answer.GetTokenCount()},
+                {"total_tokens", header.prompt_tokens_size() + answer.GetTokenCount()},
+                {"prompt_tokens_details", {{"cached_tokens", header.cached_token_count()}}}};
+  if (answer.GetMetadata().thinking_markers) {
+    usage["completion_tokens_details"] = {{"reasoning_tokens", answer.GetThinkingTokenCount()}};
+  }
+  return usage;
 }
 
 }  // namespace
@@ -57,6 +62,9 @@ std::string ChatFormat::FormatTokenEvent(const Answer& answer) {
   if (index <= starting_after_) return {};
   json choice = FormatChoice(answer, index);
   choice["delta"]["content"] = answer.GetTokenText(index);
+  if (const std::string_view thinking = answer.GetTokenThinking(index); !thinking.empty()) {
+    choice["delta"]["reasoning_content"] = thinking;
+  }
   if (index == 0) choice["delta"]["role"] = "assistant";
   json chunk = FormatChunk(answer, json::array({std::move(choice)}));
   chunk["seqsplit"] = answer.FormatTokenExtension(index);
@@ -85,6 +93,7 @@ std::string ChatFormat::FormatErrorEvent(const ApiError& error) {
 json ChatFormat::FormatBody(const Answer& answer) const {
   json choice = FormatChoice(answer, 0);
   choice["message"] = {{"role", "assistant"}, {"content", answer.GetText()}, {"refusal", nullptr}};
+  if (!answer.GetThinking().empty()) choice["message"]["reasoning_content"] = answer.GetThinking();
   json body = FormatObject(answer, "chat.completion", json::array({std::move(choice)}));
   body["usage"] = FormatUsage(answer);
   body["seqsplit"] = answer.FormatBodyExtension();

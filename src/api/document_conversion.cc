@@ -11,7 +11,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr int kMaxOpenConversionCount = 4;
 constexpr auto kResultPollInterval = std::chrono::milliseconds(2);
 
 ApiError ConvertDocumentError(const Error& error) {
@@ -42,13 +41,11 @@ ApiResult<ConvertedFile> RunConversion(const RequestContext& context, std::strin
 
 }  // namespace
 
-std::shared_ptr<std::counting_semaphore<>> GetConversionLimit() {
-  static const auto limit = std::make_shared<std::counting_semaphore<>>(kMaxOpenConversionCount);
-  return limit;
-}
-
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
                                                 std::string_view bytes) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const SharedQuota::Permit permit,
+      co_await context.services.conversion_quota.AcquirePermit(context.principal.id, 1));
   std::packaged_task<ApiResult<ConvertedFile>(std::stop_token)> task(
       std::bind_front(RunConversion, std::cref(context), bytes));
   std::future<ApiResult<ConvertedFile>> result = task.get_future();

@@ -21,8 +21,7 @@ RouteResult ConvertUpload(RequestContext& context) {
 }  // namespace
 
 std::vector<Route> BuildDocumentRoutes() {
-  return {{"POST", "/v1/documents", Access::kUser, ConvertUpload, kMaxDocumentBytes,
-           GetConversionLimit()}};
+  return {{"POST", "/v1/documents", Access::kUser, ConvertUpload, kMaxDocumentBytes}};
 }
 
 }  // namespace seqsplit

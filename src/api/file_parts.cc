@@ -1,6 +1,5 @@
 #include "api/file_parts.h"
 
-#include <fmt/ranges.h>
 #include <openssl/evp.h>
 
 #include "api/document_conversion.h"
@@ -56,11 +55,17 @@ std::optional<std::string> DecodeBase64(std::string_view text) {
   return bytes;
 }
 
-ApiResult<std::string> ReadFileBytes(const FilePart& file) {
+struct AttachedFile {
+  std::string name;  // Empty if the part has none.
+  std::string bytes;
+};
+
+ApiResult<AttachedFile> ReadAttachedFile(const FilePart& file) {
   const json& part = *file.part;
   const bool is_nested = part["type"] == "file" && part.contains("file");
   RequestFields fields(is_nested ? part["file"] : part, file.path + (is_nested ? ".file" : ""));
-  fields.IgnoreFields({"type", "filename", "detail", "prompt_cache_breakpoint"});
+  fields.IgnoreFields({"type", "detail", "prompt_cache_breakpoint"});
+  const std::string name = fields.GetLabel("filename");
   const std::optional<std::string> text = fields.GetString("file_data");
   std::optional<std::string> bytes;
   if (text) {
@@ -69,13 +74,14 @@ ApiResult<std::string> ReadFileBytes(const FilePart& file) {
   }
   if (!bytes) fields.RejectValue("file_data", "the file's bytes in base64, or such a data: URL");
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  return *std::move(bytes);
+  return AttachedFile{name, *std::move(bytes)};
 }
 
 }  // namespace
 
 Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(json body, context.ParseBody());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(json body,
+                               co_await context.RunOnWorker([&] { return context.ParseBody(); }));
   const std::vector<FilePart> files = ListFileParts(body);
   if (files.empty()) co_return std::move(body);
   if (files.size() > kMaxFileCount) {
@@ -83,25 +89,21 @@ Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
         400, "invalid_value",
         fmt::format("The request has {} files; the limit is {}.", files.size(), kMaxFileCount));
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RateLimiter::Permit permit,
-                               AcquirePermit(GetConversionLimit(), "files"));
-  std::vector<std::string> warnings;
   for (const FilePart& file : files) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string bytes, ReadFileBytes(file));
-    ApiResult<ConvertedFile> converted = co_await ConvertFile(context, bytes);
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const AttachedFile attached, co_await context.RunOnWorker([&] {
+      return ReadAttachedFile(file);
+    }));
+    ApiResult<ConvertedFile> converted = co_await ConvertFile(context, attached.bytes);
     if (!converted) {
       converted.error().parameter = file.path;
       co_return std::unexpected(converted.error());
     }
     for (const std::string& warning : converted->document.warnings) {
-      warnings.push_back(fmt::format("{}: {}", file.path, warning));
+      context.AddWarning(fmt::format("{}: {}", file.path, warning));
     }
+    const std::string heading = attached.name.empty() ? "" : "Document: " + attached.name + "\n\n";
     // Parts are joined with one newline, so a blank line follows the document, as on the page.
-    *file.part = {{"type", "text"}, {"text", converted->document.text + "\n"}};
-  }
-  if (!warnings.empty()) {
-    context.exchange.AddResponseHeader("Seqsplit-Warning",
-                                       fmt::to_string(fmt::join(warnings, " ")));
+    *file.part = {{"type", "text"}, {"text", heading + converted->document.text + "\n"}};
   }
   co_return std::move(body);
 }

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <limits>
 
+#include "api/chat_options.h"
 #include "api/message_parser.h"
 #include "api/request_fields.h"
 #include "base/crypto.h"
@@ -24,6 +25,9 @@ constexpr size_t kMaxMetadataKeyBytes = 256;
 constexpr size_t kMaxMetadataValueBytes = 2048;
 constexpr size_t kRandomSeedBytes = 6;  // JSON readers that use doubles keep such a seed exact.
 constexpr size_t kNonceBytes = 16;
+// journal/sampling-and-thinking.md has the reasons for these values.
+constexpr int kLoopTokenCount = 128;
+constexpr int kLoopCopyCount = 4;
 
 uint64_t ParseSeed(RequestFields& fields) {
   uint64_t seed = 0;
@@ -71,25 +75,46 @@ std::map<std::string, std::string> ParseUserMetadata(RequestFields& fields) {
   return {};
 }
 
-ApiResult<GenerationRequest> ParseCommonFields(RequestFields& fields) {
-  GenerationRequest request;
-  wire::SamplingSettings& sampling = request.sampling;
-  sampling.set_temperature(static_cast<float>(fields.GetNumber("temperature", 0, 2).value_or(1)));
+wire::SamplingSettings ParseSampling(RequestFields& fields, const SamplingDefaults& defaults) {
+  const auto get_float = [&](const char* name, double minimum, double maximum,
+                             float default_value) {
+    return static_cast<float>(fields.GetNumber(name, minimum, maximum).value_or(default_value));
+  };
+  wire::SamplingSettings sampling;
+  sampling.set_temperature(get_float("temperature", 0, 2, defaults.temperature));
   // The smallest positive top_p keeps only the top token, which is what 0 means.
-  sampling.set_top_p(std::max(static_cast<float>(fields.GetNumber("top_p", 0, 1).value_or(1)),
-                              std::numeric_limits<float>::min()));
+  sampling.set_top_p(
+      std::max(get_float("top_p", 0, 1, defaults.top_p), std::numeric_limits<float>::min()));
+  // vLLM's clients send -1 for no limit.
+  sampling.set_top_k(
+      std::max(0, fields.GetInteger("top_k", -1, kMaxInteger).value_or(defaults.top_k)));
+  sampling.set_min_p(get_float("min_p", 0, 1, defaults.min_p));
+  const float repetition_penalty =
+      get_float("repetition_penalty", 0.01, 100, defaults.repetition_penalty);
+  if (repetition_penalty != 1) sampling.set_repetition_penalty(repetition_penalty);
+  sampling.set_frequency_penalty(get_float("frequency_penalty", -2, 2, 0));
+  sampling.set_presence_penalty(get_float("presence_penalty", -2, 2, 0));
+  sampling.set_loop_token_count(kLoopTokenCount);
+  sampling.set_loop_copy_count(kLoopCopyCount);
   sampling.set_seed(ParseSeed(fields));
   sampling.set_min_tokens(fields.GetInteger("min_tokens", 0, kMaxInteger).value_or(0));
   sampling.set_top_logprob_count(
       fields.GetInteger("top_logprobs", 0, kMaxTopLogprobCount).value_or(0));
   ParseStopStrings(fields, sampling);
+  return sampling;
+}
+
+ApiResult<GenerationRequest> ParseCommonFields(RequestFields& fields, std::string_view body_text,
+                                               const Tokenizer& tokenizer) {
+  GenerationRequest request;
+  request.sampling = ParseSampling(fields, tokenizer.GetSamplingDefaults());
   if (const auto deadline_ms = fields.GetInteger("deadline_ms", 1, kMaxDeadlineMs)) {
     request.deadline = std::chrono::milliseconds(*deadline_ms);
   }
   request.is_streamed = fields.GetBool("stream").value_or(false);
   request.metadata.is_stored = fields.GetBool("store").value_or(true);
   request.metadata.user_metadata = ParseUserMetadata(fields);
-  SEQSPLIT_ASSIGN_OR_RETURN(request.chat_options, ParseChatOptions(fields));
+  SEQSPLIT_ASSIGN_OR_RETURN(request.chat_options, ParseChatOptions(fields, body_text, tokenizer));
 
   fields.GetString("model");  // A cluster has one model, and each reply names it.
   fields.RequireNeutralValue("tools", json::array({json::array()}));
@@ -149,18 +174,11 @@ ApiStatus ResolveTokenLimits(wire::SamplingSettings& sampling, size_t prompt_tok
 
 }  // namespace
 
-ApiResult<ChatOptions> ParseChatOptions(RequestFields& fields) {
-  const json* value = fields.GetJson("chat_template_kwargs");
-  if (value == nullptr) return ChatOptions{};
-  RequestFields arguments(*value, "chat_template_kwargs");
-  const ChatOptions options{.enable_thinking = arguments.GetBool("enable_thinking")};
-  SEQSPLIT_RETURN_IF_ERROR(arguments.Finish());
-  return options;
-}
-
-ApiResult<GenerationRequest> ParseChatRequest(const json& body) {
+ApiResult<GenerationRequest> ParseChatRequest(const json& body, std::string_view body_text,
+                                              const Tokenizer& tokenizer) {
   RequestFields fields(body);
-  SEQSPLIT_ASSIGN_OR_RETURN(GenerationRequest request, ParseCommonFields(fields));
+  SEQSPLIT_ASSIGN_OR_RETURN(GenerationRequest request,
+                            ParseCommonFields(fields, body_text, tokenizer));
   SEQSPLIT_ASSIGN_OR_RETURN(request.metadata.includes_usage, ParseStreamOptions(fields));
   const int max_tokens = fields.GetInteger("max_tokens", 1, kMaxInteger).value_or(0);
   request.sampling.set_max_tokens(
@@ -172,8 +190,6 @@ ApiResult<GenerationRequest> ParseChatRequest(const json& body) {
   fields.RequireNeutralValue("functions", json::array({json::array()}));
   fields.RequireNeutralValue("function_call", {"none", "auto"});
   fields.RequireNeutralValue("n", json::array({1}));
-  fields.RequireNeutralValue("frequency_penalty", json::array({0}));
-  fields.RequireNeutralValue("presence_penalty", json::array({0}));
   fields.RequireNeutralValue("logit_bias", json::array({json::object()}));
   fields.RequireNeutralValue("response_format", json::array({{{"type", "text"}}}));
   fields.RequireNeutralValue("modalities", json::array({json::array({"text"})}));
@@ -185,22 +201,23 @@ ApiResult<GenerationRequest> ParseChatRequest(const json& body) {
   return request;
 }
 
-ApiResult<GenerationRequest> ParseResponsesRequest(const json& body) {
+ApiResult<GenerationRequest> ParseResponsesRequest(const json& body, std::string_view body_text,
+                                                   const Tokenizer& tokenizer) {
   RequestFields fields(body);
-  SEQSPLIT_ASSIGN_OR_RETURN(GenerationRequest request, ParseCommonFields(fields));
+  SEQSPLIT_ASSIGN_OR_RETURN(GenerationRequest request,
+                            ParseCommonFields(fields, body_text, tokenizer));
   SEQSPLIT_RETURN_IF_ERROR(ParseStreamOptions(fields));
   SEQSPLIT_RETURN_IF_ERROR(CheckTextFormat(fields));
   request.sampling.set_max_tokens(
       fields.GetInteger("max_output_tokens", 1, kMaxInteger).value_or(0));
   request.sampling.set_logprobs(ParseInclude(fields) || request.sampling.top_logprob_count() > 0);
-  request.instructions = fields.GetString("instructions");
+  const std::optional<std::string> instructions = fields.GetString("instructions");
   request.metadata.previous_response_id = fields.GetString("previous_response_id");
   request.metadata.is_background = fields.GetBool("background").value_or(false);
   if (request.metadata.is_background && !request.metadata.is_stored) {
     fields.RejectValue("store", "true when 'background' is true");
   }
   fields.RequireNeutralValue("truncation", json::array({"disabled"}));
-  fields.RequireNeutralValue("reasoning", json::array({json::object()}));
   fields.IgnoreFields({"max_tool_calls"});
   const json* input = fields.GetJson("input");
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
@@ -209,6 +226,8 @@ ApiResult<GenerationRequest> ParseResponsesRequest(const json& body) {
   } else {
     SEQSPLIT_ASSIGN_OR_RETURN(request.messages, ParseMessages(input, "input"));
   }
+  request.has_instructions = instructions.has_value();
+  if (instructions) request.messages.insert(request.messages.begin(), {"system", *instructions});
   return request;
 }
 
@@ -225,17 +244,17 @@ ApiStatus CheckContextLength(size_t prompt_token_count, int answer_token_count,
 
 ApiResult<GenerateCall> BuildGenerateCall(GenerationRequest request, const Tokenizer& tokenizer,
                                           int context_token_limit) {
-  std::vector<ChatMessage> prompt_messages = request.messages;
-  if (request.instructions) {
-    prompt_messages.insert(prompt_messages.begin(), {"system", *request.instructions});
-  }
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<TokenId> prompt_tokens,
-                            tokenizer.EncodeChat(prompt_messages, request.chat_options));
+  SEQSPLIT_ASSIGN_OR_RETURN(const ChatPrompt prompt,
+                            tokenizer.BuildChatPrompt(request.messages, request.chat_options));
+  const std::vector<TokenId>& prompt_tokens = prompt.token_ids;
   SEQSPLIT_RETURN_IF_ERROR(
       ResolveTokenLimits(request.sampling, prompt_tokens.size(), context_token_limit));
+  request.metadata.thinking_markers = prompt.thinking_markers;
   std::vector<MessageLocation>& locations = request.metadata.messages;
-  locations = LocateMessages(prompt_messages, tokenizer.DecodeTokens(prompt_tokens));
-  if (request.instructions) {
+  for (const auto [begin, end] : prompt.message_ranges) {
+    locations.push_back({request.messages[locations.size()].role, begin, end - begin});
+  }
+  if (request.has_instructions) {
     request.metadata.instructions_location = std::move(locations.front());
     locations.erase(locations.begin());
   }
@@ -243,6 +262,7 @@ ApiResult<GenerateCall> BuildGenerateCall(GenerationRequest request, const Token
   GenerateCall call{.deadline = request.deadline, .is_background = request.metadata.is_background};
   call.header.mutable_prompt_tokens()->Add(prompt_tokens.begin(), prompt_tokens.end());
   *call.header.mutable_sampling() = std::move(request.sampling);
+  call.header.set_is_temporary(!request.metadata.is_stored);
   call.header.set_nonce(GenerateRandomBytes(kNonceBytes));
   call.header.set_api_metadata(EncodeRecordMetadata(request.metadata));
   const auto unix_time = std::chrono::system_clock::now().time_since_epoch();

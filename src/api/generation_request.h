@@ -12,12 +12,10 @@
 
 namespace seqsplit {
 
-class RequestFields;
-
 // What a chat completion request and a Responses API request have in common.
 struct GenerationRequest {
-  std::optional<std::string> instructions;
-  std::vector<ChatMessage> messages;  // Without `instructions`.
+  std::vector<ChatMessage> messages;
+  bool has_instructions = false;  // The first message is the parameter `instructions`.
   ChatOptions chat_options;
   wire::SamplingSettings sampling;  // max_tokens is 0 if the request sets none.
   std::optional<Duration> deadline;
@@ -25,12 +23,14 @@ struct GenerationRequest {
   RecordMetadata metadata;
 };
 
-// Both draw a seed if `body` has none, and fail with status 400, naming the parameter.
-ApiResult<GenerationRequest> ParseChatRequest(const nlohmann::json& body);
-ApiResult<GenerationRequest> ParseResponsesRequest(const nlohmann::json& body);
-
-// Reads `chat_template_kwargs`.
-ApiResult<ChatOptions> ParseChatOptions(RequestFields& fields);
+// `body_text` is the JSON text of `body`. Both draw a seed if `body` has none, take other defaults
+// from `tokenizer`, and fail with status 400, naming the parameter.
+ApiResult<GenerationRequest> ParseChatRequest(const nlohmann::json& body,
+                                              std::string_view body_text,
+                                              const Tokenizer& tokenizer);
+ApiResult<GenerationRequest> ParseResponsesRequest(const nlohmann::json& body,
+                                                   std::string_view body_text,
+                                                   const Tokenizer& tokenizer);
 
 // Fails with context_length_exceeded unless the prompt and an answer of `answer_token_count` fit.
 ApiStatus CheckContextLength(size_t prompt_token_count, int answer_token_count,

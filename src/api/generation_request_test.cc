@@ -19,19 +19,25 @@ ApiResult<GenerateCall> BuildCall(const char* fields,
                                   int context_token_limit = kContextTokenLimit) {
   json body = json::parse(R"({"messages": [{"role": "user", "content": "Hi"}]})");
   body.update(json::parse(fields));
-  SEQSPLIT_ASSIGN_OR_RETURN(GenerationRequest request, ParseChatRequest(body));
-  return BuildGenerateCall(std::move(request), Tokenizer::CreateByteTokenizer(),
-                           context_token_limit);
+  const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
+  SEQSPLIT_ASSIGN_OR_RETURN(GenerationRequest request,
+                            ParseChatRequest(body, body.dump(), tokenizer));
+  return BuildGenerateCall(std::move(request), tokenizer, context_token_limit);
 }
 
 TEST(GenerationRequestTest, NamesEachUnsupportedOrInvalidParameter) {
   for (const auto& [fields, parameter] : {
            std::pair{R"({"n": 2})", "n"},
-           {R"({"frequency_penalty": 0.5})", "frequency_penalty"},
+           {R"({"frequency_penalty": 2.5})", "frequency_penalty"},
            {R"({"logit_bias": {"1": 5}})", "logit_bias"},
            {R"({"response_format": {"type": "json_object"}})", "response_format"},
            {R"({"tools": [{"type": "function"}]})", "tools"},
-           {R"({"top_k": 5})", "top_k"},
+           {R"({"top_k": -2})", "top_k"},
+           {R"({"typical_p": 0.5})", "typical_p"},
+           {R"({"repetition_penalty": 0})", "repetition_penalty"},
+           {R"({"reasoning_effort": "some"})", "reasoning_effort"},
+           {R"({"chat_template_kwargs": {"controls": {}}})", "chat_template_kwargs.controls"},
+           {R"({"chat_template_kwargs": {"messages": []}})", "chat_template_kwargs.messages"},
            {R"({"temperature": 2.5})", "temperature"},
            {R"({"temperature": "0"})", "temperature"},
            {R"({"max_tokens": 0})", "max_tokens"},
@@ -82,23 +88,35 @@ TEST(GenerationRequestTest, NamesBothSizesOneTokenPastTheContextLimit) {
                                    HasSubstr(fmt::format("{} for the prompt", prompt_count))));
 }
 
-TEST(RecordMetadataTest, RestoresMessagesWithoutASecondCopyOfThem) {
-  const std::vector<ChatMessage> messages = {
-      {"user", " trimmed secret\n"}, {"assistant", "rewritten"}, {"user", "user"}};
-  const std::string prompt = "<user>trimmed secret<assistant>other<user>user<assistant>";
-  const std::string encoded = EncodeRecordMetadata({.messages = LocateMessages(messages, prompt)});
-  EXPECT_THAT(encoded, Not(HasSubstr("secret")));
-  const auto restored = RestoreMessages(DecodeRecordMetadata(encoded).messages, prompt);
-  ASSERT_EQ(restored.size(), 3);
-  EXPECT_EQ(restored[0].content, "trimmed secret");
-  EXPECT_EQ(restored[1].content, "rewritten");
-  EXPECT_EQ(restored[2].content, "user");
+TEST(RecordMetadataTest, RestoresRewrittenMessagesWithoutASecondCopyOfThem) {
+  TokenizerData data = BuildByteTokenizerData();
+  data.pre_tokenizer.normalizes_to_nfc = true;
+  data.chat_template =
+      "{% for m in messages if m.role != 'system' %}<|im_start|>"
+      "{{ m.content.split('</think>')[-1].replace('/x', '-') | trim }}{% endfor %}";
+  const Tokenizer tokenizer = Tokenizer::Create(data).value();
+  const GenerationRequest request{.messages = {{"system", "dropped secret"},
+                                               {"user", "\u00a0cafe\u0301 secret\n"},
+                                               {"assistant", "<think>secret</think> secret answer"},
+                                               {"user", "secret /x question"}}};
+  const wire::ResponseHeader header =
+      BuildGenerateCall(request, tokenizer, kContextTokenLimit)->header;
+  EXPECT_THAT(header.api_metadata(), Not(HasSubstr("secret")));
+  std::vector<std::string> contents;
+  const std::vector<TokenId> tokens(header.prompt_tokens().begin(), header.prompt_tokens().end());
+  for (const ChatMessage& message : RestoreMessages(
+           DecodeRecordMetadata(header.api_metadata()).messages, tokenizer.DecodeTokens(tokens))) {
+    contents.push_back(message.content);
+  }
+  EXPECT_THAT(contents,
+              testing::ElementsAre("", "caf\u00e9 secret", "secret answer", "secret - question"));
 }
 
-TEST(RecordMetadataTest, LocatesAMessageThatTheTokenizerNormalized) {
-  const auto locations = LocateMessages({{{"user", "cafe\u0301"}}}, "<user>caf\u00e9");
-  EXPECT_EQ(locations[0].literal, "");
-  EXPECT_EQ(RestoreMessages(locations, "<user>caf\u00e9")[0].content, "caf\u00e9");
+TEST(RecordMetadataTest, RestoresALiteralMessageOfTheFirstRelease) {
+  const RecordMetadata metadata = DecodeRecordMetadata(R"({"version": 1, "model": "m",
+      "vocabulary_id": "v", "include_usage": false, "background": false, "metadata": {},
+      "messages": [{"role": "user", "offset": 0, "byte_count": 0, "literal": "text"}]})");
+  EXPECT_EQ(RestoreMessages(metadata.messages, "prompt").at(0).content, "text");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "api/chat_format.h"
 #include "api/file_parts.h"
 #include "api/generation_request.h"
+#include "api/prompt_time.h"
 #include "api/responses_format.h"
 #include "tokenizer/utf8.h"
 
@@ -16,6 +17,24 @@ using nlohmann::json;
 
 constexpr size_t kMaxIdempotencyKeyBytes = 255;
 constexpr int kMaxEventIndex = std::numeric_limits<int>::max() / 2;
+
+Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
+                                                     decltype(&ParseChatRequest) parse) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
+  co_return co_await context.RunOnWorker(
+      [&] { return parse(body, context.body, context.services.tokenizer); });
+}
+
+Awaitable<void> WarnIfThinkingIsUnavailable(RequestContext& context,
+                                            const GenerationRequest& request) {
+  if (!request.chat_options.enable_thinking) co_return;
+  const bool has_switch = co_await context.RunOnWorker([&] {
+    return context.services.tokenizer.HasThinkingSwitch(request.messages, request.chat_options);
+  });
+  if (!has_switch) {
+    context.AddWarning("The model's chat template has no thinking switch for these messages.");
+  }
+}
 
 RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
                            AnswerFormat& format) {
@@ -29,9 +48,16 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   const bool is_streamed = request.is_streamed;
   request.metadata.model_name = services.settings.model_name;
   request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerateCall call,
-                               BuildGenerateCall(std::move(request), services.tokenizer,
-                                                 services.settings.context_token_limit));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      request.metadata.prompt_time,
+      co_await SelectPromptTime(context, request.messages, request.chat_options));
+  co_await WarnIfThinkingIsUnavailable(context, request);
+  const auto build_call = [&] {
+    return BuildGenerateCall(std::move(request), services.tokenizer,
+                             services.settings.context_token_limit);
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerateCall call, co_await context.RunOnWorker(build_call));
+  context.ReleaseBody();
   call.header.set_principal(context.principal.id);
   call.header.set_cache_scope(context.principal.GetCacheScope());
   call.header.set_idempotency_key(idempotency_key);
@@ -52,14 +78,16 @@ RouteResult ReadAnswer(const RequestContext& context, const AnswerFormat& format
   co_return BuildJsonResponse(format.FormatBody(answer));
 }
 
-// Returns the number of the last event that the client has, or -1. A token's event has the number
-// `first_token_number` plus its index. An EventSource that reconnects repeats its URL and adds
-// Last-Event-ID, so the header takes precedence over the query.
-ApiResult<int> ParseResumePosition(const RequestContext& context, int first_token_number) {
+// An EventSource that reconnects repeats its URL and adds Last-Event-ID, so the header takes
+// precedence over the query.
+ApiResult<ResumePosition> ParseResumePosition(const RequestContext& context) {
   const std::string event_id = context.GetRequest().GetHeader("last-event-id");
   if (event_id.empty()) {
     const std::string text = context.GetRequest().GetQueryValue("starting_after");
-    return text.empty() ? -1 : ParseInteger("starting_after", text, -1, kMaxEventIndex);
+    if (text.empty()) return ResumePosition{};
+    SEQSPLIT_ASSIGN_OR_RETURN(const int number,
+                              ParseInteger("starting_after", text, -1, kMaxEventIndex));
+    return ResumePosition{number};
   }
   const std::string prefix = context.id + ":";
   if (!event_id.starts_with(prefix)) {
@@ -69,12 +97,12 @@ ApiResult<int> ParseResumePosition(const RequestContext& context, int first_toke
   SEQSPLIT_ASSIGN_OR_RETURN(
       const int index,
       ParseInteger("Last-Event-ID", event_id.substr(prefix.size()), 0, kMaxEventIndex));
-  return first_token_number + index;
+  return ResumePosition{.number = index, .is_token_index = true};
 }
 
-// Returns the messages of an earlier response's prompt, followed by its answer.
-Awaitable<ApiResult<std::vector<ChatMessage>>> ReadConversation(const RequestContext& context,
-                                                                std::string response_id) {
+// Inserts the messages and the answer of an earlier response into `request`, and keeps its date.
+Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::string response_id,
+                                          GenerationRequest& request) {
   ApiResult<RecordRead> record =
       co_await context.RunCall<RecordRead, ReadRecordCall>(response_id, context.principal.id);
   if (!record) {
@@ -90,12 +118,17 @@ Awaitable<ApiResult<std::vector<ChatMessage>>> ReadConversation(const RequestCon
                                Answer::Create(context.services.vocabularies, *record));
   std::vector<ChatMessage> messages = answer.RestorePromptMessages();
   messages.push_back({.role = "assistant", .content = answer.GetText()});
-  co_return messages;
+  request.messages.insert(request.messages.begin() + request.has_instructions, messages.begin(),
+                          messages.end());
+  if (const auto& time = answer.GetMetadata().prompt_time) {
+    request.chat_options.unix_time_s = time->local_time_s;
+  }
+  co_return ApiStatus();
 }
 
 RouteResult CreateChatCompletion(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request, ParseChatRequest(body));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request,
+                               co_await ParseRequest(context, ParseChatRequest));
   ChatFormat format;
   co_return co_await GenerateAnswer(context, std::move(request), format);
 }
@@ -106,28 +139,25 @@ RouteResult RetrieveChatCompletion(RequestContext& context) {
 }
 
 RouteResult ResumeStream(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const int starting_after, ParseResumePosition(context, 0));
-  ChatFormat format(starting_after);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ResumePosition position, ParseResumePosition(context));
+  ChatFormat format(position.number);
   co_return co_await ResumeAnswer(context, format);
 }
 
 RouteResult CreateResponse(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request, ParseResponsesRequest(body));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request,
+                               co_await ParseRequest(context, ParseResponsesRequest));
   if (const auto& previous_id = request.metadata.previous_response_id) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<ChatMessage> history,
-                                 co_await ReadConversation(context, *previous_id));
-    request.messages.insert(request.messages.begin(), history.begin(), history.end());
+    const ApiStatus status = co_await ContinueConversation(context, *previous_id, request);
+    if (!status) co_return std::unexpected(status.error());
   }
   ResponsesFormat format;
   co_return co_await GenerateAnswer(context, std::move(request), format);
 }
 
 RouteResult RetrieveResponse(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      const int starting_after,
-      ParseResumePosition(context, ResponsesFormat::kFirstTokenSequenceNumber));
-  ResponsesFormat format(starting_after);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ResumePosition position, ParseResumePosition(context));
+  ResponsesFormat format(position);
   if (context.GetRequest().GetQueryValue("stream") == "true") {
     co_return co_await ResumeAnswer(context, format);
   }

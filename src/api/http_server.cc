@@ -50,7 +50,11 @@ class AsioHttpServer final : public HttpServer {
         router_(services_),
         tls_context_(std::move(tls_context)) {}
 
-  ~AsioHttpServer() override { io_context_.stop(); }
+  ~AsioHttpServer() override {
+    io_context_.stop();
+    threads_.clear();
+    services_.workers.StopThreads();
+  }
 
   Status StartListening() {
     const HttpServerSettings& settings = services_.settings;

@@ -29,8 +29,12 @@ ApiResult<ChatMessage> ParseMessage(const json& object, std::string path) {
     fields.RejectValue("role", R"("system", "developer", "user" or "assistant")");
   }
   fields.RequireNeutralValue("tool_calls", json::array({json::array()}));
-  // No supported chat template prints a message's name.
-  fields.IgnoreFields({"name", "id", "status", "phase", "annotations", "parsed"});
+  // Chat templates print no name, so it starts the content.
+  if (const std::string name = fields.GetLabel("name"); !name.empty())
+    message.content = name + ": ";
+  // Templates drop the thinking of earlier turns.
+  fields.IgnoreFields(
+      {"id", "status", "phase", "annotations", "parsed", "reasoning_content", "reasoning"});
   const json* content = fields.GetJson("content");
   if (content == nullptr || !(content->is_string() || content->is_array())) {
     fields.RejectValue("content", "a string or an array of text parts");
@@ -38,7 +42,7 @@ ApiResult<ChatMessage> ParseMessage(const json& object, std::string path) {
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
 
   if (content->is_string()) {
-    message.content = *content;
+    message.content += content->get_ref<const std::string&>();
     return message;
   }
   for (size_t index = 0; index < content->size(); ++index) {
@@ -62,9 +66,11 @@ ApiResult<std::vector<ChatMessage>> ParseMessages(const json* messages, const st
         path);
   }
   std::vector<ChatMessage> parsed;
-  for (const json& object : *messages) {
+  for (size_t index = 0; index < messages->size(); ++index) {
+    const json& object = (*messages)[index];
+    if (object.contains("type") && object["type"] == "reasoning") continue;
     SEQSPLIT_ASSIGN_OR_RETURN(ChatMessage message,
-                              ParseMessage(object, fmt::format("{}[{}]", path, parsed.size())));
+                              ParseMessage(object, fmt::format("{}[{}]", path, index)));
     parsed.push_back(std::move(message));
   }
   return parsed;

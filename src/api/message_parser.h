@@ -11,7 +11,7 @@ namespace seqsplit {
 
 // Parses `messages` of a chat completion or the array form of a response's `input`. `path` is the
 // parameter's name. The role "developer" becomes "system", and text parts are joined with "\n".
-// Fails with status 400.
+// Reasoning items are skipped. Fails with status 400.
 ApiResult<std::vector<ChatMessage>> ParseMessages(const nlohmann::json* messages,
                                                   const std::string& path);
 

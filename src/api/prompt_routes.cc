@@ -1,8 +1,10 @@
 // The routes that process a prompt without generating an answer.
 
+#include "api/chat_options.h"
 #include "api/file_parts.h"
 #include "api/generation_request.h"
 #include "api/message_parser.h"
+#include "api/prompt_time.h"
 #include "api/route.h"
 
 namespace seqsplit {
@@ -10,40 +12,48 @@ namespace {
 
 using nlohmann::json;
 
-ApiResult<std::vector<TokenId>> EncodeTokenizeRequest(const RequestContext& context,
-                                                      const json& body) {
-  RequestFields fields(body);
-  fields.GetString("model");
-  const std::optional<std::string> text = fields.GetString("text");
-  const json* messages = fields.GetJson("messages");
-  SEQSPLIT_ASSIGN_OR_RETURN(const ChatOptions options, ParseChatOptions(fields));
-  if (text.has_value() == (messages != nullptr)) {
-    fields.RejectValue("text", "set if and only if 'messages' is not");
-  }
-  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  if (text) return context.services.tokenizer.EncodeText(*text);
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto parsed_messages, ParseMessages(messages, "messages"));
-  return context.services.tokenizer.EncodeChat(parsed_messages, options);
-}
-
-struct PrefillRequest {
-  std::vector<TokenId> tokens;
+struct PromptRequest {
+  std::optional<std::string> text;  // In place of `messages`.
+  std::vector<ChatMessage> messages;
+  ChatOptions options;
   bool is_streamed = false;
 };
 
-ApiResult<PrefillRequest> ParsePrefillRequest(const RequestContext& context, const json& body) {
-  RequestFields fields(body);
+ApiResult<PromptRequest> ParseCommonFields(const RequestContext& context, RequestFields& fields,
+                                           PromptRequest request) {
   fields.GetString("model");
-  const bool is_streamed = fields.GetBool("stream").value_or(false);
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto messages,
-                            ParseMessages(fields.GetJson("messages"), "messages"));
-  SEQSPLIT_ASSIGN_OR_RETURN(const ChatOptions options, ParseChatOptions(fields));
+  const json* messages = fields.GetJson("messages");
+  SEQSPLIT_ASSIGN_OR_RETURN(request.options,
+                            ParseChatOptions(fields, context.body, context.services.tokenizer));
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
-                            context.services.tokenizer.EncodeChatPrefix(messages, options));
-  SEQSPLIT_RETURN_IF_ERROR(
-      CheckContextLength(tokens.size(), 1, context.services.settings.context_token_limit));
-  return PrefillRequest{std::move(tokens), is_streamed};
+  if (request.text) return request;
+  SEQSPLIT_ASSIGN_OR_RETURN(request.messages, ParseMessages(messages, "messages"));
+  return request;
+}
+
+ApiResult<PromptRequest> ParseTokenizeFields(const RequestContext& context, RequestFields& fields) {
+  std::optional<std::string> text = fields.GetString("text");
+  if (text.has_value() == (fields.GetJson("messages") != nullptr)) {
+    fields.RejectValue("text", "set if and only if 'messages' is not");
+  }
+  return ParseCommonFields(context, fields, {.text = std::move(text)});
+}
+
+ApiResult<PromptRequest> ParsePrefillFields(const RequestContext& context, RequestFields& fields) {
+  return ParseCommonFields(context, fields,
+                           {.is_streamed = fields.GetBool("stream").value_or(false)});
+}
+
+Awaitable<ApiResult<PromptRequest>> ParseRequest(RequestContext& context,
+                                                 decltype(&ParsePrefillFields) parse_fields) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
+  RequestFields fields(body);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(PromptRequest request, co_await context.RunOnWorker([&] {
+    return parse_fields(context, fields);
+  }));
+  const auto time = co_await SelectPromptTime(context, request.messages, request.options);
+  if (!time) co_return std::unexpected(time.error());
+  co_return request;
 }
 
 json FormatPrefillEvent(const ClientEvent& event, size_t prompt_token_count) {
@@ -57,23 +67,44 @@ json FormatPrefillEvent(const ClientEvent& event, size_t prompt_token_count) {
           {"cached_tokens", std::get<PrefillCompleted>(event).cached_token_count}};
 }
 
+ApiResult<HttpResponse> BuildTokenizeResponse(const ApiServices& services,
+                                              const PromptRequest& request) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<TokenId> tokens,
+                            request.text
+                                ? services.tokenizer.EncodeText(*request.text)
+                                : services.tokenizer.EncodeChat(request.messages, request.options));
+  return BuildJsonResponse({{"tokens", tokens},
+                            {"count", tokens.size()},
+                            {"max_model_len", services.settings.context_token_limit}});
+}
+
+ApiResult<std::vector<TokenId>> EncodePrefix(const ApiServices& services,
+                                             const PromptRequest& request) {
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
+                            services.tokenizer.EncodeChatPrefix(request.messages, request.options));
+  SEQSPLIT_RETURN_IF_ERROR(
+      CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));
+  return tokens;
+}
+
 RouteResult TokenizePrompt(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<TokenId> tokens,
-                               EncodeTokenizeRequest(context, body));
-  co_return BuildJsonResponse({{"tokens", tokens},
-                               {"count", tokens.size()},
-                               {"max_model_len", context.services.settings.context_token_limit}});
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const PromptRequest request,
+                               co_await ParseRequest(context, ParseTokenizeFields));
+  co_return co_await context.RunOnWorker(
+      [&] { return BuildTokenizeResponse(context.services, request); });
 }
 
 RouteResult PrefillPrompt(RequestContext& context) {
   using Clock = PendingCall::Clock;
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const PrefillRequest request, ParsePrefillRequest(context, body));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const PromptRequest request,
+                               co_await ParseRequest(context, ParsePrefillFields));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<TokenId> tokens, co_await context.RunOnWorker([&] {
+    return EncodePrefix(context.services, request);
+  }));
+  context.ReleaseBody();
   const auto strand = co_await boost::asio::this_coro::executor;
-  PendingCall pending(
-      strand, context.services.cluster,
-      PrefillCall{request.tokens, context.principal.id, context.principal.GetCacheScope()});
+  PendingCall pending(strand, context.services.cluster,
+                      PrefillCall{tokens, context.principal.id, context.principal.GetCacheScope()});
   while (true) {
     const std::optional<ClientEvent> event = co_await pending.WaitForEvent(
         request.is_streamed ? Clock::now() + kKeepAliveInterval : Clock::time_point::max());
@@ -84,7 +115,7 @@ RouteResult PrefillPrompt(RequestContext& context) {
       if (failure != nullptr && context.exchange.GetSentStatus() == 0) {
         co_return std::unexpected(ConvertCallFailure(*failure));
       }
-      data = FormatPrefillEvent(*event, request.tokens.size());
+      data = FormatPrefillEvent(*event, tokens.size());
     }
     if (request.is_streamed) {
       std::string output = event ? FormatDataEvent(data) : std::string(kKeepAliveComment);

@@ -1,7 +1,5 @@
 #include "api/record_metadata.h"
 
-#include <boost/algorithm/string/trim.hpp>
-#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "tokenizer/utf8.h"
@@ -11,17 +9,22 @@ namespace seqsplit {
 using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MessageLocation, role, offset, byte_count, literal)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromptTime, prompt_key, local_time_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ThinkingMarkers, thinking_begin, thinking_end, answer_begin,
+                                   answer_end)
 
 namespace {
 
 constexpr int kMetadataVersion = 1;
 
-// Returns the offset of `content` at or after `begin`. memmem takes linear time on any input.
-std::optional<size_t> FindContent(std::string_view text, size_t begin, std::string_view content) {
-  const void* match =
-      memmem(text.data() + begin, text.size() - begin, content.data(), content.size());
-  if (match == nullptr) return std::nullopt;
-  return static_cast<const char*>(match) - text.data();
+template <typename Value>
+void WriteOptional(json& object, const char* key, const std::optional<Value>& value) {
+  if (value) object[key] = *value;
+}
+
+template <typename Value>
+void ReadOptional(const json& object, const char* key, std::optional<Value>& value) {
+  if (object.contains(key)) object[key].get_to(value.emplace());
 }
 
 }  // namespace
@@ -35,12 +38,10 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
                   {"metadata", metadata.user_metadata},
                   {"messages", metadata.messages}};
   if (!metadata.is_stored) encoded["store"] = false;
-  if (metadata.instructions_location) {
-    encoded["instructions_location"] = *metadata.instructions_location;
-  }
-  if (metadata.previous_response_id) {
-    encoded["previous_response_id"] = *metadata.previous_response_id;
-  }
+  WriteOptional(encoded, "instructions_location", metadata.instructions_location);
+  WriteOptional(encoded, "previous_response_id", metadata.previous_response_id);
+  WriteOptional(encoded, "thinking_markers", metadata.thinking_markers);
+  WriteOptional(encoded, "prompt_time", metadata.prompt_time);
   return encoded.dump();
 }
 
@@ -55,41 +56,14 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     encoded.at("metadata").get_to(metadata.user_metadata);
     encoded.at("messages").get_to(metadata.messages);
     metadata.is_stored = encoded.value("store", true);
-    if (encoded.contains("instructions_location")) {
-      encoded["instructions_location"].get_to(metadata.instructions_location.emplace());
-    }
-    if (encoded.contains("previous_response_id")) {
-      metadata.previous_response_id = encoded["previous_response_id"];
-    }
+    ReadOptional(encoded, "instructions_location", metadata.instructions_location);
+    ReadOptional(encoded, "previous_response_id", metadata.previous_response_id);
+    ReadOptional(encoded, "thinking_markers", metadata.thinking_markers);
+    ReadOptional(encoded, "prompt_time", metadata.prompt_time);
     return metadata;
   } catch (const json::exception&) {
     return {};
   }
-}
-
-std::vector<MessageLocation> LocateMessages(std::span<const ChatMessage> messages,
-                                            std::string_view prompt_text) {
-  std::vector<MessageLocation> locations;
-  size_t search_offset = 0;
-  for (const ChatMessage& message : messages) {
-    std::string content = message.content;
-    std::optional<size_t> offset = FindContent(prompt_text, search_offset, content);
-    if (!offset) {  // Qwen's tokenizer normalizes the text.
-      content = NormalizeToNfc(content);
-      offset = FindContent(prompt_text, search_offset, content);
-    }
-    if (!offset) {  // Llama 3's template trims each message.
-      content = boost::trim_copy(message.content);
-      offset = FindContent(prompt_text, search_offset, content);
-    }
-    if (offset) {
-      locations.push_back({.role = message.role, .offset = *offset, .byte_count = content.size()});
-      search_offset = *offset + content.size();
-    } else {
-      locations.push_back({.role = message.role, .literal = message.content});
-    }
-  }
-  return locations;
 }
 
 std::vector<ChatMessage> RestoreMessages(std::span<const MessageLocation> locations,
@@ -98,7 +72,8 @@ std::vector<ChatMessage> RestoreMessages(std::span<const MessageLocation> locati
   for (const MessageLocation& location : locations) {
     const std::string_view range =
         prompt_text.substr(std::min(location.offset, prompt_text.size()), location.byte_count);
-    messages.push_back({.role = location.role, .content = location.literal + std::string(range)});
+    messages.push_back(
+        {.role = location.role, .content = location.literal + ReplaceInvalidUtf8(range)});
   }
   return messages;
 }

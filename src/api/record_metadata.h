@@ -19,7 +19,14 @@ struct MessageLocation {
   std::string role;
   size_t offset = 0;
   size_t byte_count = 0;
-  std::string literal;  // The content, in place of a range, if the chat template rewrote it.
+  // Only read: release 0.1.0 stored the content here if the chat template rewrote it.
+  std::string literal;
+};
+
+// The time that the chat template printed. See api/conversation_times.h.
+struct PromptTime {
+  std::string prompt_key;
+  std::time_t local_time_s = 0;
 };
 
 struct RecordMetadata {
@@ -32,6 +39,8 @@ struct RecordMetadata {
   std::optional<std::string> previous_response_id;
   std::map<std::string, std::string> user_metadata;
   std::vector<MessageLocation> messages;  // Without the instructions.
+  std::optional<ThinkingMarkers> thinking_markers;
+  std::optional<PromptTime> prompt_time;
 };
 
 std::string EncodeRecordMetadata(const RecordMetadata& metadata);
@@ -39,12 +48,7 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata);
 // Returns default values if `text` is not a result of EncodeRecordMetadata.
 RecordMetadata DecodeRecordMetadata(std::string_view text);
 
-// `prompt_text` is the decoded prompt that contains `messages`.
-std::vector<MessageLocation> LocateMessages(std::span<const ChatMessage> messages,
-                                            std::string_view prompt_text);
-
-// The inverse of LocateMessages, except for white space that the chat template trimmed and for
-// the tokenizer's normalization.
+// Returns what the chat template kept of each message. `prompt_text` is the decoded prompt.
 std::vector<ChatMessage> RestoreMessages(std::span<const MessageLocation> locations,
                                          std::string_view prompt_text);
 

@@ -15,6 +15,7 @@ HttpResponse BuildRecordResponse(const RequestContext& context, const RecordRead
   body["state"] = GetStateName(record.state);
   const ApiResult<Answer> answer = Answer::Create(context.services.vocabularies, record);
   body["text"] = answer ? json(answer->GetText()) : json();
+  if (answer && !answer->GetThinking().empty()) body["reasoning_text"] = answer->GetThinking();
   return BuildJsonResponse(body);
 }
 

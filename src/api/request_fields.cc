@@ -11,10 +11,14 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxQuotedNameBytes = 64;
+constexpr size_t kMaxLabelBytes = 1024;
+// A parsed value takes up to 100 bytes, although its text can be two.
+constexpr int kMaxValueCount = 32'768;
 
-// Runs before the parser, so that a deeply nested body allocates nothing.
-bool ExceedsDepth(std::string_view text, int max_depth) {
+// Runs before the parser, so that a body past these limits allocates nothing.
+ApiStatus CheckStructureLimits(std::string_view text, int max_depth) {
   int depth = 0;
+  int value_count = 1;
   bool is_in_string = false;
   for (size_t offset = 0; offset < text.size(); ++offset) {
     const char character = text[offset];
@@ -22,13 +26,21 @@ bool ExceedsDepth(std::string_view text, int max_depth) {
       is_in_string = !is_in_string;
     } else if (is_in_string) {
       if (character == '\\') ++offset;
-    } else if (character == '[' || character == '{') {
-      if (++depth > max_depth) return true;
+    } else if (character == '[' || character == '{' || character == ',') {
+      if (character != ',' && ++depth > max_depth) {
+        return MakeApiError(400, "json_too_deep",
+                            fmt::format("The request body nests more than {} levels.", max_depth));
+      }
+      if (++value_count > kMaxValueCount) {
+        return MakeApiError(
+            400, "json_too_large",
+            fmt::format("The request body has more than {} values.", kMaxValueCount));
+      }
     } else if (character == ']' || character == '}') {
       --depth;
     }
   }
-  return false;
+  return {};
 }
 
 }  // namespace
@@ -37,10 +49,7 @@ ApiResult<json> ParseJsonBody(std::string_view body, int max_depth) {
   if (!IsValidUtf8(body)) {
     return MakeApiError(400, "invalid_json", "The request body is not valid UTF-8.");
   }
-  if (ExceedsDepth(body, max_depth)) {
-    return MakeApiError(400, "json_too_deep",
-                        fmt::format("The request body nests more than {} levels.", max_depth));
-  }
+  SEQSPLIT_RETURN_IF_ERROR(CheckStructureLimits(body, max_depth));
   try {
     json value = json::parse(body);
     if (value.is_object()) return value;
@@ -78,6 +87,15 @@ std::optional<std::string> RequestFields::GetString(std::string_view name) {
   if (value->is_string()) return value->get<std::string>();
   RejectValue(name, "a string");
   return std::nullopt;
+}
+
+std::string RequestFields::GetLabel(std::string_view name) {
+  std::string label = GetString(name).value_or("");
+  if (label.size() > kMaxLabelBytes) {
+    RejectValue(name, fmt::format("a string of at most {} bytes", kMaxLabelBytes));
+  }
+  std::ranges::replace_if(label, [](unsigned char byte) { return byte < ' '; }, ' ');
+  return label;
 }
 
 std::optional<int> RequestFields::GetInteger(std::string_view name, int minimum, int maximum) {

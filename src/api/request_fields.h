@@ -13,7 +13,7 @@
 namespace seqsplit {
 
 // Parses a request body, which must be a JSON object in UTF-8 that nests at most `max_depth`
-// levels. Fails with status 400; the message never quotes the body.
+// levels and has at most 32,768 values. Fails with status 400; the message never quotes the body.
 ApiResult<nlohmann::json> ParseJsonBody(std::string_view body, int max_depth);
 
 // Reads the parameters in one JSON object. A null value counts as absent. A getter that finds an
@@ -27,6 +27,9 @@ class RequestFields {
   const nlohmann::json* GetJson(std::string_view name);
   std::optional<bool> GetBool(std::string_view name);
   std::optional<std::string> GetString(std::string_view name);
+  // Returns a name for the prompt: one line of at most 1,024 bytes. It is empty if `name` is
+  // absent.
+  std::string GetLabel(std::string_view name);
   std::optional<int> GetInteger(std::string_view name, int minimum, int maximum);
   std::optional<double> GetNumber(std::string_view name, double minimum, double maximum);
 

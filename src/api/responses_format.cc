@@ -7,19 +7,41 @@ namespace {
 
 using nlohmann::json;
 
+constexpr int kFirstTokenSequenceNumber = 4;
+
 json FormatOptional(const std::optional<std::string>& value) {
   return value ? json(*value) : json();
 }
 
-std::string GetMessageId(const Answer& answer) {
+std::string GetItemId(const Answer& answer, const char* prefix) {
   const std::string& response_id = answer.GetHeader().response_id();
-  return "msg_" + response_id.substr(response_id.find('_') + 1);
+  return prefix + response_id.substr(response_id.find('_') + 1);
 }
 
+std::string GetMessageId(const Answer& answer) { return GetItemId(answer, "msg_"); }
+std::string GetReasoningId(const Answer& answer) { return GetItemId(answer, "rs_"); }
+
 std::string_view GetStatus(const Answer& answer) {
-  const bool is_truncated = answer.GetState() == RecordState::kCompleted &&
-                            answer.GetFinishReason() == wire::FINISH_REASON_LENGTH;
+  const wire::FinishReason reason = answer.GetFinishReason();
+  const bool is_truncated =
+      answer.GetState() == RecordState::kCompleted &&
+      (reason == wire::FINISH_REASON_LENGTH || reason == wire::FINISH_REASON_REPETITION);
   return is_truncated ? "incomplete" : GetStateName(answer.GetState());
+}
+
+bool HasReasoningItem(const Answer& answer) {
+  return answer.GetThinkingTokenCount() > 0 || !answer.GetThinking().empty();
+}
+
+json FormatReasoningText(std::string_view text) {
+  return {{"type", "reasoning_text"}, {"text", text}};
+}
+
+json FormatReasoningItem(const Answer& answer, json parts) {
+  return {{"id", GetReasoningId(answer)},
+          {"type", "reasoning"},
+          {"summary", json::array()},
+          {"content", std::move(parts)}};
 }
 
 json FormatOutputText(std::string_view text, json logprobs) {
@@ -55,7 +77,7 @@ json FormatUsage(const Answer& answer) {
            {{"cached_tokens", header.cached_token_count()},
             {"cache_write_tokens", header.prompt_tokens_size() - header.cached_token_count()}}},
           {"output_tokens", answer.GetTokenCount()},
-          {"output_tokens_details", {{"reasoning_tokens", 0}}},
+          {"output_tokens_details", {{"reasoning_tokens", answer.GetThinkingTokenCount()}}},
           {"total_tokens", header.prompt_tokens_size() + answer.GetTokenCount()}};
 }
 
@@ -88,57 +110,105 @@ json FormatResponse(const Answer& answer) {
                    {"incomplete_details", nullptr},
                    {"output", json::array()},
                    {"usage", has_ended ? FormatUsage(answer) : json()}};
-  if (GetStatus(answer) == "incomplete") {
+  if (answer.GetFinishReason() == wire::FINISH_REASON_REPETITION) {
+    // None of OpenAI's values for incomplete_details.reason applies.
+    response["seqsplit"] = {{"finish_reason", "repetition"}};
+  } else if (GetStatus(answer) == "incomplete") {
     response["incomplete_details"] = {{"reason", "max_output_tokens"}};
   }
-  if (has_ended || answer.GetTokenCount() > 0) {
+  if (HasReasoningItem(answer)) {
+    response["output"].push_back(
+        FormatReasoningItem(answer, json::array({FormatReasoningText(answer.GetThinking())})));
+  }
+  if (has_ended || answer.GetTokenCount() > answer.GetThinkingTokenCount()) {
     response["output"].push_back(
         FormatOutputMessage(answer, json::array({FormatOutputText(answer)})));
   }
   return response;
 }
 
-// Adds the fields that locate the only text part to `data`.
-json AddPartLocation(const Answer& answer, json data) {
-  data.update({{"item_id", GetMessageId(answer)}, {"output_index", 0}, {"content_index", 0}});
-  return data;
-}
-
 }  // namespace
+
+ResponsesFormat::ResponsesFormat(ResumePosition position)
+    : starting_after_(position.number + (position.is_token_index ? kFirstTokenSequenceNumber : 0)),
+      last_received_token_index_(position.is_token_index ? position.number : -1) {}
 
 std::string ResponsesFormat::FormatStartEvents(const Answer& answer) {
   const json response = {{"response", FormatResponse(answer)}};
   std::string events = FormatEvent("response.created", response);
   events += FormatEvent("response.in_progress", response);
-  events +=
-      FormatEvent("response.output_item.added",
-                  {{"output_index", 0}, {"item", FormatOutputMessage(answer, json::array())}});
-  events += FormatEvent("response.content_part.added",
-                        AddPartLocation(answer, {{"part", FormatOutputText(answer)}}));
+  // If the model can think, its first token decides the kind of the first item.
+  if (!answer.GetMetadata().thinking_markers) events += SwitchItem(answer, ItemKind::kMessage);
   return events;
 }
 
 std::string ResponsesFormat::FormatTokenEvent(const Answer& answer) {
   const int index = answer.GetTokenCount() - 1;
-  return FormatEvent("response.output_text.delta",
-                     AddPartLocation(answer, {{"delta", answer.GetTokenText(index)},
-                                              {"logprobs", answer.FormatLogprobs(index, index + 1)},
-                                              {"seqsplit", answer.FormatTokenExtension(index)}}),
-                     FormatEventIdLine(answer));
+  const bool is_thinking = index < answer.GetThinkingTokenCount();
+  const std::string id_line = FormatEventIdLine(answer);
+  std::string events;
+  // The first token of the answer can also release the end of the thinking.
+  if (is_thinking || !answer.GetTokenThinking(index).empty()) {
+    json data = {{"delta", answer.GetTokenThinking(index)}};
+    if (is_thinking) data["seqsplit"] = answer.FormatTokenExtension(index);
+    events += SwitchItem(answer, ItemKind::kReasoning);
+    events += FormatPartEvent(answer, "response.reasoning_text.delta", std::move(data),
+                              is_thinking ? id_line : "");
+  }
+  if (!is_thinking) {
+    events += SwitchItem(answer, ItemKind::kMessage);
+    events += FormatPartEvent(answer, "response.output_text.delta",
+                              {{"delta", answer.GetTokenText(index)},
+                               {"logprobs", answer.FormatLogprobs(index, index + 1)},
+                               {"seqsplit", answer.FormatTokenExtension(index)}},
+                              id_line);
+  }
+  return index <= last_received_token_index_ ? "" : events;
 }
 
 std::string ResponsesFormat::FormatEndEvents(const Answer& answer) {
-  const json response = FormatResponse(answer);
-  const json& message = response["output"][0];
-  const json& part = message["content"][0];
-  std::string events = FormatEvent(
-      "response.output_text.done",
-      AddPartLocation(answer, {{"text", part["text"]}, {"logprobs", part["logprobs"]}}));
-  events += FormatEvent("response.content_part.done", AddPartLocation(answer, {{"part", part}}));
-  events += FormatEvent("response.output_item.done", {{"output_index", 0}, {"item", message}});
+  std::string events = SwitchItem(answer, ItemKind::kMessage);
+  events += SwitchItem(answer, ItemKind::kNone);
   const bool is_complete = GetStatus(answer) == "completed";
   return events + FormatEvent(is_complete ? "response.completed" : "response.incomplete",
-                              {{"response", response}});
+                              {{"response", FormatResponse(answer)}});
+}
+
+std::string ResponsesFormat::SwitchItem(const Answer& answer, ItemKind kind) {
+  if (kind == open_item_) return {};
+  std::string events;
+  if (open_item_ != ItemKind::kNone) {
+    const bool is_message = open_item_ == ItemKind::kMessage;
+    const json part =
+        is_message ? FormatOutputText(answer) : FormatReasoningText(answer.GetThinking());
+    const json item =
+        (is_message ? FormatOutputMessage : FormatReasoningItem)(answer, json::array({part}));
+    json text = {{"text", part["text"]}};
+    if (is_message) text["logprobs"] = part["logprobs"];
+    events += FormatPartEvent(
+        answer, is_message ? "response.output_text.done" : "response.reasoning_text.done", text);
+    events += FormatPartEvent(answer, "response.content_part.done", {{"part", part}});
+    events +=
+        FormatEvent("response.output_item.done", {{"output_index", output_index_}, {"item", item}});
+  }
+  open_item_ = kind;
+  if (kind == ItemKind::kNone) return events;
+  const bool is_message = kind == ItemKind::kMessage;
+  const json item =
+      is_message ? FormatMessage(GetMessageId(answer), "assistant", "in_progress", json::array())
+                 : FormatReasoningItem(answer, json::array());
+  const json part = is_message ? FormatOutputText("", json::array()) : FormatReasoningText("");
+  events += FormatEvent("response.output_item.added",
+                        {{"output_index", ++output_index_}, {"item", item}});
+  return events + FormatPartEvent(answer, "response.content_part.added", {{"part", part}});
+}
+
+std::string ResponsesFormat::FormatPartEvent(const Answer& answer, const char* type, json data,
+                                             std::string_view id_line) {
+  const std::string item_id =
+      open_item_ == ItemKind::kMessage ? GetMessageId(answer) : GetReasoningId(answer);
+  data.update({{"item_id", item_id}, {"output_index", output_index_}, {"content_index", 0}});
+  return FormatEvent(type, std::move(data), id_line);
 }
 
 std::string ResponsesFormat::FormatErrorEvent(const ApiError& error) {

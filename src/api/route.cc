@@ -6,16 +6,6 @@ namespace seqsplit {
 
 using nlohmann::json;
 
-ApiResult<RateLimiter::Permit> AcquirePermit(
-    const std::shared_ptr<std::counting_semaphore<>>& limit, std::string_view subject) {
-  if (!limit) return nullptr;
-  if (!limit->try_acquire()) {
-    return MakeError(ErrorCode::kBusy, "This node has too many open requests for {}.", subject);
-  }
-  return RateLimiter::Permit(limit.get(),
-                             [](std::counting_semaphore<>* semaphore) { semaphore->release(); });
-}
-
 HttpResponse BuildChangeResponse(const ChangeApplied& change, json body) {
   body["unreached_nodes"] = change.unreached_nodes;
   return BuildJsonResponse(body);

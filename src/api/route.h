@@ -3,18 +3,21 @@
 #include <atomic>
 #include <chrono>
 #include <functional>
-#include <semaphore>
+#include <future>
 #include <string>
 #include <vector>
 
 #include "api/api_key.h"
 #include "api/api_metrics.h"
+#include "api/conversation_times.h"
 #include "api/http_exchange.h"
 #include "api/http_server.h"
 #include "api/pending_call.h"
 #include "api/rate_limiter.h"
 #include "api/request_fields.h"
+#include "api/shared_quota.h"
 #include "api/vocabulary_archive.h"
+#include "api/worker_pool.h"
 
 namespace seqsplit {
 
@@ -26,6 +29,10 @@ struct ApiServices {
   ApiMetrics metrics;
   VocabularyArchive vocabularies{settings.vocabulary_directory, tokenizer};
   std::atomic<bool> is_initial_key_registered = false;
+  ConversationTimes conversation_times;
+  SharedQuota body_quota{"bytes of large request bodies", size_t{256} << 20, size_t{64} << 20};
+  SharedQuota conversion_quota{"open file conversions", 4, 3};
+  WorkerPool workers;
 };
 
 // An authenticated request whose body has been read.
@@ -36,11 +43,33 @@ struct RequestContext {
   std::string id;       // The path segment that matched "{id}".
   std::string body;
   std::chrono::steady_clock::time_point last_byte_time;
+  SharedQuota::Permit body_permit;
+  std::string warnings;
 
   const HttpRequest& GetRequest() const { return exchange.GetRequest(); }
 
   ApiResult<nlohmann::json> ParseBody() const {
     return ParseJsonBody(body, services.settings.limits.max_json_depth);
+  }
+
+  // Appends a sentence to the response's Seqsplit-Warning header.
+  void AddWarning(std::string_view sentence) {
+    warnings.append(warnings.empty() ? "" : " ").append(sentence);
+    exchange.AddResponseHeader("Seqsplit-Warning", warnings);
+  }
+
+  // Frees the body and its share of the quota, before a long wait.
+  void ReleaseBody() {
+    std::string().swap(body);
+    body_permit.reset();
+  }
+
+  // Returns the result of `function`, which runs as a job of the worker pool.
+  template <typename Function, typename Value = std::invoke_result_t<Function>>
+  Awaitable<Value> RunOnWorker(Function function) const {
+    std::packaged_task<Value()> task(std::move(function));
+    co_await services.workers.RunJob(principal.id, last_byte_time, std::ref(task));
+    co_return task.get_future().get();
   }
 
   // Runs the call `CallType{arguments...}`, which one event of type `Reply` answers.
@@ -72,9 +101,6 @@ struct Route {
   // Cancelled, by an exception from its next co_await, when the client leaves.
   std::function<RouteResult(RequestContext&)> handler;
   size_t max_body_bytes = 0;  // 0 selects HttpLimits::max_json_body_bytes.
-  // If set, a request holds one count from before its body is read, and is refused as busy if none
-  // is free.
-  std::shared_ptr<std::counting_semaphore<>> concurrency_limit;
 };
 
 // Each is defined in the file with its name.
@@ -85,11 +111,6 @@ std::vector<Route> BuildDocumentRoutes();
 std::vector<Route> BuildStatusRoutes();
 std::vector<Route> BuildPageRoutes();
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes);
-
-// Takes one count of `limit`, which may be null and must outlive the permit. If none is free, fails
-// as busy with a message that names `subject`.
-ApiResult<RateLimiter::Permit> AcquirePermit(
-    const std::shared_ptr<std::counting_semaphore<>>& limit, std::string_view subject);
 
 // Returns {"unreached_nodes": [...]} merged into `body`.
 HttpResponse BuildChangeResponse(const ChangeApplied& change, nlohmann::json body);

@@ -83,6 +83,25 @@ RouteResult RunHandler(const Route& route, RequestContext& context) {
   }
 }
 
+// A large body, or one of unknown size, takes its share of the quota before it is read.
+Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
+  constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
+  const HttpRequest& request = context.GetRequest();
+  const size_t declared_byte_count =
+      request.GetHeader("transfer-encoding").empty()
+          ? std::strtoull(request.GetHeader("content-length").c_str(), nullptr, 10)
+          : max_byte_count;
+  if (declared_byte_count > kMaxSmallBodyBytes && declared_byte_count <= max_byte_count) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body_permit,
+                                 co_await context.services.body_quota.AcquirePermit(
+                                     context.principal.id, declared_byte_count));
+  }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_byte_count));
+  context.last_byte_time = std::chrono::steady_clock::now();
+  if (context.body.size() <= kMaxSmallBodyBytes) context.body_permit.reset();
+  co_return ApiStatus();
+}
+
 }  // namespace
 
 std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
@@ -158,10 +177,8 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context) {
     max_body_bytes = route.max_body_bytes != 0 ? route.max_body_bytes
                                                : services_.settings.limits.max_json_body_bytes;
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RateLimiter::Permit route_permit,
-                               AcquirePermit(route.concurrency_limit, route.path_pattern));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_body_bytes));
-  context.last_byte_time = std::chrono::steady_clock::now();
+  const ApiStatus body_status = co_await ReadBody(context, max_body_bytes);
+  if (!body_status) co_return std::unexpected(body_status.error());
   if (!context.body.empty()) {
     // The key can have been revoked while the body arrived.
     SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeRequest(route, context));

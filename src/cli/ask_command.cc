@@ -26,7 +26,7 @@ struct AskOptions {
   std::optional<int> max_tokens;
   std::optional<int> deadline_ms;
   std::optional<int64_t> seed;
-  double temperature = 0;
+  std::optional<double> temperature;
   int retry_timeout_s = 60;
   bool prints_json = false;
   bool is_quiet = false;
@@ -37,11 +37,10 @@ json BuildRequestBody(const AskOptions& options, const std::string& document_tex
   const json message = {{"role", "user"},
                         {"content", fmt::format("{}\n\nQuestion: {}", document_text,
                                                 fmt::join(options.question_words, " "))}};
-  json body = {{"messages", json::array({message})},
-               {"temperature", options.temperature},
-               {"stream_options", {{"include_usage", true}}}};
+  json body = {{"messages", json::array({message})}, {"stream_options", {{"include_usage", true}}}};
   if (options.max_tokens) body["max_completion_tokens"] = *options.max_tokens;
   if (options.deadline_ms) body["deadline_ms"] = *options.deadline_ms;
+  if (options.temperature) body["temperature"] = *options.temperature;
   if (options.seed) body["seed"] = *options.seed;
   return body;
 }
@@ -174,8 +173,8 @@ CommandAction DefineAskCommand(CLI::App& parser) {
       ->capture_default_str();
   parser.add_option("--max-tokens", options->max_tokens, "The longest answer, in tokens");
   parser.add_option("--deadline-ms", options->deadline_ms, "The longest wait for the first token");
-  parser.add_option("--temperature", options->temperature, "0 selects the likeliest token")
-      ->capture_default_str();
+  parser.add_option("--temperature", options->temperature,
+                    "0 selects the likeliest token; default: the model's");
   parser.add_option("--seed", options->seed, "The seed for a temperature above 0");
   parser
       .add_option("--retry-timeout-s", options->retry_timeout_s,

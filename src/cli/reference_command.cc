@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "api/answer.h"
 #include "base/file.h"
 #include "cli/command.h"
 #include "cli/model_options.h"
@@ -19,15 +20,49 @@ struct RecordOptions {
   std::vector<std::string> record_paths;
 };
 
-Result<Record> ReadRecord(const std::string& path) {
+Result<nlohmann::json> ReadJsonFile(const std::string& path) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
-  const auto json = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  auto json = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (json.is_discarded()) return MakeError(ErrorCode::kInvalidArgument, "{} is not JSON", path);
-  return ParseRecordJson(json);
+  return json;
+}
+
+// Compares the fields that are derived from the tokens, where `json` has them.
+Status VerifyText(const Tokenizer& tokenizer, const Record& record, const nlohmann::json& json) {
+  Answer answer(tokenizer, {.header = std::make_shared<wire::ResponseHeader>(record.header)},
+                DecodeRecordMetadata(record.header.api_metadata()));
+  for (const wire::Token& token : record.tokens) answer.AppendToken(token);
+  for (const auto& [name, expected] :
+       {std::pair{"text", answer.GetText()}, {"reasoning_text", answer.GetThinking()}}) {
+    if (json.contains(name) && !json[name].is_null() && json[name] != expected) {
+      return MakeError(ErrorCode::kDataCorrupt, "the record's \"{}\" is not the text of its tokens",
+                       name);
+    }
+  }
+  return {};
+}
+
+// Returns the number of tokens.
+Result<size_t> VerifyRecordFile(const Model& model, PlanRunner& runner, const std::string& path) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json json, ReadJsonFile(path));
+  SEQSPLIT_ASSIGN_OR_RETURN(const Record record, ParseRecordJson(json));
+  if (const int version = record.header.plan().numerics_version();
+      version == 1 && version != kNumericsVersion) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "the record has numerics version 1, and this release computes version {}; the "
+                     "earlier release, seqsplit 0.1.0, verifies it",
+                     kNumericsVersion);
+  }
+  const bool is_complete =
+      json.contains("state") && json["state"] == GetStateName(RecordState::kCompleted);
+  SEQSPLIT_RETURN_IF_ERROR(VerifyRecord(model, runner, record, is_complete));
+  SEQSPLIT_RETURN_IF_ERROR(VerifyText(model.tokenizer, record, json));
+  return record.tokens.size();
 }
 
 Status PrintReference(const RecordOptions& options) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const Record record, ReadRecord(options.record_paths.front()));
+  SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json json, ReadJsonFile(options.record_paths.front()));
+  SEQSPLIT_ASSIGN_OR_RETURN(const Record record, ParseRecordJson(json));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto model, options.model.Load());
   Runtime runtime(*model, options.model.thread_count);
   const std::string plan_id = ComputePlanId(DecodePlan(record.header.plan()));
@@ -43,13 +78,11 @@ Status VerifyRecords(const RecordOptions& options) {
   PlanRunner runner(runtime);
   int failure_count = 0;
   for (const std::string& path : options.record_paths) {
-    const Result<Record> record = ReadRecord(path);
-    const Status status =
-        record ? VerifyRecord(*model, runner, *record) : std::unexpected(record.error());
-    if (status) {
-      fmt::print("OK {}: {} tokens equal the reference\n", path, record->tokens.size());
+    const Result<size_t> token_count = VerifyRecordFile(*model, runner, path);
+    if (token_count) {
+      fmt::print("OK {}: {} tokens equal the reference\n", path, *token_count);
     } else {
-      fmt::print("FAILED {}: {}\n", path, status.error().message);
+      fmt::print("FAILED {}: {}\n", path, token_count.error().message);
       ++failure_count;
     }
     std::fflush(stdout);

@@ -1,6 +1,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "api/chat_options.h"
 #include "base/file.h"
 #include "base/json_fields.h"
 #include "cli/command.h"
@@ -25,7 +26,12 @@ Result<std::vector<TokenId>> EncodeChatJson(const Tokenizer& tokenizer, const st
     messages.push_back({message.Get<std::string>("role"), message.Get<std::string>("content")});
   }
   SEQSPLIT_RETURN_IF_ERROR(request.GetStatus());
-  return tokenizer.EncodeChat(messages);
+  RequestFields fields(json);
+  const ApiResult<ChatOptions> options = ParseChatOptions(fields, contents, tokenizer);
+  if (!options) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}: {}", path, options.error().message);
+  }
+  return tokenizer.EncodeChat(messages, *options);
 }
 
 Status RunTokenize(const TokenizeOptions& options) {

@@ -11,17 +11,29 @@ namespace seqsplit {
 namespace {
 
 std::string DescribeToken(const wire::Token& token) {
-  return fmt::format("index {}, token_id {}, logits_hash {:016x}, finish_reason {}", token.index(),
-                     token.token_id(), token.logits_hash(),
-                     static_cast<int>(token.finish_reason()));
+  return fmt::format("index {}, token_id {}, logits_hash {:016x}, finish_reason {}, logprob {}",
+                     token.index(), token.token_id(), token.logits_hash(),
+                     static_cast<int>(token.finish_reason()), token.logprob());
 }
 
-// A token as a stream delivers it has no finish reason, so an absent one is no difference.
+bool HasSameLogprobs(const wire::Token& recorded, const wire::Token& expected) {
+  const auto get_values = [](const wire::TokenLogprob& entry) {
+    return std::pair(entry.token_id(), entry.logprob());
+  };
+  return recorded.logprob() == expected.logprob() &&
+         std::ranges::equal(recorded.top_logprobs(), expected.top_logprobs(), {}, get_values,
+                            get_values);
+}
+
+// A token as a stream delivers it has no finish reason and no log probabilities, so their absence
+// is no difference.
 bool IsSameToken(const wire::Token& recorded, const wire::Token& expected) {
   return recorded.index() == expected.index() && recorded.token_id() == expected.token_id() &&
          recorded.logits_hash() == expected.logits_hash() &&
          (recorded.finish_reason() == wire::FINISH_REASON_NONE ||
-          recorded.finish_reason() == expected.finish_reason());
+          recorded.finish_reason() == expected.finish_reason()) &&
+         ((recorded.logprob() == 0 && recorded.top_logprobs().empty()) ||
+          HasSameLogprobs(recorded, expected));
 }
 
 }  // namespace
@@ -44,8 +56,15 @@ Status RunReference(Runtime& runtime, const wire::ResponseHeader& header,
   return {};
 }
 
-Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record) {
-  if (record.tokens.empty()) return {};
+Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record,
+                    bool is_complete) {
+  const auto check_end = [&](bool has_reference_ended) -> Status {
+    if (!is_complete || has_reference_ended) return {};
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "the record is completed with {} tokens, but the reference continues",
+                     record.tokens.size());
+  };
+  if (record.tokens.empty()) return check_end(false);
   SEQSPLIT_RETURN_IF_ERROR(ValidateGeneration(record.header));
   const std::span<const TokenId> prompt = GetPromptTokens(record.header);
   std::vector<TokenId> sequence(prompt.begin(), prompt.end());
@@ -72,7 +91,7 @@ Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record
                                             first_position, generate_tokens));
 
   const auto [recorded, reference] = std::ranges::mismatch(record.tokens, expected, IsSameToken);
-  if (recorded == record.tokens.end()) return {};
+  if (recorded == record.tokens.end()) return check_end(generator.IsFinished());
   if (reference == expected.end()) {
     return MakeError(ErrorCode::kDataCorrupt, "the record has {} tokens, but the reference has {}",
                      record.tokens.size(), expected.size());

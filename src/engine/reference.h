@@ -15,10 +15,12 @@ namespace seqsplit {
 Status RunReference(Runtime& runtime, const wire::ResponseHeader& header,
                     const std::function<bool(const wire::Token&)>& on_token);
 
-// Compares each token of `record`, which may be unfinished, with the reference run. Fails with
+// Compares each token of `record` with the reference run. Unless `is_complete`, the record may end
+// before the reference does. Fails with
 // kDataCorrupt, naming the first token that differs, or as RunReference does.
 // The record's tokens run as one prefill, which has the same bits as decoding them, and `runner`
 // reuses the context that the previous record shares with this one.
-Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record);
+Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record,
+                    bool is_complete = false);
 
 }  // namespace seqsplit

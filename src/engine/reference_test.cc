@@ -29,17 +29,18 @@ class TokenGeneratorTest : public testing::Test {
  protected:
   // Generates from logits that prefer `first_choice` and then 'x'.
   std::vector<wire::Token> Generate(TokenId first_choice) {
-    std::vector<float> logits(GetTestModel().config.shape.vocabulary_size);
-    logits[first_choice] = 20;
-    logits['x'] = 10;
+    logits_.assign(GetTestModel().config.shape.vocabulary_size, 0);
+    logits_[first_choice] = 20;
+    logits_['x'] = 10;
     TokenGenerator generator(GetTestModel(), header_);
     std::vector<wire::Token> tokens;
-    while (!generator.IsFinished()) tokens.push_back(generator.GenerateToken(logits));
+    while (!generator.IsFinished()) tokens.push_back(generator.GenerateToken(logits_));
     return tokens;
   }
 
   void SetUp() override { sampling_.set_max_tokens(10); }
 
+  std::vector<float> logits_;
   wire::ResponseHeader header_;
   wire::SamplingSettings& sampling_ = *header_.mutable_sampling();
 };
@@ -73,6 +74,25 @@ TEST_F(TokenGeneratorTest, ReportsLogProbabilities) {
   ASSERT_EQ(token.top_logprobs_size(), 2);
   EXPECT_EQ(token.top_logprobs(1).token_id(), 'x');
   EXPECT_NEAR(token.top_logprobs(1).logprob(), -10, 1e-3);
+}
+
+TEST_F(TokenGeneratorTest, ResumesPenaltiesAndLoopDetectionAtEveryIndex) {
+  sampling_.set_max_tokens(40);
+  sampling_.set_frequency_penalty(1);
+  sampling_.set_loop_token_count(14);
+  sampling_.set_loop_copy_count(2);
+  const std::vector<wire::Token> tokens = Generate('a');
+  EXPECT_EQ(tokens.at(11).token_id(), 'x');
+  EXPECT_EQ(tokens.back().finish_reason(), wire::FINISH_REASON_REPETITION);
+  for (size_t index = 0; index < tokens.size(); ++index) {
+    TokenGenerator resumed(GetTestModel(), header_, std::span(tokens).first(index));
+    EXPECT_EQ(resumed.GenerateToken(logits_).DebugString(), tokens[index].DebugString());
+  }
+}
+
+TEST_F(TokenGeneratorTest, HeaderWithoutALoopRuleRunsToItsLimit) {
+  sampling_.set_max_tokens(500);
+  EXPECT_EQ(Generate('a').size(), 500);
 }
 
 }  // namespace

@@ -77,6 +77,17 @@ std::array<int64_t, kBucketCount> SumBucketMasses(std::span<const float> weights
   return masses;
 }
 
+// Zeroes all weights except the `count` largest. Ties go to the lowest index.
+void KeepLargestWeights(std::vector<float>& weights, int count) {
+  std::vector<float> largest(count);
+  std::ranges::partial_sort_copy(weights, largest, std::greater());
+  const float threshold = largest.back();
+  int64_t tie_count = std::ranges::count(largest, threshold);
+  for (float& weight : weights) {
+    if (weight < threshold || (weight == threshold && tie_count-- <= 0)) weight = 0;
+  }
+}
+
 // Keeps, in token order, the smallest set of largest weights that holds `top_p` of the mass, and
 // perhaps some zeroed weights. Returns their tokens. Only the bucket in which the set ends is
 // sorted.
@@ -120,8 +131,13 @@ TokenId SampleToken(std::span<const float> logits, const SamplingRequest& reques
   for (const TokenId token : request.excluded_tokens) {
     if (token < std::ssize(weights)) weights[token] = 0;
   }
+  if (request.top_k > 0 && request.top_k < std::ssize(weights))
+    KeepLargestWeights(weights, request.top_k);
   std::vector<TokenId> nucleus;
   if (request.top_p < 1) nucleus = KeepNucleus(weights, request.top_p);
+  if (request.min_p > 0) {
+    std::ranges::replace_if(weights, [&](float weight) { return weight < request.min_p; }, 0.0F);
+  }
 
   const uint64_t random_bits =
       XXH3_64bits_withSeed(&request.position, sizeof(request.position), request.seed);
@@ -132,6 +148,27 @@ TokenId SampleToken(std::span<const float> logits, const SamplingRequest& reques
     if (remaining_mass < 0) return nucleus.empty() ? index : nucleus[index];
   }
   return best_token;
+}
+
+TokenPenalties::TokenPenalties(Settings settings, std::span<const TokenId> prompt_tokens)
+    : settings_(settings) {
+  if (settings_.repetition == 1) return;
+  for (const TokenId token_id : prompt_tokens) response_counts_[token_id] = 0;
+}
+
+void TokenPenalties::AddResponseToken(TokenId token_id) { ++response_counts_[token_id]; }
+
+std::span<const float> TokenPenalties::ApplyPenalties(std::span<const float> logits) {
+  const auto [repetition, frequency, presence] = settings_;
+  if (repetition == 1 && frequency == 0 && presence == 0) return logits;
+  penalized_logits_.assign(logits.begin(), logits.end());
+  for (const auto& [token_id, count] : response_counts_) {
+    if (token_id < 0 || token_id >= std::ssize(logits)) continue;
+    float& logit = penalized_logits_[token_id];
+    logit = logit > 0 ? logit / repetition : logit * repetition;
+    if (count > 0) logit -= static_cast<float>(count) * frequency + presence;
+  }
+  return penalized_logits_;
 }
 
 uint64_t HashLogits(std::span<const float> logits) {

@@ -61,5 +61,21 @@ TEST(SamplingTest, ComputesLogProbabilities) {
   EXPECT_EQ(FindTopTokens(kLogits, 4), (std::vector<TokenId>{1, 2, 3, 0}));
 }
 
+TEST(SamplingTest, FrequenciesFollowTopKAndMinP) {
+  ExpectFrequencies({.temperature = 1, .top_k = 2}, {0, 2 / 3.0, 1 / 3.0, 0, 0});
+  ExpectFrequencies({.temperature = 1, .top_k = 9}, {0.1, 0.4, 0.2, 0.2, 0.1});
+  ExpectFrequencies({.temperature = 1, .top_k = 2, .top_p = 0.6F}, {0, 1, 0, 0, 0});
+  ExpectFrequencies({.temperature = 1, .min_p = 0.3F}, {0, 0.5, 0.25, 0.25, 0});
+}
+
+TEST(SamplingTest, OnlyTheRepetitionPenaltyCountsThePrompt) {
+  TokenPenalties penalties({.repetition = 2, .frequency = 0.25F, .presence = 1},
+                           std::vector<TokenId>{0, 1, 1});
+  for (const TokenId token_id : {2, 3, 3}) penalties.AddResponseToken(token_id);
+  const std::span<const float> logits =
+      penalties.ApplyPenalties(std::vector<float>{4, -4, 4, 4, 4});
+  EXPECT_THAT(std::vector(logits.begin(), logits.end()), testing::ElementsAre(2, -8, 0.75, 0.5, 4));
+}
+
 }  // namespace
 }  // namespace seqsplit

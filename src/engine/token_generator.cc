@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "engine/sampling.h"
-
 namespace seqsplit {
 namespace {
 
@@ -18,6 +16,12 @@ StopConditions GetLimitedStopConditions(const ModelShape& shape,
   return conditions;
 }
 
+TokenPenalties::Settings GetPenaltySettings(const wire::SamplingSettings& sampling) {
+  return {.repetition = sampling.repetition_penalty() == 0 ? 1 : sampling.repetition_penalty(),
+          .frequency = sampling.frequency_penalty(),
+          .presence = sampling.presence_penalty()};
+}
+
 }  // namespace
 
 Status ValidateGeneration(const wire::ResponseHeader& header) {
@@ -27,6 +31,14 @@ Status ValidateGeneration(const wire::ResponseHeader& header) {
                       sampling.top_p() >= 0 && sampling.top_p() <= 1)) {
     return MakeError(ErrorCode::kInvalidArgument, "invalid sampling: temperature {}, top_p {}",
                      sampling.temperature(), sampling.top_p());
+  }
+  const auto [repetition, frequency, presence] = GetPenaltySettings(sampling);
+  if (!(repetition > 0 && std::isfinite(repetition + frequency + presence) &&
+        sampling.min_p() >= 0 && sampling.min_p() <= 1)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid sampling: repetition_penalty {}, frequency_penalty {}, "
+                     "presence_penalty {}, min_p {}",
+                     repetition, frequency, presence, sampling.min_p());
   }
   if (sampling.max_tokens() < 1 || sampling.top_logprob_count() > kMaxTopLogprobCount) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -48,16 +60,20 @@ TokenGenerator::TokenGenerator(const Model& model, const wire::ResponseHeader& h
     : tokenizer_(model.tokenizer),
       header_(header),
       text_(model.tokenizer, GetLimitedStopConditions(model.config.shape, header)),
+      penalties_(GetPenaltySettings(header.sampling()), GetPromptTokens(header)),
       token_count_(std::ssize(known_tokens)) {
   for (const wire::Token& token : known_tokens) {
     finish_reason_ = text_.AppendToken(token.token_id()).finish_reason;
+    penalties_.AddResponseToken(token.token_id());
   }
 }
 
 wire::Token TokenGenerator::GenerateToken(std::span<const float> logits) {
   const wire::SamplingSettings& sampling = header_.sampling();
   SamplingRequest request = {.temperature = sampling.temperature(),
+                             .top_k = sampling.top_k(),
                              .top_p = sampling.top_p(),
+                             .min_p = sampling.min_p(),
                              .seed = sampling.seed(),
                              .position = header_.prompt_tokens_size() + token_count_};
   if (token_count_ < sampling.min_tokens()) {
@@ -65,7 +81,8 @@ wire::Token TokenGenerator::GenerateToken(std::span<const float> logits) {
   }
   wire::Token token;
   token.set_index(token_count_++);
-  token.set_token_id(SampleToken(logits, request));
+  token.set_token_id(SampleToken(penalties_.ApplyPenalties(logits), request));
+  penalties_.AddResponseToken(token.token_id());
   token.set_logits_hash(HashLogits(logits));
   finish_reason_ = text_.AppendToken(token.token_id()).finish_reason;
   token.set_finish_reason(static_cast<wire::FinishReason>(finish_reason_));

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "engine/sampling.h"
 #include "model/model.h"
 #include "plan/record.h"
 #include "tokenizer/response_text.h"
@@ -34,6 +35,7 @@ class TokenGenerator {
   const Tokenizer& tokenizer_;
   const wire::ResponseHeader& header_;
   ResponseText text_;
+  TokenPenalties penalties_;
   int token_count_ = 0;
   FinishReason finish_reason_ = FinishReason::kNone;
 };

@@ -188,6 +188,20 @@ Result<TokenizerData> ParseTokenizer(const JsonFields& fields) {
       data.end_of_sequence_tokens.push_back(token_id);
     }
   }
+  for (const TokenId token_id :
+       fields.Get<std::vector<TokenId>>("tokenizer.ggml.eos_token_ids", {})) {
+    // A repeated ID would change the model hash.
+    if (std::ranges::count(data.end_of_sequence_tokens, token_id) > 0) continue;
+    data.end_of_sequence_tokens.push_back(token_id);
+  }
+  data.adds_bos_token = fields.Get("tokenizer.ggml.add_bos_token", false);
+  data.sampling_defaults = {
+      .temperature = fields.Get("general.sampling.temp", 0.0F),
+      .top_p = fields.Get("general.sampling.top_p", 1.0F),
+      .top_k = std::max(0, fields.Get("general.sampling.top_k", 0)),
+      .min_p = fields.Get("general.sampling.min_p", 0.0F),
+      .repetition_penalty = fields.Get("general.sampling.penalty_repeat", 1.0F)};
+  SEQSPLIT_RETURN_IF_ERROR(ValidateSamplingDefaults(data.sampling_defaults));
   data.chat_template = fields.Get<std::string>("tokenizer.chat_template", "");
   const auto pre_tokenizer_name = fields.Get<std::string>("tokenizer.ggml.pre");
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());

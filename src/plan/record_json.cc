@@ -1,6 +1,8 @@
 // The JSON form of a record. Floats are written as the shortest decimal that identifies their
 // double value, and 64-bit integers as JSON integers, so both round-trip exactly.
 
+#include <algorithm>
+#include <array>
 #include <charconv>
 #include <limits>
 #include <nlohmann/json.hpp>
@@ -19,6 +21,10 @@ using nlohmann::json;
 // Plan::kept_ranges has the second name if it drops nothing.
 constexpr const char* kKeptRangesKey = "kept_ranges";
 constexpr const char* kRepeatingRangesKey = "repeating_ranges";
+
+// Indexed by wire::FinishReason.
+constexpr std::array<std::string_view, wire::FinishReason_ARRAYSIZE> kFinishReasonNames = {
+    "", "stop", "length", "repetition"};
 
 json FormatRanges(std::span<const TokenRange> ranges) {
   json objects = json::array();
@@ -86,14 +92,26 @@ Plan ParsePlan(const JsonFields& fields) {
 }
 
 json FormatSampling(const wire::SamplingSettings& sampling) {
-  return {{"temperature", sampling.temperature()},
-          {"top_p", sampling.top_p()},
-          {"seed", sampling.seed()},
-          {"min_tokens", sampling.min_tokens()},
-          {"max_tokens", sampling.max_tokens()},
-          {"stop_strings", sampling.stop_strings()},
-          {"logprobs", sampling.logprobs()},
-          {"top_logprob_count", sampling.top_logprob_count()}};
+  json object = {{"temperature", sampling.temperature()},
+                 {"top_p", sampling.top_p()},
+                 {"seed", sampling.seed()},
+                 {"min_tokens", sampling.min_tokens()},
+                 {"max_tokens", sampling.max_tokens()},
+                 {"stop_strings", sampling.stop_strings()},
+                 {"logprobs", sampling.logprobs()},
+                 {"top_logprob_count", sampling.top_logprob_count()}};
+  // A setting of 0 has no effect and is omitted, so a record of release 0.1.0 keeps its JSON.
+  const json optional_settings = {{"top_k", sampling.top_k()},
+                                  {"min_p", sampling.min_p()},
+                                  {"repetition_penalty", sampling.repetition_penalty()},
+                                  {"frequency_penalty", sampling.frequency_penalty()},
+                                  {"presence_penalty", sampling.presence_penalty()},
+                                  {"loop_token_count", sampling.loop_token_count()},
+                                  {"loop_copy_count", sampling.loop_copy_count()}};
+  for (const auto& [name, value] : optional_settings.items()) {
+    if (value != 0) object[name] = value;
+  }
+  return object;
 }
 
 wire::SamplingSettings ParseSampling(const JsonFields& fields) {
@@ -108,13 +126,21 @@ wire::SamplingSettings ParseSampling(const JsonFields& fields) {
   }
   sampling.set_logprobs(fields.Get("logprobs", false));
   sampling.set_top_logprob_count(fields.Get("top_logprob_count", 0));
+  sampling.set_top_k(fields.Get("top_k", 0));
+  sampling.set_min_p(fields.Get("min_p", 0.0F));
+  sampling.set_repetition_penalty(fields.Get("repetition_penalty", 0.0F));
+  sampling.set_frequency_penalty(fields.Get("frequency_penalty", 0.0F));
+  sampling.set_presence_penalty(fields.Get("presence_penalty", 0.0F));
+  sampling.set_loop_token_count(fields.Get("loop_token_count", 0));
+  sampling.set_loop_copy_count(fields.Get("loop_copy_count", 0));
   return sampling;
 }
 
 json FormatStoredToken(const std::string& plan_id, const wire::Token& token, bool has_logprobs) {
   json object = FormatTokenJson(plan_id, token);
-  if (token.finish_reason() != wire::FINISH_REASON_NONE) {
-    object["finish_reason"] = token.finish_reason() == wire::FINISH_REASON_STOP ? "stop" : "length";
+  if (token.finish_reason() != wire::FINISH_REASON_NONE &&
+      wire::FinishReason_IsValid(token.finish_reason())) {
+    object["finish_reason"] = kFinishReasonNames[token.finish_reason()];
   }
   if (!has_logprobs) return object;
   object["logprob"] = token.logprob();
@@ -140,12 +166,11 @@ wire::Token ParseStoredToken(const JsonFields& fields) {
   token.set_logits_hash(logits_hash);
 
   const auto finish_reason = fields.Get<std::string>("finish_reason", "");
-  if (finish_reason == "stop") {
-    token.set_finish_reason(wire::FINISH_REASON_STOP);
-  } else if (finish_reason == "length") {
-    token.set_finish_reason(wire::FINISH_REASON_LENGTH);
-  } else if (!finish_reason.empty()) {
-    fields.Reject("finish_reason", R"(must be "stop" or "length")");
+  if (const auto* name = std::ranges::find(kFinishReasonNames, finish_reason);
+      name != kFinishReasonNames.end()) {
+    token.set_finish_reason(static_cast<wire::FinishReason>(name - kFinishReasonNames.begin()));
+  } else {
+    fields.Reject("finish_reason", R"(must be "stop", "length" or "repetition")");
   }
 
   token.set_logprob(fields.Get("logprob", 0.0F));

@@ -23,10 +23,18 @@ class ChatTemplate {
   Result<PromptText> Render(std::span<const ChatMessage> messages,
                             const ChatOptions& options) const;
 
+  // Returns whether the template reads a variable, or calls a function, with this name.
+  bool UsesName(std::string_view name) const { return template_.used_names.contains(name); }
+
+  // Returns the markers of the thinking that a response to `prompt` can start with.
+  std::optional<ThinkingMarkers> GetThinkingMarkers(std::string_view prompt,
+                                                    const ChatOptions& options) const;
+
  private:
-  std::vector<JinjaStatement> statements_;
-  std::string bos_token_;
-  std::string eos_token_;
+  JinjaTemplate template_;
+  JinjaVariables token_variables_;  // bos_token, eos_token and the like.
+  std::string required_prefix_;
+  std::optional<ThinkingMarkers> thinking_markers_;
 };
 
 }  // namespace seqsplit

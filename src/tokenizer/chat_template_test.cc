@@ -20,18 +20,18 @@ Result<std::string> RenderTemplate(const std::string& source, const ChatOptions&
 
 TEST(ChatTemplateTest, PassesOptions) {
   const std::string source = "{{ strftime_now('%b %Y') }} {{ enable_thinking | default('-') }}";
-  EXPECT_EQ(RenderTemplate(source, {.unix_time_s = 1721000000}).value(), "Jul 2024 -");
-  EXPECT_EQ(RenderTemplate(source, {1721000000, false}).value(), "Jul 2024 False");
+  EXPECT_EQ(RenderTemplate(source, {.unix_time_s = 1721000000}).value(), "Jul 2024 False");
+  EXPECT_EQ(RenderTemplate(source, {1721000000, true}).value(), "Jul 2024 True");
 }
 
 TEST(ChatTemplateTest, NamesUnsupportedFeatureOnlyIfEvaluated) {
   EXPECT_EQ(RenderTemplate("{% if tools %}{{ tools | tojson(indent=4) }}{% endif %}ok").value(),
             "ok");
-  for (const auto& [source, feature] : {std::pair{"{{ messages | tojson }}", "tojson"},
-                                        {"{% macro f() %}{% endmacro %}", "macro"},
-                                        {"{{ messages }}", "printing a list"},
+  for (const auto& [source, feature] : {std::pair{"{{ messages | groupby('role') }}", "groupby"},
+                                        {"{% call f() %}{% endcall %}", "call"},
+                                        {"{{ namespace() }}", "namespace"},
                                         {"{{ 1 < 2 < 3 }}", "syntax"},
-                                        {"{{ pad_token }}", "pad_token"},
+
                                         {"{% if true %}", "unterminated"}}) {
     const Error error = RenderTemplate(source).error();
     EXPECT_EQ(error.code, ErrorCode::kUnsupported);
@@ -52,6 +52,10 @@ TEST(ChatTemplateTest, BoundsDepthAndWork) {
   for (int index = 0; index < 100000; ++index) long_sum += "+1";
   for (const std::string& source : std::vector<std::string>{
            "{{ " + std::string(100000, '(') + " }}", long_sum + " }}", "{{ range(2000000000) }}",
+           "{{ 'a' * 2000000000 }}", "{{ [1] | tojson(indent=2000000000) }}",
+           "{% macro f() %}{{ f() }}{% endmacro %}{{ f() }}",
+           "{% set n = namespace(a=[]) %}{% for i in range(90) %}{% set n.a = [n.a, n.a] %}{% "
+           "endfor %}{% for i in range(90) %}{% set n.a = [n.a] %}{% endfor %}{{ n.a == n.a }}",
            "{% set n = namespace(s='ab') %}{% for i in range(99) %}{% set n.s = n.s + n.s %}{% "
            "endfor %}"}) {
     EXPECT_EQ(RenderTemplate(source).error().code, ErrorCode::kUnsupported);

@@ -1,74 +1,18 @@
 #include "tokenizer/jinja_builtins.h"
 
-#include <utf8proc.h>
-
-#include <algorithm>
-#include <functional>
-
-#include "tokenizer/utf8.h"
+#include "tokenizer/jinja_operators.h"
+#include "tokenizer/jinja_text.h"
 
 namespace seqsplit {
 namespace {
 
-bool IsContinuationByte(char byte) { return (byte & 0xC0) == 0x80; }
+// The tests that apply an operator.
+constexpr std::pair<std::string_view, std::string_view> kOperatorTests[] = {
+    {"equalto", "=="}, {"eq", "=="}, {"==", "=="}, {"ne", "!="}, {"!=", "!="}, {"lt", "<"},
+    {"lessthan", "<"}, {"<", "<"},   {"le", "<="}, {"<=", "<="}, {"gt", ">"},  {"greaterthan", ">"},
+    {">", ">"},        {"ge", ">="}, {">=", ">="}, {"in", "in"}};
 
-bool ShouldStrip(std::string_view character, std::optional<std::string_view> characters) {
-  if (characters) return characters->contains(character);
-  // Python's definition of str.isspace.
-  const utf8proc_property_t* property =
-      utf8proc_get_property(DecodeCharacter(character).code_point);
-  return property->category == UTF8PROC_CATEGORY_ZS ||
-         property->bidi_class == UTF8PROC_BIDI_CLASS_WS ||
-         property->bidi_class == UTF8PROC_BIDI_CLASS_B ||
-         property->bidi_class == UTF8PROC_BIDI_CLASS_S;
-}
-
-// `name` is "strip", "lstrip" or "rstrip".
-JinjaValue StripText(std::string_view name, const PromptText& text, JinjaArguments parameters,
-                     JinjaRuntime& runtime) {
-  std::optional<std::string_view> characters;
-  if (!parameters.empty()) characters = GetJinjaText(parameters[0]).GetBytes();
-  std::string_view bytes = text.GetBytes();
-  if (name != "rstrip") bytes = StripStart(bytes, characters);
-  if (name != "lstrip") bytes = StripEnd(bytes, characters);
-  return runtime.CreateText(text.GetSubstring(bytes.data() - text.GetBytes().data(), bytes.size()));
-}
-
-std::vector<JinjaValue> SplitText(const PromptText& text, std::string_view separator,
-                                  JinjaRuntime& runtime) {
-  if (separator.empty()) ThrowUnsupportedJinja("an empty separator");
-  std::vector<JinjaValue> parts;
-  for (size_t begin = 0; begin <= text.GetBytes().size();) {
-    const size_t end = std::min(text.GetBytes().find(separator, begin), text.GetBytes().size());
-    parts.push_back(runtime.CreateText(text.GetSubstring(begin, end - begin)));
-    begin = end + separator.size();
-  }
-  return parts;
-}
-
-JinjaValue JoinValues(const std::vector<JinjaValue>& values, const PromptText& separator,
-                      JinjaRuntime& runtime) {
-  PromptText text;
-  for (size_t index = 0; index < values.size(); ++index) {
-    const JinjaText part = ConvertJinjaToText(values[index]);
-    runtime.ChargeWork(separator.GetBytes().size() + part->GetBytes().size());
-    if (index > 0) text.Append(separator);
-    text.Append(*part);
-  }
-  return MakeJinjaText(std::move(text));
-}
-
-int64_t MeasureLength(const JinjaValue& value) {
-  if (const auto* text = std::get_if<JinjaText>(&value)) {
-    return std::ranges::count_if((*text)->GetBytes(), std::not_fn(IsContinuationByte));
-  }
-  if (const auto* map = std::get_if<JinjaMap*>(&value); map != nullptr && !(*map)->is_namespace) {
-    return std::ssize((*map)->entries);
-  }
-  return std::ssize(GetJinjaElements(value));
-}
-
-JinjaValue BuildRange(JinjaArguments arguments, JinjaRuntime& runtime) {
+JinjaValue BuildRange(std::span<const JinjaValue> arguments, JinjaRuntime& runtime) {
   const int64_t start = arguments.size() > 1 ? GetJinjaInteger(arguments[0]) : 0;
   const int64_t stop = GetJinjaInteger(arguments[arguments.size() > 1 ? 1 : 0]);
   const int64_t step = arguments.size() > 2 ? GetJinjaInteger(arguments[2]) : 1;
@@ -81,11 +25,15 @@ JinjaValue BuildRange(JinjaArguments arguments, JinjaRuntime& runtime) {
   return runtime.CreateList(std::move(elements));
 }
 
-JinjaValue FormatTime(std::string_view format, std::time_t unix_time_s) {
-  std::tm local_time{};
-  localtime_r(&unix_time_s, &local_time);
+JinjaValue FormatTime(const PromptText& format_text, std::time_t unix_time_s) {
+  const std::string format(format_text.GetBytes());
+  if (!format_text.IsFromTemplate(0, format.size())) {
+    ThrowUnsupportedJinja("strftime_now with a format from the request");
+  }
+  std::tm time{};
+  gmtime_r(&unix_time_s, &time);
   char text[256];
-  const size_t size = std::strftime(text, sizeof(text), std::string(format).c_str(), &local_time);
+  const size_t size = std::strftime(text, sizeof(text), format.c_str(), &time);
   if (size == 0 || format.contains("%f") || format.contains("%z") || format.contains("%Z")) {
     ThrowUnsupportedJinja(fmt::format("strftime_now(\"{}\")", format));
   }
@@ -94,104 +42,75 @@ JinjaValue FormatTime(std::string_view format, std::time_t unix_time_s) {
 
 }  // namespace
 
-std::string_view StripStart(std::string_view text, std::optional<std::string_view> characters) {
-  while (!text.empty()) {
-    const size_t size = DecodeCharacter(text).byte_count;
-    if (!ShouldStrip(text.substr(0, size), characters)) break;
-    text.remove_prefix(size);
+JinjaValue CallJinjaMethod(const JinjaValue& subject, const JinjaCall& call,
+                           JinjaRuntime& runtime) {
+  if (IsJinjaText(subject)) return CallJinjaTextMethod(GetJinjaText(subject), call, runtime);
+  JinjaMap* map = FindJinjaDictionary(subject);
+  if (map != nullptr && call.name == "get") {
+    const auto [key, default_value] = call.BindArguments({{"key"}, {"default"}});
+    const JinjaValue* value = runtime.FindEntry(*map, key);
+    return value != nullptr ? *value : default_value;
   }
-  return text;
+  if (map != nullptr && call.name == "keys") return runtime.CreateList(runtime.ListElements(map));
+  if (map != nullptr && (call.name == "items" || call.name == "values")) {
+    std::vector<JinjaValue> elements;
+    elements.reserve(map->entries.size());
+    for (const auto& [key, value] : map->entries) {
+      elements.push_back(
+          call.name == "values" ? value : runtime.CreateList({key, value}, JinjaListKind::kTuple));
+    }
+    return runtime.CreateList(std::move(elements));
+  }
+  ThrowUnsupportedJinja(fmt::format("method \"{}\"", call.name));
 }
 
-std::string_view StripEnd(std::string_view text, std::optional<std::string_view> characters) {
-  while (!text.empty()) {
-    size_t begin = text.size() - 1;
-    while (begin > 0 && IsContinuationByte(text[begin])) --begin;
-    if (!ShouldStrip(text.substr(begin), characters)) break;
-    text = text.substr(0, begin);
-  }
-  return text;
-}
-
-JinjaValue ApplyJinjaFilter(std::string_view name, JinjaArguments arguments,
-                            JinjaRuntime& runtime) {
-  const JinjaValue& subject = arguments[0];
-  const JinjaArguments parameters = arguments.subspan(1);
-  if (name == "trim" && parameters.size() <= 1) {
-    return StripText("strip", *ConvertJinjaToText(subject), parameters, runtime);
-  }
-  if (name == "default" && parameters.size() == 1) {
-    return std::holds_alternative<JinjaUndefined>(subject) ? parameters[0] : subject;
-  }
-  if (name == "join" && parameters.size() == 1) {
-    return JoinValues(GetJinjaElements(subject), GetJinjaText(parameters[0]), runtime);
-  }
-  if (parameters.empty()) {
-    if (name == "length") return MeasureLength(subject);
-    if (name == "string") return ConvertJinjaToText(subject);
-    if (name == "first" || name == "last") {
-      const std::vector<JinjaValue>& elements = GetJinjaElements(subject);
-      if (elements.empty()) return {};
-      return name == "first" ? elements.front() : elements.back();
-    }
-  }
-  ThrowUnsupportedJinja(fmt::format("filter \"{}\"", name));
-}
-
-JinjaValue CallJinjaMethod(std::string_view name, JinjaArguments arguments, JinjaRuntime& runtime) {
-  const JinjaArguments parameters = arguments.subspan(1);
-  if (const auto* subject = std::get_if<JinjaText>(&arguments[0])) {
-    const PromptText& text = **subject;
-    if ((name == "strip" || name == "lstrip" || name == "rstrip") && parameters.size() <= 1) {
-      return StripText(name, text, parameters, runtime);
-    }
-    if (parameters.size() == 1) {
-      const std::string_view parameter = GetJinjaText(parameters[0]).GetBytes();
-      if (name == "startswith") return text.GetBytes().starts_with(parameter);
-      if (name == "endswith") return text.GetBytes().ends_with(parameter);
-      if (name == "split") return runtime.CreateList(SplitText(text, parameter, runtime));
-    }
-    if (name == "replace" && parameters.size() == 2) {
-      return JoinValues(SplitText(text, GetJinjaText(parameters[0]).GetBytes(), runtime),
-                        GetJinjaText(parameters[1]), runtime);
-    }
-  }
-  const auto* map = std::get_if<JinjaMap*>(&arguments[0]);
-  if (map != nullptr && name == "get" && (parameters.size() == 1 || parameters.size() == 2)) {
-    const auto entry = (*map)->entries.find(GetJinjaText(parameters[0]).GetBytes());
-    if (entry != (*map)->entries.end()) return entry->second;
-    return parameters.size() == 2 ? parameters[1] : JinjaNone{};
-  }
-  ThrowUnsupportedJinja(fmt::format("method \"{}\"", name));
-}
-
-bool ApplyJinjaTest(std::string_view name, JinjaArguments arguments) {
-  const JinjaValue& subject = arguments[0];
-  const auto* map = std::get_if<JinjaMap*>(&subject);
+bool ApplyJinjaTest(const JinjaValue& subject, const JinjaCall& call, JinjaRuntime& runtime) {
+  const std::string_view name = call.name;
+  const auto [operand] = call.BindArguments({{"other"}});
   const auto* flag = std::get_if<bool>(&subject);
-  const bool is_mapping = map != nullptr && !(*map)->is_namespace;
-  const bool is_undefined = std::holds_alternative<JinjaUndefined>(subject);
-  const bool is_string = std::holds_alternative<JinjaText>(subject);
-  if (name == "defined") return !is_undefined;
-  if (name == "undefined") return is_undefined;
-  if (name == "none") return std::holds_alternative<JinjaNone>(subject);
-  if (name == "string") return is_string;
-  if (name == "mapping") return is_mapping;
+  const JinjaList* list = FindJinjaList(subject);
+  if (name == "defined") return !IsJinjaUndefined(subject);
+  if (name == "undefined") return IsJinjaUndefined(subject);
+  if (name == "none") return IsJinjaNone(subject);
+  if (name == "string") return IsJinjaText(subject);
+  if (name == "mapping") return FindJinjaDictionary(subject) != nullptr;
+  if (name == "boolean") return flag != nullptr;
+  if (name == "integer") return std::holds_alternative<int64_t>(subject);
+  if (name == "float") return std::holds_alternative<double>(subject);
+  if (name == "number") return FindJinjaNumber(subject).has_value();
   if (name == "true" || name == "false") return flag != nullptr && *flag == (name == "true");
+  if (name == "odd" || name == "even")
+    return (GetJinjaInteger(subject) % 2 == 0) == (name == "even");
   if (name == "iterable" || name == "sequence") {
-    return is_undefined || is_string || is_mapping ||
-           std::holds_alternative<const JinjaList*>(subject);
+    if (list != nullptr) return name == "iterable" || list->kind != JinjaListKind::kIterator;
+    return IsJinjaUndefined(subject) || IsJinjaText(subject) ||
+           FindJinjaDictionary(subject) != nullptr;
+  }
+  if (name == "sameas" && (IsJinjaNone(operand) || std::holds_alternative<bool>(operand))) {
+    return subject.index() == operand.index() && runtime.AreEqual(subject, operand);
+  }
+  for (const auto& [test_name, operator_name] : kOperatorTests) {
+    if (name != test_name) continue;
+    return IsJinjaTruthy(ApplyJinjaOperator(operator_name, subject, operand, runtime));
   }
   ThrowUnsupportedJinja(fmt::format("test \"{}\"", name));
 }
 
-JinjaValue CallJinjaFunction(std::string_view name, JinjaArguments arguments,
-                             JinjaRuntime& runtime) {
+JinjaValue CallJinjaFunction(const JinjaCall& call, JinjaRuntime& runtime) {
+  const std::string_view name = call.name;
+  const std::vector<JinjaValue>& arguments = call.positional_arguments;
+  if ((name == "namespace" || name == "dict") && arguments.empty()) {
+    JinjaMap map{.is_namespace = name == "namespace"};
+    for (const auto& [keyword, value] : call.keyword_arguments) {
+      runtime.SetEntry(map, MakeJinjaText(keyword), value);
+    }
+    return runtime.CreateMap(std::move(map));
+  }
   if (name == "range" && !arguments.empty() && arguments.size() <= 3) {
     return BuildRange(arguments, runtime);
   }
   if (name == "strftime_now" && arguments.size() == 1) {
-    return FormatTime(GetJinjaText(arguments[0]).GetBytes(), runtime.GetUnixTime());
+    return FormatTime(GetJinjaText(arguments[0]), runtime.GetUnixTime());
   }
   if (name == "raise_exception" && arguments.size() == 1) {
     const PromptText& reason = GetJinjaText(arguments[0]);

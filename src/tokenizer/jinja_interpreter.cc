@@ -1,9 +1,11 @@
 #include "tokenizer/jinja_interpreter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "tokenizer/jinja_builtins.h"
 #include "tokenizer/jinja_operators.h"
+#include "tokenizer/jinja_serialization.h"
 
 namespace seqsplit {
 namespace {
@@ -11,150 +13,249 @@ namespace {
 using Kind = JinjaExpressionKind;
 
 constexpr size_t kWorkBytesPerExpression = 16;
-
-// Names that `transformers` can define and that have no value here. Reading one is an error, where
-// any other unknown name is undefined.
-constexpr std::string_view kUnavailableVariables[] = {
-    "bos_token", "eos_token", "pad_token", "unk_token", "sep_token", "cls_token", "mask_token"};
+// Of nested statements and expressions, across macro calls.
+constexpr int kMaxRecursionDepth = 4 * kMaxJinjaDepth;
 
 enum class ControlFlow : uint8_t { kNext, kBreak, kContinue };
 
+// The names of the template, of one loop iteration, of a block or of a macro call.
+struct Scope {
+  const Scope* parent = nullptr;
+  JinjaVariables variables;
+  std::map<std::string_view, const JinjaStatement*> macros;
+  const JinjaStatement* current_statement = nullptr;
+};
+
 class Interpreter {
  public:
-  Interpreter(JinjaVariables variables, JinjaOptions options) : runtime_(options) {
-    // Templates test whether these functions are defined.
-    for (const char* name : {"raise_exception", "strftime_now"}) variables[name] = true;
-    scopes_.push_back(std::move(variables));
-  }
+  explicit Interpreter(JinjaOptions options) : runtime_(options) {}
 
-  PromptText Render(std::span<const JinjaStatement> statements) {
-    Execute(statements);
-    return std::move(output_);
+  PromptText RenderBlock(std::span<const JinjaStatement> statements, Scope& scope) {
+    PromptText enclosing_output = std::exchange(output_, {});
+    if (ExecuteBlock(statements, scope) != ControlFlow::kNext) {
+      ThrowUnsupportedJinja("break or continue outside a loop");
+    }
+    return std::exchange(output_, std::move(enclosing_output));
   }
 
  private:
-  ControlFlow Execute(std::span<const JinjaStatement> statements) {
+  // Calls `run`, which may recurse, under the depth and work limits.
+  template <typename Run>
+  auto RunNested(Run run) {
+    runtime_.ChargeWork(kWorkBytesPerExpression);
+    if (++depth_ > kMaxRecursionDepth) ThrowUnsupportedJinja("recursion this deep");
+    auto result = run();
+    --depth_;
+    return result;
+  }
+
+  ControlFlow ExecuteBlock(std::span<const JinjaStatement> statements, Scope& scope) {
     for (const JinjaStatement& statement : statements) {
-      const JinjaValue value = Evaluate(statement.expression);
-      switch (statement.kind) {
-        case JinjaStatementKind::kOutput: {
-          const JinjaText text = ConvertJinjaToText(value);
-          runtime_.ChargeWork(text->GetBytes().size());
-          output_.Append(*text);
-          break;
-        }
-        case JinjaStatementKind::kIf: {
-          const auto flow = Execute(IsJinjaTruthy(value) ? statement.body : statement.else_body);
-          if (flow != ControlFlow::kNext) return flow;
-          break;
-        }
-        case JinjaStatementKind::kFor:
-          ExecuteLoop(statement, GetJinjaElements(value));
-          break;
-        case JinjaStatementKind::kSet:
-          Assign(statement, value);
-          break;
-        case JinjaStatementKind::kBreak:
-          return ControlFlow::kBreak;
-        case JinjaStatementKind::kContinue:
-          return ControlFlow::kContinue;
-      }
+      const ControlFlow flow = RunNested([&] { return ExecuteStatement(statement, scope); });
+      if (flow != ControlFlow::kNext) return flow;
     }
     return ControlFlow::kNext;
   }
 
-  void ExecuteLoop(const JinjaStatement& statement, const std::vector<JinjaValue>& elements) {
-    if (statement.targets.size() > 1) ThrowUnsupportedJinja("tuple unpacking");
+  ControlFlow ExecuteStatement(const JinjaStatement& statement, Scope& scope) {
+    scope.current_statement = &statement;
+    const JinjaExpression& expression = statement.expression;
+    switch (statement.kind) {
+      case JinjaStatementKind::kOutput: {
+        const JinjaText text = ConvertJinjaToText(Evaluate(expression, scope), runtime_);
+        runtime_.ChargeWork(text->GetBytes().size());
+        output_.Append(*text);
+        break;
+      }
+      case JinjaStatementKind::kIf:
+        return ExecuteBlock(
+            IsJinjaTruthy(Evaluate(expression, scope)) ? statement.body : statement.else_body,
+            scope);
+      case JinjaStatementKind::kFor:
+        return ExecuteLoop(statement, scope);
+      case JinjaStatementKind::kSet:
+        AssignTargets(statement, Evaluate(expression, scope), scope);
+        break;
+      case JinjaStatementKind::kMacro:
+        scope.macros[expression.name] = &statement;
+        scope.variables[expression.name] = true;  // For `is defined`.
+        break;
+      case JinjaStatementKind::kBreak:
+        return ControlFlow::kBreak;
+      case JinjaStatementKind::kContinue:
+        return ControlFlow::kContinue;
+    }
+    return ControlFlow::kNext;
+  }
+
+  ControlFlow ExecuteLoop(const JinjaStatement& statement, const Scope& scope) {
+    std::vector<JinjaValue> elements = runtime_.ListElements(Evaluate(statement.expression, scope));
+    runtime_.ChargeWork(elements.size());
+    std::erase_if(elements, [&](const JinjaValue& element) {
+      if (!statement.loop_condition) return false;
+      Scope condition_scope{.parent = &scope};
+      AssignTargets(statement, element, condition_scope);
+      return !IsJinjaTruthy(Evaluate(*statement.loop_condition, condition_scope));
+    });
+    for (int64_t index = 0; index < std::ssize(elements); ++index) {
+      Scope iteration_scope{.parent = &scope};
+      iteration_scope.variables["loop"] = BuildLoopVariable(elements, index);
+      AssignTargets(statement, elements[index], iteration_scope);
+      if (ExecuteBlock(statement.body, iteration_scope) == ControlFlow::kBreak) break;
+    }
+    Scope else_scope{.parent = &scope};
+    return elements.empty() ? ExecuteBlock(statement.else_body, else_scope) : ControlFlow::kNext;
+  }
+
+  JinjaValue BuildLoopVariable(const std::vector<JinjaValue>& elements, int64_t index) {
     const int64_t length = std::ssize(elements);
-    ControlFlow flow = ControlFlow::kNext;
-    for (int64_t index = 0; index < length && flow != ControlFlow::kBreak; ++index) {
-      JinjaVariables loop{{"index", index + 1},
-                          {"index0", index},
-                          {"revindex", length - index},
-                          {"revindex0", length - index - 1},
-                          {"first", index == 0},
-                          {"last", index == length - 1},
-                          {"length", length},
-                          {"previtem", index > 0 ? elements[index - 1] : JinjaValue{}},
-                          {"nextitem", index < length - 1 ? elements[index + 1] : JinjaValue{}}};
-      const JinjaValue loop_value = runtime_.CreateMap({std::move(loop), true});
-      // Each iteration has its own scope.
-      scopes_.push_back({{"loop", loop_value}, {statement.targets[0], elements[index]}});
-      flow = Execute(statement.body);
-      scopes_.pop_back();
+    const std::pair<std::string_view, JinjaValue> attributes[] = {
+        {"index", index + 1},
+        {"index0", index},
+        {"first", index == 0},
+        {"last", index == length - 1},
+        {"revindex", length - index},
+        {"revindex0", length - index - 1},
+        {"length", length},
+        {"depth", int64_t{1}},
+        {"depth0", int64_t{0}},
+        {"previtem", index > 0 ? elements[index - 1] : JinjaValue{}},
+        {"nextitem", index < length - 1 ? elements[index + 1] : JinjaValue{}}};
+    JinjaMap loop{.is_namespace = true};
+    for (const auto& [name, value] : attributes) {
+      JinjaText& key = loop_keys_[name];
+      if (!key) key = MakeJinjaText(name);
+      loop.entries.emplace_back(key, value);
+    }
+    return runtime_.CreateMap(std::move(loop));
+  }
+
+  void AssignTargets(const JinjaStatement& statement, const JinjaValue& value, Scope& scope) {
+    const std::vector<std::string>& targets = statement.targets;
+    if (!statement.attribute.empty()) {
+      const JinjaValue target = GetVariable(targets[0], scope);
+      const auto* map = std::get_if<JinjaMap*>(&target);
+      if (map == nullptr || !(*map)->is_namespace) {
+        ThrowUnsupportedJinja("assigning an attribute outside a namespace");
+      }
+      runtime_.SetEntry(**map, MakeJinjaText(statement.attribute), value);
+    } else if (targets.size() == 1) {
+      scope.variables[targets[0]] = value;
+    } else {
+      const std::vector<JinjaValue>& elements = runtime_.ListElements(value);
+      if (elements.size() != targets.size()) {
+        ThrowUnsupportedJinja(
+            fmt::format("unpacking {} values into {} names", elements.size(), targets.size()));
+      }
+      for (size_t index = 0; index < targets.size(); ++index) {
+        scope.variables[targets[index]] = elements[index];
+      }
     }
   }
 
-  void Assign(const JinjaStatement& statement, const JinjaValue& value) {
-    if (statement.attribute.empty()) {
-      scopes_.back()[statement.targets[0]] = value;
-      return;
-    }
-    const JinjaValue target = GetVariable(statement.targets[0]);
-    const auto* map = std::get_if<JinjaMap*>(&target);
-    if (map == nullptr || !(*map)->is_namespace) {
-      ThrowUnsupportedJinja("assigning an attribute outside a namespace");
-    }
-    (*map)->entries[statement.attribute] = value;
-  }
-
-  JinjaValue GetVariable(std::string_view name) const {
-    for (auto scope = scopes_.rbegin(); scope != scopes_.rend(); ++scope) {
-      if (const auto entry = scope->find(name); entry != scope->end()) return entry->second;
-    }
-    if (std::ranges::count(kUnavailableVariables, name) > 0) {
-      ThrowUnsupportedJinja(fmt::format("variable \"{}\"", name));
+  static JinjaValue GetVariable(std::string_view name, const Scope& innermost_scope) {
+    for (const Scope* scope = &innermost_scope; scope != nullptr; scope = scope->parent) {
+      const auto entry = scope->variables.find(name);
+      if (entry != scope->variables.end()) return entry->second;
     }
     return {};
   }
 
-  JinjaValue Evaluate(const JinjaExpression& expression) {
-    runtime_.ChargeWork(kWorkBytesPerExpression);
-    const auto& [kind, name, operands, literal, keyword, depth] = expression;
-    if (kind == Kind::kLiteral) return literal;
-    if (kind == Kind::kVariable) return GetVariable(name);
-    if (kind == Kind::kConditional) {
-      return Evaluate(operands[IsJinjaTruthy(Evaluate(operands[1])) ? 0 : 2]);
+  JinjaValue CallFunction(const JinjaCall& call, const Scope& innermost_scope) {
+    for (const Scope* scope = &innermost_scope; scope != nullptr; scope = scope->parent) {
+      const auto entry = scope->macros.find(call.name);
+      if (entry != scope->macros.end()) return CallMacro(*entry->second, call, *scope);
     }
-    if (kind == Kind::kOperator && (name == "and" || name == "or")) {
-      JinjaValue left = Evaluate(operands[0]);
-      return IsJinjaTruthy(left) == (name == "or") ? left : Evaluate(operands[1]);
+    return CallJinjaFunction(call, runtime_);
+  }
+
+  JinjaValue CallMacro(const JinjaStatement& macro, const JinjaCall& call,
+                       const Scope& defining_scope) {
+    // A parameter with a default value has been parsed as a keyword argument.
+    const std::vector<JinjaExpression>& parameters = macro.expression.operands;
+    std::vector<std::string_view> names;
+    names.reserve(parameters.size());
+    for (const JinjaExpression& parameter : parameters) {
+      names.emplace_back(parameter.keyword.empty() ? parameter.name : parameter.keyword);
     }
-    const bool is_namespace = kind == Kind::kFunction && name == "namespace";
-    JinjaMap map{.is_namespace = is_namespace};
-    std::vector<JinjaValue> values;
-    for (const JinjaExpression& operand : operands) {
-      if (operand.keyword.empty() == is_namespace) {
-        ThrowUnsupportedJinja(fmt::format("\"{}\" with these arguments", name));
+    const std::vector<std::optional<JinjaValue>> arguments = call.MatchArguments(names);
+    Scope scope{.parent = &defining_scope};
+    for (size_t index = 0; index < parameters.size(); ++index) {
+      const bool uses_default = !arguments[index] && !parameters[index].keyword.empty();
+      JinjaValue value = uses_default ? Evaluate(parameters[index], scope)
+                                      : arguments[index].value_or(JinjaValue{});
+      scope.variables.emplace(names[index], std::move(value));
+    }
+    return runtime_.CreateText(RenderBlock(macro.body, scope));
+  }
+
+  JinjaValue Evaluate(const JinjaExpression& expression, const Scope& scope) {
+    return RunNested([&]() -> JinjaValue {
+      const auto& [kind, name, operands, literal, keyword, depth] = expression;
+      if (kind == Kind::kLiteral) return literal;
+      if (kind == Kind::kVariable) return GetVariable(name, scope);
+      if (kind == Kind::kBlockText) {
+        Scope block_scope{.parent = &scope};
+        return runtime_.CreateText(RenderBlock(scope.current_statement->body, block_scope));
       }
-      values.push_back(Evaluate(operand));
-      if (is_namespace) map.entries[operand.keyword] = values.back();
-    }
-    if (kind == Kind::kMap) {
-      for (size_t index = 0; index < values.size(); index += 2) {
-        map.entries[std::string(GetJinjaText(values[index]).GetBytes())] = values[index + 1];
+      if (kind == Kind::kConditional) {
+        return Evaluate(operands[IsJinjaTruthy(Evaluate(operands[1], scope)) ? 0 : 2], scope);
+      }
+      if (kind == Kind::kOperator && (name == "and" || name == "or")) {
+        JinjaValue left = Evaluate(operands[0], scope);
+        return IsJinjaTruthy(left) == (name == "or") ? left : Evaluate(operands[1], scope);
+      }
+      return EvaluateCall(expression, scope);
+    });
+  }
+
+  // Evaluates an expression that needs the values of all its operands.
+  JinjaValue EvaluateCall(const JinjaExpression& expression, const Scope& scope) {
+    const Kind kind = expression.kind;
+    JinjaCall call{.name = expression.name};
+    std::vector<JinjaValue>& values = call.positional_arguments;
+    for (const JinjaExpression& operand : expression.operands) {
+      if (operand.keyword.empty()) {
+        values.push_back(Evaluate(operand, scope));
+      } else {
+        call.keyword_arguments.emplace_back(operand.keyword, Evaluate(operand, scope));
       }
     }
-    if (kind == Kind::kMap || is_namespace) return runtime_.CreateMap(std::move(map));
+    if (kind == Kind::kFunction) return CallFunction(call, scope);
     if (kind == Kind::kList) return runtime_.CreateList(std::move(values));
-    if (kind == Kind::kOperator) return ApplyJinjaOperator(name, values, runtime_);
-    if (kind == Kind::kFilter) return ApplyJinjaFilter(name, values, runtime_);
-    if (kind == Kind::kTest) return ApplyJinjaTest(name, values);
-    if (kind == Kind::kMethod) return CallJinjaMethod(name, values, runtime_);
-    return CallJinjaFunction(name, values, runtime_);
+    if (kind == Kind::kTuple) return runtime_.CreateList(std::move(values), JinjaListKind::kTuple);
+    if (kind == Kind::kMap) {
+      JinjaMap map;
+      for (size_t index = 0; index < values.size(); index += 2) {
+        runtime_.SetEntry(map, values[index], values[index + 1]);
+      }
+      return runtime_.CreateMap(std::move(map));
+    }
+    const JinjaValue subject = values.front();
+    values.erase(values.begin());
+    if (kind == Kind::kFilter) return ApplyJinjaFilter(subject, call, runtime_);
+    if (kind == Kind::kTest) return ApplyJinjaTest(subject, call, runtime_);
+    if (kind == Kind::kMethod) return CallJinjaMethod(subject, call, runtime_);
+    if (call.name == "not") return !IsJinjaTruthy(subject);
+    if (call.name == "[:]") return SliceJinjaValue(subject, values, runtime_);
+    return ApplyJinjaOperator(call.name, subject, values.front(), runtime_);
   }
 
   JinjaRuntime runtime_;
-  std::vector<JinjaVariables> scopes_;
   PromptText output_;
+  std::map<std::string_view, JinjaText> loop_keys_;  // Shared by every `loop` value.
+  int depth_ = 0;
 };
 
 }  // namespace
 
 Result<PromptText> RenderJinja(std::span<const JinjaStatement> statements, JinjaVariables variables,
                                JinjaOptions options) {
+  Scope scope{.variables = std::move(variables)};
+  // Templates test whether these functions are defined.
+  for (const char* name : {"raise_exception", "strftime_now"}) scope.variables[name] = true;
   try {
-    return Interpreter(std::move(variables), options).Render(statements);
+    return Interpreter(options).RenderBlock(statements, scope);
   } catch (const JinjaException& exception) {
     return std::unexpected(exception.error);
   }

@@ -4,7 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 
-#include "tokenizer/jinja_builtins.h"
+#include "tokenizer/jinja_text.h"
 #include "tokenizer/jinja_value.h"
 #include "tokenizer/utf8.h"
 
@@ -99,6 +99,13 @@ class Lexer {
       std::string text = ScanString();
       return {JinjaTokenKind::kString, std::move(text)};
     }
+    // In `pairs.0.1`, the digits are two indices.
+    const size_t point = rest_.find_first_not_of(kDigits);
+    if (point > 0 && point < rest_.size() - 1 && rest_[point] == '.' &&
+        kDigits.contains(rest_[point + 1]) && tokens_.back().text != ".") {
+      return {JinjaTokenKind::kFloat,
+              std::string(Take(rest_.find_first_not_of(kDigits, point + 1)))};
+    }
     if (kNameCharacters.contains(rest_[0])) {
       const auto kind =
           kDigits.contains(rest_[0]) ? JinjaTokenKind::kInteger : JinjaTokenKind::kSymbol;
@@ -128,6 +135,10 @@ class Lexer {
       return {"\\'\"\a\b\f\n\r\t\v"[index]};
     }
     const size_t digit_count = letter == 'x' ? 2 : letter == 'u' ? 4 : letter == 'U' ? 8 : 0;
+    // Python keeps the backslash of an unknown escape sequence.
+    if (digit_count == 0 && letter != 'N' && !kDigits.contains(letter) && (letter & 0x80) == 0) {
+      return {'\\', letter};
+    }
     const std::string_view digits = Take(digit_count);
     uint32_t code_point = 0;
     const auto [end, error] = std::from_chars(digits.begin(), digits.end(), code_point, 16);

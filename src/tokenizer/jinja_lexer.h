@@ -12,6 +12,7 @@ enum class JinjaTokenKind : uint8_t {
   kSymbol,  // A name, an operator, or one of {{ }} {% %}.
   kString,
   kInteger,
+  kFloat,
   kEnd,
 };
 

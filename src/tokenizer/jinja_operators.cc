@@ -1,54 +1,53 @@
 #include "tokenizer/jinja_operators.h"
 
 #include <algorithm>
-#include <limits>
+
+#include "tokenizer/jinja_text.h"
+#include "tokenizer/utf8.h"
 
 namespace seqsplit {
 namespace {
 
-JinjaValue GetEntry(const JinjaMap& map, const JinjaValue& key) {
-  const std::string_view name = GetJinjaText(key).GetBytes();
-  if (const auto entry = map.entries.find(name); entry != map.entries.end()) return entry->second;
-  // Jinja would find these attributes of a dictionary or of `loop`.
-  for (const char* attribute : {"get", "items", "keys", "values", "depth", "depth0"}) {
-    if (name == attribute) ThrowUnsupportedJinja(fmt::format("attribute \"{}\"", name));
-  }
-  return {};
-}
-
-JinjaValue GetItem(const JinjaValue& subject, const JinjaValue& key) {
-  if (std::holds_alternative<JinjaNone>(subject)) return {};
-  if (const auto* map = std::get_if<JinjaMap*>(&subject)) return GetEntry(**map, key);
-  if (!std::holds_alternative<const JinjaList*>(subject)) {
-    ThrowUnsupportedJinja("an attribute or index of a value that is neither a list nor a map");
-  }
-  const std::vector<JinjaValue>& elements = GetJinjaElements(subject);
-  int64_t index = GetJinjaInteger(key);
-  if (index < 0) index += std::ssize(elements);
-  return index >= 0 && index < std::ssize(elements) ? elements[index] : JinjaValue{};
-}
-
-// `operands` are the list, the start, the stop and the step.
-JinjaValue GetSlice(std::span<const JinjaValue> operands, JinjaRuntime& runtime) {
-  const std::vector<JinjaValue>& elements = GetJinjaElements(operands[0]);
-  const int64_t size = std::ssize(elements);
-  const int64_t step =
-      std::holds_alternative<JinjaNone>(operands[3]) ? 1 : GetJinjaInteger(operands[3]);
-  if (step == 0) ThrowUnsupportedJinja("a slice step of 0");
-  const int64_t lowest = step > 0 ? 0 : -1;
-  const int64_t highest = lowest + size;
-  const auto resolve_bound = [&](const JinjaValue& bound, int64_t default_index) {
-    if (std::holds_alternative<JinjaNone>(bound)) return default_index;
-    const int64_t index = GetJinjaInteger(bound);
-    return std::clamp(index < 0 ? index + size : index, lowest, highest);
+// Jinja would find these attributes, which have no value here.
+bool IsPythonAttribute(const JinjaValue& subject, const JinjaValue& key) {
+  const auto is_any_of = [&](std::initializer_list<std::string_view> names) {
+    return IsJinjaText(key) && std::ranges::count(names, GetJinjaText(key).GetBytes()) > 0;
   };
-  const int64_t stop = resolve_bound(operands[2], step > 0 ? highest : lowest);
-  std::vector<JinjaValue> slice;
-  for (int64_t index = resolve_bound(operands[1], step > 0 ? lowest : highest);
-       step > 0 ? index < stop : index > stop; index += step) {
-    slice.push_back(elements[index]);
+  if (FindJinjaDictionary(subject) != nullptr) return is_any_of({"get", "items", "keys", "values"});
+  if (FindJinjaList(subject) != nullptr) return is_any_of({"count", "index"});
+  return IsJinjaText(subject) && is_any_of({"count", "index", "format", "split", "strip", "title"});
+}
+
+// Returns `count` characters from the character at `index`. The range must lie inside `text`.
+JinjaValue GetCharacters(const PromptText& text, int64_t index, int64_t count,
+                         JinjaRuntime& runtime) {
+  const auto skip_characters = [&](size_t offset, int64_t skipped_count) {
+    for (; skipped_count > 0; --skipped_count) {
+      offset += DecodeCharacter(text.GetBytes().substr(offset)).byte_count;
+    }
+    return offset;
+  };
+  const size_t begin = skip_characters(0, index);
+  return runtime.CreateText(text.GetSubstring(begin, skip_characters(begin, count) - begin));
+}
+
+JinjaValue GetItem(const JinjaValue& subject, const JinjaValue& key, bool prefers_attribute,
+                   JinjaRuntime& runtime) {
+  if (IsJinjaUndefined(subject)) ThrowUnsupportedJinja("an attribute of an undefined value");
+  const auto* map = std::get_if<JinjaMap*>(&subject);
+  const JinjaValue* entry = map != nullptr ? runtime.FindEntry(**map, key) : nullptr;
+  if ((entry == nullptr || prefers_attribute) && IsPythonAttribute(subject, key)) {
+    ThrowUnsupportedJinja(fmt::format("attribute \"{}\"", GetJinjaText(key).GetBytes()));
   }
-  return runtime.CreateList(std::move(slice));
+  if (entry != nullptr) return *entry;
+  const JinjaList* list = FindJinjaList(subject);
+  if (!FindJinjaInteger(key) || (list == nullptr && !IsJinjaText(subject))) return {};
+  const int64_t length = MeasureJinjaLength(subject, runtime);
+  int64_t index = GetJinjaInteger(key);
+  if (index < 0) index += length;
+  if (index < 0 || index >= length) return {};
+  return list != nullptr ? list->elements[index]
+                         : GetCharacters(GetJinjaText(subject), index, 1, runtime);
 }
 
 bool ContainsValue(const JinjaValue& container, const JinjaValue& value, JinjaRuntime& runtime) {
@@ -56,72 +55,96 @@ bool ContainsValue(const JinjaValue& container, const JinjaValue& value, JinjaRu
     runtime.ChargeWork((*text)->GetBytes().size());
     return (*text)->GetBytes().contains(GetJinjaText(value).GetBytes());
   }
-  if (const auto* map = std::get_if<JinjaMap*>(&container)) {
-    return (*map)->entries.contains(GetJinjaText(value).GetBytes());
-  }
-  runtime.ChargeWork(GetJinjaElements(container).size());
-  return std::ranges::any_of(GetJinjaElements(container), [&](const JinjaValue& element) {
-    return AreJinjaValuesEqual(element, value);
+  return std::ranges::any_of(runtime.ListElements(container), [&](const JinjaValue& element) {
+    return runtime.AreEqual(element, value);
   });
 }
 
-JinjaValue ConcatenateValues(const JinjaValue& left, const JinjaValue& right,
-                             JinjaRuntime& runtime) {
-  if (std::holds_alternative<JinjaText>(left)) {
-    PromptText text = GetJinjaText(left);
-    text.Append(GetJinjaText(right));
-    return runtime.CreateText(std::move(text));
-  }
-  std::vector<JinjaValue> elements = GetJinjaElements(left);
-  std::ranges::copy(GetJinjaElements(right), std::back_inserter(elements));
-  return runtime.CreateList(std::move(elements));
+JinjaValue ConcatenateLists(const JinjaList& left, const JinjaList& right, JinjaRuntime& runtime) {
+  std::vector<JinjaValue> elements = left.elements;
+  std::ranges::copy(right.elements, std::back_inserter(elements));
+  return runtime.CreateList(std::move(elements), left.kind);
 }
 
-// Results are limited to 32 bits, so that no 64-bit operation overflows.
-int64_t ApplyArithmetic(std::string_view name, int64_t left, int64_t right) {
-  int64_t result = 0;
-  if (name == "+" || name == "-") {
-    result = name == "+" ? left + right : left - right;
-  } else if (name == "*") {
-    result = left * right;
-  } else if ((name == "%" || name == "//") && right != 0) {
+JinjaValue RepeatText(const JinjaValue& text, const JinjaValue& count, JinjaRuntime& runtime) {
+  const size_t copy_count = std::max<int64_t>(0, GetJinjaInteger(count));
+  runtime.ChargeWork(copy_count * sizeof(JinjaValue));
+  return JoinJinjaValues(std::vector(copy_count, text), {}, runtime);
+}
+
+bool IsLess(const JinjaValue& first, const JinjaValue& second) {
+  return IsJinjaText(first) ? GetJinjaText(first).GetBytes() < GetJinjaText(second).GetBytes()
+                            : GetJinjaNumber(first) < GetJinjaNumber(second);
+}
+
+template <typename Number>
+JinjaValue ApplyArithmetic(std::string_view name, Number left, Number right) {
+  if (name == "+") return left + right;
+  if (name == "-") return left - right;
+  if (name == "*") return left * right;
+  if (right == 0) ThrowUnsupportedJinja("division by 0");
+  if (name == "/") return static_cast<double>(left) / static_cast<double>(right);
+  if constexpr (std::integral<Number>) {
     const int64_t remainder = (left % right + right) % right;  // Has the sign of the divisor.
-    result = name == "%" ? remainder : (left - remainder) / right;
-  } else {
-    ThrowUnsupportedJinja(fmt::format("{} {} {}", left, name, right));
+    return name == "%" ? remainder : (left - remainder) / right;
   }
-  if (std::abs(result) > std::numeric_limits<int32_t>::max()) {
-    ThrowUnsupportedJinja("an integer beyond 32 bits");
-  }
-  return result;
+  ThrowUnsupportedJinja(fmt::format("operator {} on floating-point numbers", name));
 }
 
 }  // namespace
 
-JinjaValue ApplyJinjaOperator(std::string_view name, std::span<const JinjaValue> operands,
-                              JinjaRuntime& runtime) {
-  const JinjaValue& left = operands.front();
-  const JinjaValue& right = operands.back();
-  if (name == "not") return !IsJinjaTruthy(left);
-  if (name == "." || name == "[]") return GetItem(left, right);
-  if (name == "[:]") return GetSlice(operands, runtime);
-  if (name == "==") return AreJinjaValuesEqual(left, right);
-  if (name == "!=") return !AreJinjaValuesEqual(left, right);
+JinjaValue ApplyJinjaOperator(std::string_view name, const JinjaValue& left,
+                              const JinjaValue& right, JinjaRuntime& runtime) {
+  if (name == "." || name == "[]") return GetItem(left, right, name == ".", runtime);
+  if (name == "==") return runtime.AreEqual(left, right);
+  if (name == "!=") return !runtime.AreEqual(left, right);
+  if (name == "<" || name == ">=") return IsLess(left, right) == (name == "<");
+  if (name == ">" || name == "<=") return IsLess(right, left) == (name == ">");
   if (name == "in") return ContainsValue(right, left, runtime);
-  if (name == "~") {
-    return ConcatenateValues(ConvertJinjaToText(left), ConvertJinjaToText(right), runtime);
+  if (name == "~" || (name == "+" && IsJinjaText(left) && IsJinjaText(right))) {
+    return JoinJinjaValues({left, right}, {}, runtime);
   }
-  if (name == "+" &&
-      (std::holds_alternative<JinjaText>(left) || std::holds_alternative<const JinjaList*>(left))) {
-    return ConcatenateValues(left, right, runtime);
+  if (name == "+" && FindJinjaList(left) != nullptr && FindJinjaList(right) != nullptr) {
+    return ConcatenateLists(*FindJinjaList(left), *FindJinjaList(right), runtime);
   }
-  const int64_t left_integer = GetJinjaInteger(left);
-  const int64_t right_integer = GetJinjaInteger(right);
-  if (name == "<") return left_integer < right_integer;
-  if (name == "<=") return left_integer <= right_integer;
-  if (name == ">") return left_integer > right_integer;
-  if (name == ">=") return left_integer >= right_integer;
-  return ApplyArithmetic(name, left_integer, right_integer);
+  if (name == "*" && IsJinjaText(left)) return RepeatText(left, right, runtime);
+  if (name == "*" && IsJinjaText(right)) return RepeatText(right, left, runtime);
+  if (FindJinjaInteger(left) && FindJinjaInteger(right)) {
+    return ApplyArithmetic(name, GetJinjaInteger(left), GetJinjaInteger(right));
+  }
+  return ApplyArithmetic(name, GetJinjaNumber(left), GetJinjaNumber(right));
+}
+
+int64_t MeasureJinjaLength(const JinjaValue& value, JinjaRuntime& runtime) {
+  if (!IsJinjaText(value)) return std::ssize(runtime.ListElements(value));
+  runtime.ChargeWork(GetJinjaText(value).GetBytes().size());
+  return CountCharacters(GetJinjaText(value).GetBytes());
+}
+
+JinjaValue SliceJinjaValue(const JinjaValue& subject, std::span<const JinjaValue> bounds,
+                           JinjaRuntime& runtime) {
+  const int64_t size = MeasureJinjaLength(subject, runtime);
+  const int64_t step = IsJinjaNone(bounds[2]) ? 1 : GetJinjaInteger(bounds[2]);
+  if (step == 0) ThrowUnsupportedJinja("a slice step of 0");
+  const int64_t lowest = step > 0 ? 0 : -1;
+  const int64_t highest = lowest + size;
+  const auto resolve_bound = [&](const JinjaValue& bound, int64_t default_index) {
+    if (IsJinjaNone(bound)) return default_index;
+    const int64_t index = GetJinjaInteger(bound);
+    return std::clamp(index < 0 ? index + size : index, lowest, highest);
+  };
+  const int64_t start = resolve_bound(bounds[0], step > 0 ? lowest : highest);
+  const int64_t stop = resolve_bound(bounds[1], step > 0 ? highest : lowest);
+  if (IsJinjaText(subject) && step == 1) {
+    return GetCharacters(GetJinjaText(subject), start, stop - start, runtime);
+  }
+  const std::vector<JinjaValue>& elements = runtime.ListElements(subject);
+  std::vector<JinjaValue> slice;
+  for (int64_t index = start; step > 0 ? index < stop : index > stop; index += step) {
+    slice.push_back(elements[index]);
+  }
+  if (IsJinjaText(subject)) return JoinJinjaValues(slice, {}, runtime);
+  return runtime.CreateList(std::move(slice));
 }
 
 }  // namespace seqsplit

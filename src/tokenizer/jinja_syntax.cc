@@ -12,8 +12,6 @@ namespace {
 
 using Kind = JinjaExpressionKind;
 
-constexpr int kMaxDepth = 100;
-
 // The binary operators from lowest to highest precedence. Prefix `not` binds above `and`.
 const std::vector<std::vector<std::string_view>>& GetOperatorLevels() {
   static const std::vector<std::vector<std::string_view>> kLevels = {
@@ -27,7 +25,7 @@ JinjaExpression MakeLiteral(JinjaValue value) { return {.literal = std::move(val
 
 void AddOperand(JinjaExpression& expression, JinjaExpression operand) {
   expression.depth = std::max(expression.depth, operand.depth + 1);
-  if (expression.depth > kMaxDepth) ThrowUnsupportedJinja("an expression this deep");
+  if (expression.depth > kMaxJinjaDepth) ThrowUnsupportedJinja("an expression this deep");
   expression.operands.push_back(std::move(operand));
 }
 
@@ -46,10 +44,10 @@ class Parser {
  public:
   explicit Parser(std::vector<JinjaToken> tokens) : tokens_(std::move(tokens)) {}
 
-  std::vector<JinjaStatement> ParseTemplate() {
+  JinjaTemplate ParseTemplate() {
     std::vector<JinjaStatement> statements = ParseBody();
     if (Peek().kind != JinjaTokenKind::kEnd) ThrowUnexpectedToken();
-    return statements;
+    return {std::move(statements), std::move(used_names_)};
   }
 
  private:
@@ -81,7 +79,7 @@ class Parser {
   // Calls `parse`, which may recurse, under the depth limit.
   template <typename Parse>
   auto ParseNested(Parse parse) {
-    if (++depth_ > kMaxDepth) ThrowUnsupportedJinja("nesting this deep");
+    if (++depth_ > kMaxJinjaDepth) ThrowUnsupportedJinja("nesting this deep");
     auto result = parse();
     --depth_;
     return result;
@@ -111,24 +109,81 @@ class Parser {
     if (Skip("if")) return ParseIf();
     if (Skip("break")) return JinjaStatement{.kind = JinjaStatementKind::kBreak};
     if (Skip("continue")) return JinjaStatement{.kind = JinjaStatementKind::kContinue};
-    if (Skip("set")) {
-      JinjaStatement statement{.kind = JinjaStatementKind::kSet};
-      statement.targets.push_back(ExpectName());
-      if (Skip(".")) statement.attribute = ExpectName();
-      Expect("=");
-      statement.expression = ParseExpression();
-      return statement;
+    if (Skip("set")) return ParseSet();
+    if (Skip("for")) return ParseFor();
+    JinjaStatement statement;
+    statement.expression.kind = Kind::kBlockText;
+    if (Skip("macro")) {
+      statement.kind = JinjaStatementKind::kMacro;
+      statement.expression = ParseArguments(MakeExpression(Kind::kFunction, ExpectName()));
+      statement.body = ParseBlock("endmacro");
+    } else if (Skip("filter")) {
+      statement.expression = ParseFilters(ParseFilter(std::move(statement.expression)));
+      statement.body = ParseBlock("endfilter");
+    } else if (Skip("generation")) {  // `transformers` marks the assistant's text for training.
+      statement.body = ParseBlock("endgeneration");
+    } else {
+      return std::nullopt;
     }
-    if (!Skip("for")) return std::nullopt;
+    return statement;
+  }
+
+  std::vector<JinjaStatement> ParseBlock(std::string_view end_keyword) {
+    Expect("%}");
+    std::vector<JinjaStatement> body = ParseBody();
+    Expect(end_keyword);
+    return body;
+  }
+
+  std::vector<std::string> ParseTargets() {
+    const bool has_parentheses = Skip("(");
+    std::vector<std::string> targets;
+    do {
+      targets.push_back(ExpectName());
+    } while (Skip(","));
+    if (has_parentheses) Expect(")");
+    return targets;
+  }
+
+  JinjaStatement ParseSet() {
+    JinjaStatement statement{.kind = JinjaStatementKind::kSet};
+    statement.targets = ParseTargets();
+    if (statement.targets.size() == 1 && Skip(".")) statement.attribute = ExpectName();
+    if (Skip("=")) {
+      statement.expression = ParseTuple("%}");
+    } else {
+      statement.expression = ParseFilters(MakeExpression(Kind::kBlockText, ""));
+      statement.body = ParseBlock("endset");
+    }
+    return statement;
+  }
+
+  JinjaStatement ParseFor() {
     JinjaStatement statement{.kind = JinjaStatementKind::kFor};
-    statement.targets.push_back(ExpectName());
-    while (Skip(",")) statement.targets.push_back(ExpectName());
+    statement.targets = ParseTargets();
     Expect("in");
     statement.expression = ParseBinary(0);
+    if (Skip("if")) statement.loop_condition = ParseExpression();
     Expect("%}");
     statement.body = ParseBody();
-    Expect("endfor");
+    if (Skip("else")) {
+      statement.else_body = ParseBlock("endfor");
+    } else {
+      Expect("endfor");
+    }
     return statement;
+  }
+
+  // Parses one expression, or several with commas. Stops before `closing`.
+  JinjaExpression ParseTuple(std::string_view closing) {
+    JinjaExpression tuple{.kind = Kind::kTuple};
+    while (!IsNext(closing)) {
+      JinjaExpression element = ParseExpression();
+      if (tuple.operands.empty() && IsNext(closing)) return element;
+      AddOperand(tuple, std::move(element));
+      if (!IsNext(closing)) Expect(",");
+    }
+    return tuple;
   }
 
   JinjaStatement ParseIf() {
@@ -141,10 +196,10 @@ class Parser {
       return statement;
     }
     if (Skip("else")) {
-      Expect("%}");
-      statement.else_body = ParseBody();
+      statement.else_body = ParseBlock("endif");
+    } else {
+      Expect("endif");
     }
-    Expect("endif");
     return statement;
   }
 
@@ -191,6 +246,10 @@ class Parser {
         continue;
       }
       Expect(".");
+      if (Peek().kind == JinjaTokenKind::kInteger) {
+        expression = MakeExpression(Kind::kOperator, "[]", std::move(expression), ParsePrimary());
+        continue;
+      }
       const std::string name = ExpectName();
       expression = IsNext("(")
                        ? ParseArguments(MakeExpression(Kind::kMethod, name, std::move(expression)))
@@ -216,13 +275,31 @@ class Parser {
 
   JinjaExpression ParseFilters(JinjaExpression expression) {
     while (IsNext("|") || IsNext("is")) {
-      const Kind kind = TakeText() == "|" ? Kind::kFilter : Kind::kTest;
-      const bool is_negated = kind == Kind::kTest && Skip("not");
-      expression = MakeExpression(kind, ExpectName(), std::move(expression));
-      if (IsNext("(")) expression = ParseArguments(std::move(expression));
-      if (is_negated) expression = MakeExpression(Kind::kOperator, "not", std::move(expression));
+      expression =
+          TakeText() == "|" ? ParseFilter(std::move(expression)) : ParseTest(std::move(expression));
     }
     return expression;
+  }
+
+  JinjaExpression ParseFilter(JinjaExpression subject) {
+    JinjaExpression filter = MakeExpression(Kind::kFilter, ExpectName(), std::move(subject));
+    if (IsNext("(")) return ParseArguments(std::move(filter));
+    return filter;
+  }
+
+  JinjaExpression ParseTest(JinjaExpression subject) {
+    const bool is_negated = Skip("not");
+    JinjaExpression test = MakeExpression(Kind::kTest, ExpectName(), std::move(subject));
+    const bool is_operand_next =
+        Peek().kind != JinjaTokenKind::kSymbol || IsNext("[") || IsNext("{") ||
+        (IsNameNext() && !IsNext("else") && !IsNext("or") && !IsNext("and"));
+    if (IsNext("(")) {
+      test = ParseArguments(std::move(test));
+    } else if (is_operand_next) {
+      AddOperand(test, ParseUnary());
+    }
+    if (is_negated) return MakeExpression(Kind::kOperator, "not", std::move(test));
+    return test;
   }
 
   JinjaExpression ParseArguments(JinjaExpression call) {
@@ -264,10 +341,13 @@ class Parser {
       ++index_;
       return MakeLiteral(int64_t{integer});
     }
+    if (Peek().kind == JinjaTokenKind::kFloat) {
+      return MakeLiteral(std::strtod(TakeText().c_str(), nullptr));
+    }
     if (Skip("[")) return ParseCollection(Kind::kList, "]");
     if (Skip("{")) return ParseCollection(Kind::kMap, "}");
     if (Skip("(")) {
-      JinjaExpression expression = ParseExpression();
+      JinjaExpression expression = ParseTuple(")");
       Expect(")");
       return expression;
     }
@@ -275,18 +355,20 @@ class Parser {
     if (Skip("false") || Skip("False")) return MakeLiteral(false);
     if (Skip("none") || Skip("None")) return MakeLiteral(JinjaNone{});
     const std::string name = ExpectName();
+    used_names_.insert(name);
     return IsNext("(") ? ParseArguments(MakeExpression(Kind::kFunction, name))
                        : MakeExpression(Kind::kVariable, name);
   }
 
   std::vector<JinjaToken> tokens_;
+  std::set<std::string, std::less<>> used_names_;
   size_t index_ = 0;
   int depth_ = 0;
 };
 
 }  // namespace
 
-Result<std::vector<JinjaStatement>> ParseJinja(std::string_view source) {
+Result<JinjaTemplate> ParseJinja(std::string_view source) {
   try {
     return Parser(TokenizeJinja(source)).ParseTemplate();
   } catch (const JinjaException& exception) {

@@ -6,6 +6,12 @@
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
+namespace {
+
+// The longest repeated sequence, in tokens. Stored responses depend on this value.
+constexpr size_t kMaxLoopPeriod = 1024;
+
+}  // namespace
 
 ResponseText::ResponseText(Tokenizer tokenizer, StopConditions conditions)
     : tokenizer_(std::move(tokenizer)), conditions_(std::move(conditions)) {
@@ -16,17 +22,16 @@ TokenText ResponseText::AppendToken(TokenId token_id) {
   if (finish_reason_ != FinishReason::kNone) return {"", finish_reason_};
   const bool can_stop = token_count_ >= conditions_.min_tokens;
   ++token_count_;
-  const bool is_end_of_sequence = tokenizer_.IsEndOfSequence(token_id);
-  if (is_end_of_sequence && can_stop) {
+  if (tokenizer_.IsEndOfSequence(token_id) && can_stop) {
     finish_reason_ = FinishReason::kStop;
   } else if (token_count_ >= conditions_.max_tokens) {
     finish_reason_ = FinishReason::kLength;
+  } else if (DetectLoop(token_id) && can_stop) {
+    finish_reason_ = FinishReason::kRepetition;
   }
   const bool is_last = finish_reason_ != FinishReason::kNone;
 
-  if (!is_end_of_sequence && !tokenizer_.IsControlToken(token_id)) {
-    partial_character_ += tokenizer_.GetTokenBytes(token_id);
-  }
+  partial_character_ += GetVisibleBytes(token_id);
   const size_t decided_size =
       partial_character_.size() - (is_last ? 0 : MeasurePartialCharacter(partial_character_));
   const size_t previous_size = pending_text_.size();
@@ -41,7 +46,31 @@ TokenText ResponseText::AppendToken(TokenId token_id) {
   }
   TokenText result{pending_text_.substr(0, text_size), finish_reason_};
   pending_text_.erase(0, text_size);
+  if (!conditions_.stop_strings.empty()) {
+    result.withheld_byte_count = pending_text_.size() + partial_character_.size();
+  }
   return result;
+}
+
+std::string_view ResponseText::GetVisibleBytes(TokenId token_id) const {
+  const bool is_hidden =
+      tokenizer_.IsEndOfSequence(token_id) || tokenizer_.IsControlToken(token_id);
+  return is_hidden ? "" : tokenizer_.GetTokenBytes(token_id);
+}
+
+bool ResponseText::DetectLoop(TokenId token_id) {
+  if (conditions_.loop_copy_count == 0) return false;
+  match_counts_.resize(std::min(token_ids_.size(), kMaxLoopPeriod));
+  bool has_loop = false;
+  for (int period = 1; period <= std::ssize(match_counts_); ++period) {
+    int& match_count = match_counts_[period - 1];
+    match_count = token_ids_[token_ids_.size() - period] == token_id ? match_count + 1 : 0;
+    const int periodic_count = match_count + period;
+    has_loop |= periodic_count >= conditions_.loop_token_count &&
+                periodic_count >= int64_t{period} * conditions_.loop_copy_count;
+  }
+  token_ids_.push_back(token_id);
+  return has_loop;
 }
 
 size_t ResponseText::FindStopString(size_t previous_size) const {

@@ -15,6 +15,10 @@ struct StopConditions {
   // at least `min_tokens`.
   int min_tokens = 0;
   int max_tokens = std::numeric_limits<int>::max();
+  // The response ends, also only after `min_tokens`, once its last `loop_token_count` tokens or
+  // more are `loop_copy_count` copies or more of one token sequence. 0 copies disables this rule.
+  int loop_token_count = 0;
+  int loop_copy_count = 0;
 };
 
 // Converts a wire::SamplingSettings, which this module does not depend on.
@@ -22,15 +26,19 @@ template <typename SamplingSettings>
 StopConditions GetStopConditions(const SamplingSettings& sampling) {
   return {.stop_strings = {sampling.stop_strings().begin(), sampling.stop_strings().end()},
           .min_tokens = sampling.min_tokens(),
-          .max_tokens = sampling.max_tokens()};
+          .max_tokens = sampling.max_tokens(),
+          .loop_token_count = sampling.loop_token_count(),
+          .loop_copy_count = sampling.loop_copy_count()};
 }
 
 // kStop is an end-of-sequence token or a stop string. The values are those of wire::FinishReason.
-enum class FinishReason : uint8_t { kNone = 0, kStop = 1, kLength = 2 };
+enum class FinishReason : uint8_t { kNone = 0, kStop = 1, kLength = 2, kRepetition = 3 };
 
 struct TokenText {
   std::string text;  // Valid UTF-8; may be empty.
   FinishReason finish_reason = FinishReason::kNone;
+  // The last bytes of the tokens so far that a stop string has removed, or could still remove.
+  size_t withheld_byte_count = 0;
 };
 
 // Converts a response's tokens to event text and decides where the response ends. Each result is a
@@ -47,7 +55,13 @@ class ResponseText {
   // After a finish reason, further calls return empty text and the same reason.
   TokenText AppendToken(TokenId token_id);
 
+  // Returns the bytes that the token adds to the text.
+  std::string_view GetVisibleBytes(TokenId token_id) const;
+
  private:
+  // Records the token, and returns whether the tokens now end with a loop.
+  bool DetectLoop(TokenId token_id);
+
   // Returns the offset of the first stop string in `pending_text_` that ends after
   // `previous_size`, or npos.
   size_t FindStopString(size_t previous_size) const;
@@ -61,6 +75,9 @@ class ResponseText {
   FinishReason finish_reason_ = FinishReason::kNone;
   std::string partial_character_;
   std::string pending_text_;
+  std::vector<TokenId> token_ids_;
+  // Element i counts the latest consecutive tokens that equal the token i + 1 positions earlier.
+  std::vector<int> match_counts_;
 };
 
 }  // namespace seqsplit

@@ -30,7 +30,7 @@ Response ConvertTokens(const std::vector<std::string>& tokens, const StopConditi
   ResponseText response_text(Tokenizer::Create(data).value(), conditions);
   Response response;
   for (const TokenId token_id : token_ids) {
-    const auto [text, finish_reason] = response_text.AppendToken(token_id);
+    const auto [text, finish_reason, withheld_byte_count] = response_text.AppendToken(token_id);
     response.texts.push_back(text);
     response.finish_reason = finish_reason;
     if (finish_reason != FinishReason::kNone) break;
@@ -110,6 +110,25 @@ TEST(ResponseTextTest, EventsAreValidAndEqualUnstreamedText) {
     const std::string whole_text = ReplaceInvalidUtf8(bytes);
     EXPECT_EQ(streamed_text, whole_text.substr(0, whole_text.find(stop_string)));
   }
+}
+
+TEST(ResponseTextTest, LoopNeedsBothItsLengthAndItsCopies) {
+  const auto generate_loop = [](int period, int min_tokens) {
+    ResponseText text(Tokenizer::CreateByteTokenizer(), {.min_tokens = min_tokens,
+                                                         .max_tokens = 100,
+                                                         .loop_token_count = 12,
+                                                         .loop_copy_count = 3});
+    EXPECT_EQ(text.AppendToken('#').finish_reason, FinishReason::kNone);
+    for (int count = 2;; ++count) {
+      const FinishReason reason = text.AppendToken('A' + count % period).finish_reason;
+      if (reason != FinishReason::kNone) return std::pair(count, reason);
+    }
+  };
+  EXPECT_EQ(generate_loop(1, 0), std::pair(1 + 12, FinishReason::kRepetition));
+  EXPECT_EQ(generate_loop(10, 0), std::pair(1 + 30, FinishReason::kRepetition));
+  EXPECT_EQ(generate_loop(40, 0), std::pair(100, FinishReason::kLength));
+  EXPECT_EQ(generate_loop(1, 50), std::pair(51, FinishReason::kRepetition));
+  EXPECT_EQ(generate_loop(1, 100), std::pair(100, FinishReason::kLength));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "tokenizer/added_token_matcher.h"
 #include "tokenizer/byte_alphabet.h"
@@ -28,6 +29,7 @@ struct Tokenizer::State {
   BytePairEncoder encoder;
   AddedTokenMatcher added_tokens;
   Result<ChatTemplate> chat_template;
+  SamplingDefaults sampling_defaults;
   bool normalizes_to_nfc = false;
   std::vector<SplitPattern> split_patterns;
   std::vector<std::string> token_bytes;
@@ -123,6 +125,7 @@ Result<Tokenizer> Tokenizer::Create(const TokenizerData& data) {
   State state{.encoder = std::move(encoder),
               .added_tokens = AddedTokenMatcher(data.added_tokens),
               .chat_template = ChatTemplate::Compile(data),
+              .sampling_defaults = data.sampling_defaults,
               .normalizes_to_nfc = data.pre_tokenizer.normalizes_to_nfc};
   for (const std::string& source : data.pre_tokenizer.split_patterns) {
     SEQSPLIT_ASSIGN_OR_RETURN(SplitPattern pattern, SplitPattern::Compile(source));
@@ -135,7 +138,7 @@ Result<Tokenizer> Tokenizer::Create(const TokenizerData& data) {
 Tokenizer Tokenizer::CreateByteTokenizer() { return Create(BuildByteTokenizerData()).value(); }
 
 Result<std::vector<TokenId>> Tokenizer::EncodeText(std::string_view text) const {
-  SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(PromptText::FromMessage(text)));
+  SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(PromptText::FromUser(text)));
   return std::move(encoding.token_ids);
 }
 
@@ -145,6 +148,47 @@ Result<std::vector<TokenId>> Tokenizer::EncodeChat(std::span<const ChatMessage> 
   SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(prompt));
   return std::move(encoding.token_ids);
 }
+
+Result<ChatPrompt> Tokenizer::BuildChatPrompt(std::span<const ChatMessage> messages,
+                                              const ChatOptions& options) const {
+  SEQSPLIT_ASSIGN_OR_RETURN(const PromptText text, state_->RenderChat(messages, options));
+  SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(text));
+  ChatPrompt prompt{std::move(encoding.token_ids), text.FindMessageRanges(messages.size()),
+                    state_->chat_template->GetThinkingMarkers(text.GetBytes(), options)};
+  if (DecodeTokens(prompt.token_ids) == text.GetBytes()) return prompt;
+
+  // Normalization, or a byte that the vocabulary lacks, has moved the offsets.
+  std::map<size_t, size_t> decoded_offsets;
+  for (const auto [begin, end] : prompt.message_ranges)
+    decoded_offsets.insert({{begin, 0}, {end, 0}});
+  size_t previous_offset = 0;
+  size_t decoded_size = 0;
+  for (auto& [offset, decoded_offset] : decoded_offsets) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const Encoding part, state_->Encode(text.GetSubstring(
+                                                       previous_offset, offset - previous_offset)));
+    decoded_size += DecodeTokens(part.token_ids).size();
+    decoded_offset = decoded_size;
+    previous_offset = offset;
+  }
+  for (ByteRange& range : prompt.message_ranges) {
+    range = {decoded_offsets[range.begin], decoded_offsets[range.end]};
+  }
+  return prompt;
+}
+
+bool Tokenizer::HasThinkingSwitch(std::span<const ChatMessage> messages,
+                                  ChatOptions options) const {
+  const Result<PromptText> first = state_->RenderChat(messages, options);
+  options.enable_thinking = !options.enable_thinking;
+  const Result<PromptText> second = state_->RenderChat(messages, options);
+  return first && second && first->GetBytes() != second->GetBytes();
+}
+
+bool Tokenizer::IsUsedByChatTemplate(std::string_view name) const {
+  return state_->chat_template && state_->chat_template->UsesName(name);
+}
+
+const SamplingDefaults& Tokenizer::GetSamplingDefaults() const { return state_->sampling_defaults; }
 
 Result<std::vector<TokenId>> Tokenizer::EncodeChatPrefix(std::span<const ChatMessage> messages,
                                                          const ChatOptions& options) const {

@@ -35,6 +35,18 @@ class Tokenizer {
   Result<std::vector<TokenId>> EncodeChat(std::span<const ChatMessage> messages,
                                           const ChatOptions& options = {}) const;
 
+  // Returns the tokens of EncodeChat, with the locations of the messages. Fails as EncodeChat does.
+  Result<ChatPrompt> BuildChatPrompt(std::span<const ChatMessage> messages,
+                                     const ChatOptions& options = {}) const;
+
+  // Returns whether `options.enable_thinking` changes the prompt for these messages.
+  bool HasThinkingSwitch(std::span<const ChatMessage> messages, ChatOptions options) const;
+
+  // Returns whether the chat template reads a variable, or calls a function, with this name.
+  bool IsUsedByChatTemplate(std::string_view name) const;
+
+  const SamplingDefaults& GetSamplingDefaults() const;
+
   // For prefill before the question is known: returns a prefix of EncodeChat's result that text
   // appended to the last message's content does not change. Fails as EncodeChat does.
   Result<std::vector<TokenId>> EncodeChatPrefix(std::span<const ChatMessage> messages,

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/file.h"
+#include "base/json_fields.h"
 #include "tokenizer/byte_alphabet.h"
 
 namespace seqsplit {
@@ -149,6 +150,9 @@ Status ParseTokenizerConfig(const json& config, TokenizerData& data) {
   };
   data.bos_token = get_token_text("bos_token");
   data.eos_token = get_token_text("eos_token");
+  for (const char* name : {"pad_token", "unk_token", "sep_token", "cls_token", "mask_token"}) {
+    data.other_named_tokens[name] = get_token_text(name);
+  }
   for (const auto& [key, token] : GetField(config, "added_tokens_decoder").items()) {
     SEQSPLIT_RETURN_IF_ERROR(ParseAddedToken(json::parse(key), token, data));
   }
@@ -172,6 +176,21 @@ Status ParseEndOfSequenceTokens(const json& config, TokenizerData& data) {
   return {};
 }
 
+Status ParseGenerationConfig(const json& config, TokenizerData& data) {
+  const JsonFields fields(config, "sampling");
+  SamplingDefaults& defaults = data.sampling_defaults;
+  if (fields.Get("do_sample", fields.Contains("temperature"))) {
+    defaults.temperature = fields.Get("temperature", 1.0F);
+  }
+  defaults.top_p = fields.Get("top_p", defaults.top_p);
+  defaults.top_k = std::max(0, fields.Get("top_k", defaults.top_k));
+  defaults.min_p = fields.Get("min_p", defaults.min_p);
+  defaults.repetition_penalty = fields.Get("repetition_penalty", defaults.repetition_penalty);
+  SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
+  SEQSPLIT_RETURN_IF_ERROR(ValidateSamplingDefaults(defaults));
+  return ParseEndOfSequenceTokens(config, data);
+}
+
 Status ReadJsonFile(const std::filesystem::path& path, Status (*parse)(const json&, TokenizerData&),
                     TokenizerData& data) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
@@ -187,12 +206,24 @@ Status ReadJsonFile(const std::filesystem::path& path, Status (*parse)(const jso
 
 }  // namespace
 
+Status ValidateSamplingDefaults(const SamplingDefaults& defaults) {
+  const auto& [temperature, top_p, top_k, min_p, repetition_penalty] = defaults;
+  if (temperature >= 0 && top_p >= 0 && top_p <= 1 && top_k >= 0 && min_p >= 0 && min_p <= 1 &&
+      repetition_penalty > 0) {
+    return {};
+  }
+  return MakeError(ErrorCode::kDataCorrupt,
+                   "invalid default sampling: temperature {}, top_p {}, top_k {}, min_p {}, "
+                   "repetition_penalty {}",
+                   temperature, top_p, top_k, min_p, repetition_penalty);
+}
+
 Result<TokenizerData> ReadTokenizerData(const std::filesystem::path& model_directory) {
   TokenizerData data;
   SEQSPLIT_RETURN_IF_ERROR(
       ReadJsonFile(model_directory / "tokenizer.json", ParseTokenizerFile, data));
   for (const auto& [name, parse] : {std::pair{"tokenizer_config.json", &ParseTokenizerConfig},
-                                    {"generation_config.json", &ParseEndOfSequenceTokens},
+                                    {"generation_config.json", &ParseGenerationConfig},
                                     {"config.json", &ParseEndOfSequenceTokens}}) {
     const Status status = ReadJsonFile(model_directory / name, parse, data);
     if (!status && status.error().code != ErrorCode::kNotFound) {
@@ -216,10 +247,11 @@ Result<PreTokenizer> GetNamedPreTokenizer(std::string_view name) {
   if (name == "qwen2" || name == "deepseek-r1-qwen") {
     return PreTokenizer{.normalizes_to_nfc = true, .split_patterns = {kQwen2Pattern}};
   }
-  if (name == "smollm" || name == "starcoder" || name == "refact") {  // "refact" is Granite 3.
+  if (name == "smollm" || name == "starcoder") {
     return PreTokenizer{.split_patterns = {kDigitPattern, kGpt2Pattern}};
   }
-  if (name == "gpt-2") return PreTokenizer{.split_patterns = {kGpt2Pattern}};
+  // "refact" is Granite 3, whose tokenizer.json has no digit split, although llama.cpp adds one.
+  if (name == "gpt-2" || name == "refact") return PreTokenizer{.split_patterns = {kGpt2Pattern}};
   return MakeUnsupportedError(fmt::format("pre-tokenizer \"{}\"", name));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -28,6 +29,18 @@ struct PreTokenizer {
   bool ignores_merges = false;  // A piece that is in the vocabulary is one token.
 };
 
+// The sampling settings that a model's authors recommend. The default values are greedy decoding.
+struct SamplingDefaults {
+  float temperature = 0;
+  float top_p = 1;
+  int top_k = 0;
+  float min_p = 0;
+  float repetition_penalty = 1;
+};
+
+// Fails with kDataCorrupt if a value is outside the range that sampling accepts.
+Status ValidateSamplingDefaults(const SamplingDefaults& defaults);
+
 // A byte-level BPE tokenizer as plain data, independent of the file format.
 struct TokenizerData {
   // Indexed by token ID, in GPT-2's byte-level alphabet ("Ġ" is a space), as tokenizer.json and
@@ -39,6 +52,9 @@ struct TokenizerData {
   std::string chat_template;  // Jinja source. Empty if the model has none.
   std::string bos_token;      // The values of the template variables with these names.
   std::string eos_token;
+  std::map<std::string, std::string> other_named_tokens;  // Such as "pad_token".
+  bool adds_bos_token = false;  // A prompt starts with `bos_token`, even if the template omits it.
+  SamplingDefaults sampling_defaults;
   // The tokens that end a response, in addition to `eos_token`.
   std::vector<TokenId> end_of_sequence_tokens;
 };

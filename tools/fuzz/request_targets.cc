@@ -12,8 +12,10 @@ namespace {
 constexpr int kMaxJsonDepth = 16;
 constexpr int kContextTokenLimit = 1024;
 
-ApiStatus CheckCall(ApiResult<GenerationRequest> request) {
+ApiStatus CheckCall(decltype(&ParseChatRequest) parse, const nlohmann::json& body,
+                    std::string_view body_text) {
   static const Tokenizer kTokenizer = Tokenizer::CreateByteTokenizer();
+  const ApiResult<GenerationRequest> request = parse(body, body_text, kTokenizer);
   SEQSPLIT_RETURN_IF_ERROR(request);
   SEQSPLIT_ASSIGN_OR_RETURN(const GenerateCall call,
                             BuildGenerateCall(*request, kTokenizer, kContextTokenLimit));
@@ -36,7 +38,7 @@ bool RunRequest(std::string_view input) {
   if (!body) return false;
   bool is_accepted = false;
   for (const auto parse : {ParseChatRequest, ParseResponsesRequest}) {
-    const ApiStatus status = CheckCall(parse(*body));
+    const ApiStatus status = CheckCall(parse, *body, input);
     is_accepted = is_accepted || status;
     if (status) continue;
     const HttpResponse response = BuildErrorResponse(status.error());

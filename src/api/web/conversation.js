@@ -103,7 +103,6 @@ export class Conversation {
     const body = {
       input: isFirst ? this.documentPanel.buildFirstMessage(question) : question,
       previous_response_id: this.#lastResponseId,
-      temperature: 0,
       metadata: { ...this.#metadata, turn_index: String(this.#turnCount) },
     };
     for (;;) {

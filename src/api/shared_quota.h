@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "api/api_error.h"
+#include "api/awaitable.h"
+
+namespace seqsplit {
+
+// A limited resource of one node, of which each principal can hold only a part. Thread-safe.
+class SharedQuota {
+ public:
+  // Holds its amount until it is destroyed, which must precede the quota's destruction.
+  using Permit = std::shared_ptr<void>;
+
+  // `unit_name`, such as "open file conversions", appears in refusals.
+  SharedQuota(std::string unit_name, size_t total_limit, size_t principal_limit)
+      : unit_name_(std::move(unit_name)),
+        total_limit_(total_limit),
+        principal_limit_(principal_limit) {}
+
+  // Waits up to 2 s for `amount` to be free, so that a burst is not refused. Then fails as busy.
+  Awaitable<ApiResult<Permit>> AcquirePermit(std::string principal_id, size_t amount);
+
+ private:
+  // Returns null if `amount` is not free.
+  Permit TryAcquirePermit(const std::string& principal_id, size_t amount);
+
+  const std::string unit_name_;
+  const size_t total_limit_;
+  const size_t principal_limit_;
+  std::mutex mutex_;
+  size_t total_amount_ = 0;
+  std::map<std::string, size_t> principal_amounts_;
+};
+
+}  // namespace seqsplit

@@ -18,7 +18,15 @@ namespace seqsplit {
 // Unique within a process.
 using CallId = uint64_t;
 
-// Generates a response. Events: StreamOpened, any number of TokensCommitted, StreamEnded.
+// One way to read a prompt; see Plan::kept_ranges.
+struct PromptVariant {
+  std::vector<TokenRange> kept_ranges;  // Empty for the prompt as it is.
+  std::vector<TokenId> gap_tokens;
+  std::string selection_step;  // Of the calibration table. Empty if nothing is dropped.
+};
+
+// Generates a response. Events: any number of PrefillAdvanced if reports_progress is set,
+// StreamOpened, any number of TokensCommitted, StreamEnded.
 // CallFailed can replace any of them and is then the last. StreamOpened comes together with the
 // first token, except for a background call.
 struct GenerateCall {
@@ -27,6 +35,10 @@ struct GenerateCall {
   std::optional<Duration> deadline;  // From now to the first token. Default: the cluster's.
   Duration elapsed{0};               // Since the request's last byte; counts against the deadline.
   bool is_background = false;        // Generation continues after the call is closed.
+  // The scheduler chooses among these, longest first. Without any, the prompt is read as it is.
+  std::vector<PromptVariant> prompt_variants;
+  double accuracy_floor = 0;  // Applies if it is above the cluster's.
+  bool reports_progress = false;
 };
 
 // Streams a stored response from token 0, and continues its generation if it is unfinished. Events:
@@ -140,6 +152,7 @@ struct StreamEnded {
 
 struct PrefillAdvanced {
   double completed_share = 0;  // Of all tasks' layers. It decreases if the prefill is re-split.
+  Duration predicted_time{0};  // From the request to its first token.
 };
 
 struct PrefillCompleted {
@@ -192,7 +205,8 @@ inline Error MakeNotFoundError(const std::string& response_id) {
 
 struct CallFailed {
   Error error;
-  Duration retry_after{0};  // Set with kBusy and kUnavailable.
+  Duration retry_after{0};         // Set with kBusy and kUnavailable.
+  Duration suggested_deadline{0};  // Set with kDeadlineUnreachable.
 };
 
 using ClientEvent =

@@ -14,10 +14,10 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A request that waits behind others must meet its deadline even if it takes this many times its
-// prediction, and this many times the recent error; see journal/admission-margin.md.
-constexpr double kMinMarginFactor = 1.14;
+// The margin is at least this many times the recent error.
 constexpr double kErrorMarginFactor = 1.05;
+// A suggested deadline lets the request wait behind another like it.
+constexpr double kSuggestedDeadlineFactor = 2.5;
 constexpr Duration kMinRetryAfter = milliseconds(500);
 // Memory and decode capacity become free when a session ends, which cannot be predicted.
 constexpr Duration kSessionRetryAfter = milliseconds(5000);
@@ -38,7 +38,9 @@ std::shared_ptr<const PlannerModels> BuildModels(const PlannerSettings& settings
     if (!is_calibrated || IsLossless(step.compression) ||
         std::ssize(step.compression.heads) != shape.layer_count * shape.kv_head_count ||
         std::ranges::none_of(step.measurements, [&](const AccuracyMeasurement& measurement) {
-          return measurement.slice_count > 1 && measurement.accuracy >= settings.accuracy_floor;
+          return measurement.slice_count > 1 &&
+                 LookUpAccuracy(step, measurement.slice_count, measurement.prompt_token_count) >=
+                     settings.accuracy_floor;
         })) {
       continue;
     }
@@ -65,6 +67,10 @@ std::unexpected<Refusal> MakeRefusal(ErrorCode code, Duration retry_after,
 
 }  // namespace
 
+Duration SuggestDeadline(Duration idle_first_token_time) {
+  return std::chrono::ceil<std::chrono::seconds>(kSuggestedDeadlineFactor * idle_first_token_time);
+}
+
 Planner::Planner(PlannerSettings settings)
     : settings_(std::move(settings)), models_(BuildModels(settings_)) {}
 
@@ -73,6 +79,10 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
   const int token_count = request.prompt_token_count;
   if (token_count < 1) {
     return MakeRefusal(ErrorCode::kInvalidArgument, {}, "the prompt has no tokens");
+  }
+  if (!request.selection_step.empty() && !FindSelectionStep(settings_, request)) {
+    return MakeRefusal(ErrorCode::kBusy, kMinRetryAfter,
+                       "the cluster's selection floor or calibration has just changed");
   }
   const auto list_nodes = [&](const ClusterView& source) {
     return ListNodeCapacities(source, request.excluded_nodes, models_->decode_model, token_count);
@@ -108,10 +118,15 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
     return *std::move(proposal);
   }
   if (idle_seconds > deadline_seconds) {
-    return MakeRefusal(ErrorCode::kDeadlineUnreachable, {},
-                       "the first token of a prompt of {} tokens is predicted after {:.2f} s on "
-                       "the idle cluster, but {:.2f} s of the deadline remain; raise deadline_ms",
-                       token_count, idle_seconds, std::max(deadline_seconds, 0.0));
+    const Duration suggested_deadline = SuggestDeadline(ConvertToDuration(idle_seconds));
+    auto refusal = MakeRefusal(
+        ErrorCode::kDeadlineUnreachable, {},
+        "the first token of a prompt of {} tokens is predicted after {:.2f} s on "
+        "the idle cluster, but {:.2f} s of the deadline remain; send \"deadline_ms\": {}",
+        token_count, idle_seconds, std::max(deadline_seconds, 0.0),
+        suggested_deadline / milliseconds(1));
+    refusal.error().suggested_deadline = suggested_deadline;
+    return refusal;
   }
   if (!proposal) {
     return MakeRefusal(ErrorCode::kBusy, kSessionRetryAfter,

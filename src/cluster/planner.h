@@ -23,6 +23,10 @@ struct PlannerSettings {
   std::optional<double> selection_floor;  // Without it, every prompt is read whole.
 };
 
+inline bool IsStepPermitted(const SelectionStep& step, std::optional<double> selection_floor) {
+  return selection_floor && step.score >= *selection_floor;
+}
+
 // Cached context whose tokens equal the start of a new request's.
 struct ReusableContext {
   Plan plan;  // The plan that it was computed under.
@@ -37,12 +41,15 @@ struct NewRequest {
   std::set<NodeId> excluded_nodes;
   // How many times their predictions recent requests took; see PredictionErrors.
   double prediction_error_factor = 1;
+  double accuracy_floor = 0;   // Applies if it is above that of PlannerSettings.
+  std::string selection_step;  // Set if the prompt is selected from a longer one.
 };
 
 struct Proposal {
   Plan plan;
   Placement placement;
   double calibrated_accuracy = 1;
+  double selection_score = 0;  // Of the request's selection step.
   int cached_token_count = 0;
   Duration predicted_first_token_time{0};
 };
@@ -52,7 +59,15 @@ struct Refusal {
   // kLimitExceeded if the request exceeds the memory budgets of the idle cluster.
   Error error;
   Duration retry_after{0};
+  Duration suggested_deadline{0};  // Set with kDeadlineUnreachable.
 };
+
+// A request that waits behind others must meet its deadline even if it takes this many times its
+// prediction; see journal/admission-margin.md.
+inline constexpr double kMinMarginFactor = 1.14;
+
+// Returns a deadline in whole seconds that also leaves time to wait behind a similar request.
+Duration SuggestDeadline(Duration idle_first_token_time);
 
 // A response whose plan is fixed and that needs a new placement: after a crash, for a hedge, on a
 // resume, or to move its session.

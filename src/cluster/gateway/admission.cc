@@ -23,25 +23,27 @@ constexpr int kMaxHedgeCount = 2;
 
 }  // namespace
 
-Admission::Admission(SessionContext& context, wire::ResponseHeader header, Instant deadline,
+Admission::Admission(SessionContext& context, GenerateCall call, Instant deadline,
                      wire::WorkClass work_class, bool is_admitted, wire::RequestSummary& summary)
     : context_(context),
-      header_(std::move(header)),
+      header_(std::move(call.header)),
+      prompt_variants_(std::move(call.prompt_variants)),
       deadline_(deadline),
       summary_(summary),
       kept_tasks_(context),
       next_hedge_time_(context.GetTime()) {
   request_.set_principal(header_.principal());
-  request_.set_prompt_token_count(header_.prompt_tokens_size());
   request_.set_max_answer_token_count(header_.sampling().max_tokens());
-  request_.set_block_keys(BlockKeyChain(header_).GetKeys());
+  request_.set_accuracy_floor(call.accuracy_floor);
   request_.set_work_class(work_class);
   request_.set_is_admitted(is_admitted);
+  if (is_admitted) prompt_variants_.KeepOnlyShortest();
   RequestPlan({});
 }
 
 void Admission::RequestPlan(const std::set<NodeId>& excluded_nodes) {
   request_.set_request_id(context_.CreateId());
+  prompt_variants_.DescribePrompts(header_, request_);
   reply_timeout_time_ =
       context_.GetTime() + (IsAdmitted() ? kAdmittedSchedulerTimeout : kSchedulerTimeout);
   request_.mutable_excluded_nodes()->Assign(excluded_nodes.begin(), excluded_nodes.end());
@@ -100,7 +102,8 @@ void Admission::HandlePlanReply(const wire::PlanReply& reply) {
   }
   const wire::PlanReply::Refusal& refusal = reply.refusal();
   refusal_ = {.error = {static_cast<ErrorCode>(refusal.error_code()), refusal.message()},
-              .retry_after = Duration(refusal.retry_after_us())};
+              .retry_after = Duration(refusal.retry_after_us()),
+              .suggested_deadline = Duration(refusal.suggested_deadline_us())};
   // The nodes that were excluded for refusing a grant can take the request later.
   if (!excluded_nodes_.empty()) RefuseAsBusy("a node has no capacity left");
   const Duration spent_time(summary_.deadline_us() - request_.deadline_us());
@@ -110,8 +113,7 @@ void Admission::HandlePlanReply(const wire::PlanReply& reply) {
 }
 
 void Admission::StartJob(const wire::PlanReply::Proposal& proposal) {
-  *header_.mutable_plan() = proposal.plan();
-  header_.set_calibrated_accuracy(proposal.calibrated_accuracy());
+  prompt_variants_.ApplyProposal(proposal, header_);
   // What a re-split reuses of its own first attempt is no cache hit.
   const bool is_resplit = request_.is_admitted() && !summary_.plan_id().empty();
   if (!is_resplit && request_.kept_spans().empty()) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/gateway/gateway_job.h"
+#include "cluster/gateway/prompt_variants.h"
 
 namespace seqsplit {
 
@@ -13,9 +14,9 @@ namespace seqsplit {
 // response ID, and reuses the slices of a replaced one that precede the failure.
 class Admission {
  public:
-  // `header` has the fields of GenerateCall::header. If `is_admitted`, `deadline` does not limit
+  // If `is_admitted`, `deadline` does not limit
   // the plan. `summary` must outlive this object.
-  Admission(SessionContext& context, wire::ResponseHeader header, Instant deadline,
+  Admission(SessionContext& context, GenerateCall call, Instant deadline,
             wire::WorkClass work_class, bool is_admitted, wire::RequestSummary& summary);
 
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
@@ -48,6 +49,7 @@ class Admission {
 
   SessionContext& context_;
   wire::ResponseHeader header_;
+  PromptVariants prompt_variants_;
   Instant deadline_;
   Instant reply_timeout_time_;
   wire::RequestSummary& summary_;

@@ -26,7 +26,8 @@ ResponseStream::ResponseStream(SessionContext& context, RecordService& records, 
       next_summary_time_(context.GetTime()),
       start_time_(context.GetTime() - call.elapsed),
       is_background_(call.is_background),
-      is_speculative_(origin == Origin::kSpeculative) {
+      is_speculative_(origin == Origin::kSpeculative),
+      reports_progress_(is_speculative_ || call.reports_progress) {
   const Duration deadline =
       is_speculative_ ? kSpeculativeDeadline : call.deadline.value_or(context.default_deadline);
   const wire::WorkClass work_class = is_speculative_ ? wire::WORK_CLASS_SPECULATIVE
@@ -43,7 +44,7 @@ ResponseStream::ResponseStream(SessionContext& context, RecordService& records, 
   summary_.set_deadline_us(deadline.count());
   summary_.set_is_active(true);
   summary_.set_retry_key(ComputeRetryKey(call.header));
-  admission_.emplace(context, std::move(call.header), start_time_ + deadline, work_class,
+  admission_.emplace(context, std::move(call), start_time_ + deadline, work_class,
                      /*is_admitted=*/origin == Origin::kOrphaned, summary_);
 }
 
@@ -158,7 +159,7 @@ const std::vector<wire::Token>& ResponseStream::GetTokens() const {
 void ResponseStream::AdvanceState() {
   if (has_ended_) return;
   if (admission_ && admission_->GetRefusal()) return EndStream(*admission_->GetRefusal());
-  if (is_speculative_) ReportPrefillProgress();
+  if (admission_ && reports_progress_) ReportPrefillProgress();
   if (!header_ || awaits_idempotency_lookup_) return;
   if (compute_nodes_) records_.CreateRecord(header_, *std::exchange(compute_nodes_, std::nullopt));
 
@@ -215,7 +216,8 @@ void ResponseStream::ReportPrefillProgress() {
   const double share = job->GetProgress().GetCompletedShare();
   if (std::exchange(reported_prefill_share_, share) == share) return;
   for (const auto& [call_id, client] : clients_) {
-    context_.core.outbox.client_events.emplace_back(call_id, PrefillAdvanced{share});
+    context_.core.outbox.client_events.emplace_back(
+        call_id, PrefillAdvanced{share, Duration(summary_.predicted_first_token_us())});
   }
 }
 

@@ -75,6 +75,7 @@ class ResponseStream {
   Instant start_time_;
   bool is_background_ = false;
   bool is_speculative_ = false;
+  bool reports_progress_ = false;
   double reported_prefill_share_ = 0;
   bool awaits_idempotency_lookup_ = false;
   // The owner and the standby, from when the plan is fixed until the record is created.

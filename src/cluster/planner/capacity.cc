@@ -217,10 +217,10 @@ std::optional<std::string> DescribeUnreachableDeadline(const Planner& planner,
       "Even when idle, this cluster needs about {:.2f} s for the first token of a {}-token prompt, "
       "but the deadline is {:.1f} s, so prompts over about {} tokens are refused. Choices: prefill "
       "each document while the question is typed (POST /v1/prefill, as the web page does); run "
-      "`seqsplit settings deadline_ms={:.0f}`, which lets one request wait behind another; or "
+      "`seqsplit settings deadline_ms={}`, which lets one request wait behind another; or "
       "{}.{}",
       seconds, token_count, ConvertToSeconds(deadline), (refused_step_count - 1) * kTokenStep,
-      1000 * std::ceil(2.5 * seconds),
+      SuggestDeadline(proposal->predicted_first_token_time) / std::chrono::milliseconds(1),
       machine_count ? fmt::format("use {} machines like these", *machine_count)
                     : "use faster machines or links, since more of these do not meet the deadline",
       planner.GetSettings().calibration.compression_steps.empty()

@@ -8,7 +8,8 @@
 namespace seqsplit {
 namespace {
 
-constexpr int kMinTokensPerNewTask = 256;
+// A smaller task saves less time than its messages take. It is 256 tokens of a 350M model.
+constexpr double kMinOperationsPerNewTask = 2e11;
 constexpr int kOwnerCandidateCount = 2;
 // Link rates within this factor count as equal.
 constexpr double kSimilarRateFactor = 1.25;
@@ -116,9 +117,15 @@ void AppendOrders(std::vector<int> selected, int last_node, int task_count,
 
 std::vector<int> ListTaskCounts(const Workload& workload, std::span<const NodeCapacity> nodes) {
   const int min_count = static_cast<int>(workload.extents.size());
-  const int max_count = std::min(
-      {static_cast<int>(std::ranges::count(nodes, true, &NodeCapacity::accepts_tasks)),
-       std::max(min_count, workload.CountTokens() / kMinTokensPerNewTask), kMaxParallelTaskCount});
+  double operation_count = 0;
+  for (const TaskExtent& extent : workload.extents) {
+    operation_count += workload.cost_model->CountOperations({{0, extent.range.GetLength()}});
+  }
+  const int useful_count = std::min(workload.CountTokens() / kBlockTokenCount,
+                                    static_cast<int>(operation_count / kMinOperationsPerNewTask));
+  const int max_count =
+      std::min({static_cast<int>(std::ranges::count(nodes, true, &NodeCapacity::accepts_tasks)),
+                std::max(min_count, useful_count), kMaxParallelTaskCount});
   std::vector<int> counts;
   for (int count = min_count; count < max_count; count += 1 + count / 6) counts.push_back(count);
   if (max_count >= min_count) counts.push_back(max_count);

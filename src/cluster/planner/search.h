@@ -24,6 +24,9 @@ struct PlannerModels {
   DecodeModel decode_model;
 };
 
+// Returns the step that `request` names, or null if it names none that the selection floor permits.
+const SelectionStep* FindSelectionStep(const PlannerSettings& settings, const NewRequest& request);
+
 // Returns the best plan among those predicted to take at most `time_limit`, or else the fastest.
 // Returns nothing if the nodes lack the memory or the decode capacity for every plan.
 std::optional<Proposal> SearchPlans(const PlannerSettings& settings, const PlannerModels& models,

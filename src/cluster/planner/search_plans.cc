@@ -19,8 +19,8 @@ constexpr size_t kSimulatedByTimeCount = 3;
 constexpr size_t kRefinedCount = 2;
 // A simulation's cost is proportional to the square of its task count; this bounds their sum.
 constexpr int kRefinementFlowCount = 2200;
-// One point of accuracy is worth this share of the first-token time.
-constexpr double kTimeSharePerAccuracyPoint = 0.005;
+// A more accurate compression is taken if it costs at most this many times as much.
+constexpr double kMaxAccuracyCostFactor = 1.05;
 
 // The reused part of a plan, and the work that remains.
 struct Strategy {
@@ -47,6 +47,7 @@ class PlanSearch {
         models_(models),
         nodes_(nodes),
         request_(request),
+        selection_step_(FindSelectionStep(settings, request)),
         limit_seconds_(limit_seconds),
         load_weight_(ComputeLoadWeight(nodes, models.options.front().cost_model.CountOperations(
                                                   {{0, request.prompt_token_count}}))) {}
@@ -64,7 +65,7 @@ class PlanSearch {
     std::ranges::stable_sort(candidates, {}, get_rank);
     candidates.resize(std::min(candidates.size(), kRefinedCount));
     for (Candidate& candidate : candidates) Refine(candidate);
-    return BuildProposal(*std::ranges::min_element(candidates, {}, get_rank));
+    return BuildProposal(RaiseAccuracy(*std::ranges::min_element(candidates, {}, get_rank)));
   }
 
  private:
@@ -74,12 +75,25 @@ class PlanSearch {
         .value_or(-1);
   }
 
+  // A selection step's score holds only with as many bytes as its answers were scored with.
+  bool IsScoredWithSelection(const CompressionOption& option) const {
+    if (selection_step_ == nullptr || IsLossless(option.settings.compression)) return true;
+    const auto& steps = settings_.calibration.compression_steps;
+    const auto scored =
+        std::ranges::find(steps, selection_step_->compression_name, &CalibratedSettings::name);
+    return scored != steps.end() &&
+           option.cost_model.GetSummaryBytesPerToken() >=
+               CostModel(settings_.model, scored->compression).GetSummaryBytesPerToken();
+  }
+
   // Returns how many slices can follow `closed_slice_count` others, with every count up to that at
   // or above the floor.
   int CountAllowedSlices(const CompressionOption& option, size_t closed_slice_count) const {
+    if (!IsScoredWithSelection(option)) return 0;
+    const double accuracy_floor = std::max(settings_.accuracy_floor, request_.accuracy_floor);
     int count = 0;
     while (count < kMaxParallelTaskCount &&
-           GetAccuracy(option, closed_slice_count + count + 1) >= settings_.accuracy_floor) {
+           GetAccuracy(option, closed_slice_count + count + 1) >= accuracy_floor) {
       ++count;
     }
     return count;
@@ -173,10 +187,7 @@ class PlanSearch {
   }
 
   void UpdateScore(Candidate& candidate) const {
-    const double lost_points =
-        100 * (1 - GetAccuracy(*candidate.strategy->option, CountSlices(candidate)));
-    candidate.score = ScoreLayout(candidate.layout, nodes_, load_weight_) +
-                      kTimeSharePerAccuracyPoint * lost_points * candidate.GetSeconds();
+    candidate.score = ScoreLayout(candidate.layout, nodes_, load_weight_);
   }
 
   // Tries larger task counts until several in a row bring no improvement.
@@ -259,12 +270,41 @@ class PlanSearch {
                  kRefinementFlowCount / (task_count * task_count), try_layout);
   }
 
+  double GetAccuracy(const Candidate& candidate) const {
+    return GetAccuracy(*candidate.strategy->option, CountSlices(candidate));
+  }
+
+  // Tries each more accurate option on the nodes of `best`. A reused context fixes the option.
+  Candidate RaiseAccuracy(const Candidate& best) {
+    if (best.layout.front().extent.range.begin > 0) return best;
+    std::vector<int> order(best.layout.size());
+    std::ranges::transform(best.layout, order.begin(), &LayoutTask::node_index);
+    Candidate chosen = best;
+    for (const CompressionOption& option : models_.options) {
+      const int slice_count = std::min<int>(CountAllowedSlices(option, 0), std::ssize(order));
+      if (slice_count < 2 || GetAccuracy(option, slice_count) <= GetAccuracy(chosen)) continue;
+      AddStrategy(option, {}, {}, 0, slice_count);
+      const Strategy& strategy = strategies_.back();
+      std::optional<Layout> layout = BalanceWorkload(strategy.workload, strategy.nodes, order);
+      if (!layout) continue;
+      Candidate candidate{&strategy, *std::move(layout)};
+      Simulate(candidate);
+      if (GetAccuracy(candidate) > GetAccuracy(chosen) &&
+          GetRank(candidate).first <= GetRank(best).first &&
+          candidate.GetSeconds() <= kMaxAccuracyCostFactor * best.GetSeconds()) {
+        chosen = std::move(candidate);
+      }
+    }
+    return chosen;
+  }
+
   Proposal BuildProposal(const Candidate& candidate) const {
     const Strategy& strategy = *candidate.strategy;
     Proposal proposal{.plan = BuildPlan(candidate)};
     proposal.placement =
         BuildGraph(proposal.plan, candidate).BuildPlacement(strategy.workload.answer_token_count);
-    proposal.calibrated_accuracy = GetAccuracy(*strategy.option, proposal.plan.slices.size());
+    proposal.calibrated_accuracy = GetAccuracy(candidate);
+    if (selection_step_ != nullptr) proposal.selection_score = selection_step_->score;
     proposal.cached_token_count = candidate.layout.front().extent.range.begin;
     proposal.predicted_first_token_time = proposal.placement.tasks.back().predicted_finish_time;
     return proposal;
@@ -274,12 +314,22 @@ class PlanSearch {
   const PlannerModels& models_;
   std::span<const NodeCapacity> nodes_;
   const NewRequest& request_;
+  const SelectionStep* selection_step_;
   double limit_seconds_;
   double load_weight_;
   std::deque<Strategy> strategies_;  // Candidates point into it.
 };
 
 }  // namespace
+
+const SelectionStep* FindSelectionStep(const PlannerSettings& settings, const NewRequest& request) {
+  for (const SelectionStep& step : settings.calibration.selection_steps) {
+    if (step.name == request.selection_step && IsStepPermitted(step, settings.selection_floor)) {
+      return &step;
+    }
+  }
+  return nullptr;
+}
 
 std::optional<Proposal> SearchPlans(const PlannerSettings& settings, const PlannerModels& models,
                                     std::span<const NodeCapacity> nodes, const NewRequest& request,

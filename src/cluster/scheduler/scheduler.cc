@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "cluster/planner/prompt_choice.h"
 #include "cluster/scheduler/session_balance.h"
 #include "cluster/spans/span_identity.h"
 
@@ -43,6 +44,20 @@ std::map<NodeId, Instant> PredictBacklogEndTimes(const ClusterView& view,
         std::max(task.predicted_busy_time, task.predicted_send_time);
   }
   return end_times;
+}
+
+// Returns `request` as it would be with each of its prompts, longest first.
+std::vector<wire::PlanRequest> ListVariants(const wire::PlanRequest& request) {
+  std::vector<wire::PlanRequest> variants = {request};
+  variants.front().clear_shorter_prompts();
+  for (const wire::PlanRequest::Prompt& prompt : request.shorter_prompts()) {
+    wire::PlanRequest variant = variants.front();
+    variant.set_prompt_token_count(prompt.prompt_token_count());
+    variant.set_block_keys(prompt.block_keys());
+    variant.set_selection_step(prompt.selection_step());
+    variants.push_back(std::move(variant));
+  }
+  return variants;
 }
 
 }  // namespace
@@ -95,6 +110,7 @@ void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest
     refusal.set_error_code(static_cast<int>(proposal.error().error.code));
     refusal.set_message(proposal.error().error.message);
     refusal.set_retry_after_us(proposal.error().retry_after.count());
+    refusal.set_suggested_deadline_us(proposal.error().suggested_deadline.count());
     return;
   }
   *reply.mutable_proposal() = *std::move(proposal);
@@ -153,37 +169,53 @@ ClusterView Scheduler::PredictView(const wire::PlanRequest& request) const {
 std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
     const NodeId& gateway, const wire::PlanRequest& request) {
   const ClusterView view = PredictView(request);
-  NewRequest new_request{
-      .prompt_token_count = request.prompt_token_count(),
-      .max_answer_token_count = request.max_answer_token_count(),
-      .deadline = request.is_admitted() ? kUnlimitedDeadline : Duration(request.deadline_us()),
-      .excluded_nodes = {request.excluded_nodes().begin(), request.excluded_nodes().end()},
-      .prediction_error_factor = GetErrorFactor()};
-  const std::vector<SpanDirectory::Match> matches = FindMatches(view, request);
-  for (const SpanDirectory::Match& match : matches) {
-    new_request.reusable.push_back({match.plan, match.holdings.ListHoldings()});
+  const std::vector<wire::PlanRequest> variants = ListVariants(request);
+  std::vector<NewRequest> new_requests;
+  std::vector<std::vector<SpanDirectory::Match>> matches;
+  for (const wire::PlanRequest& variant : variants) {
+    NewRequest& new_request = new_requests.emplace_back(NewRequest{
+        .prompt_token_count = variant.prompt_token_count(),
+        .max_answer_token_count = request.max_answer_token_count(),
+        .deadline = request.is_admitted() ? kUnlimitedDeadline : Duration(request.deadline_us()),
+        .excluded_nodes = {request.excluded_nodes().begin(), request.excluded_nodes().end()},
+        .prediction_error_factor = GetErrorFactor(),
+        .accuracy_floor = request.accuracy_floor(),
+        .selection_step = variant.selection_step()});
+    for (const SpanDirectory::Match& match : matches.emplace_back(FindMatches(view, variant))) {
+      new_request.reusable.push_back({match.plan, match.holdings.ListHoldings()});
+    }
   }
-  const auto proposal = context_.planner.ProposePlan(view, new_request);
-  if (!proposal) {
-    if (proposal.error().error.code == ErrorCode::kBusy) RecordBusyRefusal();
-    return std::unexpected(proposal.error());
+  // Work of a later class yields to new requests, so it need not leave room for them.
+  ExpectedArrivals arrivals{.deadline = context_.default_deadline};
+  if (request.work_class() == wire::WORK_CLASS_DEADLINE && !request.is_admitted()) {
+    arrivals.requests_per_second = arrival_rate_.GetRequestsPerSecond(context_.GetTime());
+    arrival_rate_.RecordArrival(context_.GetTime());
   }
-  if (ExceedsFairShare(request, *proposal)) {
+  const auto choice = ChoosePrompt(context_.planner, view, new_requests, arrivals);
+  if (!choice) {
+    if (choice.error().error.code == ErrorCode::kBusy) RecordBusyRefusal();
+    return std::unexpected(choice.error());
+  }
+  const auto& [prompt_index, proposal] = *choice;
+  const wire::PlanRequest& variant = variants[prompt_index];
+  if (ExceedsFairShare(request, proposal)) {
     return std::unexpected(
         Refusal{{ErrorCode::kBusy, "the cluster is busy, and this key has requests in progress"},
-                proposal->placement.tasks.back().predicted_compute_time});
+                proposal.placement.tasks.back().predicted_compute_time});
   }
 
   // The proposal does not name the match that it reuses, so all of them are checked against it.
-  HoldingSet holdings(proposal->plan, request.block_keys());
-  for (const SpanDirectory::Match& match : matches) holdings.AddSpans(match.holdings);
+  HoldingSet holdings(proposal.plan, variant.block_keys());
+  for (const SpanDirectory::Match& match : matches[prompt_index]) holdings.AddSpans(match.holdings);
   last_admission_order_ = std::max(last_admission_order_ + 1, context_.core.unix_ms);
   wire::PlanReply::Proposal encoded;
-  *encoded.mutable_plan() = EncodePlan(proposal->plan);
-  *encoded.mutable_placement() = holdings.EncodePlacement(proposal->placement);
-  encoded.set_calibrated_accuracy(proposal->calibrated_accuracy);
-  encoded.set_cached_token_count(proposal->cached_token_count);
-  encoded.set_predicted_first_token_us(proposal->predicted_first_token_time.count());
+  *encoded.mutable_plan() = EncodePlan(proposal.plan);
+  *encoded.mutable_placement() = holdings.EncodePlacement(proposal.placement);
+  encoded.set_calibrated_accuracy(proposal.calibrated_accuracy);
+  encoded.set_cached_token_count(proposal.cached_token_count);
+  encoded.set_predicted_first_token_us(proposal.predicted_first_token_time.count());
+  encoded.set_prompt_index(prompt_index);
+  encoded.set_selection_score(proposal.selection_score);
   encoded.set_admission_order(last_admission_order_);
 
   RecentProposal& recent = recent_proposals_.emplace_back(RecentProposal{
@@ -191,8 +223,8 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
       .principal = request.principal(),
       .work_class = request.work_class(),
       .time = context_.GetTime(),
-      .context_token_count = request.prompt_token_count(),
-      .backlog_end_times = PredictBacklogEndTimes(view, proposal->placement, context_.GetTime())});
+      .context_token_count = variant.prompt_token_count(),
+      .backlog_end_times = PredictBacklogEndTimes(view, proposal.placement, context_.GetTime())});
   recent.reply.set_request_id(request.request_id());
   *recent.reply.mutable_proposal() = encoded;
   return encoded;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/planner/admission_margin.h"
+#include "cluster/planner/arrival_rate.h"
 #include "cluster/session_context.h"
 #include "cluster/spans/span_directory.h"
 
@@ -51,6 +52,7 @@ class Scheduler {
   SessionContext& context_;
   SpanDirectory directory_;
   PredictionErrors prediction_errors_;
+  ArrivalRate arrival_rate_;  // Of new requests with the default deadline.
   std::deque<RecentProposal> recent_proposals_;
   std::map<std::string, Instant> last_request_times_;  // By principal.
   std::map<NodeId, Instant> move_end_times_;

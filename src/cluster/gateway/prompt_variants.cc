@@ -1,0 +1,40 @@
+#include "cluster/gateway/prompt_variants.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/spans/span_identity.h"
+
+namespace seqsplit {
+
+PromptVariants::PromptVariants(std::vector<PromptVariant> variants)
+    : variants_(std::move(variants)) {
+  if (variants_.empty()) variants_.emplace_back();
+}
+
+void PromptVariants::DescribePrompts(wire::ResponseHeader header,
+                                     wire::PlanRequest& request) const {
+  const auto describe_prompt = [&](const PromptVariant& variant, auto& prompt) {
+    SetKeptRanges(header, variant.kept_ranges, variant.gap_tokens);
+    prompt.set_prompt_token_count(header.prompt_tokens_size());
+    prompt.set_block_keys(BlockKeyChain(header).GetKeys());
+    prompt.set_selection_step(variant.selection_step);
+  };
+  describe_prompt(variants_.front(), request);
+  request.clear_shorter_prompts();
+  for (const PromptVariant& variant : std::span(variants_).subspan(1)) {
+    describe_prompt(variant, *request.add_shorter_prompts());
+  }
+}
+
+void PromptVariants::ApplyProposal(const wire::PlanReply::Proposal& proposal,
+                                   wire::ResponseHeader& header) {
+  // Workers refuse a plan that does not cover its prompt, so a wrong index computes nothing.
+  variants_ = {variants_[std::min<size_t>(proposal.prompt_index(), variants_.size() - 1)]};
+  *header.mutable_plan() = proposal.plan();
+  SetKeptRanges(header, variants_.front().kept_ranges, variants_.front().gap_tokens);
+  header.set_calibrated_accuracy(proposal.calibrated_accuracy());
+  header.set_selection_score(proposal.selection_score());
+}
+
+}  // namespace seqsplit

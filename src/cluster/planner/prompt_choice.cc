@@ -1,0 +1,89 @@
+#include "cluster/planner/prompt_choice.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "cluster/planner/node_capacity.h"
+
+namespace seqsplit {
+namespace {
+
+// The refusals that reading more may add for each request: a quarter of the 1% that may miss.
+constexpr double kMaxAddedRefusalCount = 0.0025;
+// Longer bursts are too rare to matter at any rate that leaves a choice.
+constexpr int kMaxBurstLength = 32;
+
+// Returns the probability that a Poisson variable with `mean` is at least `count`.
+double ComputePoissonTail(double mean, int count) {
+  double tail = 1;
+  double probability = std::exp(-mean);
+  for (int value = 0; value < count; ++value) {
+    tail -= probability;
+    probability *= mean / (value + 1);
+  }
+  return tail;
+}
+
+// Returns the expected refusals of requests that each take `service_seconds`, behind work that ends
+// after `busy_seconds`. The nth of them is refused if it arrives more than the time limit before
+// its predicted first token.
+double PredictRefusalCount(double busy_seconds, double service_seconds,
+                           const ExpectedArrivals& arrivals) {
+  const double limit_seconds = ConvertToSeconds(arrivals.deadline) / kMinMarginFactor;
+  double refusal_count = 0;
+  for (int count = 1; count <= kMaxBurstLength; ++count) {
+    const double window_seconds = busy_seconds + count * service_seconds - limit_seconds;
+    if (window_seconds <= 0) continue;
+    refusal_count += ComputePoissonTail(arrivals.requests_per_second * window_seconds, count);
+  }
+  return refusal_count;
+}
+
+// Returns the time for which `proposal` occupies the cluster. With at least twice its nodes, others
+// run beside it.
+double ComputeOccupiedSeconds(const ClusterView& view, const Proposal& proposal) {
+  const std::vector<PlacedTask>& tasks = proposal.placement.tasks;
+  const auto node_count = std::ranges::count_if(
+      view.nodes, [](const auto& entry) { return entry.second.AcceptsTasks(); });
+  const Duration busy_time =
+      std::ranges::max_element(tasks, {}, &PlacedTask::predicted_busy_time)->predicted_busy_time;
+  return ConvertToSeconds(busy_time / std::max(node_count / std::ssize(tasks), ptrdiff_t{1}));
+}
+
+}  // namespace
+
+std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const ClusterView& view,
+                                                  std::span<const NewRequest> variants,
+                                                  const ExpectedArrivals& arrivals) {
+  std::vector<PromptChoice> choices;
+  Refusal refusal;
+  for (int index = 0; index < std::ssize(variants); ++index) {
+    auto proposal = planner.ProposePlan(view, variants[index]);
+    if (proposal) {
+      choices.push_back({index, *std::move(proposal)});
+    } else if (refusal.error.code != ErrorCode::kBusy ||
+               proposal.error().error.code == ErrorCode::kBusy) {
+      refusal = std::move(proposal).error();
+    }
+  }
+  if (choices.empty()) return std::unexpected(std::move(refusal));
+
+  const auto get_occupied_seconds = [&](const PromptChoice& choice) {
+    return ComputeOccupiedSeconds(view, choice.proposal);
+  };
+  const PromptChoice& fastest = *std::ranges::min_element(choices, {}, get_occupied_seconds);
+  const double backlog_seconds =
+      ConvertToSeconds(fastest.proposal.predicted_first_token_time -
+                       fastest.proposal.placement.tasks.back().predicted_busy_time);
+  const auto predict_refusals = [&](const PromptChoice& choice) {
+    return PredictRefusalCount(backlog_seconds + get_occupied_seconds(choice),
+                               get_occupied_seconds(fastest), arrivals);
+  };
+  const double max_refusal_count = predict_refusals(fastest) + kMaxAddedRefusalCount;
+  return std::move(*std::ranges::find_if(choices, [&](const PromptChoice& choice) {
+    return predict_refusals(choice) <= max_refusal_count;
+  }));
+}
+
+}  // namespace seqsplit

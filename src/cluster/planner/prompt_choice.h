@@ -1,0 +1,29 @@
+#pragma once
+
+// How much of a prompt to read. See journal/choosing-the-share.md.
+
+#include <span>
+
+#include "cluster/planner.h"
+
+namespace seqsplit {
+
+// The later requests that would wait behind a new one.
+struct ExpectedArrivals {
+  double requests_per_second = 0;
+  Duration deadline{0};
+};
+
+struct PromptChoice {
+  int index = 0;
+  Proposal proposal;
+};
+
+// `variants` describe one request, from the longest prompt to the shortest. Returns the longest
+// that is admitted and leaves nearly as much room for `arrivals` as the fastest does. If none is
+// admitted, returns a busy refusal if there is one, and otherwise that of the shortest.
+std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const ClusterView& view,
+                                                  std::span<const NewRequest> variants,
+                                                  const ExpectedArrivals& arrivals);
+
+}  // namespace seqsplit

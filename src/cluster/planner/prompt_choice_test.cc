@@ -1,0 +1,109 @@
+#include "cluster/planner/prompt_choice.h"
+
+#include "cluster/planner/arrival_rate.h"
+#include "cluster/planner/planner_test_support.h"
+
+namespace seqsplit::planner_test {
+namespace {
+
+using std::chrono::seconds;
+
+class PromptChoiceTest : public testing::Test {
+ protected:
+  PromptChoiceTest() {
+    settings_.calibration.compression_steps[2].name = "scored";
+    settings_.calibration.selection_steps = {
+        {.name = "eighth", .compression_name = "lossless", .score = 0.9},
+        {.name = "quarter", .compression_name = "scored", .score = 0.95}};
+    settings_.selection_floor = 0.85;
+    for (auto& [id, node] : view_.nodes) node.operations_per_second = 4.5e12;
+    variants_[1].selection_step = "quarter";
+    variants_[2].selection_step = "eighth";
+  }
+
+  std::expected<PromptChoice, Refusal> ChooseAtRate(double requests_per_hour) const {
+    return ChoosePrompt(Planner(settings_), view_, variants_,
+                        {requests_per_hour / 3600, seconds(4)});
+  }
+
+  PlannerSettings settings_ = MakeSettings(MakeLargeShape());
+  ClusterView view_ = MakeOffice();
+  std::vector<NewRequest> variants_ = {MakeRequest(12000), MakeRequest(3000), MakeRequest(1500)};
+};
+
+TEST_F(PromptChoiceTest, ReadsMoreInAQuietOffice) {
+  const PromptChoice quiet = ChooseAtRate(2).value();
+  EXPECT_EQ(quiet.index, 1);
+  EXPECT_EQ(quiet.proposal.selection_score, 0.95);
+  EXPECT_EQ(ChooseAtRate(300).value().index, 2);
+}
+
+TEST_F(PromptChoiceTest, ReadsEverythingIfTheDeadlineAllows) {
+  for (NewRequest& variant : variants_) variant.deadline = seconds(60);
+  const PromptChoice choice = ChooseAtRate(0).value();
+  EXPECT_EQ(choice.index, 0);
+  EXPECT_EQ(choice.proposal.selection_score, 0);
+}
+
+TEST_F(PromptChoiceTest, ReadsACachedContractWholeUnderLoad) {
+  const Proposal cached = Planner(settings_).ProposePlan(view_, MakeRequest(12000, 60)).value();
+  variants_[0].reusable = {{cached.plan, ListHoldings(cached.plan, cached.placement)}};
+  EXPECT_EQ(ChooseAtRate(900).value().index, 0);
+}
+
+TEST_F(PromptChoiceTest, RefusesInsteadOfGoingBelowTheFloor) {
+  for (auto& [id, node] : view_.nodes) node.prefill_backlog = std::chrono::milliseconds(1400);
+  EXPECT_EQ(ChooseAtRate(0).value().index, 2);
+  settings_.selection_floor = 0.92;
+  EXPECT_EQ(ChooseAtRate(0).error().error.code, ErrorCode::kBusy);
+}
+
+TEST_F(PromptChoiceTest, CompressesNoMoreThanTheStepWasScoredWith) {
+  const Planner planner(settings_);
+  const auto& steps = settings_.calibration.compression_steps;
+  NewRequest request = MakeRequest(12000, 60);
+  for (auto& [id, node] : view_.nodes) node.send_bits_per_second = 5e7;
+  ASSERT_EQ(planner.ProposePlan(view_, request).value().plan.compression, steps[1].compression);
+  request.selection_step = "quarter";
+  EXPECT_EQ(planner.ProposePlan(view_, request).value().plan.compression, steps[2].compression);
+  request.selection_step = "eighth";
+  EXPECT_TRUE(IsLossless(planner.ProposePlan(view_, request).value().plan.compression));
+}
+
+TEST_F(PromptChoiceTest, RequestFloorAppliesOnlyAboveTheClusters) {
+  const Planner planner(settings_);
+  NewRequest request = MakeRequest(12000, 60);
+  request.accuracy_floor = 0.5;
+  EXPECT_GE(planner.ProposePlan(view_, request).value().calibrated_accuracy, 0.95);
+  request.accuracy_floor = 0.99;
+  EXPECT_EQ(planner.ProposePlan(view_, request).value().calibrated_accuracy, 1);
+}
+
+TEST_F(PromptChoiceTest, TakesAMoreAccurateStepThatCostsUnderFivePercent) {
+  const NewRequest request = MakeRequest(12000, 60);
+  const Proposal chosen = Planner(settings_).ProposePlan(view_, request).value();
+  settings_.calibration.compression_steps.pop_back();
+  const Proposal fastest = Planner(settings_).ProposePlan(view_, request).value();
+  EXPECT_GT(chosen.calibrated_accuracy, fastest.calibrated_accuracy);
+  EXPECT_LE(chosen.predicted_first_token_time, 1.05 * fastest.predicted_first_token_time);
+}
+
+TEST_F(PromptChoiceTest, SuggestedDeadlineIsAdmitted) {
+  variants_.resize(1);
+  const Refusal refusal = ChooseAtRate(300).error();
+  EXPECT_EQ(refusal.error.code, ErrorCode::kDeadlineUnreachable);
+  variants_[0].deadline = refusal.suggested_deadline;
+  EXPECT_TRUE(ChooseAtRate(300));
+}
+
+TEST(ArrivalRateTest, FollowsSteadyTrafficAndDecaysAfterIt) {
+  ArrivalRate rate;
+  Instant now;
+  EXPECT_EQ(rate.GetRequestsPerSecond(now), 0);
+  for (int count = 0; count < 500; ++count) rate.RecordArrival(now += seconds(12));
+  EXPECT_NEAR(rate.GetRequestsPerSecond(now) * 3600, 300, 10);
+  EXPECT_LT(rate.GetRequestsPerSecond(now + std::chrono::hours(16)) * 3600, 20);
+}
+
+}  // namespace
+}  // namespace seqsplit::planner_test

@@ -51,6 +51,11 @@ std::span<const KvBlock> AttentionBatch::TakeRemainingBlocks(Tile& tile,
   return blocks.subspan(std::exchange(tile.folded_block_count, blocks.size()));
 }
 
+void AttentionBatch::FinishTile(const Tile& tile, const AttentionState& state) const {
+  state.Finish(tile.queries);
+  runtime_.integrity.RecordCheck(state.WereBlocksIntact(), "cached rows");
+}
+
 bool AttentionBatch::FoldOwnRows() {
   PrepareTiles();
   return runtime_.RunUntilYield(std::ssize(tiles_), started_tile_count_, [&](int index) {
@@ -69,7 +74,7 @@ bool AttentionBatch::Complete() {
     Tile& tile = tiles_[index];
     AttentionState& state = tile.folded_block_count == 0 ? transient_state : states_[index];
     state.Fold(TakeRemainingBlocks(tile, state));
-    state.Finish(tile.queries);
+    FinishTile(tile, state);
   });
 }
 
@@ -80,7 +85,7 @@ void AttentionBatch::CompleteSingleRows() {
   });
   FoldInParallel(runtime_.pool, folds);
   runtime_.pool.ParallelFor(std::ssize(tiles_),
-                            [&](int index) { states_[index].Finish(tiles_[index].queries); });
+                            [&](int index) { FinishTile(tiles_[index], states_[index]); });
 }
 
 }  // namespace seqsplit

@@ -41,6 +41,7 @@ class AttentionBatch {
   };
 
   void PrepareTiles();
+  void FinishTile(const Tile& tile, const AttentionState& state) const;
 
   // Starts `state` if the tile has folded nothing, and returns the blocks that remain to be folded.
   std::span<const KvBlock> TakeRemainingBlocks(Tile& tile, AttentionState& state) const;

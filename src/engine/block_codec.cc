@@ -6,6 +6,7 @@
 #include <span>
 
 #include "engine/gaussian_quantizer.h"
+#include "kernels/checksum.h"
 #include "kernels/portable_math.h"
 #include "kernels/row_operations.h"
 
@@ -174,6 +175,9 @@ bool DecodeCacheRow(const char*& input, int head_size, QuantizedKvRow& row) {
 void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, int head_size, char* output) {
   if (encoding.role == BlockEncoding::Role::kAbsent) return;
   SelectCodec(head_size, [&](auto codec) { codec.EncodeBlock(block, encoding, output); });
+  const size_t byte_count = ComputeEncodedBlockSize(encoding, head_size) - sizeof(uint32_t);
+  const uint32_t checksum = -SumWords(output, byte_count);
+  std::memcpy(output + byte_count, &checksum, sizeof(checksum));
 }
 
 bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,

@@ -5,7 +5,8 @@
 //
 // At cache precision, the encoding is the 64 rows. Otherwise it is, for each segment, its mean as a
 // cache row and then, unless only means are sent, each row's difference from that mean. Cache rows
-// are in the Hadamard basis, so differences are close to normally distributed.
+// are in the Hadamard basis, so differences are close to normally distributed. The last
+// word makes SumWords of the encoding 0.
 
 #include <cstddef>
 

@@ -43,6 +43,8 @@ class Executor::Loop {
     wakeup_.notify_one();
   }
 
+  Status GetMemoryStatus() const { return scheduler_.GetMemoryStatus(); }
+
  private:
   void Run() {
     LowerThreadPriority();
@@ -81,6 +83,8 @@ Executor::Executor(const Model& model, int thread_count, EventCallback on_event,
     : loop_(std::make_unique<Loop>(model, thread_count, std::move(on_event), reserved_bytes)) {}
 
 Executor::~Executor() = default;
+
+Status Executor::GetMemoryStatus() const { return loop_->GetMemoryStatus(); }
 
 void Executor::Submit(ExecutorCommand command) { loop_->Submit(std::move(command)); }
 

@@ -30,6 +30,10 @@ class Executor {
   // submits only tasks that it has reserved memory for, and their chunks.
   void Submit(ExecutorCommand command);
 
+  // Fails with kDataCorrupt once weights or cached rows have failed a checksum. From then on every
+  // task ends with that error, and no chunk or token is emitted. Thread-safe.
+  Status GetMemoryStatus() const;
+
  private:
   class Loop;
   std::unique_ptr<Loop> loop_;

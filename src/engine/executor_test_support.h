@@ -15,8 +15,8 @@ namespace seqsplit {
 // An executor whose events the test's thread consumes and records.
 class ExecutorHarness {
  public:
-  explicit ExecutorHarness(int thread_count)
-      : executor_(GetTestModel(), thread_count, [this](ExecutorEvent event) {
+  explicit ExecutorHarness(int thread_count, const Model& model = GetTestModel())
+      : executor_(model, thread_count, [this](ExecutorEvent event) {
           const std::lock_guard lock(mutex_);
           queue_.push_back(std::move(event));
           has_event_.notify_one();

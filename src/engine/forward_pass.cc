@@ -42,6 +42,7 @@ Resumable ForwardPass::Run() {
     if (is_past_end) break;
     if (layer > 0) ReportTensor(TensorKind::kLayerInput, layer);
     ReportTensor(TensorKind::kQkv, layer);
+    if (Status status = runtime_.integrity.GetStatus(); !status) co_return status;
     if (options_.on_layer_projected) options_.on_layer_projected(layer);
     if (layer == layer_count - 1) DropRowsWithoutLogits();
     if (defers_queries) co_yield Progress::kRunnable;
@@ -73,7 +74,7 @@ Resumable ForwardPass::Run() {
     co_yield Progress::kRunnable;
     EmitLogits(row, std::min(kMaxLogitRowCount, rows_.GetCount() - row));
   }
-  co_return Status();
+  co_return runtime_.integrity.GetStatus();
 }
 
 ForwardPass::ForwardPass(Runtime& runtime, std::span<const PassSequence> sequences,
@@ -106,7 +107,7 @@ void ForwardPass::EmbedTokens() {
     runtime_.pool.ParallelFor(DivideRoundingUp(row_count, kEmbeddingTaskRowCount), [&](int task) {
       const int end = std::min(row_count, (task + 1) * kEmbeddingTaskRowCount);
       for (int row = task * kEmbeddingTaskRowCount; row < end; ++row) {
-        EmbedToken(runtime_.model, sequence.input.tokens[row], sequence.rows.hidden.GetRow(row));
+        EmbedToken(runtime_, sequence.input.tokens[row], sequence.rows.hidden.GetRow(row));
       }
     });
   }
@@ -231,7 +232,7 @@ void ForwardPass::EmitLogits(int first_row, int row_count) {
   buffers_->logits.Reset(static_cast<size_t>(row_count) * vocabulary_size);
   const MatrixView<float> logits = {buffers_->logits.data(), row_count, vocabulary_size};
   ProjectLogits(runtime_, rows_.hidden.SliceRows(first_row, row_count), logits);
-  if (!options_.on_logits) return;
+  if (!options_.on_logits || !runtime_.integrity.GetStatus()) return;
   runtime_.pool.ParallelFor(row_count, [&](int row) {
     const RowOrigin& origin = origins_[first_row + row];
     const auto sequence = std::ranges::find(

@@ -74,7 +74,8 @@ class ForwardPass {
   ForwardPass& operator=(const ForwardPass&) = delete;
 
   // Runs to the end of a stage, or until runtime.should_yield(). kBlocked means that it needs
-  // chunks or remote outputs. Fails with kDataCorrupt for a malformed chunk.
+  // chunks or remote outputs. Fails with kDataCorrupt for a corrupt chunk, and as runtime.integrity
+  // does.
   Result<Progress> Resume() { return coroutine_.Resume(); }
 
   int GetCompletedLayerCount() const { return completed_layer_count_; }

@@ -8,6 +8,7 @@
 
 #include "base/integer_math.h"
 #include "engine/block_codec.h"
+#include "kernels/checksum.h"
 #include "plan/chunk_layout.h"
 
 namespace seqsplit {
@@ -123,7 +124,7 @@ Status KvCache::DecodeContext(int layer) {
   }
 
   const std::vector<EncodedBlock> encoded_blocks = chunks_.TakeArrivedBlocks(layer);
-  std::atomic<int> malformed_position = -1;
+  std::atomic<int> corrupt_position = -1;
   runtime_.pool.ParallelFor(std::ssize(encoded_blocks), [&](int index) {
     const EncodedBlock& encoded = encoded_blocks[index];
     const char* input = encoded.chunk->data() + encoded.offset;
@@ -132,17 +133,19 @@ Status KvCache::DecodeContext(int layer) {
       const BlockEncoding encoding =
           SelectBlockEncoding(plan_.compression, encoded.kind, head_index, encoded.position);
       const auto location = masks[kv_head].LocateBlock(encoding, encoded.position);
-      if (location && holds_head_[head_index] &&
-          !DecodeBlock(input, encoding, shape_.head_size,
-                       destinations[kv_head][location->block_index], location->first_row)) {
-        malformed_position = encoded.position;
+      const int byte_count = ComputeEncodedBlockSize(encoding, shape_.head_size);
+      if (location && holds_head_[head_index]) {
+        const bool is_decoded =
+            DecodeBlock(input, encoding, shape_.head_size,
+                        destinations[kv_head][location->block_index], location->first_row);
+        if (!is_decoded || SumWords(input, byte_count) != 0) corrupt_position = encoded.position;
       }
-      input += ComputeEncodedBlockSize(encoding, shape_.head_size);
+      input += byte_count;
     }
   });
-  if (malformed_position >= 0) {
-    return MakeError(ErrorCode::kDataCorrupt, "the chunk of layer {} is malformed at position {}",
-                     layer, malformed_position.load());
+  if (corrupt_position >= 0) {
+    return MakeError(ErrorCode::kDataCorrupt, "the chunk of layer {} is corrupt at position {}",
+                     layer, corrupt_position.load());
   }
   if (!HasContext(layer)) return {};
   for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
@@ -167,8 +170,10 @@ SharedBytes KvCache::EncodeChunk(const ContextSpan& span, int layer) const {
       for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
         const BlockEncoding encoding = SelectBlockEncoding(plan_.compression, span.kind,
                                                            GetHeadIndex(layer, kv_head), position);
-        EncodeBlock(GetBlocks(layer, kv_head, position).front(), encoding, shape_.head_size,
-                    output);
+        if (encoding.role == BlockEncoding::Role::kAbsent) continue;
+        const KvBlock& block = GetBlocks(layer, kv_head, position).front();
+        EncodeBlock(block, encoding, shape_.head_size, output);
+        runtime_.integrity.RecordCheck(block.IsIntact(), "cached rows");
         output += ComputeEncodedBlockSize(encoding, shape_.head_size);
       }
     });

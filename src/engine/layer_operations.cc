@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <vector>
 
+#include "kernels/checksum.h"
 #include "kernels/linear.h"
 #include "kernels/prefetch.h"
 #include "kernels/row_operations.h"
+#include "model/weight_checksums.h"
 
 namespace seqsplit {
 namespace {
@@ -88,8 +90,10 @@ std::vector<BatchRows> SplitAtBlocks(const BatchRows& rows) {
 
 }  // namespace
 
-void EmbedToken(const Model& model, TokenId token_id, std::span<float> hidden) {
+void EmbedToken(Runtime& runtime, TokenId token_id, std::span<float> hidden) {
+  const Model& model = runtime.model;
   model.weights.ReadEmbedding(token_id, hidden);
+  runtime.integrity.RecordCheck(IsEmbeddingIntact(model.weights, token_id, hidden), "an embedding");
   const float multiplier = model.config.embedding_multiplier;
   for (float& value : hidden) value *= multiplier;
 }
@@ -107,8 +111,9 @@ void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows, Projection p
   LinearOptions options;
   if (!weights.qkv_bias.empty())
     options.bias = weights.qkv_bias.subspan(first_column, column_count);
-  MultiplyLinear(pool, activations, weights.qkv.SliceOutputs(first_column, column_count),
-                 rows.qkv.SliceColumns(first_column, column_count), options);
+  bool is_intact =
+      MultiplyLinear(pool, activations, weights.qkv.SliceOutputs(first_column, column_count),
+                     rows.qkv.SliceColumns(first_column, column_count), options);
 
   const std::vector<BatchRows> parts = SplitAtBlocks(rows);
   const int head_count = config.shape.kv_head_count;
@@ -116,6 +121,10 @@ void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows, Projection p
     if (has_queries) RotateQueries(runtime, layer, task % head_count, parts[task / head_count]);
     if (has_keys) RotateAndCacheRows(runtime, layer, task % head_count, parts[task / head_count]);
   });
+  is_intact &= AreLayerVectorsIntact(runtime.model.weights, layer) &&
+               SumWords(runtime.key_offsets[layer]) == runtime.key_offset_checksums[layer];
+  for (const RowOrigin& origin : rows.origins) is_intact &= runtime.rope.IsIntact(origin.position);
+  runtime.integrity.RecordCheck(is_intact, "a layer's weights");
 }
 
 void ApplyOutputAndFeedForward(Runtime& runtime, int layer, const BatchRows& rows) {
@@ -124,27 +133,31 @@ void ApplyOutputAndFeedForward(Runtime& runtime, int layer, const BatchRows& row
   ThreadPool& pool = runtime.pool;
 
   activations.Quantize(pool, rows.qkv.SliceColumns(0, config.GetQuerySize()), {.is_rotated = true});
-  MultiplyLinear(pool, activations, weights.attention_output, rows.hidden,
-                 {.bias = weights.attention_output_bias,
-                  .multiplier = config.residual_multiplier,
-                  .accumulate = true});
+  bool is_intact = MultiplyLinear(pool, activations, weights.attention_output, rows.hidden,
+                                  {.bias = weights.attention_output_bias,
+                                   .multiplier = config.residual_multiplier,
+                                   .accumulate = true});
 
   feed_forward_buffer.Reset(static_cast<size_t>(rows.GetCount()) * config.shape.feed_forward_size);
   const MatrixView<float> gated = {feed_forward_buffer.data(), rows.GetCount(),
                                    config.shape.feed_forward_size};
   activations.Quantize(pool, rows.hidden, {weights.feed_forward_norm, config.norm_epsilon});
-  MultiplySwiGlu(pool, activations, weights.gate, weights.up, gated);
+  is_intact &= MultiplySwiGlu(pool, activations, weights.gate, weights.up, gated);
   activations.Quantize(pool, gated);
-  MultiplyLinear(pool, activations, weights.down, rows.hidden,
-                 {.multiplier = config.residual_multiplier, .accumulate = true});
+  is_intact &= MultiplyLinear(pool, activations, weights.down, rows.hidden,
+                              {.multiplier = config.residual_multiplier, .accumulate = true});
+  is_intact &= AreLayerVectorsIntact(runtime.model.weights, layer);
+  runtime.integrity.RecordCheck(is_intact, "a layer's weights");
 }
 
 void ProjectLogits(Runtime& runtime, MatrixView<const float> hidden, MatrixView<float> logits) {
   const Model& model = runtime.model;
   activations.Quantize(runtime.pool, hidden,
                        {model.weights.output_norm, model.config.norm_epsilon});
-  MultiplyLinear(runtime.pool, activations, model.weights.output_head, logits,
-                 {.multiplier = model.config.logit_multiplier});
+  const bool is_intact = MultiplyLinear(runtime.pool, activations, model.weights.output_head,
+                                        logits, {.multiplier = model.config.logit_multiplier});
+  runtime.integrity.RecordCheck(is_intact && IsOutputNormIntact(model.weights),
+                                "the output weights");
 }
 
 }  // namespace seqsplit

@@ -1,7 +1,7 @@
 #pragma once
 
 // The parts of a layer that treat each row independently. They run loops on the runtime's pool,
-// and may be called from its tasks.
+// and may be called from its tasks. They report the checksums of the weights to runtime.integrity.
 
 #include <span>
 
@@ -30,7 +30,7 @@ struct BatchRows {
   }
 };
 
-void EmbedToken(const Model& model, TokenId token_id, std::span<float> hidden);
+void EmbedToken(Runtime& runtime, TokenId token_id, std::span<float> hidden);
 
 enum class Projection : uint8_t { kQueries, kKeysAndValues, kAll };
 

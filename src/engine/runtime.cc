@@ -1,5 +1,7 @@
 #include "engine/runtime.h"
 
+#include "kernels/checksum.h"
+
 namespace seqsplit {
 namespace {
 
@@ -33,6 +35,9 @@ Runtime::Runtime(const Model& model, int thread_count)
       pool(thread_count),
       rope(model.config.rope_frequencies, shape.max_position_count),
       key_offsets(ComputeKeyOffsets(model, rope)),
-      memory(model.config) {}
+      memory(model.config) {
+  for (const std::vector<float>& offset : key_offsets)
+    key_offset_checksums.push_back(SumWords(offset));
+}
 
 }  // namespace seqsplit

@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "engine/memory_integrity.h"
 #include "engine/memory_pools.h"
 #include "kernels/rope.h"
 #include "kernels/thread_pool.h"
@@ -39,7 +40,9 @@ struct Runtime {
   // For each layer, empty or a vector that is subtracted from every key. The softmax does not
   // change, and a large key bias no longer takes the range of the int8 codes.
   const std::vector<std::vector<float>> key_offsets;
+  std::vector<uint32_t> key_offset_checksums;
   MemoryPools memory;
+  MemoryIntegrity integrity;
   // Returns whether the running pass should return to its caller. Called from every pool thread.
   std::function<bool()> should_yield = [] { return false; };
 };

@@ -112,8 +112,8 @@ struct TokenProduced {
   wire::Token token;
 };
 
-// The task's last event; its memory is freed. kDataCorrupt reports a malformed chunk or a logits
-// hash that differs from a known token's.
+// The task's last event; its memory is freed. kDataCorrupt reports a corrupt chunk, a memory error
+// or a logits hash that differs from a known token's.
 struct TaskEnded {
   TaskId task_id = 0;
   Status status;

@@ -11,7 +11,16 @@ namespace seqsplit {
 
 TaskScheduler::TaskScheduler(const Model& model, int thread_count,
                              Executor::EventCallback emit_event, CommandCheck has_commands)
-    : runtime_(model, thread_count), emit_event_(std::move(emit_event)) {
+    : runtime_(model, thread_count),
+      emit_event_([this, emit_event = std::move(emit_event)](ExecutorEvent event) {
+        // After a memory error, no result leaves the executor and no task ends successfully.
+        if (Status status = GetMemoryStatus(); !status) {
+          auto* end = std::get_if<TaskEnded>(&event);
+          if (end == nullptr) return;
+          end->status = std::move(status);
+        }
+        emit_event(std::move(event));
+      }) {
   runtime_.should_yield = [this, has_commands = std::move(has_commands)] {
     return has_commands(yields_to_chunks_) || ExecutorClock::now() >= yield_time_;
   };
@@ -86,6 +95,11 @@ ExecutorClock::time_point TaskScheduler::GetWakeTime() const {
 }
 
 bool TaskScheduler::RunNextStage() {
+  if (const Status status = GetMemoryStatus(); !status) {
+    decode_step_.reset();
+    while (!entries_.empty()) EndTask(entries_.begin()->first, status);
+    return false;
+  }
   const auto now = ExecutorClock::now();
   if (now >= GetWakeTime()) {
     for (Entry& entry : std::views::values(entries_)) entry.is_blocked = false;
@@ -152,8 +166,8 @@ void TaskScheduler::RunDecodeStage(bool delays_prefill) {
   const auto start_time = ExecutorClock::now();
   if (!decode_step_) StartDecodeStep();
   DecodeStep& step = *decode_step_;
-  // Only the decoding of chunks can fail, and the prefill has done it.
-  const Progress progress = step.pass->Resume().value();
+  const Result<Progress> progress = step.pass->Resume();
+  if (!progress) return;  // A memory error, for which RunNextStage ends every task.
   step.is_blocked = progress == Progress::kBlocked;
   if (progress == Progress::kDone) {
     for (const auto& task : step.tasks) {

@@ -22,6 +22,9 @@ class TaskScheduler {
 
   void ReserveMemory(int64_t byte_count) { runtime_.memory.Reserve(runtime_.pool, byte_count); }
 
+  // Thread-safe.
+  Status GetMemoryStatus() const { return runtime_.integrity.GetStatus(); }
+
   void HandleCommand(ExecutorCommand command);
 
   // Runs one stage of one task or of the decode batch. Returns false if nothing is runnable.

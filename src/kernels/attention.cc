@@ -40,10 +40,13 @@ class alignas(kCacheLineByteCount) SharedFold {
   }
 
   int CountUnclaimedBlocks() const { return unclaimed_.load().GetCount(); }
+  bool WereBlocksIntact() const { return were_blocks_intact_; }
 
   void FoldFromFront() {
     for (BlockRange range; (range = Claim(End::kFront)).GetCount() > 0;) {
-      GetKernelTable().fold_blocks(queries_, GetBlocks(range), softmax_);
+      if (!GetKernelTable().fold_blocks(queries_, GetBlocks(range), softmax_)) {
+        were_blocks_intact_ = false;
+      }
       Finish(range);
     }
   }
@@ -51,7 +54,9 @@ class alignas(kCacheLineByteCount) SharedFold {
   void ComputeFromBack() {
     const BlockRange range = Claim(End::kBack);
     if (range.GetCount() == 0) return;
-    GetKernelTable().compute_partials(queries_, GetBlocks(range), GetPartial(range.begin));
+    if (!GetKernelTable().compute_partials(queries_, GetBlocks(range), GetPartial(range.begin))) {
+      were_blocks_intact_ = false;
+    }
     Finish(range);
   }
 
@@ -102,6 +107,7 @@ class alignas(kCacheLineByteCount) SharedFold {
   float* partials_ = nullptr;
   std::atomic<BlockRange> unclaimed_;
   std::atomic<int> unfinished_count_ = 0;
+  std::atomic<bool> were_blocks_intact_ = true;
 };
 
 }  // namespace
@@ -119,6 +125,7 @@ void AttentionState::Start(MatrixView<const float> queries, int head_size, float
               .skipped_bounds = &floats_[3 * padded_count],
               .numerators = &floats_[4 * padded_count]};
   std::fill_n(softmax_.references, padded_count, kInitialReference);
+  were_blocks_intact_ = true;
 
   const KernelTable& kernels = GetKernelTable();
   const float base2_scale = logit_scale * std::numbers::log2e_v<float>;
@@ -132,11 +139,12 @@ void AttentionState::Start(MatrixView<const float> queries, int head_size, float
 }
 
 void AttentionState::FoldCausal(const KvBlock& block, int first_token_row) {
-  GetKernelTable().fold_causal_block(queries_, block, first_token_row, softmax_);
+  were_blocks_intact_ &=
+      GetKernelTable().fold_causal_block(queries_, block, first_token_row, softmax_);
 }
 
 void AttentionState::Fold(std::span<const KvBlock> blocks) {
-  GetKernelTable().fold_blocks(queries_, blocks, softmax_);
+  were_blocks_intact_ &= GetKernelTable().fold_blocks(queries_, blocks, softmax_);
 }
 
 void AttentionState::Finish(MatrixView<float> output) const {
@@ -190,6 +198,9 @@ void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds) {
       longest.ComputeFromBack();
     }
   });
+  for (int index = 0; index < fold_count; ++index) {
+    folds[index].state->were_blocks_intact_ &= shared_folds[index].WereBlocksIntact();
+  }
 }
 
 }  // namespace seqsplit

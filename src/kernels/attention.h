@@ -42,6 +42,9 @@ class AttentionState {
   // state is unchanged, so more blocks may follow.
   void Finish(MatrixView<float> output) const;
 
+  // Returns whether every block since Start passed its checksum after it was folded.
+  bool WereBlocksIntact() const { return were_blocks_intact_; }
+
  private:
   friend void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds);
 
@@ -50,6 +53,7 @@ class AttentionState {
   // Both point into the buffers above.
   QueryArrays queries_{};
   SoftmaxArrays softmax_{};
+  bool were_blocks_intact_ = true;
 };
 
 struct AttentionFold {

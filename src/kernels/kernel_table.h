@@ -47,15 +47,18 @@ struct KernelTable {
   void (*add_levels)(const char* codes, int bit_count, const float* levels, float scale,
                      const float* offsets, std::span<float> values);
 
-  void (*multiply_panels)(const LinearTask& task);
+  uint32_t (*sum_words)(const void* data, size_t byte_count);
 
-  void (*fold_causal_block)(const QueryArrays& queries, const KvBlock& block, int first_token_row,
+  // The functions that return bool return whether the panels or blocks passed their checksums.
+  bool (*multiply_panels)(const LinearTask& task);
+
+  bool (*fold_causal_block)(const QueryArrays& queries, const KvBlock& block, int first_token_row,
                             const SoftmaxArrays& softmax);
-  void (*fold_blocks)(const QueryArrays& queries, std::span<const KvBlock> blocks,
+  bool (*fold_blocks)(const QueryArrays& queries, std::span<const KvBlock> blocks,
                       const SoftmaxArrays& softmax);
   // Together these equal fold_blocks. The first does the products, for each block independently,
   // into GetPartialFloatCount floats a block. The second folds them in order.
-  void (*compute_partials)(const QueryArrays& queries, std::span<const KvBlock> blocks,
+  bool (*compute_partials)(const QueryArrays& queries, std::span<const KvBlock> blocks,
                            float* partials);
   void (*fold_partials)(const QueryArrays& queries, std::span<const float> partials,
                         const SoftmaxArrays& softmax);

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <numbers>
 
+#include "kernels/checksum.h"
 #include "kernels/layouts.h"
 #include "kernels/row_operations.h"
 
@@ -28,6 +29,25 @@ int8_t* FindValueRow(const KvBlockLayout& layout, int row, int panel) {
   return layout.values + panel * kValuePanelByteCount + GetPanelOffset(0, GetValueDepth(row));
 }
 
+// Returns what the codes of `source` add to SumWords of a block when they are its row `row`.
+uint32_t SumRowCodes(const QuantizedKvRow& source, int head_size, int row) {
+  uint32_t key_sum = 0;
+  uint32_t value_sum = 0;
+  for (int begin = 0; begin < head_size; begin += kPanelWidth) {
+    uint32_t key_words[kPanelWidth / kStepDepth];
+    std::memcpy(key_words, source.key_codes + begin, sizeof(key_words));
+    for (const uint32_t word : key_words) key_sum += word;
+    const int8_t* value_codes = source.value_codes + begin;
+    uint16_t panel_sum = 0;
+    for (int index = 0; index < kPanelWidth; ++index) {
+      panel_sum += static_cast<uint8_t>(value_codes[index]);
+    }
+    value_sum += panel_sum;
+  }
+  return key_sum + (value_sum << 8 * (GetValueDepth(row) % kStepDepth));
+}
+
+// Writes everything of the row except its value codes.
 void WriteKeyAndScales(const KvBlockLayout& layout, int head_size, int row,
                        const QuantizedKvRow& source, float logit_bias) {
   KvBlockHeader& header = *layout.header;
@@ -39,6 +59,12 @@ void WriteKeyAndScales(const KvBlockLayout& layout, int head_size, int row,
   header.inverse_value_scales[row] = 1 / value_scale;
   header.exponent_biases[row] =
       logit_bias * std::numbers::log2e_v<float> + ComputeLog2(value_scale);
+  uint32_t sum = SumRowCodes(source, head_size, row) + header.keys.offset_corrections[row];
+  for (const float field : {source.key_scale, source.value_scale, header.inverse_value_scales[row],
+                            header.exponent_biases[row]}) {
+    sum += std::bit_cast<uint32_t>(field);
+  }
+  header.row_checksums[row] = -sum;
   WritePanelColumn(key_codes, row, layout.keys);
 }
 
@@ -62,8 +88,12 @@ size_t KvBlock::GetByteCount(int head_size) {
 
 void KvBlock::Clear() const {
   std::memset(data_, 0, GetByteCount(head_size_));
-  std::ranges::fill(KvBlockLayout(data_, head_size_).header->exponent_biases, kMaskedLogit);
+  KvBlockHeader& header = *KvBlockLayout(data_, head_size_).header;
+  std::ranges::fill(header.exponent_biases, kMaskedLogit);
+  std::ranges::fill(header.row_checksums, -std::bit_cast<uint32_t>(kMaskedLogit));
 }
+
+bool KvBlock::IsIntact() const { return SumWords(data_, GetByteCount(head_size_)) == 0; }
 
 void KvBlock::WriteRow(int row, std::span<const float> key, std::span<const float> value,
                        float logit_bias) const {

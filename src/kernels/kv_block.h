@@ -51,6 +51,9 @@ class KvBlock {
   void WriteQuantizedRows(const QuantizedKvRows& source) const;
   void ReadQuantizedRows(QuantizedKvRows& destination) const;
 
+  // Returns whether the block passes its checksum.
+  bool IsIntact() const;
+
   std::byte* GetData() const { return data_; }
 
  private:

@@ -35,6 +35,11 @@ struct ColumnScales {
   int32_t offset_corrections[kPanelWidth];
 };
 
+// The start of a panel of weights.
+struct alignas(64) PanelHeader : ColumnScales {
+  uint32_t checksum;  // Makes SumWords of the panel 0.
+};
+
 // The size of `codes` is a multiple of 64.
 inline int32_t ComputeOffsetCorrection(std::span<const int8_t> codes) {
   int32_t sum = 0;
@@ -75,12 +80,12 @@ struct Int4GroupPair {
   uint8_t nibbles[kInt4GroupStepCount][kStepByteCount];
 };
 
-// A packed matrix is a sequence of panels: ColumnScales, then the steps or the Int4GroupPairs.
+// A packed matrix is a sequence of panels: PanelHeader, then the steps or the Int4GroupPairs.
 inline size_t GetPanelByteCount(const PackedShape& shape) {
   const size_t depth = shape.input_count;
-  return sizeof(ColumnScales) + (shape.format == WeightFormat::kInt8
-                                     ? depth * kPanelWidth
-                                     : depth / (2 * kInt4GroupDepth) * sizeof(Int4GroupPair));
+  return sizeof(PanelHeader) + (shape.format == WeightFormat::kInt8
+                                    ? depth * kPanelWidth
+                                    : depth / (2 * kInt4GroupDepth) * sizeof(Int4GroupPair));
 }
 
 inline int GetPanelCount(const PackedShape& shape) {
@@ -96,7 +101,9 @@ inline constexpr float kMinValueScale = 0x1p-40F;
 // A KV block is this header, one panel of keys (a column for each row) and head_size / kPanelWidth
 // panels of values (a column for each component).
 struct KvBlockHeader {
-  // Attention does not read these.
+  // Each cancels what its row adds to SumWords of the block, so that rows are written
+  // independently.
+  uint32_t row_checksums[kKvBlockRowCount];
   float value_scales[kKvBlockRowCount];
   ColumnScales keys;
   // The logit bias in base 2, plus log2(value scale). Including the value scale in the exponent

@@ -1,6 +1,7 @@
 #include "kernels/linear.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/integer_math.h"
 #include "kernels/kernel_table.h"
@@ -13,15 +14,16 @@ constexpr int kQuantizeTaskRowCount = 16;
 constexpr int kTasksPerThread = 16;
 
 // Splits `whole` into blocks of rows and ranges of panels, and runs them.
-void RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
+bool RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
   const int row_count = whole.input_codes.row_count;
-  if (row_count == 0) return;
+  if (row_count == 0) return true;
   const int panel_count = GetPanelCount(whole.weights->shape);
   const int thread_count = pool.GetThreadCount();
   const int block_count = DivideRoundingUp(row_count, kMaxTaskRowCount);
   const int range_count =
       thread_count == 1 ? 1 : std::min(panel_count, kTasksPerThread * thread_count);
   const KernelTable& kernels = GetKernelTable();
+  std::atomic<bool> is_intact = true;
   pool.ParallelFor(block_count * range_count, [&](int index) {
     const int block = index / range_count;
     const int range = index % range_count;
@@ -33,8 +35,9 @@ void RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
     task.output = whole.output.SliceRows(first_row, task_row_count);
     task.first_panel = panel_count * range / range_count;
     task.end_panel = panel_count * (range + 1) / range_count;
-    kernels.multiply_panels(task);
+    if (!kernels.multiply_panels(task)) is_intact = false;
   });
+  return is_intact;
 }
 
 }  // namespace
@@ -63,23 +66,23 @@ void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> in
   });
 }
 
-void MultiplyLinear(ThreadPool& pool, const QuantizedActivations& input,
+bool MultiplyLinear(ThreadPool& pool, const QuantizedActivations& input,
                     const PackedMatrix& weights, MatrixView<float> output,
                     const LinearOptions& options) {
-  RunLinearTasks(pool, {.input_codes = input.GetCodes(),
-                        .input_scales = input.GetScales().data(),
-                        .weights = &weights,
-                        .options = options,
-                        .output = output});
+  return RunLinearTasks(pool, {.input_codes = input.GetCodes(),
+                               .input_scales = input.GetScales().data(),
+                               .weights = &weights,
+                               .options = options,
+                               .output = output});
 }
 
-void MultiplySwiGlu(ThreadPool& pool, const QuantizedActivations& input, const PackedMatrix& gate,
+bool MultiplySwiGlu(ThreadPool& pool, const QuantizedActivations& input, const PackedMatrix& gate,
                     const PackedMatrix& up, MatrixView<float> output) {
-  RunLinearTasks(pool, {.input_codes = input.GetCodes(),
-                        .input_scales = input.GetScales().data(),
-                        .weights = &up,
-                        .gate = &gate,
-                        .output = output});
+  return RunLinearTasks(pool, {.input_codes = input.GetCodes(),
+                               .input_scales = input.GetScales().data(),
+                               .weights = &up,
+                               .gate = &gate,
+                               .output = output});
 }
 
 }  // namespace seqsplit

@@ -3,6 +3,8 @@
 // Linear layers in int8. An output row depends only on its input row, never on the batch, the
 // thread count or the instruction set. These functions may be called inside a task of `pool`, so a
 // caller may split rows between threads itself. Shapes must agree.
+//
+// The products return whether the weights passed their checksums after they were used.
 
 #include <cstdint>
 #include <span>
@@ -49,12 +51,12 @@ struct LinearOptions {
 };
 
 // output = (or +=) multiplier * (input x weights^T + bias).
-void MultiplyLinear(ThreadPool& pool, const QuantizedActivations& input,
+bool MultiplyLinear(ThreadPool& pool, const QuantizedActivations& input,
                     const PackedMatrix& weights, MatrixView<float> output,
                     const LinearOptions& options = {});
 
 // output = SiLU(input x gate^T) * (input x up^T). `gate` and `up` have the same shape.
-void MultiplySwiGlu(ThreadPool& pool, const QuantizedActivations& input, const PackedMatrix& gate,
+bool MultiplySwiGlu(ThreadPool& pool, const QuantizedActivations& input, const PackedMatrix& gate,
                     const PackedMatrix& up, MatrixView<float> output);
 
 }  // namespace seqsplit

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/integer_math.h"
+#include "kernels/checksum.h"
 #include "kernels/layouts.h"
 #include "kernels/row_operations.h"
 
@@ -75,7 +76,7 @@ void WriteInt4Column(std::span<int8_t> codes, int column, Int4GroupPair* pairs) 
 void PackPanel(const PackedShape& shape, const WeightRowReader& read_row, int first_output,
                std::byte* panel) {
   std::memset(panel, 0, GetPanelByteCount(shape));
-  auto* scales = reinterpret_cast<ColumnScales*>(panel);
+  auto* header = reinterpret_cast<PanelHeader*>(panel);
   std::vector<float> row(shape.input_count);
   std::vector<int8_t> codes(shape.input_count);
   for (int column = 0; column < kPanelWidth; ++column) {
@@ -85,14 +86,15 @@ void PackPanel(const PackedShape& shape, const WeightRowReader& read_row, int fi
       std::ranges::fill(row, 0.0F);
     }
     RotateHadamard(row);
-    scales->scales[column] = QuantizeRow(row, codes);
+    header->scales[column] = QuantizeRow(row, codes);
     if (shape.format == WeightFormat::kInt8) {
-      WritePanelColumn(codes, column, reinterpret_cast<int8_t*>(scales + 1));
+      WritePanelColumn(codes, column, reinterpret_cast<int8_t*>(header + 1));
     } else {
-      WriteInt4Column(codes, column, reinterpret_cast<Int4GroupPair*>(scales + 1));
+      WriteInt4Column(codes, column, reinterpret_cast<Int4GroupPair*>(header + 1));
     }
-    scales->offset_corrections[column] = ComputeOffsetCorrection(codes);
+    header->offset_corrections[column] = ComputeOffsetCorrection(codes);
   }
+  header->checksum = -SumWords(panel, GetPanelByteCount(shape));
 }
 
 }  // namespace
@@ -102,6 +104,14 @@ size_t PackedShape::GetByteCount() const { return GetPanelCount(*this) * GetPane
 PackedMatrix PackedMatrix::SliceOutputs(int first_output, int output_count) const {
   return {{output_count, shape.input_count, shape.format},
           data + first_output / kPanelWidth * GetPanelByteCount(shape)};
+}
+
+bool PackedMatrix::IsIntact() const {
+  const size_t panel_byte_count = GetPanelByteCount(shape);
+  for (int panel = 0; panel < GetPanelCount(shape); ++panel) {
+    if (SumWords(data + panel * panel_byte_count, panel_byte_count) != 0) return false;
+  }
+  return true;
 }
 
 PackedMatrix PackMatrix(ThreadPool& pool, const PackedShape& shape, const WeightRowReader& read_row,

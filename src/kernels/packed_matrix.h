@@ -9,7 +9,7 @@
 namespace seqsplit {
 
 // Identifies the byte layout and rounding of PackMatrix. A cache of packed weights includes it.
-inline constexpr int kPackedMatrixVersion = 2;
+inline constexpr int kPackedMatrixVersion = 3;
 
 enum class WeightFormat { kInt8, kInt4 };
 
@@ -32,6 +32,9 @@ struct PackedMatrix {
 
   // `first_output` is a multiple of 64.
   PackedMatrix SliceOutputs(int first_output, int output_count) const;
+
+  // Returns whether every panel passes its checksum.
+  bool IsIntact() const;
 };
 
 // Writes the weights of output `output_index` (a row of a PyTorch Linear weight) to `row`. Called

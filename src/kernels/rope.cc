@@ -1,5 +1,6 @@
 #include "kernels/rope.h"
 
+#include "kernels/checksum.h"
 #include "kernels/kernel_table.h"
 #include "kernels/portable_math.h"
 
@@ -23,6 +24,16 @@ std::vector<float> BuildRows(std::span<const double> frequencies, int row_count,
   return rows;
 }
 
+uint32_t SumRow(std::span<const float> rows, size_t row, int head_size) {
+  return SumWords(rows.subspan(row * head_size, head_size));
+}
+
+std::vector<uint32_t> SumEachRow(std::span<const float> rows, int head_size) {
+  std::vector<uint32_t> sums(rows.size() / head_size);
+  for (size_t row = 0; row < sums.size(); ++row) sums[row] = SumRow(rows, row, head_size);
+  return sums;
+}
+
 }  // namespace
 
 std::vector<double> ComputeRopeFrequencies(int head_size, double theta) {
@@ -36,7 +47,16 @@ std::vector<double> ComputeRopeFrequencies(int head_size, double theta) {
 RopeTable::RopeTable(std::span<const double> frequencies, int position_count)
     : head_size_(2 * static_cast<int>(frequencies.size())),
       coarse_rows_(BuildRows(frequencies, position_count / kFineRowCount + 1, kFineRowCount)),
-      fine_rows_(BuildRows(frequencies, kFineRowCount, 1)) {}
+      fine_rows_(BuildRows(frequencies, kFineRowCount, 1)),
+      coarse_checksums_(SumEachRow(coarse_rows_, head_size_)),
+      fine_checksums_(SumEachRow(fine_rows_, head_size_)) {}
+
+bool RopeTable::IsIntact(int position) const {
+  const int coarse_row = position / kFineRowCount;
+  const int fine_row = position % kFineRowCount;
+  return SumRow(coarse_rows_, coarse_row, head_size_) == coarse_checksums_[coarse_row] &&
+         SumRow(fine_rows_, fine_row, head_size_) == fine_checksums_[fine_row];
+}
 
 void RopeTable::RotateHeads(int position, std::span<float> heads) const {
   GetKernelTable().rotate_heads(&coarse_rows_[position / kFineRowCount * head_size_],

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -18,11 +19,16 @@ class RopeTable {
   // Rotates each of the consecutive heads in `heads`. `position` is in [0, position_count).
   void RotateHeads(int position, std::span<float> heads) const;
 
+  // Returns whether the rows that RotateHeads reads for `position` pass their checksums.
+  bool IsIntact(int position) const;
+
  private:
   int head_size_;
   // Rows of cosines then sines, for the high and the low digits of a position.
   std::vector<float> coarse_rows_;
   std::vector<float> fine_rows_;
+  std::vector<uint32_t> coarse_checksums_;
+  std::vector<uint32_t> fine_checksums_;
 };
 
 }  // namespace seqsplit

@@ -11,6 +11,7 @@
 #include "model/model_hash.h"
 #include "model/random_checkpoint.h"
 #include "model/weight_cache.h"
+#include "model/weight_checksums.h"
 #include "model/weight_converter.h"
 
 namespace seqsplit {
@@ -70,6 +71,7 @@ class ModelLoader {
                        tokenizer.GetVocabularySize(), shape.vocabulary_size);
     }
     SEQSPLIT_ASSIGN_OR_RETURN(ModelWeights weights, LoadWeights());
+    weights.digest = ComputeWeightDigest(pool_, weights.memory);
     return std::make_shared<const Model>(Model{name_, checkpoint_.config, std::move(tokenizer),
                                                std::move(weights), std::move(hashed_.files)});
   }
@@ -97,8 +99,15 @@ class ModelLoader {
       return GetCacheDirectory(options_) / "weights" /
              fmt::format("{}-{}", checkpoint_.config.shape.model_hash, layout_hash);
     };
-    const Status read_status = ReadWeightCache(pool_, get_cache_path(), weights.memory);
-    if (read_status) return weights;
+    Status read_status = ReadWeightCache(pool_, get_cache_path(), weights.memory);
+    if (read_status && !AreAllWeightsIntact(pool_, weights)) {
+      read_status = MakeError(ErrorCode::kDataCorrupt, "{} was written with a wrong weight",
+                              get_cache_path().string());
+    }
+    if (read_status) {
+      weights.cache_path = get_cache_path();
+      return weights;
+    }
     if (read_status.error().code != ErrorCode::kNotFound) {
       spdlog::warn("{}; converting the weights again", read_status.error().message);
     }

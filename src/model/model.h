@@ -41,7 +41,11 @@ struct ModelWeights {
   std::vector<LayerWeights> layers;
   std::span<const float> output_norm;
   PackedMatrix output_head;
-  AlignedBuffer<std::byte> memory;  // Owns every view above.
+  std::span<const uint32_t> checksums;  // See weight_checksums.h.
+  AlignedBuffer<std::byte> memory;      // Owns every view above.
+  uint64_t digest = 0;  // Of `memory`. Equal on every node that has the same model and release.
+  // The cache file that `memory` was read from. Empty if this process converted the weights.
+  std::filesystem::path cache_path;
 
   // Writes the hidden_size values of a token in [0, vocabulary_size).
   void ReadEmbedding(TokenId token_id, std::span<float> row) const {

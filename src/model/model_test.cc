@@ -11,6 +11,7 @@
 #include "model/hugging_face_config.h"
 #include "model/random_checkpoint.h"
 #include "model/test_support.h"
+#include "model/weight_cache.h"
 
 namespace seqsplit {
 namespace {
@@ -112,6 +113,34 @@ TEST_F(ModelFileTest, ReplacesADamagedCacheFile) {
   }
   fs::resize_file(path, contents.size() / 2);
   EXPECT_EQ(HashWeights(*Load().value()), expected);
+}
+
+TEST_F(ModelFileTest, ReplacesACacheFileThatWasWrittenWithAFlippedBit) {
+  const std::shared_ptr<const Model> model = Load().value();
+  const ModelWeights& weights = model->weights;
+  const fs::path path = FindCacheFile();
+  ThreadPool pool(1);
+  for (const void* address : std::initializer_list<const void*>{
+           &weights.embedding.bytes.back(), weights.layers[1].feed_forward_norm.data(),
+           weights.layers[0].up.data + 2000, weights.output_norm.data(),
+           weights.output_head.data}) {
+    std::vector<std::byte> bytes(weights.memory.begin(), weights.memory.end());
+    bytes[static_cast<const std::byte*>(address) - weights.memory.data()] ^= std::byte{1};
+    ASSERT_TRUE(WriteWeightCache(pool, path, bytes));
+    EXPECT_NE(ComputeWeightDigest(pool, bytes), weights.digest);
+    EXPECT_EQ(Load().value()->weights.digest, weights.digest);
+    EXPECT_EQ(Load().value()->weights.cache_path, path);
+  }
+}
+
+TEST_F(ModelFileTest, RemovesAPartialCacheFileEvenIfTheDiskIsTooFull) {
+  ASSERT_TRUE(WriteFileAtomically(root_ / "weights.partial", "left by a killed process"));
+  const std::byte unread_byte{};
+  const std::span oversized_weights(&unread_byte, fs::space(root_).capacity);
+  ThreadPool pool(1);
+  EXPECT_THAT(WriteWeightCache(pool, root_ / "weights", oversized_weights),
+              FailsWith(ErrorCode::kIoFailure, "too little free space"));
+  EXPECT_FALSE(fs::exists(root_ / "weights.partial"));
 }
 
 TEST_F(ModelFileTest, RejectsTheCacheFileOfAnotherModel) {

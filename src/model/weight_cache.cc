@@ -49,6 +49,11 @@ void RemoveUnusedFiles(const fs::path& directory) {
 
 }  // namespace
 
+uint64_t ComputeWeightDigest(ThreadPool& pool, std::span<const std::byte> weights) {
+  const std::string checksums = ComputeTrailer(pool, {}, weights, [](size_t, size_t) {});
+  return XXH3_64bits(checksums.data(), checksums.size());
+}
+
 Status ReadWeightCache(ThreadPool& pool, const fs::path& path, std::span<std::byte> weights) {
   SEQSPLIT_ASSIGN_OR_RETURN(const PosixFile file, PosixFile::Open(path, O_RDONLY));
   std::atomic<bool> is_complete = true;
@@ -75,13 +80,14 @@ Status WriteWeightCache(ThreadPool& pool, const fs::path& path,
                             PosixFile::Open(path.string() + ".lock", O_RDWR | O_CREAT));
   if (!lock.TryLock()) return {};
   std::error_code ignored;
+  // The partial file of a killed process must not count against the free space.
+  const fs::path partial_path = path.string() + ".partial";
+  fs::remove(partial_path, ignored);
   if (fs::space(directory, ignored).available < weights.size() + kReservedByteCount) {
     return MakeError(ErrorCode::kIoFailure, "{} has too little free space for {:.1f} GB",
                      directory.string(), weights.size() / 1e9);
   }
 
-  // The checksums detect a write that a power failure lost, so the file is not synced.
-  const fs::path partial_path = path.string() + ".partial";
   SEQSPLIT_ASSIGN_OR_RETURN(const PosixFile file,
                             PosixFile::Open(partial_path, O_WRONLY | O_CREAT | O_TRUNC));
   Status status = file.WriteAt(0, ViewAsBytes(weights));
@@ -89,9 +95,15 @@ Status WriteWeightCache(ThreadPool& pool, const fs::path& path,
     status =
         file.WriteAt(weights.size(), ComputeTrailer(pool, path, weights, [](size_t, size_t) {}));
   }
-  if (status) return RenamePath(partial_path, path);
-  fs::remove(partial_path, ignored);
-  return status;
+  if (status) status = file.Sync();
+  if (!status) {
+    fs::remove(partial_path, ignored);
+    return status;
+  }
+  SEQSPLIT_RETURN_IF_ERROR(RenamePath(partial_path, path));
+  SEQSPLIT_ASSIGN_OR_RETURN(const PosixFile parent,
+                            PosixFile::Open(directory, O_RDONLY | O_DIRECTORY));
+  return parent.Sync();
 }
 
 }  // namespace seqsplit

@@ -13,12 +13,15 @@
 
 namespace seqsplit {
 
+// Returns a 64-bit hash of every byte.
+uint64_t ComputeWeightDigest(ThreadPool& pool, std::span<const std::byte> weights);
+
 // Fills `weights`. Fails with kNotFound, kDataCorrupt or kIoFailure, and leaves it undefined then.
 Status ReadWeightCache(ThreadPool& pool, const std::filesystem::path& path,
                        std::span<std::byte> weights);
 
-// Replaces `path`, unless another process is writing it. Removes the files in its directory that no
-// process has read for a week.
+// Replaces `path` durably, unless another process is writing it. Removes the files in its directory
+// that no process has read for a week.
 Status WriteWeightCache(ThreadPool& pool, const std::filesystem::path& path,
                         std::span<const std::byte> weights);
 

@@ -11,13 +11,14 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/integer_math.h"
+#include "model/weight_checksums.h"
 #include "plan/plan.h"
 
 namespace seqsplit {
 namespace {
 
 // Raise it with any change to the order or the contents of the sections.
-constexpr int kLayoutVersion = 2;
+constexpr int kLayoutVersion = 3;
 
 size_t AlignToCacheLine(size_t byte_count) {
   return RoundUpToMultiple(byte_count, kCacheLineByteCount);
@@ -71,6 +72,7 @@ WeightConverter::WeightConverter(const Checkpoint& checkpoint, WeightFormat form
   }
   AddVector({{&checkpoint.output_norm}}, weights.output_norm);
   AddMatrix({{&checkpoint.output_head}}, WeightFormat::kInt8, weights.output_head);
+  AddChecksums();
 }
 
 Status WeightConverter::Allocate() {
@@ -124,6 +126,18 @@ void WeightConverter::AddSection(Section section) {
   section.offset = byte_count_;
   byte_count_ += AlignToCacheLine(section.byte_count);
   sections_.push_back(std::move(section));
+}
+
+void WeightConverter::AddChecksums() {
+  const size_t count = CountWeightChecksums(weights_);
+  const auto set_view = [this, count](const std::byte* data) {
+    weights_.checksums = {reinterpret_cast<const uint32_t*>(data), count};
+  };
+  const auto write = [this, count](ThreadPool& pool, std::span<std::byte> bytes) {
+    ComputeWeightChecksums(pool, weights_, {reinterpret_cast<uint32_t*>(bytes.data()), count});
+    return true;
+  };
+  AddSection({.byte_count = count * sizeof(uint32_t), .set_view = set_view, .write = write});
 }
 
 void WeightConverter::AddEmbedding(const Tensor& source, Tensor& embedding) {

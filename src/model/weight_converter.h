@@ -51,6 +51,8 @@ class WeightConverter {
   };
 
   void AddSection(Section section);
+  // Covers the sections that were added before.
+  void AddChecksums();
   void AddEmbedding(const Tensor& source, Tensor& embedding);
   // These concatenate `sources` along the first dimension.
   void AddVector(const std::vector<Source>& sources, std::span<const float>& vector);

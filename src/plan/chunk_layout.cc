@@ -79,10 +79,13 @@ int ComputeEncodedBlockSize(const BlockEncoding& encoding, int head_size) {
   // A cache row or a mean is int8 values and a float scale. A difference has a 16-bit scale.
   const int cache_row_bytes = head_size + 4;
   const int difference_bytes = head_size * encoding.row_bit_count / 8 + 2;
-  if (encoding.row_bit_count == kCacheBitCount) return 2 * kBlockTokenCount * cache_row_bytes;
+  constexpr int kChecksumBytes = 4;
+  if (encoding.row_bit_count == kCacheBitCount) {
+    return 2 * kBlockTokenCount * cache_row_bytes + kChecksumBytes;
+  }
   const int mean_bytes = kBlockTokenCount / encoding.segment_token_count * cache_row_bytes;
-  if (encoding.role == Role::kMeans) return 2 * mean_bytes;
-  return 2 * (mean_bytes + kBlockTokenCount * difference_bytes);
+  if (encoding.role == Role::kMeans) return 2 * mean_bytes + kChecksumBytes;
+  return 2 * (mean_bytes + kBlockTokenCount * difference_bytes) + kChecksumBytes;
 }
 
 ChunkSize ComputeChunkSize(const ModelShape& shape, const CompressionSettings& compression,

@@ -27,7 +27,7 @@ struct BlockEncoding {
 BlockEncoding SelectBlockEncoding(const CompressionSettings& compression, ContextKind kind,
                                   int head_index, int position);
 
-// Returns the size of the keys and the values of one KV head of one block.
+// Returns the size of the keys and the values of one KV head of one block, with their checksum.
 int ComputeEncodedBlockSize(const BlockEncoding& encoding, int head_size);
 
 struct ChunkSize {

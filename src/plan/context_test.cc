@@ -35,8 +35,8 @@ TEST(ContextTest, ListsProducibleSpans) {
 }
 
 TEST(ChunkLayoutTest, CountsBytesByKindOfRow) {
-  constexpr int kCacheBlockBytes = 2 * 64 * 68;
-  constexpr int kMeanBlockBytes = 2 * 4 * 68;
+  constexpr int kCacheBlockBytes = 2 * 64 * 68 + 4;
+  constexpr int kMeanBlockBytes = 2 * 4 * 68 + 4;
   constexpr int kFiveBitBlockBytes = kMeanBlockBytes + 2 * 64 * 42;
   EXPECT_EQ(ComputeSpanSize(kShape, kPlan.compression, {kSummary, {0, 256}}),
             (ChunkSize{.mean_bytes = 2 * kMeanBlockBytes,

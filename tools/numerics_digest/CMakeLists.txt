@@ -14,6 +14,7 @@ foreach(stem
         engine/attention_batch engine/block_codec engine/context_chunks engine/forward_pass
         engine/gaussian_quantizer engine/kv_cache engine/layer_operations engine/memory_pools
         engine/plan_runner engine/runtime engine/sampling engine/slab_memory model/tensor
+        model/weight_checksums
         plan/chunk_layout plan/context plan/mask plan/plan)
   list(APPEND sources ${source_root}/${stem}.cc)
 endforeach()

@@ -8,6 +8,7 @@
 #include "engine/sampling.h"
 #include "kernels/instruction_set.h"
 #include "kernels/synthetic_data.h"
+#include "model/weight_checksums.h"
 
 namespace seqsplit {
 namespace {
@@ -62,6 +63,9 @@ class SyntheticModel {
     }
     weights.output_norm = AddVector(kHiddenSize);
     weights.output_head = AddMatrix(kVocabularySize, kHiddenSize);
+    checksums_.resize(CountWeightChecksums(weights));
+    ComputeWeightChecksums(pool_, weights, checksums_);
+    weights.checksums = checksums_;
   }
 
   const Model& GetModel() const { return model_; }
@@ -83,6 +87,7 @@ class SyntheticModel {
   uint64_t seed_ = 0;
   std::deque<std::vector<float>> vectors_;
   std::deque<OwnedPackedMatrix> matrices_;
+  std::vector<uint32_t> checksums_;
   Model model_{.tokenizer = Tokenizer::CreateByteTokenizer()};
 };
 

@@ -4,6 +4,7 @@
 // query and the block; folding them into the running state is the only ordered step.
 
 #include "kernels/simd/attention_products.h"
+#include "kernels/simd/checksum_kernels.h"
 
 namespace seqsplit {
 namespace {
@@ -29,7 +30,7 @@ constexpr std::array<uint64_t, 256> kSetBitIndices = [] {
   return table;
 }();
 
-// Prefetches what attention reads of a block in equal portions, one before each stage of the work
+// Prefetches a block in equal portions, one before each stage of the work
 // on the previous block. A single burst would stall the processor until most of it had arrived.
 class BlockPrefetcher {
  public:
@@ -40,7 +41,7 @@ class BlockPrefetcher {
   // Does nothing if `index` is past the end.
   void StartBlock(std::span<const KvBlock> blocks, size_t index) {
     if (index >= blocks.size()) return;
-    next_ = blocks[index].GetData() + offsetof(KvBlockHeader, keys);
+    next_ = blocks[index].GetData();
     end_ = blocks[index].GetData() + byte_count_;
   }
 
@@ -198,12 +199,13 @@ inline void ClearReductions(BatchScratch& scratch) {
 }
 
 template <int kHeadSize>
-void FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
+bool FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
                       int first_token_row, const SoftmaxArrays& softmax) {
   BatchScratch scratch;
   ClearReductions(scratch);
   const int batch_count = (queries.query_count + kBatchQueryCount - 1) / kBatchQueryCount;
   BlockPrefetcher prefetcher(kHeadSize, batch_count);
+  bool is_intact = true;
   for (size_t index = 0; index < blocks.size(); ++index) {
     prefetcher.StartBlock(blocks, index + 1);
     const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
@@ -211,17 +213,20 @@ void FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> block
       QueryBatch<kHeadSize>(queries, batch * kBatchQueryCount, scratch, prefetcher)
           .Fold(block, first_token_row, softmax);
     }
+    is_intact &= ComputeWordSum(block.header, KvBlock::GetByteCount(kHeadSize)) == 0;
   }
+  return is_intact;
 }
 
 template <int kHeadSize>
-void ComputePartialsOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
+bool ComputePartialsOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
                            float* partials) {
   BatchScratch scratch;
   ClearReductions(scratch);
   BlockPrefetcher prefetcher(kHeadSize, 1);
   const QueryBatch<kHeadSize> batch(queries, 0, scratch, prefetcher);
   batch.SelectEveryQuery();
+  bool is_intact = true;
   for (size_t index = 0; index < blocks.size(); ++index) {
     prefetcher.StartBlock(blocks, index + 1);
     const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
@@ -234,7 +239,9 @@ void ComputePartialsOfSize(const QueryArrays& queries, std::span<const KvBlock> 
       Store(batch.GetSums(query), partial + kPartialSumOffset + query);
       Store(Load(scratch.sum_bounds + query), partial + kPartialBoundOffset + query);
     }
+    is_intact &= ComputeWordSum(block.header, KvBlock::GetByteCount(kHeadSize)) == 0;
   }
+  return is_intact;
 }
 
 template <int kHeadSize>
@@ -261,23 +268,23 @@ void FoldPartialsOfSize(const QueryArrays& queries, std::span<const float> parti
   }
 }
 
-inline void FoldCausalBlock(const QueryArrays& queries, const KvBlock& block, int first_token_row,
+inline bool FoldCausalBlock(const QueryArrays& queries, const KvBlock& block, int first_token_row,
                             const SoftmaxArrays& softmax) {
   const auto fold = queries.head_size == 64 ? FoldBlocksOfSize<64> : FoldBlocksOfSize<128>;
-  fold(queries, {&block, 1}, first_token_row, softmax);
+  return fold(queries, {&block, 1}, first_token_row, softmax);
 }
 
-inline void FoldBlocks(const QueryArrays& queries, std::span<const KvBlock> blocks,
+inline bool FoldBlocks(const QueryArrays& queries, std::span<const KvBlock> blocks,
                        const SoftmaxArrays& softmax) {
   const auto fold = queries.head_size == 64 ? FoldBlocksOfSize<64> : FoldBlocksOfSize<128>;
-  fold(queries, blocks, kNoCausalMask, softmax);
+  return fold(queries, blocks, kNoCausalMask, softmax);
 }
 
-inline void ComputePartials(const QueryArrays& queries, std::span<const KvBlock> blocks,
+inline bool ComputePartials(const QueryArrays& queries, std::span<const KvBlock> blocks,
                             float* partials) {
   const auto compute =
       queries.head_size == 64 ? ComputePartialsOfSize<64> : ComputePartialsOfSize<128>;
-  compute(queries, blocks, partials);
+  return compute(queries, blocks, partials);
 }
 
 inline void FoldPartials(const QueryArrays& queries, std::span<const float> partials,

@@ -22,6 +22,7 @@ constexpr KernelTable kKernelList = {
     .quantize_row = QuantizeValues,
     .quantize_activations = QuantizeActivations,
     .add_levels = AddLevels,
+    .sum_words = ComputeWordSum,
     .multiply_panels = MultiplyPanels,
     .fold_causal_block = FoldCausalBlock,
     .fold_blocks = FoldBlocks,

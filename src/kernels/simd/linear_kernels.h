@@ -2,6 +2,7 @@
 
 // A linear layer, one panel of outputs at a time. Sums stay in 32-bit integers over a whole row.
 
+#include "kernels/simd/checksum_kernels.h"
 #include "kernels/simd/output_writer.h"
 #include "kernels/simd/pair_overflows.h"
 #include "kernels/simd/tile_product.h"
@@ -101,12 +102,14 @@ inline int CountTiles(int row_count) {
 
 // Writes the integer sums of `input` with one panel of `matrix` to sums[row][kPanelWidth], and
 // passes finished rows to `writer` unless it is null. The last chunk prefetches `next_panel`.
+// Returns SumWords of the panel without its header; each chunk is summed while it is still in
+// cache.
 template <int kPrefetchCount>
-void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& matrix, int panel,
-                   const void* next_panel, int32_t* sums, const OutputWriter* writer,
-                   LinearScratch& scratch) {
+uint32_t MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& matrix, int panel,
+                       const void* next_panel, int32_t* sums, const OutputWriter* writer,
+                       LinearScratch& scratch) {
   constexpr int kPairStepCount = 2 * kInt4GroupStepCount;
-  const ColumnScales& columns = GetPanel(matrix, panel);
+  const PanelHeader& columns = GetPanel(matrix, panel);
   const bool is_int4 = matrix.shape.format == WeightFormat::kInt4;
   const int stored_step_size = is_int4 ? sizeof(Int4GroupPair) / kPairStepCount : kStepByteCount;
   const int total_step_count = matrix.shape.input_count / kStepDepth;
@@ -114,6 +117,7 @@ void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& ma
   const int chunk_step_count = input.row_count <= kTileRowCount          ? kStreamingChunkStepCount
                                : input.row_count < kMinLargeTaskRowCount ? kChunkStepCount
                                                                          : kLargeChunkStepCount;
+  WordSum word_sum;
   for (int first_step = 0; first_step < total_step_count; first_step += chunk_step_count) {
     const int step_count = std::min(chunk_step_count, total_step_count - first_step);
     const auto* chunk =
@@ -140,10 +144,12 @@ void MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& ma
       product.steps = scratch.expanded_steps[0];
     }
     ForEachRowTile(product, 0, input.row_count);
+    word_sum.AddWords(chunk, step_count * stored_step_size);
   }
+  return word_sum.GetTotal();
 }
 
-inline void MultiplyPanels(const LinearTask& task) {
+inline bool MultiplyPanels(const LinearTask& task) {
   constexpr int kStepLineCount = kStepByteCount / kCacheLineByteCount;
   constexpr int kLineCount = kUnrolledStepCount * kStepLineCount;
   const int tile_count = CountTiles(task.input_codes.row_count);
@@ -157,10 +163,13 @@ inline void MultiplyPanels(const LinearTask& task) {
     PrefetchValues({GetPanel(first_matrix, task.first_panel).scales,
                     kStreamingChunkStepCount * kStepByteCount / sizeof(float)});
   }
+  bool is_intact = true;
   for (int panel = task.first_panel; panel < task.end_panel; ++panel) {
+    uint32_t word_sum = 0;
     if (task.gate != nullptr) {
-      multiply_panel(task.input_codes, *task.gate, panel, &GetPanel(*task.weights, panel),
-                     scratch.sums.gate[0], nullptr, scratch);
+      word_sum =
+          multiply_panel(task.input_codes, *task.gate, panel, &GetPanel(*task.weights, panel),
+                         scratch.sums.gate[0], nullptr, scratch);
     }
     // While streaming, the panel after the task is usually another thread's, and would be read
     // twice.
@@ -168,9 +177,15 @@ inline void MultiplyPanels(const LinearTask& task) {
                                  ? static_cast<const void*>(scratch.sums.weights)
                                  : &GetPanel(first_matrix, panel + 1);
     const OutputWriter writer(task, panel, scratch.sums);
-    multiply_panel(task.input_codes, *task.weights, panel, next_panel, scratch.sums.weights[0],
-                   &writer, scratch);
+    word_sum += multiply_panel(task.input_codes, *task.weights, panel, next_panel,
+                               scratch.sums.weights[0], &writer, scratch);
+    for (const PackedMatrix* matrix : {task.gate, task.weights}) {
+      if (matrix != nullptr)
+        word_sum += ComputeWordSum(&GetPanel(*matrix, panel), sizeof(PanelHeader));
+    }
+    is_intact &= word_sum == 0;
   }
+  return is_intact;
 }
 
 }  // namespace

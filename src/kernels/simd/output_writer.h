@@ -13,9 +13,9 @@ struct PanelSums {
   int32_t gate[kMaxTaskRowCount][kPanelWidth];
 };
 
-inline const ColumnScales& GetPanel(const PackedMatrix& matrix, int panel) {
-  return *reinterpret_cast<const ColumnScales*>(matrix.data +
-                                                panel * GetPanelByteCount(matrix.shape));
+inline const PanelHeader& GetPanel(const PackedMatrix& matrix, int panel) {
+  return *reinterpret_cast<const PanelHeader*>(matrix.data +
+                                               panel * GetPanelByteCount(matrix.shape));
 }
 
 // Converts the integer sums of one panel to outputs.

@@ -7,14 +7,11 @@
 
 #include "base/error.h"
 #include "model/model.h"
+#include "selection/encoder_checkpoint.h"
 #include "selection/prompt_analysis.h"
 #include "tokenizer/tokenizer.h"
 
 namespace seqsplit {
-
-inline constexpr std::string_view kDefaultEncoderName = "intfloat/e5-small-v2";
-// Seeded random weights, for tests. Its embeddings reflect only the spelling of a text.
-inline constexpr std::string_view kRandomEncoderName = "random:tiny";
 
 struct SelectorOptions {
   // A Hugging Face name, a directory in that layout, or kRandomEncoderName.

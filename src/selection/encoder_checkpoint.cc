@@ -28,7 +28,8 @@ Result<EncoderConfig> ParseEncoderConfig(std::string_view json_text) {
   const auto get_size = [&](const std::string& key, int divisor) {
     const int size = fields.Get<int>(key);
     if (size <= 0 || size % divisor != 0) {
-      fields.Reject(key, fmt::format("must be a positive multiple of {}", divisor), ErrorCode::kUnsupported);
+      fields.Reject(key, fmt::format("must be a positive multiple of {}", divisor),
+                    ErrorCode::kUnsupported);
     }
     return size;
   };
@@ -44,9 +45,10 @@ Result<EncoderConfig> ParseEncoderConfig(std::string_view json_text) {
   const int head_size = config.hidden_size / config.head_count;
   if (config.hidden_size % config.head_count != 0 || head_size % 8 != 0 ||
       head_size > kMaxEncoderHeadSize) {
-    return MakeError(ErrorCode::kUnsupported,
-                     "config.json: hidden_size / num_attention_heads must be a multiple of 8 up to {}",
-                     kMaxEncoderHeadSize);
+    return MakeError(
+        ErrorCode::kUnsupported,
+        "config.json: hidden_size / num_attention_heads must be a multiple of 8 up to {}",
+        kMaxEncoderHeadSize);
   }
   return config;
 }
@@ -95,7 +97,8 @@ Result<Tensor> EncoderCheckpoint::GetTensor(const std::string& name,
   }
   const auto entry = tensors.find(name);
   if (entry == tensors.end() || entry->second.shape != shape) {
-    return MakeError(ErrorCode::kDataCorrupt, "model.safetensors has no tensor {} of shape {}", name, shape);
+    return MakeError(ErrorCode::kDataCorrupt, "model.safetensors has no tensor {} of shape {}",
+                     name, shape);
   }
   return entry->second;
 }
@@ -116,8 +119,10 @@ Result<EncoderCheckpoint> OpenEncoderCheckpoint(const std::string& name_or_path,
   SEQSPLIT_RETURN_IF_ERROR(AddWeightFile(directory / "model.safetensors", ParseSafetensors,
                                          checkpoint.tensors, checkpoint.mappings));
   ThreadPool pool(1);
-  checkpoint.files = HashModelFiles(pool, checkpoint.mappings, GetCacheDirectory(options) / "hashes",
-                                    HashSource::kFileContents).files;
+  checkpoint.files =
+      HashModelFiles(pool, checkpoint.mappings, GetCacheDirectory(options) / "hashes",
+                     HashSource::kFileContents)
+          .files;
   SEQSPLIT_RETURN_IF_ERROR(CheckDownloadedFiles(checkpoint.files));
   return checkpoint;
 }

@@ -36,8 +36,8 @@ struct EncoderCheckpoint {
   Result<Tensor> GetTensor(const std::string& name, const std::vector<int64_t>& shape) const;
 };
 
-// Opens kRandomEncoderName, a directory in the Hugging Face layout, or a Hugging Face name, which is
-// downloaded unless it is in the cache. Checks the files' hashes, and fails, as LoadModel does.
+// Opens kRandomEncoderName, a directory in the Hugging Face layout, or a Hugging Face name, which
+// is downloaded unless it is in the cache. Checks the files' hashes, and fails, as LoadModel does.
 Result<EncoderCheckpoint> OpenEncoderCheckpoint(const std::string& name_or_path,
                                                 const LoadOptions& options);
 

@@ -17,6 +17,7 @@ enum class Selectability {
   kNoQuestion,            // No question was found after, before or beside the documents.
   kUnfamiliarText,        // A document or the question is not English prose.
   kWholeDocumentRequest,  // A summary, table, complete list, comparison or review, or in doubt.
+  kTooLarge,              // Over 1 MiB of documents, or over 64 turns.
 };
 
 // Returns a clause for an error message, such as "the request is about the whole document".
@@ -50,7 +51,8 @@ class PromptAnalysis {
   // Returns the ranges to keep. Everything but the documents is kept, and so is each document's
   // opening. With one question, the resulting prompt has at most `token_budget` tokens, gap markers
   // included. Each follow-up extends the result of the turn before it by the new messages and by at
-  // most token_budget / 2 tokens of passages, which precede its question.
+  // most token_budget / 2 tokens of passages, which precede its question. A follow-up that brings a
+  // new document gets `token_budget` for passages instead.
   //
   // Returns no range if the prompt is not kSelectable, if nothing would be dropped, or if the text
   // that is always kept takes over half of `token_budget`.

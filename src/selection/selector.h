@@ -18,8 +18,10 @@ struct SelectorOptions {
   std::string encoder_name = std::string(kDefaultEncoderName);
   // `thread_count` also applies to embedding. `weight_bit_count` is ignored.
   LoadOptions load;
-  // A 12,000-token document takes about 0.6 MB.
-  size_t cache_byte_count = size_t{64} << 20;
+  // A 12,000-token document takes about 6 MB.
+  size_t cache_byte_count = size_t{128} << 20;
+  // For measurements: true selects passages for whole-document requests too.
+  bool selects_for_every_request = false;
 };
 
 // Finds the passages of a prompt's documents that its questions need. Holds the sentence encoder,

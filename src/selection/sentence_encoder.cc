@@ -46,16 +46,19 @@ class SentenceEncoder::WeightReader {
 
   Norm ReadNorm(const std::string& name) {
     const int size = checkpoint_.config.hidden_size;
-    return {ReadValues(name + ".LayerNorm.weight", {size}), ReadValues(name + ".LayerNorm.bias", {size})};
+    return {ReadValues(name + ".LayerNorm.weight", {size}),
+            ReadValues(name + ".LayerNorm.bias", {size})};
   }
 
   Linear ReadLinear(const std::string& name, const PackedShape& shape) {
-    const Result<Tensor> tensor = GetTensor(name + ".weight", {shape.output_count, shape.input_count});
+    const Result<Tensor> tensor =
+        GetTensor(name + ".weight", {shape.output_count, shape.input_count});
     if (!tensor) return {};
     Linear linear{.memory = AlignedBuffer<std::byte>(shape.GetByteCount()),
                   .biases = ReadValues(name + ".bias", {shape.output_count})};
     linear.weights = PackMatrix(
-        pool_, shape, [&](int index, std::span<float> row) { tensor->ReadRow(index, row); }, linear.memory);
+        pool_, shape, [&](int index, std::span<float> row) { tensor->ReadRow(index, row); },
+        linear.memory);
     return linear;
   }
 
@@ -97,14 +100,17 @@ struct SentenceEncoder::Batch {
   QuantizedActivations quantized;
 };
 
-Result<SentenceEncoder> SentenceEncoder::Create(ThreadPool& pool, const EncoderCheckpoint& checkpoint) {
+Result<SentenceEncoder> SentenceEncoder::Create(ThreadPool& pool,
+                                                const EncoderCheckpoint& checkpoint) {
   const EncoderConfig& config = checkpoint.config;
-  SEQSPLIT_ASSIGN_OR_RETURN(WordPieceTokenizer tokenizer,
-                            WordPieceTokenizer::Parse(checkpoint.tokenizer_json, config.vocabulary_size));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      WordPieceTokenizer tokenizer,
+      WordPieceTokenizer::Parse(checkpoint.tokenizer_json, config.vocabulary_size));
   SentenceEncoder encoder(config, std::move(tokenizer));
   WeightReader reader(pool, checkpoint);
   const auto read_embeddings = [&](std::string_view name, int row_count) {
-    return reader.ReadValues(fmt::format("embeddings.{}_embeddings.weight", name), {row_count, config.hidden_size});
+    return reader.ReadValues(fmt::format("embeddings.{}_embeddings.weight", name),
+                             {row_count, config.hidden_size});
   };
   encoder.word_embeddings_ = read_embeddings("word", config.vocabulary_size);
   encoder.position_embeddings_ = read_embeddings("position", config.max_position_count);
@@ -115,14 +121,15 @@ Result<SentenceEncoder> SentenceEncoder::Create(ThreadPool& pool, const EncoderC
   const PackedShape down{.output_count = up.input_count, .input_count = up.output_count};
   for (int index = 0; index < config.layer_count && reader.GetStatus(); ++index) {
     const std::string prefix = fmt::format("encoder.layer.{}.", index);
-    encoder.layers_.push_back({.query = reader.ReadLinear(prefix + "attention.self.query", square),
-                               .key = reader.ReadLinear(prefix + "attention.self.key", square),
-                               .value = reader.ReadLinear(prefix + "attention.self.value", square),
-                               .attention_output = reader.ReadLinear(prefix + "attention.output.dense", square),
-                               .attention_norm = reader.ReadNorm(prefix + "attention.output"),
-                               .up = reader.ReadLinear(prefix + "intermediate.dense", up),
-                               .down = reader.ReadLinear(prefix + "output.dense", down),
-                               .feed_forward_norm = reader.ReadNorm(prefix + "output")});
+    encoder.layers_.push_back(
+        {.query = reader.ReadLinear(prefix + "attention.self.query", square),
+         .key = reader.ReadLinear(prefix + "attention.self.key", square),
+         .value = reader.ReadLinear(prefix + "attention.self.value", square),
+         .attention_output = reader.ReadLinear(prefix + "attention.output.dense", square),
+         .attention_norm = reader.ReadNorm(prefix + "attention.output"),
+         .up = reader.ReadLinear(prefix + "intermediate.dense", up),
+         .down = reader.ReadLinear(prefix + "output.dense", down),
+         .feed_forward_norm = reader.ReadNorm(prefix + "output")});
   }
   SEQSPLIT_RETURN_IF_ERROR(reader.GetStatus());
   return encoder;
@@ -145,8 +152,8 @@ void SentenceEncoder::EmbedTokens(Batch& batch) const {
     for (size_t position = 0; position < text.size(); ++position) {
       const std::span<float> values = batch.hidden.GetRow(row++);
       for (size_t column = 0; column < size; ++column) {
-        values[column] = word_embeddings_[text[position] * size + column] + type_embeddings_[column] +
-                         position_embeddings_[position * size + column];
+        values[column] = word_embeddings_[text[position] * size + column] +
+                         type_embeddings_[column] + position_embeddings_[position * size + column];
       }
     }
   }
@@ -157,9 +164,11 @@ void SentenceEncoder::RunLayer(const Layer& layer, Batch& batch) const {
   const auto project = [&](const Linear& linear, MatrixView<float> output) {
     MultiplyLinear(batch.pool, batch.quantized, linear.weights, output, {.bias = linear.biases});
   };
-  const auto add_and_normalize = [&](MatrixView<const float> input, const Linear& linear, const Norm& norm) {
+  const auto add_and_normalize = [&](MatrixView<const float> input, const Linear& linear,
+                                     const Norm& norm) {
     batch.quantized.Quantize(batch.pool, input);
-    MultiplyLinear(batch.pool, batch.quantized, linear.weights, batch.hidden, {.bias = linear.biases, .accumulate = true});
+    MultiplyLinear(batch.pool, batch.quantized, linear.weights, batch.hidden,
+                   {.bias = linear.biases, .accumulate = true});
     NormalizeRows(norm, batch.hidden);
   };
 
@@ -175,8 +184,10 @@ void SentenceEncoder::RunLayer(const Layer& layer, Batch& batch) const {
       const auto slice_head = [&](MatrixView<float> matrix) {
         return matrix.SliceRows(first_row, row_count).SliceColumns(first_column, head_size);
       };
-      AttendBidirectionally({.queries = slice_head(batch.queries), .keys = slice_head(batch.keys),
-                             .values = slice_head(batch.values), .output = slice_head(batch.attended)});
+      AttendBidirectionally({.queries = slice_head(batch.queries),
+                             .keys = slice_head(batch.keys),
+                             .values = slice_head(batch.values),
+                             .output = slice_head(batch.attended)});
     }
     first_row += row_count;
   }

@@ -31,7 +31,8 @@ bool IsCjkIdeograph(int32_t code_point) {
 CharacterClass ClassifyCharacter(int32_t code_point) {
   if (code_point == '\t' || code_point == '\n' || code_point == '\r') return CharacterClass::kSpace;
   const utf8proc_category_t category = utf8proc_category(code_point);
-  if (code_point == 0xFFFD || category >= UTF8PROC_CATEGORY_CC || category == UTF8PROC_CATEGORY_MN) {
+  if (code_point == 0xFFFD || category >= UTF8PROC_CATEGORY_CC ||
+      category == UTF8PROC_CATEGORY_MN) {
     return CharacterClass::kIgnored;
   }
   if (category >= UTF8PROC_CATEGORY_ZS) return CharacterClass::kSpace;
@@ -54,7 +55,8 @@ Result<WordPieceTokenizer> WordPieceTokenizer::Parse(std::string_view json_text,
   if (model.Get<std::string>("type") != "WordPiece") {
     model.Reject("type", "must be WordPiece", ErrorCode::kUnsupported);
   }
-  if (const JsonFields normalizer = fields.GetObject("normalizer"); !normalizer.Get<bool>("lowercase")) {
+  if (const JsonFields normalizer = fields.GetObject("normalizer");
+      !normalizer.Get<bool>("lowercase")) {
     normalizer.Reject("lowercase", "must be true", ErrorCode::kUnsupported);
   }
   const JsonFields vocabulary = model.GetObject("vocab");

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+#include <span>
+#include <string>
+
+#include "selection/text_embedding.h"
+
+namespace seqsplit {
+
+// Embeddings of sentences, by scope and hash of the text, with least-recently-used eviction. So a
+// document that was cut short or edited shares most of its entries. Holds no text. Thread-safe.
+class EmbeddingCache {
+ public:
+  using Clock = std::chrono::steady_clock;
+  using Embedder = std::function<PassageEmbeddings(std::span<const std::string> texts)>;
+
+  explicit EmbeddingCache(size_t max_byte_count) : max_byte_count_(max_byte_count) {}
+
+  // Returns the embedding of each text, and passes the distinct missing texts to `embed_texts`. One
+  // call at a time embeds, so a question waits for a running embedding of its document instead of
+  // repeating it. A call that lacks nothing does not wait.
+  PassageEmbeddings GetEmbeddings(const std::string& scope, std::span<const std::string> texts,
+                                  const Embedder& embed_texts);
+
+  // Running calls of GetEmbeddings with `scope` then store nothing.
+  void EraseScope(const std::string& scope);
+
+  // Erases the entries that were last used at `time` or earlier. Running calls of GetEmbeddings
+  // that had started by then store nothing.
+  void EraseEntriesUnusedSince(Clock::time_point time);
+
+  size_t GetByteCount() const;
+
+ private:
+  using Key = std::pair<std::string, std::string>;  // The scope and the text's hash.
+  struct Entry {
+    Key key;
+    std::shared_ptr<const PassageEmbedding> embedding;
+    Clock::time_point last_use_time;
+  };
+  struct RunningCall {
+    std::string scope;
+    Clock::time_point start_time;
+    bool is_erased = false;
+  };
+
+  // Sets the null elements of `embeddings` whose key is cached. Returns whether none is left.
+  bool FindEntries(std::span<const Key> keys, PassageEmbeddings& embeddings);
+  void EraseIf(const std::function<bool(const std::string& scope, Clock::time_point)>& predicate);
+  // The caller holds mutex_.
+  std::list<Entry>::iterator EraseEntry(std::list<Entry>::iterator entry);
+
+  const size_t max_byte_count_;
+  std::mutex embedder_mutex_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::list<Entry> entries_;  // Least recently used first.
+  std::map<Key, std::list<Entry>::iterator> entries_by_key_;
+  std::vector<std::weak_ptr<RunningCall>> running_calls_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace seqsplit

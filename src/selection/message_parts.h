@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace seqsplit {
+
+// Views of a user message, in its order.
+struct MessageParts {
+  std::vector<std::string_view> documents;
+  std::vector<std::string_view> requests;
+};
+
+// Separates the questions and instructions at either end of `message` from the documents between
+// them. A line "Document: NAME" starts a further document. A short message has no document.
+MessageParts SplitMessage(std::string_view message);
+
+// Returns the sentences of `request` that say what to find: without labels such as "Question:" and
+// without instructions about the form of the answer.
+std::vector<std::string> ListQuestionSentences(std::string_view request);
+
+}  // namespace seqsplit

@@ -1,0 +1,73 @@
+#include "selection/section_labels.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "selection/text_pattern.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr char kSectionWord[] = "(?i:(?:sub-?)?(?:sections?|clauses?|paragraphs?)|articles?|§)";
+constexpr char kAttachmentWord[] = "(?i:exhibit|schedule|annex|appendix|attachment)";
+
+int ParseRomanNumeral(std::string_view numeral) {
+  int total = 0;
+  int previous_value = 0;
+  for (const char letter : numeral) {
+    const int value = letter == 'I' ? 1 : letter == 'V' ? 5 : 10;
+    total += value > previous_value ? value - 2 * previous_value : value;
+    previous_value = value;
+  }
+  return total;
+}
+
+// `attachment_word` is empty for a section.
+std::string FormatLabel(std::string_view attachment_word, std::string_view number) {
+  if (number.ends_with('.')) number.remove_suffix(1);
+  if (number.ends_with(".0")) number.remove_suffix(2);
+  std::string label = boost::algorithm::to_lower_copy(std::string(attachment_word));
+  if (!label.empty()) label += ' ';
+  const bool is_roman = number.find_first_not_of("IVX") == std::string_view::npos;
+  return label + (is_roman ? std::to_string(ParseRomanNumeral(number)) : std::string(number));
+}
+
+}  // namespace
+
+std::optional<std::string> ParseHeading(std::string_view text) {
+  static const TextPattern kHeading(
+      std::string(
+          R"(^(?|()(?:(?:Section|SECTION|Clause|CLAUSE)\s+)?)"
+          R"((\d{1,2}(?:\.\d{1,2}){1,3}(?:[A-Z]\b)?\.?|\d{1,2}\.|\d{1,2}(?=[ \t]+[A-Z]{3})))"
+          R"((?:\s|\xC2\xA0)*(?=(?:["(]|“)?[A-Z]|\([a-z]\)))"
+          R"(|()(?:ARTICLE|Article)\s+([IVX]+|\d{1,2})\b|()") +
+      kAttachmentWord + R"()\s+(?:"|“)?([A-Z]|[IVX]+|\d{1,2}(?:\.\d+)?)\b(?!(?:"|”)?,? +[a-z])))");
+  const auto match = kHeading.FindFirstMatch(text);
+  if (!match) return std::nullopt;
+  return FormatLabel((*match)[1], (*match)[2]);
+}
+
+bool ContinuesCitation(std::string_view word) {
+  static const TextPattern kWord(
+      std::string("(?:") + kSectionWord + '|' + kAttachmentWord +
+      R"(|(?i:\b(?:and|or|in|of|to|on|as|under|through|this|with|the))|,)$)");
+  return kWord.OccursIn(word);
+}
+
+std::set<std::string> ListCitedLabels(std::string_view text) {
+  static const TextPattern kCitation(std::string("(?:") + kSectionWord + "|(" + kAttachmentWord +
+                                     R"()s?)\s*"?(\d{1,2}(?:\.\d{1,2})*|[IVX]+\b|[A-Z]\b))");
+  std::set<std::string> labels;
+  for (const TextPattern::Match& match : kCitation.FindAllMatches(text)) {
+    labels.insert(FormatLabel(match[1], match[2]));
+  }
+  return labels;
+}
+
+bool IsAttachmentLabel(std::string_view label) { return label.contains(' '); }
+
+bool ContinuesSection(const std::string& label, const std::string& next_label) {
+  if (IsAttachmentLabel(next_label)) return next_label == label;
+  return IsAttachmentLabel(label) || next_label.starts_with(label + '.');
+}
+
+}  // namespace seqsplit

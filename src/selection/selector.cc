@@ -1,0 +1,187 @@
+#include "selection/selector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "selection/analyzed_prompt.h"
+#include "selection/embedding_cache.h"
+#include "selection/prompt_layout.h"
+#include "selection/sentence_ranker.h"
+#include "selection/turn_questions.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kGapMarker = " [...]\n";
+// The sentences that start in this many bytes usually give the title, the date and the parties.
+constexpr size_t kOpeningByteCount = 350;
+// These bound the time and the memory of one call.
+constexpr size_t kMaxDocumentByteCount = size_t{1} << 20;
+constexpr size_t kMaxTurnCount = 64;
+
+// The sentences of a prompt's documents. The first three members have one element for each.
+struct DocumentSentences {
+  std::vector<Sentence> sentences;
+  std::vector<std::string> texts;
+  std::vector<PromptSentence> prompt_sentences;
+  std::vector<size_t> turn_end_indices;
+
+  void AppendDocument(const DecodedPrompt& prompt, const DocumentRange& document) {
+    const std::string_view text = prompt.GetText(document.range);
+    const char* counted_end = text.begin();
+    size_t byte_count = 0;
+    int page = 1;
+    for (Sentence& sentence : SplitIntoSentences(text)) {
+      const char* begin = sentence.source.begin();
+      page += static_cast<int>(std::count(std::exchange(counted_end, begin), begin, '\f'));
+      TokenRange range = document.range;
+      if (byte_count > 0)
+        prompt_sentences.back().passage.range.end = range.begin = prompt.FindPosition(begin);
+      prompt_sentences.push_back({.passage = {range, ReplaceInvalidUtf8(sentence.source), page},
+                                  .is_always_kept = byte_count < kOpeningByteCount});
+      byte_count += sentence.text.size();
+      texts.push_back(sentence.text);
+      sentences.push_back(std::move(sentence));
+    }
+    if (document.ends_message && byte_count > 0) prompt_sentences.back().is_always_kept = true;
+  }
+};
+
+std::expected<DocumentSentences, Selectability> SplitDocuments(const DecodedPrompt& prompt,
+                                                               std::span<const UserTurn> turns) {
+  constexpr size_t kMinLanguageSampleByteCount = 2000;
+  DocumentSentences result;
+  size_t byte_count = 0;
+  for (const UserTurn& turn : turns) {
+    for (const DocumentRange& document : turn.documents) {
+      const std::string_view text = prompt.GetText(document.range);
+      byte_count += text.size();
+      if (byte_count > kMaxDocumentByteCount || turns.size() > kMaxTurnCount)
+        return std::unexpected(Selectability::kTooLarge);
+      if (text.size() >= kMinLanguageSampleByteCount && !IsEnglishProse(text))
+        return std::unexpected(Selectability::kUnfamiliarText);
+      result.AppendDocument(prompt, document);
+    }
+    result.turn_end_indices.push_back(result.sentences.size());
+  }
+  if (result.sentences.empty()) return std::unexpected(Selectability::kNoDocument);
+  return result;
+}
+
+}  // namespace
+
+struct Selector::State {
+  State(std::unique_ptr<ThreadPool> thread_pool, SentenceEncoder sentence_encoder,
+        size_t cache_byte_count)
+      : pool(std::move(thread_pool)),
+        encoder(std::move(sentence_encoder)),
+        classifier(*pool, encoder),
+        cache(cache_byte_count) {}
+
+  PassageEmbeddings GetEmbeddings(const std::string& cache_scope,
+                                  const DocumentSentences& documents) {
+    return cache.GetEmbeddings(cache_scope, documents.texts,
+                               [this](std::span<const std::string> texts) {
+                                 return EmbedPassages(*pool, encoder, texts);
+                               });
+  }
+
+  // Fills the sentences and searches of `result`.
+  Selectability SearchTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
+                            const std::string& cache_scope, AnalyzedPrompt& result);
+
+  std::unique_ptr<ThreadPool> pool;
+  SentenceEncoder encoder;
+  RequestClassifier classifier;
+  EmbeddingCache cache;
+  std::vector<ModelFile> files;
+  bool selects_for_every_request = false;
+};
+
+Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
+                                           std::span<const UserTurn> turns,
+                                           const std::string& cache_scope, AnalyzedPrompt& result) {
+  auto documents = SplitDocuments(prompt, turns);
+  if (!documents) return documents.error();
+  const std::vector<TurnQuestion> questions = ReadTurnQuestions(*pool, encoder, classifier, turns);
+  const auto is_searched = [&](const TurnQuestion& question) {
+    return !question.queries.empty() &&
+           (selects_for_every_request || !question.needs_whole_document);
+  };
+  const Selectability selectability = is_searched(questions.back()) ? Selectability::kSelectable
+                                      : questions.back().queries.empty()
+                                          ? Selectability::kNoQuestion
+                                          : Selectability::kWholeDocumentRequest;
+  if (std::ranges::none_of(questions, is_searched)) return selectability;
+
+  const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, *documents);
+  std::vector<TurnSearch> searches;
+  // A turn's search sees no later document, so that later turns do not change its result.
+  std::unique_ptr<SentenceRanker> ranker;
+  for (size_t index = 0; index < turns.size(); ++index) {
+    const size_t count = documents->turn_end_indices[index];
+    if (count == 0 || !is_searched(questions[index])) continue;
+    if (searches.empty() || searches.back().relevances.size() != count) {
+      ranker = std::make_unique<SentenceRanker>(std::span(documents->sentences).first(count),
+                                                std::span(embeddings).first(count));
+    }
+    if (!ranker->IsFamiliarQuery(questions[index].queries.back())) {
+      return Selectability::kUnfamiliarText;
+    }
+    searches.push_back({ranker->ComputeRelevances(questions[index].queries),
+                        turns[index].passage_position, turns[index].end_position});
+  }
+
+  result.sentences = std::move(documents->prompt_sentences);
+  result.searches = std::move(searches);
+  return selectability;
+}
+
+Selector::Selector(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Selector::~Selector() = default;
+
+Result<std::shared_ptr<Selector>> Selector::Load(const SelectorOptions& options) {
+  const auto add_name = [&](const Error& error) {
+    return MakeError(error.code, "encoder {}: {}", options.encoder_name, error.message);
+  };
+  Result<EncoderCheckpoint> checkpoint = OpenEncoderCheckpoint(options.encoder_name, options.load);
+  if (!checkpoint) return add_name(checkpoint.error());
+  auto pool = std::make_unique<ThreadPool>(std::max(options.load.thread_count, 1));
+  Result<SentenceEncoder> encoder = SentenceEncoder::Create(*pool, *checkpoint);
+  if (!encoder) return add_name(encoder.error());
+  auto state =
+      std::make_unique<State>(std::move(pool), *std::move(encoder), options.cache_byte_count);
+  state->files = std::move(checkpoint->files);
+  state->selects_for_every_request = options.selects_for_every_request;
+  return std::shared_ptr<Selector>(new Selector(std::move(state)));
+}
+
+PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
+                                       const std::string& cache_scope) {
+  const DecodedPrompt decoded(tokenizer, prompt);
+  AnalyzedPrompt result{.token_count = decoded.GetTokenCount(),
+                        .gap_tokens = tokenizer.EncodeText(kGapMarker).value()};
+  result.selectability =
+      state_->SearchTurns(decoded, ListUserTurns(tokenizer, decoded), cache_scope, result);
+  return PromptAnalysis(std::make_shared<const AnalyzedPrompt>(std::move(result)));
+}
+
+void Selector::EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenId> prompt_prefix,
+                              const std::string& cache_scope) {
+  const DecodedPrompt decoded(tokenizer, prompt_prefix);
+  const auto documents = SplitDocuments(decoded, ListUserTurns(tokenizer, decoded));
+  if (documents) state_->GetEmbeddings(cache_scope, *documents);
+}
+
+void Selector::EraseScope(const std::string& cache_scope) { state_->cache.EraseScope(cache_scope); }
+
+void Selector::EraseIdleEmbeddings(std::chrono::steady_clock::duration max_idle_time) {
+  state_->cache.EraseEntriesUnusedSince(EmbeddingCache::Clock::now() - max_idle_time);
+}
+
+size_t Selector::GetCachedByteCount() const { return state_->cache.GetByteCount(); }
+
+std::span<const ModelFile> Selector::GetEncoderFiles() const { return state_->files; }
+
+}  // namespace seqsplit

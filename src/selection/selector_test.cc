@@ -1,0 +1,246 @@
+#include "selection/selector.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "plan/kept_ranges.h"
+#include "selection/test_support.h"
+
+namespace seqsplit {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+using ::testing::StartsWith;
+
+constexpr char kDepositQuestion[] = "\n\nQuestion: How much is the security deposit?";
+constexpr int kTokenBudget = 1600;
+
+class SelectorTest : public ::testing::Test {
+ protected:
+  static std::shared_ptr<Selector> LoadSelector(int thread_count) {
+    return Selector::Load({.encoder_name = std::string(kRandomEncoderName),
+                           .load = {.thread_count = thread_count}})
+        .value();
+  }
+
+  PromptAnalysis AnalyzeChat(const std::vector<ChatMessage>& messages,
+                             const std::string& scope = "") {
+    prompt_ = tokenizer_.EncodeChat(messages).value();
+    return selector_->AnalyzePrompt(tokenizer_, prompt_, scope);
+  }
+
+  Selectability ClassifyMessage(const std::string& text) {
+    return AnalyzeChat({{"user", text}}).GetSelectability();
+  }
+
+  std::string DecodeRanges(const PromptAnalysis& analysis, const std::vector<TokenRange>& ranges) {
+    EXPECT_TRUE(ValidateKeptRanges(ranges, prompt_.size(), analysis.GetGapTokens().size()));
+    return tokenizer_.DecodeTokens(ApplyKeptRanges(prompt_, ranges, analysis.GetGapTokens()));
+  }
+
+  std::string SelectText(const std::vector<ChatMessage>& messages,
+                         int token_budget = kTokenBudget) {
+    const PromptAnalysis analysis = AnalyzeChat(messages);
+    return DecodeRanges(analysis, analysis.SelectRanges(token_budget));
+  }
+
+  std::string RepeatText(const std::vector<ChatMessage>& messages) {
+    const PromptAnalysis analysis = AnalyzeChat(messages);
+    return DecodeRanges(analysis, analysis.RepeatBestPassages());
+  }
+
+  const std::string lease_ = BuildLeaseText();
+  const Tokenizer tokenizer_ = Tokenizer::CreateByteTokenizer();
+  std::shared_ptr<Selector> selector_ = LoadSelector(2);
+  std::vector<TokenId> prompt_;
+};
+
+TEST_F(SelectorTest, KeepsSystemMessageOpeningClauseAmendmentAndQuestion) {
+  EXPECT_THAT(
+      SelectText({{"system", "Be exact."}, {"user", lease_ + kDepositQuestion}}),
+      AllOf(StartsWith("<|im_start|>system\nBe exact.<|im_end|>\n<|im_start|>user\nLEASE"),
+            HasSubstr("Quill Press"), HasSubstr(" [...]\n"), HasSubstr("$12,400"),
+            HasSubstr("$15,900"),
+            EndsWith(kDepositQuestion + std::string("<|im_end|>\n<|im_start|>assistant\n"))));
+}
+
+TEST_F(SelectorTest, KeepsDefinitionThatSharesNoWordWithQuestion) {
+  EXPECT_THAT(SelectText({{"user", lease_ + "\n\nWho may operate printing machinery?"}}),
+              HasSubstr("22:15"));
+}
+
+TEST_F(SelectorTest, FillsEachBudgetWithoutExceedingIt) {
+  const PromptAnalysis analysis = AnalyzeChat({{"user", lease_ + kDepositQuestion}});
+  for (int token_budget = 1200; token_budget < std::ssize(prompt_); token_budget += 97) {
+    const auto ranges = analysis.SelectRanges(token_budget);
+    const int token_count = ApplyKeptRanges(prompt_, ranges, analysis.GetGapTokens()).size();
+    EXPECT_LE(token_count, token_budget);
+    EXPECT_GT(token_count, token_budget - 150);
+    EXPECT_TRUE(std::ranges::is_sorted(ranges));
+  }
+  EXPECT_THAT(analysis.SelectRanges(600), IsEmpty());
+  EXPECT_THAT(analysis.SelectRanges(2 * prompt_.size()), IsEmpty());
+}
+
+TEST_F(SelectorTest, FindsQuestionInEachLayout) {
+  const std::string question = "How much is the security deposit?";
+  for (const std::vector<ChatMessage>& messages : std::vector<std::vector<ChatMessage>>{
+           {{"user", lease_ + "\n" + question}},
+           {{"user", question + "\n\n" + lease_}},
+           {{"user", lease_}, {"user", question}},
+           {{"user", question}, {"user", lease_}},
+           {{"user", lease_}, {"assistant", "Received."}, {"user", question}},
+           {{"user", lease_ + "\n\nSummarize it."},
+            {"assistant", "A lease."},
+            {"user", question}}}) {
+    EXPECT_THAT(SelectText(messages), AllOf(HasSubstr(question), HasSubstr("$12,400")));
+  }
+}
+
+TEST_F(SelectorTest, SelectsFromPromptWithoutTemplate) {
+  prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion + "\nAnswer:").value();
+  const PromptAnalysis analysis = selector_->AnalyzePrompt(tokenizer_, prompt_, "");
+  EXPECT_THAT(DecodeRanges(analysis, analysis.SelectRanges(kTokenBudget)),
+              AllOf(HasSubstr("$12,400"), EndsWith("?\nAnswer:")));
+}
+
+TEST_F(SelectorTest, KeepsOpeningOfEachDocument) {
+  const std::string text = "Document: a.pdf\n\n" + lease_ + "\n\nDocument: b.pdf\n\n" +
+                           BuildLeaseText("Orchard Holdings");
+  EXPECT_THAT(
+      SelectText({{"user", text + kDepositQuestion}}, 2 * kTokenBudget),
+      AllOf(HasSubstr("a.pdf"), HasSubstr("Harbour"), HasSubstr("b.pdf"), HasSubstr("Orchard")));
+}
+
+TEST_F(SelectorTest, FollowUpAppendsItsPassagesToEarlierPrompt) {
+  std::vector<ChatMessage> messages = {
+      {"user", lease_ + "\n\nWho is shown the records by the archive?"}};
+  std::string earlier_text = SelectText(messages);
+  for (const auto& [question, expected_text] : std::vector<std::pair<std::string, std::string>>{
+           {"How much is the security deposit?", "$12,400"},
+           {BuildLeaseText("Orchard Holdings") + kDepositQuestion, "Orchard"}}) {
+    EXPECT_THAT(earlier_text, AllOf(Not(IsEmpty()), Not(HasSubstr(expected_text))));
+    messages.insert(messages.end(), {{"assistant", "See the lease."}, {"user", question}});
+    const std::string text = SelectText(messages);
+    EXPECT_THAT(text, AllOf(StartsWith(earlier_text), HasSubstr(expected_text),
+                            EndsWith("deposit?<|im_end|>\n<|im_start|>assistant\n")));
+    earlier_text = text;
+  }
+}
+
+TEST_F(SelectorTest, FollowUpKeepsFirstTurnTokenCountAndTakesTopicFromEarlierQuestion) {
+  const ChatMessage first{"user", lease_ + "\n\nWhat insurance must the landlord carry?"};
+  const int token_count = AnalyzeChat({first}).GetFirstTurnTokenCount();
+  EXPECT_EQ(token_count, std::ssize(prompt_));
+  const PromptAnalysis analysis =
+      AnalyzeChat({first, {"assistant", "Fire."}, {"user", "and for the tenant?"}});
+  EXPECT_EQ(analysis.GetFirstTurnTokenCount(), token_count);
+  EXPECT_THAT(analysis.ListSources(3),
+              Contains(Field(&SourcePassage::text, HasSubstr("$2,000,000"))));
+}
+
+TEST_F(SelectorTest, SourceHasExactTextRangeAndPage) {
+  auto sources = AnalyzeChat({{"user", lease_ + kDepositQuestion}}).ListSources(2);
+  ASSERT_EQ(sources.size(), 2);
+  std::ranges::sort(sources, {}, &SourcePassage::range);
+  EXPECT_EQ(sources[0].text,
+            "5.1 The Tenant shall pay a security deposit of $12,400 before it moves in.");
+  EXPECT_EQ(tokenizer_.DecodeTokens(ApplyKeptRanges(prompt_, {&sources[0].range, 1}, {})),
+            sources[0].text + "\n\n");
+  EXPECT_EQ(sources[0].page, 2);
+  EXPECT_THAT(sources[1].text, HasSubstr("$15,900"));
+  EXPECT_EQ(sources[1].page, 3);
+}
+
+TEST_F(SelectorTest, RepeatsPassagesBetweenWholeDocumentAndEachQuestion) {
+  const ChatMessage first{"user", lease_ + kDepositQuestion};
+  const std::string prefix = "<|im_start|>user\n" + lease_;
+  const std::string text = RepeatText({first});
+  ASSERT_THAT(text, StartsWith(prefix));
+  EXPECT_THAT(text.substr(prefix.size()), ::testing::ContainsRegex("12,400.*Question: How much"));
+  EXPECT_LT(text.size(), prefix.size() + 720 + 100);
+  for (const char* request : {"Who must carry fire insurance?", "Summarize the lease."}) {
+    EXPECT_THAT(RepeatText({first, {"assistant", "$15,900"}, {"user", request}}), StartsWith(text));
+  }
+  EXPECT_THAT(RepeatText({{"user", lease_ + "\n\nSummarize the lease."}}), IsEmpty());
+}
+
+TEST_F(SelectorTest, ReportsWhySelectionDoesNotApply) {
+  EXPECT_EQ(ClassifyMessage(""), Selectability::kNoDocument);
+  EXPECT_EQ(ClassifyMessage("How much is the rent?"), Selectability::kNoDocument);
+  EXPECT_EQ(AnalyzeChat({{"system", lease_}, {"user", "Who pays?"}}).GetSelectability(),
+            Selectability::kNoDocument);
+  EXPECT_EQ(ClassifyMessage(lease_), Selectability::kNoQuestion);
+  EXPECT_EQ(ClassifyMessage(std::string(1 << 21, 'a') + kDepositQuestion),
+            Selectability::kTooLarge);
+  std::string german_text;
+  while (german_text.size() < 5000)
+    german_text += "Der Mieter zahlt die Miete im Voraus an den Vermieter.\n\n";
+  EXPECT_EQ(ClassifyMessage(german_text + kDepositQuestion), Selectability::kUnfamiliarText);
+  EXPECT_NE(ClassifyMessage(lease_ + "\n\nWie hoch ist die Kaution?"), Selectability::kSelectable);
+  for (const std::string request : {"Summarize this lease.", "List every duty of the tenant.",
+                                    "Make a table of the key terms.", "Compare both."}) {
+    EXPECT_EQ(ClassifyMessage(request + "\n\n" + lease_), Selectability::kWholeDocumentRequest);
+    const PromptAnalysis analysis = AnalyzeChat(
+        {{"user", lease_ + kDepositQuestion}, {"assistant", "$15,900"}, {"user", request}});
+    EXPECT_EQ(analysis.GetSelectability(), Selectability::kWholeDocumentRequest);
+    EXPECT_THAT(analysis.SelectRanges(kTokenBudget), IsEmpty());
+    EXPECT_THAT(analysis.ListSources(3), IsEmpty());
+  }
+}
+
+TEST_F(SelectorTest, DependentFollowUpOfListNeedsWholeDocument) {
+  EXPECT_EQ(AnalyzeChat({{"user", lease_ + "\n\nList every duty of the landlord."},
+                         {"assistant", "Insurance."},
+                         {"user", "and for the tenant?"}})
+                .GetSelectability(),
+            Selectability::kWholeDocumentRequest);
+}
+
+TEST_F(SelectorTest, EmbedsDocumentAheadForItsScopeOnly) {
+  const std::vector<ChatMessage> messages = {{"user", lease_ + kDepositQuestion}};
+  selector_->EmbedDocuments(tokenizer_, tokenizer_.EncodeChatPrefix(messages).value(), "ann");
+  const size_t byte_count = selector_->GetCachedByteCount();
+  EXPECT_GT(byte_count, 0);
+  AnalyzeChat(messages, "ann");
+  EXPECT_EQ(selector_->GetCachedByteCount(), byte_count);
+  AnalyzeChat(messages, "bob");
+  selector_->EraseIdleEmbeddings(std::chrono::hours(1));
+  EXPECT_EQ(selector_->GetCachedByteCount(), 2 * byte_count);
+  selector_->EraseScope("ann");
+  EXPECT_EQ(selector_->GetCachedByteCount(), byte_count);
+  selector_->EraseIdleEmbeddings({});
+  EXPECT_EQ(selector_->GetCachedByteCount(), 0);
+}
+
+TEST_F(SelectorTest, ConcurrentCallsAndErasuresGiveResultOfOneThread) {
+  prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion).value();
+  const auto expected_ranges =
+      LoadSelector(1)->AnalyzePrompt(tokenizer_, prompt_, "").SelectRanges(kTokenBudget);
+  ASSERT_THAT(expected_ranges, Not(IsEmpty()));
+  std::vector<std::jthread> threads;
+  for (const char* scope : {"ann", "ann", "bob", "bob"}) {
+    threads.emplace_back([&, scope] {
+      for (int round = 0; round < 3; ++round) {
+        EXPECT_EQ(selector_->AnalyzePrompt(tokenizer_, prompt_, scope).SelectRanges(kTokenBudget),
+                  expected_ranges);
+        selector_->EraseScope("ann");
+      }
+    });
+  }
+}
+
+TEST(SelectorLoadTest, ErrorNamesMissingEncoder) {
+  const auto selector = Selector::Load({.encoder_name = "/nonexistent/encoder"});
+  ASSERT_FALSE(selector);
+  EXPECT_EQ(selector.error().code, ErrorCode::kNotFound);
+  EXPECT_THAT(selector.error().message, StartsWith("encoder /nonexistent/encoder: "));
+}
+
+}  // namespace
+}  // namespace seqsplit

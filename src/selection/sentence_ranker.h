@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "selection/sentence_links.h"
+#include "selection/text_embedding.h"
+
+namespace seqsplit {
+
+struct Query {
+  std::string text;
+  double weight = 1;
+  // That of `text` and then, if it has several sentences, that of each.
+  std::vector<QueryEmbedding> embeddings;
+};
+
+// Estimates how likely each sentence is to be evidence for a question: first from its own match
+// with the question, and then from its links with the best matches. journal/passage-ranking.md says
+// how the weights were fitted. Immutable and thread-safe.
+class SentenceRanker {
+ public:
+  // The arguments have the same, positive size and must outlive this object.
+  SentenceRanker(std::span<const Sentence> sentences, PassageEmbeddingSpan embeddings);
+  SentenceRanker(const SentenceRanker&) = delete;
+  SentenceRanker& operator=(const SentenceRanker&) = delete;
+
+  // Returns the weighted geometric mean over `queries`, scaled to a sum of 1.
+  SentenceScores ComputeRelevances(std::span<const Query> queries) const;
+
+  bool IsFamiliarQuery(const Query& query) const { return words_.IsFamiliarQuery(query.text); }
+
+ private:
+  struct Logits {
+    SentenceScores direct;
+    SentenceScores linked;  // The logarithm of a factor for what a sentence receives over links.
+  };
+
+  SentenceScores ScoreQuery(const Query& query) const;
+  Logits ComputeLogits(const Query& query) const;
+  SentenceScores MatchAnswerTypes(std::string_view question) const;
+  SentenceScores FollowLinks(const SentenceScores& probabilities, const SentenceScores& factors,
+                             int hop_index) const;
+
+  PassageEmbeddingSpan embeddings_;
+  WordIndex words_;
+  SentenceLinks links_;
+  Logits priors_;                            // The terms that no question changes.
+  std::vector<unsigned> answer_type_masks_;  // For each sentence, a bit for each type that it has.
+};
+
+}  // namespace seqsplit

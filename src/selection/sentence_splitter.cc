@@ -1,0 +1,164 @@
+#include "selection/sentence_splitter.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <cmath>
+#include <span>
+
+#include "selection/section_labels.h"
+#include "selection/text_pattern.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kMinSentenceByteCount = 60;
+constexpr int kMinDefinitionByteCount = 20;
+constexpr int kMaxSentenceByteCount = 400;
+
+struct Word {
+  std::string_view source;
+  std::string text;
+  int offset = 0;  // In the words' texts, joined by spaces.
+  Boundary boundary = Boundary::kParagraph;
+  std::optional<std::string> heading_label;
+};
+
+bool IsLowerCase(char byte) { return 'a' <= byte && byte <= 'z'; }
+bool IsUpperCase(char byte) { return 'A' <= byte && byte <= 'Z'; }
+
+std::string NormalizeWord(std::string_view source) {
+  constexpr size_t kMaxRuleByteCount = 3;
+  std::string text;
+  size_t run_byte_count = 0;
+  for (const char byte : source) {
+    run_byte_count = text.ends_with(byte) ? run_byte_count + 1 : 1;
+    if (run_byte_count <= kMaxRuleByteCount || !std::string_view("-_=.*").contains(byte))
+      text += byte;
+  }
+  if (text.contains("“"[0])) {
+    boost::algorithm::replace_all(text, "“", "\"");
+    boost::algorithm::replace_all(text, "”", "\"");
+  }
+  return text;
+}
+
+// `stem` is the last word's text without closing quotation marks and brackets.
+bool EndsSentence(std::span<const Word> words, std::string_view stem) {
+  static const TextPattern kAbbreviation(
+      R"((?i)\b(?:inc|ltd|co|corp|nos?|mrs?|ms|drs?|st|vs|sec|art|seq|esq|jr|ref|rev|approx|[a-z]\.[a-z])\.$)");
+  if (stem.ends_with('?') || stem.ends_with('!')) return true;
+  if (!stem.ends_with('.') || words.back().heading_label || kAbbreviation.OccursIn(stem))
+    return false;
+  if (words.size() == 1) return true;
+  const Word& earlier = words[words.size() - 2];
+  const bool is_initial = stem.size() == 2 && (IsUpperCase(stem[0]) || IsLowerCase(stem[0]));
+  const bool is_heading_number = earlier.heading_label && IsUpperCase(earlier.text[0]);
+  return !is_heading_number && (!is_initial || ContinuesCitation(earlier.text));
+}
+
+// Sets the boundary and the heading label of `word`, which follows `words` in `document`.
+void ClassifyBoundary(std::string_view document, std::span<const Word> words, Word& word) {
+  static const TextPattern kListMarker(R"(^(?:\([A-Za-z]{1,4}\)|(?:•|·|▪|◦|\*)$))");
+  bool allows_heading = true;
+  if (!words.empty()) {
+    const std::string_view previous = words.back().text;
+    const std::string_view gap(words.back().source.end(), word.source.begin());
+    const std::string_view stem = previous.substr(0, previous.find_last_not_of("\")']") + 1);
+    const bool follows_blank_line = std::ranges::count(gap, '\n') > 1;
+    const bool may_start_sentence = !IsLowerCase(word.text[0]);
+    word.boundary = stem.ends_with(';') || stem.ends_with(':')              ? Boundary::kClause
+                    : may_start_sentence && kListMarker.OccursIn(word.text) ? Boundary::kListItem
+                    : stem.ends_with(',')                                   ? Boundary::kComma
+                                                                            : Boundary::kSpace;
+    const bool continues_phrase =
+        word.boundary == Boundary::kComma ||
+        (word.boundary == Boundary::kSpace && IsLowerCase(previous.back()));
+    const bool starts_table_row = gap.contains('\n') && word.text == "|";
+    if (may_start_sentence && EndsSentence(words, stem)) {
+      word.boundary = gap.contains('\n') ? Boundary::kParagraph : Boundary::kSentence;
+    } else if (starts_table_row ||
+               (may_start_sentence && follows_blank_line && !continues_phrase)) {
+      word.boundary = Boundary::kSentence;
+    }
+    const bool is_set_apart = word.boundary >= Boundary::kClause || gap != " " ||
+                              previous.ends_with('.') ||
+                              (word.text.contains('.') && !IsLowerCase(previous.back()));
+    allows_heading =
+        may_start_sentence && is_set_apart &&
+        ((follows_blank_line && !IsLowerCase(previous[0])) || !ContinuesCitation(previous));
+  }
+  if (allows_heading) word.heading_label = ParseHeading({word.source.begin(), document.end()});
+  if (word.heading_label) word.boundary = Boundary::kHeading;
+}
+
+std::vector<Word> SplitIntoWords(std::string_view document) {
+  // U+00A0 is a space too. A long run is cut after 100 bytes, at the end of a character.
+  static const TextPattern kWord(
+      R"(\xC2\xA0(*SKIP)(*FAIL)|(?:[^\s\xC2]|\xC2(?!\xA0)){1,100}+[\x80-\xBF]{0,3})");
+  std::vector<Word> words;
+  int offset = 0;
+  for (const TextPattern::Match& match : kWord.FindAllMatches(document)) {
+    Word word{.source = match[0], .text = NormalizeWord(match[0]), .offset = offset};
+    ClassifyBoundary(document, words, word);
+    offset += static_cast<int>(word.text.size()) + 1;
+    words.push_back(std::move(word));
+  }
+  return words;
+}
+
+int MeasureWords(std::span<const Word> words) {
+  return words.back().offset + static_cast<int>(words.back().text.size()) - words.front().offset;
+}
+
+bool StartsSentence(std::span<const Word> open_words, const Word& word) {
+  if (word.boundary < Boundary::kSentence) return false;
+  if (word.heading_label && !open_words.front().heading_label) return true;
+  return MeasureWords(open_words) >=
+         (word.text.starts_with('"') ? kMinDefinitionByteCount : kMinSentenceByteCount);
+}
+
+// Returns the index of a strong boundary near the middle.
+size_t FindSplitIndex(std::span<const Word> words) {
+  constexpr double kImbalanceCost = 4;
+  const int byte_count = MeasureWords(words);
+  const auto score_boundary = [&](const Word& word) {
+    const int offset = word.offset - words.front().offset;
+    if (std::min(offset, byte_count - offset) < kMinSentenceByteCount) return -kImbalanceCost;
+    return static_cast<int>(word.boundary) -
+           kImbalanceCost * std::abs(1.0 * offset / byte_count - 0.5);
+  };
+  return std::ranges::max_element(words, {}, score_boundary) - words.begin();
+}
+
+void AppendSentences(std::span<const Word> words, std::vector<Sentence>& sentences) {
+  if (MeasureWords(words) > kMaxSentenceByteCount) {
+    const size_t split_index = FindSplitIndex(words);
+    AppendSentences(words.first(split_index), sentences);
+    AppendSentences(words.subspan(split_index), sentences);
+    return;
+  }
+  Sentence sentence{.source = {words.front().source.begin(), words.back().source.end()},
+                    .boundary = words.front().boundary};
+  for (const Word& word : words) {
+    sentence.text.append(word.text) += ' ';
+    if (word.heading_label) sentence.heading_labels.push_back(*word.heading_label);
+  }
+  sentence.text.pop_back();
+  sentences.push_back(std::move(sentence));
+}
+
+}  // namespace
+
+std::vector<Sentence> SplitIntoSentences(std::string_view document) {
+  const std::vector<Word> words = SplitIntoWords(document);
+  std::vector<Sentence> sentences;
+  for (size_t begin = 0, end = 1; end <= words.size(); ++end) {
+    const std::span<const Word> open_words = std::span(words).subspan(begin, end - begin);
+    if (end < words.size() && !StartsSentence(open_words, words[end])) continue;
+    AppendSentences(open_words, sentences);
+    begin = end;
+  }
+  return sentences;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace seqsplit {
+
+// What precedes a word, weakest first.
+enum class Boundary { kSpace, kComma, kListItem, kClause, kSentence, kParagraph, kHeading };
+
+// The unit of selection: a sentence, short sentences joined, or a part of a long one.
+struct Sentence {
+  std::string_view source;  // From its first word to its last.
+  // `source` with single spaces, straight quotation marks and no ruled lines.
+  std::string text;
+  Boundary boundary = Boundary::kSentence;
+  std::vector<std::string> heading_labels;  // See section_labels.h.
+};
+
+// Every byte of `document` that is not white space is in exactly one sentence. A sentence has at
+// most 400 bytes of `text`, and at least 60 unless a heading or a definition follows it.
+std::vector<Sentence> SplitIntoSentences(std::string_view document);
+
+}  // namespace seqsplit

@@ -1,0 +1,139 @@
+#include "selection/text_embedding.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+
+namespace seqsplit {
+namespace {
+
+float ComputeInverseNorm(std::span<const float> values) {
+  return 1 / std::sqrt(ComputeDotProduct(values, values) + 1e-12F);
+}
+
+// Summarises `states`, with a row for each of the rows `tokens`.
+QueryEmbedding SummarizeStates(MatrixView<const float> states, MatrixView<const float> tokens) {
+  const size_t size = states.column_count;
+  QueryEmbedding embedding{.rows = std::vector<float>((tokens.row_count + 1) * size)};
+  const std::span<float> mean = std::span(embedding.rows).last(size);
+  for (int row = 0; row < states.row_count; ++row) {
+    std::transform(mean.begin(), mean.end(), states.GetRow(row).begin(), mean.begin(), std::plus());
+  }
+  for (float& value : mean) value /= static_cast<float>(states.row_count);
+  const float inverse_mean_norm = ComputeInverseNorm(mean);
+  embedding.direction.assign(mean.begin(), mean.end());
+  for (float& value : embedding.direction) value *= inverse_mean_norm;
+  for (int row = 0; row < tokens.row_count; ++row) {
+    const std::span<float> deviation = std::span(embedding.rows).subspan(row * size, size);
+    const std::span<const float> state = tokens.GetRow(row);
+    std::transform(state.begin(), state.end(), mean.begin(), deviation.begin(), std::minus());
+    embedding.token_norms.push_back({ComputeInverseNorm(state), ComputeInverseNorm(deviation)});
+  }
+  return embedding;
+}
+
+// Calls consume_states(index, states, tokens), where `tokens` are the states after the prefix.
+template <typename Consumer>
+void EncodeWithPrefix(ThreadPool& pool, const SentenceEncoder& encoder, const std::string& prefix,
+                      std::span<const std::string> texts, const Consumer& consume_states) {
+  std::vector<std::vector<TokenId>> token_ids(texts.size());
+  pool.ParallelFor(static_cast<int>(texts.size()), [&](int index) {
+    token_ids[index] = encoder.TokenizeText(prefix + texts[index]);
+  });
+  const int prefix_token_count = static_cast<int>(encoder.TokenizeText(prefix).size()) - 1;
+  encoder.EncodeTexts(pool, token_ids, [&](int index, MatrixView<const float> states) {
+    consume_states(index, states,
+                   states.SliceRows(prefix_token_count, states.row_count - prefix_token_count));
+  });
+}
+
+}  // namespace
+
+float ComputeDotProduct(std::span<const float> left, std::span<const float> right) {
+  // Independent sums in a fixed order, which the compiler can vectorise.
+  std::array<float, 16> sums{};
+  size_t index = 0;
+  for (; index + sums.size() <= left.size(); index += sums.size()) {
+    for (size_t lane = 0; lane < sums.size(); ++lane)
+      sums[lane] += left[index + lane] * right[index + lane];
+  }
+  for (; index < left.size(); ++index) sums[0] += left[index] * right[index];
+  return std::accumulate(sums.begin(), sums.end(), 0.0F);
+}
+
+PassageEmbeddings EmbedPassages(ThreadPool& pool, const SentenceEncoder& encoder,
+                                std::span<const std::string> texts) {
+  PassageEmbeddings embeddings(texts.size());
+  EncodeWithPrefix(
+      pool, encoder, "passage: ", texts,
+      [&](int index, MatrixView<const float> states, MatrixView<const float> tokens) {
+        QueryEmbedding summary = SummarizeStates(states, tokens);
+        PassageEmbedding embedding{std::move(summary.direction), std::move(summary.token_norms)};
+        ThreadPool calling_thread(1);
+        embedding.rows.Quantize(calling_thread,
+                                {summary.rows.data(), tokens.row_count + 1, states.column_count});
+        embeddings[index] = std::make_shared<const PassageEmbedding>(std::move(embedding));
+      });
+  return embeddings;
+}
+
+std::vector<QueryEmbedding> EmbedQueries(ThreadPool& pool, const SentenceEncoder& encoder,
+                                         std::span<const std::string> texts) {
+  std::vector<QueryEmbedding> embeddings(texts.size());
+  EncodeWithPrefix(pool, encoder, "query: ", texts,
+                   [&](int index, MatrixView<const float> states, MatrixView<const float> tokens) {
+                     // A query's [SEP] would match that of every passage.
+                     embeddings[index] = SummarizeStates(
+                         states, tokens.SliceRows(0, std::max(tokens.row_count - 1, 1)));
+                   });
+  return embeddings;
+}
+
+size_t MeasureEmbedding(const PassageEmbedding& embedding) {
+  const MatrixView<const int8_t> codes = embedding.rows.GetCodes();
+  return sizeof(embedding) + std::span(embedding.direction).size_bytes() +
+         codes.row_count * (codes.row_stride + sizeof(float) + sizeof(TokenNorms));
+}
+
+TokenSimilarities MatchTokens(const QueryEmbedding& query, PassageEmbeddingSpan passages) {
+  ThreadPool calling_thread(1);
+  const int token_count = static_cast<int>(query.token_norms.size());
+  const PackedShape shape{.output_count = token_count + 1,
+                          .input_count = static_cast<int>(query.direction.size())};
+  AlignedBuffer<std::byte> memory(shape.GetByteCount());
+  const auto read_row = [&](int index, std::span<float> row) {
+    std::copy_n(&query.rows[index * row.size()], row.size(), row.begin());
+  };
+  const PackedMatrix query_rows = PackMatrix(calling_thread, shape, read_row, memory);
+
+  const std::vector lowest(token_count, std::vector(passages.size(), -1.0));
+  TokenSimilarities similarities{lowest, lowest};
+  AlignedBuffer<float> product_memory;
+  for (size_t index = 0; index < passages.size(); ++index) {
+    const std::span<const TokenNorms> norms = passages[index]->token_norms;
+    const int row_count = static_cast<int>(norms.size());
+    product_memory.Reset((norms.size() + 1) * shape.output_count);
+    const MatrixView<float> products{product_memory.data(), row_count + 1, shape.output_count};
+    MultiplyLinear(calling_thread, passages[index]->rows, query_rows, products);
+    // The last row and column are products with the means, which complete those of the states.
+    const std::span<const float> mean_products = products.GetRow(row_count);
+    for (int token = 0; token < token_count; ++token) {
+      const float mean_product = mean_products[token] + mean_products.back();
+      float best_state = std::numeric_limits<float>::lowest();
+      float best_deviation = best_state;
+      for (int row = 0; row < row_count; ++row) {
+        const float product = products.GetRow(row)[token];
+        const float state_product = product + products.GetRow(row).back() + mean_product;
+        best_state = std::max(best_state, state_product * norms[row].inverse_state_norm);
+        best_deviation = std::max(best_deviation, product * norms[row].inverse_deviation_norm);
+      }
+      similarities.states[token][index] = best_state * query.token_norms[token].inverse_state_norm;
+      similarities.deviations[token][index] =
+          best_deviation * query.token_norms[token].inverse_deviation_norm;
+    }
+  }
+  return similarities;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "kernels/linear.h"
+#include "selection/sentence_encoder.h"
+
+namespace seqsplit {
+
+// A token's state is the text's mean state plus the token's deviation.
+struct TokenNorms {
+  float inverse_state_norm = 0;
+  float inverse_deviation_norm = 0;
+};
+
+// `rows` holds each token's deviation, and then the mean. The tokens of the prefix have no row.
+template <typename Rows>
+struct TextEmbedding {
+  std::vector<float> direction;  // The mean, with unit length.
+  std::vector<TokenNorms> token_norms;
+  Rows rows;
+};
+using PassageEmbedding = TextEmbedding<QuantizedActivations>;
+using QueryEmbedding = TextEmbedding<std::vector<float>>;
+using PassageEmbeddings = std::vector<std::shared_ptr<const PassageEmbedding>>;
+using PassageEmbeddingSpan = std::span<const PassageEmbeddings::value_type>;
+
+// These add the prefixes that E5 was trained with.
+PassageEmbeddings EmbedPassages(ThreadPool& pool, const SentenceEncoder& encoder,
+                                std::span<const std::string> texts);
+std::vector<QueryEmbedding> EmbedQueries(ThreadPool& pool, const SentenceEncoder& encoder,
+                                         std::span<const std::string> texts);
+
+size_t MeasureEmbedding(const PassageEmbedding& embedding);
+
+float ComputeDotProduct(std::span<const float> left, std::span<const float> right);
+
+// The largest cosine of a query token with any token of a passage, as [query token][passage].
+struct TokenSimilarities {
+  std::vector<std::vector<double>> states;
+  // These leave out the topics of the two texts, and so compare the words themselves.
+  std::vector<std::vector<double>> deviations;
+};
+
+TokenSimilarities MatchTokens(const QueryEmbedding& query, PassageEmbeddingSpan passages);
+
+}  // namespace seqsplit

@@ -186,6 +186,11 @@ int64_t Planner::CountSpanBytes(const Plan& plan, const ContextSpan& span) const
   return ComputeSpanSize(settings_.model, plan.compression, span).GetTotalBytes();
 }
 
+int64_t Planner::EstimateSessionBytes(int64_t token_count) const {
+  return std::llround(models_->decode_model.GetBytesPerContextToken() *
+                      static_cast<double>(token_count));
+}
+
 Duration Planner::PredictDecodeStepTime(const NodeView& node, int session_count,
                                         int64_t context_token_count) const {
   return ConvertToDuration(

@@ -105,6 +105,9 @@ class Planner {
   // Returns the size of all layers of `span`.
   int64_t CountSpanBytes(const Plan& plan, const ContextSpan& span) const;
 
+  // Returns the typical size of the spans of a session with `token_count` tokens.
+  int64_t EstimateSessionBytes(int64_t token_count) const;
+
   // Returns the time of one decode step on `node` with these totals over its sessions.
   Duration PredictDecodeStepTime(const NodeView& node, int session_count,
                                  int64_t context_token_count) const;

@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
 #include "cluster/outbox.h"
 #include "cluster/planner.h"
+#include "cluster/timing.h"
 #include "cluster/view.h"
 
 namespace seqsplit {
@@ -21,11 +23,21 @@ struct SessionContext {
   uint64_t last_id;
   Balancing balancing = Balancing::kAuto;
   Duration retention_period{0};  // Unless it is 0, no unused span is kept for longer.
+  Timing timing;
+  int64_t last_admission_order = 0;  // A Lamport clock, which request leases carry.
 
   Instant GetTime() const { return core.now; }
   const ModelShape& GetModel() const { return planner.GetSettings().model; }
   const NodeView& GetSelf() const { return view.nodes.at(view.self); }
   uint64_t CreateId() { return ++last_id; }
+
+  void NoteAdmissionOrder(int64_t order) {
+    last_admission_order = std::max(last_admission_order, order);
+  }
+  // The step differs between nodes, so that their concurrent orders do too.
+  int64_t CreateAdmissionOrder() {
+    return last_admission_order += 1 + static_cast<uint16_t>(CreateId());
+  }
 
   // Queues an empty control message. The reference is valid until the next message is queued.
   wire::SessionMessage& AddMessage(const NodeId& destination) {

@@ -10,6 +10,9 @@
 
 namespace seqsplit {
 
+// A lower link rate is no measurement.
+inline constexpr double kMinBitsPerSecond = 1e6;
+
 // What one node knows about a member, from its heartbeats. Soft state.
 struct NodeView {
   std::string machine_id;    // Two copies are safe only if their machine IDs differ.

@@ -20,15 +20,7 @@ bool Gateway::RefuseIfUnavailable(CallId call_id) {
 
 void Gateway::HandleGenerateCall(CallId call_id, GenerateCall call) {
   if (RefuseIfUnavailable(call_id)) return;
-  const std::string principal = call.header.principal();
-  if (!call.header.idempotency_key().empty()) {
-    lookups_[call_id] = {.principal = principal};
-    records_.FindIdempotentResponse(call_id, principal, call.header.idempotency_key());
-  }
-  using enum ResponseStream::Origin;
-  const bool is_orphaned = orphaned_admissions_.TakeAdmission(ComputeRetryKey(call.header));
-  streams_.emplace_back(context_, records_, std::move(call), is_orphaned ? kOrphaned : kNew)
-      .AddClient(call_id, principal);
+  streams_.emplace_back(context_, records_, call_id, std::move(call), /*is_speculative=*/false);
 }
 
 void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
@@ -40,10 +32,8 @@ void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
   header.set_cache_scope(call.cache_scope);
   header.mutable_sampling()->set_top_p(1);
   header.mutable_sampling()->set_max_tokens(1);
-  streams_
-      .emplace_back(context_, records_, std::move(generate_call),
-                    ResponseStream::Origin::kSpeculative)
-      .AddClient(call_id, call.principal);
+  streams_.emplace_back(context_, records_, call_id, std::move(generate_call),
+                        /*is_speculative=*/true);
 }
 
 void Gateway::HandleResumeCall(CallId call_id, const ResumeCall& call) {
@@ -64,20 +54,16 @@ void Gateway::HandleResumeCall(CallId call_id, const ResumeCall& call) {
 void Gateway::ResumeInBackground(const std::string& response_id) { OpenStream(response_id); }
 
 ResponseStream& Gateway::OpenStream(const std::string& response_id) {
-  streams_.remove_if([](const ResponseStream& stream) { return stream.IsDone(); });
+  FinishInput();
   const auto found = std::ranges::find(streams_, response_id, &ResponseStream::GetResponseId);
   return found != streams_.end() ? *found : streams_.emplace_back(context_, records_, response_id);
 }
 
 void Gateway::CloseCall(CallId call_id) {
-  lookups_.erase(call_id);
   for (ResponseStream& stream : streams_) stream.RemoveClient(call_id);
 }
 
 void Gateway::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
-  if (message.has_request_summary()) {
-    orphaned_admissions_.HandleSummary(sender, message.request_summary());
-  }
   if (message.has_plan_reply() || message.has_job_report() || message.has_token_delivery() ||
       message.has_holdings_reply() || message.has_move_advice_for_gateway()) {
     for (ResponseStream& stream : streams_) stream.HandleMessage(sender, message);
@@ -95,36 +81,19 @@ void Gateway::HandleRecordEvent(RecordEvent event) {
 }
 
 void Gateway::FinishLookup(const IdempotentResponseFound& outcome) {
-  WithholdEvents();
-  auto lookup = lookups_.extract(outcome.call_id);
-  if (lookup.empty()) return;
-  if (outcome.response_id) {
-    CloseCall(outcome.call_id);
-    return OpenStream(*outcome.response_id).AddClient(outcome.call_id, lookup.mapped().principal);
+  for (ResponseStream& stream : streams_) {
+    if (const std::optional<std::string> principal = stream.FinishLookup(outcome)) {
+      return OpenStream(*outcome.response_id).AddClient(outcome.call_id, *principal);
+    }
   }
-  for (ClientEvent& event : lookup.mapped().withheld_events) {
-    context_.core.outbox.client_events.emplace_back(outcome.call_id, std::move(event));
-  }
-  for (ResponseStream& stream : streams_) stream.HandleIdempotencyMiss(outcome.call_id);
-}
-
-void Gateway::WithholdEvents() {
-  std::erase_if(context_.core.outbox.client_events, [&](const auto& entry) {
-    const auto lookup = lookups_.find(entry.first);
-    if (lookup == lookups_.end()) return false;
-    lookup->second.withheld_events.push_back(entry.second);
-    return true;
-  });
 }
 
 void Gateway::HandleTick() {
-  orphaned_admissions_.HandleTick();
   for (ResponseStream& stream : streams_) stream.HandleTick();
 }
 
 void Gateway::FinishInput() {
-  streams_.remove_if([](const ResponseStream& stream) { return stream.IsDone(); });
-  WithholdEvents();
+  streams_.remove_if([](ResponseStream& stream) { return stream.EndIfUnused(); });
 }
 
 bool Gateway::HasJob(const std::string& response_id) const {

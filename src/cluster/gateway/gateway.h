@@ -1,11 +1,8 @@
 #pragma once
 
 #include <list>
-#include <map>
 #include <string>
-#include <vector>
 
-#include "cluster/gateway/orphaned_admissions.h"
 #include "cluster/gateway/response_stream.h"
 
 namespace seqsplit {
@@ -35,23 +32,13 @@ class Gateway {
   bool IsIdle() const { return streams_.empty(); }
 
  private:
-  // The search for an earlier response with a call's idempotency key. It runs beside the call's
-  // admission, whose events are withheld until it ends.
-  struct IdempotencyLookup {
-    std::string principal;
-    std::vector<ClientEvent> withheld_events;
-  };
-
   bool RefuseIfUnavailable(CallId call_id);
   ResponseStream& OpenStream(const std::string& response_id);
   void FinishLookup(const IdempotentResponseFound& outcome);
-  void WithholdEvents();
 
   SessionContext& context_;
   RecordService& records_;
-  OrphanedAdmissions orphaned_admissions_{context_};
   std::list<ResponseStream> streams_;
-  std::map<CallId, IdempotencyLookup> lookups_;
 };
 
 }  // namespace seqsplit

@@ -3,30 +3,16 @@
 #include <algorithm>
 
 namespace seqsplit {
-namespace {
-
-using std::chrono::milliseconds;
-using std::chrono::seconds;
-
-constexpr Duration kPrefillRenewalInterval = milliseconds(200);
-constexpr Duration kDecodeRenewalInterval = milliseconds(500);
-constexpr size_t kLayerHistoryLength = 4;
-// A job is late once it is behind its prediction by this time and by a third of the prediction.
-constexpr Duration kMinLateness = milliseconds(600);
-constexpr Duration kLinkStallTimeout = seconds(3);
-constexpr Duration kDecodeStallTimeout = seconds(15);
-
-}  // namespace
 
 GatewayJob::GatewayJob(SessionContext& context, wire::JobAssignment assignment,
                        wire::Placement placement)
     : context_(context),
       assignment_(std::move(assignment)),
       progress_(std::move(placement), context.GetModel().layer_count),
-      kept_tasks_(context),
+      lease_(context),
       start_time_(context.GetTime()),
-      next_renewal_time_(start_time_ + kPrefillRenewalInterval),
       last_progress_time_(start_time_) {
+  layer_history_.fill({start_time_, context.GetModel().layer_count});
   assignment_.set_job_id(context_.CreateId());
   assignment_.set_proposed_standby(progress_.GetPlacement().proposed_standby());
   *assignment_.mutable_holders() = progress_.GetPlacement().holders();
@@ -35,8 +21,8 @@ GatewayJob::GatewayJob(SessionContext& context, wire::JobAssignment assignment,
   }
 }
 
-GatewayJob::~GatewayJob() {
-  for (const auto& [node, is_granted] : grants_) SendRelease(node);
+void GatewayJob::ReleaseTasks() {
+  for (const auto& [node, is_granted] : std::exchange(grants_, {})) SendRelease(node);
 }
 
 void GatewayJob::SendAssignment(const NodeId& node) {
@@ -64,15 +50,9 @@ void GatewayJob::SetMoveTarget(const NodeId& target) {
 }
 
 void GatewayJob::KeepUnaffectedTasks(const std::set<NodeId>& failed_nodes, KeptTasks& destination) {
-  destination.TakeTasks(kept_tasks_);
   for (const wire::PlacedTask* task : progress_.ListUnaffectedTasks(failed_nodes)) {
     if (grants_.erase(task->node()) > 0) destination.AddTask(GetId(), *task);
   }
-}
-
-void GatewayJob::TakeKeptTasks(KeptTasks& source) {
-  kept_tasks_.TakeTasks(source);
-  kept_tasks_.ReleaseTasksAfter(progress_.GetPlacement().tasks(0).range().begin());
 }
 
 void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& report,
@@ -95,9 +75,14 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
   grant->second = true;
   const int step_count = progress_.CountSteps();
   progress_.SetReport(sender, report);
-  if (progress_.CountSteps() != step_count) last_progress_time_ = context_.GetTime();
+  if (progress_.CountSteps() != step_count || (report.is_queued() && IsInPrefill()))
+    last_progress_time_ = context_.GetTime();
   if (sender != GetOwner()) return;
 
+  const int remaining_layer_count = progress_.CountRemainingLayers(progress_.GetGeneratingTask());
+  if (remaining_layer_count != layer_history_.back().second) {
+    layer_history_ = {layer_history_.back(), {context_.GetTime(), remaining_layer_count}};
+  }
   if (std::exchange(owner_token_count_, report.token_count()) != report.token_count()) {
     last_progress_time_ = context_.GetTime();
   }
@@ -106,13 +91,7 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
 }
 
 void GatewayJob::HandleTick() {
-  const Instant now = context_.GetTime();
-  IsInPrefill() ? kept_tasks_.HandleTick() : kept_tasks_.ReleaseTasksAfter(0);
-  if (now < next_renewal_time_) return;
-  next_renewal_time_ = now + (IsInPrefill() ? kPrefillRenewalInterval : kDecodeRenewalInterval);
-  layer_history_.emplace_back(now, progress_.CountRemainingLayers(progress_.GetGeneratingTask()));
-  if (layer_history_.size() > kLayerHistoryLength) layer_history_.pop_front();
-
+  if (!lease_.RenewIfDue(/*reports_progress=*/IsInPrefill())) return;
   std::erase_if(grants_, [&](const auto& grant) {
     const bool is_released = !IsInPrefill() && grant.first != GetOwner();
     is_released ? SendRelease(grant.first) : SendRenewal(grant.first);
@@ -148,21 +127,19 @@ std::optional<JobFailure> GatewayJob::FindFailure() const {
 std::optional<JobFailure> GatewayJob::FindStall() const {
   const Duration idle_time = context_.GetTime() - last_progress_time_;
   if (!IsInPrefill()) {
-    if (idle_time < kDecodeStallTimeout) return std::nullopt;
+    if (idle_time < context_.timing.outage_timeout) return std::nullopt;
     return JobFailure{JobFailure::Kind::kStalled, {GetOwner()}, "the owner produces no tokens"};
   }
-  if (idle_time < kLinkStallTimeout) return std::nullopt;
-  // A CPU that makes no progress is running work of a higher priority.
-  Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
+  const Duration layer_time(progress_.GetGeneratingTask().predicted_busy_us() /
+                            context_.GetModel().layer_count);
+  if (idle_time < context_.timing.lease_duration + 2 * layer_time) return std::nullopt;
+  const Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
   if (!bottleneck.is_link) return std::nullopt;
-  return JobFailure{JobFailure::Kind::kStalled, std::move(bottleneck.nodes), "no chunk arrives"};
+  return JobFailure{JobFailure::Kind::kStalled, {bottleneck.node}, "no chunk arrives"};
 }
 
 std::optional<JobLateness> GatewayJob::FindLateness() const {
-  if (!IsInPrefill() || assignment_.work_class() > wire::WORK_CLASS_DEADLINE ||
-      layer_history_.size() < 2) {
-    return std::nullopt;
-  }
+  if (!IsInPrefill()) return std::nullopt;
   const Instant now = context_.GetTime();
   const wire::PlacedTask& task = progress_.GetGeneratingTask();
   const int remaining_layer_count = progress_.CountRemainingLayers(task);
@@ -170,7 +147,9 @@ std::optional<JobLateness> GatewayJob::FindLateness() const {
   const Duration layer_time(task.predicted_compute_us() / context_.GetModel().layer_count);
   const Instant next_layer_time =
       start_time_ + finish_time - (remaining_layer_count - 1) * layer_time;
-  if (now - next_layer_time < std::max(kMinLateness, finish_time / 3)) return std::nullopt;
+  if (now - next_layer_time <
+      std::max(context_.timing.GetMinLateness(), finish_time / kSignificanceDivisor))
+    return std::nullopt;
 
   JobLateness lateness{progress_.FindBottleneck(context_.view), progress_.ProjectComputeTime()};
   if (lateness.bottleneck.is_link) {
@@ -179,6 +158,14 @@ std::optional<JobLateness> GatewayJob::FindLateness() const {
                               std::max(1, earlier_layer_count - remaining_layer_count);
   }
   return lateness;
+}
+
+Duration GatewayJob::ProjectRemainingTime() const {
+  if (!IsInPrefill()) return {};
+  if (const std::optional<JobLateness> lateness = FindLateness()) return lateness->projected_time;
+  const Instant finish_time =
+      start_time_ + Duration(progress_.GetGeneratingTask().predicted_finish_us());
+  return std::max(finish_time - context_.GetTime(), progress_.ProjectComputeTime());
 }
 
 }  // namespace seqsplit

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <array>
 #include <map>
 #include <optional>
 #include <set>
@@ -13,6 +13,9 @@
 #include "cluster/session_context.h"
 
 namespace seqsplit {
+
+// Two predicted times differ significantly if one is shorter by this part of the other.
+inline constexpr int kSignificanceDivisor = 5;
 
 // Why a job cannot complete.
 struct JobFailure {
@@ -34,14 +37,11 @@ struct JobLateness {
 };
 
 // The gateway's end of one placement: assigns its tasks, renews their leases and watches their
-// progress. Destroying it releases them.
+// progress.
 class GatewayJob {
  public:
   // `assignment` has every field except job_id, tasks, proposed_standby and holders.
   GatewayJob(SessionContext& context, wire::JobAssignment assignment, wire::Placement placement);
-  ~GatewayJob();
-  GatewayJob(const GatewayJob&) = delete;
-  GatewayJob& operator=(const GatewayJob&) = delete;
 
   // `token_count` is the number of tokens that the gateway has; missing ones are requested again.
   void HandleReport(const NodeId& sender, const wire::JobReport& report, int token_count);
@@ -51,15 +51,17 @@ class GatewayJob {
   // Leaves the generating task running until its lease ends, for another gateway to adopt.
   void AbandonOwner() { grants_.erase(GetOwner()); }
 
-  // Passes the tasks that can finish without `failed_nodes` to `destination`, with the kept ones.
+  // Passes the tasks that can finish without `failed_nodes` to `destination`.
   void KeepUnaffectedTasks(const std::set<NodeId>& failed_nodes, KeptTasks& destination);
-  // Takes the tasks of `source` whose slices this job reuses, and releases the others.
-  void TakeKeptTasks(KeptTasks& source);
+  void ReleaseTasks();
 
   std::optional<JobFailure> FindFailure() const;
   std::optional<JobLateness> FindLateness() const;
+  // Returns the time from now to the first token, from the progress so far.
+  Duration ProjectRemainingTime() const;
 
   uint64_t GetId() const { return assignment_.job_id(); }
+  const wire::JobAssignment& GetAssignment() const { return assignment_; }
   const NodeId& GetOwner() const { return progress_.GetGeneratingTask().node(); }
   const NodeId& GetStandby() const { return progress_.GetOwnerReport().standby(); }
   // As the owner last reported them, without unresponsive nodes. The first should take over.
@@ -78,15 +80,14 @@ class GatewayJob {
   wire::JobAssignment assignment_;
   JobProgress progress_;
   std::map<NodeId, bool> grants_;  // For each node that is not released, whether it has granted.
-  KeptTasks kept_tasks_;
+  Lease lease_;
   NodeId move_target_;
   std::optional<JobFailure> failure_;
   Instant start_time_;
-  Instant next_renewal_time_;
   Instant last_progress_time_;
   int owner_token_count_ = 0;
-  // The generating task's remaining layers at recent renewals.
-  std::deque<std::pair<Instant, int>> layer_history_;
+  // The last two changes of the generating task's remaining layers, the earlier one first.
+  std::array<std::pair<Instant, int>, 2> layer_history_;
 };
 
 }  // namespace seqsplit

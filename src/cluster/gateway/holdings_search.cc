@@ -4,11 +4,6 @@
 #include <utility>
 
 namespace seqsplit {
-namespace {
-
-constexpr Duration kSearchTimeout = std::chrono::milliseconds(700);
-
-}  // namespace
 
 HoldingsSearch::HoldingsSearch(SessionContext& context, const wire::ResponseHeader& header,
                                const std::string& block_keys, std::set<NodeId> expected_holders,
@@ -42,7 +37,7 @@ void HoldingsSearch::HandleReply(const NodeId& sender, const wire::HoldingsReply
 }
 
 bool HoldingsSearch::IsComplete() const {
-  return context_.GetTime() - start_time_ > kSearchTimeout ||
+  return context_.GetTime() - start_time_ > context_.timing.GetSearchTimeout() ||
          std::ranges::none_of(pending_nodes_,
                               [&](const NodeId& node) { return context_.view.IsReachable(node); });
 }

@@ -1,32 +1,12 @@
 #include "cluster/gateway/job_progress.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "plan/record.h"
 
 namespace seqsplit {
-namespace {
-
-// One end of a late link is blamed alone if the other end's measured rate is this many times
-// higher.
-constexpr double kSlowEndRateRatio = 4;
-
-Bottleneck BlameLink(const ClusterView& view, const NodeId& source, const NodeId& consumer) {
-  // The last report of a silent node makes its link look stalled, and the other end is healthy.
-  if (view.IsSuspected(source) != view.IsSuspected(consumer)) {
-    return {true, {view.IsSuspected(source) ? source : consumer}};
-  }
-  if (view.nodes.contains(source) && view.nodes.contains(consumer)) {
-    const double send_rate = view.nodes.at(source).send_bits_per_second;
-    const double receive_rate = view.nodes.at(consumer).receive_bits_per_second;
-    if (send_rate * kSlowEndRateRatio < receive_rate) return {true, {source}};
-    if (receive_rate * kSlowEndRateRatio < send_rate) return {true, {consumer}};
-  }
-  return {true, {source, consumer}};
-}
-
-}  // namespace
 
 JobProgress::JobProgress(wire::Placement placement, int layer_count)
     : placement_(std::move(placement)), layer_count_(layer_count) {}
@@ -132,6 +112,36 @@ const wire::SpanProgress* JobProgress::FindAwaitedInput(const wire::PlacedTask& 
   return awaited;
 }
 
+// A source that does not report the span has finished it, or held it from the start.
+bool JobProgress::IsTransferLate(const wire::SpanProgress& input) const {
+  if (input.source().empty() || input.layer_count() == layer_count_) return false;
+  const auto* at_source = FindSpanProgress(input.source(), input.kind(), input.range());
+  return at_source == nullptr || at_source->layer_count() == layer_count_ ||
+         at_source->layer_count() > input.layer_count() + 2;
+}
+
+// Either end's removal removes the link. The last report of a silent node makes its link look
+// stalled, and so does a node whose CPU is too busy to read its sockets.
+NodeId JobProgress::SelectSlowEnd(const ClusterView& view, const NodeId& source,
+                                  const NodeId& consumer) const {
+  const std::set<NodeId> slow_link_nodes = view.ListSlowLinkNodes();
+  return std::ranges::max(consumer, source, {}, [&](const NodeId& node) {
+    const bool has_slow_cpu =
+        std::ranges::any_of(placement_.tasks(), [&](const wire::PlacedTask& task) {
+          return task.node() == node &&
+                 ProjectLayerTime(task) > 2 * Duration(task.predicted_compute_us()) / layer_count_;
+        });
+    int late_transfer_count = 0;
+    for (const auto& [reporter, report] : reports_) {
+      for (const wire::SpanProgress& span : report.spans()) {
+        late_transfer_count += (reporter == node || span.source() == node) && IsTransferLate(span);
+      }
+    }
+    return std::tuple(view.IsSuspected(node), has_slow_cpu, slow_link_nodes.contains(node),
+                      late_transfer_count);
+  });
+}
+
 Bottleneck JobProgress::FindBottleneck(const ClusterView& view) const {
   NodeId node = GetGeneratingTask().node();
   const wire::SpanProgress* awaited = FindAwaitedInput(GetGeneratingTask());
@@ -144,29 +154,28 @@ Bottleneck JobProgress::FindBottleneck(const ClusterView& view) const {
              DecodeRange(task.range()).Contains(DecodeRange(awaited->range()));
     });
     // An incomplete local input is the output of a task of a replaced job.
-    if (source == node && producer == placement_.tasks().end()) return {true, {node}};
+    if (source == node && producer == placement_.tasks().end()) return {true, node};
+    if (IsTransferLate(*awaited)) return {true, SelectSlowEnd(view, source, node)};
     const auto* at_source = FindSpanProgress(source, awaited->kind(), awaited->range());
-    // A source that does not report the span has finished it, or held it from the start.
-    if (at_source == nullptr || at_source->layer_count() == layer_count_ ||
-        at_source->layer_count() > awaited->layer_count() + 2) {
-      return BlameLink(view, source, node);
-    }
     node = source;
     awaited = producer == placement_.tasks().end() ? at_source : FindAwaitedInput(*producer);
   }
-  return {false, {node}};
+  return {false, node};
+}
+
+Duration JobProgress::ProjectLayerTime(const wire::PlacedTask& task) const {
+  const wire::TaskProgress& progress = GetTaskProgress(task);
+  return Duration(progress.completed_layer_count() > 0
+                      ? progress.compute_us() / progress.completed_layer_count()
+                      : task.predicted_compute_us() / layer_count_);
 }
 
 Duration JobProgress::ProjectComputeTime() const {
-  int64_t longest_us = 0;
+  Duration longest_time{0};
   for (const wire::PlacedTask& task : placement_.tasks()) {
-    const wire::TaskProgress& progress = GetTaskProgress(task);
-    const int64_t layer_us = progress.completed_layer_count() > 0
-                                 ? progress.compute_us() / progress.completed_layer_count()
-                                 : task.predicted_compute_us() / layer_count_;
-    longest_us = std::max(longest_us, layer_us * CountRemainingLayers(task));
+    longest_time = std::max(longest_time, ProjectLayerTime(task) * CountRemainingLayers(task));
   }
-  return Duration(longest_us);
+  return longest_time;
 }
 
 }  // namespace seqsplit

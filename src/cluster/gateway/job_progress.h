@@ -12,8 +12,7 @@ namespace seqsplit {
 // What holds back the generating task of a placement.
 struct Bottleneck {
   bool is_link = false;
-  // The node whose CPU is the limit; or the slow end of a link, or both ends if that is not known.
-  std::set<NodeId> nodes;
+  NodeId node;  // The node whose CPU is the limit, or the end of the link that is more likely slow.
 };
 
 // The latest reports of a placement's nodes.
@@ -55,6 +54,9 @@ class JobProgress {
  private:
   const wire::SpanProgress* FindSpanProgress(const NodeId& node, int kind,
                                              const wire::TokenRange& range) const;
+  Duration ProjectLayerTime(const wire::PlacedTask& task) const;
+  bool IsTransferLate(const wire::SpanProgress& input) const;
+  NodeId SelectSlowEnd(const ClusterView& view, const NodeId& source, const NodeId& consumer) const;
   bool AwaitsInput(const wire::PlacedTask& task, const wire::TaskInput& input) const;
   const wire::SpanProgress* FindAwaitedInput(const wire::PlacedTask& task) const;
 

@@ -9,7 +9,7 @@ namespace {
 
 using JobProgressTest = SessionTest;
 
-TEST_F(JobProgressTest, BlamesOnlyTheSilentEndOfAStalledLink) {
+TEST_F(JobProgressTest, BlamesOneEndOfAStalledLink) {
   wire::Placement placement;
   wire::PlacedTask& task = *placement.add_tasks();
   task.set_node("n2");
@@ -22,9 +22,11 @@ TEST_F(JobProgressTest, BlamesOnlyTheSilentEndOfAStalledLink) {
   JobProgress progress(placement, context_.GetModel().layer_count);
   progress.SetReport("n2", report);
 
-  EXPECT_THAT(progress.FindBottleneck(view_).nodes, testing::ElementsAre("n1", "n2"));
+  EXPECT_EQ(progress.FindBottleneck(view_).node, "n2");
+  view_.nodes["n1"].send_bits_per_second = 20e6;
+  EXPECT_EQ(progress.FindBottleneck(view_).node, "n1");
   view_.nodes["n2"].is_suspected = true;
-  EXPECT_THAT(progress.FindBottleneck(view_).nodes, testing::ElementsAre("n2"));
+  EXPECT_EQ(progress.FindBottleneck(view_).node, "n2");
 }
 
 // Four slices on n0 to n3, each halfway through. Slice 1 gets slice 0 from `relay`.

@@ -13,9 +13,6 @@ class PromptVariants {
   // `variants` are those of GenerateCall.
   explicit PromptVariants(std::vector<PromptVariant> variants);
 
-  // For a request that has lost time to a fault.
-  void KeepOnlyShortest() { variants_.erase(variants_.begin(), variants_.end() - 1); }
-
   // Sets the fields of `request` that describe the prompts of `header`.
   void DescribePrompts(wire::ResponseHeader header, wire::PlanRequest& request) const;
 

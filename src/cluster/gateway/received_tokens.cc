@@ -3,11 +3,6 @@
 #include <utility>
 
 namespace seqsplit {
-namespace {
-
-constexpr Duration kHandoverTokenInterval = std::chrono::milliseconds(250);
-
-}  // namespace
 
 ReceivedTokens::ReceivedTokens(const wire::ResponseHeader& header, std::vector<wire::Token> tokens,
                                Instant now)
@@ -32,8 +27,8 @@ void ReceivedTokens::ReleaseThrough(int index, Instant now) {
   }
 }
 
-void ReceivedTokens::ReleaseOverdueToken(Instant now) {
-  if (now - release_time_ >= kHandoverTokenInterval) ReleaseThrough(CountReleased(), now);
+void ReceivedTokens::ReleaseOverdueToken(Instant now, Duration interval) {
+  if (now - release_time_ >= interval) ReleaseThrough(CountReleased(), now);
 }
 
 bool ReceivedTokens::IsFinished() const {

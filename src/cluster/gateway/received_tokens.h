@@ -23,8 +23,8 @@ class ReceivedTokens {
   // Releases the received tokens up to and including `index`.
   void ReleaseThrough(int index, Instant now);
 
-  // Releases one token if none has been released for the longest gap that a handover may cause.
-  void ReleaseOverdueToken(Instant now);
+  // Releases one token if none has been released for `interval`.
+  void ReleaseOverdueToken(Instant now, Duration interval);
 
   int CountReceived() const { return static_cast<int>(released_.size() + withheld_.size()); }
   int CountReleased() const { return static_cast<int>(released_.size()); }

@@ -4,15 +4,12 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
-#include "cluster/heads/head_scheduler.h"
-
 namespace seqsplit {
 namespace {
 
 using nlohmann::json;
 
 constexpr int kMaxEndedRequestCount = 100;
-constexpr int kMaxMoveCount = 16;
 
 double ConvertToMilliseconds(int64_t microseconds) {
   return static_cast<double>(microseconds) / 1e3;
@@ -92,61 +89,7 @@ json FormatRequest(const NodeId& gateway, const wire::RequestSummary& summary) {
           {"rebuilt_tasks", FormatList(summary.rebuilt_tasks(), FormatPlacedTask)}};
 }
 
-void CopyWithoutInputs(const wire::PlacedTask& task, wire::PlacedTask& copy) {
-  copy.set_node(task.node());
-  *copy.mutable_range() = task.range();
-  copy.set_predicted_compute_us(task.predicted_compute_us());
-  copy.set_predicted_finish_us(task.predicted_finish_us());
-}
-
 }  // namespace
-
-void SummarizeHeader(const wire::ResponseHeader& header, wire::RequestSummary& summary) {
-  summary.set_response_id(header.response_id());
-  summary.set_plan_id(ComputePlanId(DecodePlan(header.plan())));
-  summary.set_prompt_token_count(header.prompt_tokens_size());
-  summary.set_cached_token_count(header.cached_token_count());
-  summary.set_calibrated_accuracy(header.calibrated_accuracy());
-  *summary.mutable_slices() = header.plan().slices();
-}
-
-void SummarizeJob(const GatewayJob& job, wire::RequestSummary& summary) {
-  summary.set_owner(job.GetOwner());
-  const wire::JobReport& owner_report = job.GetProgress().GetOwnerReport();
-  summary.set_standby(owner_report.standby());
-  summary.set_is_standby_ready(owner_report.is_standby_ready());
-  *summary.mutable_other_ready_standbys() = owner_report.other_ready_standbys();
-  // The moves of a replaced job are over.
-  for (wire::HeadMove& move : *summary.mutable_head_moves()) move.set_is_active(false);
-  for (const auto& [node, report] : job.GetProgress().GetReports()) {
-    for (const wire::HeadMove& move : report.head_moves()) {
-      UpdateHeadMoves(move, *summary.mutable_head_moves());
-    }
-  }
-  // The timeline stays that of the first prefill.
-  if (!summary.moves().empty()) return;
-  summary.clear_tasks();
-  for (const wire::PlacedTask& placed : job.GetProgress().GetPlacement().tasks()) {
-    wire::RequestSummary::Task& task = *summary.add_tasks();
-    CopyWithoutInputs(placed, *task.mutable_placed());
-    *task.mutable_progress() = job.GetProgress().GetTaskProgress(placed);
-  }
-}
-
-void SummarizeReplacement(const GatewayJob& job, const std::string& reason, int token_index,
-                          wire::RequestSummary& summary) {
-  if (summary.moves_size() == kMaxMoveCount) summary.mutable_moves()->DeleteSubrange(0, 1);
-  wire::RequestSummary::Move& move = *summary.add_moves();
-  move.set_source(summary.owner());
-  move.set_target(job.GetOwner());
-  move.set_reason(reason);
-  move.set_token_index(token_index);
-  summary.clear_rebuilt_tasks();
-  for (const wire::PlacedTask& task : job.GetProgress().GetPlacement().tasks()) {
-    CopyWithoutInputs(task, *summary.add_rebuilt_tasks());
-  }
-  SummarizeJob(job, summary);
-}
 
 void RequestLog::AddSummary(const NodeId& gateway, const wire::RequestSummary& summary) {
   const auto found = std::ranges::find_if(requests_, [&](const auto& entry) {

@@ -6,15 +6,10 @@
 #include <string>
 #include <utility>
 
-#include "cluster/gateway/gateway_job.h"
+#include "cluster/session.pb.h"
+#include "cluster/view.h"
 
 namespace seqsplit {
-
-// These three keep a gateway's summary of a request up to date.
-void SummarizeHeader(const wire::ResponseHeader& header, wire::RequestSummary& summary);
-void SummarizeJob(const GatewayJob& job, wire::RequestSummary& summary);
-void SummarizeReplacement(const GatewayJob& job, const std::string& reason, int token_index,
-                          wire::RequestSummary& summary);
 
 // The latest requests of every gateway, and totals since this node started. It has no document
 // text.

@@ -3,30 +3,24 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
-#include "cluster/gateway/admission.h"
-#include "cluster/gateway/generation.h"
+#include "cluster/gateway/job_supervisor.h"
 #include "cluster/record_service.h"
 
 namespace seqsplit {
 
-// One response at its gateway. It writes the generated tokens to the record, and sends each client
-// the committed ones. The plan is fixed, and the record created, when the first token arrives; for
-// a background response, when every node has granted. Destroying it stops the generation.
+// One response at its gateway. It writes the generated tokens to the record, sends each client the
+// committed ones, and keeps the schedulers informed.
 class ResponseStream {
  public:
-  enum class Origin : uint8_t {
-    kNew,
-    kOrphaned,     // A gateway that has since been lost admitted it, so it is not refused as busy.
-    kSpeculative,  // It has no record and ends at its first token.
-  };
-
-  // Starts a new response.
-  ResponseStream(SessionContext& context, RecordService& records, GenerateCall call, Origin origin);
+  // Starts a new response for `call_id`. A speculative one has no record and ends at its first
+  // token.
+  ResponseStream(SessionContext& context, RecordService& records, CallId call_id, GenerateCall call,
+                 bool is_speculative);
   // Opens a stored response.
   ResponseStream(SessionContext& context, RecordService& records, std::string response_id);
-  ~ResponseStream();
   ResponseStream(const ResponseStream&) = delete;
   ResponseStream& operator=(const ResponseStream&) = delete;
 
@@ -35,22 +29,39 @@ class ResponseStream {
   void AddClient(CallId call_id, const std::string& principal, bool knows_id = false);
   void RemoveClient(CallId call_id) { clients_.erase(call_id); }
 
-  // Reports that no earlier response has the idempotency key of `call_id`. Until then no record is
-  // created, because a commit that waits can be voided by the loss of a disk.
-  void HandleIdempotencyMiss(CallId call_id);
+  // If the lookup is this stream's and found a response, ends the stream without an event and
+  // returns the principal of its client, who must be added to that response.
+  std::optional<std::string> FinishLookup(const IdempotentResponseFound& outcome);
 
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
   void HandleRecordEvent(RecordEvent event);
   void HandleTick();
 
-  // Empty until the plan is fixed.
-  const std::string& GetResponseId() const { return response_id_; }
-  bool HasJob() const { return generation_ && generation_->HasJob(); }
+  // Ends the stream if nobody needs it any more. Returns true if it has ended and can be destroyed.
+  bool EndIfUnused();
 
-  // True once nothing is left to do, because the response has ended or its clients have left.
-  bool IsDone() const;
+  // Empty until the record is created or opened.
+  const std::string& GetResponseId() const { return response_id_; }
+  bool HasJob() const { return supervisor_ && supervisor_->GetJob() != nullptr; }
 
  private:
+  struct Opening {};  // The stored record is being read.
+  // A new request that has no record. It gets none during a lookup of its idempotency key.
+  struct Admitting {
+    bool reports_progress = false;
+    double reported_share = 0;
+    bool awaits_lookup = false;
+    std::optional<std::string>
+        looked_up_response_id;  // PlanRequest.known_response_id at the latest lookup.
+  };
+  struct Streaming {
+    int appended_token_count = 0;
+  };
+  struct Cancelled {
+    std::vector<wire::Token> tokens;
+  };
+  struct Ended {};
+
   struct Client {
     std::string principal;
     bool knows_id = false;
@@ -58,38 +69,30 @@ class ResponseStream {
     int delivered_token_count = 0;
   };
 
-  void FixPlan();
   void AdvanceState();
-  void DeliverTokens();
-  void ReportPrefillProgress();
+  void AdvanceAdmission(Admitting& state);
+  void DeliverTokens(const std::vector<wire::Token>& tokens);
+  void SendToClients(const ClientEvent& event);
   void EndStream(const ClientEvent& last_event);
-  void PublishSummary();
-  const std::vector<wire::Token>& GetTokens() const;
+  bool IsNeededWithoutClients() const;
+  wire::RequestLease::State GetLeaseState() const;
+  void RenewRequestLease();
 
   SessionContext& context_;
   RecordService& records_;
-  wire::RequestSummary summary_;
-  std::string published_summary_;
-  Instant next_summary_time_;
-  Instant summary_repeat_time_;
-  Instant start_time_;
-  bool is_background_ = false;
-  bool is_speculative_ = false;
-  bool reports_progress_ = false;
-  double reported_prefill_share_ = 0;
-  bool awaits_idempotency_lookup_ = false;
-  // The owner and the standby, from when the plan is fixed until the record is created.
-  std::optional<std::vector<NodeId>> compute_nodes_;
+  uint64_t request_number_ = context_.CreateId();
+  RequestStatus status_{context_, request_number_};
+  std::variant<Opening, Admitting, Streaming, Cancelled, Ended> state_;
+  std::optional<PlanNegotiation> negotiation_;  // Set unless the response was stored before.
+  std::optional<JobSupervisor> supervisor_;     // Set while Admitting or Streaming.
   std::string response_id_;
-  SharedHeader header_;
-  std::optional<Admission> admission_;
-  std::optional<Generation> generation_;
-  std::optional<std::vector<wire::Token>> cancelled_tokens_;
-  int appended_token_count_ = 0;
+  SharedHeader header_;                       // Set while Streaming or Cancelled.
   std::optional<int> committed_token_count_;  // Unset until the header is committed.
   std::map<CallId, Client> clients_;
   bool has_opened_client_ = false;
-  bool has_ended_ = false;
+  std::optional<Duration> first_token_time_;
+  Lease lease_{context_};
+  wire::RequestLease::State lease_state_ = wire::RequestLease::STATE_UNADMITTED;  // As last sent.
 };
 
 }  // namespace seqsplit

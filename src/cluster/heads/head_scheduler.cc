@@ -12,7 +12,6 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr Duration kDecisionInterval = milliseconds(250);
 constexpr Duration kGrantTimeout = seconds(5);
 constexpr Duration kMinRetryDelay = seconds(2);
 constexpr Duration kMaxRetryDelay = seconds(120);
@@ -42,13 +41,12 @@ bool IsIdle(const NodeView& node) {
 }  // namespace
 
 void UpdateHeadMoves(const wire::HeadMove& move, HeadMoves& moves) {
-  constexpr int kMaxMoveCount = 16;
   for (wire::HeadMove& existing : moves) {
     if (existing.move_id() != move.move_id()) continue;
     existing = move;
     return;
   }
-  if (moves.size() == kMaxMoveCount) moves.DeleteSubrange(0, 1);
+  if (moves.size() == kMaxListedMoveCount) moves.DeleteSubrange(0, 1);
   *moves.Add() = move;
 }
 
@@ -56,7 +54,7 @@ void HeadScheduler::HandleTick() {
   const Balancing balancing = context_.balancing;
   if (balancing == Balancing::kOff || balancing == Balancing::kSessions) return;
   if (context_.GetTime() < next_decision_time_) return;
-  next_decision_time_ = context_.GetTime() + kDecisionInterval;
+  next_decision_time_ = context_.GetTime() + context_.timing.progress_interval;
   const std::vector<HeadCandidate> candidates = worker_.list_candidates();
   if (candidates.empty()) last_step_time_.reset();
   delegation_ ? ReviewDelegation(candidates) : StartBestMove(candidates);

@@ -9,6 +9,9 @@
 
 namespace seqsplit {
 
+// A status page lists this many moves of a request's session, and as many of its heads.
+inline constexpr int kMaxListedMoveCount = 16;
+
 using HeadMoves = google::protobuf::RepeatedPtrField<wire::HeadMove>;
 
 // Replaces the entry with the same ID, or appends `move` and drops the oldest of too many.

@@ -12,7 +12,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr Duration kLeaseDuration = std::chrono::seconds(2);
 // A decode step's messages are small and urgent. A prefill's must not delay heartbeats and tokens.
 constexpr size_t kMaxControlMessageBytes = size_t{64} << 10;
 
@@ -45,8 +44,8 @@ void ReceiveHeadMessage(SessionContext& context, TaskId task_id, const wire::Hea
 
 void HeadService::HandleLease(const NodeId& home, const wire::HeadLease& lease,
                               int64_t available_bytes) {
-  if (!lease_ && lease.has_header()) StartLease(home, lease, available_bytes);
-  if (HasLease(home, lease.lease_id())) lease_->expiry_time = context_.GetTime() + kLeaseDuration;
+  if (!served_ && lease.has_header()) StartLease(home, lease, available_bytes);
+  if (HasLease(home, lease.lease_id())) served_->lease.Renew();
   SendStatus(home, lease.lease_id());
 }
 
@@ -55,13 +54,14 @@ void HeadService::StartLease(const NodeId& home, const wire::HeadLease& request,
   const Plan plan = DecodePlan(request.header().plan());
   if (!IsValidRequest(context_.GetModel(), request, plan)) return;
   const std::vector<int> heads(request.heads().begin(), request.heads().end());
-  Lease lease = {
+  ServedTask served = {
       .home = home,
       .id = request.lease_id(),
       .response_id = request.header().response_id(),
       .task_id = context_.CreateId(),
-      .reserved_bytes = CountAttendedBytes(context_.GetModel(), plan, heads, request.end())};
-  const SpanOrigin origin = {lease.response_id, request.block_keys().substr(0, kKeyByteCount),
+      .reserved_bytes = CountAttendedBytes(context_.GetModel(), plan, heads, request.end()),
+      .lease = Lease(context_)};
+  const SpanOrigin origin = {served.response_id, request.block_keys().substr(0, kKeyByteCount),
                              request.header().plan()};
   for (const wire::SpanIdentity& identity : request.spans()) {
     const ContextSpan span = DecodeSpan(identity);
@@ -69,17 +69,17 @@ void HeadService::StartLease(const NodeId& home, const wire::HeadLease& request,
     if (usable_end == span.range.begin) return;
     SpanPin pin = cache_.PinSpan(identity, origin);
     if (!cache_.IsComplete(*pin))
-      lease.reserved_bytes += context_.planner.CountSpanBytes(plan, span);
-    lease.inputs.push_back({exchange_.StartFetch({std::move(pin), home}), usable_end});
+      served.reserved_bytes += context_.planner.CountSpanBytes(plan, span);
+    served.inputs.push_back({exchange_.StartFetch({std::move(pin), home}), usable_end});
   }
-  if (lease.reserved_bytes > available_bytes) return;
+  if (served.reserved_bytes > available_bytes) return;
   context_.core.outbox.executor_commands.emplace_back(
-      StartHeadServer{.task_id = lease.task_id,
+      StartHeadServer{.task_id = served.task_id,
                       .header = std::make_shared<const wire::ResponseHeader>(request.header()),
                       .heads = heads,
                       .begin = request.begin(),
                       .priority = std::numeric_limits<int64_t>::max()});
-  lease_ = std::move(lease);
+  served_ = std::move(served);
   ImportChunks();
 }
 
@@ -90,51 +90,51 @@ void HeadService::HandleRelease(const NodeId& home, uint64_t lease_id) {
 void HeadService::HandleQuery(const NodeId& home, const wire::HeadMessage& message,
                               SharedBytes bytes) {
   if (!HasLease(home, message.lease_id())) return;
-  ReceiveHeadMessage(context_, lease_->task_id, message, std::move(bytes));
+  ReceiveHeadMessage(context_, served_->task_id, message, std::move(bytes));
 }
 
 void HeadService::HandleExecutorEvent(const ExecutorEvent& event) {
-  if (!lease_) return;
+  if (!served_) return;
   const auto* reply = std::get_if<HeadMessageProduced>(&event);
   const auto* ready = std::get_if<HeadServerReady>(&event);
   const auto* end = std::get_if<TaskEnded>(&event);
-  if (reply != nullptr && reply->task_id == lease_->task_id) {
-    SendHeadMessage(context_, lease_->home, lease_->id, reply->bytes);
-  } else if (ready != nullptr && ready->task_id == lease_->task_id) {
-    lease_->has_context = true;
-    SendStatus(lease_->home, lease_->id);
-  } else if (end != nullptr && end->task_id == lease_->task_id) {
+  if (reply != nullptr && reply->task_id == served_->task_id) {
+    SendHeadMessage(context_, served_->home, served_->id, reply->bytes);
+  } else if (ready != nullptr && ready->task_id == served_->task_id) {
+    served_->has_context = true;
+    SendStatus(served_->home, served_->id);
+  } else if (end != nullptr && end->task_id == served_->task_id) {
     EndLease();
   }
 }
 
 void HeadService::ImportChunks() {
-  if (lease_) ImportArrivedChunks(context_, lease_->task_id, lease_->inputs);
+  if (served_) ImportArrivedChunks(context_, served_->task_id, served_->inputs);
 }
 
 void HeadService::HandleTick() {
-  if (lease_ && context_.GetTime() > lease_->expiry_time) EndLease();
+  if (served_ && served_->lease.HasExpired()) EndLease();
 }
 
 void HeadService::RemoveResponse(const std::string& response_id) {
-  if (lease_ && lease_->response_id == response_id) EndLease();
+  if (served_ && served_->response_id == response_id) EndLease();
 }
 
 bool HeadService::HasLease(const NodeId& home, uint64_t lease_id) const {
-  return lease_ && lease_->home == home && lease_->id == lease_id;
+  return served_ && served_->home == home && served_->id == lease_id;
 }
 
 void HeadService::EndLease() {
-  const Lease lease = *std::exchange(lease_, std::nullopt);
-  context_.core.outbox.executor_commands.emplace_back(StopTask{lease.task_id});
-  SendStatus(lease.home, lease.id);
+  const ServedTask served = *std::exchange(served_, std::nullopt);
+  context_.core.outbox.executor_commands.emplace_back(StopTask{served.task_id});
+  SendStatus(served.home, served.id);
 }
 
 void HeadService::SendStatus(const NodeId& home, uint64_t lease_id) {
   wire::HeadLeaseStatus& status = *context_.AddMessage(home).mutable_head_lease_status();
   status.set_lease_id(lease_id);
   status.set_is_granted(HasLease(home, lease_id));
-  status.set_has_context(status.is_granted() && lease_->has_context);
+  status.set_has_context(status.is_granted() && served_->has_context);
 }
 
 }  // namespace seqsplit

@@ -31,11 +31,11 @@ class HeadService {
   void HandleTick();
   void RemoveResponse(const std::string& response_id);
 
-  int64_t CountReservedBytes() const { return lease_ ? lease_->reserved_bytes : 0; }
-  bool IsIdle() const { return !lease_; }
+  int64_t CountReservedBytes() const { return served_ ? served_->reserved_bytes : 0; }
+  bool IsIdle() const { return !served_; }
 
  private:
-  struct Lease {
+  struct ServedTask {
     NodeId home;
     uint64_t id = 0;
     std::string response_id;
@@ -43,7 +43,7 @@ class HeadService {
     std::vector<SpanInput> inputs;
     int64_t reserved_bytes = 0;
     bool has_context = false;
-    Instant expiry_time;
+    Lease lease;
   };
 
   bool HasLease(const NodeId& home, uint64_t lease_id) const;
@@ -54,7 +54,7 @@ class HeadService {
   SessionContext& context_;
   SpanCache& cache_;
   SpanExchange& exchange_;
-  std::optional<Lease> lease_;
+  std::optional<ServedTask> served_;
 };
 
 }  // namespace seqsplit

@@ -21,6 +21,7 @@ class DecodeModel {
 
   double PredictStepSeconds(const NodeView& node, int session_count,
                             int64_t context_token_count) const;
+  double GetBytesPerContextToken() const { return bytes_per_context_token_; }
 
  private:
   double weight_bytes_;

@@ -1,21 +1,13 @@
 #include "cluster/scheduler/scheduler.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
-#include "cluster/planner/prompt_choice.h"
-#include "cluster/scheduler/session_balance.h"
 #include "cluster/spans/span_identity.h"
 
 namespace seqsplit {
 namespace {
 
-using std::chrono::milliseconds;
-
-// A proposal is added to the view for this long. After that, heartbeats include its reservations.
-constexpr Duration kReportDelay = milliseconds(250);
-constexpr Duration kReplyLifetime = std::chrono::seconds(2);
 constexpr Duration kUnlimitedDeadline = std::chrono::hours(1);
 constexpr Duration kActivePrincipalLifetime = std::chrono::minutes(10);
 // A prefill is long if its last task takes this part of the deadline.
@@ -23,97 +15,71 @@ constexpr int kLongPrefillDivisor = 16;
 constexpr size_t kOverloadRefusalCount = 6;
 constexpr Duration kOverloadWindow = std::chrono::seconds(5);
 constexpr double kOverloadErrorFactor = 1.3;
-constexpr Duration kBalancingInterval = milliseconds(250);
-// Neither end of a move takes part in another until its load reports include the first.
-constexpr Duration kMoveInterval = milliseconds(1500);
-constexpr double kMaxLinkRatio = 6;
-// A shorter imbalance is measurement noise.
-constexpr Duration kMinOverloadDuration = milliseconds(750);
 
-Instant GetPrefillEndTime(Instant start_time, const wire::PlanReply& reply) {
-  return start_time + Duration(reply.proposal().predicted_first_token_us());
+wire::PlanReply EncodeRefusal(const Refusal& refusal) {
+  wire::PlanReply reply;
+  wire::PlanReply::Refusal& encoded = *reply.mutable_refusal();
+  encoded.set_error_code(static_cast<int>(refusal.error.code));
+  encoded.set_message(refusal.error.message);
+  encoded.set_retry_after_us(refusal.retry_after.count());
+  encoded.set_suggested_deadline_us(refusal.suggested_deadline.count());
+  return reply;
 }
 
-// Returns when each node of `placement` has both its CPU and its uplink free again.
-std::map<NodeId, Instant> PredictBacklogEndTimes(const ClusterView& view,
-                                                 const Placement& placement, Instant now) {
-  std::map<NodeId, Instant> end_times;
-  for (const PlacedTask& task : placement.tasks) {
-    const Instant start_time = now + view.nodes.at(task.node).prefill_backlog;
-    end_times.try_emplace(task.node, start_time).first->second +=
-        std::max(task.predicted_busy_time, task.predicted_send_time);
-  }
-  return end_times;
+wire::PlanReply EncodeBusyRefusal(const std::string& cause, Duration retry_after = kRetryAfter) {
+  return EncodeRefusal({{ErrorCode::kBusy, "the cluster is busy, and " + cause}, retry_after});
 }
 
-// Returns `request` as it would be with each of its prompts, longest first.
-std::vector<wire::PlanRequest> ListVariants(const wire::PlanRequest& request) {
-  std::vector<wire::PlanRequest> variants = {request};
-  variants.front().clear_shorter_prompts();
-  for (const wire::PlanRequest::Prompt& prompt : request.shorter_prompts()) {
-    wire::PlanRequest variant = variants.front();
-    variant.set_prompt_token_count(prompt.prompt_token_count());
-    variant.set_block_keys(prompt.block_keys());
-    variant.set_selection_step(prompt.selection_step());
-    variants.push_back(std::move(variant));
-  }
-  return variants;
+wire::PlanReply EncodeDeferral(const std::string& response_id = {}) {
+  wire::PlanReply reply;
+  reply.mutable_deferral()->set_response_id(response_id);
+  return reply;
 }
 
 }  // namespace
 
 void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
-  if (message.has_plan_request()) HandlePlanRequest(sender, message.plan_request());
   if (message.has_cache_update()) directory_.ApplyUpdate(sender, message.cache_update());
-  if (message.has_request_summary()) {
-    RecordOutcome(sender, message.request_summary());
-    ForgetEndedProposal(sender, message.request_summary());
+  if (message.has_request_lease()) HandleLease(sender, message.request_lease());
+  if (message.has_plan_request()) {
+    const wire::PlanRequest& request = message.plan_request();
+    wire::PlanReply reply = AnswerRequest({sender, request.request_number()}, request);
+    reply.set_request_id(request.request_id());
+    *context_.AddMessage(sender).mutable_plan_reply() = std::move(reply);
   }
 }
 
-// A prefill that its client abandoned would otherwise count as backlog until its predicted end.
-void Scheduler::ForgetEndedProposal(const NodeId& gateway, const wire::RequestSummary& summary) {
-  if (summary.is_active() || summary.first_token_us() > 0) return;
-  const auto ended = std::ranges::find_if(recent_proposals_, [&](const RecentProposal& recent) {
-    return recent.gateway == gateway &&
-           ComputePlanId(DecodePlan(recent.reply.proposal().plan())) == summary.plan_id();
-  });
-  if (ended != recent_proposals_.end()) recent_proposals_.erase(ended);
+void Scheduler::HandleLease(const NodeId& gateway, const wire::RequestLease& lease) {
+  context_.NoteAdmissionOrder(lease.admission_order());
+  requests_.HandleLease(gateway, lease);
+  proposals_.HandleLease(gateway, lease);
+  // Fixed delays dominate the error of a short request.
+  if (Duration(lease.predicted_first_token_us()) <= context_.default_deadline / 3) return;
+  prediction_errors_.RecordOutcome(context_.GetTime(), gateway, lease.request_number(),
+                                   static_cast<double>(lease.first_token_us()) /
+                                       static_cast<double>(lease.predicted_first_token_us()));
 }
 
-// Fixed delays dominate the error of a short request, and a fault that of a re-split one.
-void Scheduler::RecordOutcome(const NodeId& gateway, const wire::RequestSummary& summary) {
-  if (summary.kind() != wire::RequestSummary::KIND_NEW || summary.first_token_us() <= 0 ||
-      summary.resplit_count() > 0 || Duration(summary.deadline_us()) > context_.default_deadline ||
-      Duration(summary.predicted_first_token_us()) <= context_.default_deadline / 3) {
-    return;
-  }
-  prediction_errors_.RecordOutcome(context_.GetTime(), gateway, summary.request_number(),
-                                   static_cast<double>(summary.first_token_us()) /
-                                       static_cast<double>(summary.predicted_first_token_us()));
-}
-
-void Scheduler::HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest& request) {
-  for (const RecentProposal& recent : recent_proposals_) {
-    if (recent.gateway == gateway && recent.reply.request_id() == request.request_id()) {
-      *context_.AddMessage(gateway).mutable_plan_reply() = recent.reply;
-      return;
-    }
+wire::PlanReply Scheduler::AnswerRequest(const RequestKey& key, wire::PlanRequest request) {
+  for (const RecentProposals::Entry& entry : proposals_.GetEntries()) {
+    if (entry.request_key != key || entry.request.request_id() != request.request_id()) continue;
+    wire::PlanReply reply;
+    *reply.mutable_proposal() = entry.proposal;
+    return reply;
   }
   last_request_times_[request.principal()] = context_.GetTime();
-  auto proposal = ProposePlan(gateway, request);
+  const bool is_new = requests_.NotePlanRequest(key);
+  if (request.is_admitted()) return ProposePlan(key, request);
 
-  wire::PlanReply& reply = *context_.AddMessage(gateway).mutable_plan_reply();
-  reply.set_request_id(request.request_id());
-  if (!proposal) {
-    wire::PlanReply::Refusal& refusal = *reply.mutable_refusal();
-    refusal.set_error_code(static_cast<int>(proposal.error().error.code));
-    refusal.set_message(proposal.error().error.message);
-    refusal.set_retry_after_us(proposal.error().retry_after.count());
-    refusal.set_suggested_deadline_us(proposal.error().suggested_deadline.count());
-    return;
-  }
-  *reply.mutable_proposal() = *std::move(proposal);
+  const bool can_wait = request.work_class() > wire::WORK_CLASS_DEADLINE;
+  if (is_new && !can_wait) arrival_rate_.RecordArrival(context_.GetTime());
+  using enum RequestTable::KeyClaim::Outcome;
+  const RequestTable::KeyClaim claim = requests_.ClaimRetryKey(key, request);
+  if (claim.outcome == kDuplicate || requests_.IsWaitingBehindOthers(key))
+    return EncodeDeferral(claim.response_id);
+  request.set_is_admitted(claim.outcome == kInherited);
+  if (request.is_admitted() || !requests_.HasInterruptedStream()) return ProposePlan(key, request);
+  return can_wait ? EncodeDeferral() : EncodeBusyRefusal("an interrupted answer waits for memory");
 }
 
 std::vector<SpanDirectory::Match> Scheduler::FindMatches(const ClusterView& view,
@@ -134,46 +100,19 @@ std::vector<SpanDirectory::Match> Scheduler::FindMatches(const ClusterView& view
   return matches;
 }
 
-// Returns the view with the reservations that heartbeats do not report: those of proposals that
-// are too recent, and those of work that yields to requests with the default deadline.
-ClusterView Scheduler::PredictView(const wire::PlanRequest& request) const {
-  const Instant now = context_.GetTime();
-  ClusterView view = context_.view;
-  for (const RecentProposal& recent : recent_proposals_) {
-    const bool is_unreported = now - recent.time < kReportDelay;
-    const bool is_ahead = recent.work_class <= request.work_class() &&
-                          (is_unreported || recent.work_class > wire::WORK_CLASS_DEADLINE);
-    for (const wire::PlacedTask& task : recent.reply.proposal().placement().tasks()) {
-      if (!view.nodes.contains(task.node())) continue;
-      NodeView& node = view.nodes.at(task.node());
-      if (is_ahead) {
-        node.prefill_backlog =
-            std::max(node.prefill_backlog, recent.backlog_end_times.at(task.node()) - now);
-      }
-      if (!is_unreported) continue;
-      node.memory_reserved_bytes += task.memory_bytes();
-      if (task.generates()) {
-        ++node.generating_session_count;
-        node.generating_context_token_count += recent.context_token_count;
-      }
-    }
+Scheduler::Variants Scheduler::ListVariants(const ClusterView& view,
+                                            const wire::PlanRequest& request) const {
+  Variants variants{.requests = {request}};
+  variants.requests.front().clear_shorter_prompts();
+  for (const wire::PlanRequest::Prompt& prompt : request.shorter_prompts()) {
+    wire::PlanRequest variant = variants.requests.front();
+    variant.set_prompt_token_count(prompt.prompt_token_count());
+    variant.set_block_keys(prompt.block_keys());
+    variant.set_selection_step(prompt.selection_step());
+    variants.requests.push_back(std::move(variant));
   }
-  for (const wire::PlacedTask& task : request.replaced_tasks()) {
-    if (!view.nodes.contains(task.node())) continue;
-    Duration& backlog = view.nodes.at(task.node()).prefill_backlog;
-    backlog = std::max(Duration(), backlog - Duration(task.predicted_busy_us()));
-  }
-  return view;
-}
-
-std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
-    const NodeId& gateway, const wire::PlanRequest& request) {
-  const ClusterView view = PredictView(request);
-  const std::vector<wire::PlanRequest> variants = ListVariants(request);
-  std::vector<NewRequest> new_requests;
-  std::vector<std::vector<SpanDirectory::Match>> matches;
-  for (const wire::PlanRequest& variant : variants) {
-    NewRequest& new_request = new_requests.emplace_back(NewRequest{
+  for (const wire::PlanRequest& variant : variants.requests) {
+    NewRequest& new_request = variants.planner_requests.emplace_back(NewRequest{
         .prompt_token_count = variant.prompt_token_count(),
         .max_answer_token_count = request.max_answer_token_count(),
         .deadline = request.is_admitted() ? kUnlimitedDeadline : Duration(request.deadline_us()),
@@ -181,53 +120,108 @@ std::expected<wire::PlanReply::Proposal, Refusal> Scheduler::ProposePlan(
         .prediction_error_factor = GetErrorFactor(),
         .accuracy_floor = request.accuracy_floor(),
         .selection_step = variant.selection_step()});
-    for (const SpanDirectory::Match& match : matches.emplace_back(FindMatches(view, variant))) {
+    for (const SpanDirectory::Match& match :
+         variants.matches.emplace_back(FindMatches(view, variant))) {
       new_request.reusable.push_back({match.plan, match.holdings.ListHoldings()});
     }
   }
+  return variants;
+}
+
+wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRequest& request) {
+  const ClusterView view = proposals_.PredictView(key, request);
+  const Variants variants = ListVariants(view, request);
   // Work of a later class yields to new requests, so it need not leave room for them.
   ExpectedArrivals arrivals{.deadline = context_.default_deadline};
-  if (request.work_class() == wire::WORK_CLASS_DEADLINE && !request.is_admitted()) {
+  if (request.work_class() == wire::WORK_CLASS_DEADLINE)
     arrivals.requests_per_second = arrival_rate_.GetRequestsPerSecond(context_.GetTime());
-    arrival_rate_.RecordArrival(context_.GetTime());
-  }
-  const auto choice = ChoosePrompt(context_.planner, view, new_requests, arrivals);
-  if (!choice) {
-    if (choice.error().error.code == ErrorCode::kBusy) RecordBusyRefusal();
-    return std::unexpected(choice.error());
-  }
-  const auto& [prompt_index, proposal] = *choice;
-  const wire::PlanRequest& variant = variants[prompt_index];
+  // An admitted request has lost time to a fault, so it reads its shortest prompt.
+  const int first_index = request.is_admitted() ? request.shorter_prompts_size() : 0;
+  const auto choice = ChoosePrompt(
+      context_.planner, view, std::span(variants.planner_requests).subspan(first_index), arrivals);
+  if (ShouldAwaitRunningPrefill(key, request, choice ? &choice->proposal : nullptr))
+    return EncodeDeferral();
+  if (!choice) return ReviewRefusal(key, variants, view, choice.error());
+  const Proposal& proposal = choice->proposal;
   if (ExceedsFairShare(request, proposal)) {
-    return std::unexpected(
-        Refusal{{ErrorCode::kBusy, "the cluster is busy, and this key has requests in progress"},
-                proposal.placement.tasks.back().predicted_compute_time});
+    return EncodeBusyRefusal("this key has requests in progress",
+                             proposal.placement.tasks.back().predicted_compute_time);
   }
 
+  const int index = first_index + choice->index;
   // The proposal does not name the match that it reuses, so all of them are checked against it.
-  HoldingSet holdings(proposal.plan, variant.block_keys());
-  for (const SpanDirectory::Match& match : matches[prompt_index]) holdings.AddSpans(match.holdings);
-  last_admission_order_ = std::max(last_admission_order_ + 1, context_.core.unix_ms);
-  wire::PlanReply::Proposal encoded;
+  HoldingSet holdings(proposal.plan, variants.requests[index].block_keys());
+  for (const SpanDirectory::Match& match : variants.matches[index])
+    holdings.AddSpans(match.holdings);
+  wire::PlanReply reply;
+  wire::PlanReply::Proposal& encoded = *reply.mutable_proposal();
   *encoded.mutable_plan() = EncodePlan(proposal.plan);
   *encoded.mutable_placement() = holdings.EncodePlacement(proposal.placement);
   encoded.set_calibrated_accuracy(proposal.calibrated_accuracy);
   encoded.set_cached_token_count(proposal.cached_token_count);
   encoded.set_predicted_first_token_us(proposal.predicted_first_token_time.count());
-  encoded.set_prompt_index(prompt_index);
+  encoded.set_prompt_index(index);
   encoded.set_selection_score(proposal.selection_score);
-  encoded.set_admission_order(last_admission_order_);
+  encoded.set_admission_order(context_.CreateAdmissionOrder());
+  encoded.set_inherits_admission(request.is_admitted() && !request.has_replaced_plan());
+  requests_.StopWaiting(key);
+  proposals_.AddEntry({key, variants.requests[index], encoded}, view, proposal.placement);
+  return reply;
+}
 
-  RecentProposal& recent = recent_proposals_.emplace_back(RecentProposal{
-      .gateway = gateway,
-      .principal = request.principal(),
-      .work_class = request.work_class(),
-      .time = context_.GetTime(),
-      .context_token_count = variant.prompt_token_count(),
-      .backlog_end_times = PredictBacklogEndTimes(view, proposal.placement, context_.GetTime())});
-  recent.reply.set_request_id(request.request_id());
-  *recent.reply.mutable_proposal() = encoded;
-  return encoded;
+// A request with a long deadline waits for memory if it could then still be on time. A request is
+// called impossible only if the healthy cluster could not serve it either.
+wire::PlanReply Scheduler::ReviewRefusal(const RequestKey& key, const Variants& variants,
+                                         ClusterView view, const Refusal& refusal) {
+  const wire::PlanRequest& request = variants.requests.back();
+  const NewRequest& shortest = variants.planner_requests.back();
+  const ErrorCode code = refusal.error.code;
+  if (code == ErrorCode::kDeadlineUnreachable || code == ErrorCode::kLimitExceeded) {
+    const bool is_impaired =
+        context_.planner.ProposePlan(healthy_rates_.RestoreView(std::move(view)), shortest)
+            .has_value();
+    return is_impaired ? EncodeBusyRefusal("a machine or its link is slow or down")
+                       : EncodeRefusal(refusal);
+  }
+  if (code != ErrorCode::kBusy) return EncodeRefusal(refusal);
+  if (request.work_class() > wire::WORK_CLASS_DEADLINE || request.is_admitted()) {
+    for (auto& [id, node] : view.nodes) {
+      node.generating_session_count = 0;
+      node.generating_context_token_count = node.memory_reserved_bytes = 0;
+    }
+    const auto later = context_.planner.ProposePlan(view, shortest);
+    if (later && request.deadline_us() > 0) {
+      requests_.StartWaiting(key,
+                             Duration(request.deadline_us()) - later->predicted_first_token_time);
+      return EncodeDeferral();
+    }
+  }
+  busy_refusal_times_.push_back(context_.GetTime());
+  if (busy_refusal_times_.size() > kOverloadRefusalCount) busy_refusal_times_.pop_front();
+  return EncodeRefusal(refusal);
+}
+
+// A retry, or the question on an uploaded document, finds the spans of the earlier prefill once
+// that has ended. Other work can preempt it, so a short deadline keeps the time for a prefill of
+// its own.
+bool Scheduler::ShouldAwaitRunningPrefill(const RequestKey& key, const wire::PlanRequest& request,
+                                          const Proposal* proposal) const {
+  const std::string& keys = request.block_keys();
+  if (request.is_admitted() || keys.empty()) return false;
+  return std::ranges::any_of(proposals_.GetEntries(), [&](const RecentProposals::Entry& entry) {
+    if (entry.request_key == key || entry.prefill_end_time <= context_.GetTime()) return false;
+    const Duration wait_time =
+        entry.prefill_end_time - context_.GetTime() + context_.timing.progress_interval;
+    const auto shared_size =
+        std::ranges::mismatch(keys, entry.request.block_keys()).in1 - keys.begin();
+    const double shared_share = static_cast<double>(shared_size) / static_cast<double>(keys.size());
+    const Duration deadline(request.deadline_us());
+    if (proposal == nullptr) return shared_share > 0.5 && wait_time < deadline;
+    const Duration own_time = proposal->predicted_first_token_time;
+    return wait_time < own_time * shared_share &&
+           (request.work_class() > wire::WORK_CLASS_DEADLINE ||
+            wait_time + own_time * kMinMarginFactor < deadline);
+  });
 }
 
 // While other people are active, a key with a long prefill in progress must leave enough of the
@@ -237,12 +231,12 @@ bool Scheduler::ExceedsFairShare(const wire::PlanRequest& request, const Proposa
       last_request_times_.size() < 2) {
     return false;
   }
-  const bool has_prefill = std::ranges::any_of(recent_proposals_, [&](const auto& recent) {
-    const Duration task_time(
-        recent.reply.proposal().placement().tasks().rbegin()->predicted_compute_us());
-    return recent.principal == request.principal() && recent.work_class == request.work_class() &&
+  const bool has_prefill = std::ranges::any_of(proposals_.GetEntries(), [&](const auto& recent) {
+    const Duration task_time(recent.proposal.placement().tasks().rbegin()->predicted_compute_us());
+    return recent.request.principal() == request.principal() &&
+           recent.request.work_class() == request.work_class() &&
            task_time > context_.default_deadline / kLongPrefillDivisor &&
-           GetPrefillEndTime(recent.time, recent.reply) > context_.GetTime();
+           recent.prefill_end_time > context_.GetTime();
   });
   const Duration compute_time =
       std::ranges::max(proposal.placement.tasks, {}, &PlacedTask::predicted_compute_time)
@@ -250,11 +244,6 @@ bool Scheduler::ExceedsFairShare(const wire::PlanRequest& request, const Proposa
   return has_prefill &&
          (proposal.predicted_first_token_time + compute_time * 3 / 2) * GetErrorFactor() >
              context_.default_deadline;
-}
-
-void Scheduler::RecordBusyRefusal() {
-  busy_refusal_times_.push_back(context_.GetTime());
-  if (busy_refusal_times_.size() > kOverloadRefusalCount) busy_refusal_times_.pop_front();
 }
 
 // Under sustained overload another request always follows, so a wider margin costs no throughput.
@@ -267,38 +256,15 @@ double Scheduler::GetErrorFactor() const {
 
 void Scheduler::HandleTick() {
   const Instant now = context_.GetTime();
-  if (now < next_balancing_time_) return;
-  next_balancing_time_ = now + kBalancingInterval;
-  std::erase_if(recent_proposals_, [&](const RecentProposal& recent) {
-    return now >
-           std::max(recent.time + kReplyLifetime, GetPrefillEndTime(recent.time, recent.reply));
-  });
+  if (now < next_review_time_) return;
+  next_review_time_ = now + context_.timing.progress_interval;
   std::erase_if(last_request_times_,
                 [&](const auto& entry) { return now - entry.second > kActivePrincipalLifetime; });
-  std::erase_if(move_end_times_, [&](const auto& entry) { return entry.second < now; });
+  requests_.HandleTick();
+  proposals_.HandleTick();
   directory_.RemoveFormerMembers(context_.view);
-  if (context_.view.scheduler == context_.view.self) BalanceSessions();
-}
-
-void Scheduler::BalanceSessions() {
-  if (context_.balancing == Balancing::kOff || context_.balancing == Balancing::kHeads) return;
-  std::set<NodeId> moving_nodes;
-  for (const auto& [node, time] : move_end_times_) moving_nodes.insert(node);
-  const std::optional<SessionMove> move =
-      FindSessionMove(context_.view, context_.planner, moving_nodes);
-  const NodeId source = move ? move->source : NodeId();
-  if (source != overloaded_node_) overload_start_time_ = context_.GetTime();
-  overloaded_node_ = source;
-  if (!move || context_.GetTime() - overload_start_time_ < kMinOverloadDuration) return;
-  // While a slow target receives its copies, the source's uplink can serve another target.
-  const double link_ratio = context_.view.nodes.at(move->source).send_bits_per_second /
-                            context_.view.nodes.at(move->target).receive_bits_per_second;
-  move_end_times_[move->source] = context_.GetTime() + kMoveInterval;
-  move_end_times_[move->target] =
-      context_.GetTime() + kMoveInterval * std::lround(std::clamp(link_ratio, 1.0, kMaxLinkRatio));
-  wire::MoveAdvice& advice = *context_.AddMessage(move->source).mutable_move_advice_for_owner();
-  advice.set_target(move->target);
-  advice.set_session_count(move->session_count);
+  healthy_rates_.RecordView(context_.view, now);
+  balancer_.BalanceSessions();
 }
 
 }  // namespace seqsplit

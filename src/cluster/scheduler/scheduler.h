@@ -3,10 +3,14 @@
 #include <deque>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "cluster/planner/admission_margin.h"
 #include "cluster/planner/arrival_rate.h"
-#include "cluster/session_context.h"
+#include "cluster/planner/prompt_choice.h"
+#include "cluster/scheduler/healthy_rates.h"
+#include "cluster/scheduler/recent_proposals.h"
+#include "cluster/scheduler/session_balance.h"
 #include "cluster/spans/span_directory.h"
 
 namespace seqsplit {
@@ -16,51 +20,47 @@ namespace seqsplit {
 // schedulers at once cannot overbook a node.
 class Scheduler {
  public:
-  explicit Scheduler(SessionContext& context)
-      : context_(context), next_balancing_time_(context.GetTime()) {}
+  explicit Scheduler(SessionContext& context) : context_(context) {}
 
   // Ignores the messages that are for a gateway or a worker.
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
   void HandleTick();
 
  private:
-  // A proposal whose prefill is predicted to be running, or whose reply may be asked for again.
-  struct RecentProposal {
-    NodeId gateway;
-    std::string principal;
-    wire::WorkClass work_class;
-    Instant time;
-    wire::PlanReply reply;
-    int64_t context_token_count = 0;
-    std::map<NodeId, Instant> backlog_end_times;
+  // A request with each of its prompts, longest first. The three lists have the same order.
+  struct Variants {
+    std::vector<wire::PlanRequest> requests;
+    std::vector<NewRequest> planner_requests;
+    std::vector<std::vector<SpanDirectory::Match>> matches;
   };
 
-  void HandlePlanRequest(const NodeId& gateway, const wire::PlanRequest& request);
-  // Adds the proposal to recent_proposals_.
-  std::expected<wire::PlanReply::Proposal, Refusal> ProposePlan(const NodeId& gateway,
-                                                                const wire::PlanRequest& request);
+  void HandleLease(const NodeId& gateway, const wire::RequestLease& lease);
+  // The replies of these lack their request_id.
+  wire::PlanReply AnswerRequest(const RequestKey& key, wire::PlanRequest request);
+  wire::PlanReply ProposePlan(const RequestKey& key, const wire::PlanRequest& request);
+  wire::PlanReply ReviewRefusal(const RequestKey& key, const Variants& variants, ClusterView view,
+                                const Refusal& refusal);
+
+  Variants ListVariants(const ClusterView& view, const wire::PlanRequest& request) const;
   std::vector<SpanDirectory::Match> FindMatches(const ClusterView& view,
                                                 const wire::PlanRequest& request) const;
-  ClusterView PredictView(const wire::PlanRequest& request) const;
+  // `proposal` is null if the request would be refused.
+  bool ShouldAwaitRunningPrefill(const RequestKey& key, const wire::PlanRequest& request,
+                                 const Proposal* proposal) const;
   bool ExceedsFairShare(const wire::PlanRequest& request, const Proposal& proposal) const;
-  void RecordOutcome(const NodeId& gateway, const wire::RequestSummary& summary);
-  void ForgetEndedProposal(const NodeId& gateway, const wire::RequestSummary& summary);
-  void RecordBusyRefusal();
   double GetErrorFactor() const;
-  void BalanceSessions();
 
   SessionContext& context_;
+  RequestTable requests_{context_};
+  RecentProposals proposals_{context_};
+  SessionBalancer balancer_{context_};
   SpanDirectory directory_;
+  HealthyRates healthy_rates_;
   PredictionErrors prediction_errors_;
-  ArrivalRate arrival_rate_;  // Of new requests with the default deadline.
-  std::deque<RecentProposal> recent_proposals_;
+  ArrivalRate arrival_rate_;                           // Of new requests with the default deadline.
   std::map<std::string, Instant> last_request_times_;  // By principal.
-  std::map<NodeId, Instant> move_end_times_;
   std::deque<Instant> busy_refusal_times_;
-  int64_t last_admission_order_ = 0;
-  Instant next_balancing_time_;
-  NodeId overloaded_node_;
-  Instant overload_start_time_;
+  Instant next_review_time_ = Instant::min();
 };
 
 }  // namespace seqsplit

@@ -11,11 +11,14 @@ class SchedulerTest : public SessionTest {
     wire::SessionMessage message;
     wire::PlanRequest& request = *message.mutable_plan_request();
     request.set_request_id(context_.CreateId());
+    request.set_request_number(request.request_id());
     request.set_principal(principal);
     request.set_prompt_token_count(token_count);
     request.set_max_answer_token_count(256);
     request.set_block_keys(
         BlockKeyChain(MakeHeader(token_count, token_count, principal)).GetKeys());
+    if (!principals_.insert(principal).second)
+      (*request.mutable_block_keys())[0] += static_cast<char>(request.request_id());
     request.set_deadline_us(4'000'000);
     request.set_work_class(wire::WORK_CLASS_DEADLINE);
     scheduler_.HandleMessage("n1", message);
@@ -23,6 +26,7 @@ class SchedulerTest : public SessionTest {
   }
 
   Scheduler scheduler_{context_};
+  std::set<std::string> principals_;  // Their later requests are for other documents.
 };
 
 TEST_F(SchedulerTest, RefusesABurstBeforeHeartbeatsReportIt) {
@@ -53,13 +57,30 @@ TEST_F(SchedulerTest, DoesNotCountAShortPrefillAgainstAKeysShare) {
   EXPECT_TRUE(RequestPlan("alice").has_proposal());
 }
 
-TEST_F(SchedulerTest, ForgetsTheReservationsOfAnAbandonedRequest) {
-  const wire::PlanReply::Proposal abandoned = RequestPlan("alice").proposal();
+TEST_F(SchedulerTest, ForgetsOnlyTheReservationsOfTheAbandonedRequest) {
+  const auto abandon_request = [&](const wire::PlanReply& reply) {
+    wire::SessionMessage message;
+    message.mutable_request_lease()->set_request_number(reply.request_id());
+    message.mutable_request_lease()->set_state(wire::RequestLease::STATE_RELEASED);
+    scheduler_.HandleMessage("n1", message);
+    return reply.proposal().predicted_first_token_us();
+  };
+  const wire::PlanReply first = RequestPlan("alice");
+  const int64_t second_time_us = abandon_request(RequestPlan("alice"));
+  EXPECT_GT(second_time_us, first.proposal().predicted_first_token_us() * 3 / 2);
+  EXPECT_EQ(abandon_request(RequestPlan("alice")), second_time_us);
+  const int64_t first_time_us = abandon_request(first);
+  EXPECT_EQ(RequestPlan("alice").proposal().predicted_first_token_us(), first_time_us);
+}
+
+TEST_F(SchedulerTest, OrdersRequestsAfterThoseOfAnEarlierSchedulerWhateverTheWallClock) {
   wire::SessionMessage message;
-  message.mutable_request_summary()->set_plan_id(ComputePlanId(DecodePlan(abandoned.plan())));
-  scheduler_.HandleMessage("n1", message);
-  EXPECT_LT(RequestPlan("alice").proposal().predicted_first_token_us(),
-            abandoned.predicted_first_token_us() * 3 / 2);
+  message.mutable_request_lease()->set_admission_order(1'000'000'000);
+  scheduler_.HandleMessage("n2", message);
+  core_.unix_ms = int64_t{1} << 41;
+  const int64_t order = RequestPlan("alice").proposal().admission_order();
+  EXPECT_GT(order, 1'000'000'000);
+  EXPECT_LT(order, core_.unix_ms);
 }
 
 TEST_F(SchedulerTest, ReusesCachedRowsForTheirPrincipalOnly) {

@@ -1,15 +1,16 @@
 #include "cluster/scheduler/session_balance.h"
 
+#include <algorithm>
+
+#include "cluster/planner/node_capacity.h"
+
 namespace seqsplit {
 namespace {
 
-// A session is tens of megabytes, which a slower link would take too long to copy.
-constexpr double kMinMoveBitsPerSecond = 60e6;
-// The copies of a move share two links, and its sessions start on the target one after another.
-constexpr int kMaxMovedSessionCount = 3;
-// A move goes ahead of the target's admitted prefills, which is right only for slow streams.
-constexpr Duration kMaxTargetBacklog = std::chrono::milliseconds(300);
-constexpr Duration kUrgentStepTime = std::chrono::milliseconds(130);
+// A move goes ahead of the target's admitted prefills only if it shortens each step by this time.
+constexpr Duration kUrgentStepGain = std::chrono::milliseconds(100);
+// A shorter imbalance is measurement noise.
+constexpr Duration kMinOverloadDuration = std::chrono::milliseconds(750);
 
 Duration PredictStepTime(const Planner& planner, const NodeView& node, int added_session_count,
                          int64_t session_token_count) {
@@ -20,10 +21,31 @@ Duration PredictStepTime(const Planner& planner, const NodeView& node, int added
       node.generating_context_token_count + added_session_count * session_token_count);
 }
 
-// The margin keeps measurement noise from moving a session back and forth.
-Duration GetTargetLimit(Duration source_step_time) { return source_step_time * 3 / 4; }
+// True if the last of `count` moved sessions should move. The margin keeps measurement noise from
+// moving a session back and forth. Where reading the weights dominates a step, no move reaches that
+// margin, so the session counts, which have no noise, decide.
+bool IsWorthMoving(const Planner& planner, const NodeView& source, const NodeView& target,
+                   int count) {
+  const int64_t token_count =
+      source.generating_context_token_count / source.generating_session_count;
+  const Duration source_time = PredictStepTime(planner, source, 1 - count, token_count);
+  const Duration target_time = PredictStepTime(planner, target, count, token_count);
+  const bool evens_counts =
+      target.generating_session_count + count <= source.generating_session_count - count;
+  if (target.prefill_backlog > source_time && source_time - target_time < kUrgentStepGain)
+    return false;
+  return target_time <
+         (evens_counts && source_time > kMinBalancedStepTime ? source_time : source_time * 3 / 4);
+}
 
 }  // namespace
+
+Duration PredictCopyTime(const NodeView& source, const NodeView& target, int64_t byte_count) {
+  const double bits_per_second =
+      std::min(source.send_bits_per_second, target.receive_bits_per_second);
+  return ConvertToDuration(8 * static_cast<double>(byte_count) /
+                           std::max(bits_per_second, kMinBitsPerSecond));
+}
 
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
                                            const std::set<NodeId>& excluded_nodes) {
@@ -33,7 +55,7 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
   NodeId source;
   Duration source_step_time = kMinBalancedStepTime;
   for (const auto& [node, state] : view.nodes) {
-    if (!is_eligible(node, state) || state.send_bits_per_second < kMinMoveBitsPerSecond) continue;
+    if (!is_eligible(node, state)) continue;
     if (const Duration time = PredictStepTime(planner, state, 0, 0); time > source_step_time) {
       source = node;
       source_step_time = time;
@@ -46,11 +68,10 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
       source_state.generating_context_token_count / source_state.generating_session_count;
   const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
   std::optional<SessionMove> move;
-  Duration best_step_time = GetTargetLimit(source_step_time);
+  Duration best_step_time = Duration::max();
   for (const auto& [node, state] : view.nodes) {
     if (node == source || !is_eligible(node, state) || slow_nodes.contains(node) ||
-        state.receive_bits_per_second < kMinMoveBitsPerSecond ||
-        (state.prefill_backlog > kMaxTargetBacklog && source_step_time < kUrgentStepTime)) {
+        !IsWorthMoving(planner, source_state, state, 1)) {
       continue;
     }
     if (const Duration time = PredictStepTime(planner, state, 1, token_count);
@@ -64,11 +85,38 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
   const NodeView& target_state = view.nodes.at(move->target);
   int& count = move->session_count;
   while (count < kMaxMovedSessionCount &&
-         PredictStepTime(planner, target_state, count + 1, token_count) <
-             GetTargetLimit(PredictStepTime(planner, source_state, -count, token_count))) {
+         IsWorthMoving(planner, source_state, target_state, count + 1))
     ++count;
-  }
+  move->copy_time = count * PredictCopyTime(source_state, target_state,
+                                            planner.EstimateSessionBytes(token_count));
   return move;
+}
+
+void SessionBalancer::BalanceSessions() {
+  const Instant now = context_.GetTime();
+  std::erase_if(move_end_times_, [&](const auto& entry) { return entry.second < now; });
+  if (context_.view.scheduler != context_.view.self || context_.balancing == Balancing::kOff ||
+      context_.balancing == Balancing::kHeads) {
+    return;
+  }
+  std::set<NodeId> moving_nodes;
+  for (const auto& [node, time] : move_end_times_) moving_nodes.insert(node);
+  const std::optional<SessionMove> move =
+      FindSessionMove(context_.view, context_.planner, moving_nodes);
+  // Equally loaded nodes take turns as the slowest one, so either end continues an imbalance.
+  if (!move || (move->source != last_move_.source && move->target != last_move_.target))
+    overload_start_time_ = now;
+  last_move_ = move.value_or(SessionMove());
+  if (now - overload_start_time_ < kMinOverloadDuration) return;
+  // The target takes no more sessions until its load reports include these. While a slow one
+  // receives its copies, the source's uplink can serve another.
+  const Duration report_delay = 2 * kMinOverloadDuration;
+  move_end_times_[move->source] = now + report_delay;
+  move_end_times_[move->target] =
+      now + std::max(report_delay, move->copy_time + kMinOverloadDuration);
+  wire::MoveAdvice& advice = *context_.AddMessage(move->source).mutable_move_advice_for_owner();
+  advice.set_target(move->target);
+  advice.set_session_count(move->session_count);
 }
 
 }  // namespace seqsplit

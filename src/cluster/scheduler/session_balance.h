@@ -1,25 +1,45 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
-#include "cluster/planner.h"
-#include "cluster/view.h"
+#include "cluster/session_context.h"
 
 namespace seqsplit {
 
 // Decode gets a third of a node's time during a prefill, so a faster step still gives 10 tokens/s.
 inline constexpr Duration kMinBalancedStepTime = std::chrono::milliseconds(33);
 
+// The copies of a move share two links, and its sessions start on the target one after another.
+inline constexpr int kMaxMovedSessionCount = 3;
+
+Duration PredictCopyTime(const NodeView& source, const NodeView& target, int64_t byte_count);
+
 struct SessionMove {
   NodeId source;
   NodeId target;
   int session_count = 1;
+  Duration copy_time{0};  // Of all its sessions.
 };
 
 // Returns the move that most shortens the slowest decode step, if that step threatens the stream
-// rate and the move of each session shortens it substantially.
+// rate, and the move of each session shortens it substantially or evens out the session counts.
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
                                            const std::set<NodeId>& excluded_nodes);
+
+// Advises the owners of the moves of FindSessionMove, while this node is the scheduler.
+class SessionBalancer {
+ public:
+  explicit SessionBalancer(SessionContext& context) : context_(context) {}
+
+  void BalanceSessions();
+
+ private:
+  SessionContext& context_;
+  std::map<NodeId, Instant> move_end_times_;
+  SessionMove last_move_;  // The previous result of FindSessionMove.
+  Instant overload_start_time_;
+};
 
 }  // namespace seqsplit

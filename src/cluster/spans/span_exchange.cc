@@ -7,14 +7,8 @@
 namespace seqsplit {
 namespace {
 
-// A renewal also reports the progress of a task's input. A standby copy has dozens of spans, and
-// nothing depends on their progress.
-constexpr Duration kRenewalInterval = std::chrono::milliseconds(200);
-constexpr Duration kBackgroundRenewalInterval = std::chrono::seconds(1);
 // A measured rate is a peak; a link with several flows, losses and control messages carries less.
 constexpr double kUsableLinkShare = 0.8;
-constexpr double kMinBitsPerSecond = 1e6;
-constexpr Duration kSubscriptionLifetime = std::chrono::seconds(5);
 
 uint64_t ComputeChecksum(const std::string& bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
@@ -33,16 +27,16 @@ SpanExchange::FetchHandle SpanExchange::StartFetch(Fetch fetch) {
   }
   FetchHandle handle = std::make_shared<const Fetch>(std::move(fetch));
   if (handle->source != context_.view.self && !cache_.IsComplete(*handle->span)) {
-    subscriptions_.push_back(
-        {.fetch = handle, .source = handle->source, .id = context_.CreateId()});
+    subscriptions_.push_back({.fetch = handle,
+                              .source = handle->source,
+                              .id = context_.CreateId(),
+                              .lease = Lease(context_)});
     SendSubscription(subscriptions_.back(), *handle);
   }
   return handle;
 }
 
-void SpanExchange::SendSubscription(Subscription& subscription, const Fetch& fetch) {
-  subscription.renewal_time =
-      context_.GetTime() + (fetch.is_background ? kBackgroundRenewalInterval : kRenewalInterval);
+void SpanExchange::SendSubscription(const Subscription& subscription, const Fetch& fetch) {
   wire::SpanSubscription& message = *context_.AddMessage(fetch.source).mutable_span_subscription();
   message.set_subscription_id(subscription.id);
   message.set_name(fetch.span->name);
@@ -107,18 +101,20 @@ void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
 
 void SpanExchange::HandleSubscription(const NodeId& sender,
                                       const wire::SpanSubscription& subscription) {
-  const auto [entry, is_new] = subscribers_.try_emplace({sender, subscription.subscription_id()});
-  Subscriber& subscriber = entry->second;
-  if (is_new) {
-    subscriber = {
-        .name = subscription.name(),
-        .lane = subscription.is_background() ? Lane::kBackground : Lane::kBulk,
-        .order = {.priority = subscription.priority(), .position = subscription.position()},
-        .transfer_id = context_.CreateId()};
-  }
+  Subscriber& subscriber =
+      subscribers_
+          .try_emplace(
+              {sender, subscription.subscription_id()},
+              Subscriber{.name = subscription.name(),
+                         .lane = subscription.is_background() ? Lane::kBackground : Lane::kBulk,
+                         .order = {.priority = subscription.priority(),
+                                   .position = subscription.position()},
+                         .transfer_id = context_.CreateId(),
+                         .lease = Lease(context_)})
+          .first->second;
   subscriber.next_layer = std::max(subscriber.next_layer, subscription.first_layer());
   subscriber.received_layer_count = subscription.first_layer();
-  subscriber.expiry_time = context_.GetTime() + kSubscriptionLifetime;
+  subscriber.lease.Renew();
   SendChunks(sender, subscriber);
 }
 
@@ -170,9 +166,8 @@ Duration SpanExchange::PredictTransferBacklog() const {
 }
 
 void SpanExchange::HandleTick() {
-  const Instant now = context_.GetTime();
   RemoveSubscribers(
-      [&](const auto&, const Subscriber& subscriber) { return now > subscriber.expiry_time; });
+      [](const auto&, const Subscriber& subscriber) { return subscriber.lease.HasExpired(); });
   std::erase_if(subscriptions_, [&](const Subscription& subscription) {
     const FetchHandle fetch = subscription.fetch.lock();
     if (fetch && !cache_.IsComplete(*fetch->span)) return false;
@@ -180,8 +175,9 @@ void SpanExchange::HandleTick() {
     return true;
   });
   for (Subscription& subscription : subscriptions_) {
-    if (now >= subscription.renewal_time) {
-      SendSubscription(subscription, *subscription.fetch.lock());
+    const FetchHandle fetch = subscription.fetch.lock();
+    if (subscription.lease.RenewIfDue(/*reports_progress=*/!fetch->is_background)) {
+      SendSubscription(subscription, *fetch);
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/lease.h"
 #include "cluster/spans/span_cache.h"
 
 namespace seqsplit {
@@ -47,7 +48,7 @@ class SpanExchange {
     std::weak_ptr<const Fetch> fetch;
     NodeId source;
     uint64_t id = 0;
-    Instant renewal_time;
+    Lease lease;
   };
   struct Subscriber {
     std::string name;
@@ -56,10 +57,10 @@ class SpanExchange {
     int next_layer = 0;
     int received_layer_count = 0;  // As of the latest renewal.
     uint64_t transfer_id = 0;
-    Instant expiry_time;
+    Lease lease;
   };
 
-  void SendSubscription(Subscription& subscription, const Fetch& fetch);
+  void SendSubscription(const Subscription& subscription, const Fetch& fetch);
   void SendUnsubscription(const Subscription& subscription);
   void RestartSubscriptions(const NodeId& source);
   void SendChunks(const NodeId& peer, Subscriber& subscriber);

@@ -8,8 +8,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr Duration kCopyLifetime = std::chrono::seconds(3);
-
 // A session's newest blocks keep a ready copy current. Summaries are next, because a byte of them
 // saves more recomputation than a byte of rows. Spare copies are last, one session after another,
 // and those of the sessions with the fewest copies first.
@@ -34,8 +32,8 @@ SpanExchange::FetchHandle StandbyCopies::StartFetch(const NodeId& owner,
 
 void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate& update,
                                  int64_t available_bytes) {
-  Copy& copy = copies_[{owner, update.copy_id()}];
-  copy.expiry_time = context_.GetTime() + kCopyLifetime;
+  Copy& copy = copies_.try_emplace({owner, update.copy_id()}, Copy{Lease(context_)}).first->second;
+  copy.lease.Renew();
   if (update.has_plan()) {
     copy.origin = {update.response_id(), update.document_key(), update.plan()};
     copy.initial_span_count = update.spans_size();
@@ -71,8 +69,7 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
 }
 
 void StandbyCopies::HandleTick() {
-  std::erase_if(copies_,
-                [&](const auto& entry) { return context_.GetTime() > entry.second.expiry_time; });
+  std::erase_if(copies_, [](const auto& entry) { return entry.second.lease.HasExpired(); });
 }
 
 void StandbyCopies::RemoveResponse(const std::string& response_id) {

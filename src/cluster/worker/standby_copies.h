@@ -26,11 +26,11 @@ class StandbyCopies {
 
  private:
   struct Copy {
+    Lease lease;
     SpanOrigin origin;
     std::vector<SpanExchange::FetchHandle> fetches;
     size_t initial_span_count = 0;  // Later spans are the session's new blocks.
     int64_t reserved_bytes = 0;
-    Instant expiry_time;
   };
 
   SpanExchange::FetchHandle StartFetch(const NodeId& owner, const wire::StandbyUpdate& update,

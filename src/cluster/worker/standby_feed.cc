@@ -4,24 +4,17 @@
 #include <utility>
 
 namespace seqsplit {
-namespace {
-
-constexpr Duration kCopyingUpdateInterval = std::chrono::milliseconds(200);
-constexpr Duration kReadyUpdateInterval = std::chrono::seconds(1);
-
-}  // namespace
 
 StandbyFeed::StandbyFeed(SessionContext& context, NodeId standby)
     : context_(&context),
       standby_(std::move(standby)),
       copy_id_(context.CreateId()),
-      next_update_time_(context.GetTime()) {}
+      lease_(context) {}
 
 void StandbyFeed::SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans,
                              int rank) {
-  const Instant now = context_->GetTime();
-  if (now < next_update_time_ && sent_span_count_ == std::ssize(spans)) return;
-  next_update_time_ = now + (IsReady() ? kReadyUpdateInterval : kCopyingUpdateInterval);
+  if (!lease_.RenewIfDue(/*reports_progress=*/!IsReady()) && sent_span_count_ == std::ssize(spans))
+    return;
   sent_span_count_ = static_cast<int>(spans.size());
 
   wire::StandbyUpdate& update = *context_->AddMessage(standby_).mutable_standby_update();

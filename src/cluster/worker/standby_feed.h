@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/lease.h"
 #include "cluster/spans/span_cache.h"
 
 namespace seqsplit {
@@ -40,7 +41,7 @@ class StandbyFeed {
   int known_span_count_ = 0;
   int awaited_span_count_ = 0;  // The current round ends when this many spans are complete.
   int completed_round_count_ = 0;
-  Instant next_update_time_;
+  Lease lease_;
 };
 
 }  // namespace seqsplit

@@ -12,7 +12,6 @@ namespace {
 
 // The proposed node's smaller copy is worth this many sessions ahead in a takeover.
 constexpr double kProposalBonus = 0.9;
-constexpr double kMinBitsPerSecond = 1e6;
 // A session earns a spare for each this many tokens. Most answers end before the first.
 constexpr int kTokenCountPerSpare = 256;
 // A copy takes up to half a CPU at each end, so a second spare waits for any longer prefill.

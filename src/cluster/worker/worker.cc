@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 #include <ranges>
 #include <tuple>
 
@@ -40,8 +41,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
     case wire::SessionMessage::kLeaseRenewal:
       return HandleLeaseRenewal(sender, message.lease_renewal());
     case wire::SessionMessage::kJobRelease:
-      jobs_.erase({sender, message.job_release().job_id()});
-      return;
+      return RemoveJob({sender, message.job_release().job_id()});
     case wire::SessionMessage::kSpanSubscription:
       return exchange_.HandleSubscription(sender, message.span_subscription());
     case wire::SessionMessage::kSpanUnsubscription:
@@ -88,13 +88,23 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
     }
     if (status) status = CheckLocalInputs(jobs_.at(key));
     if (!status) {
-      jobs_.erase(key);
+      RemoveJob(key);
       return SendFailureReport(key, wire::JobReport::STATE_REFUSED, status.error().message);
     }
     EvictSpans();
   }
   MaintainStandbys();
   jobs_.at(key).SendReport();
+}
+
+void Worker::RemoveJob(const JobKey& key) {
+  if (auto entry = jobs_.extract(key)) entry.mapped().StopTasks();
+}
+
+void Worker::RemoveJobs(const std::function<bool(const WorkerJob&)>& should_remove) {
+  for (auto next = jobs_.begin(); next != jobs_.end();) {
+    if (const auto& [key, job] = *next++; should_remove(job)) RemoveJob(key);
+  }
 }
 
 // A placement is made from reports of caches, and a span can have been evicted or erased since.
@@ -131,7 +141,7 @@ void Worker::AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assi
   const auto orphan = FindOrphanedJob(assignment.header().response_id());
   if (orphan == jobs_.end() || orphan->first.first == key.first) return;
   auto entry = jobs_.extract(orphan);
-  if (!entry.mapped().ChangeGateway(key.first, assignment)) return;
+  if (!entry.mapped().ChangeGateway(key.first, assignment)) return entry.mapped().StopTasks();
   entry.key() = key;
   jobs_.insert(std::move(entry));
 }
@@ -172,14 +182,16 @@ void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
 }
 
 // Prefers sessions whose copy on the target is ready, then those that need a copy anyway, then
-// those with the most tokens left.
+// those with the most tokens left for each byte to copy.
 void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
-  std::vector<std::tuple<bool, bool, int, JobKey>> candidates;
+  std::vector<std::tuple<bool, bool, double, JobKey>> candidates;
   for (auto& [key, job] : jobs_) {
     if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount) continue;
     const std::vector<NodeId> standbys = job.GetStandbys().ListReadyStandbys();
-    candidates.emplace_back(std::ranges::count(standbys, advice.target()) > 0, standbys.empty(),
-                            job.CountRemainingTokens(), key);
+    candidates.emplace_back(
+        std::ranges::count(standbys, advice.target()) > 0, standbys.empty(),
+        job.CountRemainingTokens() / static_cast<double>(job.FindSessionBytes().value_or(0) + 1),
+        key);
   }
   std::ranges::sort(candidates, std::greater());
   for (const auto& candidate : candidates | std::views::take(advice.session_count())) {
@@ -253,9 +265,13 @@ void Worker::HandleConnectionReset(const NodeId& peer) {
 }
 
 void Worker::HandleTick() {
-  std::erase_if(jobs_, [](const auto& entry) { return entry.second.HasLeaseExpired(); });
+  RemoveJobs(&WorkerJob::HasLeaseExpired);
   MaintainStandbys();
-  for (auto& [key, job] : jobs_) job.HandleTick();
+  int64_t first_priority = std::numeric_limits<int64_t>::max();
+  for (const auto& [key, job] : jobs_) {
+    if (!job.HasGenerated()) first_priority = std::min(first_priority, job.GetPriority());
+  }
+  for (auto& [key, job] : jobs_) job.HandleTick(first_priority);
   standby_copies_.HandleTick();
   head_service_.HandleTick();
   head_scheduler_.HandleTick();
@@ -271,8 +287,7 @@ void Worker::EvictSpans() {
 }
 
 void Worker::HandleRecordDeletion(const std::string& response_id) {
-  std::erase_if(jobs_,
-                [&](const auto& entry) { return entry.second.GetResponseId() == response_id; });
+  RemoveJobs([&](const WorkerJob& job) { return job.GetResponseId() == response_id; });
   standby_copies_.RemoveResponse(response_id);
   head_service_.RemoveResponse(response_id);
   // Other nodes can hold the document's spans for a speculative prefill or a replaced plan.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <utility>
@@ -39,6 +40,8 @@ class Worker {
   using JobKey = std::pair<NodeId, uint64_t>;  // The gateway and its job ID.
 
   void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
+  void RemoveJob(const JobKey& key);
+  void RemoveJobs(const std::function<bool(const WorkerJob&)>& should_remove);
   std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id) const;
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
   Status CheckLocalInputs(const WorkerJob& job) const;

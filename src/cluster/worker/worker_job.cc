@@ -9,7 +9,6 @@ namespace {
 
 // A shorter task spends much of its time importing context, so its rate would mislead the planner.
 constexpr int kMinRateSampleTokenCount = 512;
-// An admission order is a Unix time in milliseconds, which stays below 2^48.
 constexpr int kAdmissionOrderBitCount = 48;
 
 }  // namespace
@@ -22,6 +21,8 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& ex
       gateway_(std::move(gateway)),
       job_id_(assignment.job_id()),
       work_class_(assignment.work_class()),
+      priority_((int64_t{work_class_} << kAdmissionOrderBitCount) +
+                (assignment.admission_order() & ((int64_t{1} << kAdmissionOrderBitCount) - 1))),
       is_balancing_(assignment.is_balancing()),
       header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
       plan_(DecodePlan(header_->plan())),
@@ -29,12 +30,12 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& ex
       tokens_(assignment.known_tokens().begin(), assignment.known_tokens().end()),
       standbys_(context, assignment),
       start_time_(context.GetTime()),
-      renewal_time_(start_time_) {
+      lease_(context) {
   for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
   origin_ = {header_->response_id(), block_keys_.GetDocumentKey(), header_->plan()};
 }
 
-WorkerJob::~WorkerJob() {
+void WorkerJob::StopTasks() {
   for (const auto& [task_id, task] : tasks_) {
     if (!task.has_ended) context_.core.outbox.executor_commands.emplace_back(StopTask{task_id});
   }
@@ -49,11 +50,8 @@ Status WorkerJob::StartTasks(const wire::JobAssignment& assignment) {
   }
   SEQSPLIT_RETURN_IF_ERROR(
       ValidatePlan(plan_, header_->prompt_tokens_size(), model.layer_count * model.kv_head_count));
-  const int64_t priority =
-      (int64_t{work_class_} << kAdmissionOrderBitCount) +
-      (assignment.admission_order() & ((int64_t{1} << kAdmissionOrderBitCount) - 1));
   for (const wire::PlacedTask& placed : assignment.tasks()) {
-    SEQSPLIT_RETURN_IF_ERROR(StartPlacedTask(placed, priority));
+    SEQSPLIT_RETURN_IF_ERROR(StartPlacedTask(placed));
   }
   ImportChunks();
   return {};
@@ -79,7 +77,7 @@ bool WorkerJob::ProvidesSpan(const SpanPin& span) const {
          });
 }
 
-Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priority) {
+Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed) {
   const TokenRange range = DecodeRange(placed.range());
   const int token_count = header_->prompt_tokens_size() + CountTokens();
   if (range.GetLength() <= 0 || !TokenRange{0, token_count}.Contains(range)) {
@@ -88,7 +86,7 @@ Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priori
   }
   Task task{.placed = placed};
   *task.progress.mutable_range() = placed.range();
-  const SendOrder order{.priority = priority, .position = range.begin};
+  const SendOrder order{.priority = priority_, .position = range.begin};
   for (const wire::TaskInput& encoded_input : placed.inputs()) {
     SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input, order));
     if (placed.generates()) session_spans_.push_back(input.fetch->span);
@@ -99,7 +97,7 @@ Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed, int64_t priori
                     .range = range,
                     .generates = placed.generates(),
                     .known_tokens = tokens_,
-                    .priority = priority};
+                    .priority = priority_};
   for (const ContextSpan& span : ListProducibleContext(plan_, range)) {
     if (span.kind == ContextKind::kRows && !placed.exports_rows()) continue;
     command.outputs.push_back(span);
@@ -203,7 +201,7 @@ bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& 
   }
   gateway_ = gateway;
   job_id_ = assignment.job_id();
-  renewal_time_ = context_.GetTime();
+  lease_.Renew();
   for (auto& [task_id, task] : tasks_) {
     if (task.placed.generates()) *task.progress.mutable_range() = assignment.tasks(0).range();
   }
@@ -213,13 +211,14 @@ bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& 
 }
 
 void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
-  renewal_time_ = context_.GetTime();
+  lease_.Renew();
   standbys_.SetMoveTarget(renewal.move_target());
   if (renewal.has_resend_from_token_index()) SendTokens(renewal.resend_from_token_index());
   SendReport();
 }
 
-void WorkerJob::HandleTick() {
+void WorkerJob::HandleTick(int64_t first_priority) {
+  is_queued_ = priority_ > first_priority;
   if (standbys_.GetFirstStandby() != reported_standby_) SendReport();
   if (IsDecoding()) standbys_.SendUpdates(origin_, session_spans_);
 }

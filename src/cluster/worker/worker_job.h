@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/heads/head_scheduler.h"
+#include "cluster/lease.h"
 #include "cluster/spans/span_identity.h"
 #include "cluster/spans/span_input.h"
 #include "cluster/worker/standby_set.h"
@@ -13,17 +14,18 @@
 namespace seqsplit {
 
 // This node's tasks of one placement. It connects them to the span exchange and to their gateway.
-// Its spans stay pinned until it is destroyed, which also stops its tasks.
+// Its spans stay pinned until it is destroyed.
 class WorkerJob {
  public:
   WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& exchange, NodeId gateway,
             const wire::JobAssignment& assignment);
-  ~WorkerJob();
   WorkerJob(const WorkerJob&) = delete;
   WorkerJob& operator=(const WorkerJob&) = delete;
 
   // Checks the tasks and their inputs against the plan and the tokens, then starts the tasks.
   Status StartTasks(const wire::JobAssignment& assignment);
+  // Call it before destruction.
+  void StopTasks();
 
   // Passes the chunks that have arrived since the last call to the tasks.
   void ImportChunks();
@@ -45,7 +47,8 @@ class WorkerJob {
   bool ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment);
 
   void RenewLease(const wire::LeaseRenewal& renewal);
-  void HandleTick();
+  // `first_priority` is that of the first job in this node's queue of prefills.
+  void HandleTick(int64_t first_priority);
   void SendReport();
 
   // Adds this job's reservations. The backlog counts work of `last_class` and earlier classes.
@@ -57,7 +60,9 @@ class WorkerJob {
   void RecordHeadMove(const wire::HeadMove& move);
 
   bool HasLeaseExpired() const;
+  bool HasGenerated() const;
   bool IsDecoding() const;
+  int64_t GetPriority() const { return priority_; }
   // True if it has produced tokens for a gateway that is now unresponsive or draining.
   bool IsOrphaned() const;
   // True if it is decoding, and its session was not moved here just now.
@@ -77,11 +82,10 @@ class WorkerJob {
     bool has_ended = false;
   };
 
-  Status StartPlacedTask(const wire::PlacedTask& placed, int64_t priority);
+  Status StartPlacedTask(const wire::PlacedTask& placed);
   Result<SpanInput> OpenInput(const wire::TaskInput& input, const SendOrder& order);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;
-  bool HasGenerated() const;
   void AppendToken(const wire::Token& token);
   void SendTokens(int first_index);
 
@@ -91,6 +95,7 @@ class WorkerJob {
   NodeId gateway_;
   uint64_t job_id_;
   wire::WorkClass work_class_;
+  int64_t priority_;
   bool is_balancing_;
   SharedHeader header_;
   Plan plan_;
@@ -107,7 +112,8 @@ class WorkerJob {
   NodeId reported_standby_;
   HeadMoves head_moves_;
   Instant start_time_;
-  Instant renewal_time_;
+  Lease lease_;
+  bool is_queued_ = false;
   std::optional<Error> error_;
 };
 

@@ -8,7 +8,6 @@ namespace seqsplit {
 namespace {
 
 constexpr Duration kMinResidenceTime = std::chrono::seconds(20);
-constexpr Duration kLeaseDuration = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -18,6 +17,7 @@ void WorkerJob::SendReport() {
   report.set_state(error_ ? wire::JobReport::STATE_FAILED : wire::JobReport::STATE_GRANTED);
   if (error_) report.set_error_message(error_->message);
   report.set_token_count(CountTokens());
+  report.set_is_queued(is_queued_);
   *report.mutable_head_moves() = head_moves_;
   standbys_.AddToReport(report);
   reported_standby_ = report.standby();
@@ -88,8 +88,7 @@ void WorkerJob::AddHeadCandidates(std::vector<HeadCandidate>& candidates) const 
 
 // A decode outlives its gateway until the lease ends, because the client is about to resume.
 bool WorkerJob::HasLeaseExpired() const {
-  return context_.GetTime() - renewal_time_ > kLeaseDuration ||
-         (!context_.view.IsReachable(gateway_) && !HasGenerated());
+  return lease_.HasExpired() || (!context_.view.IsReachable(gateway_) && !HasGenerated());
 }
 
 bool WorkerJob::HasPassedAllLayers(const Task& task) const {

@@ -1,0 +1,231 @@
+// The members of JobSupervisor that find, start and promote a candidate.
+
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "cluster/gateway/job_supervisor.h"
+#include "cluster/planner/node_capacity.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kMaxHedgeCount = 2;
+
+}  // namespace
+
+void JobSupervisor::StartReplacement(const ReplacementCause& cause) {
+  if (replacement_) return;
+  const Instant now = context_.GetTime();
+  const NodeId& target = cause.move_target;
+  if (!cause.late_node.empty()) {
+    const bool is_due = cause.reason == ReplacementReason::kFailure || now >= next_hedge_time_;
+    if (!is_due || hedge_count_ >= kMaxHedgeCount) return;
+    next_hedge_time_ = now + context_.timing.GetMinLateness();
+    replacement_.emplace(Replacement{cause.reason, excluded_nodes_})
+        .avoided_nodes.insert(cause.late_node);
+  } else if (header_ && !job_->IsInPrefill() && target != job_->GetOwner() &&
+             context_.view.AcceptsTasks(target) && context_.view.IsReachable(job_->GetOwner()) &&
+             !mismatched_nodes_.contains(target)) {
+    replacement_.emplace(Replacement{
+        .reason = cause.reason,
+        .move_target = target,
+        .timeout_time = now + ComputeMoveTimeout(context_.view, context_.timing, *job_, target)});
+    job_->SetMoveTarget(target);
+  }
+}
+
+void JobSupervisor::AdvanceReplacement() {
+  const NodeId& target = replacement_->move_target;
+  const bool is_obsolete =
+      target.empty() ? job_ && !job_->IsInPrefill() : !context_.view.AcceptsTasks(target);
+  if (is_obsolete || context_.GetTime() > replacement_->timeout_time) return RetryReplacement();
+
+  if (GetStep<Pending>() != nullptr) {
+    if (context_.GetTime() >= retry_time_) RequestPlacement();
+  } else if (GetStep<AwaitsPlan>() != nullptr) {
+    if (!negotiation_->ResendIfDue() && !job_) failure_ = MakeBusyRefusal("no scheduler answered");
+  } else if (const auto* search = GetStep<HoldingsSearch>();
+             search != nullptr && search->IsComplete()) {
+    FinishSearch(*search);
+  }
+
+  const Candidate* candidate = GetStep<Candidate>();
+  if (candidate == nullptr) return;
+  // Two prefills would compete for the same CPUs. A move's candidate is promoted by its tokens.
+  if (!job_ || (job_->IsInPrefill() && (*candidate)->IsGranted())) return PromoteCandidate();
+  if ((*candidate)->FindFailure()) RetryReplacement();
+}
+
+void JobSupervisor::RequestPlacement() {
+  Replacement& replacement = *replacement_;
+  if (!header_) {
+    if (job_) {
+      negotiation_->MarkAdmitted();
+      negotiation_->DescribeReplacedJob(*job_, replacement.avoided_nodes);
+    }
+    replacement.step.emplace<AwaitsPlan>();
+    return negotiation_->RequestPlan(replacement.avoided_nodes);
+  }
+  const ClusterView& view = context_.view;
+  if (!job_ && !mismatched_nodes_.empty() && !CanRetryAfterMismatch(view, mismatched_nodes_)) {
+    failure_ = {MakeError(ErrorCode::kDataCorrupt, "generation failed on nodes {}: {}",
+                          fmt::join(mismatched_nodes_, ", "), mismatch_cause_)
+                    .error()};
+    return;
+  }
+  std::vector<NodeId>& standbys = replacement.ready_standbys;
+  if (!replacement.move_target.empty()) {
+    standbys = job_->ListReadyStandbys();
+    if (std::ranges::count(standbys, replacement.move_target) == 0) {
+      // An unfinished copy must not delay the move to a ready standby of an owner that is failing.
+      const bool is_failing =
+          view.IsSuspected(job_->GetOwner()) || !view.AcceptsTasks(job_->GetOwner());
+      if (is_failing && !standbys.empty()) RetryReplacement();
+      return;
+    }
+  }
+  std::set<NodeId> ignored_nodes = replacement.avoided_nodes;
+  // After a second mismatch any cached span may be the cause, so everything is recomputed.
+  for (const auto& [node, state] : view.nodes) {
+    if (mismatched_nodes_.size() > 1 || mismatched_nodes_.contains(node))
+      ignored_nodes.insert(node);
+  }
+  replacement.step.emplace<HoldingsSearch>(context_, *header_, tokens_->GetBlockKeys().GetKeys(),
+                                           std::set(standbys.begin(), standbys.end()),
+                                           std::move(ignored_nodes));
+}
+
+void JobSupervisor::HandlePlanReply(const wire::PlanReply& reply) {
+  const wire::PlanRequest& request = negotiation_->GetRequest();
+  const wire::PlanReply::Proposal& proposal = reply.proposal();
+  const bool has_proposal = !proposal.placement().tasks().empty();
+  const Duration predicted_time(proposal.predicted_first_token_us());
+  if (job_ && !(has_proposal && IsHedgeWorthwhile(context_.view, *job_, replacement_->avoided_nodes,
+                                                  predicted_time))) {
+    return RetryReplacement();
+  }
+  has_lost_node_ |= proposal.inherits_admission();
+  const Duration required_time =
+      reply.has_deferral() ? context_.timing.progress_interval : predicted_time;
+  const bool is_admitted = request.is_admitted() || proposal.inherits_admission();
+  if (!is_admitted && !reply.has_refusal() && required_time > negotiation_->GetRemainingTime()) {
+    failure_ = MakeBusyRefusal("too much of the deadline passed while the request waited");
+  } else if (has_proposal) {
+    replacement_->step.emplace<Candidate>(std::make_unique<GatewayJob>(
+        context_, negotiation_->AcceptProposal(proposal), proposal.placement()));
+  } else if (reply.has_deferral() || (is_admitted && !request.excluded_nodes().empty())) {
+    negotiation_->HandleDeferral(reply.deferral());
+    RetryReplacement();
+  } else {
+    failure_ = negotiation_->DecodeRefusal(reply.refusal());
+  }
+}
+
+void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
+  has_other_gateway_ = search.HasOtherGateway();
+  Replacement& replacement = *replacement_;
+  const HoldingSet& holdings = search.GetHoldings();
+  const bool is_move = !replacement.move_target.empty();
+  const int prompt_token_count = header_->prompt_tokens_size();
+  PlacementRequest request{
+      .plan = DecodePlan(header_->plan()),
+      .token_count = prompt_token_count + tokens_->CountReleased(),
+      .max_token_count = prompt_token_count + header_->sampling().max_tokens(),
+      .holdings = holdings.ListHoldings(),
+      .excluded_nodes = replacement.avoided_nodes,
+      .required_owner = is_move ? replacement.move_target : search.GetOrphanedOwner()};
+  request.excluded_nodes.insert(mismatched_nodes_.begin(), mismatched_nodes_.end());
+  // The node with most of the spans usually gives the next token soonest. The planner alone weighs
+  // each node's sessions too, which a later move can balance.
+  const std::string& response_id = header_->response_id();
+  const std::optional<NodeId> holder =
+      replacement.ready_standbys.empty()
+          ? holdings.FindLargestHolder(XXH3_64bits(response_id.data(), response_id.size()))
+          : replacement.ready_standbys.front();
+  const Result<Placement> placement =
+      SelectPlacement(context_.planner, context_.view, request, holder, response_id);
+  if (!placement) {
+    // A response that even the idle nodes cannot hold must not keep new requests out.
+    ClusterView idle_view = context_.view;
+    RemoveReservations(idle_view);
+    awaits_memory_ = !job_ && context_.planner.PlaceResponse(idle_view, request);
+    return RetryReplacement();
+  }
+  if (job_ && !is_move &&
+      !IsHedgeWorthwhile(context_.view, *job_, replacement.avoided_nodes,
+                         placement->tasks.back().predicted_finish_time)) {
+    return RetryReplacement();
+  }
+  wire::Placement encoded = holdings.EncodePlacement(*placement);
+  if (is_move) encoded.add_holders(job_->GetOwner());
+  replacement.step.emplace<Candidate>(std::make_unique<GatewayJob>(
+      context_, BuildRecoveryAssignment(request.plan, *placement), std::move(encoded)));
+}
+
+// Recoveries run ahead of all other work, the shortest first. Only the rebuild for a resume, whose
+// client may have left long ago, waits for the requests that are already admitted.
+wire::JobAssignment JobSupervisor::BuildRecoveryAssignment(const Plan& plan,
+                                                           const Placement& placement) {
+  wire::JobAssignment assignment;
+  if (replacement_->reason == ReplacementReason::kResume && !IsTakeover(plan, placement)) {
+    assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
+    assignment.set_admission_order(context_.CreateAdmissionOrder());
+  } else {
+    assignment.set_admission_order(placement.tasks.back().predicted_finish_time.count());
+  }
+  assignment.set_is_balancing(replacement_->reason == ReplacementReason::kLoad);
+  *assignment.mutable_header() = *header_;
+  assignment.mutable_known_tokens()->Add(GetTokens().begin(), GetTokens().end());
+  return assignment;
+}
+
+// A running job simply continues. Without one, the next attempt may use every node.
+void JobSupervisor::RetryReplacement() {
+  retry_time_ = context_.GetTime() + context_.timing.progress_interval;
+  if (!replacement_->move_target.empty()) job_->SetMoveTarget({});
+  if (job_) return CancelReplacement();
+  replacement_->avoided_nodes.clear();
+  replacement_->ready_standbys.clear();
+  replacement_->step.emplace<Pending>();
+}
+
+void JobSupervisor::CancelReplacement() {
+  if (const Candidate* candidate = GetStep<Candidate>()) (*candidate)->ReleaseTasks();
+  replacement_.reset();
+}
+
+void JobSupervisor::PromoteCandidate() {
+  Replacement replacement = *std::move(replacement_);
+  replacement_.reset();
+  if (job_ && replacement.move_target.empty()) {
+    ++hedge_count_;
+    has_lost_node_ |= replacement.reason == ReplacementReason::kFailure;
+    context_.AddLogEntry(LogEntry::Level::kInfo, "response {} is re-split without late node {}",
+                         job_->GetAssignment().header().response_id(),
+                         fmt::join(replacement.avoided_nodes, " and "));
+  }
+  if (job_) RetireJob(replacement.avoided_nodes);
+  job_ = std::get<Candidate>(std::move(replacement.step));
+  const JobProgress& progress = job_->GetProgress();
+  const int first_position = progress.GetPlacement().tasks(0).range().begin();
+  kept_tasks_.ReleaseTasksAfter(header_ ? 0 : first_position);
+  if (!header_) {
+    excluded_nodes_ = std::move(replacement.avoided_nodes);
+    return status_.RecordPlan(*job_, *negotiation_);
+  }
+  constexpr std::array kReasonNames{"admission", "resume", "failure", "failure", "drain", "load"};
+  const char* reason_name = kReasonNames[std::to_underlying(replacement.reason)];
+  status_.RecordReplacement(*job_, reason_name, tokens_->CountReleased());
+  context_.AddLogEntry(LogEntry::Level::kInfo,
+                       "response {} continues at token {} on node {} ({}): {} tasks from position "
+                       "{}, predicted to take {} ms",
+                       header_->response_id(), tokens_->CountReleased(), job_->GetOwner(),
+                       reason_name, progress.GetPlacement().tasks_size(), first_position,
+                       progress.GetGeneratingTask().predicted_finish_us() / 1000);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,203 @@
+#include "cluster/gateway/job_supervisor.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/scheduler/scheduler.h"
+#include "cluster/session_test_support.h"
+
+namespace seqsplit {
+namespace {
+
+// A request of gateway n0 whose prefill has started, planned by scheduler n1.
+class AdmissionTest : public SessionTest {
+ protected:
+  AdmissionTest() {
+    view_.scheduler = "n1";
+    supervisor_.emplace(context_, status_, negotiation_);
+    DeliverReply(TakeMessage(wire::SessionMessage::kPlanRequest));
+  }
+
+  void DeliverReply(const wire::SessionMessage& request) {
+    scheduler_.HandleMessage("n0", request);
+    supervisor_->HandleMessage("n1", TakeMessage(wire::SessionMessage::kPlanReply));
+    for (const OutgoingMessage& assignment : TakeMessages(wire::SessionMessage::kJobAssignment)) {
+      wire::SessionMessage grant;
+      grant.mutable_job_report()->set_job_id(
+          assignment.envelope.session().job_assignment().job_id());
+      grant.mutable_job_report()->set_state(wire::JobReport::STATE_GRANTED);
+      supervisor_->HandleMessage(assignment.destination, grant);
+    }
+  }
+
+  std::vector<OutgoingMessage> SuspectNodes(const std::vector<NodeId>& nodes) {
+    for (const NodeId& node : nodes) view_.nodes[node].is_suspected = true;
+    supervisor_->HandleTick();
+    return TakeMessages(wire::SessionMessage::kPlanRequest);
+  }
+
+  bool UsesNode(const NodeId& node) const {
+    return supervisor_->GetJob()->GetProgress().ListRequiredNodes().contains(node);
+  }
+
+  Scheduler scheduler_{context_};
+  RequestStatus status_{context_, 1};
+  PlanNegotiation negotiation_{context_, 1, {.header = MakeHeader(12000, 12000)}, false};
+  std::optional<JobSupervisor> supervisor_;
+};
+
+TEST_F(AdmissionTest, ResplitsWithoutASuspectedNode) {
+  ASSERT_TRUE(UsesNode("n2"));
+  const OutgoingMessage request = SuspectNodes({"n2"}).at(0);
+  EXPECT_EQ(request.destination, "n1");
+  DeliverReply(request.envelope.session());
+  EXPECT_FALSE(UsesNode("n2"));
+}
+
+TEST_F(AdmissionTest, ReusesTheRunningSlicesBeforeALostOwner) {
+  const uint64_t job_id = supervisor_->GetJob()->GetId();
+  const wire::Placement placement = supervisor_->GetJob()->GetProgress().GetPlacement();
+  for (const wire::PlacedTask& task : placement.tasks()) {
+    wire::SessionMessage message;
+    wire::JobReport& report = *message.mutable_job_report();
+    report.set_job_id(job_id);
+    report.set_state(wire::JobReport::STATE_GRANTED);
+    *report.add_tasks()->mutable_range() = task.range();
+    report.mutable_tasks(0)->set_completed_layer_count(context_.GetModel().layer_count / 2);
+    supervisor_->HandleMessage(task.node(), message);
+  }
+  const auto list_released_nodes = [&] {
+    std::set<NodeId> nodes;
+    for (const OutgoingMessage& message : TakeMessages(wire::SessionMessage::kJobRelease)) {
+      if (message.envelope.session().job_release().job_id() == job_id) {
+        nodes.insert(message.destination);
+      }
+    }
+    return nodes;
+  };
+  const NodeId owner = supervisor_->GetJob()->GetOwner();
+  view_.nodes[owner].is_reachable = false;
+  supervisor_->HandleTick();
+  DeliverReply(TakeMessage(wire::SessionMessage::kPlanRequest));
+
+  const int begin = supervisor_->GetJob()->GetProgress().GetPlacement().tasks(0).range().begin();
+  std::set<NodeId> kept_nodes;
+  std::set<NodeId> other_nodes;
+  for (const wire::PlacedTask& task : placement.tasks()) {
+    (task.range().end() <= begin ? kept_nodes : other_nodes).insert(task.node());
+  }
+  EXPECT_GE(kept_nodes.size(), 2);
+  EXPECT_EQ(list_released_nodes(), other_nodes);
+  supervisor_->ReleaseJobs();
+  EXPECT_EQ(list_released_nodes(), kept_nodes);
+}
+
+TEST_F(AdmissionTest, PlansOnTheGatewayIfTheSchedulerIsTheSuspectedNode) {
+  ASSERT_TRUE(UsesNode("n1"));
+  EXPECT_EQ(SuspectNodes({"n1"}).at(0).destination, "n0");
+}
+
+TEST_F(AdmissionTest, KeepsTheJobIfTheSuspectedNodeIsHeardBeforeTheReply) {
+  const uint64_t job_id = supervisor_->GetJob()->GetId();
+  const OutgoingMessage request = SuspectNodes({"n2"}).at(0);
+  view_.nodes["n2"].is_suspected = false;
+  DeliverReply(request.envelope.session());
+  EXPECT_EQ(supervisor_->GetJob()->GetId(), job_id);
+}
+
+TEST_F(AdmissionTest, KeepsTheJobIfSeveralNodesAreSilent) {
+  EXPECT_THAT(SuspectNodes({"n2", "n3"}), testing::IsEmpty());
+}
+
+// A response of gateway n0 whose owner n1 has produced one token, with a ready standby on n2.
+class GenerationTest : public SessionTest {
+ protected:
+  GenerationTest() {
+    supervisor_.emplace(context_, status_, negotiation_);
+    wire::SessionMessage message;
+    wire::PlanReply& reply = *message.mutable_plan_reply();
+    reply.set_request_id(negotiation_.GetRequest().request_id());
+    *reply.mutable_proposal()->mutable_plan() = header_->plan();
+    wire::PlacedTask& task = *reply.mutable_proposal()->mutable_placement()->add_tasks();
+    task.set_node("n1");
+    task.set_generates(true);
+    *task.mutable_range() = EncodeRange({0, 128});
+    supervisor_->HandleMessage("n0", message);
+    job_id_ = supervisor_->GetJob()->GetId();
+
+    wire::JobReport& report = *message.mutable_job_report();
+    report.set_job_id(job_id_);
+    report.set_state(wire::JobReport::STATE_GRANTED);
+    report.add_tasks()->set_completed_layer_count(context_.GetModel().layer_count);
+    report.set_standby("n2");
+    report.set_is_standby_ready(true);
+    supervisor_->HandleMessage("n1", message);
+    report_message_ = message;
+    DeliverToken("n1", job_id_, 0);
+    core_.outbox = {};
+  }
+
+  void DeliverToken(const NodeId& sender, uint64_t job_id, int index) {
+    wire::SessionMessage message;
+    message.mutable_token_delivery()->set_job_id(job_id);
+    message.mutable_token_delivery()->add_tokens()->set_index(index);
+    supervisor_->HandleMessage(sender, message);
+  }
+
+  // Returns the ID of the job that the standby is assigned once it has reported its spans.
+  uint64_t SuspectOwner() {
+    view_.nodes["n1"].is_suspected = true;
+    supervisor_->HandleTick();
+    wire::SessionMessage message;
+    wire::HoldingsReply& reply = *message.mutable_holdings_reply();
+    reply.set_query_id(
+        TakeMessage(wire::SessionMessage::kHoldingsQuery).holdings_query().query_id());
+    *reply.add_spans() = IdentifyHeaderSpan(*header_, {ContextKind::kRows, {0, 128}});
+    supervisor_->HandleMessage("n2", message);
+    const OutgoingMessage assignment = TakeMessages(wire::SessionMessage::kJobAssignment).at(0);
+    EXPECT_EQ(assignment.destination, "n2");
+    return assignment.envelope.session().job_assignment().job_id();
+  }
+
+  SharedHeader header_ = std::make_shared<const wire::ResponseHeader>(MakeHeader(128, 128));
+  RequestStatus status_{context_, 1};
+  PlanNegotiation negotiation_{context_, 1, {.header = *header_}, false};
+  uint64_t job_id_ = 0;
+  wire::SessionMessage report_message_;
+  std::optional<JobSupervisor> supervisor_;
+};
+
+TEST_F(GenerationTest, KeepsTheEarlyTakeoverWhenASuspectedOwnerIsLost) {
+  const uint64_t job_id = SuspectOwner();
+  view_.nodes["n1"].is_reachable = false;
+  supervisor_->HandleTick();
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kHoldingsQuery).empty());
+  DeliverToken("n2", job_id, 1);
+  EXPECT_EQ(supervisor_->GetTokens().size(), 2);
+  EXPECT_EQ(supervisor_->GetJob()->GetOwner(), "n2");
+}
+
+TEST_F(GenerationTest, DeliversEachTokenOnceIfASuspectedOwnerIsAlive) {
+  const uint64_t job_id = SuspectOwner();
+  for (const int index : {1, 2}) DeliverToken("n1", job_id_, index);
+  for (const int index : {1, 2, 3}) DeliverToken("n2", job_id, index);
+  ASSERT_EQ(supervisor_->GetTokens().size(), 4);
+  for (int index = 0; index < 4; ++index) EXPECT_EQ(supervisor_->GetTokens()[index].index(), index);
+}
+
+TEST_F(GenerationTest, UsesTheSpareIfTheFirstStandbyIsSilentToo) {
+  report_message_.mutable_job_report()->set_standby("n3");
+  report_message_.mutable_job_report()->add_other_ready_standbys("n2");
+  supervisor_->HandleMessage("n1", report_message_);
+  view_.nodes["n3"].is_suspected = true;
+  DeliverToken("n2", SuspectOwner(), 1);
+  EXPECT_EQ(supervisor_->GetJob()->GetOwner(), "n2");
+}
+
+TEST_F(GenerationTest, StartsNoTakeoverIfTheStandbyIsSilentToo) {
+  view_.nodes["n1"].is_suspected = view_.nodes["n2"].is_suspected = true;
+  supervisor_->HandleTick();
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kHoldingsQuery).empty());
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,148 @@
+#include "cluster/gateway/plan_negotiation.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/crypto.h"
+#include "cluster/spans/span_identity.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kSpeculativeDeadline = std::chrono::minutes(10);
+
+}  // namespace
+
+CallFailed MakeBusyRefusal(const std::string& cause) {
+  return {MakeError(ErrorCode::kBusy, "the cluster is busy: {}", cause).error(), kRetryAfter};
+}
+
+PlanNegotiation::PlanNegotiation(SessionContext& context, uint64_t request_number,
+                                 GenerateCall call, bool is_speculative)
+    : context_(context),
+      header_(std::move(call.header)),
+      prompt_variants_(std::move(call.prompt_variants)),
+      creation_time_(context.GetTime()),
+      start_time_(creation_time_ - call.elapsed),
+      deadline_(is_speculative ? kSpeculativeDeadline
+                               : call.deadline.value_or(context.default_deadline)) {
+  header_.set_is_background(call.is_background);
+  request_.set_request_number(request_number);
+  request_.set_principal(header_.principal());
+  request_.set_max_answer_token_count(header_.sampling().max_tokens());
+  request_.set_accuracy_floor(call.accuracy_floor);
+  request_.set_work_class(is_speculative                         ? wire::WORK_CLASS_SPECULATIVE
+                          : deadline_ > context.default_deadline ? wire::WORK_CLASS_LONG_DEADLINE
+                                                                 : wire::WORK_CLASS_DEADLINE);
+  if (!GetIdempotencyKey().empty()) {
+    request_.set_retry_key(
+        ComputeSha256(fmt::format("{}\n{}", header_.principal(), GetIdempotencyKey())));
+  }
+}
+
+void PlanNegotiation::DescribeReplacedJob(const GatewayJob& job,
+                                          const std::set<NodeId>& failed_nodes) {
+  request_.clear_replaced_tasks();
+  request_.clear_kept_spans();
+  *request_.mutable_replaced_plan() = job.GetAssignment().header().plan();
+  const JobProgress& progress = job.GetProgress();
+  const Plan plan = DecodePlan(request_.replaced_plan());
+  std::set<NodeId> kept_nodes;
+  for (const wire::PlacedTask* task : progress.ListUnaffectedTasks(failed_nodes)) {
+    kept_nodes.insert(task->node());
+    std::vector<ContextSpan> spans = ListProducibleContext(plan, DecodeRange(task->range()));
+    for (const wire::TaskInput& input : task->inputs()) {
+      if (kept_nodes.contains(input.source())) spans.push_back(DecodeSpan(input.span()));
+    }
+    for (const ContextSpan& span : spans) {
+      if (span.kind == ContextKind::kRows) continue;
+      wire::TaskInput& kept = *request_.add_kept_spans();
+      kept.set_source(task->node());
+      kept.mutable_span()->set_kind(static_cast<int>(span.kind));
+      *kept.mutable_span()->mutable_range() = EncodeRange(span.range);
+    }
+  }
+  for (const wire::PlacedTask& task : progress.GetPlacement().tasks()) {
+    if (kept_nodes.contains(task.node()) || !progress.GetReports().contains(task.node())) continue;
+    wire::PlacedTask& replaced = *request_.add_replaced_tasks();
+    replaced.set_node(task.node());
+    replaced.set_predicted_busy_us(task.predicted_busy_us() * progress.CountRemainingLayers(task) /
+                                   context_.GetModel().layer_count);
+  }
+}
+
+void PlanNegotiation::RequestPlan(const std::set<NodeId>& excluded_nodes) {
+  request_.set_request_id(context_.CreateId());
+  prompt_variants_.DescribePrompts(header_, request_);
+  request_.mutable_excluded_nodes()->Assign(excluded_nodes.begin(), excluded_nodes.end());
+  request_time_ = context_.GetTime();
+  SendRequest();
+}
+
+// Any node can plan, but only the scheduler knows the caches, which an unseen prompt does not need.
+const NodeId& PlanNegotiation::SelectScheduler() const {
+  const ClusterView& view = context_.view;
+  const bool is_unseen_resplit = proposal_id_ != 0 && header_.cached_token_count() == 0;
+  return is_unseen_resplit && view.IsSuspected(view.scheduler) ? view.self : view.scheduler;
+}
+
+void PlanNegotiation::SendRequest() {
+  send_time_ = context_.GetTime();
+  asked_scheduler_ = SelectScheduler();
+  if (asked_scheduler_.empty()) return;
+  request_.set_deadline_us(GetRemainingTime().count());
+  *context_.AddMessage(asked_scheduler_).mutable_plan_request() = request_;
+}
+
+bool PlanNegotiation::ResendIfDue() {
+  const Instant now = context_.GetTime();
+  const Timing& timing = context_.timing;
+  if (now - send_time_ >= timing.renewal_interval || asked_scheduler_ != SelectScheduler())
+    SendRequest();
+  return now - request_time_ <=
+         (request_.is_admitted() ? timing.outage_timeout : timing.scheduler_timeout);
+}
+
+wire::JobAssignment PlanNegotiation::AcceptProposal(const wire::PlanReply::Proposal& proposal) {
+  prompt_variants_.ApplyProposal(proposal, header_);
+  if (request_.is_admitted() && proposal_id_ != 0) {
+    ++resplit_count_;
+  } else {
+    // What a request reuses of its own first attempt is no cache hit.
+    if (request_.kept_spans().empty())
+      header_.set_cached_token_count(proposal.cached_token_count());
+    admission_order_ = proposal.admission_order();
+    context_.NoteAdmissionOrder(admission_order_);
+    predicted_time_ = GetElapsedTime() + Duration(proposal.predicted_first_token_us());
+  }
+  if (proposal.inherits_admission()) MarkAdmitted();
+  proposal_id_ = request_.request_id();
+  header_.set_response_id(ComputeResponseId(header_));
+
+  wire::JobAssignment assignment;
+  *assignment.mutable_header() = header_;
+  assignment.set_work_class(request_.work_class());
+  assignment.set_admission_order(admission_order_);
+  if (!request_.is_admitted()) assignment.set_deadline_us(std::max(GetRemainingTime().count(), 1L));
+  return assignment;
+}
+
+CallFailed PlanNegotiation::DecodeRefusal(const wire::PlanReply::Refusal& refusal) const {
+  const auto code = static_cast<ErrorCode>(refusal.error_code());
+  // The nodes that were excluded for refusing a grant can take the request later.
+  if (!request_.excluded_nodes().empty()) return MakeBusyRefusal("a node has no capacity left");
+  if (code == ErrorCode::kDeadlineUnreachable &&
+      send_time_ - creation_time_ >= context_.timing.progress_interval) {
+    return MakeBusyRefusal("too much of the deadline passed while the request waited");
+  }
+  return {.error = {code, refusal.message()},
+          .retry_after = Duration(refusal.retry_after_us()),
+          .suggested_deadline = Duration(refusal.suggested_deadline_us())};
+}
+
+void PlanNegotiation::HandleDeferral(const wire::PlanReply::Deferral& deferral) {
+  if (!deferral.response_id().empty()) request_.set_known_response_id(deferral.response_id());
+}
+
+}  // namespace seqsplit

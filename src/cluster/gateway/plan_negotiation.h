@@ -1,0 +1,66 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "cluster/gateway/gateway_job.h"
+#include "cluster/gateway/prompt_variants.h"
+
+namespace seqsplit {
+
+// A new request's exchanges with the scheduler. Each proposal has its own response ID.
+class PlanNegotiation {
+ public:
+  PlanNegotiation(SessionContext& context, uint64_t request_number, GenerateCall call,
+                  bool is_speculative);
+
+  // Tells the scheduler, with later requests, which spans the tasks of `job` that can finish
+  // without `failed_nodes` will hold, and which reservations in its view belong to the other tasks.
+  void DescribeReplacedJob(const GatewayJob& job, const std::set<NodeId>& failed_nodes);
+  void RequestPlan(const std::set<NodeId>& excluded_nodes);
+  // Call it while the reply is awaited. Returns false once that has timed out.
+  [[nodiscard]] bool ResendIfDue();
+
+  // Returns the assignment that the nodes of the proposal share.
+  wire::JobAssignment AcceptProposal(const wire::PlanReply::Proposal& proposal);
+  CallFailed DecodeRefusal(const wire::PlanReply::Refusal& refusal) const;
+  // Notes the response of an earlier request with the same idempotency key, if there is one.
+  void HandleDeferral(const wire::PlanReply::Deferral& deferral);
+  // From now on the deadline does not limit the plan.
+  void MarkAdmitted() { request_.set_is_admitted(true); }
+
+  // As last sent, except for is_admitted and known_response_id.
+  const wire::PlanRequest& GetRequest() const { return request_; }
+  const std::string& GetIdempotencyKey() const { return header_.idempotency_key(); }
+  // These three are durations from the request's last byte.
+  Duration GetElapsedTime() const { return context_.GetTime() - start_time_; }
+  Duration GetDeadline() const { return deadline_; }
+  Duration GetPredictedTime() const { return predicted_time_; }
+  Duration GetRemainingTime() const { return deadline_ - GetElapsedTime(); }
+  int CountResplits() const { return resplit_count_; }
+  // The request_id of the latest accepted proposal, or 0.
+  uint64_t GetProposalId() const { return proposal_id_; }
+
+ private:
+  const NodeId& SelectScheduler() const;
+  void SendRequest();
+
+  SessionContext& context_;
+  wire::ResponseHeader header_;
+  PromptVariants prompt_variants_;
+  Instant creation_time_;
+  Instant start_time_;
+  Duration deadline_;
+  wire::PlanRequest request_;
+  NodeId asked_scheduler_;
+  Instant request_time_;
+  Instant send_time_;
+  uint64_t proposal_id_ = 0;
+  int64_t admission_order_ = 0;
+  Duration predicted_time_{0};
+  int resplit_count_ = 0;
+};
+
+CallFailed MakeBusyRefusal(const std::string& cause);
+
+}  // namespace seqsplit

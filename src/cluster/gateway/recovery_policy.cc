@@ -1,0 +1,151 @@
+#include "cluster/gateway/recovery_policy.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "cluster/node_draw.h"
+#include "cluster/planner/node_capacity.h"
+#include "cluster/scheduler/session_balance.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxMismatchCount = 3;
+
+// If several nodes are silent at once, the cause is more likely this node's own link or CPU.
+std::optional<NodeId> FindSuspectedNode(const ClusterView& view, const GatewayJob& job) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, state] : view.nodes) {
+    if (state.is_reachable && state.is_suspected) nodes.push_back(node);
+  }
+  if (nodes.size() != 1 || !job.GetProgress().ListRequiredNodes().contains(nodes.front()))
+    return std::nullopt;
+  return nodes.front();
+}
+
+// A suspected node is usually dead, and a false alarm costs only the work done so far.
+std::optional<ReplacementCause> FindHedgeCause(const ClusterView& view, const GatewayJob& job) {
+  if (const std::optional<NodeId> node = FindSuspectedNode(view, job)) {
+    return ReplacementCause{.reason = ReplacementReason::kFailure, .late_node = *node};
+  }
+  const std::optional<JobLateness> lateness = job.FindLateness();
+  if (!lateness) return std::nullopt;
+  // Only a request with the default deadline has a prediction that covers all work ahead of it. The
+  // transfers of other jobs can be late on a healthy link, and a restart would add to its load.
+  const auto& [is_link, node] = lateness->bottleneck;
+  const wire::JobAssignment& assignment = job.GetAssignment();
+  const bool has_reserved_links =
+      assignment.work_class() == wire::WORK_CLASS_DEADLINE && assignment.known_tokens().empty();
+  if (is_link && !has_reserved_links && !view.ListSlowLinkNodes().contains(node))
+    return std::nullopt;
+  return ReplacementCause{.reason = ReplacementReason::kLateness, .late_node = node};
+}
+
+// Many responses lose all their spans at once, and the planner would give them the same owner.
+std::optional<NodeId> DrawOwner(const ClusterView& view, const std::string& response_id) {
+  const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, state] : view.nodes) {
+    if (state.AcceptsTasks() && !slow_nodes.contains(node)) nodes.push_back(node);
+  }
+  if (nodes.empty()) return std::nullopt;
+  return DrawNode(nodes, response_id,
+                  [&](const NodeId& node) { return view.nodes.at(node).GetLinkRate(); });
+}
+
+}  // namespace
+
+// A move off a suspected owner starts the takeover early, and is harmless if the owner is alive.
+std::optional<ReplacementCause> FindReplacementCause(const ClusterView& view, const GatewayJob& job,
+                                                     const std::set<NodeId>& mismatched_nodes) {
+  if (job.IsInPrefill()) return FindHedgeCause(view, job);
+  const bool is_leaving = !view.AcceptsTasks(job.GetOwner());
+  if (!is_leaving && !view.IsSuspected(job.GetOwner())) return std::nullopt;
+  std::vector<NodeId> targets = job.ListReadyStandbys();
+  if (is_leaving) targets.push_back(job.GetStandby());
+  for (const NodeId& target : targets) {
+    if (!view.AcceptsTasks(target) || mismatched_nodes.contains(target)) continue;
+    return ReplacementCause{
+        .reason = is_leaving ? ReplacementReason::kDrain : ReplacementReason::kFailure,
+        .move_target = target};
+  }
+  return std::nullopt;
+}
+
+// Leaving a suspected node gains at most the time until it is unreachable, so the work that a false
+// alarm discards must not be many times that.
+bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
+                       const std::set<NodeId>& avoided_nodes, Duration predicted_time) {
+  const Duration remaining_time = job.ProjectRemainingTime();
+  const std::optional<NodeId> node = FindSuspectedNode(view, job);
+  if (node && avoided_nodes.contains(*node)) {
+    return predicted_time - remaining_time <
+           kSignificanceDivisor * (kSilenceTimeout - kSuspicionTimeout);
+  }
+  return IsSignificantlyShorter(predicted_time, remaining_time);
+}
+
+bool IsSignificantlyShorter(Duration time, Duration other_time) {
+  return time <= other_time - other_time / kSignificanceDivisor;
+}
+
+bool IsTakeover(const Plan& plan, const Placement& placement) {
+  return placement.tasks.front().range.begin + kBlockTokenCount >= plan.slices.back().end;
+}
+
+Result<Placement> SelectPlacement(const Planner& planner, ClusterView view,
+                                  PlacementRequest request,
+                                  const std::optional<NodeId>& preferred_owner,
+                                  const std::string& response_id) {
+  // The backlog is ignored. A takeover runs ahead of it. A rebuild is spread over all nodes, so
+  // that the queues stay level when many gateways place responses at the same moment.
+  for (auto& [node, state] : view.nodes) state.prefill_backlog = {};
+  if (request.required_owner) return planner.PlaceResponse(view, request);
+  request.required_owner = preferred_owner ? preferred_owner : DrawOwner(view, response_id);
+  Result<Placement> placement = planner.PlaceResponse(view, request);
+  const auto has_local_inputs = [](const PlacedTask& task) {
+    return std::ranges::count(task.inputs, task.node, &TaskInput::source) ==
+           std::ssize(task.inputs);
+  };
+  // Simultaneous takeovers would all choose the one standby that is predicted to be fastest.
+  if (placement && (!preferred_owner || (IsTakeover(request.plan, *placement) &&
+                                         has_local_inputs(placement->tasks.back())))) {
+    return placement;
+  }
+  request.required_owner.reset();
+  Result<Placement> other = planner.PlaceResponse(view, request);
+  const bool is_other_better =
+      !placement ||
+      (other && IsSignificantlyShorter(other->tasks.back().predicted_finish_time,
+                                       placement->tasks.back().predicted_finish_time));
+  return is_other_better ? other : placement;
+}
+
+bool CanRetryAfterMismatch(const ClusterView& view, const std::set<NodeId>& mismatched_nodes) {
+  return mismatched_nodes.size() < kMaxMismatchCount &&
+         std::ranges::any_of(
+             view.nodes,
+             [&](const auto& entry) {
+               return entry.second.AcceptsTasks() && !mismatched_nodes.contains(entry.first);
+             });
+}
+
+// The sessions of one move share the link, and their copies yield to prefills.
+Duration ComputeMoveTimeout(const ClusterView& view, const Timing& timing, const GatewayJob& job,
+                            const NodeId& target) {
+  const int64_t byte_count = job.GetProgress().GetGeneratingTask().memory_bytes();
+  return timing.outage_timeout +
+         kMaxMovedSessionCount *
+             PredictCopyTime(view.nodes.at(job.GetOwner()), view.nodes.at(target), byte_count);
+}
+
+Duration ComputeHandoverInterval(const Planner& planner, const Timing& timing,
+                                 const NodeView& target) {
+  const double step_seconds = ConvertToSeconds(planner.PredictDecodeStepTime(
+      target, target.generating_session_count + 1, target.generating_context_token_count));
+  // A prefill can run on the target meanwhile.
+  return timing.progress_interval +
+         ConvertToDuration(step_seconds / ComputeDecodeShare(step_seconds));
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,86 @@
+#include "cluster/scheduler/recent_proposals.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace seqsplit {
+namespace {
+
+// A proposal is added to the view for this long. After that, heartbeats include its reservations.
+constexpr Duration kReportDelay = std::chrono::milliseconds(250);
+
+}  // namespace
+
+void RecentProposals::AddEntry(Entry entry, const ClusterView& view, const Placement& placement) {
+  entry.time = context_.GetTime();
+  entry.prefill_end_time = entry.time + placement.tasks.back().predicted_finish_time;
+  // A node's backlog ends when it has both its CPU and its uplink free again.
+  for (const PlacedTask& task : placement.tasks) {
+    const Instant start_time = entry.time + view.nodes.at(task.node).prefill_backlog;
+    entry.backlog_end_times.try_emplace(task.node, start_time).first->second +=
+        std::max(task.predicted_busy_time, task.predicted_send_time);
+  }
+  entries_.push_back(std::move(entry));
+}
+
+// A proposal that was declined, replaced or abandoned would count as backlog until its predicted
+// end.
+void RecentProposals::HandleLease(const NodeId& gateway, const wire::RequestLease& lease) {
+  const Instant now = context_.GetTime();
+  const RequestKey key(gateway, lease.request_number());
+  const bool is_abandoned =
+      lease.state() == wire::RequestLease::STATE_RELEASED && lease.response_id().empty();
+  std::erase_if(entries_, [&](const Entry& entry) {
+    const bool is_unused =
+        entry.request.request_id() != lease.proposal_id() && now - entry.time > kReportDelay;
+    return entry.request_key == key && (is_abandoned || is_unused);
+  });
+  for (Entry& entry : entries_) {
+    if (entry.request_key == key)
+      entry.prefill_end_time = now + Duration(lease.remaining_prefill_us());
+  }
+}
+
+void RecentProposals::HandleTick() {
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return context_.GetTime() > entry.prefill_end_time + context_.timing.scheduler_timeout ||
+           !context_.view.IsReachable(entry.request_key.first);
+  });
+}
+
+ClusterView RecentProposals::PredictView(const RequestKey& key,
+                                         const wire::PlanRequest& request) const {
+  const Instant now = context_.GetTime();
+  ClusterView view = context_.view;
+  for (const Entry& entry : entries_) {
+    const bool is_unreported = now - entry.time < kReportDelay;
+    const bool yields = entry.request.work_class() > wire::WORK_CLASS_DEADLINE;
+    const bool is_ahead = entry.request.work_class() <= request.work_class() &&
+                          (yields ? entry.request_key != key : is_unreported);
+    const Duration delay =
+        entry.prefill_end_time - entry.time - Duration(entry.proposal.predicted_first_token_us());
+    for (const wire::PlacedTask& task : entry.proposal.placement().tasks()) {
+      if (!view.nodes.contains(task.node())) continue;
+      NodeView& node = view.nodes.at(task.node());
+      if (is_ahead) {
+        node.prefill_backlog =
+            std::max(node.prefill_backlog, entry.backlog_end_times.at(task.node()) + delay - now);
+      }
+      if (!is_unreported) continue;
+      node.memory_reserved_bytes += task.memory_bytes();
+      if (task.generates()) {
+        ++node.generating_session_count;
+        node.generating_context_token_count += entry.request.prompt_token_count();
+      }
+    }
+  }
+  for (const wire::PlacedTask& task : request.replaced_tasks()) {
+    if (!view.nodes.contains(task.node()) || request.work_class() > wire::WORK_CLASS_DEADLINE)
+      continue;
+    Duration& backlog = view.nodes.at(task.node()).prefill_backlog;
+    backlog = std::max(Duration(), backlog - Duration(task.predicted_busy_us()));
+  }
+  return view;
+}
+
+}  // namespace seqsplit

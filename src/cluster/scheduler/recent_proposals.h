@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "cluster/scheduler/request_table.h"
+
+namespace seqsplit {
+
+// The proposals of this scheduler whose prefill is running, or whose reply may be asked for again.
+class RecentProposals {
+ public:
+  struct Entry {
+    RequestKey request_key;
+    wire::PlanRequest request;  // With the chosen prompt.
+    wire::PlanReply::Proposal proposal;
+    Instant time;
+    Instant prefill_end_time;  // As predicted, and later as its gateway projects it.
+    std::map<NodeId, Instant> backlog_end_times;
+  };
+
+  explicit RecentProposals(const SessionContext& context) : context_(context) {}
+
+  // Sets the times of `entry`. `placement` was made for `view`.
+  void AddEntry(Entry entry, const ClusterView& view, const Placement& placement);
+  void HandleLease(const NodeId& gateway, const wire::RequestLease& lease);
+  void HandleTick();
+
+  // Returns the view with the reservations that heartbeats do not report: those of proposals that
+  // are too recent, and those of work that yields to requests with the default deadline.
+  ClusterView PredictView(const RequestKey& key, const wire::PlanRequest& request) const;
+
+  const std::deque<Entry>& GetEntries() const { return entries_; }
+
+ private:
+  const SessionContext& context_;
+  std::deque<Entry> entries_;
+};
+
+}  // namespace seqsplit

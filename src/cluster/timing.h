@@ -1,0 +1,37 @@
+#pragma once
+
+#include "cluster/failure_detector.h"
+#include "cluster/types.h"
+
+namespace seqsplit {
+
+// The leases and timeouts between gateways, schedulers and workers. They depend on the network and
+// the failure detector alone. A threshold that depends on the model is computed from predicted
+// times; see gateway/recovery_policy.h. Only the simulator uses other values than these.
+struct Timing {
+  // Between the renewals that report a running prefill or transfer, and between retries.
+  Duration progress_interval = std::chrono::milliseconds(200);
+  // Between other renewals, and between the copies of an unanswered request.
+  Duration renewal_interval = std::chrono::milliseconds(500);
+  Duration lease_duration = std::chrono::seconds(3);
+  // For the reply of a scheduler to a new request.
+  Duration scheduler_timeout = std::chrono::seconds(2);
+  // For admitted work: its new plan, its first commit, or its next token from a reachable owner.
+  Duration outage_timeout = std::chrono::seconds(15);
+
+  constexpr Duration GetSearchTimeout() const { return renewal_interval + progress_interval; }
+  // A shorter delay cannot be told from the age of the reports.
+  constexpr Duration GetMinLateness() const { return 3 * progress_interval; }
+};
+
+static_assert(kTickInterval < Timing().progress_interval &&
+              Timing().progress_interval <= Timing().renewal_interval);
+static_assert(Timing().lease_duration > Timing().renewal_interval + kMaxSilenceTimeout,
+              "a lease must outlast every silence that the failure detector tolerates");
+static_assert(Timing().scheduler_timeout > kMaxSilenceTimeout + Timing().renewal_interval,
+              "a request must outlast the replacement of a dead scheduler");
+static_assert(Timing().GetSearchTimeout() > kSuspicionTimeout,
+              "a search must wait for every node that is not suspected");
+static_assert(Timing().outage_timeout > Timing().lease_duration + Timing().scheduler_timeout);
+
+}  // namespace seqsplit

@@ -5,6 +5,7 @@
 
 #include "simulator/fault_injector.h"
 #include "simulator/final_state_checker.h"
+#include "simulator/recovery_checker.h"
 #include "simulator/workload.h"
 
 namespace seqsplit::simulator {
@@ -34,6 +35,7 @@ void RunUntilResolved(Environment& environment, std::string_view checker, Durati
 void RunSimulation(Environment& environment) {
   SimulatedCluster cluster(environment);
   HistoryChecker checker(environment, cluster);
+  RecoveryChecker recovery_checker(environment, cluster);
   Workload workload(environment, cluster, checker);
   FaultInjector faults(environment, cluster);
 

@@ -126,18 +126,13 @@ NodeId JobProgress::SelectSlowEnd(const ClusterView& view, const NodeId& source,
                                   const NodeId& consumer) const {
   const std::set<NodeId> slow_link_nodes = view.ListSlowLinkNodes();
   return std::ranges::max(consumer, source, {}, [&](const NodeId& node) {
-    const bool has_slow_cpu =
-        std::ranges::any_of(placement_.tasks(), [&](const wire::PlacedTask& task) {
-          return task.node() == node &&
-                 ProjectLayerTime(task) > 2 * Duration(task.predicted_compute_us()) / layer_count_;
-        });
     int late_transfer_count = 0;
     for (const auto& [reporter, report] : reports_) {
       for (const wire::SpanProgress& span : report.spans()) {
         late_transfer_count += (reporter == node || span.source() == node) && IsTransferLate(span);
       }
     }
-    return std::tuple(view.IsSuspected(node), has_slow_cpu, slow_link_nodes.contains(node),
+    return std::tuple(view.IsSuspected(node), HasSlowCpu(node), slow_link_nodes.contains(node),
                       late_transfer_count);
   });
 }
@@ -168,6 +163,13 @@ Duration JobProgress::ProjectLayerTime(const wire::PlacedTask& task) const {
   return Duration(progress.completed_layer_count() > 0
                       ? progress.compute_us() / progress.completed_layer_count()
                       : task.predicted_compute_us() / layer_count_);
+}
+
+bool JobProgress::HasSlowCpu(const NodeId& node) const {
+  return std::ranges::any_of(placement_.tasks(), [&](const wire::PlacedTask& task) {
+    return task.node() == node &&
+           ProjectLayerTime(task) * layer_count_ > Duration(task.predicted_compute_us()) * 3 / 2;
+  });
 }
 
 Duration JobProgress::ProjectComputeTime() const {

@@ -48,6 +48,9 @@ class JobProgress {
   // Follows the chain of missing chunks back from the generating task.
   Bottleneck FindBottleneck(const ClusterView& view) const;
 
+  // True if a task on `node` computes far slower than predicted. Time in a queue does not count.
+  bool HasSlowCpu(const NodeId& node) const;
+
   // Returns the longest remaining compute time of a task, at the rate that it has had so far.
   Duration ProjectComputeTime() const;
 

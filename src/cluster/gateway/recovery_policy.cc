@@ -30,9 +30,10 @@ std::optional<ReplacementCause> FindHedgeCause(const ClusterView& view, const Ga
   }
   const std::optional<JobLateness> lateness = job.FindLateness();
   if (!lateness) return std::nullopt;
+  const auto& [is_link, node] = lateness->bottleneck;
+  if (!is_link && !job.GetProgress().HasSlowCpu(node)) return std::nullopt;
   // Only a request with the default deadline has a prediction that covers all work ahead of it. The
   // transfers of other jobs can be late on a healthy link, and a restart would add to its load.
-  const auto& [is_link, node] = lateness->bottleneck;
   const wire::JobAssignment& assignment = job.GetAssignment();
   const bool has_reserved_links =
       assignment.work_class() == wire::WORK_CLASS_DEADLINE && assignment.known_tokens().empty();

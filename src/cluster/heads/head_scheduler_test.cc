@@ -178,7 +178,7 @@ TEST_F(HeadSchedulerTest, ServiceGrantsOneLeaseWithinMemoryUntilItExpires) {
   EXPECT_TRUE(is_granted("n2", 300e6));
   EXPECT_FALSE(is_granted("n3", 300e6));
   EXPECT_GT(service.CountReservedBytes(), 200e6);
-  core_.now += std::chrono::seconds(3);
+  core_.now += context_.timing.lease_duration + kTickInterval;
   service.HandleTick();
   EXPECT_TRUE(service.IsIdle());
   EXPECT_TRUE(std::holds_alternative<StopTask>(core_.outbox.executor_commands.back()));

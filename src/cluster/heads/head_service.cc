@@ -1,7 +1,5 @@
 #include "cluster/heads/head_service.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <limits>
 #include <utility>
@@ -30,7 +28,7 @@ void SendHeadMessage(SessionContext& context, const NodeId& peer, uint64_t lease
                      SharedBytes bytes) {
   wire::HeadMessage& message = *context.AddMessage(peer).mutable_head_message();
   message.set_lease_id(lease_id);
-  message.set_checksum(XXH3_64bits(bytes->data(), bytes->size()));
+  message.set_checksum(ComputeChecksum(*bytes));
   OutgoingMessage& outgoing = context.core.outbox.messages.back();
   outgoing.lane = bytes->size() <= kMaxControlMessageBytes ? Lane::kControl : Lane::kBulk;
   outgoing.attachment = std::move(bytes);
@@ -38,7 +36,7 @@ void SendHeadMessage(SessionContext& context, const NodeId& peer, uint64_t lease
 
 void ReceiveHeadMessage(SessionContext& context, TaskId task_id, const wire::HeadMessage& message,
                         SharedBytes bytes) {
-  if (!bytes || XXH3_64bits(bytes->data(), bytes->size()) != message.checksum()) return;
+  if (!bytes || ComputeChecksum(*bytes) != message.checksum()) return;
   context.core.outbox.executor_commands.emplace_back(ImportHeadMessage{task_id, std::move(bytes)});
 }
 

@@ -1,5 +1,7 @@
 #include "cluster/spans/span_cache.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -11,6 +13,10 @@ namespace {
 constexpr Duration kUnusedSpanLifetime = std::chrono::hours(1);
 
 }  // namespace
+
+uint64_t ComputeChecksum(const std::string& bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin) {
   const std::string name = ComputeSpanName(identity);
@@ -35,11 +41,13 @@ bool SpanCache::IsComplete(const CachedSpan& span) const {
   return std::ssize(span.chunks) == context_.GetModel().layer_count;
 }
 
-bool SpanCache::AppendChunk(const std::string& name, int layer, SharedBytes bytes) {
+bool SpanCache::AppendChunk(const std::string& name, int layer, SharedBytes bytes,
+                            uint64_t checksum) {
   const auto found = spans_.find(name);
   if (found == spans_.end()) return false;
   CachedSpan& span = *found->second;
   if (IsComplete(span) || layer != std::ssize(span.chunks)) return false;
+  span.checksums.push_back(checksum);
   span.chunks.push_back(std::move(bytes));
   if (IsComplete(span)) changed_names_.insert(name);
   return true;

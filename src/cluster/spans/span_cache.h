@@ -25,10 +25,13 @@ struct CachedSpan {
   SpanOrigin origin;                   // Of the latest pin.
   std::set<std::string> response_ids;  // Of every pin.
   std::vector<SharedBytes> chunks;     // The first layers.
+  std::vector<uint64_t> checksums;     // Of each chunk, when it was stored.
   int64_t complete_byte_count = 0;     // Of all layers.
   Instant last_use_time;
   bool is_erased = false;  // Its document was deleted, so it is dropped with its last pin.
 };
+
+uint64_t ComputeChecksum(const std::string& bytes);
 
 // Keeps a span in its cache. The cache is not notified of a release; see SpanCache::EvictSpans.
 using SpanPin = std::shared_ptr<const CachedSpan>;
@@ -47,7 +50,7 @@ class SpanCache {
   bool IsComplete(const CachedSpan& span) const;
 
   // Stores the chunk and returns true if the span is present and `layer` is its next layer.
-  bool AppendChunk(const std::string& name, int layer, SharedBytes bytes);
+  bool AppendChunk(const std::string& name, int layer, SharedBytes bytes, uint64_t checksum);
 
   // Returns the complete spans of which some part is usable for these tokens under `plan`.
   std::vector<wire::SpanIdentity> ListUsableSpans(const Plan& plan,

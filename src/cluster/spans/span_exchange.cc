@@ -10,10 +10,6 @@ namespace {
 // A measured rate is a peak; a link with several flows, losses and control messages carries less.
 constexpr double kUsableLinkShare = 0.8;
 
-uint64_t ComputeChecksum(const std::string& bytes) {
-  return XXH3_64bits(bytes.data(), bytes.size());
-}
-
 }  // namespace
 
 SpanExchange::FetchHandle SpanExchange::StartFetch(Fetch fetch) {
@@ -63,7 +59,13 @@ void SpanExchange::RestartSubscriptions(const NodeId& source) {
 }
 
 bool SpanExchange::AddChunk(const std::string& name, int layer, SharedBytes bytes) {
-  if (!cache_.AppendChunk(name, layer, std::move(bytes))) return false;
+  const uint64_t checksum = ComputeChecksum(*bytes);
+  return StoreChunk(name, layer, std::move(bytes), checksum);
+}
+
+bool SpanExchange::StoreChunk(const std::string& name, int layer, SharedBytes bytes,
+                              uint64_t checksum) {
+  if (!cache_.AppendChunk(name, layer, std::move(bytes), checksum)) return false;
   for (auto& [key, subscriber] : subscribers_) {
     if (subscriber.name == name) SendChunks(key.first, subscriber);
   }
@@ -79,12 +81,21 @@ bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chun
     RestartSubscriptions(sender);
     return false;
   }
-  return AddChunk(chunk.name(), chunk.layer(), std::move(bytes));
+  return StoreChunk(chunk.name(), chunk.layer(), std::move(bytes), chunk.checksum());
 }
 
 void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
   const SpanPin span = cache_.FindSpan(subscriber.name);
   for (; span && subscriber.next_layer < std::ssize(span->chunks); ++subscriber.next_layer) {
+    const uint64_t checksum = span->checksums[subscriber.next_layer];
+    if (ComputeChecksum(*span->chunks[subscriber.next_layer]) != checksum) {
+      if (span->is_erased) return;
+      context_.AddLogEntry(
+          LogEntry::Level::kError,
+          "a cached chunk of layer {} has changed in memory; its document's spans are erased",
+          subscriber.next_layer);
+      return cache_.EraseDocument(span->origin.document_key);
+    }
     OutgoingMessage message{.destination = peer,
                             .lane = subscriber.lane,
                             .attachment = span->chunks[subscriber.next_layer],
@@ -94,7 +105,7 @@ void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
     wire::SpanChunk& chunk = *message.envelope.mutable_session()->mutable_span_chunk();
     chunk.set_name(subscriber.name);
     chunk.set_layer(subscriber.next_layer);
-    chunk.set_checksum(ComputeChecksum(*message.attachment));
+    chunk.set_checksum(checksum);
     context_.core.outbox.messages.push_back(std::move(message));
   }
 }

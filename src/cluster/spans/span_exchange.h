@@ -60,6 +60,7 @@ class SpanExchange {
     Lease lease;
   };
 
+  bool StoreChunk(const std::string& name, int layer, SharedBytes bytes, uint64_t checksum);
   void SendSubscription(const Subscription& subscription, const Fetch& fetch);
   void SendUnsubscription(const Subscription& subscription);
   void RestartSubscriptions(const NodeId& source);

@@ -74,6 +74,16 @@ TEST_F(SpanExchangeTest, RejectsAChunkWithAWrongChecksum) {
   EXPECT_TRUE(span->chunks.empty());
 }
 
+TEST_F(SpanExchangeTest, ErasesASpanThatChangedInMemoryInsteadOfSendingIt) {
+  const SpanPin span = PinSpan("alice");
+  const auto bytes = std::make_shared<std::string>("bytes");
+  ASSERT_TRUE(exchange_.AddChunk(span->name, 0, bytes));
+  bytes->front() ^= 1;
+  Subscribe(span->name);
+  EXPECT_TRUE(TakeMessages(wire::SessionMessage::kSpanChunk).empty());
+  EXPECT_TRUE(span->is_erased);
+}
+
 TEST_F(SpanExchangeTest, EvictsTheOldestUnpinnedSpanFirst) {
   const SpanPin pinned = cache_.FindSpan(AddCompleteSpan("alice"));
   const std::string older = AddCompleteSpan("bob");

@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "cluster/planner/node_capacity.h"
+#include "simulator/recovery_checker.h"
 #include "simulator/scenarios/scripted_clients.h"
 
 namespace seqsplit::simulator {
@@ -210,6 +211,7 @@ class ScenarioRunner {
   Environment& environment_;
   std::mt19937_64 arrival_random_;  // Separate, so that two builds get the same arrivals.
   SimulatedCluster cluster_;
+  RecoveryChecker recovery_checker_{environment_, cluster_};
   MessageTrace trace_;
   ScriptedClients clients_{environment_, cluster_, trace_};
 };

@@ -145,8 +145,9 @@ Duration ComputeHandoverInterval(const Planner& planner, const Timing& timing,
   const double step_seconds = ConvertToSeconds(planner.PredictDecodeStepTime(
       target, target.generating_session_count + 1, target.generating_context_token_count));
   // A prefill can run on the target meanwhile.
-  return timing.progress_interval +
-         ConvertToDuration(step_seconds / ComputeDecodeShare(step_seconds));
+  const Duration step_interval = ConvertToDuration(step_seconds / ComputeDecodeShare(step_seconds));
+  return std::max(timing.progress_interval, step_interval) * kSignificanceDivisor /
+         (kSignificanceDivisor - 1);
 }
 
 }  // namespace seqsplit

@@ -69,6 +69,7 @@ class Stream:
         self.is_cancelled = False
         self.usage: dict[str, Any] | None = None
         self.predicted_first_token_ms: float | None = None
+        self.read_share = 1.0  # Of the prompt. Below 1 if passages were selected.
         self.start_time_s: float | None = None
         self.failovers: list[Failover] = retry_state.failovers
         self._transport = transport
@@ -145,6 +146,7 @@ class Stream:
         self.last_index += 1
         if "predicted_first_token_ms" in fields:
             self.predicted_first_token_ms = fields["predicted_first_token_ms"]
+        self.read_share = fields.get("read_share", self.read_share)
         return TokenEvent(
             response_id=chunk["id"],
             index=fields["index"],

@@ -1,5 +1,6 @@
 #include "api/answer.h"
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -140,8 +141,18 @@ json Answer::FormatLogprobs(int begin, int end) const {
   return entries;
 }
 
+int Answer::CountPromptTokens() const { return std::ssize(GetWholePromptTokens(*header_)); }
+
+int Answer::CountCachedTokens() const {
+  return std::min(header_->cached_token_count(), CountPromptTokens());
+}
+
 json Answer::FormatPlanSummary() const {
   json summary = {{"calibrated_accuracy", header_->calibrated_accuracy()}};
+  if (const double read_share = ComputeReadShare(*header_); read_share < 1) {
+    summary["read_share"] = read_share;
+    summary["selection_score"] = header_->selection_score();
+  }
   if (predicted_first_token_time_ > Duration::zero()) {
     summary["predicted_first_token_ms"] =
         std::chrono::duration<double, std::milli>(predicted_first_token_time_).count();

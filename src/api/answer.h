@@ -29,6 +29,9 @@ class Answer {
   const RecordMetadata& GetMetadata() const { return metadata_; }
   RecordState GetState() const { return state_; }
   int64_t GetCreatedUnixSeconds() const { return header_->created_unix_ms() / 1000; }
+  // Of the prompt as the client sent it.
+  int CountPromptTokens() const;
+  int CountCachedTokens() const;
   int GetTokenCount() const { return static_cast<int>(tokens_.size()); }
   const std::string& GetText() const { return text_; }  // Without the thinking.
   const std::string& GetThinking() const { return thinking_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/authentication.h"
+#include "selection/selection_service.h"
 
 namespace seqsplit {
 namespace {
@@ -12,6 +13,8 @@ using Clock = PendingCall::Clock;
 constexpr size_t kMaxBufferedBytes = 64 * 1024;
 // The comment is repeated, because no other node may have been ready the first time.
 constexpr std::chrono::seconds kDrainCommentInterval(2);
+// Progress starts the stream, so it waits until the nodes have granted or refused the request.
+constexpr std::chrono::milliseconds kProgressDelay(500);
 
 // A retry can draw another seed. After midnight, its prompt can have another date, and so leave
 // another number of tokens to the context limit.
@@ -90,6 +93,8 @@ class Delivery {
       if (Clock::now() >= comment_time_) output_ += kKeepAliveComment;
     } else if (const auto* failure = std::get_if<CallFailed>(&*event)) {
       co_return std::unexpected(ConvertCallFailure(*failure));
+    } else if (const auto* advanced = std::get_if<PrefillAdvanced>(&*event)) {
+      AppendProgress(*advanced);
     } else if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
       co_return OpenAnswer(*opened);
     } else if (auto* committed = std::get_if<TokensCommitted>(&*event)) {
@@ -104,10 +109,20 @@ class Delivery {
     co_return ApiStatus();
   }
 
+  void AppendProgress(const PrefillAdvanced& advanced) {
+    if (Clock::now() < context_.last_byte_time + kProgressDelay) return;
+    output_ += fmt::format(": progress {:.3f} {}\n", advanced.completed_share,
+                           advanced.predicted_time / std::chrono::milliseconds(1));
+  }
+
   ApiStatus OpenAnswer(const StreamOpened& opened) {
     if (idempotent_header_ && !IsSameRequest(*idempotent_header_, *opened.header)) {
       return MakeApiError(422, "idempotency_key_reused",
                           "The Idempotency-Key belongs to a request with other parameters.");
+    }
+    if (is_new_request_) {
+      context_.services.settings.selection->AddResponse(opened.header->response_id(),
+                                                        context_.principal.GetCacheScope());
     }
     SEQSPLIT_ASSIGN_OR_RETURN(answer_, Answer::Create(context_.services.vocabularies, opened));
     if (is_streamed_) {

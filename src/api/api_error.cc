@@ -64,10 +64,15 @@ std::unexpected<ApiError> MakeApiError(int status, std::string code, std::string
 }
 
 nlohmann::json FormatErrorJson(const ApiError& error) {
-  return {{"message", error.message},
-          {"type", GetErrorType(error.status)},
-          {"param", error.parameter.empty() ? nlohmann::json() : nlohmann::json(error.parameter)},
-          {"code", error.code}};
+  nlohmann::json object = {
+      {"message", error.message},
+      {"type", GetErrorType(error.status)},
+      {"param", error.parameter.empty() ? nlohmann::json() : nlohmann::json(error.parameter)},
+      {"code", error.code}};
+  if (error.suggested_deadline.count() > 0) {
+    object["suggested_deadline_ms"] = error.suggested_deadline.count();
+  }
+  return object;
 }
 
 std::string SerializeJson(const nlohmann::json& json) {

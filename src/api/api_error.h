@@ -19,8 +19,9 @@ struct ApiError {
   int status;
   std::string code;
   std::string message;
-  std::string parameter;                     // The request parameter at fault, or empty.
-  std::chrono::milliseconds retry_after{0};  // Sent with the statuses 429 and 503.
+  std::string parameter;                            // The request parameter at fault, or empty.
+  std::chrono::milliseconds retry_after{0};         // Sent with the statuses 429 and 503.
+  std::chrono::milliseconds suggested_deadline{0};  // Sent if it is positive.
 };
 
 template <typename Value>
@@ -31,7 +32,8 @@ using ApiStatus = ApiResult<void>;
                                                      std::string message,
                                                      std::string parameter = "");
 
-// Returns {"message", "type", "param", "code"}, the value of "error" in OpenAI's format.
+// Returns {"message", "type", "param", "code"} and any "suggested_deadline_ms": the value of
+// "error" in OpenAI's format.
 nlohmann::json FormatErrorJson(const ApiError& error);
 
 // Returns `json` on one line. Invalid UTF-8 becomes U+FFFD.

@@ -44,11 +44,10 @@ json FormatChunk(const Answer& answer, json choices) {
 }
 
 json FormatUsage(const Answer& answer) {
-  const wire::ResponseHeader& header = answer.GetHeader();
-  json usage = {{"prompt_tokens", header.prompt_tokens_size()},
+  json usage = {{"prompt_tokens", answer.CountPromptTokens()},
                 {"completion_tokens", answer.GetTokenCount()},
-                {"total_tokens", header.prompt_tokens_size() + answer.GetTokenCount()},
-                {"prompt_tokens_details", {{"cached_tokens", header.cached_token_count()}}}};
+                {"total_tokens", answer.CountPromptTokens() + answer.GetTokenCount()},
+                {"prompt_tokens_details", {{"cached_tokens", answer.CountCachedTokens()}}}};
   if (answer.GetMetadata().thinking_markers) {
     usage["completion_tokens_details"] = {{"reasoning_tokens", answer.GetThinkingTokenCount()}};
   }

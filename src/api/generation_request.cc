@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 #include "api/chat_options.h"
 #include "api/message_parser.h"
@@ -111,6 +112,9 @@ ApiResult<GenerationRequest> ParseCommonFields(RequestFields& fields, std::strin
   if (const auto deadline_ms = fields.GetInteger("deadline_ms", 1, kMaxDeadlineMs)) {
     request.deadline = std::chrono::milliseconds(*deadline_ms);
   }
+  request.accuracy_floor = fields.GetNumber("accuracy_floor", 0, 1);
+  request.repeats_passages = fields.GetBool("repeat_passages").value_or(false);
+  request.reports_progress = fields.GetBool("include_progress").value_or(false);
   request.is_streamed = fields.GetBool("stream").value_or(false);
   request.metadata.is_stored = fields.GetBool("store").value_or(true);
   request.metadata.user_metadata = ParseUserMetadata(fields);
@@ -243,12 +247,26 @@ ApiStatus CheckContextLength(size_t prompt_token_count, int answer_token_count,
 }
 
 ApiResult<GenerateCall> BuildGenerateCall(GenerationRequest request, const Tokenizer& tokenizer,
-                                          int context_token_limit) {
+                                          int context_token_limit,
+                                          const VariantLister& list_variants) {
   SEQSPLIT_ASSIGN_OR_RETURN(const ChatPrompt prompt,
                             tokenizer.BuildChatPrompt(request.messages, request.chat_options));
   const std::vector<TokenId>& prompt_tokens = prompt.token_ids;
-  SEQSPLIT_RETURN_IF_ERROR(
-      ResolveTokenLimits(request.sampling, prompt_tokens.size(), context_token_limit));
+  std::vector<PromptVariant> variants;
+  if (list_variants) {
+    variants = list_variants(prompt_tokens, {.allows_selection = !request.accuracy_floor,
+                                             .repeats_passages = request.repeats_passages});
+  }
+  const size_t answer_token_count =
+      std::max({request.sampling.max_tokens(), request.sampling.min_tokens(), 1});
+  std::erase_if(variants, [&](const PromptVariant& variant) {
+    return std::cmp_greater(CountVariantTokens(variant, prompt_tokens) + answer_token_count,
+                            context_token_limit);
+  });
+  SEQSPLIT_RETURN_IF_ERROR(ResolveTokenLimits(
+      request.sampling,
+      variants.empty() ? prompt_tokens.size() : CountVariantTokens(variants.front(), prompt_tokens),
+      context_token_limit));
   request.metadata.thinking_markers = prompt.thinking_markers;
   std::vector<MessageLocation>& locations = request.metadata.messages;
   for (const auto [begin, end] : prompt.message_ranges) {
@@ -259,7 +277,11 @@ ApiResult<GenerateCall> BuildGenerateCall(GenerationRequest request, const Token
     locations.erase(locations.begin());
   }
 
-  GenerateCall call{.deadline = request.deadline, .is_background = request.metadata.is_background};
+  GenerateCall call{.deadline = request.deadline,
+                    .is_background = request.metadata.is_background,
+                    .prompt_variants = std::move(variants),
+                    .accuracy_floor = request.accuracy_floor.value_or(0),
+                    .reports_progress = request.reports_progress && request.is_streamed};
   call.header.mutable_prompt_tokens()->Add(prompt_tokens.begin(), prompt_tokens.end());
   *call.header.mutable_sampling() = std::move(request.sampling);
   call.header.set_is_temporary(!request.metadata.is_stored);

@@ -52,9 +52,15 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
       request.metadata.prompt_time,
       co_await SelectPromptTime(context, request.messages, request.chat_options));
   co_await WarnIfThinkingIsUnavailable(context, request);
+  std::string selection_obstacle;
+  const auto list_variants = [&](std::span<const TokenId> prompt, const PassageOptions& options) {
+    PromptVariantList list = ListPromptVariants(context, prompt, options);
+    selection_obstacle = std::move(list.selection_obstacle);
+    return std::move(list.variants);
+  };
   const auto build_call = [&] {
     return BuildGenerateCall(std::move(request), services.tokenizer,
-                             services.settings.context_token_limit);
+                             services.settings.context_token_limit, list_variants);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerateCall call, co_await context.RunOnWorker(build_call));
   context.ReleaseBody();
@@ -63,7 +69,12 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   call.header.set_idempotency_key(idempotency_key);
   call.elapsed =
       std::chrono::floor<Duration>(std::chrono::steady_clock::now() - context.last_byte_time);
-  co_return co_await DeliverAnswer(context, std::move(call), format, is_streamed);
+  ApiResult<HttpResponse> response =
+      co_await DeliverAnswer(context, std::move(call), format, is_streamed);
+  if (!response && response.error().suggested_deadline.count() > 0 && !selection_obstacle.empty()) {
+    response.error().message += fmt::format(" (no passages were selected: {})", selection_obstacle);
+  }
+  co_return response;
 }
 
 RouteResult ResumeAnswer(RequestContext& context, AnswerFormat& format) {

@@ -17,6 +17,7 @@ class Registry;
 
 namespace seqsplit {
 
+class SelectionService;
 class Tokenizer;
 
 // Each limit applies to one node. docs/api.md lists the refusal for each.
@@ -66,6 +67,7 @@ struct HttpServerSettings {
   std::string initial_api_key_hash;
 
   std::shared_ptr<prometheus::Registry> metrics_registry;  // Served at /metrics. Not null.
+  std::shared_ptr<SelectionService> selection;             // Not null.
   std::vector<AdminRoute> admin_routes;
   HttpLimits limits;
   int thread_count = 4;

@@ -59,6 +59,8 @@ Awaitable<std::optional<ClientEvent>> PendingCall::WaitForEvent(Clock::time_poin
 ApiError ConvertCallFailure(const CallFailed& failure) {
   ApiError error(failure.error);
   error.retry_after = std::chrono::ceil<std::chrono::milliseconds>(failure.retry_after);
+  error.suggested_deadline =
+      std::chrono::ceil<std::chrono::milliseconds>(failure.suggested_deadline);
   return error;
 }
 

@@ -58,7 +58,8 @@ Awaitable<ApiResult<PromptRequest>> ParseRequest(RequestContext& context,
 
 json FormatPrefillEvent(const ClientEvent& event, size_t prompt_token_count) {
   if (const auto* advanced = std::get_if<PrefillAdvanced>(&event)) {
-    return {{"progress", advanced->completed_share}};
+    return {{"progress", advanced->completed_share},
+            {"predicted_ms", advanced->predicted_time / std::chrono::milliseconds(1)}};
   }
   if (const auto* failure = std::get_if<CallFailed>(&event)) {
     return {{"error", FormatErrorJson(ConvertCallFailure(*failure))}};
@@ -78,10 +79,12 @@ ApiResult<HttpResponse> BuildTokenizeResponse(const ApiServices& services,
                             {"max_model_len", services.settings.context_token_limit}});
 }
 
-ApiResult<std::vector<TokenId>> EncodePrefix(const ApiServices& services,
-                                             const PromptRequest& request) {
+ApiResult<std::vector<TokenId>> PreparePrefix(const RequestContext& context,
+                                              const PromptRequest& request) {
+  const ApiServices& services = context.services;
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
                             services.tokenizer.EncodeChatPrefix(request.messages, request.options));
+  EmbedDocuments(context, tokens);
   SEQSPLIT_RETURN_IF_ERROR(
       CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));
   return tokens;
@@ -99,7 +102,7 @@ RouteResult PrefillPrompt(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const PromptRequest request,
                                co_await ParseRequest(context, ParsePrefillFields));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<TokenId> tokens, co_await context.RunOnWorker([&] {
-    return EncodePrefix(context.services, request);
+    return PreparePrefix(context, request);
   }));
   context.ReleaseBody();
   const auto strand = co_await boost::asio::this_coro::executor;

@@ -71,14 +71,13 @@ json FormatOutputMessage(const Answer& answer, json parts) {
 }
 
 json FormatUsage(const Answer& answer) {
-  const wire::ResponseHeader& header = answer.GetHeader();
-  return {{"input_tokens", header.prompt_tokens_size()},
+  return {{"input_tokens", answer.CountPromptTokens()},
           {"input_tokens_details",
-           {{"cached_tokens", header.cached_token_count()},
-            {"cache_write_tokens", header.prompt_tokens_size() - header.cached_token_count()}}},
+           {{"cached_tokens", answer.CountCachedTokens()},
+            {"cache_write_tokens", answer.CountPromptTokens() - answer.CountCachedTokens()}}},
           {"output_tokens", answer.GetTokenCount()},
           {"output_tokens_details", {{"reasoning_tokens", answer.GetThinkingTokenCount()}}},
-          {"total_tokens", header.prompt_tokens_size() + answer.GetTokenCount()}};
+          {"total_tokens", answer.CountPromptTokens() + answer.GetTokenCount()}};
 }
 
 // Returns the float's shortest decimal representation as a double: 0.7, not 0.699999988.

@@ -106,6 +106,7 @@ struct Route {
 // Each is defined in the file with its name.
 std::vector<Route> BuildGenerationRoutes();
 std::vector<Route> BuildRecordRoutes();
+std::vector<Route> BuildSourceRoutes();
 std::vector<Route> BuildPromptRoutes();
 std::vector<Route> BuildDocumentRoutes();
 std::vector<Route> BuildStatusRoutes();

@@ -107,8 +107,9 @@ Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
 std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
-       {BuildGenerationRoutes(), BuildRecordRoutes(), BuildPromptRoutes(), BuildDocumentRoutes(),
-        BuildStatusRoutes(), BuildPageRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
+       {BuildGenerationRoutes(), BuildRecordRoutes(), BuildSourceRoutes(), BuildPromptRoutes(),
+        BuildDocumentRoutes(), BuildStatusRoutes(), BuildPageRoutes(),
+        BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

@@ -20,6 +20,7 @@
 #include "api/api_key.h"
 #include "api/http_server.h"
 #include "http_client/http_client.h"
+#include "selection/selection_service.h"
 #include "tokenizer/tokenizer.h"
 
 namespace seqsplit {
@@ -191,6 +192,8 @@ struct TestNode {
                                 .context_token_limit = 100'000,
                                 .initial_api_key_hash = HashApiKey(kTestKey),
                                 .metrics_registry = std::make_shared<prometheus::Registry>(),
+                                .selection = std::make_shared<SelectionService>(SelectorOptions{
+                                    .encoder_name = std::string(kRandomEncoderName)}),
                                 .limits = limits},
                                cluster, tokenizer)
                  .value();

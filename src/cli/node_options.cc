@@ -147,6 +147,8 @@ void NodeOptions::AddServingOptions(CLI::App& parser) {
                         std::string(kDefaultModelName));
   parser.add_option("--weight-bits", settings.weight_bit_count, "Bits per weight of linear layers")
       ->check(CLI::IsMember({4, 8}));
+  parser.add_option("--encoder", settings.encoder,
+                    "The sentence encoder's name or directory. Default: intfloat/e5-small-v2");
   AddPathOption(parser, "--cache-dir", settings.cache_directory,
                 "Directory of downloads and converted weights");
   parser.add_option("--threads", settings.thread_count, "Compute threads")

@@ -80,6 +80,7 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
   http.model_shape = node->GetModel().config.shape;
   http.context_token_limit = node->GetModel().config.shape.max_position_count;
   http.metrics_registry = node->GetMetricsRegistry();
+  http.selection = node->GetSelection();
   http.admin_routes = BuildAdminRoutes(*node);
   SEQSPLIT_ASSIGN_OR_RETURN(
       const std::unique_ptr<HttpServer> server,

@@ -105,6 +105,11 @@ void ApplyCalibration(const std::string& value, const ModelShape& model,
 
 }  // namespace
 
+Duration ComputeCacheLifetime(Duration retention_period) {
+  constexpr Duration kMaxLifetime = std::chrono::hours(1);
+  return retention_period > Duration() ? std::min(retention_period, kMaxLifetime) : kMaxLifetime;
+}
+
 Duration ClusterSettings::GetRetentionPeriod() const {
   return std::chrono::round<Duration>(retention_days * std::chrono::days(1));
 }

@@ -32,6 +32,10 @@ struct ClusterSettings {
   Duration GetRetentionPeriod() const;
 };
 
+// Returns how long cached data that no request uses is kept. A `retention_period` of 0 is
+// unlimited.
+Duration ComputeCacheLifetime(Duration retention_period);
+
 // Converts a JSON object with any of the keys of FormatSettingsJson to registry entries. The value
 // of "calibration" is kBuiltInCalibration, kBorrowedCalibration or a table for `model`. Fails with
 // a message that names the key and its valid values.

@@ -38,6 +38,7 @@ struct Outbox {
   std::vector<ExecutorCommand> executor_commands;
   std::vector<StoreCommand> store_commands;
   std::vector<std::pair<CallId, ClientEvent>> client_events;
+  std::vector<std::string> deleted_response_ids;  // What the shell derived from them is erased.
   std::vector<LogEntry> log_entries;
 };
 

@@ -1,3 +1,3 @@
 find_package(prometheus-cpp REQUIRED)
 seqsplit_add_module(node DEPENDS seqsplit_cluster seqsplit_engine seqsplit_model seqsplit_net
-                                 seqsplit_store prometheus-cpp::core)
+                                 seqsplit_selection seqsplit_store prometheus-cpp::core)

@@ -78,6 +78,9 @@ void CoreDriver::ApplyInput(CoreInput input) {
   for (const uint64_t transfer_id : outbox.cancelled_transfers) {
     dependencies_.network.GetTransport().CancelTransfer(transfer_id);
   }
+  for (const std::string& response_id : outbox.deleted_response_ids) {
+    dependencies_.selection.HandleRecordDeletion(response_id);
+  }
   calls_.PublishSettings(core_.GetSettings());
   for (auto& [call_id, event] : outbox.client_events) {
     if (auto* status = std::get_if<StatusRead>(&event)) {

@@ -10,6 +10,7 @@
 #include "node/peer_network.h"
 #include "node/state_file.h"
 #include "node/store_thread.h"
+#include "selection/selection_service.h"
 
 namespace seqsplit {
 
@@ -25,6 +26,7 @@ class CoreDriver {
     const Model& model;
     PeerNetwork& network;
     StateFile& state_file;
+    SelectionService& selection;
     // Returns a non-empty JSON object, whose fields are added to the core's status.
     std::function<std::string()> describe_shell;
   };

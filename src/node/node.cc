@@ -65,9 +65,14 @@ class RunningNode final : public Node {
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
     spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
                  settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
+    selection_ = std::make_shared<SelectionService>(
+        SelectorOptions{.encoder_name = settings_.encoder.empty() ? std::string(kDefaultEncoderName)
+                                                                  : settings_.encoder,
+                        .load = {.thread_count = settings_.thread_count,
+                                 .cache_directory = settings_.cache_directory}});
     driver_ = std::make_unique<CoreDriver>(
         CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
-                                 [this] { return DescribeShell(); }},
+                                 *selection_, [this] { return DescribeShell(); }},
         std::move(core_settings), std::move(store), memory_budget.engine_reserve_bytes);
     prober_ = std::make_unique<LinkProber>(
         event_loop_.get_executor(), *network_, driver_->GetView(),
@@ -95,6 +100,7 @@ class RunningNode final : public Node {
       for (const auto& [node, member] : driver_->GetView().nodes) {
         network_->GetTransport().SetMinRoundTripTime(node, member.min_round_trip_time);
       }
+      UpdateSelection();
       deadline_check_.UpdateWarning(driver_->GetCore());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
     });
@@ -128,6 +134,7 @@ class RunningNode final : public Node {
 
   ClusterService& GetService() override { return driver_->GetCallTable(); }
   const Model& GetModel() const override { return *assets_.model; }
+  std::shared_ptr<SelectionService> GetSelection() const override { return selection_; }
   std::string GetModelName() const override { return assets_.located_model.identity.name(); }
   wire::NodeState GetState() const override { return state_file_->GetState(); }
   std::shared_ptr<prometheus::Registry> GetMetricsRegistry() const override {
@@ -136,6 +143,15 @@ class RunningNode final : public Node {
 
  private:
   const NodeView& GetSelf() const { return driver_->GetView().nodes.at(settings_.node_id); }
+
+  // Random weights answer nothing, so they need the encoder only to time selection.
+  void UpdateSelection() {
+    const std::shared_ptr<const ClusterSettings> settings = driver_->GetCore().GetSettings();
+    if (settings->selection_floor || !GetModelName().starts_with("random:")) {
+      selection_->StartLoading();
+    }
+    selection_->EraseIdleEmbeddings(ComputeCacheLifetime(settings->GetRetentionPeriod()));
+  }
 
   void StartModelServices() {
     client_ = std::make_unique<PeerClient>(event_loop_, *network_);
@@ -253,6 +269,7 @@ class RunningNode final : public Node {
   const NodeSettings settings_;
   std::unique_ptr<StateFile> state_file_;
   NodeAssets assets_;
+  std::shared_ptr<SelectionService> selection_;
   NodeMetrics metrics_;
   DeadlineCheck deadline_check_;
   asio::io_context event_loop_{1};

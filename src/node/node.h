@@ -15,6 +15,8 @@ class Registry;
 
 namespace seqsplit {
 
+class SelectionService;
+
 enum class NodeExit : uint8_t {
   kStopped,
   kRestartNeeded,  // For another model, another address or a new HTTPS certificate.
@@ -35,6 +37,7 @@ class Node {
 
   virtual ClusterService& GetService() = 0;
   virtual const Model& GetModel() const = 0;
+  virtual std::shared_ptr<SelectionService> GetSelection() const = 0;
   virtual std::string GetModelName() const = 0;
   virtual wire::NodeState GetState() const = 0;
   virtual std::shared_ptr<prometheus::Registry> GetMetricsRegistry() const = 0;

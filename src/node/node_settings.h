@@ -28,6 +28,7 @@ struct NodeSettings {
 
   std::string model;  // Empty: the model that the peers run.
   int weight_bit_count = 8;
+  std::string encoder;                    // See SelectorOptions. Empty selects the default.
   std::filesystem::path cache_directory;  // See LoadOptions.
   int thread_count = 1;
   int64_t memory_budget_bytes = 0;  // 0: half of the memory that the weights leave.

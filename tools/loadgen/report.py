@@ -20,6 +20,7 @@ DISTRIBUTION_LABELS = {
     "refusal_latency_s": "Refusal latency (s)",
     "prompt_tokens": "Prompt tokens",
     "cached_tokens": "Cached tokens",
+    "read_share": "Share of the prompt read",
 }
 SHARE_LABELS = {
     "admitted_on_time": "Admitted requests on time",
@@ -71,6 +72,7 @@ def describe_request(result: Result, origin_s: float, deadline_s: float) -> dict
         "longest_gap_s": max(gaps_s, default=None),
         "prompt_tokens": result.usage.get("prompt_tokens"),
         "cached_tokens": result.usage.get("prompt_tokens_details", {}).get("cached_tokens"),
+        "read_share": result.read_share,
         "failover_count": result.failover_count,
     }
 

@@ -30,6 +30,7 @@ class Result:
     tokens: list[TokenEvent] = field(default_factory=list)
     usage: dict[str, Any] = field(default_factory=dict)
     predicted_first_token_s: float | None = None
+    read_share: float | None = None
     failover_count: int = 0
 
     def get_first_token_time_s(self) -> float | None:
@@ -56,6 +57,7 @@ def send_request(
     result.end_time_s = time.monotonic()
     result.usage = stream.usage or {}
     result.failover_count = len(stream.failovers)
+    result.read_share = stream.read_share if result.tokens else None
     if stream.predicted_first_token_ms:
         result.predicted_first_token_s = stream.predicted_first_token_ms / 1000
 

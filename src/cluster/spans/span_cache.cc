@@ -5,14 +5,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/cluster_settings.h"
 #include "cluster/spans/span_identity.h"
 
 namespace seqsplit {
-namespace {
-
-constexpr Duration kUnusedSpanLifetime = std::chrono::hours(1);
-
-}  // namespace
 
 uint64_t ComputeChecksum(const std::string& bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
@@ -93,9 +89,7 @@ void SpanCache::EvictSpans(int64_t limit_bytes) {
       unpinned_bytes += EstimateBytes(*span, std::ssize(span->chunks));
     }
   }
-  const Duration lifetime = context_.retention_period > Duration(0)
-                                ? std::min(kUnusedSpanLifetime, context_.retention_period)
-                                : kUnusedSpanLifetime;
+  const Duration lifetime = ComputeCacheLifetime(context_.retention_period);
   const auto is_useless = [&](const CachedSpan* span) {
     return span->is_erased || !IsComplete(*span) || now - span->last_use_time > lifetime;
   };

@@ -287,6 +287,7 @@ void Worker::EvictSpans() {
 }
 
 void Worker::HandleRecordDeletion(const std::string& response_id) {
+  context_.core.outbox.deleted_response_ids.push_back(response_id);
   RemoveJobs([&](const WorkerJob& job) { return job.GetResponseId() == response_id; });
   standby_copies_.RemoveResponse(response_id);
   head_service_.RemoveResponse(response_id);

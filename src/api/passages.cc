@@ -1,0 +1,71 @@
+#include "api/passages.h"
+
+#include <ranges>
+
+#include "api/route.h"
+#include "cluster/planner.h"
+#include "plan/kept_ranges.h"
+#include "selection/selection_service.h"
+
+namespace seqsplit {
+namespace {
+
+// A shorter prompt is read as it is, without waiting for the encoder.
+constexpr size_t kMinDocumentTokenCount = 1024;
+
+}  // namespace
+
+std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings) {
+  std::vector<SelectionStep> steps;
+  for (const SelectionStep& step : std::views::reverse(settings.calibration.selection_steps)) {
+    if (IsStepPermitted(step, settings.selection_floor)) steps.push_back(step);
+  }
+  return steps;
+}
+
+PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
+                                     const PassageOptions& options) {
+  const ApiServices& services = context.services;
+  PromptVariantList list{.variants = {PromptVariant()}};
+  const std::vector<SelectionStep> steps = options.allows_selection
+                                               ? ListPermittedSteps(*services.cluster.GetSettings())
+                                               : std::vector<SelectionStep>();
+  if (prompt.size() < kMinDocumentTokenCount || (steps.empty() && !options.repeats_passages)) {
+    return list;
+  }
+  const auto selector = services.settings.selection->GetSelector();
+  if (!selector) {
+    if (!steps.empty()) list.selection_obstacle = selector.error().message;
+    return list;
+  }
+  const PromptAnalysis analysis =
+      (*selector)->AnalyzePrompt(services.tokenizer, prompt, context.principal.GetCacheScope());
+  if (options.repeats_passages) {
+    list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
+  }
+  if (!steps.empty() && analysis.GetSelectability() != Selectability::kSelectable) {
+    list.selection_obstacle = DescribeSelectability(analysis.GetSelectability());
+  }
+  for (const SelectionStep& step : steps) {
+    std::vector<TokenRange> ranges =
+        analysis.SelectRanges(CountKeptTokens(step, analysis.GetFirstTurnTokenCount()));
+    if (ranges.empty()) continue;
+    list.variants.push_back({std::move(ranges), analysis.GetGapTokens(), step.name});
+  }
+  return list;
+}
+
+void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix) {
+  if (prompt_prefix.size() < kMinDocumentTokenCount) return;
+  if (const auto selector = context.services.settings.selection->GetLoadedSelector()) {
+    selector->EmbedDocuments(context.services.tokenizer, prompt_prefix,
+                             context.principal.GetCacheScope());
+  }
+}
+
+size_t CountVariantTokens(const PromptVariant& variant, std::span<const TokenId> prompt) {
+  if (variant.kept_ranges.empty()) return prompt.size();
+  return ApplyKeptRanges(prompt, variant.kept_ranges, variant.gap_tokens).size();
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/client_call.h"
+#include "cluster/cluster_settings.h"
+
+namespace seqsplit {
+
+struct RequestContext;
+
+struct PassageOptions {
+  bool allows_selection = true;
+  bool repeats_passages = false;  // Whenever the whole prompt is read.
+};
+
+struct PromptVariantList {
+  std::vector<PromptVariant> variants;  // Longest first. The first drops nothing.
+  // A clause that says why no variant is selected, if the selection floor permits one.
+  std::string selection_obstacle;
+};
+
+// Returns the steps that the selection floor permits, the largest share first.
+std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings);
+
+// Returns the ways in which `prompt` may be read. It can run the sentence encoder, so call it on a
+// worker thread.
+PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
+                                     const PassageOptions& options);
+
+// Embeds the documents of a prompt whose question has not arrived. Call it on a worker thread.
+void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix);
+
+// Returns the number of tokens that the model reads under `variant`.
+size_t CountVariantTokens(const PromptVariant& variant, std::span<const TokenId> prompt);
+
+}  // namespace seqsplit

@@ -1,0 +1,152 @@
+"""Selected and repeated passages, and sources, on a running cluster with the real encoder."""
+
+import json
+
+import pytest
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, create_key, read_events
+from local_cluster import LocalCluster, run_seqsplit, wait_until
+
+# Each byte is a token. The lease fits the context, and the supply agreement does not.
+MODEL = "random:tiny,positions=16384"
+LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()
+SUPPLY_AGREEMENT = (SAMPLES_DIRECTORY / "supply-agreement.txt").read_text()
+LAW_QUESTION = "Which state's law governs this contract?"
+
+
+def create_cluster(directory):
+    model = json.loads(run_seqsplit("model", "--model", MODEL).stdout)
+    task = {"task": "lookup", "question_count": 100, "whole_document_score": 1}
+    steps = [
+        {
+            "name": f"passages-{share}",
+            "share": share,
+            "prompt_token_count": 50000,
+            "compression_name": "lossless",
+            "score": score,
+            "tasks": [{**task, "score": score}],
+        }
+        for share, score in ((0.06, 0.9), (0.12, 0.95))
+    ]
+    table = {"format_version": 2, "numerics_version": 2, "head_scores": [], "ladder": []}
+    table_path = directory / "table.json"
+    table_path.write_text(
+        json.dumps({**table, "model_hash": model["model_hash"], "selection_steps": steps})
+    )
+    flags = ("--calibration-file", table_path, "--selection-floor", 0.85)
+    return LocalCluster(directory / "cluster", *flags, model=MODEL)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with create_cluster(tmp_path_factory.mktemp("passages")) as shared_cluster:
+        yield shared_cluster
+
+
+def build_question(document, question=LAW_QUESTION, **fields):
+    return build_chat_body(f"{document}\n\nQuestion: {question}", **fields)
+
+
+def read_record(cluster, reply):
+    return cluster.nodes[1].request_json(f"/v1/records/{reply['id']}")
+
+
+def decode_kept_text(record):
+    ranges = record["plan"]["kept_ranges"]
+    tokens = [
+        token for kept in ranges for token in record["prompt_tokens"][kept["begin"] : kept["end"]]
+    ]
+    return bytes(token for token in tokens if token < 256).decode()
+
+
+@pytest.mark.parametrize(
+    "layout", ["{document}\n\nQuestion: {question}", "{question}\n\n{document}"]
+)
+def test_document_beyond_the_context_is_answered_from_its_passages(cluster, layout):
+    content = layout.format(document=SUPPLY_AGREEMENT, question=LAW_QUESTION)
+    reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(content))
+    assert reply["seqsplit"]["selection_score"] == 0.95
+    assert 0.08 < reply["seqsplit"]["read_share"] <= 0.12
+    record = read_record(cluster, reply)
+    assert len(record["prompt_tokens"]) == reply["usage"]["prompt_tokens"] > len(content)
+    assert LAW_QUESTION in decode_kept_text(record)
+    assert "governed by" in " ".join(decode_kept_text(record).split())
+    cluster.verify_response(reply["id"])
+
+
+@pytest.mark.parametrize(
+    "fields", [{"question": "Summarize this contract."}, {"accuracy_floor": 0.5}]
+)
+def test_prompt_that_may_not_be_selected_is_never_cut(cluster, fields):
+    body = build_question(SUPPLY_AGREEMENT, **fields)
+    reply = cluster.nodes[0].request_json(CHAT_PATH, body, expected_status=400)
+    assert reply["error"]["code"] == "context_length_exceeded"
+
+
+def test_document_that_meets_the_deadline_is_read_whole(cluster):
+    reply = cluster.nodes[0].request_json(CHAT_PATH, build_question(LEASE, deadline_ms=3_600_000))
+    assert "read_share" not in reply["seqsplit"]
+    assert "kept_ranges" not in read_record(cluster, reply)["plan"]
+
+
+def test_refusal_of_a_whole_document_request_names_the_deadline_to_send(cluster):
+    body = build_question(f"Unseen.\n{LEASE}", "Summarize this contract.", deadline_ms=1)
+    error = cluster.nodes[0].request_json(CHAT_PATH, body, expected_status=422)["error"]
+    assert f'"deadline_ms": {error["suggested_deadline_ms"]}' in error["message"]
+    assert "whole document" in error["message"]
+
+
+def test_follow_up_on_another_node_appends_its_passages(cluster):
+    limits = {"min_tokens": 8, "max_output_tokens": 8}
+    body = {"input": f"{SUPPLY_AGREEMENT}\n\nQuestion: Which company is the Supplier?", **limits}
+    first = cluster.nodes[0].request_json("/v1/responses", body)
+    body = {"input": LAW_QUESTION, "previous_response_id": first["id"], **limits}
+    second = cluster.nodes[2].request_json("/v1/responses", body)
+    first_text, second_text = (decode_kept_text(read_record(cluster, r)) for r in (first, second))
+    assert second_text.startswith(first_text)
+    assert "governed by" in " ".join(second_text.split())
+    cluster.verify_response(second["id"])
+
+
+def test_repeated_passages_drop_nothing(cluster):
+    body = build_question(LEASE, repeat_passages=True, accuracy_floor=0)
+    reply = cluster.nodes[0].request_json(CHAT_PATH, body)
+    record = read_record(cluster, reply)
+    assert "kept_ranges" not in record["plan"]
+    assert record["plan"]["slices"][-1]["end"] > len(record["prompt_tokens"])
+    cluster.verify_response(reply["id"])
+
+
+def test_sources_give_the_text_and_page_to_the_owner_only(cluster):
+    document = LEASE.replace("\n\n", "\n\f\n", 2)
+    reply = cluster.nodes[0].request_json(CHAT_PATH, build_question(document))
+    path = f"/v1/records/{reply['id']}/sources"
+    best = cluster.nodes[2].request_json(path)["data"][0]
+    assert "govern" in best["text"].lower()
+    assert best["page"] == 3
+    tokens = read_record(cluster, reply)["prompt_tokens"][best["begin"] : best["end"]]
+    assert bytes(tokens).decode().strip() == best["text"]
+    other_key = create_key(cluster, "colleague")["api_key"]
+    cluster.nodes[2].request_json(path, expected_status=404, api_key=other_key)
+
+
+def test_selected_answer_survives_a_crash_and_the_floor_applies_live(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        body = build_question(SUPPLY_AGREEMENT, token_count=2000, stream=True)
+        with cluster.nodes[2].open_url(CHAT_PATH, body) as response:
+            first = next(read_events(response))
+            cluster.nodes[2].stop()
+        assert first["seqsplit"]["read_share"] < 1
+
+        def resume_stream():
+            path = f"/v1/streams/{first['id']}?starting_after=0"
+            with cluster.nodes[0].open_url(path) as response:
+                return response.status == 200 and list(read_events(response))
+
+        tokens = [event["seqsplit"] for event in wait_until(resume_stream)]
+        assert [token["index"] for token in tokens] == list(range(1, 2000))
+        assert {token["plan_id"] for token in tokens} == {first["seqsplit"]["plan_id"]}
+        cluster.verify_response(first["id"])
+
+        cluster.run_command("settings", "selection_floor=0.96")
+        body = build_question(SUPPLY_AGREEMENT)
+        cluster.nodes[1].request_json(CHAT_PATH, body, expected_status=400)

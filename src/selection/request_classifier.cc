@@ -1,6 +1,7 @@
 #include "selection/request_classifier.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
 #include "kernels/portable_math.h"
@@ -9,12 +10,13 @@
 namespace seqsplit {
 
 std::string_view GetRequestExamplesText();
+std::string_view GetRequestWordsText();
 
 namespace {
 
-constexpr int kTrainingStepCount = 400;
-constexpr float kLearningRate = 4;
-constexpr float kWeightDecay = 0.001F;
+constexpr int kTrainingStepCount = 500;
+constexpr float kLearningRate = 5;
+constexpr float kWeightDecay = 0.0005F;
 // Selection for a whole-document request costs a wrong answer, and the opposite error only time.
 constexpr double kMinWholeDocumentProbability = 0.25;
 
@@ -25,8 +27,53 @@ bool NamesWholeDocumentTask(std::string_view request) {
       R"(|\b(?:a|an|as|into) (?:\w+ )?(?:table|timeline|checklist|outline)\b|\b(?:a|full|complete) list of\b)"
       R"(|\b(?:are|find|show|name|give|identify|extract|quote|state|out|me) (?:all|every|everything|each)\b)"
       R"(|\b(?:key|main|important|essential) (?:\w+ )?(?:terms|points|provisions|clauses)\b)"
-      R"(|\bwhole (?:thing|document|contract|agreement|lease)\b|\bhow many (?:sections|clauses|pages|words)\b)");
+      R"(|\bwhole (?:thing|document|contract|agreement|lease)\b|\bhow many (?:sections|clauses|pages|words|times does)\b)");
   return kPhrases.OccursIn(request);
+}
+
+// Matches the words on the lines of request_words.txt that start with `kind`. A star is any ending.
+TextPattern CompileWordList(const std::string& kind) {
+  std::string alternatives;
+  for (const TextPattern::Match& line :
+       TextPattern("(?m)^" + kind + "( .+)").FindAllMatches(GetRequestWordsText())) {
+    alternatives += line[1];
+  }
+  std::ranges::replace(alternatives, ' ', '|');
+  boost::algorithm::replace_all(alternatives, "*", ".*");
+  return TextPattern("(?i)^(?:" + alternatives.substr(1) + ")$");
+}
+
+// A request about the whole document names a task, such as a review, and no topic of a clause.
+std::array<float, 7> ComputeWordingFeatures(std::string_view request) {
+  static const TextPattern kWord("[A-Za-z]{2,}");
+  static const TextPattern kTaskWord = CompileWordList("task");
+  static const TextPattern kTopicWord = CompileWordList("topic");
+  static const TextPattern kNeutralWord = CompileWordList("neutral");
+  static const TextPattern kNamesOneClause(
+      R"((?i)\b(?:section|clause|article|paragraph|provision|sentence|exhibit|schedule) (?:\d|(?-i:[A-Z])\b|on |about ))"
+      R"(|\b(?:the|an?|any) (?!most important)(?:[\w-]+ ){1,3}(?:clause|provision)\b|\b(?:say|anything) about\b)");
+  static const TextPattern kAsksForOneFact(
+      R"((?i)\b(?:whom?|when|whether|how (?:long|much|many|often|soon|quickly))\b)");
+  float task_word_count = 0;
+  float topic_word_count = 0;
+  float other_word_count = 0;  // Names do not count.
+  for (const TextPattern::Match& word : kWord.FindAllMatches(request)) {
+    if (kTaskWord.OccursIn(word[0])) {
+      ++task_word_count;
+    } else if (kTopicWord.OccursIn(word[0])) {
+      ++topic_word_count;
+    } else if (!kNeutralWord.OccursIn(word[0]) && word[0].front() >= 'a') {
+      ++other_word_count;
+    }
+  }
+  const auto saturate_count = [](float count) { return 2 * count / (count + 1); };
+  return {saturate_count(task_word_count),
+          saturate_count(topic_word_count),
+          saturate_count(other_word_count),
+          static_cast<float>(topic_word_count + other_word_count == 0),
+          static_cast<float>(kNamesOneClause.OccursIn(request)),
+          static_cast<float>(kAsksForOneFact.OccursIn(request)),
+          1};
 }
 
 float ComputeProbability(std::span<const float> weights, std::span<const float> features) {
@@ -77,25 +124,11 @@ RequestClassifier::RequestClassifier(ThreadPool& pool, const SentenceEncoder& en
 
 std::vector<float> RequestClassifier::ComputeFeatures(std::string_view request,
                                                       const QueryEmbedding& embedding) const {
-  static const TextPattern kWordings[] = {
-      // Asks for one fact.
-      TextPattern(
-          R"((?i)\b(?:who|when|where|whether|how (?:long|much|many|often|soon)|(?:what|which) (?:is the|law|date|\w+ (?:is|does|must)))\b)"),
-      // Is a question.
-      TextPattern(R"(\?)"),
-      // Asks for a judgement.
-      TextPattern(
-          R"((?i)\b(?:should|would you|your|risks|risky|fair|favou?r\w*|unusual|missing|problems?|issues|mistakes|vague|overall|better|worr\w+|standard|important)\b)"),
-      // Refers to several documents or parts.
-      TextPattern(
-          R"((?i)\b(?:both|the two|versions|differ\w*|draft|documents|contracts|agreements|clauses|provisions|sections|parts|dates|deadlines)\b)")};
   std::vector<float> features(mean_direction_.size());
   std::ranges::transform(embedding.direction, mean_direction_, features.begin(), std::minus());
   const float norm = std::sqrt(ComputeDotProduct(features, features));
   for (float& feature : features) feature /= norm;
-  for (const TextPattern& wording : kWordings)
-    features.push_back(wording.OccursIn(request) ? 0.5F : 0);
-  features.push_back(0.5F);
+  std::ranges::copy(ComputeWordingFeatures(request), std::back_inserter(features));
   return features;
 }
 

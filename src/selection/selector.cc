@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::string_view kGapMarker = " [...]\n";
 // The sentences that start in this many bytes usually give the title, the date and the parties.
-constexpr size_t kOpeningByteCount = 350;
+constexpr int kOpeningByteCount = 350;
 // These bound the time and the memory of one call.
 constexpr size_t kMaxDocumentByteCount = size_t{1} << 20;
 constexpr size_t kMaxTurnCount = 64;
@@ -30,21 +30,22 @@ struct DocumentSentences {
   void AppendDocument(const DecodedPrompt& prompt, const DocumentRange& document) {
     const std::string_view text = prompt.GetText(document.range);
     const char* counted_end = text.begin();
-    size_t byte_count = 0;
+    const size_t first_index = sentences.size();
     int page = 1;
     for (Sentence& sentence : SplitIntoSentences(text)) {
       const char* begin = sentence.source.begin();
       page += static_cast<int>(std::count(std::exchange(counted_end, begin), begin, '\f'));
       TokenRange range = document.range;
-      if (byte_count > 0)
+      if (sentence.text_offset > 0)
         prompt_sentences.back().passage.range.end = range.begin = prompt.FindPosition(begin);
       prompt_sentences.push_back({.passage = {range, ReplaceInvalidUtf8(sentence.source), page},
-                                  .is_always_kept = byte_count < kOpeningByteCount});
-      byte_count += sentence.text.size();
+                                  .is_always_kept = sentence.text_offset < kOpeningByteCount});
+
       texts.push_back(sentence.text);
       sentences.push_back(std::move(sentence));
     }
-    if (document.ends_message && byte_count > 0) prompt_sentences.back().is_always_kept = true;
+    if (document.ends_message && sentences.size() > first_index)
+      prompt_sentences.back().is_always_kept = true;
   }
 };
 

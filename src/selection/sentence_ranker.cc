@@ -16,20 +16,21 @@ struct FeatureWeights {
   double direct = 0;
   double linked = 0;
 };
-constexpr FeatureWeights kStateAttention{0.78};
-constexpr FeatureWeights kDeviationAttention{0.6};
-constexpr FeatureWeights kDeviationSimilarity{0.3};
-constexpr FeatureWeights kBestCosine{0.42};
-constexpr FeatureWeights kLastCosine{0, 0.28};
-constexpr FeatureWeights kBm25{0.39};
-constexpr FeatureWeights kStemPairs{0.47, -0.84};
-constexpr FeatureWeights kAnswerType{1.35, 1};
+constexpr FeatureWeights kStateAttention{0.75};
+constexpr FeatureWeights kDeviationAttention{0.57};
+constexpr FeatureWeights kDeviationSimilarity{0.24};
+constexpr FeatureWeights kBestCosine{0.41};
+constexpr FeatureWeights kLastCosine{0, 0.22};
+constexpr FeatureWeights kBm25{0.31};
+constexpr FeatureWeights kStemPairs{0.6, -1.01};
+constexpr FeatureWeights kAnswerType{1.21, 0.91};
+constexpr FeatureWeights kPreambleQuestion{2.2};
 constexpr FeatureWeights kHasQuantity{0.47};
-constexpr FeatureWeights kStartsSection{0.63};
-constexpr FeatureWeights kLogLength{-0.26, 0.21};
-constexpr FeatureWeights kCentrality{0.16, -0.51};
-constexpr FeatureWeights kOverridesOtherText{0, 0.88};
-constexpr FeatureWeights kDirectLogit{0, 0.084};
+constexpr FeatureWeights kStartsSection{0.62};
+constexpr FeatureWeights kLogLength{-0.22, 0.17};
+constexpr FeatureWeights kCentrality{0.11, -0.5};
+constexpr FeatureWeights kOverridesOtherText{0, 0.8};
+constexpr FeatureWeights kDirectLogit{0, 0.14};
 
 constexpr double kStateSharpness = 40;
 constexpr double kDeviationSharpness = 10;
@@ -42,23 +43,23 @@ constexpr double kMinLinkSourceProbability = 0.002;
 std::array<double, 2> GetLinkWeights(LinkKind kind) {
   switch (kind) {
     case LinkKind::kCitedSection:
-      return {0.21, 0.046};
+      return {0.2, 0.055};
     case LinkKind::kCitedAttachment:
-      return {0.22, 0.39};
+      return {0.2, 0.5};
     case LinkKind::kCitingSentence:
-      return {0.14, 0.015};
+      return {0.15, 0.025};
     case LinkKind::kDefinition:
-      return {0.185, 0.077};
+      return {0.18, 0.063};
     case LinkKind::kInlineDefinition:
-      return {0.06, 0.071};
+      return {0.062, 0.089};
     case LinkKind::kUseOfTerm:
-      return {0.026, 0.076};
+      return {0.019, 0.088};
     case LinkKind::kSameSentence:
-      return {0.164, 0.015};
+      return {0.15, 0.042};
     case LinkKind::kSameSection:
-      return {0.03, 0.025};
+      return {0.032, 0.039};
     case LinkKind::kSimilarWords:
-      return {0.115, 0.006};
+      return {0.087, 0.009};
   }
   std::unreachable();
 }
@@ -82,6 +83,14 @@ std::span<const AnswerType> GetAnswerTypes() {
        TextPattern("(?i)%|per ?cent")},
       {TextPattern(R"((?i)\bdate\b|\bwhen\b)"), TextPattern(R"(\b(?:19|20)\d\d\b)")}};
   return kTypes;
+}
+
+// The parties and the date stand near the start.
+bool AsksAboutPreamble(std::string_view question) {
+  static const TextPattern kQuestion(
+      R"((?i)\bpart(?:y|ies) to\b|(?:who|which|names?)\b.{0,30}\b(?:counter)?part(?:y|ies)\b|\bwho is the\b)"
+      R"(|\bdate of (?:this|the)|\bdated\b|\beffect|\b(?:start|begin|commence|signed|made|entered)\b.{0,8}$)");
+  return kQuestion.OccursIn(question);
 }
 
 unsigned ComputeAnswerTypeMask(std::string_view text, TextPattern AnswerType::* pattern) {
@@ -158,10 +167,12 @@ SentenceRanker::SentenceRanker(std::span<const Sentence> sentences, PassageEmbed
     : embeddings_(embeddings), words_(sentences), links_(sentences, words_) {
   static const TextPattern kOverride(
       "(?i)notwithstanding|amended|replaced|deleted|in lieu|supersede");
+  constexpr double kPreambleByteCount = 1000;
   constexpr double kTypicalSentenceByteCount = 180;
   std::vector<float> centroid(embeddings.front()->direction.size());
   for (size_t index = 0; index < sentences.size(); ++index) {
     std::ranges::transform(centroid, embeddings[index]->direction, centroid.begin(), std::plus());
+    start_proximities_.push_back(ComputeExp(-sentences[index].text_offset / kPreambleByteCount));
     answer_type_masks_.push_back(ComputeAnswerTypeMask(sentences[index].text, &AnswerType::answer));
   }
   AddFeature(kCentrality, ComputeStandardCosines(centroid, embeddings), priors_);
@@ -214,6 +225,7 @@ SentenceRanker::Logits SentenceRanker::ComputeLogits(const Query& query) const {
   const auto compress_score = [](double score) { return ComputeLog(1 + score / 4); };
   AddFeature(kStemPairs, MapToScores(words_.ScoreStemPairs(query.text), compress_score), logits);
   AddFeature(kAnswerType, MatchAnswerTypes(query.text), logits);
+  if (AsksAboutPreamble(query.text)) AddFeature(kPreambleQuestion, start_proximities_, logits);
   AddFeature(kDirectLogit, CenterScores(logits.direct), logits);
   return logits;
 }

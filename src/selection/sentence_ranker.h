@@ -46,6 +46,7 @@ class SentenceRanker {
   PassageEmbeddingSpan embeddings_;
   WordIndex words_;
   SentenceLinks links_;
+  SentenceScores start_proximities_;
   Logits priors_;                            // The terms that no question changes.
   std::vector<unsigned> answer_type_masks_;  // For each sentence, a bit for each type that it has.
 };

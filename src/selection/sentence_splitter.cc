@@ -138,6 +138,7 @@ void AppendSentences(std::span<const Word> words, std::vector<Sentence>& sentenc
     return;
   }
   Sentence sentence{.source = {words.front().source.begin(), words.back().source.end()},
+                    .text_offset = words.front().offset,
                     .boundary = words.front().boundary};
   for (const Word& word : words) {
     sentence.text.append(word.text) += ' ';

@@ -14,6 +14,7 @@ struct Sentence {
   std::string_view source;  // From its first word to its last.
   // `source` with single spaces, straight quotation marks and no ruled lines.
   std::string text;
+  int text_offset = 0;  // In the texts of its document's sentences, joined by spaces.
   Boundary boundary = Boundary::kSentence;
   std::vector<std::string> heading_labels;  // See section_labels.h.
 };

@@ -10,18 +10,20 @@ namespace {
 
 // The share of a follow-up's search that includes the earlier question.
 constexpr double kDependentContextWeight = 0.7;
-constexpr double kIndependentContextWeight = 0.2;
+constexpr double kIndependentContextWeight = 0.15;
 constexpr size_t kMaxSentenceEmbeddingCount = 8;
 
 bool ContinuesEarlierQuestion(std::string_view question) {
   static const TextPattern kContinuation(
-      R"((?i)^\W*(?:and|or|same|(?:what|how) about)\b(?:\W+\w++){0,5}\W*$)");
+      R"((?i)^\W*(?:(?:and|or|same|(?:what|how) about|what if)\b(?:\W+\w++){0,5})"
+      R"(|(?:(?:by|to|for) )?(?:whom?|when|where|why|how (?:long|much|many|often|soon))\b)"
+      R"((?:(?:\W+\w++){0,3}\W+(?:it|that|they|them|those))?)\W*$)");
   return kContinuation.OccursIn(question);
 }
 
 bool DependsOnEarlierQuestion(std::string_view question) {
   static const TextPattern kReference(
-      R"((?i)^\W*(?:and|but|so|what if)\b|^\W*(?:\w++\W*){1,3}$|\b(?:they|them|those|such|else)\b)"
+      R"((?i)^\W*(?:and|but|so|what if)\b|\b(?:they|them|those|such|else)\b)"
       R"(|\b(?:it|that|this|one|then|so)\W*$)");
   return ContinuesEarlierQuestion(question) || kReference.OccursIn(question);
 }

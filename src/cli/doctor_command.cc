@@ -110,7 +110,8 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   const auto warn_if = [&](bool has_problem, const std::string& problem) {
     if (has_problem) Report::RecommendCheck(false, subject, problem);
   };
-  warn_if(!node["can_compute"], "it runs another model or release, so it shares no work");
+  warn_if(!node["can_compute"],
+          "it has another model or release, or damaged weights, so it shares no work");
   warn_if(node["is_draining"], "it is drained; see `seqsplit drain --undo`");
   for (const char* direction : {"send", "receive"}) {
     const double rate = node[fmt::format("{}_bits_per_second", direction)];

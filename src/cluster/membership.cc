@@ -63,6 +63,8 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
 
   report_.set_incarnation(settings.incarnation);
   report_.set_engine_hash(HashBytes(fmt::format("{}/{}", settings.model_hash, kNumericsVersion)));
+  report_.set_weights_digest(settings.weights_digest);
+  report_.set_has_converted_weights(settings.has_converted_weights);
   report_.set_is_well_connected(true);
   report_.set_thread_count(settings.thread_count);
   report_.set_send_bits_per_second(settings.send_bits_per_second);
@@ -111,7 +113,8 @@ void Membership::HandleMessage(const NodeId& sender, const wire::MembershipMessa
   peer.has_merged_member_list |=
       !message.members().empty() || message.member_list_hash() == member_list_hash_;
   RecordRoundTrip(sender, peer, message);
-  CopyReport(peer.report, report_.engine_hash(), view_.nodes[sender]);
+  if (peer.report.weights_digest() != report_.weights_digest()) UpdateOwnView();
+  CopyReport(peer.report, report_, view_.nodes[sender]);
   UpdateReachability(sender, peer);
   if (needs_reply) SendHeartbeat(sender, peer);
 }
@@ -275,7 +278,12 @@ void Membership::UpdateOwnView() {
   report_.set_memory_bytes_per_second(unshared_memory_bytes_per_second_ *
                                       compute_rate_.GetCpuShare());
   report_.set_operations_per_second(compute_rate_.GetOperationsPerSecond());
-  CopyReport(report_, report_.engine_hash(), view_.nodes[view_.self]);
+  std::vector<const wire::NodeReport*> peer_reports;
+  for (const auto& [node, peer] : peers_) {
+    if (IsAudible(peer)) peer_reports.push_back(&peer.report);
+  }
+  report_.set_has_disputed_weights(AreWeightsDisputed(report_, peer_reports));
+  CopyReport(report_, report_, view_.nodes[view_.self]);
 }
 
 void Membership::SelectScheduler() {

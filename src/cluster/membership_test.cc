@@ -94,6 +94,31 @@ TEST_F(MembershipTest, SuspectsASilentNodeBeforeItIsUnreachable) {
   EXPECT_FALSE(GetView("a").IsSuspected("b"));
 }
 
+TEST_F(MembershipTest, OnlyTheBestSupportedWeightsCompute) {
+  const auto start_node = [&](const NodeId& id, uint64_t digest, bool has_converted_weights) {
+    StartNode(id, {"a"}, [&](MembershipSettings& settings) {
+      settings.weights_digest = digest;
+      settings.has_converted_weights = has_converted_weights;
+    });
+    RunFor(milliseconds(1000));
+  };
+  const auto expect_computing_nodes = [&](std::string_view expected_ids) {
+    for (const auto& [observer, node] : nodes_) {
+      std::string ids;
+      for (const auto& [id, view] : GetView(observer).nodes) ids += view.can_compute ? id : "";
+      EXPECT_EQ(ids, expected_ids) << "in the view of " << observer;
+    }
+  };
+  start_node("a", 1, false);
+  expect_computing_nodes("a");
+  start_node("b", 2, false);
+  expect_computing_nodes("");
+  start_node("c", 2, false);
+  expect_computing_nodes("bc");
+  start_node("d", 3, true);
+  expect_computing_nodes("d");
+}
+
 TEST_F(MembershipTest, OneSeedIsEnoughToReachEveryMember) {
   StartCluster();
   for (const auto& [id, node] : nodes_) {

@@ -1,6 +1,9 @@
 #include "cluster/node_report.h"
 
+#include <algorithm>
 #include <cmath>
+#include <map>
+#include <utility>
 
 namespace seqsplit {
 namespace {
@@ -10,10 +13,13 @@ float SanitizeRate(float rate) { return std::isfinite(rate) && rate > 0 ? rate :
 
 }  // namespace
 
-void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeView& view) {
+void CopyReport(const wire::NodeReport& report, const wire::NodeReport& own_report,
+                NodeView& view) {
   view.incarnation = report.incarnation();
   view.is_draining = report.is_draining();
-  view.can_compute = report.engine_hash() == own_engine_hash;
+  view.can_compute =
+      report.engine_hash() == own_report.engine_hash() && !report.has_disputed_weights() &&
+      (report.weights_digest() == own_report.weights_digest() || own_report.has_disputed_weights());
   view.thread_count = report.thread_count();
   view.operations_per_second = SanitizeRate(report.operations_per_second());
   view.memory_bytes_per_second = SanitizeRate(report.memory_bytes_per_second());
@@ -26,6 +32,22 @@ void CopyReport(const wire::NodeReport& report, uint64_t own_engine_hash, NodeVi
   view.generating_context_token_count = report.generating_context_token_count();
   view.memory_budget_bytes = report.memory_budget_bytes();
   view.memory_reserved_bytes = report.memory_reserved_bytes();
+}
+
+bool AreWeightsDisputed(const wire::NodeReport& own_report,
+                        std::span<const wire::NodeReport* const> peer_reports) {
+  std::map<uint64_t, std::pair<int, int>> support_by_digest;
+  const auto add_support = [&](const wire::NodeReport* report) {
+    if (report->engine_hash() != own_report.engine_hash()) return;
+    auto& [conversion_count, node_count] = support_by_digest[report->weights_digest()];
+    conversion_count += report->has_converted_weights() ? 1 : 0;
+    ++node_count;
+  };
+  add_support(&own_report);
+  std::ranges::for_each(peer_reports, add_support);
+  const auto own_support = support_by_digest.extract(own_report.weights_digest()).mapped();
+  return std::ranges::any_of(support_by_digest,
+                             [&](const auto& entry) { return entry.second >= own_support; });
 }
 
 }  // namespace seqsplit

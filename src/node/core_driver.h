@@ -46,6 +46,7 @@ class CoreDriver {
 
   const NodeCore& GetCore() const { return core_; }
   const ClusterView& GetView() const { return core_.GetMembership().GetView(); }
+  Status GetMemoryStatus() const { return executor_.GetMemoryStatus(); }
   CallTable& GetCallTable() { return calls_; }
 
  private:

@@ -68,6 +68,8 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   membership.incarnation = GenerateRandomNumber() | 1;
   membership.stores_records = settings.stores_records;
   membership.model_hash = core.planner.model.model_hash;
+  membership.weights_digest = assets.model->weights.digest;
+  membership.has_converted_weights = assets.model->weights.cache_path.empty();
   membership.url = settings.url;
   SEQSPLIT_ASSIGN_OR_RETURN(membership.key_fingerprint, ComputeKeyFingerprint(assets.private_key));
   membership.known_members = {state.members().begin(), state.members().end()};

@@ -21,6 +21,7 @@
 #include "node/model_updater.h"
 #include "node/node_metrics.h"
 #include "node/raised_priority.h"
+#include "node/weight_monitor.h"
 
 namespace seqsplit {
 namespace {
@@ -93,6 +94,10 @@ class RunningNode final : public Node {
         LogSettingWarnings(settings_, *driver_->GetCore().GetSettings());
       }
       is_in_prefill_ = GetSelf().prefill_backlog.count() > 0;
+      if (weight_monitor_.ShouldReloadWeights(GetModel().weights, driver_->GetMemoryStatus(),
+                                              GetSelf())) {
+        StartDrain(NodeExit::kRestartNeeded);
+      }
     });
     StartPeriodicTask(kHousekeepingInterval, [this] {
       ApplyRegistry();
@@ -271,6 +276,7 @@ class RunningNode final : public Node {
   NodeAssets assets_;
   std::shared_ptr<SelectionService> selection_;
   NodeMetrics metrics_;
+  WeightMonitor weight_monitor_;
   DeadlineCheck deadline_check_;
   asio::io_context event_loop_{1};
   std::unique_ptr<PeerNetwork> network_;

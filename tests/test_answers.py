@@ -4,6 +4,7 @@ import base64
 import copy
 import itertools
 import json
+from pathlib import Path
 
 import pytest
 import torch
@@ -233,3 +234,38 @@ def test_verify_rejects_each_change_of_a_record(scripted_cluster, node, tmp_path
     assert result.returncode == 1
     for line, (_, expected) in zip(result.stdout.splitlines(), cases, strict=True):
         assert expected in line and line.startswith("OK") == (expected == "OK")
+
+
+def test_verify_names_the_release_for_numerics_version_1(tmp_path):
+    replies = json.loads((Path(__file__).parent / "data/release-0.1.0/replies.json").read_text())
+    record = next(reply for reply in replies["replies"].values() if "plan" in reply)
+    (tmp_path / "record.json").write_text(json.dumps(record))
+    result = run_seqsplit("verify", "--model", "random:tiny", tmp_path / "record.json", check=False)
+    assert result.returncode == 1
+    assert "seqsplit 0.1.0, verifies it" in result.stdout
+
+
+def test_conversation_and_retry_keep_their_date_when_the_clusters_date_changes(scripted_cluster):
+    first_node, second_node, third_node = scripted_cluster.nodes
+
+    def read_date(reply):
+        return build_tokenizer().decode(read_record(first_node, reply)["prompt_tokens"][:10])
+
+    # These zones are 26 hours apart, so their dates always differ.
+    scripted_cluster.run_command("settings", "time_zone=Etc/GMT+12")
+    messages = [{"role": "user", "content": "Clause. " * 200}]
+    headers = {"Idempotency-Key": "midnight"}
+    reply = complete_chat(first_node, messages, headers)
+    scripted_cluster.run_command("settings", "time_zone=Etc/GMT-14")
+    assert read_date(complete_chat(second_node)) > read_date(reply)
+
+    assert complete_chat(third_node, messages, headers)["id"] == reply["id"]
+    other_body = {"messages": [{"role": "user", "content": "Clause, " * 200}]}
+    third_node.request_json(CHAT_PATH, other_body, 422, headers=headers)
+
+    messages += [reply["choices"][0]["message"], {"role": "user", "content": "Why"}]
+    follow_ups = [complete_chat(node, messages) for node in scripted_cluster.nodes]
+    body = {"input": "Why", "previous_response_id": reply["id"]}
+    for follow_up in [*follow_ups, second_node.request_json("/v1/responses", body)]:
+        assert read_date(follow_up) == read_date(reply)
+        assert read_record(first_node, follow_up)["cached_token_count"] > 1000

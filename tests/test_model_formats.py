@@ -237,6 +237,33 @@ def test_gguf_tokenizer_equals_tokenizer_json(tmp_path):
     assert outputs == [outputs[0]] * 3
 
 
+@pytest.mark.parametrize("template_start", ["", "{{ bos_token }}"])
+def test_gguf_metadata_sets_start_token_end_tokens_and_sampling(
+    template_start, start_cluster, tmp_path, monkeypatch
+):
+    def add_metadata(writer):
+        tokenizer_json = json.loads(build_tokenizer().backend_tokenizer.to_str())
+        tokenizer_json["model"]["vocab"] |= {"<s>": 256, "ĠĠ": 257}
+        tokenizer_json["model"]["merges"] = ["Ġ Ġ"]
+        tokenizer_json["added_tokens"] = [{"content": "<s>"}]
+        add_gguf_tokenizer(writer, tokenizer_json, "refact")
+        writer.add_chat_template(template_start + "{{ messages[0].content }}")
+        writer.add_bos_token_id(256)
+        writer.add_add_bos_token(True)
+        writer.add_array("tokenizer.ggml.eos_token_ids", list(range(VOCABULARY_SIZE)))
+        writer.add_sampling_temp(0.5)
+
+    monkeypatch.setenv("SEQSPLIT_CACHE_DIR", str(tmp_path / "cache"))
+    path = write_gguf(tmp_path / "model.gguf", build_model("llama"), "llama", "F16", add_metadata)
+    [node] = start_cluster(model=path, node_count=1).nodes
+    reply = node.request_json("/v1/responses", {"input": "  1", "max_output_tokens": 5})
+    record = node.request_json(f"/v1/records/{reply['id']}")
+    # A split before digits would merge the two spaces, which Granite 3's tokenizer.json does not.
+    assert record["prompt_tokens"] == [256, *build_tokenizer().encode("  1")]
+    assert [token.get("finish_reason") for token in record["tokens"]] == ["stop"]
+    assert record["sampling"]["temperature"] == 0.5
+
+
 @pytest.mark.parametrize(
     ("architecture", "add_metadata", "message"),
     [

@@ -52,6 +52,7 @@ class AnswerPrinter {
 
   void PrintChunk(const json& chunk) {
     if (!first_token_time_) first_token_time_ = Clock::now();
+    is_looping_ |= chunk.value("/seqsplit/finish_reason"_json_pointer, "") == "repetition";
     for (const json& choice : chunk.at("choices")) {
       is_truncated_ |= choice.at("finish_reason") == "length";
       std::string text = choice.at("delta").value("content", "");
@@ -75,8 +76,11 @@ class AnswerPrinter {
     if (!first_token_time_) return;
     if (!options_.prints_json) fmt::print("\n");
     std::fflush(stdout);
-    if (is_truncated_)
-      fmt::print(stderr, "seqsplit: the answer was cancelled or reached --max-tokens\n");
+    if (is_truncated_) {
+      fmt::print(stderr, "seqsplit: the answer {}\n",
+                 is_looping_ ? "was ended because it repeated itself"
+                             : "was cancelled or reached --max-tokens");
+    }
     const json usage = last_chunk_.value("usage", json());
     if (options_.is_quiet || usage.is_null()) return;
     using Seconds = std::chrono::duration<double>;
@@ -95,6 +99,7 @@ class AnswerPrinter {
   std::optional<Clock::time_point> first_token_time_;
   json last_chunk_;
   bool is_truncated_ = false;
+  bool is_looping_ = false;
   std::set<std::string> printed_causes_;
 };
 

@@ -30,7 +30,7 @@ TEST(ChatTemplateTest, NamesUnsupportedFeatureOnlyIfEvaluated) {
   for (const auto& [source, feature] : {std::pair{"{{ messages | groupby('role') }}", "groupby"},
                                         {"{% call f() %}{% endcall %}", "call"},
                                         {"{{ namespace() }}", "namespace"},
-                                        {"{{ 1 < 2 < 3 }}", "syntax"},
+                                        {"{{ 2 ** 3 }}", "syntax"},
 
                                         {"{% if true %}", "unterminated"}}) {
     const Error error = RenderTemplate(source).error();

@@ -178,9 +178,10 @@ JinjaValue IndentLines(const JinjaValue& subject, const JinjaCall& call, JinjaRu
   return JoinJinjaValues(lines, *newline, runtime);
 }
 
-JinjaValue ConvertToInteger(const JinjaValue& subject, const JinjaCall& call) {
-  const auto [default_value] = call.BindArguments({{"default", int64_t{0}}});
-  if (const auto integer = FindJinjaInteger(subject)) return *integer;
+// `call.name` is "int" or "float".
+JinjaValue ConvertToNumber(const JinjaValue& subject, const JinjaCall& call) {
+  const JinjaValue zero = call.name == "int" ? JinjaValue(int64_t{0}) : JinjaValue(0.0);
+  const auto [default_value] = call.BindArguments({{"default", zero}});
   std::optional<double> number = FindJinjaNumber(subject);
   if (IsJinjaText(subject)) {
     const std::string_view digits = StripEnd(StripStart(GetJinjaText(subject).GetBytes()));
@@ -188,6 +189,7 @@ JinjaValue ConvertToInteger(const JinjaValue& subject, const JinjaCall& call) {
     if (error != std::errc() || end != digits.end()) number.reset();
   }
   if (!number) return default_value;
+  if (call.name == "float") return *number;
   if (!(std::abs(*number) < 0x1p53)) ThrowUnsupportedJinja("\"int\" of a number beyond 53 bits");
   return static_cast<int64_t>(*number);
 }
@@ -206,7 +208,7 @@ JinjaValue ApplyJinjaFilter(const JinjaValue& subject, const JinjaCall& call,
   }
   if (name == "tojson") return ConvertJinjaToJson(subject, call, runtime);
   if (name == "string" || name == "safe") return ConvertJinjaToText(subject, runtime);
-  if (name == "int") return ConvertToInteger(subject, call);
+  if (name == "int" || name == "float") return ConvertToNumber(subject, call);
   if (name == "indent") return IndentLines(subject, call, runtime);
   if (name == "trim" || name == "upper" || name == "lower" || name == "capitalize" ||
       name == "replace") {

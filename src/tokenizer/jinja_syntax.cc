@@ -4,6 +4,7 @@
 #include <cctype>
 #include <charconv>
 #include <optional>
+#include <utility>
 
 #include "tokenizer/jinja_lexer.h"
 
@@ -20,6 +21,8 @@ const std::vector<std::vector<std::string_view>>& GetOperatorLevels() {
   return kLevels;
 }
 constexpr size_t kComparisonLevel = 2;
+// Nested chains of comparisons would otherwise grow the tree exponentially.
+constexpr int kMaxCopiedDepth = 6;
 
 JinjaExpression MakeLiteral(JinjaValue value) { return {.literal = std::move(value)}; }
 
@@ -221,15 +224,24 @@ class Parser {
                             ParseNested([&] { return ParseBinary(level); }));
     }
     JinjaExpression left = ParseBinary(level + 1);
-    while (std::ranges::any_of(GetOperatorLevels()[level],
-                               [&](std::string_view symbol) { return IsNext(symbol); })) {
+    std::optional<JinjaExpression> chain;  // a < b < c becomes a < b and b < c.
+    const auto is_operator_next = [&] {
+      return std::ranges::any_of(GetOperatorLevels()[level],
+                                 [&](std::string_view symbol) { return IsNext(symbol); });
+    };
+    while (is_operator_next()) {
       const bool is_negated = Skip("not");
       if (is_negated && !IsNext("in")) ThrowUnexpectedToken();
       std::string name = TakeText();
-      left =
-          MakeExpression(Kind::kOperator, std::move(name), std::move(left), ParseBinary(level + 1));
+      JinjaExpression right = ParseBinary(level + 1);
+      const bool continues_chain = level == kComparisonLevel && is_operator_next();
+      if (continues_chain && right.depth > kMaxCopiedDepth) ThrowUnexpectedToken();
+      JinjaExpression shared_operand = continues_chain ? right : JinjaExpression{};
+      left = MakeExpression(Kind::kOperator, std::move(name), std::move(left), std::move(right));
       if (is_negated) left = MakeExpression(Kind::kOperator, "not", std::move(left));
-      if (level == kComparisonLevel) break;  // A chain, a < b < c, is a syntax error here.
+      if (chain)
+        left = MakeExpression(Kind::kOperator, "and", *std::exchange(chain, {}), std::move(left));
+      if (continues_chain) chain = std::exchange(left, std::move(shared_operand));
     }
     return left;
   }

@@ -10,6 +10,11 @@ const MAX_TITLE_CHARACTERS = 100;
 const WAITING_STATUS = "Waiting for the answer…";
 const END_STATUSES = { cancelled: "Stopped.", incomplete: "The answer reached its length limit." };
 
+function describeEnd(response) {
+  const isLooping = response.seqsplit?.finish_reason === "repetition";
+  return isLooping ? "The answer began to repeat itself." : END_STATUSES[response.status];
+}
+
 export class Conversation {
   id = generateId();
   #metadata = {}; // The title and the document, which every turn repeats.
@@ -133,14 +138,14 @@ export class Conversation {
         this.documentPanel.cancelPrefill();
         this.onTurnStored(this);
       }
-      turn.setStatus("");
-      if (event.delta) turn.appendText(event.delta);
+      turn.setStatus(event.type === "response.reasoning_text.delta" ? "Thinking…" : "");
+      if (event.type === "response.output_text.delta") turn.appendText(event.delta);
     };
     const onRetry = () => turn.setStatus("Continuing on another machine…");
     const { signal } = this.#active.controller;
     try {
       const response = await this.client.streamResponse({ ...source, signal, onEvent, onRetry });
-      turn.finish(END_STATUSES[response.status]);
+      turn.finish(describeEnd(response));
     } catch (error) {
       if (this.#active.responseId) turn.finish("The answer is incomplete.");
       throw error;

@@ -25,6 +25,30 @@ differed. The 36 include all those of Llama 3, 3.1 and 3.2, SmolLM2, Qwen2, Qwen
 Qwen3-Coder, which uses macros. Granite 4's is in the test suite. Granite 3.3's was only read against
 the subset, not run.
 
+Refusing by name was safe but too narrow: a new model's template usually has a macro, even if only its tool
+branch calls it. The interpreter gained macros, block assignments, tuples, floats, string slices, `tojson` and the
+sequence filters. Maps became lists of pairs, because `tojson` prints the order of a request's keys, and because a
+key is users' text and needs an origin too.
+
+Check: all 220 templates of `trl`, and those of Granite 3.3 8B and 2B and Granite 4, on six conversations, with
+thinking on and off. The first run matched `transformers` on 217. The other six needed a chained comparison or the
+`float` filter, and none gave other text.
+
+## Locating messages without copying them
+
+Metadata stores each message as a range of the prompt. The first version searched the prompt for the message, and
+stored the whole text when that failed: after Python's `trim` removed U+00A0, or after Qwen3's template dropped
+earlier thinking. More search fallbacks would each cover one rewrite, and the longest matching suffix would silently
+shorten a message that a template edits in the middle. The origin of each byte now includes its message's index,
+so the range is known, whatever the template did.
+
+## GGUF's `refact` pre-tokenizer
+
+llama.cpp's `refact` splits digits first, but Granite 3.3's `tokenizer.json` is plain `ByteLevel`, so two spaces
+before a digit are two tokens there and one in llama.cpp. The model's own file is the authority. Simply removing the
+pattern changed the model hash of such a GGUF, and a node refuses to start if its stored hash differs. So the pattern
+stays in the hash and is skipped, and `eos_token_ids` stays outside it. The hash of the file covers both.
+
 ## Control tokens in messages
 
 | Option | Result |

@@ -22,7 +22,9 @@ class Reader:
 
     def __init__(self, pool, client, number):
         messages = [{"role": "user", "content": f"Clause {number} binds both parties. " * 40}]
-        self.stream = client.stream_chat(messages, min_tokens=TOKEN_COUNT, max_tokens=TOKEN_COUNT)
+        self.stream = client.stream_chat(
+            messages, min_tokens=TOKEN_COUNT, max_tokens=TOKEN_COUNT, temperature=1
+        )
         self.token_ids = []
         self.future = pool.submit(self.read_tokens)
 

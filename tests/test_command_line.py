@@ -48,7 +48,7 @@ def ask_and_kill_the_first_node(cluster, url, directory, *options):
     document_path = directory / "short.txt"
     document_path.write_text("The rent is five dollars.")
     command = [BINARY_PATH, "ask", document_path, "Rent?", "--max-tokens", "2000", "--json"]
-    command += ["--url", url, "--api-key", cluster.api_key, *options]
+    command += ["--min-tokens", "2000", "--url", url, "--api-key", cluster.api_key, *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         process.stdout.readline()
         cluster.nodes[0].stop()

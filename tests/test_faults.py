@@ -167,7 +167,7 @@ def test_leaving_node_hands_its_stream_over(start_cluster):
     cluster = start_cluster(model=MODEL)
     client = Client([node.url for node in cluster.nodes], cluster.api_key, silence_timeout_s=30)
     messages = [{"role": "user", "content": "Go on."}]
-    with client.stream_chat(messages, min_tokens=30000, max_tokens=30000) as stream:
+    with client.stream_chat(messages, min_tokens=30000, max_tokens=30000, temperature=1) as stream:
         next(stream)
         cluster.nodes[0].send_signal(signal.SIGTERM)
         assert any(token.node_url != cluster.nodes[0].url for token in stream)

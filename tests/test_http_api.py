@@ -317,7 +317,7 @@ def test_ask_continues_when_its_node_fails(start_cluster, tmp_path, signal_numbe
     path = tmp_path / "lease.txt"
     path.write_text(LEASE[:100])
     command = [BINARY_PATH, "ask", path, "Rent?", "--cluster", cluster.cluster_file, "--json"]
-    command += ["--max-tokens", "400"]
+    command += ["--min-tokens", "400", "--max-tokens", "400"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         lines = [process.stdout.readline()]
         cluster.nodes[0].send_signal(signal_number)

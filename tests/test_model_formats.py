@@ -255,7 +255,7 @@ def test_gguf_metadata_sets_start_token_end_tokens_and_sampling(
 
     monkeypatch.setenv("SEQSPLIT_CACHE_DIR", str(tmp_path / "cache"))
     path = write_gguf(tmp_path / "model.gguf", build_model("llama"), "llama", "F16", add_metadata)
-    [node] = start_cluster(model=path, node_count=1).nodes
+    node = start_cluster(model=path, node_count=2).nodes[0]
     reply = node.request_json("/v1/responses", {"input": "  1", "max_output_tokens": 5})
     record = node.request_json(f"/v1/records/{reply['id']}")
     # A split before digits would merge the two spaces, which Granite 3's tokenizer.json does not.

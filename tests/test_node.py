@@ -23,7 +23,7 @@ def list_reachable(node):
 def open_stream(node, token_count):
     messages = [{"role": "user", "content": "The parties agree. " * 60}]
     return Client([node.url], node.api_key).stream_chat(
-        messages, min_tokens=token_count, max_tokens=token_count
+        messages, min_tokens=token_count, max_tokens=token_count, temperature=1
     )
 
 

@@ -62,7 +62,10 @@ def test_streamed_answer_equals_unstreamed_answer(client, other_client):
 
 
 def test_seed_selects_the_answer(client):
-    texts = [get_text(create_completion(client, seed=seed)) for seed in (1, 1, 2, None, None)]
+    texts = [
+        get_text(create_completion(client, seed=seed, temperature=1))
+        for seed in (1, 1, 2, None, None)
+    ]
     assert texts[0] == texts[1]
     assert len(set(texts)) == 4
 
@@ -117,11 +120,11 @@ def test_stream_helper_accumulates_the_answer(client):
 
 
 def test_errors_become_the_clients_exceptions(client, cluster):
-    with pytest.raises(openai.BadRequestError, match="presence_penalty") as refusal:
-        create_completion(client, presence_penalty=1)
+    with pytest.raises(openai.BadRequestError, match="logit_bias") as refusal:
+        create_completion(client, logit_bias={"1": 5})
     assert (refusal.value.code, refusal.value.param) == (
         "unsupported_parameter",
-        "presence_penalty",
+        "logit_bias",
     )
     with pytest.raises(openai.AuthenticationError):
         create_openai_client(cluster.nodes[0], "sk-wrong").models.list()

@@ -125,6 +125,10 @@ class Delivery {
                                                         context_.principal.GetCacheScope());
     }
     SEQSPLIT_ASSIGN_OR_RETURN(answer_, Answer::Create(context_.services.vocabularies, opened));
+    // A retry can open a response with an earlier time than the one that it selected.
+    if (const auto& time = answer_->GetMetadata().prompt_time) {
+      context_.services.conversation_times.StoreTime(time->prompt_key, time->local_time_s);
+    }
     if (is_streamed_) {
       output_ += format_.FormatStartEvents(*answer_);
       comment_time_ = Clock::now() + kKeepAliveInterval;

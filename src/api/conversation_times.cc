@@ -55,11 +55,10 @@ std::time_t ConversationTimes::SelectStartTime(const ConversationKeys& keys,
   return has_passed_midnight && current_time - time < kSecondsPerHour ? time : current_time;
 }
 
-void ConversationTimes::StoreTime(const ConversationKeys& keys, std::time_t time) {
+void ConversationTimes::StoreTime(const std::string& key, std::time_t time) {
   const std::scoped_lock lock(mutex_);
   if (recent_times_.size() >= kMaxRecentKeyCount) older_times_ = std::exchange(recent_times_, {});
-  recent_times_[keys.prompt_key] = time;
-  if (!keys.opening_key.empty()) recent_times_[keys.opening_key] = time;
+  recent_times_[key] = time;
 }
 
 }  // namespace seqsplit

@@ -34,7 +34,7 @@ class ConversationTimes {
   // sent within the last hour and before midnight.
   std::time_t SelectStartTime(const ConversationKeys& keys, std::time_t current_time) const;
 
-  void StoreTime(const ConversationKeys& keys, std::time_t time);
+  void StoreTime(const std::string& key, std::time_t time);
 
  private:
   mutable std::mutex mutex_;

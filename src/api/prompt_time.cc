@@ -6,7 +6,7 @@ namespace seqsplit {
 namespace {
 
 // A conversation that is not found in this time gets today's date, which costs at most its cache.
-constexpr auto kRecordListTimeout = std::chrono::milliseconds(100);
+constexpr auto kRecordListTimeout = std::chrono::seconds(1);
 
 // Searches the principal's latest records, for a turn that another node has served.
 Awaitable<std::optional<std::time_t>> FindRecordedTime(const RequestContext& context,
@@ -44,7 +44,7 @@ Awaitable<ApiResult<std::optional<PromptTime>>> SelectPromptTime(
                                  GetUtcOffset(services.cluster.GetSettings()->time_zone, now));
     time = services.conversation_times.SelectStartTime(keys, now + offset.count());
   }
-  services.conversation_times.StoreTime(keys, *time);
+  if (!keys.opening_key.empty()) services.conversation_times.StoreTime(keys.opening_key, *time);
   co_return PromptTime{keys.prompt_key, *time};
 }
 

@@ -23,6 +23,7 @@ struct AskOptions {
   std::vector<std::string> question_words;
   ClientOptions client;
   ConversionOptions conversion;
+  std::optional<int> min_tokens;
   std::optional<int> max_tokens;
   std::optional<int> deadline_ms;
   std::optional<int64_t> seed;
@@ -38,6 +39,7 @@ json BuildRequestBody(const AskOptions& options, const std::string& document_tex
                         {"content", fmt::format("{}\n\nQuestion: {}", document_text,
                                                 fmt::join(options.question_words, " "))}};
   json body = {{"messages", json::array({message})}, {"stream_options", {{"include_usage", true}}}};
+  if (options.min_tokens) body["min_tokens"] = *options.min_tokens;
   if (options.max_tokens) body["max_completion_tokens"] = *options.max_tokens;
   if (options.deadline_ms) body["deadline_ms"] = *options.deadline_ms;
   if (options.temperature) body["temperature"] = *options.temperature;
@@ -176,6 +178,7 @@ CommandAction DefineAskCommand(CLI::App& parser) {
   options->client.AddOptions(parser);
   parser.add_option("--encoding", options->conversion.text_encoding, "The encoding of a text file")
       ->capture_default_str();
+  parser.add_option("--min-tokens", options->min_tokens, "The shortest answer, even if it loops");
   parser.add_option("--max-tokens", options->max_tokens, "The longest answer, in tokens");
   parser.add_option("--deadline-ms", options->deadline_ms, "The longest wait for the first token");
   parser.add_option("--temperature", options->temperature,

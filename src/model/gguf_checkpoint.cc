@@ -188,12 +188,7 @@ Result<TokenizerData> ParseTokenizer(const JsonFields& fields) {
       data.end_of_sequence_tokens.push_back(token_id);
     }
   }
-  for (const TokenId token_id :
-       fields.Get<std::vector<TokenId>>("tokenizer.ggml.eos_token_ids", {})) {
-    // A repeated ID would change the model hash.
-    if (std::ranges::count(data.end_of_sequence_tokens, token_id) > 0) continue;
-    data.end_of_sequence_tokens.push_back(token_id);
-  }
+  data.gguf_end_tokens = fields.Get<std::vector<TokenId>>("tokenizer.ggml.eos_token_ids", {});
   data.adds_bos_token = fields.Get("tokenizer.ggml.add_bos_token", false);
   data.sampling_defaults = {
       .temperature = fields.Get("general.sampling.temp", 0.0F),

@@ -50,6 +50,7 @@ Status Tokenizer::State::BuildTokenTables(const TokenizerData& data) {
     token_bytes.push_back(DecodeByteAlphabet(text).value_or(text));
   }
   end_of_sequence_tokens = data.end_of_sequence_tokens;
+  std::ranges::copy(data.gguf_end_tokens, std::back_inserter(end_of_sequence_tokens));
   for (const AddedToken& token : data.added_tokens) {
     if (token.token_id < 0 || token.token_id >= kMaxVocabularySize || !IsValidUtf8(token.text)) {
       return MakeError(ErrorCode::kDataCorrupt, "added token {} has an invalid ID or invalid UTF-8",
@@ -127,7 +128,8 @@ Result<Tokenizer> Tokenizer::Create(const TokenizerData& data) {
               .chat_template = ChatTemplate::Compile(data),
               .sampling_defaults = data.sampling_defaults,
               .normalizes_to_nfc = data.pre_tokenizer.normalizes_to_nfc};
-  for (const std::string& source : data.pre_tokenizer.split_patterns) {
+  for (const std::string& source : std::span(data.pre_tokenizer.split_patterns)
+                                       .subspan(data.pre_tokenizer.skipped_pattern_count)) {
     SEQSPLIT_ASSIGN_OR_RETURN(SplitPattern pattern, SplitPattern::Compile(source));
     state.split_patterns.push_back(std::move(pattern));
   }

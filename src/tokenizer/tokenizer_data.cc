@@ -251,7 +251,11 @@ Result<PreTokenizer> GetNamedPreTokenizer(std::string_view name) {
     return PreTokenizer{.split_patterns = {kDigitPattern, kGpt2Pattern}};
   }
   // "refact" is Granite 3, whose tokenizer.json has no digit split, although llama.cpp adds one.
-  if (name == "gpt-2" || name == "refact") return PreTokenizer{.split_patterns = {kGpt2Pattern}};
+  if (name == "refact") {
+    return PreTokenizer{.split_patterns = {kDigitPattern, kGpt2Pattern},
+                        .skipped_pattern_count = 1};
+  }
+  if (name == "gpt-2") return PreTokenizer{.split_patterns = {kGpt2Pattern}};
   return MakeUnsupportedError(fmt::format("pre-tokenizer \"{}\"", name));
 }
 

@@ -27,6 +27,8 @@ struct PreTokenizer {
   // Regular expressions, applied in order. Each match and each gap between matches is a piece.
   std::vector<std::string> split_patterns;
   bool ignores_merges = false;  // A piece that is in the vocabulary is one token.
+  // The leading patterns that are not applied. They remain because stored model hashes cover them.
+  int skipped_pattern_count = 0;
 };
 
 // The sampling settings that a model's authors recommend. The default values are greedy decoding.
@@ -57,6 +59,8 @@ struct TokenizerData {
   SamplingDefaults sampling_defaults;
   // The tokens that end a response, in addition to `eos_token`.
   std::vector<TokenId> end_of_sequence_tokens;
+  // Further such tokens, which the model hash covers only as part of their GGUF file.
+  std::vector<TokenId> gguf_end_tokens;
 };
 
 // Reads tokenizer.json from a Hugging Face model directory and, where present,

@@ -213,22 +213,22 @@ json FormatRecordJson(const wire::ResponseHeader& header, std::span<const wire::
   for (const wire::Token& token : tokens) {
     token_objects.push_back(FormatStoredToken(plan_id, token, header.sampling().logprobs()));
   }
-  return {
-      {"id", header.response_id()},
-      {"plan_id", plan_id},
-      {"plan", FormatPlan(header)},
-      {"prompt_tokens", GetWholePromptTokens(header)},
-      {"sampling", FormatSampling(header.sampling())},
-      {"calibrated_accuracy", header.calibrated_accuracy()},
-      {"selection_score", header.selection_score() > 0 ? json(header.selection_score()) : json()},
-      {"cached_token_count", header.cached_token_count()},
-      {"created_unix_ms", header.created_unix_ms()},
-      {"nonce", EncodeHex(header.nonce())},
-      {"principal", header.principal()},
-      {"cache_scope", header.cache_scope()},
-      {"idempotency_key", header.idempotency_key()},
-      {"api_metadata", header.api_metadata()},
-      {"tokens", std::move(token_objects)}};
+  json record = {{"id", header.response_id()},
+                 {"plan_id", plan_id},
+                 {"plan", FormatPlan(header)},
+                 {"prompt_tokens", GetWholePromptTokens(header)},
+                 {"sampling", FormatSampling(header.sampling())},
+                 {"calibrated_accuracy", header.calibrated_accuracy()},
+                 {"cached_token_count", header.cached_token_count()},
+                 {"created_unix_ms", header.created_unix_ms()},
+                 {"nonce", EncodeHex(header.nonce())},
+                 {"principal", header.principal()},
+                 {"idempotency_key", header.idempotency_key()},
+                 {"api_metadata", header.api_metadata()},
+                 {"tokens", std::move(token_objects)}};
+  if (header.selection_score() > 0) record["selection_score"] = header.selection_score();
+  if (!header.cache_scope().empty()) record["cache_scope"] = header.cache_scope();
+  return record;
 }
 
 Result<Record> ParseRecordJson(const json& json) {

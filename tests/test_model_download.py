@@ -3,7 +3,10 @@
 import hashlib
 import json
 import re
+import ssl
+import subprocess
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -17,6 +20,7 @@ from tiny_checkpoints import (
 
 NAME = "owner/name"
 COMMIT = "0123456789abcdef0123456789abcdef01234567"
+TREE_PATH = f"/api/models/{NAME}/tree/{COMMIT}"
 WEIGHTS = "model.safetensors"
 PARTIAL_BYTE_COUNT = 100_000
 
@@ -33,23 +37,24 @@ class HubHandler(BaseHTTPRequestHandler):
     def log_message(self, *_):
         pass
 
-    def send_body(self, status, body, sent_byte_count=None):
+    def send_body(self, status, body, sent_byte_count=None, **headers):
         self.send_response(status)
+        for name, value in headers.items():
+            self.send_header(name, value)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body[:sent_byte_count])
 
     def do_GET(self):
         hub = self.server
-        name = self.path.rsplit("/", 1)[1]
+        name = self.path.partition(f"/resolve/{COMMIT}/")[2] or self.path.rsplit("/", 1)[1]
         hub.requests.append((name, self.headers))
         if hub.token and self.headers["Authorization"] != f"Bearer {hub.token}":
             self.send_body(401, b"")
         elif self.path == f"/api/models/{NAME}/revision/main":
             self.send_body(200, json.dumps({"sha": COMMIT}).encode())
-        elif self.path == f"/api/models/{NAME}/tree/{COMMIT}":
-            tree = [describe_file(*item) for item in hub.files.items()]
-            self.send_body(200, json.dumps(tree).encode())
+        elif self.path.startswith(TREE_PATH):
+            self.send_tree_page()
         elif self.path != f"/{NAME}/resolve/{COMMIT}/{name}":
             self.send_body(404, b"")
         elif name == WEIGHTS and hub.storage_url:
@@ -59,10 +64,23 @@ class HubHandler(BaseHTTPRequestHandler):
         else:
             self.send_file(name, hub.faults[name].pop(0) if hub.faults.get(name) else None)
 
+    def send_tree_page(self):
+        hub = self.server
+        path, _, cursor = self.path.partition("?cursor=")
+        directory = path.removeprefix(TREE_PATH).lstrip("/")
+        items = [item for item in hub.files.items() if item[0].rpartition("/")[0] == directory]
+        end = int(cursor or 0) + hub.page_size
+        tree = [describe_file(*item) for item in items[end - hub.page_size : end]]
+        link = f'<{hub.url}{path}?cursor={end}>; rel="next"' if end < len(items) else ""
+        self.send_body(200, json.dumps(tree).encode(), Link=link)
+
     def send_file(self, name, fault):
         contents = self.server.files[name]
         if isinstance(fault, int):
             self.send_body(fault, b"an error page")
+            return
+        if isinstance(fault, dict):
+            self.send_body(429, b"", **fault)
             return
         if fault == "corrupt":
             contents = contents[:-1] + bytes([contents[-1] ^ 1])
@@ -79,12 +97,15 @@ class HubHandler(BaseHTTPRequestHandler):
 class MockHub(ThreadingHTTPServer):
     request_queue_size = 64
 
-    def __init__(self, files, cache_directory):
+    def __init__(self, files, cache_directory, tls_context=None):
         super().__init__(("127.0.0.1", 0), HubHandler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.url = f"http{'s' if tls_context else ''}://127.0.0.1:{self.server_port}"
+        if tls_context:
+            self.socket = tls_context.wrap_socket(self.socket, server_side=True)
         self.files = files
         self.cache_directory = cache_directory
         self.token = ""
+        self.page_size = 1000
         self.storage_url = ""
         self.faults = {}  # For each file name, the faults of its next requests.
         self.requests = []
@@ -94,11 +115,10 @@ class MockHub(ThreadingHTTPServer):
         self.shutdown()
         self.server_close()
 
-    def start_download(self, name=NAME, token=""):
+    def start_download(self, name=NAME, token="", **variables):
         arguments = ["model", "--threads", 1, "--model", name]
-        return start_seqsplit(
-            self.cache_directory, *arguments, HF_ENDPOINT=self.url, HF_TOKEN=token, no_proxy="*"
-        )
+        variables |= {"HF_ENDPOINT": self.url, "HF_TOKEN": token, "HF_HOME": self.cache_directory}
+        return start_seqsplit(self.cache_directory, *arguments, no_proxy="*", **variables)
 
     def list_weight_ranges(self):
         return [headers["Range"] for name, headers in self.requests if name == WEIGHTS]
@@ -193,6 +213,48 @@ def test_downloads_a_gguf_file_alone(hub):
     hub.files["a.gguf"] = b"GGUF\1\0\0\0"
     assert "GGUF version 1" in read_error(hub.start_download(f"{NAME}/a.gguf"))
     assert [name for name, _ in hub.requests] == ["main", COMMIT, "a.gguf"]
+
+
+def test_downloads_a_gguf_file_from_a_subdirectory(hub):
+    hub.files |= {"a.gguf": b"not this file", "q8/a.gguf": b"GGUF\1\0\0\0"}
+    read_error(hub.start_download(f"{NAME}/a.gguf"))
+    assert "GGUF version 1" in read_error(hub.start_download(f"{NAME}/q8/a.gguf"))
+
+
+def test_reads_every_page_of_a_listing(hub, expected_hash):
+    hub.page_size = 1
+    assert read_model_hash(hub.start_download()) == expected_hash
+
+
+def test_offline_mode_sends_no_request(hub):
+    assert "HF_HUB_OFFLINE" in read_error(hub.start_download(HF_HUB_OFFLINE="true"))
+    assert hub.requests == []
+
+
+def test_uses_the_token_of_a_login(hub, expected_hash):
+    hub.token = "test-token"
+    (hub.cache_directory / "token").write_text(hub.token + "\n")
+    assert read_model_hash(hub.start_download()) == expected_hash
+
+
+@pytest.mark.parametrize("headers", [{"Retry-After": "2"}, {"RateLimit": '"resolvers";r=0;t=2'}])
+def test_waits_as_long_as_a_rate_limit_asks(hub, expected_hash, headers):
+    hub.faults[WEIGHTS] = [headers]
+    start_time = time.monotonic()
+    assert read_model_hash(hub.start_download()) == expected_hash
+    assert time.monotonic() - start_time >= 2
+
+
+def test_trusts_the_authorities_of_ssl_cert_file(hub, expected_hash, tmp_path):
+    certificate, key = tmp_path / "hub.crt", tmp_path / "hub.key"
+    command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=hub"]
+    command += ["-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key]
+    subprocess.run(command, check=True)
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls_context.load_cert_chain(certificate, key)
+    with MockHub(hub.files, tmp_path, tls_context) as tls_hub:
+        assert "certificate" in read_error(tls_hub.start_download())
+        assert read_model_hash(tls_hub.start_download(SSL_CERT_FILE=certificate)) == expected_hash
 
 
 def test_the_hash_of_a_published_model_is_stable(tmp_path):

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <memory>
 
 namespace seqsplit {
@@ -77,7 +78,9 @@ void ConfigureTransfer(Transfer& transfer) {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, ReceiveBody);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
-  if (!request.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, request.ca_file.c_str());
+  const char* ca_file =
+      request.ca_file.empty() ? std::getenv("SSL_CERT_FILE") : request.ca_file.c_str();
+  if (ca_file != nullptr && *ca_file != '\0') curl_easy_setopt(handle, CURLOPT_CAINFO, ca_file);
 }
 
 CURLcode RunTransfer(Transfer& transfer) {
@@ -117,6 +120,11 @@ Result<HttpClientReply> SendHttpRequest(const HttpClientRequest& request) {
   curl_easy_getinfo(transfer.handle.get(), CURLINFO_RETRY_AFTER, &retry_after_s);
   transfer.reply.status = transfer.GetStatus();
   transfer.reply.retry_after = std::chrono::seconds(retry_after_s);
+  for (curl_header* header = nullptr;
+       (header = curl_easy_nextheader(transfer.handle.get(), CURLH_HEADER, -1, header)) !=
+       nullptr;) {
+    transfer.reply.headers[boost::to_lower_copy(std::string(header->name))] = header->value;
+  }
   return std::move(transfer.reply);
 }
 

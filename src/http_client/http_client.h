@@ -3,6 +3,7 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,7 +18,8 @@ struct HttpClientRequest {
   std::string api_key;               // Sent as a bearer key unless it is empty.
   std::vector<std::string> headers;  // Each is "Name: value".
   std::string body;
-  std::filesystem::path ca_file;  // Default: the system's certificate authorities.
+  std::filesystem::path
+      ca_file;  // Default: $SSL_CERT_FILE, or the system's certificate authorities.
 
   // Follows redirects, obeys the environment's proxy settings and has a longer connect timeout.
   // False for a request to a node, because a document must not leave the office's network.
@@ -36,6 +38,7 @@ struct HttpClientReply {
   int status = 0;
   std::string body;
   std::chrono::seconds retry_after{0};
+  std::map<std::string, std::string> headers;  // By lower-case name.
 };
 
 // Sends one request on a new connection, and blocks until the reply ends. Fails

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <chrono>
 #include <cstdlib>
 #include <thread>
 
+#include "base/file.h"
 #include "http_client/http_client.h"
 
 namespace seqsplit {
@@ -14,6 +16,46 @@ namespace {
 
 constexpr int kMaxFailureCount = 5;  // Consecutive, without progress.
 constexpr std::chrono::milliseconds kRetryDelay{500};
+constexpr std::chrono::seconds kMaxRetryAfter{600};
+
+// Returns the value of the first of these variables that is not empty, or an empty string.
+std::string ReadVariable(std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    if (const char* value = std::getenv(name); value && *value) return value;
+  }
+  return "";
+}
+
+std::string ReadToken() {
+  std::string token = ReadVariable({"HF_TOKEN", "HUGGING_FACE_HUB_TOKEN"});
+  if (!token.empty()) return token;
+  for (const auto& [name, suffix] : {std::pair{"HF_TOKEN_PATH", ""},
+                                     {"HF_HOME", "/token"},
+                                     {"XDG_CACHE_HOME", "/huggingface/token"},
+                                     {"HOME", "/.cache/huggingface/token"}}) {
+    if (const std::string path = ReadVariable({name}); !path.empty())
+      return ReadFile(path + suffix).value_or("");
+  }
+  return "";
+}
+
+// The hub states the wait after a 429 as `RateLimit: "api";r=0;t=SECONDS`.
+std::chrono::seconds GetRetryAfter(HttpClientReply& reply) {
+  constexpr std::string_view kMarker = ";r=0;t=";
+  const std::string value = boost::erase_all_copy(reply.headers["ratelimit"], " ");
+  const size_t offset = value.find(kMarker);
+  if (reply.status != 429 || offset == std::string::npos) return reply.retry_after;
+  return std::chrono::seconds(std::atoi(value.c_str() + offset + kMarker.size()));
+}
+
+// Parses `Link: <URL>; rel="next"`. Only the path is used, so the token goes to no other host, and
+// a mirror that repeats the hub's header still works.
+std::string FindNextPagePath(const std::string& link) {
+  const size_t relation_offset = link.find(R"(rel="next")");
+  if (relation_offset == std::string::npos) return "";
+  const size_t begin = link.find("/api/", link.rfind('<', relation_offset));
+  return begin == std::string::npos ? "" : link.substr(begin, link.find('>', begin) - begin);
+}
 
 ErrorCode ClassifyHttpStatus(int status) {
   if (status == 404) return ErrorCode::kNotFound;
@@ -22,9 +64,8 @@ ErrorCode ClassifyHttpStatus(int status) {
                                                          : ErrorCode::kIoFailure;
 }
 
-// Fails with kUnavailable if a retry can succeed.
-Status GetRange(const HubSettings& settings, const std::string& path, uint64_t first_byte,
-                const BodyConsumer& consume_body) {
+Result<HttpClientReply> GetRange(const HubSettings& settings, const std::string& path,
+                                 uint64_t first_byte, const BodyConsumer& consume_body) {
   HttpClientRequest request{
       .url = settings.endpoint + path, .api_key = settings.token, .is_internet_request = true};
   if (first_byte > 0) request.headers.push_back(fmt::format("Range: bytes={}-", first_byte));
@@ -37,10 +78,7 @@ Status GetRange(const HubSettings& settings, const std::string& path, uint64_t f
   request.should_continue = [&](std::chrono::milliseconds silence) {
     return silence < std::chrono::seconds(settings.idle_timeout_seconds);
   };
-  SEQSPLIT_ASSIGN_OR_RETURN(const HttpClientReply reply, SendHttpRequest(request));
-  if (reply.status / 100 == 2) return {};
-  return MakeError(ClassifyHttpStatus(reply.status), "{} returned HTTP {}", request.url,
-                   reply.status);
+  return SendHttpRequest(request);
 }
 
 }  // namespace
@@ -49,32 +87,43 @@ HubSettings ReadHubSettings() {
   HubSettings settings;
   if (const char* value = std::getenv("HF_ENDPOINT"); value && *value) settings.endpoint = value;
   if (settings.endpoint.ends_with('/')) settings.endpoint.pop_back();
-  if (const char* value = std::getenv("HF_TOKEN")) settings.token = value;
+  settings.token = boost::trim_copy(ReadToken());
+  const std::string offline =
+      boost::to_upper_copy(ReadVariable({"HF_HUB_OFFLINE", "TRANSFORMERS_OFFLINE"}));
+  settings.allows_download =
+      offline != "1" && offline != "ON" && offline != "YES" && offline != "TRUE";
   if (const char* value = std::getenv("HF_HUB_DOWNLOAD_TIMEOUT"); value && std::atoi(value) > 0) {
     settings.idle_timeout_seconds = std::atoi(value);
   }
   return settings;
 }
 
-Status GetHubResource(const HubSettings& settings, const std::string& path, uint64_t first_byte,
-                      const BodyConsumer& consume_body) {
+Result<std::string> GetHubResource(const HubSettings& settings, const std::string& path,
+                                   uint64_t first_byte, const BodyConsumer& consume_body) {
   uint64_t highest_offset = first_byte;
   for (int failure_count = 0;;) {
     uint64_t end_offset = first_byte;
-    Status status =
+    Result<HttpClientReply> reply =
         GetRange(settings, path, first_byte, [&](uint64_t offset, std::string_view bytes) {
           end_offset = offset + bytes.size();
           return consume_body(offset, bytes);
         });
+    if (reply && reply->status / 100 == 2) return FindNextPagePath(reply->headers["link"]);
+    const Error error = reply
+                            ? MakeError(ClassifyHttpStatus(reply->status), "{}{} returned HTTP {}",
+                                        settings.endpoint, path, reply->status)
+                                  .error()
+                            : reply.error();
     first_byte = end_offset;
     failure_count = end_offset > highest_offset ? 1 : failure_count + 1;
     highest_offset = std::max(highest_offset, end_offset);
-    if (status || status.error().code != ErrorCode::kUnavailable ||
-        failure_count == kMaxFailureCount) {
-      return status;
+    if (error.code != ErrorCode::kUnavailable || failure_count == kMaxFailureCount) {
+      return std::unexpected(error);
     }
-    spdlog::warn("{}; retrying", status.error().message);
-    std::this_thread::sleep_for(kRetryDelay * failure_count);
+    std::chrono::milliseconds delay = kRetryDelay * failure_count;
+    if (reply) delay += std::clamp(GetRetryAfter(*reply), {}, kMaxRetryAfter);
+    spdlog::warn("{}; retrying in {} ms", error.message, delay.count());
+    std::this_thread::sleep_for(delay);
   }
 }
 

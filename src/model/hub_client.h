@@ -16,7 +16,7 @@ struct HubSettings {
   int idle_timeout_seconds = 30;
 };
 
-// Returns the defaults, overridden by HF_ENDPOINT, HF_TOKEN and HF_HUB_DOWNLOAD_TIMEOUT.
+// Returns the defaults, overridden by the variables and the token file of huggingface_hub.
 HubSettings ReadHubSettings();
 
 // Receives each piece of a body with its offset in the resource. The first offset is 0 if the
@@ -24,8 +24,9 @@ HubSettings ReadHubSettings();
 using BodyConsumer = std::function<Status(uint64_t offset, std::string_view bytes)>;
 
 // Gets `path` from the hub, and resumes after a transient failure. `first_byte` counts as already
-// received. Blocks, and fails with kUnavailable after several failures without progress.
-Status GetHubResource(const HubSettings& settings, const std::string& path, uint64_t first_byte,
-                      const BodyConsumer& consume_body);
+// received. Blocks, and fails with kUnavailable after several failures without progress. Returns
+// the path of the next page of a listing, or an empty string.
+Result<std::string> GetHubResource(const HubSettings& settings, const std::string& path,
+                                   uint64_t first_byte, const BodyConsumer& consume_body);
 
 }  // namespace seqsplit

@@ -23,9 +23,11 @@ namespace fs = std::filesystem;
 // Lists the downloaded files' hashes in the format of sha256sum.
 constexpr std::string_view kManifestName = "seqsplit-download.sha256";
 constexpr size_t kMaxListingByteCount = 16 << 20;
+constexpr int kMaxListingPageCount = 100;
 
 struct RemoteFile {
   std::string name;
+  std::string repository_path;
   uint64_t byte_count = 0;
   bool is_lfs = false;
   std::string hash;  // Hexadecimal: SHA-256 for a Git LFS file, else Git's object ID.
@@ -74,18 +76,29 @@ class ModelDownload {
   }
 
  private:
-  // Returns {"response": RESPONSE}.
+  // Returns {"response": RESPONSE}. The pages of a listing are concatenated.
   Result<nlohmann::json> QueryRepository(const std::string& query) const {
-    std::string body;
-    const auto append = [&](uint64_t offset, std::string_view bytes) -> Status {
-      body.resize(offset);
-      if (body.append(bytes).size() <= kMaxListingByteCount) return {};
-      return MakeError(ErrorCode::kLimitExceeded, "the hub's {} response is too large", query);
-    };
-    SEQSPLIT_RETURN_IF_ERROR(
-        GetHubResource(settings_, "/api/models/" + repository_ + query, 0, append));
+    const auto size_error =
+        MakeError(ErrorCode::kLimitExceeded, "the hub's {} response is too large", query);
     nlohmann::json wrapper;
-    wrapper["response"] = nlohmann::json::parse(body, nullptr, false);
+    nlohmann::json& response = wrapper["response"];
+    std::string path = "/api/models/" + repository_ + query;
+    for (int page_count = 0; !path.empty(); ++page_count) {
+      if (page_count == kMaxListingPageCount) return size_error;
+      std::string body;
+      const auto append = [&](uint64_t offset, std::string_view bytes) -> Status {
+        body.resize(offset);
+        if (body.append(bytes).size() <= kMaxListingByteCount) return {};
+        return size_error;
+      };
+      SEQSPLIT_ASSIGN_OR_RETURN(path, GetHubResource(settings_, path, 0, append));
+      const nlohmann::json page = nlohmann::json::parse(body, nullptr, false);
+      if (response.is_array() && page.is_array()) {
+        response.insert(response.end(), page.begin(), page.end());
+      } else {
+        response = page;
+      }
+    }
     return wrapper;
   }
 
@@ -103,14 +116,15 @@ class ModelDownload {
     if (!IsSafeComponent(commit_)) revision_fields.Reject("sha", "is not a commit ID");
     SEQSPLIT_RETURN_IF_ERROR(revision_fields.GetStatus());
 
-    SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json tree, QueryRepository("/tree/" + commit_));
+    const fs::path tree_query = (fs::path("/tree") / commit_ / gguf_name_).parent_path();
+    SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json tree, QueryRepository(tree_query));
     const JsonFields tree_fields(tree, "the hub");
     std::vector<RemoteFile> files;
     for (const JsonFields& entry : tree_fields.GetObjects("response")) {
-      const auto name = entry.Get<std::string>("path");
-      if (!IsRequired(name)) continue;
+      const auto path = entry.Get<std::string>("path");
+      if (!IsRequired(path)) continue;
       const bool is_lfs = entry.Contains("lfs");
-      files.push_back({name, entry.Get<uint64_t>("size"), is_lfs,
+      files.push_back({fs::path(path).filename(), path, entry.Get<uint64_t>("size"), is_lfs,
                        (is_lfs ? entry.GetObject("lfs") : entry).Get<std::string>("oid")});
     }
     SEQSPLIT_RETURN_IF_ERROR(tree_fields.GetStatus());
@@ -147,9 +161,10 @@ class ModelDownload {
       progress.Update(finished_byte_count_ + offset + bytes.size());
       return file.WriteAt(offset, bytes);
     };
-    return GetHubResource(settings_,
-                          fmt::format("/{}/resolve/{}/{}", repository_, commit_, remote.name),
-                          stored_byte_count, write);
+    SEQSPLIT_RETURN_IF_ERROR(GetHubResource(
+        settings_, fmt::format("/{}/resolve/{}/{}", repository_, commit_, remote.repository_path),
+        stored_byte_count, write));
+    return {};
   }
 
   // Returns the file's SHA-256. The second attempt replaces a bad part from an earlier run.
@@ -171,7 +186,7 @@ class ModelDownload {
   }
 
   std::string repository_;
-  std::string gguf_name_;  // Empty for safetensors weights.
+  std::string gguf_name_;  // Its path in the repository. Empty for safetensors weights.
   const HubSettings& settings_;
   std::string commit_;
   uint64_t finished_byte_count_ = 0;
@@ -181,7 +196,8 @@ class ModelDownload {
 
 bool IsHubModelName(const std::string& name) {
   const fs::path path = name;
-  return std::ranges::count(name, '/') == (name.ends_with(".gguf") ? 2 : 1) &&
+  const auto slash_count = std::ranges::count(name, '/');
+  return (name.ends_with(".gguf") ? slash_count >= 2 : slash_count == 1) && !name.contains("//") &&
          std::all_of(path.begin(), path.end(),
                      [](const fs::path& component) { return IsSafeComponent(component.native()); });
 }
@@ -190,15 +206,19 @@ Result<fs::path> FetchHubModel(const std::string& name, const fs::path& models_d
                                const HubSettings& settings,
                                const ConfigValidator& validate_config) {
   const bool is_gguf = name.ends_with(".gguf");
-  const std::string repository = is_gguf ? fs::path(name).parent_path().string() : name;
-  const std::string gguf_name = is_gguf ? fs::path(name).filename().string() : "";
+  const std::string repository = name.substr(0, name.find('/', name.find('/') + 1));
+  const std::string gguf_name = is_gguf ? name.substr(repository.size() + 1) : "";
+  std::string suffix = name.substr(repository.size());
+  std::ranges::replace(suffix, '/', '@');
   // No name contains '@', so these paths belong to one model.
-  const fs::path directory = models_directory / (is_gguf ? repository + "@" + gguf_name : name);
+  const fs::path directory = models_directory / (repository + suffix);
   const fs::path partial_directory = directory.string() + "@partial";
-  fs::path model_path = is_gguf ? directory / gguf_name : directory;
+  fs::path model_path = is_gguf ? directory / fs::path(name).filename() : directory;
   if (PathExists(directory)) return model_path;
   if (!settings.allows_download) {
-    return MakeError(ErrorCode::kNotFound, "not in the cache {}", models_directory.string());
+    return MakeError(ErrorCode::kNotFound,
+                     "not in the cache {}, and downloads are off (HF_HUB_OFFLINE)",
+                     models_directory.string());
   }
 
   SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory.parent_path()));
@@ -235,7 +255,7 @@ Result<fs::path> ResolveModelPath(const std::string& name_or_path, const LoadOpt
                      "no such file or directory, and not a Hugging Face name (OWNER/NAME)");
   }
   HubSettings settings = ReadHubSettings();
-  settings.allows_download = options.allows_download;
+  settings.allows_download &= options.allows_download;
   return FetchHubModel(name_or_path, GetCacheDirectory(options) / "models", settings,
                        validate_config);
 }

@@ -11,7 +11,7 @@
 
 namespace seqsplit {
 
-// Returns whether `name` has the form OWNER/NAME or OWNER/NAME/FILE.gguf.
+// Returns whether `name` has the form OWNER/NAME or OWNER/NAME/[DIRECTORY/...]FILE.gguf.
 bool IsHubModelName(const std::string& name);
 
 // Refuses an unsupported model by the text of its config.json, before its weights are downloaded.

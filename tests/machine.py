@@ -20,8 +20,8 @@ class Machine:
         self.flags += ["--http-listen", f"0.0.0.0:{port}", "--deadline-ms", 60000]
         self.flags += ["--peer-listen", f"127.0.0.1:{reserve_port()}"]
 
-    def start_node(self):
-        self.processes.append(subprocess.Popen([BINARY_PATH, "serve", *self.config]))
+    def start_node(self, **options):
+        self.processes.append(subprocess.Popen([BINARY_PATH, "serve", *self.config], **options))
 
 
 def parse_join_arguments(text):

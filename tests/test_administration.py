@@ -26,8 +26,10 @@ def test_init_and_join_give_a_cluster_on_https(create_machine):
     assert "secret is wrong" in failure.stderr
     assert not (second.directory / "seqsplit.toml").exists()
     run_seqsplit("join", address, secret, *second.flags)
-    run_seqsplit("join", address, "-", *third.flags, input=secret + "\n")
     second.start_node()
+    # That member has no ca.key.
+    address = parse_join_arguments(run_seqsplit("join-command", *second.config).stdout)[1]
+    run_seqsplit("join", address, "-", *third.flags, input=secret + "\n")
     third.start_node()
 
     trust = ssl.create_default_context(cafile=first.directory / "data/ca.crt")
@@ -131,7 +133,7 @@ def test_removed_node_cannot_rejoin_but_an_absent_one_can(start_cluster):
         lambda: 'rejects this node: "node node0 was removed"' in cluster.log_path.read_text()
     )
     assert sorted(observer.get_members()) == ["node1", "node2", "node3"]
-    assert not removed.is_ready()
+    assert wait_until(lambda: removed.open_url("/health")).status == 503
     cluster.verify_response(absent.complete_chat()["id"])
 
 

@@ -4,7 +4,7 @@ import json
 import subprocess
 
 import pytest
-from local_cluster import BINARY_PATH
+from local_cluster import BINARY_PATH, run_seqsplit
 
 MACHINES = ["--peak-tops", "6", "--memory-gb-per-second", "50"]
 
@@ -50,6 +50,17 @@ def test_measured_machines_come_from_a_cluster_status(tmp_path):
     assert [task["prefill_tops"] for task in report["tasks"]] == [2, 2]
 
 
+def test_model_and_deadline_come_from_a_cluster_status(start_cluster, tmp_path):
+    cluster = start_cluster("--weight-bits", 4, node_count=2, model="random:tiny,layers=3")
+    path = tmp_path / "status.json"
+    path.write_text(cluster.run_command("status", "--json").stdout)
+    command = ["capacity", "--cluster-status", path, "--no-search"]
+    report = run_seqsplit(*command).stdout.split("Planning time")[0]
+    assert report.startswith(f"{cluster.model} on 2 machines") and "deadline 60 s" in report
+    options = ["--model", cluster.model, "--weight-bits", 4, "--deadline-ms", 60000]
+    assert run_seqsplit(*command, *options).stdout.startswith(report)
+
+
 def test_text_report_names_the_capacity_and_the_missing_calibration():
     result = run_capacity(*MACHINES)
     assert "requests an hour with 99% on time" in result.stdout
@@ -61,6 +72,7 @@ def test_text_report_names_the_capacity_and_the_missing_calibration():
     [
         (["--prompt-tokens", "40000"], "32768 positions"),
         (["--link-mbit", "0"], "--link-mbit"),
+        (["--accuracy-floor", "nan"], "--accuracy-floor"),
         (["--cluster-status", __file__], "not a JSON object"),
         ([*MACHINES, "--memory-budget-gb", "0.01"], "memory budget"),
     ],

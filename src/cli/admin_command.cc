@@ -1,4 +1,4 @@
-// The subcommands that change a running cluster: drain, remove, set-model and settings.
+// The subcommands that change a running cluster: drain, remove and settings.
 
 #include <fmt/format.h>
 
@@ -98,40 +98,6 @@ CommandAction DefineRemove(CLI::App& parser) {
   });
 }
 
-CommandAction DefineSetModel(CLI::App& parser) {
-  const auto* model =
-      parser.add_option("model", "Hugging Face name, or a path on this machine")->required();
-  const auto* bit_count =
-      parser.add_option("--weight-bits", "Bits per weight of the linear layers")
-          ->check(CLI::IsMember({4, 8}))
-          ->default_str("8");
-  return BindToCluster(parser, [=](ClusterEndpoints endpoints) -> Status {
-    auto name = model->as<std::string>();
-    if (std::filesystem::exists(name)) name = std::filesystem::absolute(name);
-    // The node that gets the request loads the model, so there is no failover to another machine.
-    endpoints.urls.resize(1);
-    SEQSPLIT_RETURN_IF_ERROR(ApplyChange(
-        endpoints,
-        {"POST", "/v1/admin/model", {{"model", name}, {"weight_bits", bit_count->as<int>()}}}));
-    fmt::print(stderr, "{} is loading {}.\n", endpoints.urls.front(), name);
-    while (true) {
-      std::this_thread::sleep_for(kPollInterval);
-      const Result<json> status = ReadClusterStatus(endpoints);
-      if (!status) continue;
-      const json change = status->value("model_change", json::object());
-      if (!change.is_object() || change["model"] != name) continue;
-      if (change["state"] == "failed") {
-        return MakeError(ErrorCode::kInvalidArgument, "the cluster keeps its model: {}",
-                         change.value("error", ""));
-      }
-      if (change["state"] == "completed") break;
-    }
-    fmt::print("That node runs {} now. The others copy it and switch; see `seqsplit status`.\n",
-               name);
-    return {};
-  });
-}
-
 Result<json> ParseAssignments(const std::vector<std::string>& assignments) {
   SettingTexts texts;
   for (const std::string& assignment : assignments) {
@@ -175,8 +141,6 @@ CommandAction DefineSettings(CLI::App& parser) {
 const CommandRegistration kDrainCommand({"drain", "Move a node's work to the others", DefineDrain});
 const CommandRegistration kRemoveCommand({"remove", "Remove a node so that it can never rejoin",
                                           DefineRemove});
-const CommandRegistration kSetModelCommand({"set-model", "Change the model on every node",
-                                            DefineSetModel});
 const CommandRegistration kSettingsCommand({"settings", "Show or change the cluster's settings",
                                             DefineSettings});
 

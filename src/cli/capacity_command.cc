@@ -39,10 +39,28 @@ struct CapacityOptions {
   bool prints_json = false;
 };
 
-Result<ClusterView> ReadMeasuredMachines(const std::string& path) {
+// Returns the machines of the status file, and takes from it each option that `parser` was not
+// given.
+Result<ClusterView> ApplyClusterStatus(const CLI::App& parser, CapacityOptions& options) {
+  const std::string& path = options.status_path;
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
   const auto json = nlohmann::json::parse(text, nullptr, false);
   const JsonFields status(json, path);
+  const auto adopt_field = [&](const char* option_name, const char* key, auto& value) {
+    if (parser.count(option_name) == 0) value = status.Get(key, value);
+  };
+  adopt_field("--deadline-ms", "deadline_ms", options.deadline_ms);
+  adopt_field("--accuracy-floor", "accuracy_floor", options.accuracy_floor);
+  if (parser.count("--model") == 0) {
+    options.model.name = status.Get<std::string>("model");
+    adopt_field("--weight-bits", "weight_bits", options.model.weight_bit_count);
+    const auto calibration = status.Get<std::string>("calibration", "");
+    if (options.calibration_path.empty() && !options.borrows_calibration) {
+      options.borrows_calibration = calibration == "borrowed";
+      if (calibration == "uploaded")
+        status.Reject("calibration", "is an uploaded table; pass it as --calibration-file");
+    }
+  }
   ClusterView view;
   for (const JsonFields& node : status.GetObjects("nodes")) {
     view.nodes[node.Get<std::string>("id")] = {
@@ -195,7 +213,10 @@ void PrintReport(const CapacityOptions& options, const Json& report) {
              options.traffic.requests_per_hour, format_count("machine_count_for_traffic"));
 }
 
-Status PredictCapacity(const CapacityOptions& options) {
+Status PredictCapacity(const CLI::App& parser, CapacityOptions options) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const ClusterView machines, options.status_path.empty()
+                                                            ? DescribeMachines(options)
+                                                            : ApplyClusterStatus(parser, options));
   SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape,
                             ReadModelShape(options.model.name, options.model.GetLoadOptions()));
   if (options.traffic.prompt_token_count >= shape.max_position_count) {
@@ -209,10 +230,6 @@ Status PredictCapacity(const CapacityOptions& options) {
                "The model is not calibrated, so only lossless plans are considered. See "
                "`seqsplit calibrate`, or pass --borrow-calibration for an estimate.\n");
   }
-  SEQSPLIT_ASSIGN_OR_RETURN(const ClusterView machines,
-                            options.status_path.empty()
-                                ? DescribeMachines(options)
-                                : ReadMeasuredMachines(options.status_path));
   const Planner planner({shape, std::move(calibration), options.accuracy_floor});
   SEQSPLIT_ASSIGN_OR_RETURN(const Json report, BuildReport(options, planner, machines));
   if (options.prints_json) {
@@ -223,13 +240,20 @@ Status PredictCapacity(const CapacityOptions& options) {
   return {};
 }
 
+// CLI::Range accepts NaN.
+std::string RejectNan(const std::string& text) {
+  return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : "";
+}
+
 void AddMachineOptions(CLI::App& parser, CapacityOptions& options) {
-  CLI::Option* status = parser.add_option("--cluster-status", options.status_path,
-                                          "Measured machines: a saved reply of GET /v1/cluster");
+  CLI::Option* status =
+      parser.add_option("--cluster-status", options.status_path,
+                        "Machines, model and settings: a saved reply of GET /v1/cluster");
   const auto add_description = [&](const char* name, auto& value, const char* description) {
     return parser.add_option(name, value, description)
         ->delimiter(',')
         ->check(CLI::Range(0.001, 1e6))
+        ->check(RejectNan)
         ->excludes(status);
   };
   add_description("--link-mbit", options.link_megabits_per_second, "Each machine's link, in Mbit/s")
@@ -253,6 +277,7 @@ CommandAction DefineCapacityCommand(CLI::App& parser) {
                               const char* description) {
     parser.add_option(name, value, description)
         ->check(CLI::Range(low, high))
+        ->check(RejectNan)
         ->capture_default_str();
   };
   Traffic& traffic = options->traffic;
@@ -268,7 +293,7 @@ CommandAction DefineCapacityCommand(CLI::App& parser) {
   parser.add_flag("--no-search", options->skips_search,
                   "Omit the capacity and the machine counts, which take many simulations");
   parser.add_flag("--json", options->prints_json, "Print JSON");
-  return [options] { return PredictCapacity(*options); };
+  return [options, &parser] { return PredictCapacity(parser, *options); };
 }
 
 const CommandRegistration kCapacityCommand({

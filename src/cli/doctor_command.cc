@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <set>
 
+#include "base/file.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/node_options.h"
 #include "kernels/instruction_set.h"
+#include "net/certificate.h"
 #include "net/socket_options.h"
 #include "node/https_certificate.h"
 
@@ -85,8 +87,15 @@ std::optional<std::string> CheckLocalNode(Report& report, const fs::path& config
       fmt::format("only {} MB; a full disk ends storage duty", free_bytes / 1'000'000));
   Report::RecommendCheck(
       !IsCertificateDue(*settings), "HTTPS certificate",
-      "it is missing, expires soon or lacks this machine's address; restart this node "
-      "while the node of `seqsplit init` runs");
+      "it is missing, not yet valid, expires soon or lacks this machine's address. It is renewed "
+      "while this node and the one with ca.key run with correct clocks");
+  const Status url_status = CheckUrlIsPermitted(*settings);
+  report.RequireCheck(url_status.has_value(), "URL " + settings->url, GetErrorMessage(url_status));
+  if (const auto authority = ReadFile(CertificateFiles(directory).authority_certificate)) {
+    Report::RecommendCheck(!IsHostPermitted(*authority, "any-site.invalid"),
+                           "name constraints of the CA",
+                           "it can sign for any site; see `seqsplit create-ca --replace`");
+  }
   Report::RecommendCheck(
       options->UsesHttps() || IsLoopbackHost(ParseHostPort(options->http_listen_address)->host),
       "encryption of the HTTP API", "plain_http sends documents unencrypted");
@@ -126,6 +135,9 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
                                                               other["is_reachable"];
                                                      }),
         fmt::format("it cannot reach {}, which is up; check the firewalls", peer.value("id", "")));
+  }
+  if (own_status->contains("model_error")) {
+    report.RequireCheck(false, subject + " model", own_status->value("model_error", ""));
   }
   const json& storage = own_status->at("storage");
   warn_if(

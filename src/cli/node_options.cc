@@ -10,7 +10,8 @@
 #include "cli/credential_file.h"
 #include "cli/model_options.h"
 #include "cli/toml_options.h"
-#include "node/host_resources.h"
+#include "node/machine_id.h"
+#include "node/state_file.h"
 
 namespace seqsplit {
 namespace {
@@ -41,29 +42,34 @@ std::string CheckNodeId(const std::string& text) {
   return is_valid ? "" : "a node ID has 1 to 63 ASCII letters, digits, '-', '_' or '.'";
 }
 
-// Returns the address that other machines use for a socket that listens on `address`.
-HostPort FindPublicAddress(HostPort address) {
-  if (IsWildcardHost(address.host)) {
-    const std::vector<std::string> hosts = ListLocalAddresses();
-    address.host = hosts.empty() ? "127.0.0.1" : hosts.front();
-  }
-  return address;
+bool IsPeerAddressDetected(const NodeOptions& options) {
+  return options.peer_address.empty() &&
+         IsWildcardHost(ParseHostPort(options.peer_listen_address)->host);
+}
+
+// Returns the address that other machines use for a socket that listens on `listen_address`.
+HostPort FindPublicAddress(const NodeOptions& options, const std::string& listen_address) {
+  HostPort address = *ParseHostPort(listen_address);
+  if (!IsWildcardHost(address.host)) return address;
+  if (!IsPeerAddressDetected(options)) return {SelectLocalHost("", {}), address.port};
+  const auto state = ReadNodeState(options.settings.data_directory).value_or(wire::NodeState());
+  std::vector<std::string> peer_addresses = options.settings.seed_addresses;
+  for (const wire::Member& member : state.members())
+    peer_addresses.push_back(member.peer_address());
+  return {SelectLocalHost(state.source_host(), peer_addresses), address.port};
 }
 
 std::vector<std::string> ListCertificateHosts(const std::string& url,
-                                              const HostPort& listen_address) {
+                                              const HostPort& http_address) {
   std::string authority = url.substr(url.find("://") + 3);
   authority = authority.substr(0, authority.find('/'));
   const Result<HostPort> address = ParseHostPort(authority);
-  std::vector<std::string> hosts{address ? address->host : authority,
-                                 FindPublicAddress(listen_address).host,
-                                 GetHostName(),
-                                 GetHostName() + ".local",
-                                 "localhost",
-                                 "127.0.0.1"};
-  std::ranges::sort(hosts);
-  hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
-  return hosts;
+  return {address ? address->host : authority,
+          http_address.host,
+          GetHostName(),
+          GetHostName() + ".local",
+          "localhost",
+          "127.0.0.1"};
 }
 
 fs::path GetHomePath(const char* relative_path) {
@@ -136,6 +142,7 @@ void NodeOptions::AddNetworkOptions(CLI::App& parser) {
   AddPathOption(parser, "--certificate-file", certificate_file,
                 "PEM chain for HTTPS; default: from the cluster CA");
   AddPathOption(parser, "--private-key-file", private_key_file, "PEM key of --certificate-file");
+  parser.add_option("--ca-name", settings.authority_names, std::string(kAuthorityNameDescription));
   parser.add_flag("--plain-http", is_plain_http, "No TLS beyond loopback, as behind a TLS proxy");
   AddPathOption(parser, "--initial-api-key-file", initial_api_key_file,
                 "The cluster's first admin key");
@@ -191,7 +198,7 @@ bool NodeOptions::UsesHttps() const {
 std::string NodeOptions::GetUrl() const {
   if (!settings.url.empty()) return settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
   return fmt::format("{}://{}", UsesHttps() ? "https" : "http",
-                     FormatHostPort(FindPublicAddress(*ParseHostPort(http_listen_address))));
+                     FormatHostPort(FindPublicAddress(*this, http_listen_address)));
 }
 
 Result<NodeSettings> NodeOptions::BuildSettings() const {
@@ -218,15 +225,14 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
   if (result.machine_id.empty()) result.machine_id = ReadMachineId();
   result.stores_records = !is_lend_only;
   result.peer_listen_address = *ParseHostPort(peer_listen_address);
-  result.peer_address = peer_address.empty() ? FindPublicAddress(result.peer_listen_address)
+  result.peer_address = peer_address.empty() ? FindPublicAddress(*this, peer_listen_address)
                                              : *ParseHostPort(peer_address);
-  result.is_peer_address_detected =
-      peer_address.empty() && IsWildcardHost(result.peer_listen_address.host);
+  result.is_peer_address_detected = IsPeerAddressDetected(*this);
   std::erase(result.seed_addresses, FormatHostPort(result.peer_address));
   result.url = GetUrl();
   if (UsesHttps() && certificate_file.empty()) {
     result.certificate_hosts =
-        ListCertificateHosts(result.url, *ParseHostPort(http_listen_address));
+        ListCertificateHosts(result.url, FindPublicAddress(*this, http_listen_address));
   }
   result.memory_budget_bytes = memory_budget_mb << 20;
   SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json initial_settings,

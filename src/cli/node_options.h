@@ -13,6 +13,8 @@ namespace seqsplit {
 
 inline constexpr uint16_t kDefaultHttpPort = 7400;
 inline constexpr uint16_t kDefaultPeerPort = 7401;
+inline constexpr std::string_view kAuthorityNameDescription =
+    "A public domain, host name or address that a new cluster CA may sign for; repeatable";
 
 // A node's options, as the command line and the TOML file give them. A file's key is the option's
 // name with underscores, and the command line takes precedence.

@@ -22,12 +22,14 @@ Result<WriteRegistryCall> ParseModelChange(const Node& node, const std::string& 
   const nlohmann::json json = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (json.is_object() && json.contains("model") && json["model"].is_string()) {
     const nlohmann::json bit_count = json.value("weight_bits", nlohmann::json(8));
-    if (bit_count == 4 || bit_count == 8) {
-      return BuildModelChangeEntry(node.GetState(), json["model"], bit_count);
+    const nlohmann::json is_dry_run = json.value("dry_run", nlohmann::json(false));
+    if ((bit_count == 4 || bit_count == 8) && is_dry_run.is_boolean()) {
+      return BuildModelChangeEntry(node.GetState(), json["model"], bit_count, is_dry_run);
     }
   }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   R"(expected {{"model": NAME}}, optionally with "weight_bits": 4 or 8)");
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      R"(expected {{"model": NAME}}, optionally with "weight_bits": 4 or 8 and "dry_run": true)");
 }
 
 std::vector<AdminRoute> BuildAdminRoutes(const Node& node) {
@@ -95,6 +97,11 @@ void ConfigureProcess(const NodeOptions& options) {
   UseSingleHeap();
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
+  // The usual soft limit of 1,024 descriptors is below HttpLimits::max_connection_count.
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
   // A core dump would put documents on the disk.
   const rlimit no_core_dump{};
   if (options.is_lend_only) setrlimit(RLIMIT_CORE, &no_core_dump);

@@ -18,6 +18,7 @@
 #include "node/administration.h"
 #include "node/bootstrap.h"
 #include "node/https_certificate.h"
+#include "node/model_check.h"
 
 namespace seqsplit {
 namespace {
@@ -107,9 +108,12 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
       LoadOrGenerateCredential(options.GetSecretFile(), GenerateClusterSecret));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string api_key,
                             LoadOrGenerateCredential(options.initial_api_key_file, GenerateApiKey));
-  SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(directory));
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
-  SEQSPLIT_RETURN_IF_ERROR(PrepareNodeAssets(settings, *state_file));
+  if (!fs::exists(CertificateFiles(directory).authority_key)) {
+    SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(settings));
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeAssets assets, PrepareNodeAssets(settings, *state_file));
+  SEQSPLIT_RETURN_IF_ERROR(EncodeSampleConversation(assets.model->tokenizer));
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
   SEQSPLIT_RETURN_IF_ERROR(FinishSetup(options));
   fmt::print(
@@ -137,14 +141,15 @@ Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& se
   SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
                             StateFile::Open(directory, options.settings.node_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings(secret));
-  SEQSPLIT_ASSIGN_OR_RETURN(const NodeId seed_node, QuerySeed(settings));
+  SEQSPLIT_ASSIGN_OR_RETURN(const wire::MemberList member_list, QuerySeed(settings));
   const wire::NodeState state = state_file->GetState();
-  if (state.members_size() > 0 &&
-      std::ranges::count(state.members(), seed_node, &wire::Member::node_id) == 0) {
-    return MakeError(ErrorCode::kConflict,
-                     "{} holds the data of a cluster without node {}; move it away, or join "
-                     "through a node that it knows",
-                     directory.string(), seed_node);
+  const auto is_known_peer = [&](const wire::Member& member) {
+    return member.node_id() != settings.node_id &&
+           std::ranges::count(state.members(), member.node_id(), &wire::Member::node_id) > 0;
+  };
+  if (state.members_size() > 0 && std::ranges::none_of(member_list.members(), is_known_peer)) {
+    return MakeError(ErrorCode::kConflict, "{} holds the data of another cluster; move it away",
+                     directory.string());
   }
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(options.GetSecretFile(), secret + "\n"));
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
@@ -182,23 +187,28 @@ CommandAction DefineJoinCommand(CLI::App& parser) {
 
 CommandAction DefineCreateAuthority(CLI::App& parser) {
   const auto* config_file = parser.add_option("--config", "The TOML file of this machine's node");
-  return [config_file]() -> Status {
+  const auto* replaces = parser.add_flag("--replace")->description("Even if this node has a CA");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  parser.add_option("--ca-name", *names, std::string(kAuthorityNameDescription));
+  return [=]() -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(const NodeOptions options,
                               ReadNodeOptions(config_file->as<std::string>()));
     const CertificateFiles files(options.settings.data_directory);
-    if (fs::exists(files.authority_key)) {
-      return MakeError(ErrorCode::kConflict, "this node already has a CA: {}",
+    if (fs::exists(files.authority_key) && !*replaces) {
+      return MakeError(ErrorCode::kConflict, "this node already has a CA in {}; pass --replace",
                        files.authority_key.string());
     }
-    SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(options.settings.data_directory));
-    fmt::print("Created {}. On each node, this one first, delete {} and restart the node.\n",
+    SEQSPLIT_ASSIGN_OR_RETURN(NodeSettings settings, options.BuildSettings());
+    std::ranges::copy(*names, std::back_inserter(settings.authority_names));
+    SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(settings));
+    fmt::print("Created {}. Import it into the browsers, and delete {} on each other node.\n",
                files.authority_certificate.string(), files.server_certificate.string());
     return TransferToServiceUser(options);
   };
 }
 
 const CommandRegistration kCreateAuthorityCommand({"create-ca",
-                                                   "Replace a cluster CA whose machine is gone",
+                                                   "Create a new cluster CA on this node",
                                                    DefineCreateAuthority});
 const CommandRegistration kInitCommand({"init", "Set up the first machine of a new cluster",
                                         DefineInit});

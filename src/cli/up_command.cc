@@ -12,13 +12,13 @@
 
 #include "api/api_key.h"
 #include "base/file.h"
+#include "base/resource_limits.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/credential_file.h"
 #include "cli/model_options.h"
 #include "cli/node_options.h"
 #include "node/administration.h"
-#include "node/host_resources.h"
 #include "node/state_file.h"
 
 namespace seqsplit {

@@ -46,6 +46,10 @@ Result<TokenizerData> ReadModelTokenizer(const std::string& name, const LoadOpti
   return std::move(checkpoint.tokenizer_data);
 }
 
+WeightFormat GetWeightFormat(const LoadOptions& options) {
+  return options.weight_bit_count == 8 ? WeightFormat::kInt8 : WeightFormat::kInt4;
+}
+
 // The steps of one LoadModel or ReadModelShape call.
 class ModelLoader {
  public:
@@ -85,9 +89,7 @@ class ModelLoader {
 
   Result<ModelWeights> LoadWeights() {
     ModelWeights weights;
-    WeightConverter converter(
-        checkpoint_, options_.weight_bit_count == 8 ? WeightFormat::kInt8 : WeightFormat::kInt4,
-        weights);
+    WeightConverter converter(checkpoint_, GetWeightFormat(options_), weights);
     SEQSPLIT_RETURN_IF_ERROR(converter.Allocate());
     if (checkpoint_.weight_files.empty()) {
       SEQSPLIT_RETURN_IF_ERROR(converter.Convert(pool_));
@@ -158,6 +160,13 @@ Result<std::shared_ptr<const Model>> LoadModel(const std::string& name_or_path,
 
 Result<ModelShape> ReadModelShape(const std::string& name_or_path, const LoadOptions& options) {
   return AddModelName(name_or_path, ModelLoader(name_or_path, options).ReadShape());
+}
+
+Result<int64_t> CountWeightBytes(const std::string& name_or_path, const LoadOptions& options) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
+                            AddModelName(name_or_path, OpenCheckpoint(name_or_path, options)));
+  ModelWeights weights;
+  return WeightConverter(checkpoint, GetWeightFormat(options), weights).GetByteCount();
 }
 
 Result<Tokenizer> LoadTokenizer(const std::string& name_or_path, const LoadOptions& options) {

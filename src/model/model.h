@@ -99,6 +99,9 @@ Result<std::shared_ptr<const Model>> LoadModel(const std::string& name_or_path,
 // downloads the model as LoadModel does.
 Result<ModelShape> ReadModelShape(const std::string& name_or_path, const LoadOptions& options = {});
 
+// Returns the size of the weights in memory, without reading them. It downloads the model too.
+Result<int64_t> CountWeightBytes(const std::string& name_or_path, const LoadOptions& options = {});
+
 // Returns the tokenizer that LoadModel would. A directory needs only the tokenizer's files.
 Result<Tokenizer> LoadTokenizer(const std::string& name_or_path, const LoadOptions& options = {});
 

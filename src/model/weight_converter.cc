@@ -1,7 +1,5 @@
 #include "model/weight_converter.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <atomic>
 #include <bit>
@@ -11,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/integer_math.h"
+#include "base/resource_limits.h"
 #include "model/weight_checksums.h"
 #include "plan/plan.h"
 
@@ -76,13 +75,14 @@ WeightConverter::WeightConverter(const Checkpoint& checkpoint, WeightFormat form
 }
 
 Status WeightConverter::Allocate() {
-  const size_t memory_byte_count = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const auto error =
-      MakeError(ErrorCode::kLimitExceeded,
-                "cannot allocate {:.1f} GB for the weights on a machine with {:.1f} GB of memory{}",
-                byte_count_ / 1e9, memory_byte_count / 1e9,
-                format_ == WeightFormat::kInt8 ? "; --weight-bits 4 needs less" : "");
-  if (byte_count_ > memory_byte_count) return error;
+  const size_t memory_byte_count = ReadMemoryLimitBytes();
+  const auto error = MakeError(
+      ErrorCode::kLimitExceeded,
+      "cannot allocate {:.2f} GB for the weights: this process may use {:.2f} GB of memory{}",
+      byte_count_ / 1e9, memory_byte_count / 1e9,
+      format_ == WeightFormat::kInt8 ? "; --weight-bits 4 needs less" : "");
+  constexpr size_t kMinProcessBytes = size_t{64} << 20;  // The program and the tokenizer.
+  if (byte_count_ + kMinProcessBytes > memory_byte_count) return error;
   try {
     weights_.memory.Reset(byte_count_);
   } catch (const std::bad_alloc&) {

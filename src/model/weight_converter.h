@@ -20,6 +20,8 @@ class WeightConverter {
   // in Allocate. Both references must outlive this object.
   WeightConverter(const Checkpoint& checkpoint, WeightFormat format, ModelWeights& weights);
 
+  size_t GetByteCount() const { return byte_count_; }
+
   // Allocates weights.memory, uninitialised. Fails with kLimitExceeded if it does not fit.
   Status Allocate();
 

@@ -3,12 +3,17 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/ip/udp.hpp>
 #include <charconv>
 #include <fstream>
+#include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <sstream>
 
 namespace seqsplit {
@@ -29,6 +34,25 @@ std::string FindDefaultInterface() {
     if (destination == "00000000") return interface;
   }
   return "";
+}
+
+// Returns an empty string if there is no route.
+std::string FindSourceHost(const HostPort& destination) {
+  using boost::asio::ip::udp;
+  try {
+    boost::asio::io_context context;
+    udp::socket socket(context);
+    socket.connect(*udp::resolver(context)
+                        .resolve(udp::v4(), destination.host, std::to_string(destination.port))
+                        .begin());
+    return socket.local_endpoint().address().to_string();
+  } catch (const boost::system::system_error&) {
+    return "";
+  }
+}
+
+uint32_t GetIpv4Bits(const sockaddr* address) {
+  return ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr);
 }
 
 }  // namespace
@@ -69,22 +93,40 @@ bool IsWildcardHost(const std::string& host) {
 
 std::string GetHostName() { return boost::asio::ip::host_name(); }
 
-std::vector<std::string> ListLocalAddresses() {
+std::vector<LocalAddress> ListLocalAddresses() {
   ifaddrs* first = nullptr;
   if (getifaddrs(&first) != 0) return {};
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> interfaces(first, freeifaddrs);
   const std::string default_interface = FindDefaultInterface();
-  std::vector<std::string> addresses;
+  std::multimap<std::pair<bool, bool>, LocalAddress> ranked_addresses;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET ||
-        (entry->ifa_flags & (IFF_LOOPBACK | IFF_RUNNING)) != IFF_RUNNING) {
+        (entry->ifa_flags & (IFF_LOOPBACK | IFF_UP)) != IFF_UP) {
       continue;
     }
-    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    addresses.insert(entry->ifa_name == default_interface ? addresses.begin() : addresses.end(),
-                     boost::asio::ip::address_v4(ntohl(address->sin_addr.s_addr)).to_string());
+    using boost::asio::ip::address_v4;
+    const uint32_t bits = GetIpv4Bits(entry->ifa_addr);
+    LocalAddress address{.host = address_v4(bits).to_string()};
+    if ((entry->ifa_flags & IFF_BROADCAST) != 0) {
+      address.broadcast_host = address_v4(bits | ~GetIpv4Bits(entry->ifa_netmask)).to_string();
+    }
+    ranked_addresses.emplace(
+        std::pair((entry->ifa_flags & IFF_RUNNING) == 0, entry->ifa_name != default_interface),
+        address);
   }
-  return addresses;
+  const auto addresses = std::views::values(ranked_addresses);
+  return {addresses.begin(), addresses.end()};
+}
+
+std::string SelectLocalHost(const std::string& previous_host,
+                            const std::vector<std::string>& peer_addresses) {
+  const std::vector<LocalAddress> addresses = ListLocalAddresses();
+  if (std::ranges::count(addresses, previous_host, &LocalAddress::host) > 0) return previous_host;
+  for (const std::string& peer_address : peer_addresses) {
+    std::string host = FindSourceHost(ParseHostPort(peer_address).value_or(HostPort()));
+    if (std::ranges::count(addresses, host, &LocalAddress::host) > 0) return host;
+  }
+  return addresses.empty() ? "127.0.0.1" : addresses.front().host;
 }
 
 }  // namespace seqsplit

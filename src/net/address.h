@@ -27,8 +27,19 @@ bool IsWildcardHost(const std::string& host);
 
 std::string GetHostName();
 
-// Returns the IPv4 addresses of the running interfaces other than loopback. That of the default
-// route's interface is first.
-std::vector<std::string> ListLocalAddresses();
+struct LocalAddress {
+  std::string host;
+  std::string broadcast_host;  // Empty on a point-to-point link.
+};
+
+// Returns the IPv4 addresses of the enabled interfaces other than loopback. That of the default
+// route's interface is first, and those without a carrier are last.
+std::vector<LocalAddress> ListLocalAddresses();
+
+// Returns this machine's address for other machines: `previous_host` if it still has that, else the
+// source address of its route to one of `peer_addresses`, else the first of ListLocalAddresses. It
+// resolves host names, but sends nothing to the peers.
+std::string SelectLocalHost(const std::string& previous_host,
+                            const std::vector<std::string>& peer_addresses);
 
 }  // namespace seqsplit

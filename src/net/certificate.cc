@@ -1,9 +1,13 @@
 #include "net/certificate.h"
 
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <boost/asio/ip/address.hpp>
+#include <boost/asio/ip/network_v4.hpp>
+#include <boost/asio/ip/network_v6.hpp>
 #include <cstring>
 #include <memory>
 
@@ -18,6 +22,14 @@ namespace {
 template <typename Object>
 using Owned = std::unique_ptr<Object, void (*)(Object*)>;
 using Extensions = std::vector<std::pair<int, std::string>>;
+
+constexpr std::string_view kPrivateNameConstraints =
+    "critical,permitted;DNS:localhost,permitted;DNS:local,permitted;DNS:internal,"
+    "permitted;DNS:lan,permitted;DNS:home.arpa,permitted;IP:127.0.0.0/255.0.0.0,"
+    "permitted;IP:10.0.0.0/255.0.0.0,permitted;IP:172.16.0.0/255.240.0.0,"
+    "permitted;IP:192.168.0.0/255.255.0.0,permitted;IP:100.64.0.0/255.192.0.0,"
+    "permitted;IP:169.254.0.0/255.255.0.0,permitted;IP:fc00::/fe00::,"
+    "permitted;IP:::1/ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff";
 
 template <typename Object, typename Reader>
 Result<Owned<Object>> ParsePem(const std::string& text, Reader read, void (*release)(Object*),
@@ -46,9 +58,37 @@ std::string FormatPem(Writer write) {
   return {text, size};
 }
 
+// Returns "IP:HOST" or "DNS:HOST", in the syntax of OpenSSL's extension values.
+Result<std::string> FormatGeneralName(const std::string& host) {
+  if (IsIpAddress(host)) return "IP:" + host;
+  const bool is_name = !host.empty() && std::ranges::all_of(host, [](unsigned char character) {
+    return std::isalnum(character) || std::string_view("-._").contains(character);
+  });
+  if (is_name) return "DNS:" + host;
+  return MakeError(ErrorCode::kInvalidArgument, "\"{}\" is not a host name", host);
+}
+
+Result<std::string> FormatSubtree(const std::string& name) {
+  if (!IsIpAddress(name)) return FormatGeneralName(name);
+  namespace ip = boost::asio::ip;
+  const ip::address address = ip::make_address(name);
+  return address.is_v4() ? fmt::format("IP:{}/255.255.255.0",
+                                       ip::network_v4(address.to_v4(), 24).network().to_string())
+                         : fmt::format("IP:{}/ffff:ffff:ffff:ffff::",
+                                       ip::network_v6(address.to_v6(), 64).network().to_string());
+}
+
+Status AddExtension(X509* certificate, X509V3_CTX* context, int id, const std::string& value) {
+  const Owned<X509_EXTENSION> extension(X509V3_EXT_conf_nid(nullptr, context, id, value.c_str()),
+                                        X509_EXTENSION_free);
+  if (extension && X509_add_ext(certificate, extension.get(), -1) == 1) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "invalid certificate extension {}", value);
+}
+
 struct CertificateContents {
   std::string common_name;
   EVP_PKEY* public_key = nullptr;
+  int backdated_day_count = 1;
   int valid_day_count = 0;
   Extensions extensions;
 };
@@ -63,7 +103,7 @@ Result<std::string> SignCertificate(const CertificateContents& contents, X509* i
   std::memcpy(&serial_number, GenerateRandomBytes(8).data(), sizeof(serial_number));
   X509_set_version(certificate, X509_VERSION_3);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number | 1);
-  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -contents.backdated_day_count, 0, nullptr);
   X509_time_adj_ex(X509_getm_notAfter(certificate), contents.valid_day_count - 1, 0, nullptr);
   X509_set_pubkey(certificate, contents.public_key);
   const std::string name = contents.common_name.substr(0, ub_common_name);
@@ -77,11 +117,7 @@ Result<std::string> SignCertificate(const CertificateContents& contents, X509* i
   extensions.emplace_back(NID_subject_key_identifier, "hash");
   extensions.emplace_back(NID_authority_key_identifier, "keyid");
   for (const auto& [id, value] : extensions) {
-    const Owned<X509_EXTENSION> extension(X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()),
-                                          X509_EXTENSION_free);
-    if (!extension || X509_add_ext(certificate, extension.get(), -1) != 1) {
-      return MakeError(ErrorCode::kInvalidArgument, "invalid certificate extension {}", value);
-    }
+    SEQSPLIT_RETURN_IF_ERROR(AddExtension(certificate, &context, id, value));
   }
   if (X509_sign(certificate, issuer_key, EVP_sha256()) == 0) {
     return MakeError(ErrorCode::kInvalidArgument, "the authority's key cannot sign with SHA-256");
@@ -128,14 +164,46 @@ Result<std::string> ComputeKeyFingerprint(const std::string& private_key) {
 }
 
 Result<std::string> CreateAuthorityCertificate(const std::string& private_key,
-                                               const std::string& name) {
+                                               const std::string& name,
+                                               const std::vector<std::string>& extra_names) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto key, ParsePrivateKey(private_key));
+  std::string constraints(kPrivateNameConstraints);
+  for (const std::string& extra_name : extra_names) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string subtree, FormatSubtree(extra_name));
+    constraints += ",permitted;" + subtree;
+  }
+  // Browsers keep this certificate, so it must stay valid after a clock that was ahead is
+  // corrected.
   return SignCertificate({.common_name = name,
                           .public_key = key.get(),
+                          .backdated_day_count = 20 * 365,
                           .valid_day_count = 20 * 365,
                           .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                                         {NID_key_usage, "critical,keyCertSign,cRLSign"}}},
+                                         {NID_key_usage, "critical,keyCertSign,cRLSign"},
+                                         {NID_name_constraints, constraints}}},
                          nullptr, key.get());
+}
+
+bool IsIssuedBy(const std::string& certificate, const std::string& authority_certificate) {
+  const auto subject = ParseCertificate(certificate);
+  const auto issuer = ParseCertificate(authority_certificate);
+  return subject && issuer && X509_check_issued(issuer->get(), subject->get()) == X509_V_OK;
+}
+
+bool IsHostPermitted(const std::string& authority_certificate, const std::string& host) {
+  const auto authority = ParseCertificate(authority_certificate);
+  if (!authority) return true;
+  const Owned<NAME_CONSTRAINTS> constraints(
+      static_cast<NAME_CONSTRAINTS*>(
+          X509_get_ext_d2i(authority->get(), NID_name_constraints, nullptr, nullptr)),
+      NAME_CONSTRAINTS_free);
+  if (!constraints) return true;
+  const Owned<X509> probe(X509_new(), X509_free);
+  const Result<std::string> name = FormatGeneralName(host);
+  if (!name || !AddExtension(probe.get(), nullptr, NID_subject_alt_name, *name)) return false;
+  X509_get_extension_flags(probe.get());  // Decodes the extension that the check reads.
+  ERR_clear_error();                      // An unsigned certificate has no fingerprint.
+  return NAME_CONSTRAINTS_check(probe.get(), constraints.get()) == X509_V_OK;
 }
 
 Result<std::string> IssueServerCertificate(const KeyedCertificate& authority,
@@ -147,14 +215,9 @@ Result<std::string> IssueServerCertificate(const KeyedCertificate& authority,
       const auto key, ParsePem(public_key, PEM_read_bio_PUBKEY, EVP_PKEY_free, "a public key"));
   std::string names;
   for (const std::string& host : hosts) {
-    const bool is_name = !host.empty() && std::ranges::all_of(host, [](unsigned char character) {
-      return std::isalnum(character) || std::string_view("-._").contains(character);
-    });
-    if (!is_name && !IsIpAddress(host)) {
-      return MakeError(ErrorCode::kInvalidArgument, "\"{}\" is not a host name", host);
-    }
-    names +=
-        fmt::format("{}{}:{}", names.empty() ? "" : ",", IsIpAddress(host) ? "IP" : "DNS", host);
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string name, FormatGeneralName(host));
+    // One name outside the constraints would invalidate the certificate for all of them.
+    if (IsHostPermitted(authority.certificate, host)) names += (names.empty() ? "" : ",") + name;
   }
   return SignCertificate({.common_name = "seqsplit node",
                           .public_key = key.get(),
@@ -173,11 +236,14 @@ bool IsCertificateUsable(const KeyedCertificate& server, const std::vector<std::
   time_t end = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + period);
   return certificate && key && X509_check_private_key(certificate->get(), key->get()) == 1 &&
          X509_cmp_time(X509_get0_notAfter(certificate->get()), &end) > 0 &&
-         std::ranges::all_of(hosts, [&](const std::string& host) {
-           return (IsIpAddress(host)
-                       ? X509_check_ip_asc(certificate->get(), host.c_str(), 0)
-                       : X509_check_host(certificate->get(), host.c_str(), 0, 0, nullptr)) == 1;
-         });
+         X509_cmp_current_time(X509_get0_notBefore(certificate->get())) < 0 &&
+         std::ranges::all_of(
+             hosts,
+             [&](const std::string& host) {
+               return (IsIpAddress(host)
+                           ? X509_check_ip_asc(certificate->get(), host.c_str(), 0)
+                           : X509_check_host(certificate->get(), host.c_str(), 0, 0, nullptr)) == 1;
+             });
 }
 
 }  // namespace seqsplit

@@ -145,6 +145,7 @@ asio::awaitable<void> ChannelSender::Connect() {
   hello.set_follows_loss(has_unreported_loss_);
   co_await connection_->Dial(address_, peer_, hello);
   if (!connection_->IsOpen()) throw std::runtime_error("closed during the handshake");
+  source_host_ = connection_->GetStream().next_layer().local_endpoint().address().to_string();
   // The receiver sends nothing more, so the socket becomes readable only when it fails.
   connection_->GetStream().next_layer().async_wait(
       asio::socket_base::wait_read,

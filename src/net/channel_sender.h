@@ -33,6 +33,9 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
 
   void Enqueue(Frame frame);
   void CancelTransfer(uint64_t transfer_id);
+  const std::string& GetAddress() const { return address_; }
+  // Returns the local IP address of the latest connection.
+  const std::string& GetSourceHost() const { return source_host_; }
   bool IsConnected() const { return is_connected_; }
 
   // Returns the bytes that the peer has acknowledged since the previous call.
@@ -54,6 +57,7 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   const Channel channel_;
   uint64_t& sent_bytes_;
   std::string address_;
+  std::string source_host_;
   std::chrono::microseconds min_round_trip_time_{0};
   std::function<void()> on_state_change_;
   asio::steady_timer wake_timer_;

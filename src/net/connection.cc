@@ -17,7 +17,7 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 
 // Raised by any change to the frames or messages that an earlier release would misread.
-constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kProtocolVersion = 2;
 constexpr uint32_t kMaxHelloBytes = 64 << 10;
 // Below TCP's first retransmission of a SYN, so that a healed link is used sooner.
 constexpr std::chrono::milliseconds kConnectTimeout(700);
@@ -128,6 +128,15 @@ std::string Connection::FindRejection() const {
   return "";
 }
 
+std::string Connection::GetPeerAddress() const {
+  boost::system::error_code error;
+  const tcp::endpoint endpoint = stream_.next_layer().remote_endpoint(error);
+  const Result<HostPort> advertised = ParseHostPort(peer_hello_.peer_address());
+  return peer_hello_.is_address_detected() && advertised && !error
+             ? FormatHostPort({endpoint.address().to_string(), advertised->port})
+             : peer_hello_.peer_address();
+}
+
 void Connection::CloseAfter(std::chrono::milliseconds timeout) {
   timeout_timer_.expires_after(timeout);
   timeout_timer_.async_wait([weak = weak_from_this()](boost::system::error_code error) {
@@ -150,6 +159,7 @@ void Connection::AddIdentity(wire::Hello& hello) const {
   hello.set_protocol_version(kProtocolVersion);
   hello.set_node_id(credentials_.node_id);
   hello.set_peer_address(credentials_.advertised_address);
+  hello.set_is_address_detected(credentials_.is_address_detected);
   for (const std::string& secret : credentials_.trust.secrets) {
     hello.add_secret_proofs(ComputeProof(secret, is_server_));
   }

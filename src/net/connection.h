@@ -24,6 +24,7 @@ struct Credentials {
   asio::ssl::context tls{asio::ssl::context::tlsv13};
   std::string node_id;
   std::string advertised_address;
+  bool is_address_detected = false;
   PeerTrust trust;
 };
 
@@ -48,6 +49,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Returns why the current trust rejects the authenticated peer, or an empty string.
   std::string FindRejection() const;
+
+  // Returns the HOST:PORT at which this node can dial the authenticated peer.
+  std::string GetPeerAddress() const;
 
   const wire::Hello& GetPeerHello() const { return peer_hello_; }
   asio::ssl::stream<asio::ip::tcp::socket>& GetStream() { return stream_; }

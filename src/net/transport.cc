@@ -6,6 +6,7 @@
 
 #include "net/channel_receiver.h"
 #include "net/channel_sender.h"
+#include "net/peer_beacon.h"
 #include "net/socket_options.h"
 
 namespace seqsplit {
@@ -16,6 +17,7 @@ using asio::ip::tcp;
 constexpr int kMaxPendingHandshakeCount = 256;
 constexpr std::chrono::milliseconds kSeedRetryDelay(250);
 constexpr std::chrono::milliseconds kAcceptRetryDelay(100);
+constexpr std::chrono::seconds kBeaconInterval(2);
 
 class TlsTransport final : public Transport {
  public:
@@ -41,6 +43,8 @@ class TlsTransport final : public Transport {
     state_.credentials.advertised_address = FormatHostPort(settings.advertised_address);
     state_.credentials.trust = std::move(settings.trust);
     SpawnCoroutine(state_.executor, AcceptConnections());
+    state_.credentials.is_address_detected = settings.is_address_detected;
+    if (settings.is_address_detected) StartBeacon();
     return {};
   }
 
@@ -56,9 +60,10 @@ class TlsTransport final : public Transport {
     const auto [entry, is_new] = peers_.try_emplace(node);
     Peer& peer = entry->second;
     if (is_new) StartSenders(node, peer);
-    if (peer.GetSender(Channel::kControl).IsConnected()) return;
-    for (const auto& sender : peer.senders) sender->SetAddress(address);
-    peer.GetSender(Channel::kControl).RetryNow();
+    // An address from a member list can be older than that of an open connection.
+    if (!peer.IsConnected() && !peer.inbound[std::to_underlying(Channel::kControl)]) {
+      peer.SetAddress(address);
+    }
   }
 
   void AddSeed(const std::string& address) override {
@@ -114,9 +119,17 @@ class TlsTransport final : public Transport {
   std::vector<std::string> ListConnectedPeers() const override {
     std::vector<std::string> nodes;
     for (const auto& [node, peer] : peers_) {
-      if (peer.GetSender(Channel::kControl).IsConnected()) nodes.push_back(node);
+      if (peer.IsConnected()) nodes.push_back(node);
     }
     return nodes;
+  }
+
+  std::set<std::string> ListSourceHosts() const override {
+    std::set<std::string> hosts;
+    for (const auto& [node, peer] : peers_) {
+      if (peer.IsConnected()) hosts.insert(peer.GetSender(Channel::kControl).GetSourceHost());
+    }
+    return hosts;
   }
 
   std::map<std::string, PeerTraffic> GetTraffic() const override { return state_.traffic; }
@@ -142,6 +155,13 @@ class TlsTransport final : public Transport {
       return *senders[std::to_underlying(channel)];
     }
 
+    bool IsConnected() const { return GetSender(Channel::kControl).IsConnected(); }
+
+    void SetAddress(const std::string& address) const {
+      for (const auto& sender : senders) sender->SetAddress(address);
+      if (!IsConnected()) GetSender(Channel::kControl).RetryNow();
+    }
+
     std::array<std::shared_ptr<ChannelSender>, kChannelCount> senders;
     std::array<std::shared_ptr<Connection>, kChannelCount> inbound;
   };
@@ -149,7 +169,7 @@ class TlsTransport final : public Transport {
   // Only the control channel always has data in flight, so the others follow its state.
   static void SynchronizeDataChannels(const Peer& peer) {
     for (const Channel channel : kDataChannels) {
-      peer.GetSender(channel).SetEnabled(peer.GetSender(Channel::kControl).IsConnected());
+      peer.GetSender(channel).SetEnabled(peer.IsConnected());
     }
   }
 
@@ -171,7 +191,7 @@ class TlsTransport final : public Transport {
       try {
         co_await connection->Dial(address, {}, {});
         seed_nodes_.insert(connection->GetPeerHello().node_id());
-        AddPeer(connection->GetPeerHello().node_id(), connection->GetPeerHello().peer_address());
+        AddPeer(connection->GetPeerHello().node_id(), connection->GetPeerAddress());
         co_return;
       } catch (const RejectionError& rejection) {
         state_.last_dial_rejection = rejection.what();
@@ -181,6 +201,57 @@ class TlsTransport final : public Transport {
         spdlog::trace("seed {}: {}", address, failure.what());
       }
       co_await SleepFor(retry_delay);
+    }
+  }
+
+  void AdoptPeerAddress(const Connection& connection) {
+    const std::string& node = connection.GetPeerHello().node_id();
+    AddPeer(node, connection.GetPeerAddress());
+    // The outgoing connection can still appear open although the peer has left its address.
+    if (peers_.contains(node)) peers_.at(node).SetAddress(connection.GetPeerAddress());
+  }
+
+  void StartBeacon() {
+    try {
+      beacon_ = std::make_unique<PeerBeacon>(state_.executor, acceptor_.local_endpoint().port());
+      SpawnCoroutine(state_.executor, SendAnnouncements());
+      SpawnCoroutine(state_.executor, ReceiveAnnouncements());
+    } catch (const boost::system::system_error& failure) {
+      spdlog::warn("peers with new addresses cannot be found over UDP: {}", failure.what());
+    }
+  }
+
+  asio::awaitable<void> SendAnnouncements() {
+    while (true) {
+      co_await SleepFor(kBeaconInterval);
+      std::set<uint16_t> ports;
+      for (const auto& [node, peer] : peers_) {
+        const auto address = ParseHostPort(peer.GetSender(Channel::kControl).GetAddress());
+        if (!peer.IsConnected() && address && !IsLoopbackHost(address->host)) {
+          ports.insert(address->port);
+        }
+      }
+      if (!ports.empty()) beacon_->BroadcastNodeId(state_.credentials.node_id, ports);
+    }
+  }
+
+  // Dials one address at a time, which bounds the work that datagrams can cause.
+  asio::awaitable<void> ReceiveAnnouncements() {
+    while (true) {
+      const PeerBeacon::Announcement announcement = co_await beacon_->ReceiveAnnouncement();
+      const auto peer = std::ranges::find_if(peers_, [&](const auto& entry) {
+        return !entry.second.IsConnected() &&
+               PeerBeacon::ComputeNodeTag(entry.first) == announcement.node_tag;
+      });
+      if (peer == peers_.end()) continue;
+      const auto connection =
+          std::make_shared<Connection>(tcp::socket(state_.executor), state_.credentials);
+      try {
+        co_await connection->Dial(announcement.address, peer->first, {});
+        AdoptPeerAddress(*connection);
+      } catch (const std::runtime_error& failure) {
+        spdlog::debug("announced address {}: {}", announcement.address, failure.what());
+      }
     }
   }
 
@@ -217,7 +288,7 @@ class TlsTransport final : public Transport {
     if (!is_authenticated || !hello.has_channel() || hello.channel() >= kChannelCount) co_return;
     const auto channel = static_cast<Channel>(hello.channel());
     if (channel == Channel::kControl || !peers_.contains(hello.node_id())) {
-      AddPeer(hello.node_id(), hello.peer_address());
+      AdoptPeerAddress(*connection);
     }
     if (!peers_.contains(hello.node_id())) co_return;
 
@@ -246,6 +317,7 @@ class TlsTransport final : public Transport {
 
   TransportState state_;
   tcp::acceptor acceptor_;
+  std::unique_ptr<PeerBeacon> beacon_;
   std::map<std::string, Peer> peers_;
   std::set<std::string> seed_nodes_;
   int pending_handshake_count_ = 0;

@@ -57,6 +57,9 @@ struct TransportSettings {
   HostPort advertised_address;  // Port 0 stands for the port that is listened on.
   std::string private_key;      // PEM.
   PeerTrust trust;
+  // The advertised host is one interface's address, which can change. Peers then dial the address
+  // that this node's connections come from, and a PeerBeacon announces it to disconnected ones.
+  bool is_address_detected = false;
 };
 
 enum class PeerEvent : uint8_t {
@@ -94,7 +97,7 @@ class Transport {
 
   virtual std::string GetAdvertisedAddress() const = 0;
 
-  // Connects to `peer` at `address`, unless it is connected.
+  // Connects to `peer` at `address`, unless there is a connection in either direction.
   virtual void AddPeer(const std::string& peer, const std::string& address) = 0;
 
   // Adds whichever node listens on `address`, and retries until one has answered.
@@ -123,6 +126,8 @@ class Transport {
   virtual void SetMinRoundTripTime(const std::string& peer, std::chrono::microseconds time) = 0;
 
   virtual std::vector<std::string> ListConnectedPeers() const = 0;
+  // Returns the source addresses of the control connections to the peers.
+  virtual std::set<std::string> ListSourceHosts() const = 0;
   virtual std::map<std::string, PeerTraffic> GetTraffic() const = 0;
 
   // Return totals over all peers and channels but kControl. Delivered bytes are those that the

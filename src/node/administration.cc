@@ -77,13 +77,13 @@ bool IsDrainRequested(const std::string& drain_entry_value) {
 }
 
 WriteRegistryCall BuildModelChangeEntry(const wire::NodeState& state, const std::string& name,
-                                        int weight_bit_count) {
+                                        int weight_bit_count, bool is_dry_run) {
   wire::ModelChange change;
   change.set_change_id(EncodeHex(GenerateRandomBytes(8)));
   change.set_name(name);
   change.set_weight_bit_count(weight_bit_count);
   change.set_source_node(state.node_id());
-  return {std::string(kModelChangeKey), change.SerializeAsString()};
+  return {std::string(is_dry_run ? kModelDryRunKey : kModelChangeKey), change.SerializeAsString()};
 }
 
 }  // namespace seqsplit

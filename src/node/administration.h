@@ -14,6 +14,7 @@ namespace seqsplit {
 
 inline constexpr std::string_view kDrainKeyPrefix = "drained/";
 inline constexpr std::string_view kModelChangeKey = "cluster/model";
+inline constexpr std::string_view kModelDryRunKey = "cluster/dry_run_model";
 
 // Returns 256 random bits in hexadecimal.
 std::string GenerateClusterSecret();
@@ -30,6 +31,6 @@ bool IsDrainRequested(const std::string& drain_entry_value);
 
 // The node that `state` belongs to becomes the source of the model.
 WriteRegistryCall BuildModelChangeEntry(const wire::NodeState& state, const std::string& name,
-                                        int weight_bit_count);
+                                        int weight_bit_count, bool is_dry_run);
 
 }  // namespace seqsplit

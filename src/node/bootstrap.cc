@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "net/certificate.h"
 #include "node/https_certificate.h"
+#include "node/model_check.h"
 #include "node/model_updater.h"
 
 namespace seqsplit {
@@ -24,6 +25,12 @@ bool HasPeers(const NodeSettings& settings, const wire::NodeState& state) {
   return !settings.seed_addresses.empty() || state.members_size() > 1;
 }
 
+wire::PeerMessage BuildMemberListRequest() {
+  wire::PeerMessage request;
+  request.set_member_list_request(true);
+  return request;
+}
+
 // Runs `request` with a network that serves no core, so the peers do not count this node yet.
 Status RunWithPeers(const NodeSettings& settings, const wire::NodeState& state,
                     const std::string& private_key,
@@ -32,6 +39,16 @@ Status RunWithPeers(const NodeSettings& settings, const wire::NodeState& state,
   SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<PeerNetwork> network,
                             PeerNetwork::Start(event_loop, settings, private_key, state));
   PeerClient client(event_loop, *network);
+  // The CA's key and the model can be on any member, not only on a seed.
+  network->SubscribeToEvents([&](const NodeId& peer, PeerEvent event) {
+    if (event == PeerEvent::kConnected) client.SendRequest(peer, BuildMemberListRequest());
+  });
+  network->SubscribeToMessages(
+      [&](const NodeId&, const wire::PeerMessage& message, const SharedBytes&) {
+        for (const wire::Member& member : message.member_list().members()) {
+          network->GetTransport().AddPeer(member.node_id(), member.peer_address());
+        }
+      });
   const std::jthread thread([&] { event_loop.run(); });
   Status status = request(client);
   event_loop.stop();
@@ -40,30 +57,52 @@ Status RunWithPeers(const NodeSettings& settings, const wire::NodeState& state,
 
 Status PrepareCertificate(const NodeSettings& settings, const wire::NodeState& state,
                           const std::string& private_key) {
-  if (!IsCertificateDue(settings)) return {};
-  if (!HasPeers(settings, state))
-    SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(settings.data_directory));
+  if (!IsCertificateDue(settings) && CheckUrlIsPermitted(settings)) return {};
+  if (!HasPeers(settings, state) &&
+      !ReadFile(CertificateFiles(settings.data_directory).authority_key)) {
+    SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(settings));
+  }
   Status status = IssueOwnCertificate(settings);
   if (status || status.error().code != ErrorCode::kNotFound) return status;
   return RunWithPeers(settings, state, private_key,
                       [&](PeerClient& client) { return RequestCertificate(client, settings); });
 }
 
-// Loads the model that the state file names. It fails unless that still has the same hash.
-Status LoadChosenModel(const NodeSettings& settings, const wire::NodeState& state,
+// Fails unless the model at `chosen.location` still has the hash of `chosen.identity`.
+Status LoadChosenModel(const NodeSettings& settings, const LocatedModel& chosen,
                        NodeAssets& assets) {
   SEQSPLIT_ASSIGN_OR_RETURN(
-      auto model, LoadModel(state.model_location(),
-                            BuildLoadOptions(settings, state.model().weight_bit_count())));
-  if (model->config.shape.model_hash != state.model().model_hash()) {
+      auto model,
+      LoadModel(chosen.location, BuildLoadOptions(settings, chosen.identity.weight_bit_count())));
+  if (model->config.shape.model_hash != chosen.identity.model_hash()) {
     return MakeError(ErrorCode::kDataCorrupt, "{} has the model hash {}, but {} was expected",
-                     state.model_location(), model->config.shape.model_hash,
-                     state.model().model_hash());
+                     chosen.location, model->config.shape.model_hash, chosen.identity.model_hash());
   }
   assets.model = std::move(model);
-  assets.located_model = {state.model(), state.model_location()};
+  assets.located_model = chosen;
   assets.is_model_confirmed = true;
   return {};
+}
+
+// Loads the model of a pending change, and lets it answer. Returns false if there is none, or if it
+// fails now or ended the previous process.
+bool LoadTrialModel(const NodeSettings& settings, StateFile& state_file, NodeAssets& assets) {
+  const wire::ModelTrial trial = state_file.GetState().model_trial();
+  if (!trial.has_identity() || !trial.failure().empty()) return false;
+  Status status = MakeError(ErrorCode::kInternal,
+                            "node {} crashed or was stopped while it loaded {}; check its memory",
+                            settings.node_id, trial.identity().name());
+  if (!trial.is_started()) {
+    state_file.UpdateState(
+        [](wire::NodeState& state) { state.mutable_model_trial()->set_is_started(true); });
+    spdlog::info("loading the new model {}", trial.identity().name());
+    status = LoadChosenModel(settings, {trial.identity(), trial.location()}, assets);
+    if (status) status = AnswerSampleConversation(*assets.model, settings.thread_count);
+    if (status) return true;
+  }
+  assets.model.reset();
+  SaveModelFailure(state_file, trial.identity().change_id(), status.error());
+  return false;
 }
 
 Status LoadConfiguredModel(const NodeSettings& settings, StateFile& state_file,
@@ -90,21 +129,22 @@ Status PrepareModel(const NodeSettings& settings, StateFile& state_file, NodeAss
   const bool follows_cluster = state.has_model() && state.configured_model() == settings.model &&
                                (settings.model.empty() || !state.model().change_id().empty());
   if (follows_cluster) {
-    Status status = LoadChosenModel(settings, state, assets);
+    Status status = LoadChosenModel(settings, {state.model(), state.model_location()}, assets);
     if (status || !HasPeers(settings, state)) return status;
     spdlog::error("the model is copied from the peers again: {}", status.error().message);
   } else if (!settings.model.empty() || !HasPeers(settings, state)) {
     return LoadConfiguredModel(settings, state_file, assets);
   }
   spdlog::info("asking the peers for the cluster's model");
+  LocatedModel model;
   SEQSPLIT_RETURN_IF_ERROR(
       RunWithPeers(settings, state, assets.private_key, [&](PeerClient& client) -> Status {
-        SEQSPLIT_ASSIGN_OR_RETURN(const LocatedModel model,
-                                  CopyModelFromPeers(client, settings, "", {}));
+        SEQSPLIT_ASSIGN_OR_RETURN(model, CopyModelFromPeers(client, settings, "", {}));
         SaveModelChoice(state_file, settings, model);
         return {};
       }));
-  return LoadChosenModel(settings, state_file.GetState(), assets);
+  DeleteOtherModelCopies(settings, model.identity.model_hash());
+  return LoadChosenModel(settings, model, assets);
 }
 
 }  // namespace
@@ -113,22 +153,34 @@ Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& st
   NodeAssets assets;
   SEQSPLIT_ASSIGN_OR_RETURN(assets.private_key, LoadNodeKey(settings));
   SEQSPLIT_RETURN_IF_ERROR(PrepareCertificate(settings, state_file.GetState(), assets.private_key));
+  if (const Status status = CheckUrlIsPermitted(settings); !status) {
+    // A member whose address has changed still computes and stores records.
+    if (state_file.GetState().members().empty()) return std::unexpected(status.error());
+    spdlog::error("{}", status.error().message);
+  }
+  if (LoadTrialModel(settings, state_file, assets)) return assets;
   SEQSPLIT_RETURN_IF_ERROR(PrepareModel(settings, state_file, assets));
   return assets;
 }
 
-Result<NodeId> QuerySeed(const NodeSettings& settings) {
+void CommitModelTrial(const NodeSettings& settings, StateFile& state_file) {
+  const wire::ModelTrial trial = state_file.GetState().model_trial();
+  if (!trial.is_started() || !trial.failure().empty()) return;
+  SaveModelChoice(state_file, settings, {trial.identity(), trial.location()});
+  DeleteOtherModelCopies(settings, trial.identity().model_hash());
+}
+
+Result<wire::MemberList> QuerySeed(const NodeSettings& settings) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string private_key, LoadNodeKey(settings));
-  wire::PeerMessage request;
-  request.set_seed_query(true);
-  NodeId seed;
+  wire::MemberList member_list;
   SEQSPLIT_RETURN_IF_ERROR(
       RunWithPeers(settings, {}, private_key, [&](PeerClient& client) -> Status {
         const auto deadline = std::chrono::steady_clock::now() + kSeedTimeout;
         while (std::chrono::steady_clock::now() < deadline) {
-          if (const auto replies = client.QueryPeers(request, kSeedQueryPeriod, {});
+          if (const auto replies =
+                  client.QueryPeers(BuildMemberListRequest(), kSeedQueryPeriod, {});
               !replies.empty()) {
-            seed = replies.front().sender;
+            member_list = replies.front().message.member_list();
             return {};
           }
           SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
@@ -139,15 +191,15 @@ Result<NodeId> QuerySeed(const NodeSettings& settings) {
             "this machine at {} too",
             fmt::join(settings.seed_addresses, ", "), FormatHostPort(settings.peer_address));
       }));
-  return seed;
+  return member_list;
 }
 
-void ServeSeedQueries(PeerNetwork& network) {
+void ServeMemberList(PeerNetwork& network, const StateFile& state_file) {
   network.SubscribeToMessages(
       [&](const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
-        if (!message.has_seed_query()) return;
+        if (!message.has_member_list_request()) return;
         wire::PeerMessage reply;
-        reply.set_seed_reply(true);
+        *reply.mutable_member_list()->mutable_members() = state_file.GetState().members();
         network.Send(sender, Channel::kControl, reply);
       });
 }

@@ -21,11 +21,15 @@ struct NodeAssets {
 // peers, for which it listens on the peer address until it returns.
 Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& state_file);
 
-// Returns a seed's node ID. Fails with kUnauthenticated unless a seed and this node accept each
-// other, and with kUnavailable if no seed answers within a few seconds.
-Result<NodeId> QuerySeed(const NodeSettings& settings);
+// Makes the model of a pending change the one that this node loads from now on. If the process ends
+// between PrepareNodeAssets and this call, the next start returns to the previous model.
+void CommitModelTrial(const NodeSettings& settings, StateFile& state_file);
 
-// Answers other nodes' QuerySeed.
-void ServeSeedQueries(PeerNetwork& network);
+// Returns the members that a seed knows. Fails with kUnauthenticated unless a seed and this node
+// accept each other, and with kUnavailable if no seed answers within a few seconds.
+Result<wire::MemberList> QuerySeed(const NodeSettings& settings);
+
+// Answers other nodes' QuerySeed. `state_file` must outlive the network.
+void ServeMemberList(PeerNetwork& network, const StateFile& state_file);
 
 }  // namespace seqsplit

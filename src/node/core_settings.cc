@@ -7,10 +7,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/crypto.h"
+#include "base/resource_limits.h"
 #include "base/time_zone.h"
 #include "engine/memory_pools.h"
 #include "net/certificate.h"
-#include "node/host_resources.h"
 #include "node/warm_up.h"
 
 namespace seqsplit {

@@ -13,8 +13,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/resource_limits.h"
 #include "kernels/thread_pool.h"
-#include "node/host_resources.h"
 
 namespace seqsplit {
 namespace {

@@ -12,6 +12,7 @@ namespace {
 constexpr std::chrono::days kRenewalPeriod(30);
 constexpr std::chrono::milliseconds kQueryPeriod(250);
 constexpr int kQueryCountPerWarning = 16;
+constexpr int kMaxQueryCount = 120;
 
 Result<wire::CertificateRequest> BuildRequest(const NodeSettings& settings) {
   SEQSPLIT_ASSIGN_OR_RETURN(
@@ -38,7 +39,22 @@ Result<wire::CertificateReply> AnswerRequest(const CertificateFiles& files,
   return reply;
 }
 
-Status StoreReply(const CertificateFiles& files, const wire::CertificateReply& reply) {
+bool IsUsableHere(const NodeSettings& settings, const std::string& certificate,
+                  const std::string& authority_certificate) {
+  std::vector<std::string> hosts = settings.certificate_hosts;
+  std::erase_if(hosts, std::not_fn(std::bind_front(IsHostPermitted, authority_certificate)));
+  const Result<std::string> key = ReadFile(CertificateFiles(settings.data_directory).server_key);
+  return IsIssuedBy(certificate, authority_certificate) &&
+         IsCertificateUsable({certificate, key.value_or("")}, hosts, kRenewalPeriod);
+}
+
+Status StoreReply(const NodeSettings& settings, const wire::CertificateReply& reply) {
+  if (!IsUsableHere(settings, reply.certificate(), reply.authority_certificate())) {
+    return MakeError(ErrorCode::kConflict,
+                     "the new HTTPS certificate is not valid now: correct the clock of this "
+                     "machine or of the one with ca.key");
+  }
+  const CertificateFiles files(settings.data_directory);
   SEQSPLIT_RETURN_IF_ERROR(
       WriteFileAtomically(files.authority_certificate, reply.authority_certificate()));
   return WriteFileAtomically(files.server_certificate, reply.certificate());
@@ -52,13 +68,15 @@ CertificateFiles::CertificateFiles(const std::filesystem::path& data_directory)
       server_certificate(data_directory / "https.crt"),
       server_key(data_directory / "https.key") {}
 
-Status CreateAuthority(const std::filesystem::path& data_directory) {
-  const CertificateFiles files(data_directory);
-  if (ReadFile(files.authority_key)) return {};
+Status CreateAuthority(const NodeSettings& settings) {
+  const CertificateFiles files(settings.data_directory);
+  std::vector<std::string> names = settings.authority_names;
+  if (!settings.certificate_hosts.empty()) names.push_back(settings.certificate_hosts.front());
   const std::string key = GeneratePrivateKey();
   SEQSPLIT_ASSIGN_OR_RETURN(
       const std::string certificate,
-      CreateAuthorityCertificate(key, "seqsplit cluster " + EncodeHex(GenerateRandomBytes(4))));
+      CreateAuthorityCertificate(key, "seqsplit cluster " + EncodeHex(GenerateRandomBytes(4)),
+                                 names));
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_certificate, certificate));
   return WriteFileAtomically(files.authority_key, key);
 }
@@ -66,34 +84,76 @@ Status CreateAuthority(const std::filesystem::path& data_directory) {
 bool IsCertificateDue(const NodeSettings& settings) {
   const CertificateFiles files(settings.data_directory);
   return !settings.certificate_hosts.empty() &&
-         !IsCertificateUsable({ReadFile(files.server_certificate).value_or(""),
-                               ReadFile(files.server_key).value_or("")},
-                              settings.certificate_hosts, kRenewalPeriod);
+         !IsUsableHere(settings, ReadFile(files.server_certificate).value_or(""),
+                       ReadFile(files.authority_certificate).value_or(""));
+}
+
+Status CheckUrlIsPermitted(const NodeSettings& settings) {
+  const auto authority = ReadFile(CertificateFiles(settings.data_directory).authority_certificate);
+  if (settings.certificate_hosts.empty() ||
+      IsHostPermitted(authority.value_or(""), settings.certificate_hosts.front())) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the cluster CA cannot sign for {0}. Use a private address or a .local name in "
+      "--url, pass --certificate-file, or run `seqsplit create-ca --replace --ca-name {0}`",
+      settings.certificate_hosts.front());
 }
 
 Status IssueOwnCertificate(const NodeSettings& settings) {
   const CertificateFiles files(settings.data_directory);
   SEQSPLIT_ASSIGN_OR_RETURN(const wire::CertificateRequest request, BuildRequest(settings));
   SEQSPLIT_ASSIGN_OR_RETURN(const wire::CertificateReply reply, AnswerRequest(files, request));
-  return StoreReply(files, reply);
+  return StoreReply(settings, reply);
 }
 
 Status RequestCertificate(PeerClient& client, const NodeSettings& settings) {
   const CertificateFiles files(settings.data_directory);
   wire::PeerMessage message;
   SEQSPLIT_ASSIGN_OR_RETURN(*message.mutable_certificate_request(), BuildRequest(settings));
-  for (int query_count = 1;; ++query_count) {
+  const bool has_certificate = ReadFile(files.server_certificate).has_value();
+  const Error timeout{ErrorCode::kUnavailable,
+                      "no new HTTPS certificate: the node that has the cluster CA's ca.key does "
+                      "not answer. Start it, or run `seqsplit create-ca` on a member"};
+  for (int query_count = 1; query_count <= kMaxQueryCount; ++query_count) {
     for (const PeerClient::Reply& reply : client.QueryPeers(message, kQueryPeriod, {})) {
-      if (reply.message.has_certificate_reply()) {
-        return StoreReply(files, reply.message.certificate_reply());
-      }
+      if (!reply.message.has_certificate_reply()) continue;
+      const Status status = StoreReply(settings, reply.message.certificate_reply());
+      return has_certificate ? Status() : status;  // The renewal task retries, and logs the error.
     }
     SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
     if (query_count % kQueryCountPerWarning != 0) continue;
-    spdlog::warn(
-        "no HTTPS certificate yet: the node that has the cluster CA's ca.key does not answer");
-    if (ReadFile(files.server_certificate)) return {};
+    spdlog::warn("{}", timeout.message);
+    if (has_certificate) return {};
   }
+  return std::unexpected(timeout);
+}
+
+std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings& settings,
+                                       const std::function<void()>& on_renewal) {
+  const auto report_outcome = [on_renewal](const Status& status) {
+    status ? on_renewal() : spdlog::error("{}", status.error().message);
+  };
+  network.SubscribeToMessages([&settings, report_outcome](const NodeId&,
+                                                          const wire::PeerMessage& message,
+                                                          const SharedBytes&) {
+    if (message.has_certificate_reply()) {
+      report_outcome(StoreReply(settings, message.certificate_reply()));
+    }
+  });
+  return [&network, &settings, report_outcome] {
+    if (!IsCertificateDue(settings)) return;
+    const Status status = IssueOwnCertificate(settings);
+    if (status || status.error().code != ErrorCode::kNotFound) return report_outcome(status);
+    const Result<wire::CertificateRequest> request = BuildRequest(settings);
+    if (!request) return report_outcome(std::unexpected(request.error()));
+    wire::PeerMessage message;
+    *message.mutable_certificate_request() = *request;
+    for (const NodeId& peer : network.GetTransport().ListConnectedPeers()) {
+      network.Send(peer, Channel::kControl, message);
+    }
+  };
 }
 
 void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory) {

@@ -19,19 +19,29 @@ struct CertificateFiles {
   std::filesystem::path server_key;
 };
 
-// Creates the cluster CA in the data directory, unless its key exists.
-Status CreateAuthority(const std::filesystem::path& data_directory);
+// Creates or replaces the cluster CA in the data directory. It permits private names, the host of
+// this node's URL and `settings.authority_names`.
+Status CreateAuthority(const NodeSettings& settings);
 
-// True if the node needs a certificate, and its own is absent, lacks a host or expires soon.
+// True if the node needs a certificate, and its own is absent, lacks a host, is not yet valid or
+// expires soon.
 bool IsCertificateDue(const NodeSettings& settings);
+
+// Fails with kInvalidArgument, and the remedies, if the cluster CA cannot sign for this node's URL.
+Status CheckUrlIsPermitted(const NodeSettings& settings);
 
 // Issues this node's certificate. Fails with kNotFound if the CA's key is not on this node.
 Status IssueOwnCertificate(const NodeSettings& settings);
 
-// Gets this node's certificate from the peer that has the CA's key. Without an earlier certificate
-// it blocks until that peer answers; with one, it keeps that one after a few seconds. Fails with
-// kUnauthenticated if the peers reject this node, or with kIoFailure.
+// Gets this node's certificate from the peer that has the CA's key. If that does not answer, it
+// keeps an earlier certificate after a few seconds, or else fails with kUnavailable after 30 s.
+// Also fails with kUnauthenticated if the peers reject this node, or with kIoFailure.
 Status RequestCertificate(PeerClient& client, const NodeSettings& settings);
+
+// Returns a task for the event loop, which replaces this node's certificate if it is due, without
+// blocking. `on_renewal` runs once a new one is stored. `settings` must outlive the network.
+std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings& settings,
+                                       const std::function<void()>& on_renewal);
 
 // Answers the peers' requests for certificates, whenever the CA's key is in the data directory.
 void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory);

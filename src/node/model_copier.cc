@@ -112,14 +112,6 @@ Status CopyFile(PeerClient& client, const NodeId& peer, const wire::ModelFileDes
   return MakeError(ErrorCode::kDataCorrupt, "node {} sent a corrupt {}", peer, file.name());
 }
 
-// The running model is in memory, so its copy can go once the next one is complete.
-void DeleteOtherModelCopies(const NodeSettings& settings, const std::string& model_hash) {
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(GetModelsDirectory(settings), ignored)) {
-    if (entry.path().filename() != model_hash) fs::remove_all(entry.path(), ignored);
-  }
-}
-
 Status CheckModelHash(const NodeSettings& settings, const LocatedModel& model) {
   LoadOptions options = BuildLoadOptions(settings, model.identity.weight_bit_count());
   options.allows_download = false;
@@ -146,11 +138,17 @@ Result<LocatedModel> CopyOfferedModel(PeerClient& client, const NodeSettings& se
   const bool is_gguf = offer.files_size() > 0 && offer.files(0).name().ends_with(".gguf");
   model.location = is_gguf ? directory / offer.files(0).name() : directory;
   SEQSPLIT_RETURN_IF_ERROR(CheckModelHash(settings, model));
-  DeleteOtherModelCopies(settings, model.identity.model_hash());
   return model;
 }
 
 }  // namespace
+
+void DeleteOtherModelCopies(const NodeSettings& settings, const std::string& model_hash) {
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(GetModelsDirectory(settings), ignored)) {
+    if (entry.path().filename() != model_hash) fs::remove_all(entry.path(), ignored);
+  }
+}
 
 LoadOptions BuildLoadOptions(const NodeSettings& settings, int weight_bit_count) {
   return {.weight_bit_count = weight_bit_count,

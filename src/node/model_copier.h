@@ -30,4 +30,7 @@ std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std:
 Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& settings,
                                         const std::string& change_id, const std::stop_token& stop);
 
+// Deletes the files that CopyModelFromPeers copied for models with another hash.
+void DeleteOtherModelCopies(const NodeSettings& settings, const std::string& model_hash);
+
 }  // namespace seqsplit

@@ -6,33 +6,38 @@
 #include <nlohmann/json_fwd.hpp>
 #include <thread>
 
+#include "cluster/client_call.h"
+#include "node/model_check.h"
 #include "node/model_copier.h"
 #include "node/state_file.h"
 
 namespace seqsplit {
 
 // Keeps a running node on the cluster's model, on a thread of its own. It first confirms the loaded
-// model against the peers' and then follows each ModelChange. Thread-safe.
+// model against the peers' and then follows each ModelChange: the source first, and then the other
+// nodes one at a time. Thread-safe.
 class ModelUpdater {
  public:
   // They run on the updater's thread.
   struct Callbacks {
     // Fails with kConflict if the cluster runs another model than the loaded one.
     std::function<void(Status)> on_confirmation;
-    // The state file names a new model, which the node must restart to load.
+    // The state file has a ModelTrial, which the node must restart to load.
     std::function<void()> on_new_model;
-    // The registry must take this entry in place of a change that this node could not load.
-    std::function<void(const wire::ModelChange&)> on_withdrawal;
   };
 
   // The references must outlive the updater. The destructor waits for a download in progress.
   ModelUpdater(PeerClient& client, const NodeSettings& settings, StateFile& state_file,
                LocatedModel loaded, bool is_confirmed, Callbacks callbacks);
 
-  // Reports the registry's latest ModelChange.
-  void RequestChange(const wire::ModelChange& change);
+  // Reports the registry's latest ModelChange. `memory_limits` has the reachable peers.
+  void RequestChange(const wire::ModelChange& change, const MemoryLimits& memory_limits);
 
-  // Returns the identity of the loaded model and whether it is confirmed.
+  // Returns the call that replaces the latest ModelChange in the registry, if this node is its
+  // source and has failed to load it.
+  std::optional<ChangeRegistryCall> BuildWithdrawal() const;
+
+  // Returns the identity of the loaded model, whether it is confirmed, and a failed change.
   wire::ModelOffer DescribeModel() const;
 
   // Returns {"model", "state": "preparing", "completed" or "failed", "error"} for the latest
@@ -42,8 +47,12 @@ class ModelUpdater {
  private:
   void RunUpdates(const std::stop_token& stop);
   Status ConfirmModel(const std::stop_token& stop);
-  void WithdrawChange(const wire::ModelChange& change, const Error& error) const;
-  Result<LocatedModel> PrepareChange(const wire::ModelChange& change, const std::stop_token& stop);
+  // Returns why this node could not follow the change, or an empty string.
+  std::string FindFailure(const std::string& change_id) const;
+  void WaitForTurn(const wire::ModelChange& change, const MemoryLimits& peers,
+                   const std::stop_token& stop);
+  Result<LocatedModel> PrepareChange(const wire::ModelChange& change, MemoryLimits memory_limits,
+                                     const std::stop_token& stop);
 
   PeerClient& client_;
   const NodeSettings& settings_;
@@ -54,6 +63,7 @@ class ModelUpdater {
   LocatedModel loaded_;
   bool is_confirmed_;
   wire::ModelChange change_;
+  MemoryLimits memory_limits_;  // When change_ arrived.
 
   std::stop_source change_stop_;  // Ends the work on a superseded change.
   std::jthread thread_;
@@ -62,5 +72,8 @@ class ModelUpdater {
 // Records `model` as the one that the node loads from now on.
 void SaveModelChoice(StateFile& state_file, const NodeSettings& settings,
                      const LocatedModel& model);
+
+// Logs and records that this node cannot follow a change, so that it does not try it again.
+void SaveModelFailure(StateFile& state_file, const std::string& change_id, const Error& error);
 
 }  // namespace seqsplit

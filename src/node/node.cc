@@ -9,6 +9,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/resource_limits.h"
 #include "node/administration.h"
 #include "node/core_driver.h"
 #include "node/core_settings.h"
@@ -17,6 +18,7 @@
 #include "node/host_monitor.h"
 #include "node/https_certificate.h"
 #include "node/link_prober.h"
+#include "node/model_dry_run.h"
 #include "node/model_server.h"
 #include "node/model_updater.h"
 #include "node/node_metrics.h"
@@ -32,7 +34,7 @@ using std::chrono::steady_clock;
 constexpr milliseconds kHousekeepingInterval(200);
 
 constexpr std::chrono::seconds kAddressCheckInterval(2);
-constexpr std::chrono::hours kCertificateCheckInterval(24);
+constexpr std::chrono::seconds kCertificateCheckInterval(10);
 // The minimum lets the peers learn of the drain, and lets work that they already assigned arrive.
 constexpr milliseconds kMinDrainTime(300);
 constexpr std::chrono::seconds kMaxDrainTime(30);
@@ -79,7 +81,9 @@ class RunningNode final : public Node {
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
     ServeCertificates(*network_, settings_.data_directory);
-    ServeSeedQueries(*network_);
+    ServeMemberList(*network_, *state_file_);
+    ExchangeMemoryLimits();
+    CommitModelTrial(settings_, *state_file_);
     StartModelServices();
     return {};
   }
@@ -122,9 +126,9 @@ class RunningNode final : public Node {
                               [this](double cpu_share) {
                                 driver_->PostInput(MembershipInput(CpuShareMeasured{cpu_share}));
                               }});
-    StartPeriodicTask(kCertificateCheckInterval, [this] {
-      if (IsCertificateDue(settings_)) StartDrain(NodeExit::kRestartNeeded);
-    });
+    StartPeriodicTask(kCertificateCheckInterval, BuildRenewalTask(*network_, settings_, [this] {
+                        StartDrain(NodeExit::kRestartNeeded);
+                      }));
     if (settings_.is_peer_address_detected) {
       StartPeriodicTask(kAddressCheckInterval, [this] { CheckAddress(); });
     }
@@ -158,7 +162,33 @@ class RunningNode final : public Node {
     selection_->EraseIdleEmbeddings(ComputeCacheLifetime(settings->GetRetentionPeriod()));
   }
 
+  void ExchangeMemoryLimits() {
+    network_->SubscribeToEvents([this](const NodeId& peer, PeerEvent event) {
+      if (event != PeerEvent::kConnected) return;
+      wire::PeerMessage message;
+      message.set_memory_limit_bytes(ReadMemoryLimitBytes());
+      network_->Send(peer, Channel::kControl, message);
+    });
+    network_->SubscribeToMessages(
+        [this](const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
+          if (message.has_memory_limit_bytes())
+            memory_limits_[sender] = message.memory_limit_bytes();
+        });
+  }
+
+  MemoryLimits ListReachableMemoryLimits() const {
+    MemoryLimits limits = memory_limits_;
+    std::erase_if(
+        limits, [this](const auto& entry) { return !driver_->GetView().IsReachable(entry.first); });
+    return limits;
+  }
+
   void StartModelServices() {
+    if (const auto prompt = EncodeSampleConversation(GetModel().tokenizer); !prompt) {
+      model_error_ = prompt.error().message;
+      spdlog::error("{}", model_error_);
+    }
+    finished_dry_run_value_ = ReadRegistryValue(std::string(kModelDryRunKey));
     client_ = std::make_unique<PeerClient>(event_loop_, *network_);
     const auto on_confirmation = [this](const Status& status) {
       asio::post(event_loop_, [this, status] {
@@ -170,18 +200,14 @@ class RunningNode final : public Node {
     const auto on_new_model = [this] {
       asio::post(event_loop_, [this] { StartDrain(NodeExit::kRestartNeeded); });
     };
-    const auto on_withdrawal = [this](const wire::ModelChange& change) {
-      GetService().StartCall(
-          WriteRegistryCall{std::string(kModelChangeKey), change.SerializeAsString()},
-          [](const ClientEvent&) {});
-    };
     model_updater_ = std::make_unique<ModelUpdater>(
         *client_, settings_, *state_file_, assets_.located_model, assets_.is_model_confirmed,
-        ModelUpdater::Callbacks{on_confirmation, on_new_model, on_withdrawal});
+        ModelUpdater::Callbacks{on_confirmation, on_new_model});
     model_server_ =
         std::make_unique<ModelServer>(event_loop_, *network_, assets_.model->files, [this] {
           wire::ModelOffer offer = model_updater_->DescribeModel();
           offer.set_send_bits_per_second(GetSelf().send_bits_per_second);
+          offer.set_can_commit(driver_->GetCore().CanCommit());
           return offer;
         });
   }
@@ -230,20 +256,32 @@ class RunningNode final : public Node {
     });
   }
 
-  // A laptop that moves to another network gets another address, and its peers cannot reach it.
+  // The URL and the certificate must name the address through which this node reaches its peers.
+  // Without a connection nothing is known, so an unplugged cable changes nothing.
   void CheckAddress() {
-    const std::vector<std::string> hosts = ListLocalAddresses();
-    if (hosts.empty() || std::ranges::count(hosts, settings_.peer_address.host) > 0) return;
-    spdlog::warn("restarting, because this machine no longer has the address {}",
-                 settings_.peer_address.host);
-    if (!outcome_) outcome_ = NodeExit::kRestartNeeded;
-    event_loop_.stop();
+    const std::set<std::string> source_hosts = network_->GetTransport().ListSourceHosts();
+    std::vector<LocalAddress> addresses = ListLocalAddresses();
+    std::erase_if(addresses,
+                  [&](const auto& address) { return !source_hosts.contains(address.host); });
+    if (addresses.empty() || outcome_) return;
+    const std::string& host = settings_.peer_address.host;
+    const bool is_in_use = std::ranges::count(addresses, host, &LocalAddress::host) > 0;
+    state_file_->UpdateState([&](wire::NodeState& state) {
+      state.set_source_host(is_in_use ? host : addresses.front().host);
+    });
+    if (is_in_use) return;
+    spdlog::warn("this node now reaches its peers from {}, not from {}", addresses.front().host,
+                 host);
+    StartDrain(NodeExit::kRestartNeeded);
   }
 
   std::string DescribeShell() {
     ApplyModelChange();
     nlohmann::json fields = {{"model", GetModelName()},
-                             {"model_change", model_updater_->DescribeChange()}};
+                             {"weight_bits", GetModel().config.shape.weight_bit_count},
+                             {"model_change", model_updater_->DescribeChange()},
+                             {"model_dry_run", model_dry_run_.DescribeCheck()}};
+    if (!model_error_.empty()) fields["model_error"] = model_error_;
     if (const auto& warning = deadline_check_.GetWarning()) fields["deadline_warning"] = *warning;
     return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
@@ -267,8 +305,28 @@ class RunningNode final : public Node {
   void ApplyModelChange() {
     wire::ModelChange change;
     if (change.ParseFromString(ReadRegistryValue(std::string(kModelChangeKey)))) {
-      model_updater_->RequestChange(change);
+      model_updater_->RequestChange(change, ListReachableMemoryLimits());
     }
+    if (auto withdrawal = model_updater_->BuildWithdrawal(); withdrawal && !is_withdrawing_) {
+      is_withdrawing_ = true;
+      GetService().StartCall(*std::move(withdrawal),
+                             [this](const ClientEvent&) { is_withdrawing_ = false; });
+    }
+    ApplyModelDryRun();
+  }
+
+  void ApplyModelDryRun() {
+    const std::string value = ReadRegistryValue(std::string(kModelDryRunKey));
+    wire::ModelChange change;
+    if (value == finished_dry_run_value_ || !change.ParseFromString(value) ||
+        change.source_node() != settings_.node_id) {
+      return;
+    }
+    MemoryLimits limits = ListReachableMemoryLimits();
+    limits[settings_.node_id] = ReadMemoryLimitBytes();
+    model_dry_run_.RequestCheck(change, BuildLoadOptions(settings_, change.weight_bit_count()),
+                                limits, driver_->GetCore());
+    if (model_dry_run_.DescribeCheck()["state"] != "preparing") finished_dry_run_value_ = value;
   }
 
   const NodeSettings settings_;
@@ -285,6 +343,11 @@ class RunningNode final : public Node {
   std::unique_ptr<PeerClient> client_;
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
+  ModelDryRun model_dry_run_;
+  std::string finished_dry_run_value_;
+  std::string model_error_;
+  MemoryLimits memory_limits_;  // Of the peers.
+  bool is_withdrawing_ = false;
   bool is_draining_ = false;
   bool has_logged_settings_ = false;
   std::atomic<bool> is_idle_ = true;

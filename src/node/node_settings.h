@@ -23,8 +23,10 @@ struct NodeSettings {
   std::vector<std::string> seed_addresses;
   std::string secret;
   std::string url;
-  // The names in this node's HTTPS certificate from the cluster CA. Empty if it needs none.
+  // The names for this node's certificate from the cluster CA, the URL's first. Empty if it needs
+  // none.
   std::vector<std::string> certificate_hosts;
+  std::vector<std::string> authority_names;  // See CreateAuthorityCertificate's extra_names.
 
   std::string model;  // Empty: the model that the peers run.
   int weight_bit_count = 8;

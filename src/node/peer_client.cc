@@ -15,7 +15,7 @@ PeerClient::PeerClient(boost::asio::io_context& event_loop, PeerNetwork& network
   network.SubscribeToMessages([this](const NodeId& sender, const wire::PeerMessage& message,
                                      const SharedBytes& attachment) {
     if (!message.has_model_offer() && !message.has_model_block() &&
-        !message.has_certificate_reply() && !message.has_seed_reply()) {
+        !message.has_certificate_reply() && !message.has_member_list()) {
       return;
     }
     const std::lock_guard lock(mutex_);

@@ -16,14 +16,16 @@ Result<std::unique_ptr<PeerNetwork>> PeerNetwork::Start(boost::asio::io_context&
       .on_peer_event = [&handlers = network->event_handlers_](const NodeId& peer, PeerEvent event) {
         for (const EventHandler& handler : handlers) handler(peer, event);
       }};
-  SEQSPLIT_ASSIGN_OR_RETURN(network->transport_,
-                            Transport::Listen(event_loop,
-                                              {.node_id = settings.node_id,
-                                               .listen_address = settings.peer_listen_address,
-                                               .advertised_address = settings.peer_address,
-                                               .private_key = private_key,
-                                               .trust = BuildPeerTrust(settings.secret, state)},
-                                              std::move(handlers)));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      network->transport_,
+      Transport::Listen(event_loop,
+                        {.node_id = settings.node_id,
+                         .listen_address = settings.peer_listen_address,
+                         .advertised_address = settings.peer_address,
+                         .private_key = private_key,
+                         .trust = BuildPeerTrust(settings.secret, state),
+                         .is_address_detected = settings.is_peer_address_detected},
+                        std::move(handlers)));
   for (const wire::Member& member : state.members()) {
     network->transport_->AddPeer(member.node_id(), member.peer_address());
   }

@@ -19,14 +19,11 @@ constexpr std::chrono::milliseconds kMinDuration(400);
 
 StartTask BuildWarmUpTask(const ModelShape& shape) {
   const int token_count = std::min(kTokenCount, shape.max_position_count - 1);
-  auto header = std::make_shared<wire::ResponseHeader>();
+  std::vector<TokenId> tokens(token_count);
   for (int position = 0; position < token_count; ++position) {
-    header->add_prompt_tokens(position % shape.vocabulary_size);
+    tokens[position] = position % shape.vocabulary_size;
   }
-  *header->mutable_plan() =
-      EncodePlan({.model_hash = shape.model_hash, .slices = {{0, token_count}}});
-  header->mutable_sampling()->set_top_p(1);
-  header->mutable_sampling()->set_max_tokens(1);
+  const auto header = std::make_shared<wire::ResponseHeader>(BuildGreedyHeader(shape, tokens, 1));
   return {.task_id = 1, .header = header, .range = {0, token_count}, .generates = true};
 }
 
@@ -61,6 +58,18 @@ Result<std::vector<int64_t>> TimeLayers(const Model& model, const StartTask& tas
 }
 
 }  // namespace
+
+wire::ResponseHeader BuildGreedyHeader(const ModelShape& shape,
+                                       std::span<const TokenId> prompt_tokens,
+                                       int max_token_count) {
+  wire::ResponseHeader header;
+  header.mutable_prompt_tokens()->Assign(prompt_tokens.begin(), prompt_tokens.end());
+  *header.mutable_plan() =
+      EncodePlan({.model_hash = shape.model_hash, .slices = {{0, header.prompt_tokens_size()}}});
+  header.mutable_sampling()->set_top_p(1);
+  header.mutable_sampling()->set_max_tokens(max_token_count);
+  return header;
+}
 
 Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& planner,
                                          int thread_count) {

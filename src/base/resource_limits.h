@@ -1,14 +1,10 @@
 #pragma once
 
-// What Linux reports about this machine and about the limits of this process's control group.
+// The limits of this process's control groups, of version 1 or 2.
 
 #include <cstdint>
-#include <string>
 
 namespace seqsplit {
-
-// Returns an ID that all processes of this host share.
-std::string ReadMachineId();
 
 // Returns the physical memory, or the control group's limit if that is lower.
 int64_t ReadMemoryLimitBytes();

@@ -1,0 +1,107 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/cluster_client.h"
+#include "cli/command.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::chrono::milliseconds kPollInterval(200);
+// A node does not answer while it converts and loads weights.
+constexpr std::chrono::minutes kSilenceTimeout(10);
+
+// Returns the field `status_key` of one node's status, once its state for `model` is "completed".
+Result<json> WaitUntilCompleted(const ClusterEndpoints& node, const char* status_key,
+                                const std::string& model) {
+  auto last_reply_time = std::chrono::steady_clock::now();
+  while (std::chrono::steady_clock::now() - last_reply_time < kSilenceTimeout) {
+    std::this_thread::sleep_for(kPollInterval);
+    const Result<json> status = ReadClusterStatus(node);
+    if (!status) continue;
+    last_reply_time = std::chrono::steady_clock::now();
+    json change = status->value(status_key, json());
+    if (change["model"] != model) {
+      return MakeError(ErrorCode::kConflict, "another change or a restart of {} has ended this one",
+                       node.urls.front());
+    }
+    if (change["state"] == "completed") return change;
+    if (change["state"] == "failed") {
+      return MakeError(ErrorCode::kInvalidArgument, "{} keeps its model: {}",
+                       status->value("self", ""), change.value("error", ""));
+    }
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "{} has not answered for {} minutes. If it crashed, it returns to its previous "
+                   "model when it starts",
+                   node.urls.front(), kSilenceTimeout.count());
+}
+
+Result<json> RunOnSource(const ClusterEndpoints& source, json body, bool is_dry_run) {
+  body["dry_run"] = is_dry_run;
+  SEQSPLIT_RETURN_IF_ERROR(RequestJson(source, {"POST", "/v1/admin/model", body}));
+  return WaitUntilCompleted(source, is_dry_run ? "model_dry_run" : "model_change", body["model"]);
+}
+
+void PrintLimits(std::string_view label, const json& limits) {
+  fmt::print("{}: a context of {} tokens", label, limits.value("max_model_len", 0));
+  if (limits.contains("first_token_ms")) {
+    fmt::print("; when idle, the first token of {} tokens is predicted after {:.1f} s",
+               limits.value("prompt_token_count", 0), limits.value("first_token_ms", 0.0) / 1000);
+  }
+  fmt::print(".\n");
+  std::fflush(stdout);
+}
+
+Status ChangeModel(ClusterEndpoints endpoints, const json& body, bool is_dry_run) {
+  const std::string name = body["model"];
+  // The node that gets the request loads the model, so there is no failover to another machine.
+  endpoints.urls.resize(1);
+  fmt::print(stderr, "{} is fetching and checking {}.\n", endpoints.urls.front(), name);
+  SEQSPLIT_ASSIGN_OR_RETURN(const json comparison, RunOnSource(endpoints, body, true));
+  PrintLimits("Current model", comparison.at("current"));
+  PrintLimits("New model", comparison.at("new"));
+  if (is_dry_run) return {};
+
+  SEQSPLIT_ASSIGN_OR_RETURN(const json status, ReadClusterStatus(endpoints));
+  SEQSPLIT_RETURN_IF_ERROR(RunOnSource(endpoints, body, false));
+  for (const json& node : status.at("nodes")) {
+    if (!node.value("is_reachable", false)) {
+      fmt::print("{} changes when it is reachable again.\n", node.value("id", ""));
+      continue;
+    }
+    endpoints.urls = {node.value("url", "")};
+    if (node["id"] != status["self"]) {
+      SEQSPLIT_RETURN_IF_ERROR(WaitUntilCompleted(endpoints, "model_change", name));
+    }
+    fmt::print("{} runs {} now.\n", node.value("id", ""), name);
+  }
+  return {};
+}
+
+CommandAction DefineSetModel(CLI::App& parser) {
+  const auto* model =
+      parser.add_option("model", "Hugging Face name, or a path on this machine")->required();
+  const auto* bit_count =
+      parser.add_option("--weight-bits", "Bits per weight of the linear layers")
+          ->check(CLI::IsMember({4, 8}))
+          ->default_str("8");
+  const auto* is_dry_run =
+      parser.add_flag("--dry-run")
+          ->description("Only check the model, and print its limit and first-token time");
+  return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) {
+    auto name = model->as<std::string>();
+    if (std::filesystem::exists(name)) name = std::filesystem::absolute(name);
+    return ChangeModel(endpoints, {{"model", name}, {"weight_bits", bit_count->as<int>()}},
+                       is_dry_run->count() > 0);
+  });
+}
+
+const CommandRegistration kSetModelCommand({"set-model", "Change the model on every node",
+                                            DefineSetModel});
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string>
+
+namespace seqsplit {
+
+// Returns an ID that all processes of this host share.
+std::string ReadMachineId();
+
+}  // namespace seqsplit

@@ -1,0 +1,60 @@
+"""The cluster CA's name constraints, and the renewal of a node's certificate."""
+
+import os
+import ssl
+import subprocess
+from pathlib import Path
+
+from local_cluster import open_url, run_seqsplit, wait_until
+from machine import parse_join_arguments
+
+
+def is_accepted_for(machine, subject_name):
+    """Signs a certificate with the machine's ca.key, and returns whether it verifies."""
+    data = machine.directory / "data"
+    command = ["openssl", "req", "-x509", "-key", data / "https.key", "-subj", "/CN=test server"]
+    command += ["-CA", data / "ca.crt", "-CAkey", data / "ca.key"]
+    certificate = subprocess.check_output([*command, "-addext", f"subjectAltName={subject_name}"])
+    command = ["openssl", "verify", "-CAfile", data / "ca.crt"]
+    return subprocess.run(command, input=certificate).returncode == 0
+
+
+def wait_until_trusted(machine, authority_file):
+    trust = ssl.create_default_context(cafile=authority_file)
+    wait_until(lambda: open_url(machine.url + "/ca.crt", None, tls_context=trust).status == 200)
+
+
+def test_authority_signs_only_for_private_and_listed_names(create_machine):
+    first, second = create_machine("first"), create_machine("second")
+    flags = [*first.flags, "--model", "random:tiny", "--ca-name", "office.example"]
+    join = parse_join_arguments(run_seqsplit("init", *flags).stdout)
+    for name in ["DNS:pc2.office.example", "DNS:pc2.local", "IP:192.168.1.2"]:
+        assert is_accepted_for(first, name), name
+    for name in ["DNS:bank.example", "IP:203.0.113.1", "IP:2001:db8::1"]:
+        assert not is_accepted_for(first, name), name
+
+    first.start_node()
+    second.flags[second.flags.index("--url") + 1] = "https://pc2.branch.example"
+    error = run_seqsplit(*join, *second.flags, check=False).stderr
+    assert "create-ca --replace --ca-name pc2.branch.example" in error
+    run_seqsplit("create-ca", *first.config, "--replace", "--ca-name", "pc2.branch.example")
+    run_seqsplit(*join, *second.flags)
+    wait_until_trusted(first, second.directory / "data/ca.crt")
+
+
+def test_certificate_from_a_clock_that_was_ahead_is_reissued(create_machine, tmp_path):
+    machine = create_machine("first")
+    offset_file = tmp_path / "clock-offset"
+    offset_file.write_text("+2y")
+    environment = os.environ | {
+        "LD_PRELOAD": next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")),
+        "FAKETIME_TIMESTAMP_FILE": offset_file,
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    }
+    run_seqsplit("init", *machine.flags, "--model", "random:tiny", env=environment)
+    machine.start_node(env=environment)
+    status = ["status", *machine.config]
+    wait_until(lambda: "not yet valid" in run_seqsplit(*status, check=False).stderr)
+    offset_file.write_text("+0")
+    wait_until_trusted(machine, machine.directory / "data/ca.crt")

@@ -1,0 +1,106 @@
+"""The checks, the order and the withdrawal of `seqsplit set-model`, and memory limits."""
+
+import re
+import subprocess
+
+import pytest
+from local_cluster import BINARY_PATH, run_seqsplit, wait_until
+from tiny_checkpoints import build_model, save_checkpoint
+
+LARGE_MODEL = "random:granite-4.0-350m"
+TEMPLATE = "{% for message in messages %}{{ message.content }}{% endfor %}"
+
+
+def build_limited_command(limit_file_name, limit_bytes):
+    """Returns a command prefix under which a mock of /sys/fs/cgroup has this limit."""
+    command = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*command, "true"]).returncode != 0:
+        pytest.skip("this host does not allow user namespaces")
+    script = "mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory && "
+    script += f'echo {limit_bytes} > /sys/fs/cgroup/{limit_file_name} && exec "$@"'
+    return [*command, "sh", "-c", script, "sh"]
+
+
+def save_chat_model(directory, template=TEMPLATE, model=None):
+    save_checkpoint(model or build_model("llama"), directory)
+    (directory / "chat_template.jinja").write_text(template)
+    return directory
+
+
+def assert_every_node_runs_the_model(cluster):
+    for node in cluster.nodes:
+        wait_until(node.is_ready)
+        assert node.complete_chat()["model"] == cluster.model
+
+
+@pytest.mark.parametrize("limit_file_name", ["memory.max", "memory/memory.limit_in_bytes"])
+def test_weights_above_the_control_groups_limit_give_both_sizes(limit_file_name):
+    command = build_limited_command(limit_file_name, 200_000_000)
+    command += [BINARY_PATH, "model", "--model", LARGE_MODEL]
+    error = subprocess.run(command, capture_output=True, text=True).stderr
+    assert re.search(r"0\.[3-9]\d GB for the weights.* 0\.20 GB", error), error
+
+
+def test_model_whose_template_fails_is_refused(start_cluster, create_machine, tmp_path):
+    cluster = start_cluster(node_count=2)
+    for template in ["{% include 'other' %}", "Ignores its messages"]:
+        directory = save_chat_model(tmp_path / "model", template)
+        result = cluster.run_command("set-model", directory, check=False)
+        assert result.returncode == 1 and "sample conversation" in result.stderr
+    assert_every_node_runs_the_model(cluster)
+    assert "draining" not in cluster.log_path.read_text()
+    flags = [*create_machine("first").flags, "--model", directory]
+    assert "sample conversation" in run_seqsplit("init", *flags, check=False).stderr
+
+
+def test_model_that_exceeds_any_nodes_memory_is_refused(start_cluster):
+    cluster = start_cluster()
+    small_node = cluster.nodes[2]
+    small_node.stop()
+    small_node.command = build_limited_command("memory.max", 600 << 20) + small_node.command
+    cluster.start_node(small_node)
+    error = cluster.run_command("set-model", LARGE_MODEL, check=False).stderr
+    assert re.search(r"needs \d+ MiB.* node2 has 600 MiB", error), error
+    cluster.nodes[0].request_json("/v1/admin/model", {"model": LARGE_MODEL})
+    wait_until(lambda: small_node.request_json("/v1/cluster")["model_change"]["state"] == "failed")
+    assert_every_node_runs_the_model(cluster)
+    assert "draining" not in cluster.log_path.read_text()
+
+
+def test_model_that_fails_to_load_is_withdrawn(start_cluster, tmp_path):
+    cluster = start_cluster()
+    model = build_model("llama")
+    model.model.norm.weight[0] = float("nan")
+    directory = save_chat_model(tmp_path / "model", model=model)
+    assert "NaN" in cluster.run_command("set-model", directory, check=False).stderr
+    assert_every_node_runs_the_model(cluster)
+
+
+def test_change_that_crashed_its_node_is_withdrawn(start_cluster):
+    cluster = start_cluster()
+    source, observer, _ = cluster.nodes
+    source.request_json("/v1/admin/model", {"model": LARGE_MODEL})
+    wait_until(lambda: "loading the new model" in cluster.log_path.read_text())
+    source.stop()
+    cluster.start_node(source)
+    wait_until(lambda: "crashed" in str(observer.request_json("/v1/cluster")["model_change"]))
+    source.stop()
+    cluster.start_node(source)
+    assert_every_node_runs_the_model(cluster)
+    assert cluster.log_path.read_text().count("loading the new model") == 1
+
+
+def test_change_states_the_new_limits_and_restarts_one_node_at_a_time(start_cluster):
+    cluster = start_cluster(node_count=4)
+    new_model = "random:tiny,positions=8192"
+    output = cluster.run_command("set-model", new_model, "--dry-run").stdout
+    assert re.search(r"Current.* 32768 tokens.*\nNew.* 8192 tokens.*after [\d.]+ s", output)
+    assert_every_node_runs_the_model(cluster)
+
+    log_offset = len(cluster.log_path.read_text())
+    cluster.run_command("set-model", new_model)
+    log = cluster.log_path.read_text()[log_offset:]
+    expected = [(node.id, event) for node in cluster.nodes for event in ("draining", "serving")]
+    assert re.findall(r"\[(node\d)\] \[info\] (draining|serving) ", log) == expected
+    cluster.model = new_model
+    assert_every_node_runs_the_model(cluster)

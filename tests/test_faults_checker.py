@@ -400,3 +400,19 @@ def test_gaps_are_summarized_by_kind_of_fault():
         "of",
         "1",
     ]
+
+
+@pytest.mark.parametrize(
+    ("selection_floor", "kept_end", "expected_promises"),
+    [(0.85, 100, set()), (0.95, 100, {"floor"}), (None, 100, {"floor"}), (0.85, 99, {"record"})],
+)
+def test_selected_passages_must_reach_the_floor_and_fill_the_slices(
+    selection_floor, kept_end, expected_promises
+):
+    events = build_correct_events()
+    events["settings"]["selection_floor"] = selection_floor
+    kept_ranges = [{"begin": 0, "end": 10}, {"begin": 12, "end": kept_end}]
+    for record in (event["record"] for event in events.values() if "record" in event):
+        record["selection_score"] = 0.9
+        record["plan"].update(kept_ranges=kept_ranges, gap_tokens=[7, 8])
+    assert set(list_broken_promises(events)) == expected_promises

@@ -23,6 +23,7 @@ from faults.reference import count_tokens, find_differences, group_records
 from faults.report import print_report
 from faults.runs import pin_to_support_cpus, run_table, run_workload
 from faults.scenarios import ROWS
+from faults.targets import DEFAULT_GAP_LIMITS
 from faults.workload import WorkloadOptions
 
 SAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "samples"
@@ -75,6 +76,8 @@ def run_table_command(arguments: argparse.Namespace) -> bool:
     documents = read_documents(arguments.documents)
     options = get_workload_options(arguments)
     writer = HistoryWriter(arguments.history)
+    gap_limits = {name: getattr(arguments, name) for name in DEFAULT_GAP_LIMITS}
+    writer.append_event("gap_limits", **gap_limits)
     testbed = Testbed.start(
         arguments.name,
         model=arguments.model,
@@ -156,6 +159,9 @@ def parse_arguments() -> argparse.Namespace:
         default=1.5,
         help="from every session's first token after a fault to the next fault",
     )
+    for name, limit_s in DEFAULT_GAP_LIMITS.items():
+        flag = "--" + name.replace("_", "-")
+        table.add_argument(flag, type=float, default=limit_s, help="target; default: %(default)s")
     table.add_argument("--name", default="faults", help="the testbed's name")
     table.add_argument("--model", default=DEFAULT_MODEL)
     table.add_argument("--threads", type=int, help="threads of each node")

@@ -96,6 +96,8 @@ class Recorder:
         settings = {name: views[0][name] for name in ("model", "accuracy_floor", "deadline_ms")}
         settings["start_unix_s"] = time.time() - writer.get_time()
         settings["retention_s"] = views[0]["retention_days"] * SECONDS_PER_DAY
+        settings["selection_floor"] = views[0].get("selection_floor")
+        self.accuracy_floor: float = settings["accuracy_floor"]
         self.retention_s: float = settings["retention_s"] or math.inf
         writer.append_event("settings", node_urls=self.node_urls, **settings)
 

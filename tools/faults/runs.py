@@ -44,9 +44,12 @@ def run_workload(
         reply = recorder.admin_client.request_json("POST", "/v1/tokenize", {"text": text})
         return int(reply["count"])
 
+    whole_documents = []
+    if options.whole_session_count:
+        whole_documents = resize_documents(documents, options.whole_token_count, count_tokens)
     if token_count:
         documents = resize_documents(documents, token_count, count_tokens)
-    workload = Workload(recorder, documents, options)
+    workload = Workload(recorder, documents, whole_documents, options)
     measures_leaks = has_auditor and options.duration_s >= MIN_JUDGED_DURATION_S
     if measures_leaks:
         write_idle_samples(recorder)

@@ -1,5 +1,6 @@
 """Checks a history against the promises. It uses nothing but what the clients saw."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -69,15 +70,31 @@ def check_outcome(request: Request, is_run_finished: bool) -> Findings:
         yield "refusal", f"neither a token nor an explicit refusal: {request.end}"
 
 
-def check_header(request: Request, record: Event, accuracy_floor: float) -> Findings:
+def count_read_tokens(record: Event) -> int:
+    plan = record["plan"]
+    ranges = plan.get("kept_ranges") or plan.get("repeating_ranges")
+    if not ranges:
+        return len(record["prompt_tokens"])
+    gap_count = sum(first["end"] != second["begin"] for first, second in itertools.pairwise(ranges))
+    kept_count: int = sum(entry["end"] - entry["begin"] for entry in ranges)
+    return kept_count + int(gap_count) * len(plan["gap_tokens"])
+
+
+def check_header(request: Request, record: Event, settings: Event) -> Findings:
+    accuracy_floor, selection_floor = settings["accuracy_floor"], settings.get("selection_floor")
     if record["id"] != request.tokens[0].response_id:
         yield "record", f"the read returned the record {record['id']}"
     if record["plan_id"] != request.tokens[0].plan_id:
         yield "plan_id", f"the record has plan ID {record['plan_id']}"
     if record["calibrated_accuracy"] < accuracy_floor:
         yield "floor", f"accuracy {record['calibrated_accuracy']} is below {accuracy_floor}"
+    if "kept_ranges" in record["plan"]:
+        if selection_floor is None or "accuracy_floor" in request.sent["parameters"]:
+            yield "floor", "passages were selected, which the settings or the request forbid"
+        elif record["selection_score"] < selection_floor:
+            yield "floor", f"selection score {record['selection_score']} is below {selection_floor}"
     slices = record["plan"]["slices"]
-    begins = [*(entry["begin"] for entry in slices), len(record["prompt_tokens"])]
+    begins = [*(entry["begin"] for entry in slices), count_read_tokens(record)]
     if begins != [0, *(entry["end"] for entry in slices)]:
         yield "record", f"the slices {slices} do not partition the prompt"
     for name in ("max_tokens", "min_tokens", "temperature"):
@@ -147,7 +164,7 @@ def check_record(request: Request, events: list[Event], history: History) -> Fin
         yield from check_read_status(history, read, deletion)
         if read["status"] != 200:
             continue
-        yield from check_header(request, read["record"], history.settings["accuracy_floor"])
+        yield from check_header(request, read["record"], history.settings)
         yield from check_stored_tokens(request, read)
         if read.get("is_cancel") and read["record"]["state"] == "in_progress":
             yield "cancellation", "the response is in progress after its cancellation"

@@ -15,6 +15,7 @@ BLOCK_TOKEN_COUNT = 64
 TIMED_KINDS = ("session", "new", "probe")
 # A plan has not adapted to a loaded node if that node computes this much longer than predicted.
 MAX_COMPUTE_OVERRUN = 1.33
+DEFAULT_GAP_LIMITS = {"move_gap_s": 0.5, "crash_gap_s": 1.5}
 
 
 class Figure(NamedTuple):
@@ -27,6 +28,11 @@ class Figure(NamedTuple):
         if self.value is None or not self.comparison:
             return False
         return self.value > self.limit if self.comparison == "<=" else self.value < self.limit
+
+
+def get_gap_limit(history: History, name: str) -> float:
+    limits = [DEFAULT_GAP_LIMITS, *history.list_events("gap_limits")]
+    return float(limits[-1][name])
 
 
 def count_tokens_until(request: Request, time_s: float) -> int:
@@ -145,9 +151,14 @@ def measure_membership_change(history: History, trial: Event) -> Iterator[Figure
         for response_id, before in trial["placements"].items()
     )
     yield Figure("sessions moved", moved_count)
+    limit_s = get_gap_limit(history, "move_gap_s")
     streams, own_streams = split_by_gateway(history, trial)
-    yield Figure("gap (s), client on another node", measure_trial_gap(streams, trial), "<=", 0.5)
-    yield Figure("gap (s), client on that node", measure_trial_gap(own_streams, trial), "<=", 0.5)
+    yield Figure(
+        "gap (s), client on another node", measure_trial_gap(streams, trial), "<=", limit_s
+    )
+    yield Figure(
+        "gap (s), client on that node", measure_trial_gap(own_streams, trial), "<=", limit_s
+    )
 
 
 def get_median_first_token_time(requests: Sequence[Request]) -> float:
@@ -164,7 +175,12 @@ def measure_crash(history: History, trial: Event) -> Iterator[Figure]:
             placement["owner"] in trial["node_ids"] and not placement["is_standby_ready"]
         )
         (slow_streams if lacks_standby else fast_streams).append(request)
-    yield Figure("gap (s)", measure_trial_gap(fast_streams, trial), "<=", 1.5)
+    yield Figure(
+        "gap (s)",
+        measure_trial_gap(fast_streams, trial),
+        "<=",
+        get_gap_limit(history, "crash_gap_s"),
+    )
     yield Figure(
         "gap (s), gateway lost or no standby", measure_trial_gap(slow_streams, trial), "<=", 4
     )

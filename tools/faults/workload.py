@@ -18,6 +18,7 @@ from faults.recorder import Call, Recorder
 
 RETRY_PAUSE_S = 0.5
 SESSION_RETRY_DEADLINE_MS = 60_000
+WHOLE_SESSION_DEADLINE_MS = 240_000
 WITNESS_PROMPT_CHARACTER_COUNT = 1000
 WITNESS_TOKEN_COUNT = 300
 AUDIT_THREAD_COUNT = 4
@@ -28,6 +29,9 @@ class WorkloadOptions:
     duration_s: float = 3600  # Of the arrivals.
     session_count: int = 25
     session_token_count: int = 3000
+    # These sessions forbid selection and wait for their first token, as a large model needs.
+    whole_session_count: int = 0
+    whole_token_count: int = 12000  # The length of their contracts.
     rate_per_hour: float = 300
     burst_request_count: int = 1  # Of each arrival, within one second.
     answer_token_count: int = 128
@@ -52,12 +56,17 @@ class Workload:
     """Runs each client in a thread. Threads inherit the network namespace of the caller."""
 
     def __init__(
-        self, recorder: Recorder, documents: list[Document], options: WorkloadOptions
+        self,
+        recorder: Recorder,
+        documents: list[Document],
+        whole_documents: list[Document],
+        options: WorkloadOptions,
     ) -> None:
         self.recorder = recorder
         self.options = options
         self.session_calls: dict[int, Call] = {}  # The latest call of each long session.
         self._documents = documents
+        self._whole_documents = whole_documents
         self._threads: list[threading.Thread] = []
         self._arrivals_stop = threading.Event()
         self._probe_generator = random.Random(options.seed)
@@ -88,13 +97,18 @@ class Workload:
     def _run_session(self, index: int) -> None:
         """Asks one question after another about one contract, so its prefill happens once."""
         generator = random.Random(f"{self.options.seed}-session-{index}")
-        document = self._documents[index % len(self._documents)]
+        is_whole = index < self.options.whole_session_count
+        documents = self._whole_documents if is_whole else self._documents
+        document = documents[index % len(documents)]
         prompt_name = uuid.uuid4().hex
         was_refused = False
         while not self.recorder.is_stopping.is_set():
             token_count = round(self.options.session_token_count * generator.uniform(0.5, 1.5))
             parameters = build_parameters(token_count, generator)
-            if was_refused:
+            if is_whole:
+                parameters["deadline_ms"] = WHOLE_SESSION_DEADLINE_MS
+                parameters["accuracy_floor"] = self.recorder.accuracy_floor
+            elif was_refused:
                 parameters["deadline_ms"] = SESSION_RETRY_DEADLINE_MS
             question = generator.choice(document.questions)
             messages = build_messages(prompt_name, document.text, question)

@@ -172,6 +172,17 @@ bool JobProgress::HasSlowCpu(const NodeId& node) const {
   });
 }
 
+double JobProgress::MeasureSlowdown(const std::set<NodeId>& ignored_nodes) const {
+  Duration measured_time{0};
+  Duration predicted_time{1};
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    if (ignored_nodes.contains(task.node())) continue;
+    measured_time += ProjectLayerTime(task) * layer_count_;
+    predicted_time += Duration(task.predicted_compute_us());
+  }
+  return std::max(1.0, 1.0 * measured_time / predicted_time);
+}
+
 Duration JobProgress::ProjectComputeTime() const {
   Duration longest_time{0};
   for (const wire::PlacedTask& task : placement_.tasks()) {

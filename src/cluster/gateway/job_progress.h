@@ -51,6 +51,9 @@ class JobProgress {
   // True if a task on `node` computes far slower than predicted. Time in a queue does not count.
   bool HasSlowCpu(const NodeId& node) const;
 
+  // Returns how many times its prediction the compute of the other nodes takes, and at least 1.
+  double MeasureSlowdown(const std::set<NodeId>& ignored_nodes) const;
+
   // Returns the longest remaining compute time of a task, at the rate that it has had so far.
   Duration ProjectComputeTime() const;
 

@@ -191,9 +191,7 @@ void JobSupervisor::HandleFailure(const JobFailure& failure) {
     mismatched_nodes_.insert(failure.nodes.begin(), failure.nodes.end());
     mismatch_cause_ = failure.cause;
   } else if (failure.kind == kRefused) {
-    // The next heartbeat shows the node's memory, and its spans stay usable.
-    replacement_->avoided_nodes.clear();
-    awaits_memory_ = true;
+    excluded_nodes_ = std::exchange(replacement_->avoided_nodes, {});  // Its spans stay usable.
     retry_time_ += context_.timing.progress_interval;
   }
   RetireJob(replacement_->avoided_nodes);

@@ -56,7 +56,7 @@ class JobSupervisor {
 
   struct Replacement {
     ReplacementReason reason;
-    std::set<NodeId> avoided_nodes;
+    std::set<NodeId> avoided_nodes;  // They get no task and are no source.
     NodeId move_target;
     std::vector<NodeId> ready_standbys;  // The owner's first choice comes first.
     Instant timeout_time = Instant::max();
@@ -96,12 +96,13 @@ class JobSupervisor {
   Instant retry_time_ = Instant::min();
   Instant next_hedge_time_ = Instant::min();
   int hedge_count_ = 0;
+  // They get no task in any later plan or, once that is fixed, in the next placement.
+  std::set<NodeId> excluded_nodes_;
   std::optional<CallFailed> failure_;
 
   // Until the plan is fixed.
   PlanNegotiation* negotiation_ = nullptr;
   KeptTasks kept_tasks_{context_};
-  std::set<NodeId> excluded_nodes_;  // Those that job_ was planned without.
   int failure_count_ = 0;
   bool has_lost_node_ = false;
 

@@ -138,6 +138,7 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
       .holdings = holdings.ListHoldings(),
       .excluded_nodes = replacement.avoided_nodes,
       .required_owner = is_move ? replacement.move_target : search.GetOrphanedOwner()};
+  request.excluded_nodes.merge(std::exchange(excluded_nodes_, {}));
   request.excluded_nodes.insert(mismatched_nodes_.begin(), mismatched_nodes_.end());
   // The node with most of the spans usually gives the next token soonest. The planner alone weighs
   // each node's sessions too, which a later move can balance.
@@ -155,9 +156,11 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
     awaits_memory_ = !job_ && context_.planner.PlaceResponse(idle_view, request);
     return RetryReplacement();
   }
+  // The prediction omits the candidate's wait behind other recoveries.
+  const Duration time =
+      placement->tasks.back().predicted_finish_time + context_.timing.GetMinLateness();
   if (job_ && !is_move &&
-      !IsHedgeWorthwhile(context_.view, *job_, replacement.avoided_nodes,
-                         placement->tasks.back().predicted_finish_time)) {
+      !IsHedgeWorthwhile(context_.view, *job_, replacement.avoided_nodes, time)) {
     return RetryReplacement();
   }
   wire::Placement encoded = holdings.EncodePlacement(*placement);

@@ -83,6 +83,9 @@ bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
     return predicted_time - remaining_time <
            kSignificanceDivisor * (kSilenceTimeout - kSuspicionTimeout);
   }
+  // A prediction that is too short for all nodes is so for the candidate too.
+  predicted_time = ConvertToDuration(ConvertToSeconds(predicted_time) *
+                                     job.GetProgress().MeasureSlowdown(avoided_nodes));
   return IsSignificantlyShorter(predicted_time, remaining_time);
 }
 

@@ -147,6 +147,7 @@ class ScenarioRunner {
 
   void ChangeNode(const Command& command, int index) {
     const auto post_measurement = [&](const MembershipInput& input) {
+      if (command.GetInteger("is_measured", 1) == 0) return;
       environment_.Schedule(kMeasurementDelay, [=, this] { cluster_.PostInput(index, input); });
     };
     if (command.verb == "crash") {

@@ -13,7 +13,8 @@
 //   await NAME event=token|standby|end [timeout_s=60]
 //   alias ALIAS client=NAME role=owner|standby|TASK_INDEX
 //   crash NODE, start NODE, drain NODE        A drained node exits once it is idle.
-//   cpu NODE share=, link NODE mbit=          The node measures the change a second later.
+//   cpu NODE share=, link NODE mbit=          The node measures the change a second later,
+//                                             unless is_measured=0.
 //   corrupt NODE                              Its tokens get wrong logits hashes.
 //   expect PREFIX min_METRIC= max_METRIC=     Prints the metrics that are out of bounds.
 //   report PREFIX                             Prints all metrics of the clients named PREFIX*.

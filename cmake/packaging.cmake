@@ -34,5 +34,8 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "ca-certificates, passwd, poppler-data, tzdata")
+# For documents: fonts to render pages for OCR; .doc, ODT and RTF; OCR; hyphenated words.
+string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS
+       ", fonts-urw-base35, libreoffice-writer, tesseract-ocr-eng, wamerican")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA packaging/debian/*)
 include(CPack)

@@ -248,7 +248,7 @@ def test_file_part_becomes_the_text_of_its_file(cluster, client):
     options = build_response_options(1, input=[{"role": "user", "content": content}])
     reply = client.responses.with_raw_response.create(**options)
     assert "Rent is 5." in read_prompt(cluster, reply.parse().id)
-    assert "blank or scanned" in reply.headers["Seqsplit-Warning"]
+    assert "pages have no text: 2" in reply.headers["Seqsplit-Warning"]
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,9 @@ struct ConvertedFile {
 
 // Converts `bytes` on a thread of its own, with the text encoding of the request's query. Fails
 // as busy without a share of the conversion quota. Cancelling the coroutine stops the conversion.
+// With `streams_progress`, OCR starts an event stream and sends its progress there.
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
-                                                std::string_view bytes);
+                                                std::string_view bytes,
+                                                bool streams_progress = false);
 
 }  // namespace seqsplit

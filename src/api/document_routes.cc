@@ -5,17 +5,27 @@
 namespace seqsplit {
 namespace {
 
+nlohmann::json FormatResult(const ApiResult<ConvertedFile>& file) {
+  if (!file) return {{"error", FormatErrorJson(file.error())}};
+  return {{"text", file->document.text},
+          {"token_count", file->token_count},
+          {"warnings", file->document.warnings}};
+}
+
 RouteResult ConvertUpload(RequestContext& context) {
   if (context.GetRequest().GetHeader("content-type").starts_with("multipart/")) {
     co_return MakeApiError(415, "unsupported_document",
                            "The body must be the file's bytes, not a multipart form. With curl, "
                            "use --data-binary @FILE.");
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ConvertedFile file,
-                               co_await ConvertFile(context, context.body));
-  co_return BuildJsonResponse({{"text", file.document.text},
-                               {"token_count", file.token_count},
-                               {"warnings", file.document.warnings}});
+  const bool is_streamed = context.GetRequest().GetQueryValue("stream") == "true";
+  const ApiResult<ConvertedFile> file = co_await ConvertFile(context, context.body, is_streamed);
+  // A refusal before the first event keeps its status code.
+  if (is_streamed && (file || context.exchange.GetSentStatus() != 0)) {
+    co_await context.exchange.SendEvents(FormatDataEvent(FormatResult(file)));
+  }
+  if (!file) co_return std::unexpected(file.error());
+  co_return BuildJsonResponse(FormatResult(file));
 }
 
 }  // namespace

@@ -121,8 +121,11 @@ Status SeparateFilesFromQuestion(AskOptions& options) {
   return {};
 }
 
-Result<std::string> ReadDocument(const std::filesystem::path& path,
-                                 const ConversionOptions& conversion) {
+Result<std::string> ReadDocument(const std::filesystem::path& path, ConversionOptions conversion) {
+  conversion.report_progress = [&](const OcrProgress& progress) {
+    fmt::print(stderr, "seqsplit: {}: OCR has read {} of {} pages\n", path.string(),
+               progress.completed_page_count, progress.page_count);
+  };
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));
   Result<Document> document = ConvertDocument(bytes, conversion);
   if (!document) {
@@ -172,7 +175,7 @@ CommandAction DefineAskCommand(CLI::App& parser) {
   const auto options = std::make_shared<AskOptions>();
   parser
       .add_option("FILE", options->document_paths.front(),
-                  "A PDF, DOCX or text file; more can follow")
+                  "A PDF, scan, Word, ODT, RTF, HTML, mail or text file; more can follow")
       ->required();
   parser.add_option("QUESTION", options->question_words, "The question about the file")->required();
   options->client.AddOptions(parser);

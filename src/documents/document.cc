@@ -43,7 +43,9 @@ Result<pid_t> SpawnConverter(const std::filesystem::path& path, std::string text
   posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   std::string program = path;
-  const std::array<char*, 3> arguments = {program.data(), text_encoding.data(), nullptr};
+  std::string progress_flag = "--progress";
+  const std::array<char*, 4> arguments = {program.data(), text_encoding.data(),
+                                          progress_flag.data(), nullptr};
   const std::array<char*, 1> environment = {nullptr};
   pid_t process_id = 0;
   const int error_number = posix_spawn(&process_id, program.c_str(), &actions, nullptr,
@@ -53,8 +55,11 @@ Result<pid_t> SpawnConverter(const std::filesystem::path& path, std::string text
   return process_id;
 }
 
+// Reports the lines of progress, and returns the output that follows them.
 Result<std::string> ReadOutput(int descriptor, const ConversionOptions& options) {
-  const auto timeout_time = std::chrono::steady_clock::now() + options.timeout;
+  std::chrono::milliseconds timeout = options.timeout;
+  auto timeout_time = std::chrono::steady_clock::now() + timeout;
+  int report_count = 0;
   std::string output;
   std::array<char, 65536> buffer;
   while (std::chrono::steady_clock::now() < timeout_time && output.size() <= kMaxOutputBytes) {
@@ -66,14 +71,27 @@ Result<std::string> ReadOutput(int descriptor, const ConversionOptions& options)
     const ssize_t byte_count = read(descriptor, buffer.data(), buffer.size());
     if (byte_count <= 0) return output;
     output.append(buffer.data(), byte_count);
+    OcrProgress progress;
+    // A page causes at most two reports, which bounds the total time.
+    while (report_count < 2 * kMaxOcrPageCount && output.contains('\n') &&
+           sscanf(output.c_str(), R"({"completed_page_count":%9d,"page_count":%9d})",
+                  &progress.completed_page_count, &progress.page_count) == 2) {
+      output.erase(0, output.find('\n') + 1);
+      ++report_count;
+      timeout = options.ocr_page_timeout;
+      timeout_time = std::chrono::steady_clock::now() + timeout;
+      if (options.report_progress) options.report_progress(progress);
+    }
   }
   return MakeError(ErrorCode::kLimitExceeded,
                    "The file could not be read within the limit of {} s.",
-                   std::chrono::duration<double>(options.timeout).count());
+                   std::chrono::duration<double>(timeout).count());
 }
 
-// The output is {"text", "warnings"} or {"code", "message"}; see converter/main.cc.
-Result<Document> ParseOutput(std::string_view output) {
+// The output is {"text", "warnings"} or {"code", "message"}; see converter/main.cc. The converter
+// prints an error even if its parser crashes, so the file is never the cause of any other output.
+Result<Document> ParseOutput(std::string_view output, const std::filesystem::path& path,
+                             int status) {
   try {
     const nlohmann::json result = nlohmann::json::parse(output);
     if (result.contains("code")) {
@@ -84,9 +102,11 @@ Result<Document> ParseOutput(std::string_view output) {
     result.at("warnings").get_to(document.warnings);
     return document;
   } catch (const nlohmann::json::exception&) {
-    return MakeError(ErrorCode::kDataCorrupt,
-                     "The file is damaged, or reading it needs more than {} MiB of memory.",
-                     kMaxConverterMemoryBytes >> 20);
+    return MakeError(ErrorCode::kIoFailure,
+                     "The document converter {} ended with {} {} and no result. Run it in a "
+                     "terminal to check its installation.",
+                     path.string(), WIFEXITED(status) ? "exit status" : "signal",
+                     WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status));
   }
 }
 
@@ -116,10 +136,11 @@ Result<Document> ConvertDocument(std::string_view bytes, const ConversionOptions
   SEQSPLIT_RETURN_IF_ERROR(process_id);
 
   const Result<std::string> text = ReadOutput(pipe_ends[0], options);
-  kill(*process_id, SIGKILL);
-  TEMP_FAILURE_RETRY(waitpid(*process_id, nullptr, 0));
+  kill(*process_id, SIGTERM);  // The converter kills its parser and removes its scratch directory.
+  int status = 0;
+  TEMP_FAILURE_RETRY(waitpid(*process_id, &status, 0));
   if (!text) return std::unexpected(text.error());
-  return ParseOutput(*text);
+  return ParseOutput(*text, path, status);
 }
 
 }  // namespace seqsplit

@@ -43,9 +43,24 @@ TEST(ConvertDocumentTest, EndsAConverterOnAStopRequest) {
             ErrorCode::kCancelled);
 }
 
-TEST(ConvertDocumentTest, ReportsACrashAsDamage) {
-  EXPECT_EQ(ConvertWithScript("printf '{\"text'; kill -KILL $$").error().code,
-            ErrorCode::kDataCorrupt);
+TEST(ConvertDocumentTest, DoesNotBlameTheFileForAConverterThatCannotLoad) {
+  // The dynamic loader exits with status 127 if a library is missing.
+  const Error error = ConvertWithScript("exit 127").error();
+  EXPECT_EQ(error.code, ErrorCode::kIoFailure);
+  EXPECT_THAT(error.message, HasSubstr("exit status 127"));
+  EXPECT_EQ(ConvertWithScript("kill -ILL $$").error().code, ErrorCode::kIoFailure);
+}
+
+TEST(ConvertDocumentTest, ReportsProgressAndThenAppliesThePageTimeout) {
+  std::vector<OcrProgress> reports;
+  const Error error =
+      ConvertWithScript(
+          R"(echo '{"completed_page_count":1,"page_count":3}'; exec /bin/sleep 1000)",
+          {.ocr_page_timeout = std::chrono::milliseconds(200),
+           .report_progress = [&](const OcrProgress& progress) { reports.push_back(progress); }})
+          .error();
+  EXPECT_THAT(reports, testing::ElementsAre(OcrProgress{1, 3}));
+  EXPECT_THAT(error.message, HasSubstr("0.2 s"));
 }
 
 TEST(ConvertDocumentTest, NamesAMissingConverter) {

@@ -1,9 +1,13 @@
 #include "documents/converter/docx_numbering.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <iomanip>
+#include <sstream>
 
 #include "documents/converter/number_format.h"
+#include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
 namespace {
@@ -18,6 +22,14 @@ pugi::xml_node FindLevelChild(pugi::xml_node parent, const char* name, int level
 std::string_view GetNumberFormat(pugi::xml_node level) {
   const pugi::xml_node fallback = level.child("AlternateContent").child("Fallback");
   return GetChildValue(fallback ? fallback : level, "numFmt").value();
+}
+
+// Boxes and check marks state a choice. Every other bullet is decoration.
+std::string FormatBullet(pugi::xml_node level) {
+  const std::string bullet =
+      MapSymbolText(level.child("rPr").child("rFonts").attribute("ascii").value(),
+                    GetChildValue(level, "lvlText").value());
+  return !bullet.empty() && std::string_view("☐☑☒□❏❑✓✔✗✘").contains(bullet) ? bullet : "•";
 }
 
 }  // namespace
@@ -44,10 +56,86 @@ DocxNumbering::DocxNumbering(const DocxPackage& package, const DocxStyles& style
 
 std::string DocxNumbering::NumberParagraph(pugi::xml_node properties) {
   const auto [list, level_index] = ResolveListLevel(properties);
+  if (list.definition) last_paragraph_level_ = {list, level_index};
+  return NumberItem(list, level_index);
+}
+
+std::string DocxNumbering::NumberField(const std::string& instruction, pugi::xml_node element) {
+  std::istringstream words(instruction);
+  std::string type, list_name;
+  words >> type;
+  boost::to_upper(type);
+  if (type != "LISTNUM" && !type.starts_with("AUTONUM")) return {};
+  std::map<std::string, std::string> switches;
+  for (std::string word; words >> std::quoted(word);) {
+    if (word.starts_with('\\')) {
+      words >> switches[boost::to_lower_copy(word)];
+    } else {
+      list_name = word;
+    }
+  }
+  const pugi::xml_node properties = FindAncestor(element, "p").child("pPr");
+  auto [list, level_index] = last_paragraph_level_;
+  if (type != "LISTNUM") {
+    list = FindNamedList(type);
+    pugi::xml_attribute outline_level = GetChildValue(properties, "outlineLvl");
+    for (const std::string& id : styles_.ListInheritedIds(GetChildValue(properties, "pStyle"))) {
+      if (!outline_level)
+        outline_level = GetChildValue(styles_.FindStyle(id).child("pPr"), "outlineLvl");
+    }
+    level_index = outline_level.as_int() % kLevelCount;  // Level 9 is body text.
+  } else if (!list_name.empty() || !list.definition) {
+    list = FindNamedList(list_name.empty() ? "NumberDefault" : list_name);
+    level_index = 0;
+  } else if (ResolveListLevel(properties).first.definition) {
+    ++level_index;
+  }
+  const auto parse_switch = [&](const char* name, long max_value) {
+    return static_cast<int>(
+        std::clamp(std::strtol(switches[name].c_str(), nullptr, 10), 0L, max_value));
+  };
+  if (switches.contains("\\l")) level_index = parse_switch("\\l", kLevelCount) - 1;
+  level_index = std::clamp(level_index, 0, kLevelCount - 1);
+  if (switches.contains("\\s"))
+    counters_[list.definition][level_index] = parse_switch("\\s", kMaxStart) - 1;
+  return NumberItem(list, level_index);
+}
+
+DocxNumbering::List DocxNumbering::FindNamedList(const std::string& name) {
+  for (const auto& [id, definition] : definitions_) {
+    if (name == GetChildValue(definition, "name").value()) return {.definition = definition};
+  }
+  pugi::xml_node definition = built_in_lists_.child(name.c_str());
+  if (definition) return {.definition = definition};
+  // The first label of each level.
+  constexpr std::array kNumberLabels = {"1)", "a)", "i)", "(1)", "(a)", "(i)", "1.", "a.", "i."};
+  constexpr std::array kOutlineLabels = {"I.", "A.", "1.", "a)", "(1)", "(a)", "(i)", "(a)", "(i)"};
+  definition = built_in_lists_.append_child(name.c_str());
+  std::string legal_label;
+  for (int index = 0; index < kLevelCount; ++index) {
+    const bool is_legal = name == "LegalDefault" || name == "AUTONUMLGL";
+    const bool is_outline = name == "OutlineDefault" || name == "AUTONUMOUT";
+    std::string label =
+        is_legal || name == "AUTONUM" ? "1." : (is_outline ? kOutlineLabels : kNumberLabels)[index];
+    const size_t number_offset = label.size() - 2;
+    pugi::xml_node level = definition.append_child("lvl");
+    level.append_attribute("ilvl") = index;
+    level.append_child("start").append_attribute("val") = 1;
+    level.append_child("numFmt").append_attribute("val") =
+        GetFormatOfFirstNumber(label[number_offset]);
+    label.replace(number_offset, 1, fmt::format("%{}", index + 1));
+    legal_label += fmt::format("%{}.", index + 1);
+    level.append_child("lvlText").append_attribute("val") =
+        (is_legal ? legal_label : label).c_str();
+  }
+  return {.definition = definition};
+}
+
+std::string DocxNumbering::NumberItem(const List& list, int level_index) {
   const pugi::xml_node level = list.GetLevel(level_index);
   if (!level) return {};
   const Counters& counters = AdvanceCounters(list, level_index);
-  if (GetNumberFormat(level) == "bullet") return "•";
+  if (GetNumberFormat(level) == "bullet") return FormatBullet(level);
   std::string label = GetChildValue(level, "lvlText").value();
   for (int index = 0; index <= level_index; ++index) {
     std::string_view format = GetNumberFormat(list.GetLevel(index));

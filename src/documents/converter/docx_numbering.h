@@ -22,6 +22,10 @@ class DocxNumbering {
   // or an empty string.
   std::string NumberParagraph(pugi::xml_node properties);
 
+  // Counts the field at `element` if `instruction` is LISTNUM, AUTONUM, AUTONUMLGL or AUTONUMOUT,
+  // and returns its number. Returns an empty string for another field.
+  std::string NumberField(const std::string& instruction, pugi::xml_node element);
+
  private:
   static constexpr int kLevelCount = 9;
   using NodeIndex = std::map<std::string, pugi::xml_node>;
@@ -42,6 +46,12 @@ class DocxNumbering {
   // Returns the paragraph's list and level index, from its properties or else its styles.
   std::pair<List, int> ResolveListLevel(pugi::xml_node properties);
 
+  // Counts an item at `level_index` of `list`, and returns its label.
+  std::string NumberItem(const List& list, int level_index);
+
+  // Returns the file's list with this name, or else a built-in list of the numbering fields.
+  List FindNamedList(const std::string& name);
+
   // Returns the counters after a paragraph at `level_index`.
   const Counters& AdvanceCounters(const List& list, int level_index);
 
@@ -50,6 +60,8 @@ class DocxNumbering {
   NodeIndex definitions_;
   std::map<pugi::xml_node, Counters> counters_;  // Lists with one definition share their counters.
   std::set<pugi::xml_node> applied_overrides_;
+  pugi::xml_document built_in_lists_;
+  std::pair<List, int> last_paragraph_level_;  // A LISTNUM without a name continues this list.
 };
 
 }  // namespace seqsplit

@@ -2,6 +2,7 @@
 
 #include <zip.h>
 
+#include <algorithm>
 #include <cstring>
 #include <filesystem>
 #include <set>
@@ -29,11 +30,12 @@ struct PrefixRemover : pugi::xml_tree_walker {
   }
 };
 
-// Returns an empty document if the archive has no entry at `path`.
-Result<std::unique_ptr<pugi::xml_document>> ReadXmlEntry(zip* archive, const std::string& path) {
-  auto xml = std::make_unique<pugi::xml_document>();
+}  // namespace
+
+Result<std::string> DocxPackage::ReadEntry(const std::string& path) const {
+  zip* archive = archive_.get();
   zip_stat_t entry;
-  if (zip_stat(archive, path.c_str(), ZIP_FL_NOCASE, &entry) != 0) return xml;
+  if (zip_stat(archive, path.c_str(), ZIP_FL_NOCASE, &entry) != 0) return "";
   if (entry.encryption_method != ZIP_EM_NONE) {
     return MakeError(ErrorCode::kUnsupported, "The file is an encrypted ZIP archive.");
   }
@@ -47,9 +49,18 @@ Result<std::unique_ptr<pugi::xml_document>> ReadXmlEntry(zip* archive, const std
   char excess_byte = 0;
   // libzip verifies the checksum on the read that finds the end.
   if (!file || zip_fread(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
-      zip_fread(file.get(), &excess_byte, 1) != 0 ||
-      !xml->load_buffer(bytes.data(), bytes.size(),
-                        pugi::parse_default | pugi::parse_ws_pcdata_single)) {
+      zip_fread(file.get(), &excess_byte, 1) != 0) {
+    return MakeDamageError();
+  }
+  return bytes;
+}
+
+Result<std::unique_ptr<pugi::xml_document>> DocxPackage::ReadXmlEntry(
+    const std::string& path) const {
+  auto xml = std::make_unique<pugi::xml_document>();
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadEntry(path));
+  if (!bytes.empty() && !xml->load_buffer(bytes.data(), bytes.size(),
+                                          pugi::parse_default | pugi::parse_ws_pcdata_single)) {
     return MakeDamageError();
   }
   PrefixRemover remover;
@@ -57,49 +68,80 @@ Result<std::unique_ptr<pugi::xml_document>> ReadXmlEntry(zip* archive, const std
   return xml;
 }
 
-}  // namespace
-
 Result<DocxPackage> DocxPackage::Open(std::string_view bytes) {
   zip_source_t* source = zip_source_buffer_create(bytes.data(), bytes.size(), 0, nullptr);
-  const std::unique_ptr<zip, void (*)(zip*)> archive(
-      zip_open_from_source(source, ZIP_RDONLY, nullptr), zip_discard);
+  zip* archive = zip_open_from_source(source, ZIP_RDONLY, nullptr);
   if (!archive) {
     zip_source_free(source);
     return MakeDamageError();
   }
   DocxPackage package;
-  SEQSPLIT_RETURN_IF_ERROR(package.ReadRelatedParts(archive.get(), ""));
+  package.archive_.reset(archive, zip_discard);
+  SEQSPLIT_RETURN_IF_ERROR(package.ReadPart(""));
   if (!package.GetPart("officeDocument").child("body")) {
     return MakeError(ErrorCode::kUnsupported,
-                     "The file is a ZIP archive, a spreadsheet or an OpenDocument file, not a Word "
+                     "The file is a ZIP archive, a spreadsheet or a presentation, not a Word "
                      "document. Save the document as .docx or PDF.");
   }
   return package;
 }
 
 pugi::xml_node DocxPackage::GetPart(const std::string& type) const {
-  const auto part = parts_.find(type);
-  return part == parts_.end() ? pugi::xml_node() : part->second->document_element();
+  const auto part = parts_by_type_.find(type);
+  return part == parts_by_type_.end() ? pugi::xml_node() : part->second;
 }
 
-Status DocxPackage::ReadRelatedParts(zip* archive, const std::string& source_path) {
-  static const std::set<std::string> kTypes = {"officeDocument", "styles", "numbering", "footnotes",
-                                               "endnotes"};
-  const std::filesystem::path source(source_path);
+std::string DocxPackage::GetTargetPath(pugi::xml_node element, const char* id_attribute) const {
+  const auto path = target_paths_.find({element.root(), element.attribute(id_attribute).value()});
+  return path == target_paths_.end() ? "" : path->second;
+}
+
+pugi::xml_node DocxPackage::GetTargetPart(pugi::xml_node element, const char* id_attribute) const {
+  const auto part = parts_by_path_.find(GetTargetPath(element, id_attribute));
+  return part == parts_by_path_.end() ? pugi::xml_node() : part->second->document_element();
+}
+
+Status DocxPackage::ReadPart(const std::string& path) {
+  static const std::set<std::string> kXmlTypes = {
+      "comments",       "diagramData", "endnotes", "extended-properties",
+      "footer",         "footnotes",   "header",   "numbering",
+      "officeDocument", "settings",    "styles"};
+  if (parts_by_path_.contains(path)) return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(parts_by_path_[path], ReadXmlEntry(path));
+  const std::filesystem::path source(path);
   const std::filesystem::path directory = source.parent_path();
   SEQSPLIT_ASSIGN_OR_RETURN(
       const auto relationships,
-      ReadXmlEntry(archive, directory / "_rels" / (source.filename().string() + ".rels")));
+      ReadXmlEntry(directory / "_rels" / (source.filename().string() + ".rels")));
   for (const pugi::xml_node relationship : relationships->document_element()) {
     const std::string type =
         std::filesystem::path(relationship.attribute("Type").value()).filename();
-    if (!kTypes.contains(type) || parts_.contains(type)) continue;
-    const std::string path =
+    const std::string target_path =
         (directory / relationship.attribute("Target").value()).lexically_normal().relative_path();
-    SEQSPLIT_ASSIGN_OR_RETURN(parts_[type], ReadXmlEntry(archive, path));
-    if (type == "officeDocument") SEQSPLIT_RETURN_IF_ERROR(ReadRelatedParts(archive, path));
+    target_paths_[{parts_by_path_[path]->root(), relationship.attribute("Id").value()}] =
+        target_path;
+    if (!kXmlTypes.contains(type)) continue;
+    SEQSPLIT_RETURN_IF_ERROR(ReadPart(target_path));
+    parts_by_type_.emplace(type, parts_by_path_[target_path]->document_element());
   }
   return {};
+}
+
+pugi::xml_node FindAncestor(pugi::xml_node node, std::string_view name) {
+  while (node && node.name() != name) node = node.parent();
+  return node;
+}
+
+std::vector<pugi::xml_node> FindOutermostElements(pugi::xml_node parent, std::string_view name) {
+  std::vector<pugi::xml_node> elements;
+  for (const pugi::xml_node child : parent) {
+    if (child.name() == name) {
+      elements.push_back(child);
+    } else {
+      std::ranges::copy(FindOutermostElements(child, name), std::back_inserter(elements));
+    }
+  }
+  return elements;
 }
 
 std::map<std::string, pugi::xml_node> IndexChildren(pugi::xml_node parent, const char* name,

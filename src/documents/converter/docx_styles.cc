@@ -27,8 +27,7 @@ std::vector<std::string> DocxStyles::ListInheritedIds(pugi::xml_attribute style_
 bool DocxStyles::IsRunPropertyOn(pugi::xml_node run, const char* name) const {
   const pugi::xml_node properties = run.child("rPr");
   if (properties.child(name)) return IsPropertyOn(properties, name);
-  pugi::xml_node paragraph = run;
-  while (paragraph && std::string_view(paragraph.name()) != "p") paragraph = paragraph.parent();
+  const pugi::xml_node paragraph = FindAncestor(run, "p");
   return IsStylePropertyOn(GetChildValue(properties, "rStyle"), name) !=
          IsStylePropertyOn(GetChildValue(paragraph.child("pPr"), "pStyle"), name);
 }
@@ -39,6 +38,18 @@ bool DocxStyles::IsStylePropertyOn(pugi::xml_attribute style_id, const char* nam
     if (properties.child(name)) return IsPropertyOn(properties, name);
   }
   return false;
+}
+
+pugi::xml_node DocxStyles::FindRunProperty(pugi::xml_node run, const char* name) const {
+  if (const pugi::xml_node property = run.child("rPr").child(name)) return property;
+  for (const pugi::xml_attribute style_id :
+       {GetChildValue(run.child("rPr"), "rStyle"),
+        GetChildValue(FindAncestor(run, "p").child("pPr"), "pStyle")}) {
+    for (const std::string& inherited_id : ListInheritedIds(style_id)) {
+      if (const auto property = FindStyle(inherited_id).child("rPr").child(name)) return property;
+    }
+  }
+  return {};
 }
 
 }  // namespace seqsplit

@@ -25,6 +25,9 @@ class DocxStyles {
   // that of its character style or its paragraph's style. If both styles set it, it is off.
   bool IsRunPropertyOn(pugi::xml_node run, const char* name) const;
 
+  // Returns the property element `name` of `run`, or else of its character or paragraph style.
+  pugi::xml_node FindRunProperty(pugi::xml_node run, const char* name) const;
+
  private:
   bool IsStylePropertyOn(pugi::xml_attribute style_id, const char* name) const;
 

@@ -9,11 +9,34 @@
 
 namespace seqsplit {
 
-Result<Document> ExtractPdfText(std::string_view bytes);
+// Selects the reader by the contents of `bytes`, and normalizes its text. Not thread-safe.
+Result<Document> ExtractText(std::string_view bytes, const std::string& text_encoding);
 
-// Returns the text as Word shows it with every tracked change accepted: clause numbers, table rows
-// with " | " between cells, and footnotes and endnotes after the body.
+// Returns the text of the file `name` that `parent` contains, and adds its warnings to `parent`. If
+// the file cannot be read, returns an empty string and adds a warning with the cause.
+std::string ExtractNestedFile(Document& parent, std::string_view name, std::string_view bytes,
+                              const std::string& text_encoding = "UTF-8");
+
+// Appends the result of ExtractNestedFile to the text of `parent`, under `name`.
+void AppendAttachment(Document& parent, std::string_view name, std::string_view bytes,
+                      const std::string& text_encoding = "UTF-8");
+
+// Adds `warning` unless `document` has it already.
+void AddWarning(Document& document, std::string warning);
+
+// Applies RenderMarks to the text of `document`, and adds a warning if it has deletions.
+void RenderDocumentMarks(Document& document);
+
+Result<Document> ExtractPdfText(std::string_view bytes);
 Result<Document> ExtractDocxText(std::string_view bytes);
+Result<Document> ExtractImageText(std::string_view bytes);
+Result<Document> ExtractMailText(std::string_view bytes);
+
+// `html` is UTF-8.
+Document ExtractHtmlText(std::string_view html);
+
+// Converts the file to DOCX with LibreOffice. `extension` is "doc", "odt" or "rtf".
+Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view extension);
 
 // A byte order mark takes precedence over `encoding`.
 Result<Document> DecodePlainText(std::string_view bytes, std::string encoding);

@@ -1,94 +1,106 @@
-// Usage: seqsplit-convert [TEXT_ENCODING] < FILE
+// Usage: seqsplit-convert [TEXT_ENCODING [--progress]] < FILE
 //
-// Prints {"text", "warnings"} or {"code", "message"}. ConvertDocument runs it, so that a damaged
-// file can crash or exhaust only this process.
+// Prints {"text", "warnings"} or {"code", "message"} on one line. With --progress, lines of
+// {"completed_page_count", "page_count"} precede it during OCR. A sandboxed child process reads the
+// file. This process reports a crash of the child, and removes its scratch directory.
 
-#include <boost/algorithm/string/replace.hpp>
-#include <boost/algorithm/string/trim.hpp>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
 #include <iostream>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "documents/converter/formats.h"
+#include "documents/converter/ocr.h"
 #include "documents/converter/sandbox.h"
 
 namespace seqsplit {
 namespace {
 
-using namespace std::string_view_literals;
-
-constexpr size_t kMaxPdfHeaderOffset = 1024;
-
-// Returns why a file with a known signature cannot be read, or an empty string.
-std::string_view DescribeUnsupportedFormat(std::string_view bytes) {
-  if (bytes.starts_with("\xD0\xCF\x11\xE0\xA1\xB1\x1A\xE1")) {
-    // Office stores an encrypted DOCX in the old container format, as the stream EncryptedPackage.
-    return bytes.contains("E\0n\0c\0r\0y\0p\0t\0e\0d\0P\0a\0c\0k\0a\0g\0e"sv)
-               ? "The file is encrypted with a password. Save a copy without the password."
-               : "The file is in an old Office format, such as .doc. Save it as .docx or PDF.";
-  }
-  if (bytes.starts_with("{\\rtf")) return "The file is in RTF format. Save it as .docx or PDF.";
-  for (const std::string_view signature : {"\xFF\xD8\xFF"sv, "\x89PNG"sv, "II*\0"sv, "MM\0*"sv}) {
-    if (bytes.starts_with(signature)) {
-      return "The file is an image, such as a scan, and has no text. Run text recognition (OCR) on "
-             "it and save the result as PDF.";
-    }
-  }
-  return {};
+void PrintJson(const nlohmann::json& value) {
+  std::cout << value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << '\n'
+            << std::flush;
 }
 
-Result<Document> ExtractText(std::string_view bytes, const std::string& text_encoding) {
-  if (const std::string_view cause = DescribeUnsupportedFormat(bytes); !cause.empty()) {
-    return MakeError(ErrorCode::kUnsupported, "{}", cause);
+// Returns the exit status.
+int PrintResult(const Result<Document>& document) {
+  if (document) {
+    PrintJson({{"text", document->text}, {"warnings", document->warnings}});
+  } else {
+    PrintJson({{"code", document.error().code}, {"message", document.error().message}});
   }
-  if (bytes.starts_with("PK\x03\x04")) return ExtractDocxText(bytes);
-  const size_t pdf_offset = bytes.substr(0, kMaxPdfHeaderOffset).find("%PDF-");
-  if (pdf_offset == 0 || (pdf_offset != std::string_view::npos && bytes.contains("%%EOF"))) {
-    return ExtractPdfText(bytes);
-  }
-  return DecodePlainText(bytes, text_encoding);
+  return document ? 0 : 1;
 }
 
-// Returns `text` with "\n" line ends, and without white space at the end of a line or the text.
-std::string NormalizeLines(std::string text) {
-  boost::replace_all(text, "\r\n", "\n");
-  std::string normalized;
-  for (const char character : text) {
-    const bool ends_line = std::string_view("\n\r").contains(character);
-    if (ends_line) normalized.erase(normalized.find_last_not_of(" \t") + 1);
-    normalized += ends_line ? '\n' : character;
-  }
-  boost::trim_left_if(normalized, boost::is_any_of(" \t\n"));
-  return boost::trim_right_copy(normalized);
+void PrintProgress(const OcrProgress& progress) {
+  PrintJson({{"completed_page_count", progress.completed_page_count},
+             {"page_count", progress.page_count}});
+}
+
+int PrintStartError(std::string_view operation) {
+  return PrintResult(MakeError(ErrorCode::kIoFailure, "The document converter cannot {}: {}.",
+                               operation, std::generic_category().message(errno)));
 }
 
 Result<Document> ConvertStandardInput(const std::string& text_encoding) try {
-  std::ostringstream bytes;
-  bytes << std::cin.rdbuf();
-  SEQSPLIT_ASSIGN_OR_RETURN(Document document, ExtractText(bytes.view(), text_encoding));
-  document.text = NormalizeLines(std::move(document.text));
-  if (document.text.empty()) return MakeError(ErrorCode::kDataCorrupt, "The file has no text.");
-  if (document.text.size() > kMaxDocumentTextBytes) {
-    return MakeError(ErrorCode::kLimitExceeded, "The file has more than {} MiB of text.",
-                     kMaxDocumentTextBytes >> 20);
+  const auto bytes = std::make_unique_for_overwrite<char[]>(kMaxDocumentBytes + 1);
+  const size_t byte_count = fread(bytes.get(), 1, kMaxDocumentBytes + 1, stdin);
+  if (byte_count > kMaxDocumentBytes) {
+    return MakeError(ErrorCode::kLimitExceeded, "The file has more than {} MiB.",
+                     kMaxDocumentBytes >> 20);
   }
-  return document;
+  return ExtractText({bytes.get(), byte_count}, text_encoding);
 } catch (const std::bad_alloc&) {
   return MakeError(ErrorCode::kLimitExceeded, "Reading the file needs more than {} MiB of memory.",
                    kMaxConverterMemoryBytes >> 20);
+}
+
+int SuperviseConversion(const std::string& text_encoding) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGCHLD, SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
+  signal(SIGCHLD, SIG_DFL);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  // /dev/shm is in memory, so LibreOffice's copies of the document are not written to a disk.
+  std::string scratch_directory = "/dev/shm/seqsplit-convert-XXXXXX";
+  if (!mkdtemp(scratch_directory.data())) return PrintStartError("create a directory in /dev/shm");
+  const pid_t child_id = fork();
+  if (child_id < 0) {
+    rmdir(scratch_directory.c_str());
+    return PrintStartError("start a process");
+  }
+  if (child_id == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    EnterSandbox(scratch_directory);
+    _exit(PrintResult(ConvertStandardInput(text_encoding)));
+  }
+  siginfo_t received{};
+  while (sigwaitinfo(&signals, &received) < 0 ||
+         (received.si_signo == SIGCHLD &&
+          (received.si_code == CLD_STOPPED || received.si_code == CLD_CONTINUED))) {
+  }
+  kill(child_id, SIGKILL);
+  int status = 0;
+  waitpid(child_id, &status, 0);
+  std::error_code ignored;
+  std::filesystem::remove_all(scratch_directory, ignored);
+  if (WIFEXITED(status) && WEXITSTATUS(status) <= 1) return WEXITSTATUS(status);
+  if (received.si_signo != SIGCHLD) return 1;
+  return PrintResult(
+      MakeError(ErrorCode::kDataCorrupt,
+                "The file is damaged, or reading it needs more than {} MiB of memory.",
+                kMaxConverterMemoryBytes >> 20));
 }
 
 }  // namespace
 }  // namespace seqsplit
 
 int main(int argument_count, char** arguments) {
-  using nlohmann::json;
-  seqsplit::EnterSandbox();
-  std::ios::sync_with_stdio(false);
-  const auto document = seqsplit::ConvertStandardInput(argument_count > 1 ? arguments[1] : "UTF-8");
-  const json result =
-      document ? json{{"text", document->text}, {"warnings", document->warnings}}
-               : json{{"code", document.error().code}, {"message", document.error().message}};
-  std::cout << result.dump(-1, ' ', false, json::error_handler_t::replace) << '\n';
-  return document ? 0 : 1;
+  if (argument_count > 2 && std::string_view(arguments[2]) == "--progress") {
+    seqsplit::SetOcrProgressCallback(seqsplit::PrintProgress);
+  }
+  return seqsplit::SuperviseConversion(argument_count > 1 ? arguments[1] : "UTF-8");
 }

@@ -1,109 +1,225 @@
-#include <fmt/format.h>
-#include <poppler-document.h>
-#include <poppler-page.h>
+#include <Annot.h>
+#include <ErrorCodes.h>
+#include <FileSpec.h>
+#include <GfxFont.h>
+#include <GlobalParams.h>
+#include <PDFDoc.h>
+#include <SplashOutputDev.h>
+#include <allheaders.h>
+#include <splash/SplashBitmap.h>
 
-#include <boost/algorithm/string/replace.hpp>
-#include <boost/algorithm/string/trim.hpp>
-#include <memory>
+#include <atomic>
+#include <cmath>
 
 #include "documents/converter/formats.h"
-#include "documents/converter/pdf_form_values.h"
+#include "documents/converter/ocr.h"
+#include "documents/converter/page_text.h"
+#include "documents/converter/pdf_annotations.h"
+#include "documents/converter/pdf_words.h"
 
 namespace seqsplit {
 namespace {
 
-// A scan often has a line of real text on each page, such as a signing service's stamp.
-constexpr size_t kMaxStampBytesPerPage = 100;
-constexpr size_t kMinWrappedLineBytes = 40;
-constexpr size_t kMaxListedPageCount = 20;
+// A scan often has some real text on each page, such as a signing service's stamp.
+constexpr size_t kMaxStampGlyphCount = 300;
+// 2.5 inches. Narrower pictures are logos and signatures, for which OCR is not worth its time.
+constexpr double kMinOcrWidth = 180;
+constexpr double kMinLegibleHeight = 6;
+constexpr int kMinOutlineSegmentCount = 150;  // About ten letters.
 
-// Joins the lines of a sentence, because each line break costs a token. A break stays unless a long
-// line ends inside a sentence and the next starts with a lower-case word, which no clause label is.
-void JoinWrappedLines(std::string& text) {
-  const auto is_lower = [&](size_t offset) { return text[offset] >= 'a' && text[offset] <= 'z'; };
-  size_t line_begin = 0;
-  for (size_t end = text.find('\n'); end != std::string::npos; end = text.find('\n', end + 1)) {
-    if (end - line_begin >= kMinWrappedLineBytes && end + 2 < text.size() &&
-        !std::string_view(".:;").contains(text[end - 1]) && is_lower(end + 1) &&
-        is_lower(end + 2)) {
-      text[end] = ' ';
+std::atomic<int> syntax_error_count = 0;
+
+// Errors without a file offset concern fonts and metadata, and lose no text.
+void CountSyntaxError(ErrorCategory category, Goffset offset, const char*) {
+  syntax_error_count += category == errSyntaxError && offset >= 0;
+}
+
+std::unique_ptr<PDFDoc> OpenPdf(std::string_view bytes) {
+  static const GlobalParamsIniter initializer(CountSyntaxError);
+  return std::make_unique<PDFDoc>(
+      new MemStream(bytes.data(), 0, std::ssize(bytes), Object(objNull)));
+}
+
+struct OcrRequest {
+  int page_number;
+  std::set<int> font_ids;  // Of the text that needs OCR.
+};
+
+// Renders a page without the text that is known already.
+class OcrRenderer : public SplashOutputDev {
+ public:
+  OcrRenderer(SplashColorPtr paper_color, const std::set<int>& font_ids)
+      : SplashOutputDev(splashModeMono8, 4, false, paper_color), font_ids_(font_ids) {}
+
+  void drawChar(GfxState* state, double x, double y, double dx, double dy, double origin_x,
+                double origin_y, CharCode code, int byte_count, const Unicode* characters,
+                int character_count) override {
+    if (!font_ids_.contains(state->getFont()->getID()->num)) return;
+    SplashOutputDev::drawChar(state, x, y, dx, dy, origin_x, origin_y, code, byte_count, characters,
+                              character_count);
+  }
+
+  bool beginType3Char(GfxState* state, double x, double y, double dx, double dy, CharCode code,
+                      const Unicode* characters, int character_count) override {
+    return !font_ids_.contains(state->getFont()->getID()->num) ||
+           SplashOutputDev::beginType3Char(state, x, y, dx, dy, code, characters, character_count);
+  }
+
+ private:
+  const std::set<int>& font_ids_;
+};
+
+// Opens the file again, so that threads share no PDFDoc.
+Image RenderPage(std::string_view bytes, const OcrRequest& request) {
+  const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
+  const double area =
+      pdf->getPageCropWidth(request.page_number) * pdf->getPageCropHeight(request.page_number);
+  const auto resolution = static_cast<int>(
+      std::min<double>(kOcrPixelsPerInch, kPointsPerInch * std::sqrt(kMaxOcrPixelCount / area)));
+  SplashColor white = {255};
+  OcrRenderer renderer(white, request.font_ids);
+  renderer.startDoc(pdf.get());
+  pdf->displayPage(&renderer, request.page_number, resolution, resolution, /*rotate=*/0,
+                   /*useMediaBox=*/false, /*crop=*/true, /*printing=*/false, nullptr, nullptr,
+                   ShouldDrawAnnotation);
+  SplashBitmap& bitmap = *renderer.getBitmap();
+  Image image(pixCreate(bitmap.getWidth(), bitmap.getHeight(), 8));
+  if (!image) throw std::bad_alloc();
+  // Both libraries pad rows to 4 bytes, and Leptonica orders pixels from a word's high byte.
+  memcpy(pixGetData(image.get()), bitmap.getDataPtr(),
+         static_cast<size_t>(bitmap.getRowSize()) * bitmap.getHeight());
+  pixEndianByteSwap(image.get());
+  pixSetResolution(image.get(), resolution, resolution);
+  return image;
+}
+
+enum class PictureSize : uint8_t { kNone, kSmall, kLarge };
+
+// On a page of text, a picture that an earlier page had is a letterhead, and does not count.
+PictureSize ClassifyPictures(const PdfDrawing& drawing, std::set<int>& seen_image_ids) {
+  PictureSize size = PictureSize::kNone;
+  double total_area = 0;  // A scanner can store a page as many strips or tiles.
+  for (const auto& [id, box] : drawing.images) {
+    if (id >= 0 && !seen_image_ids.insert(id).second && drawing.glyphs.size() > kMaxStampGlyphCount)
+      continue;
+    total_area += box.GetArea();
+    const auto [shorter_side, longer_side] = std::minmax({box.GetWidth(), box.GetHeight()});
+    if (shorter_side >= kMinLegibleHeight) {
+      size =
+          std::max(size, longer_side >= kMinOcrWidth ? PictureSize::kLarge : PictureSize::kSmall);
     }
-    line_begin = end + 1;
+  }
+  return total_area > kMinOcrWidth * kMinOcrWidth ? PictureSize::kLarge : size;
+}
+
+void MergeRecognizedText(std::vector<PageContent>& contents, OcrPage recognized) {
+  PageContent& content = recognized.content;
+  const bool has_upright_text =
+      !contents.empty() && contents[0].page_box.left == 0 && contents[0].page_box.top == 0;
+  if (has_upright_text && !recognized.is_rotated) {
+    std::ranges::move(content.words, std::back_inserter(contents[0].words));
+    std::ranges::move(content.rules, std::back_inserter(contents[0].rules));
+  } else {
+    const bool is_main = contents.empty() || content.words.size() > contents[0].words.size();
+    contents.insert(is_main ? contents.begin() : contents.end(), std::move(content));
   }
 }
 
-// Content order keeps a clause's number with its text and a table's cells in rows, which Poppler's
-// reading order does not; see journal/document-conversion.md.
-std::string ExtractPageText(const poppler::document& pdf, int page_index) {
-  const std::unique_ptr<poppler::page> page(pdf.create_page(page_index));
-  if (!page) return {};
-  const poppler::byte_array bytes = page->text({}, poppler::page::raw_order_layout).to_utf8();
-  std::string text(bytes.begin(), bytes.end());
-  std::erase(text, '\0');
-  boost::trim(text);
-  text = LabelFormValues(*page, text);
-  for (const auto& [ligature, letters] :
-       {std::pair{"ﬀ", "ff"}, {"ﬁ", "fi"}, {"ﬂ", "fl"}, {"ﬃ", "ffi"}, {"ﬄ", "ffl"}}) {
-    boost::replace_all(text, ligature, letters);
+void AppendEmbeddedFile(Document& document, FileSpec& file) {
+  std::string bytes;
+  EmbFile* embedded = file.isOk() ? file.getEmbeddedFile() : nullptr;
+  if (Stream* stream = embedded ? embedded->stream() : nullptr) {
+    stream->reset();
+    for (int byte = stream->getChar(); byte != EOF; byte = stream->getChar())
+      bytes += static_cast<char>(byte);
   }
-  JoinWrappedLines(text);
-  return text;
+  AppendAttachment(document, DecodePdfString(file.getFileName()), bytes);
 }
 
-std::string ListPageNumbers(std::vector<int> page_numbers) {
-  const size_t unlisted_count =
-      page_numbers.size() - std::min(page_numbers.size(), kMaxListedPageCount);
-  page_numbers.resize(page_numbers.size() - unlisted_count);
-  return fmt::format("{}{}.", fmt::join(page_numbers, ", "),
-                     unlisted_count > 0 ? fmt::format(" and {} more", unlisted_count) : "");
+void AppendEmbeddedFiles(Document& document, PDFDoc& pdf) {
+  for (int index = 0; index < pdf.getCatalog()->numEmbeddedFiles(); ++index) {
+    AppendEmbeddedFile(document, *pdf.getCatalog()->embeddedFile(index));
+  }
+  for (int number = 1; number <= pdf.getNumPages(); ++number) {
+    if (!pdf.getPage(number)) continue;
+    for (Annot* annotation : pdf.getPage(number)->getAnnots()->getAnnots()) {
+      if (annotation->getType() != Annot::typeFileAttachment) continue;
+      FileSpec file(static_cast<AnnotFileAttachment*>(annotation)->getFile());
+      AppendEmbeddedFile(document, file);
+    }
+  }
 }
 
 }  // namespace
 
 Result<Document> ExtractPdfText(std::string_view bytes) {
-  const std::unique_ptr<poppler::document> pdf(
-      poppler::document::load_from_raw_data(bytes.data(), static_cast<int>(bytes.size())));
-  if (pdf && pdf->is_locked()) {
+  const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
+  if (pdf->getErrorCode() == errEncrypted) {
     return MakeError(ErrorCode::kUnsupported,
                      "The PDF is encrypted with a password. Save a copy without the password.");
   }
-  if (!pdf || pdf->pages() == 0) {
+  if (!pdf->isOk() || pdf->getNumPages() == 0) {
     return MakeError(ErrorCode::kDataCorrupt, "The PDF is damaged or incomplete.");
   }
-  Document document;
-  std::vector<int> empty_page_numbers;
-  std::vector<int> sparse_page_numbers;
-  for (int index = 0; index < pdf->pages() && document.text.size() <= 2 * kMaxDocumentTextBytes;
-       ++index) {
-    const std::string text = ExtractPageText(*pdf, index);
-    if (text.empty()) {
-      empty_page_numbers.push_back(index + 1);
-    } else {
-      if (text.size() < kMaxStampBytesPerPage) sparse_page_numbers.push_back(index + 1);
-      document.text += text + "\n";
+  if (pdf->getNumPages() > kMaxPdfPageCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "The PDF has {} pages; the limit is {}.",
+                     pdf->getNumPages(), kMaxPdfPageCount);
+  }
+  std::vector<std::vector<PageContent>> pages(pdf->getNumPages());
+  std::map<std::string_view, std::vector<int>> page_numbers_by_warning;
+  std::vector<OcrRequest> requests;
+  std::vector<int> ocr_page_numbers;
+  std::set<int> seen_image_ids, seen_outline_sizes;
+  for (int number = 1; number <= pdf->getNumPages(); ++number) {
+    const auto add_warning = [&](std::string_view sentence) {
+      page_numbers_by_warning[sentence].push_back(number);
+    };
+    syntax_error_count = 0;
+    const PdfDrawing drawing = pdf->getPage(number) ? ReadPdfDrawing(*pdf, number) : PdfDrawing();
+    if (!pdf->getPage(number) || syntax_error_count > 0)
+      add_warning("These pages are damaged, so answers may not cover all of their text");
+    if (drawing.has_hidden_text)
+      add_warning("Text that is covered or invisible was left out on these pages");
+    if (drawing.has_ocr_layer)
+      add_warning(
+          "These pages are scans with the text of an earlier OCR, which can misread numbers");
+    pages[number - 1] = BuildPdfWords(drawing);
+    const PictureSize pictures =
+        drawing.has_ocr_layer ? PictureSize::kNone : ClassifyPictures(drawing, seen_image_ids);
+    const bool has_outline_text =
+        drawing.outline_segment_count >= kMinOutlineSegmentCount &&
+        (seen_outline_sizes.insert(drawing.outline_segment_count).second ||
+         drawing.glyphs.size() <= kMaxStampGlyphCount);
+    if (pictures == PictureSize::kLarge || has_outline_text || !drawing.unmapped_font_ids.empty()) {
+      requests.push_back({number, drawing.unmapped_font_ids});
+      ocr_page_numbers.push_back(number);
+    } else if (pages[number - 1].empty()) {
+      add_warning("These pages have no text");
+    } else if (pictures == PictureSize::kSmall) {
+      add_warning(
+          "Answers do not cover small pictures, such as logos and signatures, on these pages");
     }
-    document.text += kPageBreak;
   }
-  if (document.text.find_first_not_of(kPageBreak) == std::string::npos) {
+  const auto render_page = [&](int index) { return RenderPage(bytes, requests[index]); };
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<OcrPage> recognized_pages,
+                            RecognizePages(static_cast<int>(requests.size()), render_page));
+  Document document;
+  AddOcrWarnings(document, recognized_pages, ocr_page_numbers);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    MergeRecognizedText(pages[requests[index].page_number - 1], std::move(recognized_pages[index]));
+  }
+  for (const auto& [sentence, numbers] : page_numbers_by_warning)
+    AddPageWarning(document, sentence, numbers);
+  if (pdf->getCatalog()->getFormType() == Catalog::XfaForm) {
+    AddWarning(document,
+               "The PDF is an XFA form, whose values answers may not cover. Print it to PDF.");
+  }
+  document.text = FormatPages(std::move(pages)) + "\n";
+  RenderDocumentMarks(document);
+  AppendEmbeddedFiles(document, *pdf);
+  if (document.text == "\n") {
     return MakeError(ErrorCode::kUnsupported,
-                     "The PDF is a scan and has no text. Run text recognition (OCR) on it first.");
-  }
-  const bool has_little_text = document.text.size() < kMaxStampBytesPerPage * pdf->pages();
-  if (!empty_page_numbers.empty()) {
-    document.warnings.push_back("These pages are blank or scanned, so answers do not cover them: " +
-                                ListPageNumbers(std::move(empty_page_numbers)));
-  } else if (has_little_text) {
-    document.warnings.emplace_back(
-        "The PDF has very little text. If it is a scan, run text recognition (OCR) on it first.");
-  }
-  if (!has_little_text && !sparse_page_numbers.empty()) {
-    document.warnings.push_back(
-        "These pages have very little text. If they are scans, answers do not cover them: " +
-        ListPageNumbers(std::move(sparse_page_numbers)));
-  }
-  if (pdf->has_embedded_files()) {
-    document.warnings.emplace_back(
-        "The PDF has attached files, which answers do not cover. Open them one by one.");
+                     "The PDF is a scan without legible text, or is blank.");
   }
   return document;
 }

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/landlock.h>
+#include <malloc.h>
+#include <sched.h>
 #include <seccomp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -15,8 +17,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr rlim_t kMaxCpuSeconds = 60;  // Ends this process if its parent has died.
-
 // The sanitizers reserve terabytes of address space, and read /proc.
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 constexpr bool kIsSanitized = true;
@@ -29,18 +29,24 @@ void SetResourceLimit(int resource, rlim_t value) {
   setrlimit(resource, &limit);
 }
 
-// Poppler reads its character maps, and iconv its modules, from /usr.
-void RestrictFileAccess() {
+void RestrictFileAccess(const std::string& scratch_directory) {
   const landlock_ruleset_attr ruleset{.handled_access_fs = (LANDLOCK_ACCESS_FS_MAKE_SYM << 1) - 1};
   const auto ruleset_descriptor =
       static_cast<int>(syscall(SYS_landlock_create_ruleset, &ruleset, sizeof ruleset, 0));
   if (ruleset_descriptor < 0) return;
-  const landlock_path_beneath_attr rule{
-      .allowed_access = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR,
-      .parent_fd = open("/usr", O_PATH)};
-  syscall(SYS_landlock_add_rule, ruleset_descriptor, LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
+  const auto allow_access = [&](const char* path, uint64_t access) {
+    const landlock_path_beneath_attr rule{.allowed_access = access,
+                                          .parent_fd = open(path, O_PATH)};
+    syscall(SYS_landlock_add_rule, ruleset_descriptor, LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
+    close(rule.parent_fd);
+  };
+  // Libraries, character maps, OCR models, fonts and LibreOffice's configuration.
+  for (const char* path : {"/usr", "/etc/fonts", "/var/cache/fontconfig", "/etc/libreoffice",
+                           "/var/lib/libreoffice", "/var/spool/libreoffice"}) {
+    allow_access(path, LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR);
+  }
+  allow_access(scratch_directory.c_str(), ruleset.handled_access_fs);
   syscall(SYS_landlock_restrict_self, ruleset_descriptor, 0);
-  close(rule.parent_fd);
   close(ruleset_descriptor);
 }
 
@@ -56,20 +62,39 @@ void RestrictSystemCalls() {
         "rt_sigreturn", "sysinfo",       "write",  "writev"}) {
     seccomp_rule_add(filter, SCMP_ACT_ALLOW, seccomp_syscall_resolve_name(name), 0);
   }
+  // LibreOffice and the OCR threads need these too.
+  for (const char* name : {"access",      "clock_nanosleep", "faccessat",  "faccessat2",
+                           "fstatfs",     "fsync",           "ftruncate",  "getegid",
+                           "geteuid",     "getgid",          "getuid",     "mkdir",
+                           "mkdirat",     "pipe2",           "poll",       "ppoll",
+                           "pwrite64",    "readlink",        "readlinkat", "rename",
+                           "renameat",    "rmdir",           "rseq",       "sched_getaffinity",
+                           "sched_yield", "set_robust_list", "statfs",     "umask",
+                           "uname",       "unlink",          "unlinkat"}) {
+    seccomp_rule_add(filter, SCMP_ACT_ALLOW, seccomp_syscall_resolve_name(name), 0);
+  }
+  // Threads are allowed and processes are not. A filter cannot read the flags of clone3, and ENOSYS
+  // makes the C library use clone.
+  const scmp_arg_cmp is_thread{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD};
+  seccomp_rule_add_array(filter, SCMP_ACT_ALLOW, SCMP_SYS(clone), 1, &is_thread);
+  seccomp_rule_add(filter, SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(clone3), 0);
+  const scmp_arg_cmp is_calling_thread[] = {{0, SCMP_CMP_EQ, PRIO_PROCESS}, {1, SCMP_CMP_EQ, 0}};
+  seccomp_rule_add_array(filter, SCMP_ACT_ALLOW, SCMP_SYS(setpriority), 2, is_calling_thread);
   seccomp_load(filter);
   seccomp_release(filter);
 }
 
 }  // namespace
 
-void EnterSandbox() {
-  SetResourceLimit(RLIMIT_CPU, kMaxCpuSeconds);
+void EnterSandbox(const std::string& scratch_directory) {
+  for (const char* name : {"HOME", "TMPDIR"}) setenv(name, scratch_directory.c_str(), 1);
   SetResourceLimit(RLIMIT_CORE, 0);
   if (kIsSanitized) return;
   SetResourceLimit(RLIMIT_AS, kMaxConverterMemoryBytes);
+  mallopt(M_ARENA_MAX, 8);  // Each arena reserves 64 MiB of address space.
   prctl(PR_SET_DUMPABLE, 0);
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  RestrictFileAccess();
+  RestrictFileAccess(scratch_directory);
   RestrictSystemCalls();
 }
 

@@ -21,7 +21,8 @@ void ExpectFailureInSandbox(const std::function<bool()>& operation) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "a sanitizer build has no sandbox";
 #endif
-  EXPECT_EXIT((EnterSandbox(), _exit(operation() ? 1 : 0)), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT((EnterSandbox("/nonexistent"), _exit(operation() ? 1 : 0)),
+              testing::ExitedWithCode(0), "");
 }
 
 TEST(SandboxTest, DeniesSocketsAndChildProcesses) {
@@ -41,7 +42,8 @@ TEST(SandboxTest, DeniesFilesOutsideUsr) {
   }
   const std::string path = fmt::format("{}sandbox_{}", testing::TempDir(), getpid());
   ASSERT_TRUE(WriteFileAtomically(path, "text"));
-  ExpectFailureInSandbox([&] { return open(path.c_str(), O_RDONLY) >= 0; });
+  ExpectFailureInSandbox(
+      [&] { return open(path.c_str(), O_RDONLY) >= 0 || unlink(path.c_str()) == 0; });
   std::filesystem::remove(path);
 }
 

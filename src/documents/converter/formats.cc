@@ -1,0 +1,170 @@
+#include "documents/converter/formats.h"
+
+#include <algorithm>
+#include <regex>
+
+#include "documents/converter/markup.h"
+
+namespace seqsplit {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr size_t kMaxPdfHeaderOffset = 1024;
+constexpr size_t kHtmlPrefixBytes = 2048;
+constexpr int kMaxNestingDepth = 8;
+constexpr size_t kMaxWarningCount = 20;
+constexpr size_t kMaxNameLength = 100;
+
+// Office stores an encrypted DOCX in the old container format, as the stream EncryptedPackage.
+Result<Document> ExtractCompoundFileText(std::string_view bytes) {
+  const bool is_outlook_message = bytes.contains("_\0_\0s\0u\0b\0s\0t\0g\0"sv);
+  if (!is_outlook_message && bytes.contains("W\0o\0r\0d\0D\0o\0c\0u\0m\0e\0n\0t"sv)) {
+    return ExtractOfficeText(bytes, "doc");
+  }
+  return MakeError(ErrorCode::kUnsupported, "{}",
+                   bytes.contains("E\0n\0c\0r\0y\0p\0t\0e\0d\0P\0a\0c\0k\0a\0g\0e"sv)
+                       ? "The file is encrypted with a password. Save a copy without the password."
+                       : "The file is in an Office format other than .doc and .docx, such as .xls "
+                         "or .msg. Save it as PDF, or a message as .eml.");
+}
+
+// A mail starts with header fields, among them From and one that a typed memo does not have.
+bool IsMail(std::string_view bytes) {
+  bool has_sender = false, has_transport_field = false;
+  while (!bytes.empty() && bytes[0] != '\r' && bytes[0] != '\n') {
+    const std::string_view line = bytes.substr(0, bytes.find('\n'));
+    bytes.remove_prefix(std::min(bytes.size(), line.size() + 1));
+    if (line[0] == ' ' || line[0] == '\t' || line.starts_with("From ")) continue;
+    std::string name(line.substr(0, line.find(':')));
+    if (name.size() == line.size() || name.contains(' ')) return false;
+    std::ranges::transform(name, name.begin(),
+                           [](unsigned char code) { return std::tolower(code); });
+    has_sender |= name == "from";
+    has_transport_field |= name == "mime-version" || name == "message-id" || name == "received" ||
+                           name.starts_with("content-");
+  }
+  return has_sender && has_transport_field;
+}
+
+bool IsHtml(std::string_view text) {
+  static const std::regex kStart(
+      R"(^\s*(<\?xml[^>]*>\s*)?<(!--|(!doctype html|html|head|body|meta|title|div|p|table|h1)[\s>]))",
+      std::regex::icase);
+  const std::string prefix(text.substr(0, kHtmlPrefixBytes));
+  return std::regex_search(prefix, kStart);
+}
+
+Result<Document> ExtractCharacterFileText(std::string_view bytes, std::string encoding) {
+  static const std::regex kCharset(R"((?:charset|encoding)\s*=\s*["']?([\w-]+))",
+                                   std::regex::icase);
+  const std::string prefix(bytes.substr(0, kHtmlPrefixBytes));
+  if (std::smatch match; IsHtml(prefix) && std::regex_search(prefix, match, kCharset)) {
+    // HTML defines the label iso-8859-1 as windows-1252.
+    encoding = match.str(1).ends_with("8859-1") ? "windows-1252" : match.str(1);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(Document document, DecodePlainText(bytes, encoding));
+  if (IsMail(document.text)) return ExtractMailText(document.text);  // It had a byte order mark.
+  return IsHtml(document.text) ? ExtractHtmlText(document.text) : document;
+}
+
+Result<Document> RunReader(std::string_view bytes, const std::string& text_encoding) {
+  if (bytes.starts_with("\xD0\xCF\x11\xE0\xA1\xB1\x1A\xE1")) return ExtractCompoundFileText(bytes);
+  if (bytes.starts_with("{\\rtf")) return ExtractOfficeText(bytes, "rtf");
+  for (const std::string_view signature : {"\xFF\xD8\xFF"sv, "\x89PNG"sv, "II*\0"sv, "MM\0*"sv}) {
+    if (bytes.starts_with(signature)) return ExtractImageText(bytes);
+  }
+  if (bytes.starts_with("PK\x03\x04")) {
+    // The first entry of an OpenDocument file is its media type, uncompressed.
+    return bytes.substr(0, 128).contains("application/vnd.oasis.opendocument.text")
+               ? ExtractOfficeText(bytes, "odt")
+               : ExtractDocxText(bytes);
+  }
+  if (IsMail(bytes)) return ExtractMailText(bytes);
+  const size_t pdf_offset = bytes.substr(0, kMaxPdfHeaderOffset).find("%PDF-");
+  if (pdf_offset == 0 || (pdf_offset != std::string_view::npos && bytes.contains("%%EOF"))) {
+    return ExtractPdfText(bytes);
+  }
+  return ExtractCharacterFileText(bytes, text_encoding);
+}
+
+// Returns `text` with "\n" line ends, and without white space at the end of a line or the text.
+std::string NormalizeLines(const std::string& text) {
+  std::string normalized;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == '\r' && text[index + 1] == '\n') continue;
+    const bool ends_line = text[index] == '\n' || text[index] == '\r';
+    if (ends_line) normalized.erase(normalized.find_last_not_of(" \t") + 1);
+    normalized += ends_line ? '\n' : text[index];
+  }
+  normalized.erase(normalized.find_last_not_of(" \t\n\f") + 1);
+  return normalized.erase(0, normalized.find_first_not_of(" \t\n"));
+}
+
+}  // namespace
+
+Result<Document> ExtractText(std::string_view bytes, const std::string& text_encoding) {
+  static int nesting_depth = 0;
+  if (nesting_depth > kMaxNestingDepth) {
+    return MakeError(ErrorCode::kLimitExceeded, "Files are nested more than {} levels deep.",
+                     kMaxNestingDepth);
+  }
+  ++nesting_depth;
+  Result<Document> document = RunReader(bytes, text_encoding);
+  --nesting_depth;
+  if (!document) return document;
+  document->text = NormalizeLines(document->text);
+  if (document->text.empty()) {
+    return MakeError(ErrorCode::kDataCorrupt, "The file has no text.{}",
+                     document->warnings.empty() ? "" : " " + document->warnings.front());
+  }
+  if (document->text.size() > kMaxDocumentTextBytes) {
+    return MakeError(ErrorCode::kLimitExceeded, "The file has more than {} MiB of text.",
+                     kMaxDocumentTextBytes >> 20);
+  }
+  if (document->text.contains("\uFFFD")) {
+    AddWarning(*document, "Some symbols could not be identified. The text has U+FFFD for each.");
+  }
+  return document;
+}
+
+std::string ExtractNestedFile(Document& parent, std::string_view name, std::string_view bytes,
+                              const std::string& text_encoding) {
+  const std::string label = fmt::format("\"{:.{}}\"", JoinLines(name), kMaxNameLength);
+  Result<Document> nested = ExtractText(bytes, text_encoding);
+  if (!nested) {
+    AddWarning(parent, fmt::format("Answers do not cover {}. {}", label, nested.error().message));
+    return {};
+  }
+  for (const std::string& warning : nested->warnings) {
+    AddWarning(parent, fmt::format("{}: {}", label, warning));
+  }
+  return std::move(nested->text);
+}
+
+void AppendAttachment(Document& parent, std::string_view name, std::string_view bytes,
+                      const std::string& text_encoding) {
+  const std::string text = ExtractNestedFile(parent, name, bytes, text_encoding);
+  parent.text += fmt::format(
+      "\n{}\n{}\n", FormatAnnotation(text.empty() ? "not read" : "attachment", name), text);
+}
+
+void AddWarning(Document& document, std::string warning) {
+  if (std::ranges::count(document.warnings, warning) > 0) return;
+  if (document.warnings.size() < kMaxWarningCount) {
+    document.warnings.push_back(std::move(warning));
+  } else if (document.warnings.size() == kMaxWarningCount) {
+    document.warnings.emplace_back("Further warnings are omitted. Check the extracted text.");
+  }
+}
+
+void RenderDocumentMarks(Document& document) {
+  if (HasMark(Mark::kDeleted, document.text)) {
+    AddWarning(
+        document,
+        "The file is a redline. Text that is deleted or struck through is marked as deleted.");
+  }
+  document.text = RenderMarks(document.text);
+}
+
+}  // namespace seqsplit

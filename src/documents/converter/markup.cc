@@ -1,0 +1,225 @@
+#include "documents/converter/markup.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <set>
+#include <vector>
+
+namespace seqsplit {
+namespace {
+
+constexpr char kFirstMarkCode = '\x10';
+constexpr int kMarkCount = 4;
+constexpr std::string_view kWhiteSpace = " \t\n\r\f";
+
+enum class Change : uint8_t { kNone, kDeleted, kInserted };
+
+// A text with the change of each byte.
+struct ChangedText {
+  std::string text;
+  std::vector<Change> changes;
+
+  void AppendText(std::string_view suffix, Change change) {
+    text += suffix;
+    changes.resize(text.size(), change);
+  }
+};
+
+// A maximal range with equal marks.
+struct Span {
+  std::string text;
+  Change change;
+  char script;  // '^', '_' or 0.
+};
+
+char GetBeginCode(Mark mark) {
+  return static_cast<char>(kFirstMarkCode + 2 * static_cast<int>(mark));
+}
+
+bool IsMarkCode(char code) {
+  return code >= kFirstMarkCode && code < kFirstMarkCode + 2 * kMarkCount;
+}
+
+bool IsDigit(char character) { return character >= '0' && character <= '9'; }
+
+bool IsAlphanumeric(char character) { return std::isalnum(static_cast<unsigned char>(character)); }
+
+std::vector<Span> SplitSpans(std::string_view text) {
+  std::vector<Span> spans;
+  std::array<int, kMarkCount> depths{};
+  const auto is_open = [&](Mark mark) { return depths[static_cast<int>(mark)] > 0; };
+  for (const char character : text) {
+    if (IsMarkCode(character)) {
+      depths[(character - kFirstMarkCode) / 2] += character % 2 == 0 ? 1 : -1;
+      continue;
+    }
+    const Change change = is_open(Mark::kDeleted)    ? Change::kDeleted
+                          : is_open(Mark::kInserted) ? Change::kInserted
+                                                     : Change::kNone;
+    char script = is_open(Mark::kSuperscript) ? '^' : is_open(Mark::kSubscript) ? '_' : '\0';
+    if (kWhiteSpace.contains(character)) script = 0;
+    if (spans.empty() || spans.back().change != change || spans.back().script != script) {
+      spans.push_back({{}, change, script});
+    }
+    spans.back().text += character;
+  }
+  return spans;
+}
+
+bool StartsWithFraction(std::span<const Span> spans) {
+  if (spans.size() < 2 || spans[0].script != '^' || !std::ranges::all_of(spans[0].text, IsDigit)) {
+    return false;
+  }
+  const std::string rest = spans[1].text.substr(0, 4) + (spans.size() > 2 ? spans[2].text[0] : ' ');
+  return (rest.starts_with('/') && IsDigit(rest[1])) || rest.starts_with("⁄");
+}
+
+ChangedText RenderScripts(std::span<const Span> spans) {
+  static const std::set<std::string_view> kSuffixes = {"st", "nd", "rd", "th", "ST", "ND",
+                                                       "RD", "TH", "er", "®",  "™",  "©"};
+  ChangedText result;
+  for (size_t index = 0; index < spans.size(); ++index) {
+    const auto& [text, change, script] = spans[index];
+    const bool is_denominator = index >= 2 && StartsWithFraction(spans.subspan(index - 2));
+    if (StartsWithFraction(spans.subspan(index))) {
+      const bool follows_digit = !result.text.empty() && IsDigit(result.text.back());
+      result.AppendText((follows_digit ? " " : "") + text, change);
+    } else if (!script || is_denominator || kSuffixes.contains(text) || text.starts_with('[')) {
+      result.AppendText(text, change);
+    } else {
+      result.AppendText(script + FormatOperand(text), change);
+      if (index + 1 < spans.size() && IsDigit(spans[index + 1].text[0])) {
+        result.AppendText(" ", change);
+      }
+    }
+  }
+  return result;
+}
+
+// Widens a change inside a word or number to all of it, so that "$6,000" stays contiguous when only
+// its first digit was replaced.
+ChangedText WidenChanges(const ChangedText& input) {
+  const std::string& text = input.text;
+  const auto is_in_word = [&](size_t index) {
+    return IsAlphanumeric(text[index]) ||
+           (std::string_view("$.,").contains(text[index]) && IsDigit(text[index + 1]));
+  };
+  ChangedText result;
+  for (size_t begin = 0, end = 0; begin < text.size(); begin = end) {
+    std::string old_word, new_word, deleted_part;
+    for (; end < text.size() && is_in_word(end); ++end) {
+      if (input.changes[end] != Change::kInserted) old_word += text[end];
+      (input.changes[end] == Change::kDeleted ? deleted_part : new_word) += text[end];
+    }
+    if (end == begin) {
+      result.AppendText({&text[begin], 1}, input.changes[end++]);
+      continue;
+    }
+    // Without a marked insertion, the old word is unknown: any remaining character may be new.
+    const bool has_insertion = old_word.size() < end - begin;
+    result.AppendText(has_insertion ? old_word : deleted_part, Change::kDeleted);
+    result.AppendText(new_word, has_insertion ? Change::kInserted : Change::kNone);
+  }
+  return result;
+}
+
+void AppendChange(std::string& output, std::string_view label, std::string_view text) {
+  for (size_t begin = 0, end = 1; begin < text.size(); begin = end++) {
+    if (kWhiteSpace.contains(text[begin])) {
+      output += text[begin];
+      continue;
+    }
+    while (end < text.size() && text[end] != '\n' &&
+           !(kWhiteSpace.contains(text[end]) && std::string_view(".;?!").contains(text[end - 1]))) {
+      ++end;
+    }
+    if (!output.empty() && !kWhiteSpace.contains(output.back())) output += ' ';
+    output += fmt::format("[{}: {}]", label, text.substr(begin, end - begin));
+  }
+}
+
+}  // namespace
+
+std::string MarkText(Mark mark, std::string_view text) {
+  if (text.empty()) return {};
+  return fmt::format("{}{}{}", GetBeginCode(mark), text, static_cast<char>(GetBeginCode(mark) + 1));
+}
+
+bool HasMark(Mark mark, std::string_view text) { return text.contains(GetBeginCode(mark)); }
+
+std::string RemoveMarks(std::string text) {
+  std::erase_if(text, IsMarkCode);
+  return text;
+}
+
+std::string RenderMarks(std::string_view marked_text) {
+  if (std::ranges::none_of(marked_text, IsMarkCode)) return std::string(marked_text);
+  auto [text, changes] = WidenChanges(RenderScripts(SplitSpans(marked_text)));
+  for (size_t index = 1; index + 1 < text.size(); ++index) {
+    if (text[index] == ' ' && changes[index - 1] == changes[index + 1]) {
+      changes[index] = changes[index - 1];
+    }
+  }
+  std::string output;
+  for (size_t begin = 0, end = 0; begin < text.size(); begin = end) {
+    while (end < text.size() && changes[end] == changes[begin]) ++end;
+    const std::string_view range(&text[begin], end - begin);
+    if (changes[begin] == Change::kNone) {
+      if (output.ends_with(']') && (IsAlphanumeric(range[0]) || range[0] == '$')) output += ' ';
+      output += range;
+    } else {
+      AppendChange(output, changes[begin] == Change::kDeleted ? "deleted" : "inserted", range);
+    }
+  }
+  return output;
+}
+
+std::string JoinLines(std::string_view text) {
+  std::string line;
+  for (const char character : text) {
+    if (!kWhiteSpace.contains(character)) {
+      line += character;
+    } else if (!line.empty() && line.back() != ' ') {
+      line += ' ';
+    }
+  }
+  if (line.ends_with(' ')) line.pop_back();
+  return line;
+}
+
+std::string FormatTableRow(std::span<const std::string> cells) {
+  std::string row;
+  for (const std::string& cell : cells) {
+    row += "| ";
+    for (const char character : JoinLines(cell)) {
+      if (character == '|') row += '\\';
+      row += character;
+    }
+    row += ' ';
+  }
+  return row + "|\n";
+}
+
+std::string FormatAnnotation(std::string_view label, std::string_view text) {
+  return fmt::format("[{}: {}]", label, JoinLines(text));
+}
+
+std::string FormatComment(std::string_view author, std::string_view text) {
+  std::string comment = " ";
+  AppendChange(comment, author.empty() ? "comment" : "comment by " + JoinLines(author),
+               JoinLines(text));
+  return comment;
+}
+
+std::string FormatOperand(const std::string& text) {
+  const bool is_enclosed = text.starts_with('(') && text.find(')') == text.size() - 1;
+  const bool is_atom = std::ranges::all_of(text, [](char character) {
+    return IsAlphanumeric(character) || std::string_view(".,$").contains(character);
+  });
+  return is_atom || is_enclosed || text.size() == 1 ? text : "(" + text + ")";
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,41 @@
+#pragma once
+
+// The notation that all readers share for changes, raised text and tables. A reader wraps ranges
+// with MarkText, in fragments of any size, and calls RenderMarks once on the whole text.
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace seqsplit {
+
+enum class Mark : uint8_t { kDeleted, kInserted, kSuperscript, kSubscript };
+
+// Returns `text` between two control characters that encode `mark`. Marks can nest.
+std::string MarkText(Mark mark, std::string_view text);
+
+bool HasMark(Mark mark, std::string_view text);
+
+// Returns `text` from a file without the control characters that MarkText uses.
+std::string RemoveMarks(std::string text);
+
+// Writes marks as "[deleted: a]", "[inserted: b]", "10^6", "CO_2" and "2 1/2". Each sentence of a
+// change is marked separately, so that a deleted sentence is recognizable outside its context.
+std::string RenderMarks(std::string_view text);
+
+// Returns `text` on one line, with single spaces.
+std::string JoinLines(std::string_view text);
+
+// Returns "| a | b |\n".
+std::string FormatTableRow(std::span<const std::string> cells);
+
+// Returns "[label: text]" on one line.
+std::string FormatAnnotation(std::string_view label, std::string_view text);
+
+std::string FormatComment(std::string_view author, std::string_view text);
+
+// Returns `text`, in parentheses unless it is one number or name.
+std::string FormatOperand(const std::string& text);
+
+}  // namespace seqsplit

@@ -1,0 +1,70 @@
+#pragma once
+
+// The input of layout analysis, from a PDF's drawing or from OCR. Coordinates are in points, text
+// runs along x, and y grows downwards.
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace seqsplit {
+
+inline constexpr double kPointsPerInch = 72;
+inline constexpr double kMaxRuleThickness = 3;
+
+struct Rectangle {
+  double left = 0, top = 0, right = 0, bottom = 0;
+
+  static Rectangle MakePoint(double x, double y) { return {x, y, x, y}; }
+  double GetWidth() const { return right - left; }
+  double GetHeight() const { return bottom - top; }
+  double GetArea() const { return std::max(GetWidth(), 0.0) * std::max(GetHeight(), 0.0); }
+  double GetCenterX() const { return (left + right) / 2; }
+  double GetCenterY() const { return (top + bottom) / 2; }
+  bool IsHorizontal() const { return GetWidth() > GetHeight(); }
+  bool ContainsPoint(double x, double y) const {
+    return x >= left && x <= right && y >= top && y <= bottom;
+  }
+  bool ContainsCenter(const Rectangle& other) const {
+    return ContainsPoint(other.GetCenterX(), other.GetCenterY());
+  }
+  Rectangle GetUnion(const Rectangle& other) const {
+    return {std::min(left, other.left), std::min(top, other.top), std::max(right, other.right),
+            std::max(bottom, other.bottom)};
+  }
+  // The result has a negative width or height if the rectangles are disjoint.
+  Rectangle GetIntersection(const Rectangle& other) const {
+    return {std::max(left, other.left), std::max(top, other.top), std::min(right, other.right),
+            std::min(bottom, other.bottom)};
+  }
+};
+
+// Adjacent characters of one size and state, or a whole table once that is formatted.
+struct Word {
+  std::string text;  // In visual order, from left to right.
+  Rectangle box;     // From the baseline up to the height of a capital letter.
+  double font_size = 0;
+  int draw_index = 0;  // The same for all words if the order of drawing is unknown.
+  bool has_space_after = false;
+  double typed_space_width = 0;  // Of the space characters after it.
+  bool is_deleted = false;
+  bool is_inserted = false;
+  bool is_colored = false;
+  bool is_table = false;
+  std::string annotation;                    // Follows the word in the text.
+  std::optional<double> base_word_baseline;  // Of the word that a superscript or subscript follows.
+
+  double GetLineBaseline() const { return base_word_baseline.value_or(box.bottom); }
+};
+
+inline constexpr double kCapitalHeightEm = 0.7;
+
+// The part of a page whose text has one direction.
+struct PageContent {
+  Rectangle page_box;
+  std::vector<Word> words;
+  std::vector<Rectangle> rules;  // Horizontal and vertical lines.
+};
+
+}  // namespace seqsplit

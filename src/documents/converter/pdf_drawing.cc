@@ -1,0 +1,403 @@
+#include "documents/converter/pdf_drawing.h"
+
+#include <Annot.h>
+#include <GfxFont.h>
+#include <GfxState.h>
+#include <OutputDev.h>
+#include <PDFDoc.h>
+
+#include <cmath>
+#include <map>
+#include <numbers>
+#include <optional>
+#include <utility>
+
+#include "documents/converter/pdf_annotations.h"
+#include "documents/converter/symbol_fonts.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr double kMinVisibleFontSize = 1.5;
+constexpr double kMinContrast = 0.06;
+constexpr double kMinSquareSide = 5, kMaxSquareSide = 20;
+constexpr double kAlignmentTolerance = 0.5;
+constexpr int kBandCount = 64;
+
+// A filled area, which can hide earlier text and is the background of later text.
+struct Paint {
+  Rectangle box;
+  size_t glyph_count;           // Of the glyphs drawn before it.
+  std::optional<GfxRGB> color;  // Absent unless one color fills `box`.
+  bool is_opaque;
+  bool is_image;
+};
+
+struct PaintedGlyph {
+  PdfGlyph glyph;
+  std::optional<GfxRGB> color;
+  bool is_transparent;
+  bool is_clipped;
+  bool is_unmapped;
+};
+
+double GetContrast(const GfxRGB& first, const GfxRGB& second) {
+  return colToDbl(std::max(
+      {std::abs(first.r - second.r), std::abs(first.g - second.g), std::abs(first.b - second.b)}));
+}
+
+Rectangle TransformPoint(GfxState* state, double x, double y) {
+  state->transform(x, y, &x, &y);
+  return Rectangle::MakePoint(x, y);
+}
+
+Rectangle GetClipBox(GfxState* state) {
+  Rectangle box;
+  state->getClipBBox(&box.left, &box.top, &box.right, &box.bottom);
+  return box;
+}
+
+std::optional<GfxRGB> GetFillColor(GfxState* state) {
+  if (state->getFillColorSpace()->getMode() == csPattern) return std::nullopt;
+  GfxRGB color;
+  state->getFillRGB(&color);
+  return color;
+}
+
+bool IsOpaque(GfxState* state) {
+  return state->getFillOpacity() > 1 - kMinContrast && state->getBlendMode() == gfxBlendNormal;
+}
+
+bool IsUnmappedCharacter(char32_t code) {
+  return code < ' ' || (code >= 0x7F && code < 0xA0) || (code >= 0xE000 && code <= 0xF8FF) ||
+         code == kUnknownCharacter;
+}
+
+// Poppler reports glyph indexes as Unicode values for such a font.
+bool HasOnlyGlyphIndexes(const GfxFont& font) {
+  if (!font.isCIDFont() || font.hasToUnicodeCMap()) return false;
+  const GooString* collection = static_cast<const GfxCIDFont&>(font).getCollection();
+  return !collection || collection->toStr() == "Adobe-Identity";
+}
+
+class DrawingRecorder : public OutputDev {
+ public:
+  bool upsideDown() override { return true; }
+  bool useDrawChar() override { return true; }
+  bool interpretType3Chars() override { return false; }
+
+  void startPage(int, GfxState* state, XRef*) override {
+    drawing_.page_box = {0, 0, state->getPageWidth(), state->getPageHeight()};
+  }
+
+  void drawChar(GfxState* state, double x, double y, double dx, double dy, double, double,
+                CharCode code, int, const Unicode* characters, int character_count) override {
+    const GfxFont& font = *state->getFont();
+    const Rectangle origin = TransformPoint(state, x, y);
+    PdfGlyph glyph{.text = {characters, characters + character_count},
+                   .x = origin.left,
+                   .y = origin.top,
+                   .font_size = std::abs(state->getTransformedFontSize()),
+                   .font_id = font.getID()->num};
+    state->transformDelta(dx, dy, &dx, &dy);
+    glyph.advance = std::hypot(dx, dy);
+    // The font size of a Type 3 font has no fixed relation to the size of its glyphs.
+    if (font.getType() == fontType3 && glyph.advance > 2 * glyph.font_size) {
+      glyph.font_size = type3_font_sizes_.emplace(glyph.font_id, 1.7 * glyph.advance).first->second;
+    }
+    state->textTransformDelta(font.getWMode() ? 0 : 1, font.getWMode() ? -1 : 0, &dx, &dy);
+    state->transformDelta(dx * state->getFontSize(), dy * state->getFontSize(), &dx, &dy);
+    if (!(std::abs(glyph.x) + std::abs(glyph.y) + glyph.advance + glyph.font_size +
+              std::hypot(dx, dy) <
+          1e7))
+      return;
+    glyph.angle_degrees =
+        static_cast<int>(std::lround(std::atan2(dy, dx) * 180 / std::numbers::pi + 360) % 360);
+    const auto [entry, is_new] = symbol_font_names_.try_emplace(glyph.font_id);
+    if (is_new && IsSymbolFont(font.getNameWithoutSubsetTag())) {
+      entry->second = font.getNameWithoutSubsetTag();
+    }
+    for (char32_t& character : glyph.text) {
+      if (character == U'\u00A0' ||
+          (font.hasToUnicodeCMap() && character >= '\t' && character <= '\r')) {
+        character = ' ';
+      }
+      // Poppler maps the glyph names of Symbol itself.
+      if (!entry->second.empty() && (character > 0xFF || !entry->second.starts_with("Symbol"))) {
+        character = MapSymbolCode(entry->second, character);
+      }
+    }
+    if (glyph.text.empty()) {
+      glyph.text = entry->second.empty() ? kUnknownCharacter : MapSymbolCode(entry->second, code);
+    }
+    std::ranges::replace_if(glyph.text, IsUnmappedCharacter, kUnknownCharacter);
+    const int render_mode = state->getRender() % 4;  // Fill, stroke, both or neither.
+    const std::optional<GfxRGB> color = render_mode == 0 ? GetFillColor(state) : std::nullopt;
+    glyph.is_colored = color && GetContrast(*color, {color->g, color->b, color->r}) > 0.2;
+    glyphs_.push_back({glyph, color,
+                       state->getRender() == 3 || (color && state->getFillOpacity() < 0.01),
+                       !GetClipBox(state).ContainsCenter(glyph.GetCenter()),
+                       entry->second.empty() &&
+                           (glyph.text.contains(kUnknownCharacter) || HasOnlyGlyphIndexes(font))});
+  }
+
+  void beginActualText(GfxState*, const GooString* text) override {
+    actual_text_ = ConvertToUtf32(DecodePdfString(text));
+    actual_text_begin_ = glyphs_.size();
+  }
+
+  // Replaces the glyphs of a ligature or a cluster by one with the text that the file states.
+  void endActualText(GfxState*) override {
+    if (actual_text_begin_ >= glyphs_.size() || actual_text_.empty()) return;
+    PaintedGlyph& first = glyphs_[actual_text_begin_];
+    for (size_t index = actual_text_begin_ + 1; index < glyphs_.size(); ++index) {
+      first.glyph.advance += glyphs_[index].glyph.advance;
+      if (first.glyph.angle_degrees == 0)
+        first.glyph.x = std::min(first.glyph.x, glyphs_[index].glyph.x);
+    }
+    first.glyph.text = std::exchange(actual_text_, {});
+    std::ranges::replace_if(first.glyph.text, [](char32_t code) { return code < ' '; }, ' ');
+    first.is_unmapped = false;
+    glyphs_.resize(actual_text_begin_ + 1);
+  }
+
+  void stroke(GfxState* state) override { RecordPath(state, /*is_filled=*/false); }
+  void fill(GfxState* state) override { RecordPath(state, /*is_filled=*/true); }
+  void eoFill(GfxState* state) override { fill(state); }
+
+  void drawImageMask(GfxState* state, Object* reference, Stream* stream, int width, int height,
+                     bool inverts, bool interpolates, bool is_inline) override {
+    RecordImage(state, reference, /*is_opaque=*/false);
+    OutputDev::drawImageMask(state, reference, stream, width, height, inverts, interpolates,
+                             is_inline);
+  }
+
+  void drawImage(GfxState* state, Object* reference, Stream* stream, int width, int height,
+                 GfxImageColorMap* colors, bool interpolates, const int* mask_colors,
+                 bool is_inline) override {
+    RecordImage(state, reference, IsOpaque(state) && !mask_colors);
+    OutputDev::drawImage(state, reference, stream, width, height, colors, interpolates, mask_colors,
+                         is_inline);
+  }
+
+  void drawMaskedImage(GfxState* state, Object* reference, Stream*, int, int, GfxImageColorMap*,
+                       bool, Stream*, int, int, bool, bool) override {
+    RecordImage(state, reference, /*is_opaque=*/false);
+  }
+
+  void drawSoftMaskedImage(GfxState* state, Object* reference, Stream*, int, int, GfxImageColorMap*,
+                           bool, Stream*, int, int, GfxImageColorMap*, bool) override {
+    RecordImage(state, reference, /*is_opaque=*/false);
+  }
+
+  void saveState(GfxState*) override { mask_stack_.push_back(mask_stack_.back()); }
+  void restoreState(GfxState*) override {
+    if (mask_stack_.size() > 1) mask_stack_.pop_back();
+  }
+  void clip(GfxState* state) override {
+    const GfxPath& path = *state->getPath();
+    if (path.getNumSubpaths() != 1 || path.getSubpath(0)->getNumPoints() > 6)
+      mask_stack_.back() = true;
+  }
+  void eoClip(GfxState* state) override { clip(state); }
+
+  void beginTransparencyGroup(GfxState*, const double*, GfxColorSpace*, bool, bool, bool) override {
+    group_paint_counts_.push_back(paints_.size());
+  }
+
+  void paintTransparencyGroup(GfxState* state, const double*) override {
+    EndGroup(IsOpaque(state));
+  }
+
+  void setSoftMask(GfxState*, const double*, bool, Function*, GfxColor*) override {
+    EndGroup(/*is_opaque=*/false);
+    mask_stack_.back() = true;
+  }
+
+  PdfDrawing TakeDrawing() {
+    FindUnmappedFonts();
+    std::array<std::vector<const Paint*>, kBandCount> paints_by_band;
+    for (const Paint& paint : paints_) {
+      for (int band = GetBand(paint.box.top); band <= GetBand(paint.box.bottom); ++band) {
+        paints_by_band[band].push_back(&paint);
+      }
+    }
+    for (size_t index = 0; index < glyphs_.size(); ++index) {
+      PdfGlyph& glyph = glyphs_[index].glyph;
+      if (drawing_.unmapped_font_ids.contains(glyph.font_id)) continue;
+      if (IsVisible(index, paints_by_band[GetBand(glyph.GetCenter().top)])) {
+        drawing_.has_ocr_layer |= glyphs_[index].is_transparent;
+        drawing_.glyphs.push_back(std::move(glyph));
+      } else if (glyph.text == U" ") {
+        drawing_.glyphs.push_back(std::move(glyph));
+      } else {
+        drawing_.has_hidden_text = true;
+      }
+    }
+    return std::move(drawing_);
+  }
+
+ private:
+  int GetBand(double y) const {
+    const double band = y / drawing_.page_box.bottom * kBandCount;
+    return band > 0 ? static_cast<int>(std::min(band, kBandCount - 1.0)) : 0;
+  }
+
+  void FindUnmappedFonts() {
+    std::map<int, std::pair<int, int>> counts_by_font;
+    for (const PaintedGlyph& painted : glyphs_) {
+      auto& [unmapped_count, glyph_count] = counts_by_font[painted.glyph.font_id];
+      unmapped_count += painted.is_unmapped;
+      ++glyph_count;
+    }
+    // Isolated glyphs, such as bullets, are not text that OCR could read.
+    for (size_t index = 1; index < glyphs_.size(); ++index) {
+      const PdfGlyph &glyph = glyphs_[index].glyph, &previous = glyphs_[index - 1].glyph;
+      const auto [unmapped_count, glyph_count] = counts_by_font[glyph.font_id];
+      if (20 * unmapped_count > glyph_count && previous.font_id == glyph.font_id &&
+          glyph.text != U" " &&
+          std::hypot(glyph.x - previous.x, glyph.y - previous.y) < glyph.font_size) {
+        drawing_.unmapped_font_ids.insert(glyph.font_id);
+      }
+    }
+  }
+
+  bool IsVisible(size_t index, const std::vector<const Paint*>& paints) const {
+    const PaintedGlyph& painted = glyphs_[index];
+    if (painted.is_clipped || painted.glyph.font_size < kMinVisibleFontSize) return false;
+    const Rectangle lower = painted.glyph.GetCenter(0.15), upper = painted.glyph.GetCenter(0.55);
+    std::optional<GfxRGB> background = GfxRGB{gfxColorComp1, gfxColorComp1, gfxColorComp1};
+    bool is_on_image = false;
+    for (const Paint* paint : paints) {
+      if (!paint->box.ContainsCenter(lower) || !paint->box.ContainsCenter(upper)) continue;
+      is_on_image |= paint->is_image;
+      if (paint->glyph_count <= index) {
+        background = paint->is_opaque ? paint->color : std::nullopt;
+      } else if (paint->is_opaque && !(paint->is_image && painted.is_transparent)) {
+        return false;
+      }
+    }
+    if (painted.is_transparent) return is_on_image;
+    return !background || !painted.color ||
+           GetContrast(*background, *painted.color) >= kMinContrast;
+  }
+
+  void EndGroup(bool is_opaque) {
+    if (group_paint_counts_.empty()) return;
+    for (size_t index = group_paint_counts_.back(); index < paints_.size(); ++index) {
+      paints_[index].is_opaque &= is_opaque;
+    }
+    group_paint_counts_.pop_back();
+  }
+
+  void RecordImage(GfxState* state, Object* reference, bool is_opaque) {
+    const Rectangle diagonal = TransformPoint(state, 0, 0).GetUnion(TransformPoint(state, 1, 1));
+    const Rectangle bounds =
+        diagonal.GetUnion(TransformPoint(state, 0, 1)).GetUnion(TransformPoint(state, 1, 0));
+    const Rectangle box = bounds.GetIntersection(GetClipBox(state));
+    const bool is_upright = diagonal.GetArea() > 0.99 * bounds.GetArea();
+    drawing_.images.emplace_back(reference && reference->isRef() ? reference->getRefNum() : -1,
+                                 box);
+    paints_.push_back(
+        {box, glyphs_.size(), std::nullopt, is_opaque && is_upright && !mask_stack_.back(), true});
+  }
+
+  void RecordPath(GfxState* state, bool is_filled) {
+    if ((is_filled ? state->getFillOpacity() : state->getStrokeOpacity()) < 0.01) return;
+    const GfxPath& path = *state->getPath();
+    const size_t first_paint_index = paints_.size();
+    for (int index = 0; index < path.getNumSubpaths(); ++index) {
+      RecordSubpath(state, *path.getSubpath(index), is_filled);
+    }
+    // A subpath inside the previous one is a hole, as in a frame.
+    for (size_t index = first_paint_index + 1; index < paints_.size(); ++index) {
+      if (paints_[index].box.GetIntersection(paints_[index - 1].box).GetArea() >
+          0.9 * std::min(paints_[index].box.GetArea(), paints_[index - 1].box.GetArea())) {
+        paints_[index].is_opaque = paints_[index - 1].is_opaque = false;
+      }
+    }
+  }
+
+  void RecordSubpath(GfxState* state, const GfxSubpath& subpath, bool is_filled) {
+    Rectangle box = TransformPoint(state, subpath.getX(0), subpath.getY(0)), previous = box;
+    std::vector<Rectangle> edges;
+    bool is_rectilinear = true;
+    for (int index = 1; index < subpath.getNumPoints(); ++index) {
+      const Rectangle point = TransformPoint(state, subpath.getX(index), subpath.getY(index));
+      const Rectangle edge = point.GetUnion(std::exchange(previous, point));
+      const auto [thickness, length] = std::minmax({edge.GetWidth(), edge.GetHeight()});
+      box = box.GetUnion(point);
+      drawing_.outline_segment_count += is_filled && subpath.getCurve(index);
+      if (subpath.getCurve(index) ||
+          thickness > std::clamp(length / 10, kAlignmentTolerance, kMaxRuleThickness)) {
+        is_rectilinear = false;
+      } else if (length > kAlignmentTolerance) {
+        edges.push_back(edge);
+      }
+    }
+    if (!std::isfinite(box.GetWidth() + box.GetHeight())) return;
+    const auto [thickness, length] = std::minmax({box.GetWidth(), box.GetHeight()});
+    const std::optional<GfxRGB> color = GetFillColor(state);
+    if (length <= kMaxSquareSide && thickness > 2) {
+      if (!is_filled && is_rectilinear && edges.size() >= 4 && thickness >= kMinSquareSide &&
+          thickness > 0.85 * length) {
+        drawing_.squares.push_back(box);
+        return;
+      }
+      if (!is_filled || (color && std::min({color->r, color->g, color->b}) < gfxColorComp1 / 2)) {
+        drawing_.small_drawings.push_back(box);
+      }
+    }
+    if (!is_filled) {
+      drawing_.rules.insert(drawing_.rules.end(), edges.begin(), edges.end());
+    } else if (thickness <= kMaxRuleThickness && is_rectilinear && !edges.empty()) {
+      drawing_.rules.push_back(box);
+    } else {
+      const bool is_rectangle = is_rectilinear && edges.size() <= 5;
+      paints_.push_back({box.GetIntersection(GetClipBox(state)), glyphs_.size(), color,
+                         is_rectangle && IsOpaque(state) && !mask_stack_.back(), false});
+    }
+  }
+
+  // A gradient is a background of unknown color. Poppler would otherwise draw it as many strips.
+  bool useShadedFills(int type) override { return type == 2 || type == 3; }
+  bool axialShadedFill(GfxState* state, GfxAxialShading*, double, double) override {
+    paints_.push_back({GetClipBox(state), glyphs_.size(), std::nullopt, false, false});
+    return true;
+  }
+  bool radialShadedFill(GfxState* state, GfxRadialShading*, double, double) override {
+    return axialShadedFill(state, nullptr, 0, 0);
+  }
+
+  PdfDrawing drawing_;
+  std::vector<PaintedGlyph> glyphs_;
+  std::vector<Paint> paints_;
+  std::vector<size_t> group_paint_counts_;
+  // For each saved state, whether a soft mask or a clip that is not a rectangle applies.
+  std::vector<bool> mask_stack_ = {false};
+  std::map<int, std::string> symbol_font_names_;  // Empty for other fonts.
+  std::map<int, double> type3_font_sizes_;
+  std::u32string actual_text_;
+  size_t actual_text_begin_ = 0;
+};
+
+}  // namespace
+
+Rectangle PdfGlyph::GetCenter(double height_em) const {
+  const double angle = angle_degrees * std::numbers::pi / 180, height = height_em * font_size;
+  const double cosine = std::cos(angle), sine = std::sin(angle);
+  return Rectangle::MakePoint(x + cosine * advance / 2 + sine * height,
+                              y + sine * advance / 2 - cosine * height);
+}
+
+PdfDrawing ReadPdfDrawing(PDFDoc& pdf, int page_number) {
+  DrawingRecorder recorder;
+  pdf.displayPage(&recorder, page_number, kPointsPerInch, kPointsPerInch, /*rotate=*/0,
+                  /*useMediaBox=*/false, /*crop=*/true, /*printing=*/false, nullptr, nullptr,
+                  ShouldDrawAnnotation);
+  PdfDrawing drawing = recorder.TakeDrawing();
+  ApplyPdfAnnotations(*pdf.getPage(page_number), drawing);
+  return drawing;
+}
+
+}  // namespace seqsplit

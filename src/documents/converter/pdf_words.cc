@@ -1,0 +1,152 @@
+#include "documents/converter/pdf_words.h"
+
+#include <unicode/uchar.h>
+
+#include <cmath>
+#include <map>
+#include <numbers>
+#include <numeric>
+
+#include "documents/converter/symbol_fonts.h"
+#include "documents/converter/text_rows.h"
+
+namespace seqsplit {
+namespace {
+
+// The text layer of a scan follows the skew of each line.
+constexpr int kMaxSkewDegrees = 4;
+
+Rectangle RotateRectangle(const Rectangle& box, int angle_degrees) {
+  const double angle = angle_degrees * std::numbers::pi / 180;
+  const double cosine = std::cos(angle), sine = std::sin(angle);
+  const auto rotate_point = [&](double x, double y) {
+    return Rectangle::MakePoint(cosine * x + sine * y, cosine * y - sine * x);
+  };
+  return rotate_point(box.left, box.top).GetUnion(rotate_point(box.right, box.bottom));
+}
+
+Word ConvertGlyph(const PdfGlyph& glyph, int angle_degrees) {
+  const Rectangle origin = RotateRectangle(Rectangle::MakePoint(glyph.x, glyph.y), angle_degrees);
+  std::u32string text = glyph.text;
+  const UCharDirection direction = u_charDirection(static_cast<UChar32>(text[0]));
+  if (direction == U_RIGHT_TO_LEFT || direction == U_RIGHT_TO_LEFT_ARABIC)
+    std::ranges::reverse(text);
+  return {.text = ConvertToUtf8(text),
+          .box = {origin.left, origin.top - kCapitalHeightEm * glyph.font_size,
+                  origin.left + glyph.advance, origin.top},
+          .font_size = glyph.font_size,
+          .is_deleted = glyph.is_deleted,
+          .is_colored = glyph.is_colored,
+          .annotation = glyph.annotation};
+}
+
+// Removes the copies that simulate bold type or a shadow, and the underscores below a filled-in
+// value. A typewriter's hyphens over text delete it.
+void ResolveOverprinting(std::vector<Word>& glyphs) {
+  std::vector<Word*> sorted;
+  for (Word& glyph : glyphs) {
+    if (glyph.text != " ") sorted.push_back(&glyph);
+  }
+  std::ranges::stable_sort(sorted, {}, [](const Word* glyph) { return glyph->box.bottom; });
+  for (auto begin = sorted.begin(), end = begin; begin != sorted.end(); begin = end) {
+    for (++end;
+         end != sorted.end() && (*end)->box.bottom - end[-1]->box.bottom < 0.4 * (*end)->font_size;)
+      ++end;
+    std::ranges::stable_sort(begin, end, {}, [](const Word* glyph) { return glyph->box.left; });
+    for (auto left = begin; left != end; ++left) {
+      for (auto right = left + 1; right != end && (*right)->box.left < (*left)->box.right;
+           ++right) {
+        Word &earlier = *std::min(*left, *right), &later = *std::max(*left, *right);
+        const Rectangle overlap = earlier.box.GetIntersection(later.box);
+        if (earlier.text.empty() || later.text.empty() ||
+            overlap.GetArea() < 0.3 * std::min(earlier.box.GetArea(), later.box.GetArea())) {
+          continue;
+        }
+        if (earlier.text == later.text) {
+          if (overlap.GetWidth() < 0.5 * earlier.box.GetWidth()) continue;
+          earlier.annotation += later.annotation;
+          later.text.clear();
+        } else if (earlier.text == "_" || later.text == "_") {
+          (earlier.text == "_" ? earlier : later).text.clear();
+        } else if (earlier.text == "☐ " && later.text == "☒ ") {
+          earlier.text.clear();  // The printed frame of a checked field.
+        } else if (earlier.text == "☐" && std::string_view("xX✓✔✗✘").contains(later.text)) {
+          earlier.text = "☒";
+          later.text.clear();
+        } else if (later.text == "-" && &later - &earlier > 1) {
+          earlier.is_deleted = true;
+          later.text.clear();
+        }
+      }
+    }
+  }
+  std::erase_if(glyphs, [](const Word& glyph) { return glyph.text.empty(); });
+}
+
+bool ContinuesWord(const Word& word, const Word& glyph) {
+  const double gap = glyph.box.left - word.box.right;
+  return !word.has_space_after && gap < kMinSpaceEm * word.font_size &&
+         gap > -0.5 * word.font_size && glyph.box.right >= word.box.right - 0.1 * word.font_size &&
+         std::abs(glyph.box.bottom - word.box.bottom) < 0.1 * word.font_size &&
+         std::abs(glyph.font_size - word.font_size) < 0.1 * word.font_size &&
+         glyph.is_deleted == word.is_deleted && glyph.is_inserted == word.is_inserted &&
+         (glyph.text == "_") == word.text.ends_with('_');
+}
+
+bool IsScript(const Word& previous, const Word& glyph) {
+  const double rise = previous.GetLineBaseline() - glyph.box.bottom;
+  return glyph.font_size < 0.9 * previous.font_size && std::abs(rise) < 0.7 * previous.font_size &&
+         std::abs(glyph.box.left - previous.box.right) < 0.35 * previous.font_size;
+}
+
+std::vector<Word> JoinGlyphs(std::vector<Word> glyphs) {
+  std::vector<Word> words;
+  for (Word& glyph : glyphs) {
+    if (glyph.text == " ") {
+      if (words.empty() || glyph.box.left <= words.back().box.left) continue;
+      words.back().has_space_after = true;
+      words.back().typed_space_width += glyph.box.GetWidth();
+    } else if (!words.empty() && ContinuesWord(words.back(), glyph)) {
+      words.back().text += glyph.text;
+      words.back().annotation += glyph.annotation;
+      words.back().box.right = glyph.box.right;
+    } else {
+      if (!words.empty() && IsScript(words.back(), glyph)) {
+        glyph.base_word_baseline = words.back().GetLineBaseline();
+      }
+      glyph.draw_index = static_cast<int>(words.size());
+      words.push_back(std::move(glyph));
+    }
+  }
+  return words;
+}
+
+}  // namespace
+
+std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
+  std::map<int, std::vector<Word>> glyphs_by_angle;
+  for (const PdfGlyph& glyph : drawing.glyphs) {
+    const int right_angle = (glyph.angle_degrees + 45) / 90 * 90;
+    const int angle = std::abs(glyph.angle_degrees - right_angle) <= kMaxSkewDegrees
+                          ? right_angle % 360
+                          : glyph.angle_degrees;
+    glyphs_by_angle[angle].push_back(ConvertGlyph(glyph, angle));
+  }
+  std::vector<PageContent> contents;
+  for (auto& [angle, glyphs] : glyphs_by_angle) {
+    PageContent content{.page_box = RotateRectangle(drawing.page_box, angle),
+                        .words = std::move(glyphs)};
+    for (const Rectangle& rule : drawing.rules) {
+      if (angle % 90 == 0) content.rules.push_back(RotateRectangle(rule, angle));
+    }
+    ResolveOverprinting(content.words);
+    MarkChangedWords(content);
+    content.words = JoinGlyphs(std::move(content.words));
+    if (!content.words.empty()) contents.push_back(std::move(content));
+  }
+  std::ranges::stable_sort(contents, std::greater(),
+                           [](const PageContent& content) { return content.words.size(); });
+  return contents;
+}
+
+}  // namespace seqsplit

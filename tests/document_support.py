@@ -1,0 +1,90 @@
+"""Builds documents, and runs the converter on them."""
+
+import io
+import json
+import subprocess
+import zipfile
+
+from local_cluster import BINARY_PATH
+from PIL import Image
+from reportlab.pdfgen.canvas import Canvas
+
+WORD_NAMESPACE = "http://schemas.openxmlformats.org/wordprocessingml/2006/main"
+RELATIONSHIP_PREFIX = "http://schemas.openxmlformats.org/officeDocument/2006/relationships/"
+
+
+def convert(file_bytes):
+    converter_path = BINARY_PATH.with_name("seqsplit-convert")
+    result = subprocess.run(
+        [converter_path], input=file_bytes, capture_output=True, env={}, timeout=300
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    return json.loads(result.stdout)
+
+
+def export_with_libreoffice(paths, extension):
+    """Writes each file again beside itself with `extension`, and returns the new files' bytes."""
+    directory = paths[0].parent
+    command = ["soffice", f"-env:UserInstallation={(directory / 'profile').as_uri()}", "--headless"]
+    command += ["--convert-to", extension, "--outdir", directory, *paths]
+    subprocess.run(command, check=True, capture_output=True)
+    return [path.with_suffix("." + extension).read_bytes() for path in paths]
+
+
+def draw_pdf(*page_painters):
+    """Each painter is a function that draws one page on a canvas."""
+    canvas = Canvas(io.BytesIO())
+    for paint_page in page_painters:
+        paint_page(canvas)
+        canvas.showPage()
+    return canvas.getpdfdata()
+
+
+def scan_first_page(pdf_bytes):
+    command = ["pdftoppm", "-gray", "-r", "200", "-singlefile", "-"]
+    return Image.open(io.BytesIO(subprocess.check_output(command, input=pdf_bytes)))
+
+
+def encode_image(image, image_format, **options):
+    output = io.BytesIO()
+    image.save(output, image_format, dpi=(200, 200), **options)
+    return output.getvalue()
+
+
+def build_zip(entries):
+    output = io.BytesIO()
+    with zipfile.ZipFile(output, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+        for name, content in entries.items():
+            archive.writestr(name, content)
+    return output.getvalue()
+
+
+def build_relationships(targets):
+    lines = [
+        f'<Relationship Id="{kind}" Type="{RELATIONSHIP_PREFIX}{kind}" Target="{target}"/>'
+        for kind, target in targets.items()
+    ]
+    return f"<Relationships>{''.join(lines)}</Relationships>"
+
+
+def build_docx(body, image=None, **parts):
+    """The ID of a part's relationship is the name of its parameter."""
+    entries = {
+        f"word/{name}.xml": f'<w:{name} xmlns:w="{WORD_NAMESPACE}" xmlns:mc="mc">{xml}</w:{name}>'
+        for name, xml in {"document": f"<w:body>{body}</w:body>", **parts}.items()
+    }
+    entries["_rels/.rels"] = build_relationships({"officeDocument": "/word/document.xml"})
+    targets = {name: f"{name}.xml" for name in parts}
+    if image:
+        targets["image"], entries["word/scan.png"] = "scan.png", image
+    entries["word/_rels/document.xml.rels"] = build_relationships(targets)
+    return build_zip(entries)
+
+
+def build_run(text):
+    return f'<w:r><w:t xml:space="preserve">{text}</w:t></w:r>'
+
+
+def build_paragraph(*runs, properties=""):
+    content = "".join(run if run.startswith("<") else build_run(run) for run in runs)
+    return f"<w:p><w:pPr>{properties}</w:pPr>{content}</w:p>"

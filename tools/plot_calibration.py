@@ -1,4 +1,4 @@
-"""Plots accuracy against bytes: seqsplit plans --json | python plot_calibration.py OUTPUT.png"""
+"""Plots agreement and bytes: seqsplit plans --json | python plot_calibration.py OUTPUT.png"""
 
 import argparse
 import json
@@ -26,7 +26,7 @@ def plot_accuracy(axes: Axes, steps: list[Step], token_count: int, slice_count: 
             axes.annotate(
                 f"{accuracy:.1%}", (100 * accuracy, index - 0.2), ha="center", fontsize="small"
             )
-    axes.set_xlabel(f"Same tokens (%), {token_count:,} tokens in {slice_count} slices")
+    axes.set_xlabel(f"Token agreement (%), {token_count:,} tokens in {slice_count} slices")
     axes.grid(axis="x", alpha=0.3)
 
 

@@ -15,6 +15,9 @@ constexpr int kQuestionTokenCount = 48;
 constexpr int kLookupCount = 6;
 constexpr int kQuotationCount = 3;
 constexpr int kSummaryCount = 2;
+constexpr int kGeneratedLookupCount = 48;
+// From this length on the prefill dominates the cost, so a text gets twice those counts.
+constexpr int kLongPromptTokenCount = 8000;
 
 constexpr std::array kLookupQuestions = {
     "Who are the parties to this contract?",
@@ -42,20 +45,23 @@ struct Question {
   int max_answer_token_count;
 };
 
-std::vector<Question> ListQuestions(const std::string& text, int sample_index) {
+std::vector<Question> ListQuestions(const std::string& text, int sample_index, int multiplier) {
+  const int lookup_count = multiplier * kLookupCount;
+  const int quotation_count = multiplier * kQuotationCount;
+  const int summary_count = multiplier * kSummaryCount;
   std::vector<Question> questions;
-  questions.reserve(kLookupCount + kQuotationCount + kSummaryCount);
-  for (int index = 0; index < kLookupCount; ++index) {
-    const int choice = (sample_index * kLookupCount + index) % kLookupQuestions.size();
+  questions.reserve(lookup_count + quotation_count + summary_count);
+  for (int index = 0; index < lookup_count; ++index) {
+    const int choice = (sample_index * lookup_count + index) % kLookupQuestions.size();
     questions.push_back(
         {CalibrationTask::kLookup, std::string(kLookupQuestions[choice]) + " Answer briefly.", 32});
   }
-  for (int index = 0; index < kQuotationCount; ++index) {
-    const double share = GetLowDiscrepancyShare(1 + sample_index * kQuotationCount + index);
+  for (int index = 0; index < quotation_count; ++index) {
+    const double share = GetLowDiscrepancyShare(1 + sample_index * quotation_count + index);
     questions.push_back({CalibrationTask::kQuotation, BuildQuotation(text, share).question, 48});
   }
-  for (int index = 0; index < kSummaryCount; ++index) {
-    const int choice = (sample_index * kSummaryCount + index) % kSummaryQuestions.size();
+  for (int index = 0; index < summary_count; ++index) {
+    const int choice = (sample_index * summary_count + index) % kSummaryQuestions.size();
     questions.push_back({CalibrationTask::kSummary, kSummaryQuestions[choice], 96});
   }
   return questions;
@@ -82,47 +88,95 @@ Agreement& Agreement::operator+=(const Agreement& other) {
 Result<CalibrationSample> CalibrationSample::Create(Runtime& runtime, const Corpus& corpus,
                                                     int sample_index, int prompt_token_count) {
   const std::string text = corpus.CutText(sample_index, prompt_token_count - kQuestionTokenCount);
+  const int multiplier = prompt_token_count >= kLongPromptTokenCount ? 2 : 1;
+  const Tokenizer& tokenizer = runtime.model.tokenizer;
+  const int position_count = runtime.shape.max_position_count;
   CalibrationSample sample(runtime);
-  PlanRunner runner(runtime);
-  for (const Question& question : ListQuestions(text, sample_index)) {
-    CalibrationExchange exchange{.task = question.task};
-    const ChatMessage message{"user", FormatQuestionAfterDocument(text, question.text)};
-    SEQSPLIT_ASSIGN_OR_RETURN(exchange.tokens,
-                              EncodeFixedChat(runtime.model.tokenizer, {&message, 1}));
-    exchange.prompt_token_count = std::ssize(exchange.tokens);
+  std::vector<CalibrationExchange>& exchanges = sample.exchanges_;
+  std::vector<PromptBatch::Prompt> prompts;
+  for (const Question& question : ListQuestions(text, sample_index, multiplier)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto prompt,
+                              EncodeQuestionPrompt(tokenizer, text, question.text));
     // The words of a quotation can be long, such as the rules of a table.
-    if (exchange.prompt_token_count >= runtime.shape.max_position_count) continue;
-    const Plan plan = BuildPlan(runtime.shape, {{}}, exchange.prompt_token_count, {});
-    SEQSPLIT_ASSIGN_OR_RETURN(
-        const std::vector<TokenId> answer,
-        GenerateGreedily(runtime.model, runner, plan, exchange.tokens,
-                         question.max_answer_token_count, [&](std::span<const float> logits) {
-                           exchange.logits.emplace_back(logits.begin(), logits.end());
-                         }));
-    exchange.tokens.insert(exchange.tokens.end(), answer.begin(), answer.end() - 1);
-    sample.exchanges_.push_back(std::move(exchange));
+    if (std::ssize(prompt) >= position_count) continue;
+    exchanges.push_back({question.task, prompt});
+    prompts.push_back(
+        {.tokens = prompt, .max_answer_token_count = question.max_answer_token_count});
   }
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      sample.lookups_prompt_,
+      EncodeQuestionPrompt(tokenizer, text, std::string(kGeneratedLookupsQuestion)));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      sample.lookups_,
+      GenerateLookups(tokenizer, text, multiplier * kGeneratedLookupCount,
+                      position_count - std::ssize(sample.lookups_prompt_), sample_index));
+  if (!sample.lookups_.facts.empty())
+    prompts.push_back({sample.lookups_prompt_, sample.lookups_.answer});
+
+  TokenSequence lookup_top_tokens(sample.lookups_.answer.size());
+  const auto store_logits = [&](int prompt_index, int token_index, std::span<const float> logits) {
+    if (prompt_index == std::ssize(exchanges)) {
+      lookup_top_tokens[token_index] = FindTopToken(logits);
+    } else {
+      exchanges[prompt_index].logits.emplace_back(logits.begin(), logits.end());
+    }
+  };
+  PromptBatch batch(runtime);
+  SEQSPLIT_RETURN_IF_ERROR(batch.AddPrompts({{}}, {}, std::move(prompts)));
+  SEQSPLIT_ASSIGN_OR_RETURN(auto answers, batch.GenerateAnswers(store_logits));
+  for (size_t index = 0; index < exchanges.size(); ++index)
+    exchanges[index].answer = std::move(answers[index]);
+  sample.exact_lookup_scores_ = sample.ScoreLookups(lookup_top_tokens);
   return sample;
 }
 
-Result<TaskAgreements> CalibrationSample::MeasureAgreement(
+Result<SampleComparison> CalibrationSample::ComparePlan(
     const std::vector<TokenRange>& slices, const CompressionSettings& compression) const {
-  PlanRunner runner(*runtime_);
-  TaskAgreements totals;
+  std::vector<PromptBatch::Prompt> prompts;
+  std::vector<std::vector<Agreement>> token_agreements;
   for (const CalibrationExchange& exchange : exchanges_) {
-    const int first_position = exchange.prompt_token_count - 1;
-    std::vector<Agreement> tokens(exchange.logits.size());
-    const auto compare_logits = [&](int position, std::span<const float> logits) {
-      const std::vector<float>& expected = exchange.logits[position - first_position];
-      tokens[position - first_position] = {1, FindTopToken(logits) == FindTopToken(expected),
-                                           ComputeKlDivergence(expected, logits)};
-    };
-    const Plan plan = BuildPlan(runtime_->shape, slices, exchange.prompt_token_count, compression);
-    SEQSPLIT_RETURN_IF_ERROR(
-        runner.RunTokens(plan, exchange.tokens, first_position, compare_logits));
-    for (const Agreement& token : tokens) totals[static_cast<int>(exchange.task)] += token;
+    prompts.push_back({exchange.prompt, exchange.answer});
+    token_agreements.emplace_back(exchange.answer.size());
   }
-  return totals;
+  if (!lookups_.facts.empty()) prompts.push_back({lookups_prompt_, lookups_.answer});
+
+  TokenSequence lookup_top_tokens(lookups_.answer.size());
+  const auto compare_logits = [&](int prompt_index, int token_index,
+                                  std::span<const float> logits) {
+    if (prompt_index == std::ssize(exchanges_)) {
+      lookup_top_tokens[token_index] = FindTopToken(logits);
+      return;
+    }
+    const std::vector<float>& expected = exchanges_[prompt_index].logits[token_index];
+    token_agreements[prompt_index][token_index] = {
+        1, FindTopToken(logits) == FindTopToken(expected), ComputeKlDivergence(expected, logits)};
+  };
+  PromptBatch batch(*runtime_);
+  SEQSPLIT_RETURN_IF_ERROR(batch.AddPrompts(slices, compression, std::move(prompts)));
+  SEQSPLIT_RETURN_IF_ERROR(batch.GenerateAnswers(compare_logits));
+
+  SampleComparison comparison;
+  for (size_t index = 0; index < exchanges_.size(); ++index) {
+    Agreement& total = comparison.tasks[static_cast<int>(exchanges_[index].task)];
+    for (const Agreement& token : token_agreements[index]) total += token;
+  }
+  const std::vector<bool> scores = ScoreLookups(lookup_top_tokens);
+  for (size_t index = 0; index < scores.size(); ++index) {
+    const bool exact_score = exact_lookup_scores_[index];
+    comparison.lookups +=
+        {1, exact_score, exact_score && !scores[index], !exact_score && scores[index]};
+  }
+  return comparison;
+}
+
+std::vector<bool> CalibrationSample::ScoreLookups(const TokenSequence& top_tokens) const {
+  std::vector<bool> scores;
+  scores.reserve(lookups_.facts.size());
+  for (const TokenRange& fact : lookups_.facts) {
+    scores.push_back(std::equal(top_tokens.begin() + fact.begin, top_tokens.begin() + fact.end,
+                                lookups_.answer.begin() + fact.begin));
+  }
+  return scores;
 }
 
 double ComputeKlDivergence(std::span<const float> expected, std::span<const float> actual) {

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "calibration/corpus.h"
-#include "engine/runtime.h"
+#include "calibration/generated_lookups.h"
+#include "calibration/prompt_batch.h"
+#include "calibration/statistics.h"
 
 namespace seqsplit {
 
@@ -15,6 +17,8 @@ inline constexpr std::array<std::string_view, 3> kCalibrationTaskNames = {"looku
 
 // A prompt and its answer are at most this much longer than the nominal prompt length.
 inline constexpr int kCalibrationAnswerReserve = 192;
+// The share of the context that the longest prompt leaves for generated lookups.
+inline constexpr double kLookupReserveShare = 1.0 / 48;
 
 // How a plan's predictions of some answer tokens compare with those of exact attention.
 struct Agreement {
@@ -26,16 +30,21 @@ struct Agreement {
 };
 using TaskAgreements = std::array<Agreement, kCalibrationTaskNames.size()>;
 
+struct SampleComparison {
+  TaskAgreements tasks;
+  PairedOutcomes lookups;  // Of the generated lookups.
+};
+
 // A question about the sample's text, and exact attention's greedy answer.
 struct CalibrationExchange {
   CalibrationTask task = CalibrationTask::kLookup;
-  int prompt_token_count = 0;
-  std::vector<TokenId> tokens;             // The prompt, then the answer without its last token.
+  TokenSequence prompt;
+  TokenSequence answer;
   std::vector<std::vector<float>> logits;  // For each answer token.
 };
 
-// One text with lookup, quotation and summary questions, which need no labels. It holds about 500
-// rows of logits. `runtime` must outlive it, and one thread at a time may use it.
+// One text with questions and generated lookups, which need no labels. It holds up to 1,100 rows of
+// logits. `runtime` must outlive it, and one thread at a time may use it.
 class CalibrationSample {
  public:
   // Generates the answers. The prompts have about `prompt_token_count` tokens, at least 256.
@@ -45,14 +54,20 @@ class CalibrationSample {
   std::span<const CalibrationExchange> GetExchanges() const { return exchanges_; }
 
   // Teacher-forces the answers under a plan.
-  Result<TaskAgreements> MeasureAgreement(const std::vector<TokenRange>& slices,
-                                          const CompressionSettings& compression) const;
+  Result<SampleComparison> ComparePlan(const std::vector<TokenRange>& slices,
+                                       const CompressionSettings& compression) const;
 
  private:
   explicit CalibrationSample(Runtime& runtime) : runtime_(&runtime) {}
 
+  // Returns whether every token of each fact was the top token.
+  std::vector<bool> ScoreLookups(const TokenSequence& top_tokens) const;
+
   Runtime* runtime_;
   std::vector<CalibrationExchange> exchanges_;
+  TokenSequence lookups_prompt_;
+  GeneratedLookups lookups_;
+  std::vector<bool> exact_lookup_scores_;
 };
 
 // Returns KL(softmax(expected) || softmax(actual)) in nats.

@@ -5,7 +5,9 @@
 
 #include "calibration/calibrator.h"
 #include "calibration/evaluation_report.h"
+#include "calibration/generation.h"
 #include "calibration/head_effects.h"
+#include "calibration/selection_steps.h"
 
 namespace seqsplit {
 namespace {
@@ -21,7 +23,7 @@ std::vector<int> GetBitCounts(const std::vector<HeadCompression>& heads) {
   return bit_counts;
 }
 
-TEST(LadderTest, GivesMoreBitsToHeadsWithLargerErrors) {
+TEST(CompressionStepsTest, GivesMoreBitsToHeadsWithLargerErrors) {
   const HeadRanking ranking{.effects = {1, 0.5, 20, 1e9, 0.1},
                             .quantization_shares = {1, 1, 1, 1, 1e9}};
   EXPECT_THAT(GetBitCounts(AllocateBits(ranking, 4, 3.75)), ElementsAre(2, 2, 4, 7, 0));
@@ -57,6 +59,59 @@ TEST(StatisticsTest, MatchesTheTextbookIntervalForEqualDocuments) {
   EXPECT_TRUE(std::isinf(EstimateMean(std::span(documents).first(1)).margin));
 }
 
+TEST(StatisticsTest, EqualSharesAndFewLookupsDoNotGiveNarrowIntervals) {
+  const std::vector<DocumentTotals> documents(4, {90, 100});
+  EXPECT_NEAR(EstimateShare(documents).margin, 1.96 * 0.015, 1e-4);
+  EXPECT_GT(ComputeLossUpperBound({.count = 30}), kMaxLookupLoss);
+  EXPECT_GT(ComputeLossUpperBound({.count = 140, .lost_count = 9, .gained_count = 9}),
+            kMaxLookupLoss);
+  EXPECT_NEAR(ComputeLossUpperBound({.count = 998, .lost_count = 17, .gained_count = 7}),
+              0.01 + 1.645 * 0.005, 1e-4);
+}
+
+TEST(GeneratedLookupsTest, QuotesNumbersFirstAndSkipsAmbiguousCues) {
+  const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
+  const auto list_facts = [&](int max_lookup_count, int max_token_count) {
+    const GeneratedLookups lookups =
+        GenerateLookups(
+            tokenizer,
+            "it is governed in Ohio; the fee is $1,250. pay within 30 days or pay within 45 days",
+            max_lookup_count, max_token_count, 0)
+            .value();
+    std::string facts;
+    for (const TokenRange& fact : lookups.facts) {
+      facts +=
+          tokenizer.DecodeTokens(std::span(lookups.answer).subspan(fact.begin, fact.GetLength()));
+    }
+    return facts;
+  };
+  EXPECT_EQ(list_facts(10, 100), " $1,250 Ohio");
+  EXPECT_EQ(list_facts(1, 100), " $1,250");
+  EXPECT_EQ(list_facts(10, 20), " $1,250");
+}
+
+TEST(SelectionStepsTest, AveragesCappedScoresOfTheTasksThatUsedSelection) {
+  const std::vector<DocumentScores> whole = {
+      {{"lookup", 0.5, 1}, {"lookup", 0.5, 1}, {"amendment", {}, 0.25}, {"summary", {}, 1}}};
+  const std::vector<DocumentScores> selected = {{{"lookup", 0.5, 0, true},
+                                                 {"lookup", 0.5, 1},
+                                                 {"amendment", {}, 1, true},
+                                                 {"summary", {}, 1}}};
+  SelectionStep step;
+  SetSelectionScores(whole, selected, step);
+  EXPECT_THAT(step.tasks, ElementsAre(testing::FieldsAre("amendment", 1, 0.25, 1),
+                                      testing::FieldsAre("lookup", 2, 1, 0.5)));
+  EXPECT_EQ(step.score, 0.75);
+}
+
+TEST(LabelledQuestionsTest, ScoresGroupsAndInsertsAmendments) {
+  const LabelledQuestion question{
+      .answer_groups = {{"30", "thirty"}, {"Ohio"}}, .insert_text = " B.", .insert_after = "A."};
+  EXPECT_EQ(ScoreOutput("Thirty days in Iowa", question), 0.5);
+  EXPECT_EQ(InsertAmendment("A. C.", question).value(), "A. B. C.");
+  EXPECT_FALSE(InsertAmendment("C.", question));
+}
+
 TEST(StatisticsTest, ComputesKlDivergenceOfUnnormalizedLogits) {
   const std::vector<float> expected = {100, 100 + std::log(3.0F)};
   const std::vector<float> actual = {-5, -5};
@@ -89,20 +144,20 @@ TEST(LabelledQuestionsTest, MatchesWholeWordsIgnoringCaseAndSpacing) {
 }
 
 TEST(LabelledQuestionsTest, NamesTheInvalidLine) {
-  EXPECT_EQ(ParseLabelledQuestions(GetSampleQuestionsText()).value().size(), 30);
+  EXPECT_EQ(ReadLabelledQuestions({}).value().size(), 70);
   EXPECT_THAT(ParseLabelledQuestions("\r\n{\"contract\": \"a\"}\r\n").error().message,
               testing::HasSubstr("line 2: question is missing"));
 }
 
 TEST(EvaluationReportTest, GroupsByTaskAndPosition) {
-  const std::vector<DocumentScores> exact = {{{"lookup", 0.05, true}, {"summary", 0.9, false}},
-                                             {{"lookup", 0.95, true}}};
+  const std::vector<DocumentScores> exact = {{{"lookup", 0.05, 1}, {"summary", 0.9, 0}},
+                                             {{"lookup", 0.95, 1}}};
   std::vector<DocumentScores> plan = exact;
-  plan[0][0].is_correct = false;
+  plan[0][0].score = 0;
   std::vector<std::string> rows;
   for (const EvaluationRow& row : CompareScores(exact, plan)) {
     rows.push_back(fmt::format("{} {} {} {} {:.2f}", row.group, row.answer_count,
-                               row.exact_correct_count, row.correct_count, row.difference.mean));
+                               row.exact_score_sum, row.score_sum, row.difference.mean));
   }
   EXPECT_THAT(rows, ElementsAre("all 3 2 1 -0.33", "lookup 2 2 1 -0.50", "summary 1 0 0 0.00",
                                 "position 0-10% 1 1 0 -1.00", "position 70-100% 2 1 1 0.00"));
@@ -118,7 +173,7 @@ class CalibrationSampleTest : public testing::Test {
 
   Agreement Measure(const CompressionSettings& settings) const {
     Agreement total;
-    const TaskAgreements tasks = sample_.MeasureAgreement(slices_, settings).value();
+    const TaskAgreements tasks = sample_.ComparePlan(slices_, settings).value().tasks;
     for (const Agreement& task : tasks) total += task;
     return total;
   }
@@ -139,6 +194,36 @@ TEST_F(CalibrationSampleTest, LosslessSlicesAgreeExactlyAndCoarserPlansAgreeLess
   const Agreement means = Measure(BuildSettings({0, 0, 0, 0}));
   EXPECT_GT(rows.kl_divergence_sum, 0);
   EXPECT_GT(means.kl_divergence_sum, 2 * rows.kl_divergence_sum);
+}
+
+TEST_F(CalibrationSampleTest, BatchedAnswersHaveTheLogitsOfSeparateRuns) {
+  const CompressionSettings settings = BuildSettings({0, 3, 5, 0});
+  const auto exchanges = sample_.GetExchanges().last(3);
+  std::vector<PromptBatch::Prompt> prompts;
+  for (const CalibrationExchange& exchange : exchanges) {
+    prompts.push_back({.tokens = exchange.prompt, .max_answer_token_count = 70});
+  }
+  PromptBatch batch(runtime_);
+  ASSERT_TRUE(batch.AddPrompts(slices_, settings, {prompts[0], prompts[1]}));
+  ASSERT_TRUE(batch.AddPrompts(slices_, settings, {prompts[2]}));
+  std::vector<std::vector<std::vector<float>>> batch_logits(prompts.size());
+  const auto store_logits = [&](int index, int, std::span<const float> logits) {
+    batch_logits[index].emplace_back(logits.begin(), logits.end());
+  };
+  const std::vector<TokenSequence> answers = batch.GenerateAnswers(store_logits).value();
+  for (size_t index = 0; index < prompts.size(); ++index) {
+    TokenSequence tokens = prompts[index].tokens;
+    const int prompt_token_count = std::ssize(tokens);
+    tokens.insert(tokens.end(), answers[index].begin(), answers[index].end() - 1);
+    std::vector<std::vector<float>> expected(answers[index].size());
+    const auto store_expected = [&](int position, std::span<const float> logits) {
+      expected[position + 1 - prompt_token_count].assign(logits.begin(), logits.end());
+    };
+    const Plan plan = BuildPlan(runtime_.shape, slices_, prompt_token_count, settings);
+    ASSERT_TRUE(
+        PlanRunner(runtime_).RunTokens(plan, tokens, prompt_token_count - 1, store_expected));
+    EXPECT_EQ(batch_logits[index], expected);
+  }
 }
 
 TEST_F(CalibrationSampleTest, ErrorsBelongToTheCompressedHeadAlone) {

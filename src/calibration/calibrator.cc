@@ -14,13 +14,16 @@ namespace seqsplit {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeadErrors, answer, document)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Agreement, token_count, same_token_count, kl_divergence_sum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PairedOutcomes, count, reference_correct_count, lost_count,
+                                   gained_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SampleComparison, tasks, lookups)
 
 namespace {
 
 using nlohmann::json;
 
 // Raise it with any change to the questions or to what a stored result means.
-constexpr int kProcedureVersion = 1;
+constexpr int kProcedureVersion = 2;
 constexpr int kMinPromptTokenCount = 512;
 // The main job.
 constexpr int kRankingTokenCount = 12000;
@@ -29,28 +32,49 @@ constexpr int kRankingSliceCount = 6;
 // Attention takes about as long as the linear layers at 12,000 tokens.
 double EstimateRunCost(int token_count) { return (token_count + 2000) * (1 + token_count / 12e3); }
 
-double RoundToFiveDecimals(double value) { return std::round(value * 1e5) / 1e5; }
-
 void AddScaled(const std::vector<double>& values, double weight, std::vector<double>& sums) {
   for (size_t index = 0; index < values.size(); ++index) sums[index] += weight * values[index];
 }
 
-// `documents` has the totals of the samples that start in each document.
-AccuracyMeasurement SummarizeAgreements(std::span<const Agreement> documents) {
-  std::vector<DocumentTotals> totals;
+// Sample i starts in document i % document_count.
+AccuracyMeasurement SummarizeSamples(std::span<const SampleComparison> samples,
+                                     size_t document_count) {
+  std::vector<DocumentTotals> documents(std::min(samples.size(), document_count));
   Agreement total;
-  for (const Agreement& document : documents) {
-    totals.push_back({static_cast<double>(document.same_token_count),
-                      static_cast<double>(document.token_count)});
-    total += document;
+  PairedOutcomes lookups;
+  for (size_t index = 0; index < samples.size(); ++index) {
+    for (const Agreement& task : samples[index].tasks) {
+      documents[index % document_count].sum += task.same_token_count;
+      documents[index % document_count].count += task.token_count;
+      total += task;
+    }
+    lookups += samples[index].lookups;
   }
-  const Estimate accuracy = EstimateMean(totals);
+  const Estimate accuracy = EstimateShare(documents);
   return {
       .accuracy = RoundToFiveDecimals(accuracy.mean),
       .accuracy_lower_bound = RoundToFiveDecimals(std::max(accuracy.mean - accuracy.margin, 0.0)),
       .accuracy_upper_bound = RoundToFiveDecimals(std::min(accuracy.mean + accuracy.margin, 1.0)),
       .kl_divergence =
-          RoundToFiveDecimals(total.kl_divergence_sum / std::max(total.token_count, 1))};
+          RoundToFiveDecimals(total.kl_divergence_sum / std::max(total.token_count, 1)),
+      .sample_count = static_cast<int>(documents.size()),
+      .lookup_count = lookups.count,
+      .lookup_loss = RoundToFiveDecimals(1.0 * (lookups.lost_count - lookups.gained_count) /
+                                         std::max(lookups.count, 1)),
+      .lookup_loss_upper_bound = RoundToFiveDecimals(ComputeLossUpperBound(lookups))};
+}
+
+// Replaces any measurement of the same size.
+void StoreMeasurement(const AccuracyMeasurement& measurement,
+                      std::vector<AccuracyMeasurement>& measurements) {
+  const auto get_size = [](const AccuracyMeasurement& point) {
+    return std::pair(point.prompt_token_count, point.slice_count);
+  };
+  std::erase_if(measurements, [&](const AccuracyMeasurement& point) {
+    return get_size(point) == get_size(measurement);
+  });
+  measurements.push_back(measurement);
+  std::ranges::sort(measurements, {}, get_size);
 }
 
 }  // namespace
@@ -106,18 +130,17 @@ Result<std::optional<std::vector<HeadErrors>>> Calibrator::MeasureMeanErrors(
     for (const CompressionSettings& candidate : candidates) {
       description += DescribeRun(sample_index, slices, candidate);
     }
-    // One exchange of each task, a different one in each sample.
-    for (size_t task = 0; task < kCalibrationTaskNames.size(); ++task) {
-      const auto compute = [&, sample_index, task]() -> Result<json> {
-        SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample, GetSample(sample_index, token_count));
-        const auto exchanges = sample->GetExchanges();
-        const auto exchange = std::ranges::find(exchanges, static_cast<CalibrationTask>(task),
-                                                &CalibrationExchange::task);
-        if (exchange == exchanges.end()) return json::array();
-        return MeasureHeadErrors(runtime_, *exchange, slices, candidates);
-      };
-      units.push_back({fmt::format("{} {}", description, task), compute});
-    }
+    // One exchange of each sample, with the tasks in turn.
+    const size_t task = sample_index % kCalibrationTaskNames.size();
+    const auto compute = [&, sample_index, task]() -> Result<json> {
+      SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample, GetSample(sample_index, token_count));
+      const auto exchanges = sample->GetExchanges();
+      const auto exchange = std::ranges::find(exchanges, static_cast<CalibrationTask>(task),
+                                              &CalibrationExchange::task);
+      if (exchange == exchanges.end()) return json::array();
+      return MeasureHeadErrors(runtime_, *exchange, slices, candidates);
+    };
+    units.push_back({fmt::format("{} {}", description, task), compute});
   }
   SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log_.RunStage("Ranking heads", units));
   if (!results) return std::nullopt;
@@ -143,9 +166,7 @@ Result<std::optional<std::vector<double>>> Calibrator::MeasureHeadEffects(
           DrawTrialSettings(head_scores, sample_index << 16 | trial);
       const auto compute = [&, sample_index, compression]() -> Result<json> {
         SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample, GetSample(sample_index, slices.back().end));
-        SEQSPLIT_ASSIGN_OR_RETURN(const TaskAgreements tasks,
-                                  sample->MeasureAgreement(slices, compression));
-        return json{{"sample", sample_index}, {"tasks", tasks}};
+        return sample->ComparePlan(slices, compression);
       };
       units.push_back({"trial " + DescribeRun(sample_index, slices, compression), compute});
       trials.push_back({sample_index, compression});
@@ -161,8 +182,8 @@ Result<std::optional<std::vector<double>>> Calibrator::MeasureHeadEffects(
   return EstimateHeadEffects(head_scores, trials);
 }
 
-Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTable table,
-                                                                  const CalibrationGrid& grid) {
+Result<std::optional<CalibrationTable>> Calibrator::MeasureSteps(CalibrationTable table,
+                                                                 const CalibrationGrid& grid) {
   const std::vector<GridPoint> points = ListGridPoints(table, grid);
   std::vector<WorkUnit> units;
   for (int sample_index = 0; sample_index < grid.sample_count; ++sample_index) {
@@ -171,13 +192,12 @@ Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTab
       const auto compute = [&, sample_index]() -> Result<json> {
         SEQSPLIT_ASSIGN_OR_RETURN(const auto* sample,
                                   GetSample(sample_index, point.prompt_token_count));
-        SEQSPLIT_ASSIGN_OR_RETURN(const TaskAgreements tasks,
-                                  sample->MeasureAgreement(point.slices, step.compression));
-        return json{{"step", step.name},
-                    {"sample", sample_index},
-                    {"prompt_token_count", point.prompt_token_count},
-                    {"slice_count", point.slices.size()},
-                    {"tasks", tasks}};
+        SEQSPLIT_ASSIGN_OR_RETURN(json result, sample->ComparePlan(point.slices, step.compression));
+        result.update({{"step", step.name},
+                       {"sample", sample_index},
+                       {"prompt_token_count", point.prompt_token_count},
+                       {"slice_count", point.slices.size()}});
+        return result;
       };
       units.push_back({DescribeRun(sample_index, point.slices, step.compression), compute,
                        EstimateRunCost(point.prompt_token_count)});
@@ -186,18 +206,15 @@ Result<std::optional<CalibrationTable>> Calibrator::MeasureLadder(CalibrationTab
   SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log_.RunStage("Measuring plans", units));
   if (!results) return std::nullopt;
 
-  for (CalibratedSettings& step : table.compression_steps) step.measurements.clear();
   for (size_t index = 0; index < points.size(); ++index) {
-    std::vector<Agreement> documents(corpus_.GetDocumentCount());
+    std::vector<SampleComparison> samples(grid.sample_count);
     for (int sample_index = 0; sample_index < grid.sample_count; ++sample_index) {
-      for (const Agreement task : (*results)[sample_index * points.size() + index]["tasks"]) {
-        documents[sample_index % documents.size()] += task;
-      }
+      (*results)[sample_index * points.size() + index].get_to(samples[sample_index]);
     }
-    AccuracyMeasurement measurement = SummarizeAgreements(documents);
+    AccuracyMeasurement measurement = SummarizeSamples(samples, corpus_.GetDocumentCount());
     measurement.slice_count = std::ssize(points[index].slices);
     measurement.prompt_token_count = points[index].prompt_token_count;
-    table.compression_steps[points[index].step].measurements.push_back(measurement);
+    StoreMeasurement(measurement, table.compression_steps[points[index].step].measurements);
   }
   return table;
 }
@@ -208,8 +225,11 @@ std::vector<TokenRange> Calibrator::GetRankingSlices() const {
 }
 
 int Calibrator::LimitPromptLength(int prompt_token_count) const {
+  const int position_count = runtime_.shape.max_position_count;
+  const int reserve =
+      std::max<int>(kCalibrationAnswerReserve, position_count * kLookupReserveShare);
   return std::min({std::max(prompt_token_count, kMinPromptTokenCount), corpus_.GetTokenCount(),
-                   runtime_.shape.max_position_count - kCalibrationAnswerReserve});
+                   position_count - reserve});
 }
 
 std::vector<Calibrator::GridPoint> Calibrator::ListGridPoints(const CalibrationTable& table,
@@ -221,8 +241,11 @@ std::vector<Calibrator::GridPoint> Calibrator::ListGridPoints(const CalibrationT
     for (const int slice_count : std::set(grid.slice_counts.begin(), grid.slice_counts.end())) {
       for (size_t step = 0; step < table.compression_steps.size(); ++step) {
         const CalibratedSettings& settings = table.compression_steps[step];
-        if (IsBaselineStep(settings) && slice_count != kRankingSliceCount) continue;
-        if (CanSplit(runtime_.shape, settings.compression, token_count, slice_count)) {
+        const bool is_selected =
+            grid.step_names.empty() ? !IsBaselineStep(settings) || slice_count == kRankingSliceCount
+                                    : std::ranges::count(grid.step_names, settings.name) > 0;
+        if (is_selected &&
+            CanSplit(runtime_.shape, settings.compression, token_count, slice_count)) {
           points.push_back({step, token_count, SplitUnevenly(token_count, slice_count)});
         }
       }

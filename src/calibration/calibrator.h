@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "calibration/calibration_sample.h"
+#include "calibration/compression_steps.h"
 #include "calibration/head_errors.h"
-#include "calibration/ladder.h"
 #include "calibration/work_log.h"
 #include "plan/calibration.h"
 
@@ -16,7 +16,8 @@ struct CalibrationGrid {
   // they can.
   std::vector<int> prompt_token_counts;
   std::vector<int> slice_counts;
-  int sample_count = 0;  // Texts for each length.
+  int sample_count = 0;                 // Texts for each length.
+  std::vector<std::string> step_names;  // Empty selects every step.
 };
 
 // Ranks heads and measures plans on a set of documents. Each method returns nothing while results
@@ -29,10 +30,10 @@ class Calibrator {
   // Measures HeadErrors on `sample_count` texts, then `trial_count` random head sets on each.
   Result<std::optional<HeadRanking>> RankHeads(int sample_count, int trial_count);
 
-  // Returns `table` with the measurements of each step replaced. Grid points whose slices would be
-  // too short for a step's prefix or halo are left out.
-  Result<std::optional<CalibrationTable>> MeasureLadder(CalibrationTable table,
-                                                        const CalibrationGrid& grid);
+  // Returns `table` with a new measurement at each grid point, and its other measurements. Grid
+  // points whose slices would be too short for a step's prefix or halo are left out.
+  Result<std::optional<CalibrationTable>> MeasureSteps(CalibrationTable table,
+                                                       const CalibrationGrid& grid);
 
  private:
   struct GridPoint {

@@ -19,9 +19,6 @@ struct CorpusDocument {
 // Returns the sample contracts that are compiled into the program.
 std::vector<CorpusDocument> ListBuiltInDocuments();
 
-// Returns the text of questions.jsonl for those contracts.
-std::string_view GetSampleQuestionsText();
-
 // Documents with their tokens, from which texts of any length are cut. Immutable.
 class Corpus {
  public:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "calibration/generation.h"
+#include "calibration/prompt_batch.h"
 
 namespace seqsplit {
 namespace {
@@ -24,11 +25,12 @@ class DocumentEvaluator {
                     std::span<const LabelledQuestion> questions,
                     const CompressionSettings& compression, std::vector<TokenRange> slices)
       : runtime_(runtime),
-        runner_(runtime),
+        batch_(runtime),
         text_(text),
         questions_(questions.begin(), questions.end()),
         compression_(compression),
         slices_(std::move(slices)) {
+    std::erase_if(questions_, [](const auto& question) { return question.kind != kLookupKind; });
     std::ranges::stable_sort(questions_, {}, &LabelledQuestion::evidence_offset);
   }
 
@@ -41,7 +43,7 @@ class DocumentEvaluator {
     for (const LabelledQuestion& question : questions_) {
       const std::string content = "Question: " + FormatLookup(question) + "\n\n" + text_;
       SEQSPLIT_ASSIGN_OR_RETURN(const std::string output, Generate({{"user", content}}));
-      Score("lookup, question first", question, ContainsAnswer(output, question.answers));
+      AddScore("lookup, question first", question, ScoreOutput(output, question));
     }
     return scores_;
   }
@@ -49,23 +51,20 @@ class DocumentEvaluator {
  private:
   Result<std::string> Generate(const std::vector<ChatMessage>& messages,
                                int max_token_count = kShortAnswerTokenCount) {
-    const Model& model = runtime_.model;
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto prompt, EncodeFixedChat(model.tokenizer, messages));
-    const Plan plan = BuildPlan(runtime_.shape, slices_, std::ssize(prompt), compression_);
-    SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TokenId> answer,
-                              GenerateGreedily(model, runner_, plan, prompt, max_token_count));
-    if (model.tokenizer.IsEndOfSequence(answer.back())) answer.pop_back();
-    return model.tokenizer.DecodeTokens(answer);
+    const Tokenizer& tokenizer = runtime_.model.tokenizer;
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto prompt, EncodeFixedChat(tokenizer, messages));
+    SEQSPLIT_RETURN_IF_ERROR(batch_.AddPrompts(
+        slices_, compression_, {{.tokens = prompt, .max_answer_token_count = max_token_count}}));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto answers, batch_.GenerateAnswers());
+    return DecodeAnswer(tokenizer, answers.front());
   }
 
   ChatMessage BuildMessage(const std::string& question) const {
     return {"user", FormatQuestionAfterDocument(text_, question)};
   }
 
-  void Score(const std::string& task, const LabelledQuestion& question, bool is_correct) {
-    const double code_point_count =
-        std::ranges::count_if(text_, [](char byte) { return (byte & 0xc0) != 0x80; });
-    scores_.push_back({task, question.evidence_offset / code_point_count, is_correct});
+  void AddScore(const std::string& task, const LabelledQuestion& question, double score) {
+    scores_.push_back({task, LocateEvidence(text_, question), score});
   }
 
   // Each question is also asked after the previous one and the plan's own answer to that.
@@ -73,13 +72,13 @@ class DocumentEvaluator {
     for (size_t index = 0; index < questions_.size(); ++index) {
       const ChatMessage message = BuildMessage(FormatLookup(questions_[index]));
       SEQSPLIT_ASSIGN_OR_RETURN(const std::string output, Generate({message}));
-      Score("lookup", questions_[index], ContainsAnswer(output, questions_[index].answers));
+      AddScore("lookup", questions_[index], ScoreOutput(output, questions_[index]));
       if (questions_.size() == 1) break;
       const LabelledQuestion& next = questions_[(index + 1) % questions_.size()];
       SEQSPLIT_ASSIGN_OR_RETURN(
           const std::string next_output,
           Generate({message, {"assistant", output}, {"user", FormatLookup(next)}}));
-      Score("lookup, follow-up", next, ContainsAnswer(next_output, next.answers));
+      AddScore("lookup, follow-up", next, ScoreOutput(next_output, next));
     }
     return {};
   }
@@ -91,7 +90,8 @@ class DocumentEvaluator {
       SEQSPLIT_ASSIGN_OR_RETURN(
           const std::string output,
           Generate({BuildMessage(quotation.question)}, 2 * kShortAnswerTokenCount));
-      scores_.push_back({"quotation", share, ContainsAnswer(output, {quotation.continuation})});
+      scores_.push_back(
+          {"quotation", share, ContainsAnswer(output, {quotation.continuation}) ? 1.0 : 0.0});
     }
     return {};
   }
@@ -104,8 +104,7 @@ class DocumentEvaluator {
       const std::string question = first.text + " " + second.text + " Answer both briefly.";
       SEQSPLIT_ASSIGN_OR_RETURN(const std::string output,
                                 Generate({BuildMessage(question)}, 2 * kShortAnswerTokenCount));
-      Score("two clauses", first,
-            ContainsAnswer(output, first.answers) && ContainsAnswer(output, second.answers));
+      AddScore("two clauses", first, ScoreOutput(output, first) * ScoreOutput(output, second));
     }
     return {};
   }
@@ -121,23 +120,21 @@ class DocumentEvaluator {
           const std::string output,
           Generate({BuildMessage(question)}, kShortAnswerTokenCount * std::ssize(listed)));
       for (const LabelledQuestion& item : listed) {
-        Score("listing", item, ContainsAnswer(output, item.answers));
+        AddScore("listing", item, ScoreOutput(output, item));
       }
     }
     if (questions_.empty()) return {};
     SEQSPLIT_ASSIGN_OR_RETURN(
         const std::string summary,
-        Generate({BuildMessage("Summarize this contract, with its parties, date, term, notice "
-                               "periods and governing law.")},
-                 kSummaryTokenCount));
+        Generate({BuildMessage(std::string(kSummaryQuestion))}, kSummaryTokenCount));
     for (const LabelledQuestion& item : questions_) {
-      Score("summary", item, ContainsAnswer(summary, item.answers));
+      AddScore("summary", item, ScoreOutput(summary, item));
     }
     return {};
   }
 
   Runtime& runtime_;
-  PlanRunner runner_;
+  PromptBatch batch_;
   const std::string& text_;
   std::vector<LabelledQuestion> questions_;
   const CompressionSettings& compression_;
@@ -158,11 +155,9 @@ Result<std::vector<ScoredAnswer>> EvaluateDocument(Runtime& runtime, const Corpu
                      "{} has {} tokens, which leaves no room for questions in {} positions",
                      document.name, token_count, runtime.shape.max_position_count);
   }
-  while (slice_count > 1 && !CanSplit(runtime.shape, compression, token_count, slice_count)) {
-    --slice_count;
-  }
-  return DocumentEvaluator(runtime, document.text, questions, compression,
-                           SplitUnevenly(token_count, slice_count))
+  return DocumentEvaluator(
+             runtime, document.text, questions, compression,
+             SplitIntoValidSlices(runtime.shape, compression, token_count, slice_count))
       .Run();
 }
 

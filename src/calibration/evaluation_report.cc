@@ -20,14 +20,16 @@ std::vector<EvaluationRow> CompareScores(std::span<const DocumentScores> exact,
   for (size_t document = 0; document < exact.size(); ++document) {
     for (size_t index = 0; index < exact[document].size(); ++index) {
       const ScoredAnswer& expected = exact[document][index];
-      const int exact_score = expected.is_correct ? 1 : 0;
-      const int score = plan[document][index].is_correct ? 1 : 0;
-      for (const std::string& group :
-           {std::string("all"), expected.task, GetPositionGroup(expected.evidence_position)}) {
+      const double exact_score = expected.score;
+      const double score = plan[document][index].score;
+      std::vector<std::string> group_names = {"all", expected.task};
+      if (expected.evidence_position)
+        group_names.push_back(GetPositionGroup(*expected.evidence_position));
+      for (const std::string& group : group_names) {
         auto& [row, differences] = groups[group];
         ++row.answer_count;
-        row.exact_correct_count += exact_score;
-        row.correct_count += score;
+        row.exact_score_sum += exact_score;
+        row.score_sum += score;
         differences.resize(exact.size());
         differences[document].sum += score - exact_score;
         ++differences[document].count;

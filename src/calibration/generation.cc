@@ -17,11 +17,19 @@ Plan BuildPlan(const ModelShape& shape, std::vector<TokenRange> slices, int prom
 bool CanSplit(const ModelShape& shape, const CompressionSettings& compression, int token_count,
               int slice_count) {
   // The last slice must still hold the end of a prompt that is shorter than its nominal length.
-  constexpr int kMinLastSliceTokenCount = 128;
+  constexpr int kMinLastSliceTokenCount = 64;
   const Plan plan =
       BuildPlan(shape, SplitUnevenly(token_count, slice_count), token_count, compression);
   return plan.slices.back().GetLength() >= kMinLastSliceTokenCount &&
          ValidatePlan(plan, token_count, shape.layer_count * shape.kv_head_count);
+}
+
+std::vector<TokenRange> SplitIntoValidSlices(const ModelShape& shape,
+                                             const CompressionSettings& compression,
+                                             int token_count, int max_slice_count) {
+  int slice_count = max_slice_count;
+  while (slice_count > 1 && !CanSplit(shape, compression, token_count, slice_count)) --slice_count;
+  return SplitUnevenly(token_count, slice_count);
 }
 
 TokenId FindTopToken(std::span<const float> logits) {
@@ -34,22 +42,16 @@ Result<std::vector<TokenId>> EncodeFixedChat(const Tokenizer& tokenizer,
   return tokenizer.EncodeChat(messages, {.unix_time_s = kNoonUnixTime, .enable_thinking = false});
 }
 
-Result<std::vector<TokenId>> GenerateGreedily(
-    const Model& model, PlanRunner& runner, const Plan& plan, std::span<const TokenId> prompt,
-    int max_token_count, const std::function<void(std::span<const float>)>& on_logits) {
-  std::vector<TokenId> answer;
-  const auto append_top_token = [&](int, std::span<const float> logits) {
-    answer.push_back(FindTopToken(logits));
-    if (on_logits) on_logits(logits);
-  };
-  SEQSPLIT_RETURN_IF_ERROR(
-      runner.RunTokens(plan, prompt, std::ssize(prompt) - 1, append_top_token));
-  const int limit =
-      std::min<int>(max_token_count, model.config.shape.max_position_count - std::ssize(prompt));
-  while (std::ssize(answer) < limit && !model.tokenizer.IsEndOfSequence(answer.back())) {
-    SEQSPLIT_RETURN_IF_ERROR(runner.AppendToken(answer.back(), append_top_token));
-  }
-  return answer;
+Result<std::vector<TokenId>> EncodeQuestionPrompt(const Tokenizer& tokenizer,
+                                                  const std::string& text,
+                                                  const std::string& question) {
+  const ChatMessage message{"user", FormatQuestionAfterDocument(text, question)};
+  return EncodeFixedChat(tokenizer, {&message, 1});
+}
+
+std::string DecodeAnswer(const Tokenizer& tokenizer, std::span<const TokenId> answer) {
+  const size_t trailing_token_count = tokenizer.IsEndOfSequence(answer.back()) ? 1 : 0;
+  return tokenizer.DecodeTokens(answer.first(answer.size() - trailing_token_count));
 }
 
 }  // namespace seqsplit

@@ -16,6 +16,12 @@ Plan BuildPlan(const ModelShape& shape, std::vector<TokenRange> slices, int prom
 bool CanSplit(const ModelShape& shape, const CompressionSettings& compression, int token_count,
               int slice_count);
 
+// Returns the result of SplitUnevenly with the most slices, up to `max_slice_count`, that CanSplit
+// allows.
+std::vector<TokenRange> SplitIntoValidSlices(const ModelShape& shape,
+                                             const CompressionSettings& compression,
+                                             int token_count, int max_slice_count);
+
 // Returns the index of the largest logit; the lowest on a tie.
 TokenId FindTopToken(std::span<const float> logits);
 
@@ -23,10 +29,13 @@ TokenId FindTopToken(std::span<const float> logits);
 Result<std::vector<TokenId>> EncodeFixedChat(const Tokenizer& tokenizer,
                                              std::span<const ChatMessage> messages);
 
-// Decodes greedily up to an end-of-sequence token, which the result includes, `max_token_count` or
-// the context limit. `on_logits`, if set, gets the logits of each token in order.
-Result<std::vector<TokenId>> GenerateGreedily(
-    const Model& model, PlanRunner& runner, const Plan& plan, std::span<const TokenId> prompt,
-    int max_token_count, const std::function<void(std::span<const float>)>& on_logits = {});
+// Returns the prompt that `seqsplit ask` sends for a question about `text`, as EncodeFixedChat
+// does.
+Result<std::vector<TokenId>> EncodeQuestionPrompt(const Tokenizer& tokenizer,
+                                                  const std::string& text,
+                                                  const std::string& question);
+
+// Returns the text of an answer, without its end-of-sequence token.
+std::string DecodeAnswer(const Tokenizer& tokenizer, std::span<const TokenId> answer);
 
 }  // namespace seqsplit

@@ -124,8 +124,9 @@ class LayerProbe {
 
 // Returns the answer's positions, then the document's probed blocks.
 std::vector<TokenRange> ListProbedRanges(const CalibrationExchange& exchange, const Plan& plan) {
+  const int first_position = std::ssize(exchange.prompt) - 1;
   std::vector<TokenRange> ranges = {
-      {exchange.prompt_token_count - 1, static_cast<int>(exchange.tokens.size())}};
+      {first_position, first_position + static_cast<int>(exchange.answer.size())}};
   for (const TokenRange& slice : std::span(plan.slices).subspan(1)) {
     const int begin = (slice.begin + slice.end) / 2 / kBlockTokenCount * kBlockTokenCount;
     ranges.push_back({begin, std::min(begin + kBlockTokenCount, slice.end)});
@@ -161,10 +162,12 @@ Result<std::vector<HeadErrors>> MeasureHeadErrors(Runtime& runtime,
                                                   const CalibrationExchange& exchange,
                                                   const std::vector<TokenRange>& slices,
                                                   std::span<const CompressionSettings> candidates) {
-  const Plan lossless_plan = BuildPlan(runtime.shape, slices, exchange.prompt_token_count, {});
+  TokenSequence tokens = exchange.prompt;
+  tokens.insert(tokens.end(), exchange.answer.begin(), exchange.answer.end() - 1);
+  const Plan lossless_plan = BuildPlan(runtime.shape, slices, std::ssize(exchange.prompt), {});
   const std::vector<TokenRange> ranges = ListProbedRanges(exchange, lossless_plan);
   std::vector<HeadErrors> errors(candidates.size());
-  std::vector<double> hidden_norms(exchange.tokens.size());
+  std::vector<double> hidden_norms(tokens.size());
   Status status;
   const auto on_tensor = [&](TensorKind kind, int layer, int, MatrixView<const float> rows) {
     if (kind == TensorKind::kLayerInput) {
@@ -178,9 +181,9 @@ Result<std::vector<HeadErrors>> MeasureHeadErrors(Runtime& runtime,
                           lossless_plan, ranges, candidates, errors);
     }
   };
-  const Plan exact_plan = BuildPlan(runtime.shape, {{}}, exchange.prompt_token_count, {});
-  SEQSPLIT_RETURN_IF_ERROR(PlanRunner(runtime).RunTokens(
-      exact_plan, exchange.tokens, std::ssize(exchange.tokens) - 1, {}, on_tensor));
+  const Plan exact_plan = BuildPlan(runtime.shape, {{}}, std::ssize(exchange.prompt), {});
+  SEQSPLIT_RETURN_IF_ERROR(
+      PlanRunner(runtime).RunTokens(exact_plan, tokens, std::ssize(tokens) - 1, {}, on_tensor));
   SEQSPLIT_RETURN_IF_ERROR(status);
   return errors;
 }

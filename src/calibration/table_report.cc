@@ -53,16 +53,44 @@ std::string FormatUsableSteps(const CalibrationTable& table) {
   for (const CalibratedSettings& step : table.compression_steps) {
     for (const AccuracyMeasurement& point : step.measurements) {
       auto& point_names = names[{point.prompt_token_count, point.slice_count}];
-      if (point.accuracy >= kDefaultAccuracyFloor) point_names.push_back(step.name);
+      if (LookUpAccuracy(step, point.slice_count, point.prompt_token_count) >=
+          kDefaultAccuracyFloor) {
+        point_names.push_back(step.name);
+      }
     }
   }
   std::string text = fmt::format(
-      "\nSettings that reach the default accuracy floor of {}. Prompts outside these lengths, and\n"
-      "plans with more slices, are lossless.\ntokens slices  settings\n",
-      kDefaultAccuracyFloor);
+      "\nSettings that reach the default accuracy floor of {} with their interval's lower end, on "
+      "texts\n"
+      "from at least {} documents, and lose at most {:g} points of at least {} lookups. Prompts "
+      "outside\n"
+      "these lengths, and plans with more slices, are lossless.\ntokens slices  settings\n",
+      kDefaultAccuracyFloor, kMinSampleCount, 100 * kMaxLookupLoss, kMinLookupCount);
   for (auto& [size, point_names] : names) {
     if (point_names.empty()) point_names = {"only lossless"};
     text += fmt::format("{:>6} {:>6}  {}\n", size.first, size.second, fmt::join(point_names, ", "));
+  }
+  return text;
+}
+
+std::string FormatAnswerScores(const CalibrationTable& table) {
+  std::string text;
+  if (table.question_count > 0) {
+    text =
+        fmt::format("\nFrom whole documents, the model scores {:.1f}% on {} labelled questions.\n",
+                    100 * table.whole_document_score, table.question_count);
+  }
+  for (const SelectionStep& step : table.selection_steps) {
+    text += fmt::format(
+        "\n{} reads {} of {} tokens with {}, and keeps {:.1f}% of the score.\n"
+        "task             questions  whole document  passages    kept\n",
+        step.name, CountKeptTokens(step, 0), step.prompt_token_count, step.compression_name,
+        100 * step.score);
+    for (const TaskScore& task : step.tasks) {
+      text += fmt::format("{:<16} {:>9} {:>14.1f}% {:>8.1f}% {:>6.1f}%\n", task.task,
+                          task.question_count, 100 * task.whole_document_score, 100 * task.score,
+                          100 * ComputeKeptScore(task));
+    }
   }
   return text;
 }
@@ -76,17 +104,27 @@ Json DescribeCalibrationTable(const ModelShape& shape, const CalibrationTable& t
   steps.push_back(DescribeStep(shape, {.name = "lossless"}));
   const int64_t value_count =
       int64_t{2} * shape.layer_count * shape.kv_head_count * shape.head_size;
-  return {{"fp16_slice_bytes", 2 * value_count * kSliceTokenCount}, {"steps", std::move(steps)}};
+  Json selection_steps = Json::array();
+  for (const SelectionStep& step : table.selection_steps)
+    selection_steps.push_back(EncodeSelectionStep(step));
+  return {{"fp16_slice_bytes", 2 * value_count * kSliceTokenCount},
+          {"steps", std::move(steps)},
+          {"selection_steps", std::move(selection_steps)}};
 }
 
 std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTable& table) {
-  std::string text = "settings         tokens slices  same tokens    95% interval       KL\n";
+  std::string text =
+      "settings         tokens slices  texts  token agreement    95% interval       KL  lookups  "
+      "points lost  at most\n";
   for (const CalibratedSettings& step : table.compression_steps) {
     for (const AccuracyMeasurement& point : step.measurements) {
-      text += fmt::format("{:<16} {:>6} {:>6} {:>11.1f}%  {:>5.1f} to {:>5.1f} {:>8.4f}\n",
-                          step.name, point.prompt_token_count, point.slice_count,
-                          100 * point.accuracy, 100 * point.accuracy_lower_bound,
-                          100 * point.accuracy_upper_bound, point.kl_divergence);
+      text += fmt::format(
+          "{:<16} {:>6} {:>6} {:>6} {:>15.1f}%  {:>5.1f} to {:>5.1f} {:>8.4f} {:>8} {:>12.1f} "
+          "{:>8.1f}\n",
+          step.name, point.prompt_token_count, point.slice_count, point.sample_count,
+          100 * point.accuracy, 100 * point.accuracy_lower_bound, 100 * point.accuracy_upper_bound,
+          point.kl_divergence, point.lookup_count, 100 * point.lookup_loss,
+          100 * point.lookup_loss_upper_bound);
     }
   }
   text += "\nMB that a 2,000-token slice sends, averaged over the receivers among six slices:\n";
@@ -103,7 +141,7 @@ std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTa
     text += fmt::format("{:>7.2f} {:>7.1f}%\n", total_bytes / 1e6,
                         100 * total_bytes / description["fp16_slice_bytes"].get<double>());
   }
-  return text + FormatUsableSteps(table);
+  return text + FormatAnswerScores(table) + FormatUsableSteps(table);
 }
 
 }  // namespace seqsplit

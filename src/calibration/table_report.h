@@ -9,7 +9,7 @@ namespace seqsplit {
 
 // Returns each step of `table`, then the lossless settings, with its measurements and with the
 // bytes that a slice of 2,000 tokens sends, by kind of row. Those are the mean over the 15 pairs of
-// a sender and a later receiver among six equal slices.
+// a sender and a later receiver among six equal slices. The selection steps follow.
 nlohmann::ordered_json DescribeCalibrationTable(const ModelShape& shape,
                                                 const CalibrationTable& table);
 

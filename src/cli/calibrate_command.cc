@@ -2,7 +2,8 @@
 
 #include "base/file.h"
 #include "calibration/calibrator.h"
-#include "calibration/ladder.h"
+#include "calibration/compression_steps.h"
+#include "calibration/selection_steps.h"
 #include "calibration/table_report.h"
 #include "cli/command.h"
 #include "cli/measurement_options.h"
@@ -16,9 +17,11 @@ constexpr size_t kMinSplitDocumentCount = 6;
 struct CalibrateOptions {
   MeasurementOptions measurement;
   std::string output_path;
-  std::string ladder_path;
-  int ranking_sample_count = 4;
+  std::string source_table_path;
+  int ranking_sample_count = 6;
   int trial_count = 0;
+  std::vector<double> selection_shares = {0.12, 0.25};
+  bool scores_answers = true;
   CalibrationGrid grid{
       .prompt_token_counts = {1024, 4096, 12000, 16000}, .slice_counts = {3, 6}, .sample_count = 6};
 };
@@ -34,17 +37,65 @@ std::vector<CorpusDocument> SelectDocuments(const std::vector<CorpusDocument>& d
   return selected;
 }
 
-Result<std::optional<CalibrationTable>> ObtainLadder(const CalibrateOptions& options,
-                                                     Runtime& runtime, WorkLog& log,
-                                                     std::span<const CorpusDocument> documents) {
-  if (!options.ladder_path.empty()) {
-    return ReadCalibrationTable(options.ladder_path, runtime.shape);
+// Of a table for another numerics version, returns only the head scores and the settings.
+Result<CalibrationTable> ReadSourceTable(const std::string& path, const ModelShape& shape) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
+  SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable source, ParseCalibrationTable(text));
+  if (source.model_hash != shape.model_hash || source.numerics_version == kNumericsVersion) {
+    return ReadCalibrationTable(path, shape);
+  }
+  for (CalibratedSettings& step : source.compression_steps) step.measurements.clear();
+  return CalibrationTable{.model_hash = shape.model_hash,
+                          .head_scores = std::move(source.head_scores),
+                          .compression_steps = std::move(source.compression_steps)};
+}
+
+Result<std::optional<CalibrationTable>> ObtainSteps(const CalibrateOptions& options,
+                                                    Runtime& runtime, WorkLog& log,
+                                                    std::span<const CorpusDocument> documents) {
+  if (!options.source_table_path.empty()) {
+    return ReadSourceTable(options.source_table_path, runtime.shape);
   }
   SEQSPLIT_ASSIGN_OR_RETURN(Calibrator calibrator, Calibrator::Create(runtime, log, documents));
   SEQSPLIT_ASSIGN_OR_RETURN(
       const auto ranking, calibrator.RankHeads(options.ranking_sample_count, options.trial_count));
   if (!ranking) return std::nullopt;
-  return BuildLadder(runtime.shape, *ranking);
+  return BuildCompressionSteps(runtime.shape, *ranking);
+}
+
+// Adds the model's own score and the selection steps to `table`. Returns nothing while results of
+// other shards are missing.
+Result<std::optional<CalibrationTable>> AddAnswerScores(const CalibrateOptions& options,
+                                                        const Model& model, QuestionScorer& scorer,
+                                                        CalibrationTable table) {
+  if (scorer.GetDocumentCount() < kMinSampleCount) {
+    fmt::print(stderr,
+               "Selection steps need {} documents that have labelled questions and fit the "
+               "context, but there are {}.\n",
+               kMinSampleCount, scorer.GetDocumentCount());
+    return table;
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto whole_scores, scorer.ScoreAnswers({}));
+  if (whole_scores) SetWholeDocumentScore(*whole_scores, table);
+  bool is_complete = whole_scores.has_value();
+  for (const double share : options.selection_shares) {
+    if (share == 1) continue;
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto selector,
+                              options.measurement.LoadSelector(/*selects_for_every_request=*/true));
+    SelectionStep step =
+        BuildSelectionStep(model.config.shape, table, share, scorer.GetMeanPromptTokenCount());
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto settings,
+                              FindCompressionStep(table, step.compression_name));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto scores, scorer.ScoreAnswers(BuildSelectionMethod(
+                                                     *selector, model.tokenizer, step,
+                                                     settings.compression, kSelectionSliceCount)));
+    is_complete &= scores.has_value();
+    if (!whole_scores || !scores) continue;
+    SetSelectionScores(*whole_scores, *scores, step);
+    if (!step.tasks.empty()) StoreSelectionStep(std::move(step), table);
+  }
+  if (!is_complete) return std::nullopt;
+  return table;
 }
 
 Status RunCalibration(const CalibrateOptions& options) {
@@ -56,15 +107,31 @@ Status RunCalibration(const CalibrateOptions& options) {
   }
   SEQSPLIT_ASSIGN_OR_RETURN(WorkLog log, measurement.OpenWorkLog());
   SEQSPLIT_ASSIGN_OR_RETURN(const auto documents, measurement.ReadDocuments());
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto questions,
+                            ReadLabelledQuestions(measurement.documents_directory));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto model, measurement.model.Load());
   Runtime runtime(*model, measurement.model.thread_count);
 
   SEQSPLIT_ASSIGN_OR_RETURN(std::optional<CalibrationTable> table,
-                            ObtainLadder(options, runtime, log, SelectDocuments(documents, true)));
+                            ObtainSteps(options, runtime, log, SelectDocuments(documents, true)));
   if (table) {
+    table->model_name = measurement.model.name;
+    table->hidden_size = runtime.shape.hidden_size;
+    for (const std::string& name : options.grid.step_names) {
+      SEQSPLIT_RETURN_IF_ERROR(FindCompressionStep(*table, name));
+    }
+  }
+  if (table && options.grid.sample_count > 0) {
+    const auto measured_documents =
+        options.source_table_path.empty() ? SelectDocuments(documents, false) : documents;
     SEQSPLIT_ASSIGN_OR_RETURN(Calibrator calibrator,
-                              Calibrator::Create(runtime, log, SelectDocuments(documents, false)));
-    SEQSPLIT_ASSIGN_OR_RETURN(table, calibrator.MeasureLadder(*table, options.grid));
+                              Calibrator::Create(runtime, log, measured_documents));
+    SEQSPLIT_ASSIGN_OR_RETURN(table, calibrator.MeasureSteps(*table, options.grid));
+  }
+  if (table && options.scores_answers) {
+    SEQSPLIT_ASSIGN_OR_RETURN(auto scorer,
+                              QuestionScorer::Create(runtime, log, documents, questions));
+    SEQSPLIT_ASSIGN_OR_RETURN(table, AddAnswerScores(options, *model, scorer, *table));
   }
   if (!table) {
     measurement.ReportMissingShards();
@@ -89,8 +156,10 @@ CommandAction DefineCalibrate(CLI::App& parser) {
   parser.add_option("--slice-counts", options->grid.slice_counts, "Slice counts")
       ->delimiter(',')
       ->check(CLI::Range(2, 1024));
-  parser.add_option("--samples", options->grid.sample_count, "Texts for each length")
-      ->check(CLI::Range(1, 10000));
+  parser
+      .add_option("--samples", options->grid.sample_count,
+                  "Texts for each length; 0 measures no compression")
+      ->check(CLI::Range(0, 10000));
   parser
       .add_option("--ranking-samples", options->ranking_sample_count, "Texts that rank the heads")
       ->check(CLI::Range(1, 10000));
@@ -98,13 +167,24 @@ CommandAction DefineCalibrate(CLI::App& parser) {
       .add_option("--trials", options->trial_count,
                   "Random head sets to try on each ranking text, for a better ranking")
       ->check(CLI::Range(0, 10000));
-  parser.add_option("--ladder", options->ladder_path,
-                    "Measure the settings of this table instead of ranking the heads");
+  parser.add_option("--steps-from,--ladder", options->source_table_path,
+                    "Add measurements to this table's settings instead of ranking the heads");
+  parser
+      .add_option("--settings", options->grid.step_names,
+                  "Names of the settings to measure; default: all")
+      ->delimiter(',');
+  parser
+      .add_option("--selection-shares", options->selection_shares,
+                  "Shares of a document to score answers from; 1 scores only whole documents")
+      ->delimiter(',')
+      ->check(CLI::Range(0.01, 1.0));
+  parser.add_flag("!--no-questions", options->scores_answers,
+                  "Score no labelled questions, and so no selection steps");
   return [options] { return RunCalibration(*options); };
 }
 
 const CommandRegistration kCalibrateCommand(
-    {"calibrate", "Rank a model's heads and measure the accuracy of a ladder of plans",
+    {"calibrate", "Rank a model's heads and measure what compression and selection lose",
      DefineCalibrate});
 
 }  // namespace

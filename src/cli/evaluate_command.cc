@@ -1,25 +1,30 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <memory>
 
 #include "base/bytes.h"
 #include "base/crypto.h"
-#include "base/file.h"
+#include "calibration/compression_steps.h"
 #include "calibration/evaluation_report.h"
 #include "calibration/generation.h"
+#include "calibration/selection_steps.h"
 #include "cli/command.h"
 #include "cli/measurement_options.h"
 #include "plan/calibration.h"
 
 namespace seqsplit {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScoredAnswer, task, evidence_position, is_correct)
-
 namespace {
 
 using nlohmann::json;
 
 // Raise it with any change to the tasks or their scoring.
-constexpr int kProcedureVersion = 1;
+constexpr int kProcedureVersion = 2;
+constexpr const char* kRepetitionName = "repeated-passages";
+
+// Empty while results of other shards are missing.
+using CorpusScores = std::optional<std::vector<DocumentScores>>;
 
 struct EvaluateOptions {
   MeasurementOptions measurement;
@@ -28,85 +33,147 @@ struct EvaluateOptions {
   int slice_count = 6;
 };
 
-// Returns exact attention, then the requested steps.
-Result<std::vector<CalibratedSettings>> SelectSteps(const EvaluateOptions& options,
-                                                    const ModelShape& shape) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table,
-                            ObtainCalibrationTable(options.calibration_path, shape));
-  std::vector<CalibratedSettings> steps = {{.name = "exact"}};
-  if (options.step_names.empty())
-    steps.insert(steps.end(), table.compression_steps.begin(), table.compression_steps.end());
-  for (const std::string& name : options.step_names) {
-    const auto step = std::ranges::find(table.compression_steps, name, &CalibratedSettings::name);
-    if (step == table.compression_steps.end()) {
-      return MakeError(ErrorCode::kNotFound, "the table has no settings named {}", name);
-    }
-    steps.push_back(*step);
-  }
-  return steps;
-}
+struct EvaluationInputs {
+  const EvaluateOptions& options;
+  Runtime& runtime;
+  WorkLog& log;
+  const CalibrationTable& table;
+  std::span<const CorpusDocument> documents;
+  std::span<const LabelledQuestion> questions;
+};
 
-Result<std::string> ReadQuestionsText(const std::filesystem::path& documents_directory) {
-  if (documents_directory.empty()) return std::string(GetSampleQuestionsText());
-  Result<std::string> text = ReadFile(documents_directory / "questions.jsonl");
-  if (text || text.error().code != ErrorCode::kNotFound) return text;
-  fmt::print(stderr, "{} has no questions.jsonl, so only quotations are evaluated\n",
-             documents_directory.string());
-  return "";
-}
+struct ComparedScores {
+  CorpusScores exact;
+  CorpusScores step;
+};
 
 void PrintRows(const std::string& step_name, std::span<const EvaluationRow> rows) {
   fmt::print("\n{:<24} {:>7} {:>6} {:>6}  difference in points (95% interval)\n", step_name,
              "answers", "exact", "plan");
   for (const EvaluationRow& row : rows) {
-    fmt::print("{:<24} {:>7} {:>6} {:>6}  {:+5.1f} +- {:.1f}\n", row.group, row.answer_count,
-               row.exact_correct_count, row.correct_count, 100 * row.difference.mean,
+    fmt::print("{:<24} {:>7} {:>6.4g} {:>6.4g}  {:+5.1f} +- {:.1f}\n", row.group, row.answer_count,
+               row.exact_score_sum, row.score_sum, 100 * row.difference.mean,
                100 * row.difference.margin);
   }
+}
+
+Result<CorpusScores> ScoreCompression(const EvaluationInputs& inputs,
+                                      const CompressionSettings& compression) {
+  const int slice_count = IsLossless(compression) ? 1 : inputs.options.slice_count;
+  const std::string settings_id =
+      ComputePlanId(BuildPlan(inputs.runtime.shape, {{}}, 1, compression));
+  std::vector<WorkUnit> units;
+  for (const CorpusDocument& document : inputs.documents) {
+    const std::vector<LabelledQuestion> asked = ListQuestionsAbout(inputs.questions, document.name);
+    json description = {"evaluate", kProcedureVersion, settings_id, slice_count,
+                        EncodeHex(ComputeSha256(document.text))};
+    for (const LabelledQuestion& question : asked) {
+      description.push_back({question.kind, question.text, question.answer_groups,
+                             question.evidence_offset.value_or(-1)});
+    }
+    const auto compute = [&, asked]() -> Result<json> {
+      SEQSPLIT_ASSIGN_OR_RETURN(
+          const DocumentScores scores,
+          EvaluateDocument(inputs.runtime, document, asked, compression, slice_count));
+      json result = json::array();
+      for (const ScoredAnswer& answer : scores) {
+        result.push_back({{"task", answer.task}, {"score", answer.score}});
+        if (answer.evidence_position) result.back()["position"] = *answer.evidence_position;
+      }
+      return result;
+    };
+    units.push_back({description.dump(), compute, (asked.size() + 2.0) * document.text.size()});
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto results, inputs.log.RunStage("Evaluating", units));
+  if (!results) return std::nullopt;
+  std::vector<DocumentScores> scores;
+  for (const json& result : *results) {
+    DocumentScores& answers = scores.emplace_back();
+    for (const json& answer : result) {
+      answers.push_back({.task = answer["task"], .score = answer["score"]});
+      if (answer.contains("position"))
+        answers.back().evidence_position = answer["position"].get<double>();
+    }
+  }
+  return scores;
+}
+
+Result<ComparedScores> CompareCompression(const EvaluationInputs& inputs,
+                                          const CalibratedSettings& step) {
+  ComparedScores scores;
+  SEQSPLIT_ASSIGN_OR_RETURN(scores.exact, ScoreCompression(inputs, {}));
+  SEQSPLIT_ASSIGN_OR_RETURN(scores.step, ScoreCompression(inputs, step.compression));
+  return scores;
+}
+
+// `name` is that of a selection step, or kRepetitionName.
+Result<ComparedScores> ComparePassages(const EvaluationInputs& inputs, const std::string& name) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto selector,
+                            inputs.options.measurement.LoadSelector(name != kRepetitionName));
+  const Tokenizer& tokenizer = inputs.runtime.model.tokenizer;
+  ReadingMethod method = BuildRepetitionMethod(*selector, tokenizer);
+  if (name != kRepetitionName) {
+    const SelectionStep& step =
+        *std::ranges::find(inputs.table.selection_steps, name, &SelectionStep::name);
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto settings,
+                              FindCompressionStep(inputs.table, step.compression_name));
+    method = BuildSelectionMethod(*selector, tokenizer, step, settings.compression,
+                                  inputs.options.slice_count);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      auto scorer,
+      QuestionScorer::Create(inputs.runtime, inputs.log, inputs.documents, inputs.questions));
+  ComparedScores scores;
+  SEQSPLIT_ASSIGN_OR_RETURN(scores.exact, scorer.ScoreAnswers({}));
+  SEQSPLIT_ASSIGN_OR_RETURN(scores.step, scorer.ScoreAnswers(method));
+  return scores;
+}
+
+// Fails if --settings has a name that the table lacks, or one that needs missing questions.
+Result<std::vector<std::string>> ListStepNames(const EvaluationInputs& inputs) {
+  std::vector<std::string> names;
+  names.reserve(inputs.table.compression_steps.size());
+  for (const CalibratedSettings& step : inputs.table.compression_steps) names.push_back(step.name);
+  if (inputs.questions.empty()) {
+    fmt::print(stderr, "{} has no questions.jsonl, so only quotations are evaluated\n",
+               inputs.options.measurement.documents_directory);
+  } else {
+    for (const SelectionStep& step : inputs.table.selection_steps) names.push_back(step.name);
+    names.emplace_back(kRepetitionName);
+  }
+  for (const std::string& name : inputs.options.step_names) {
+    if (std::ranges::count(names, name) == 0) {
+      return MakeError(ErrorCode::kNotFound, "there are no settings named {}; expected one of {}",
+                       name, fmt::join(names, ", "));
+    }
+  }
+  return inputs.options.step_names.empty() ? names : inputs.options.step_names;
 }
 
 Status RunEvaluation(const EvaluateOptions& options) {
   const MeasurementOptions& measurement = options.measurement;
   SEQSPLIT_ASSIGN_OR_RETURN(WorkLog log, measurement.OpenWorkLog());
   SEQSPLIT_ASSIGN_OR_RETURN(const auto documents, measurement.ReadDocuments());
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto questions_text,
-                            ReadQuestionsText(measurement.documents_directory));
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto questions, ParseLabelledQuestions(questions_text));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto questions,
+                            ReadLabelledQuestions(measurement.documents_directory));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto model, measurement.model.Load());
   Runtime runtime(*model, measurement.model.thread_count);
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto steps, SelectSteps(options, runtime.shape));
-
-  const std::string questions_hash = EncodeHex(ComputeSha256(questions_text));
-  std::vector<WorkUnit> units;
-  for (const CalibratedSettings& step : steps) {
-    const int slice_count = IsLossless(step.compression) ? 1 : options.slice_count;
-    const std::string settings_id =
-        ComputePlanId(BuildPlan(runtime.shape, {{}}, 1, step.compression));
-    for (const CorpusDocument& document : documents) {
-      std::vector<LabelledQuestion> asked;
-      std::ranges::copy_if(questions, std::back_inserter(asked), [&](const auto& question) {
-        return question.document_name == document.name;
-      });
-      const auto compute = [&, asked, slice_count]() -> Result<json> {
-        return EvaluateDocument(runtime, document, asked, step.compression, slice_count);
-      };
-      units.push_back(
-          {fmt::format("evaluate {} {} {} {} {} {}", kProcedureVersion, settings_id, slice_count,
-                       questions_hash, document.name, EncodeHex(ComputeSha256(document.text))),
-           compute, (asked.size() + 2.0) * document.text.size()});
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table,
+                            ObtainCalibrationTable(options.calibration_path, runtime.shape));
+  const EvaluationInputs inputs{options, runtime, log, table, documents, questions};
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto names, ListStepNames(inputs));
+  bool is_complete = true;
+  for (const std::string& name : names) {
+    const Result<CalibratedSettings> step = FindCompressionStep(table, name);
+    SEQSPLIT_ASSIGN_OR_RETURN(const ComparedScores scores, step ? CompareCompression(inputs, *step)
+                                                                : ComparePassages(inputs, name));
+    if (scores.exact && scores.step) {
+      PrintRows(name, CompareScores(*scores.exact, *scores.step));
+    } else {
+      is_complete = false;
     }
   }
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log.RunStage("Evaluating", units));
-  if (!results) {
-    measurement.ReportMissingShards();
-    return {};
-  }
-  const auto scores = json(*results).get<std::vector<DocumentScores>>();
-  for (size_t step = 1; step < steps.size(); ++step) {
-    PrintRows(steps[step].name,
-              CompareScores(std::span(scores).first(documents.size()),
-                            std::span(scores).subspan(step * documents.size(), documents.size())));
-  }
+  if (!is_complete) measurement.ReportMissingShards();
   return {};
 }
 
@@ -115,7 +182,9 @@ CommandAction DefineEvaluate(CLI::App& parser) {
   options->measurement.AddOptions(parser);
   AddCalibrationFileOption(parser, options->calibration_path);
   parser
-      .add_option("--settings", options->step_names, "Names of the table's settings; default: all")
+      .add_option("--settings", options->step_names,
+                  "Names of the table's compression and selection steps, or repeated-passages; "
+                  "default: all")
       ->delimiter(',');
   parser.add_option("--slice-count", options->slice_count, "Slices of each plan")
       ->check(CLI::Range(2, 1024))
@@ -124,7 +193,8 @@ CommandAction DefineEvaluate(CLI::App& parser) {
 }
 
 const CommandRegistration kEvaluateCommand(
-    {"evaluate", "Compare the correct answers of calibrated plans with those of exact attention",
+    {"evaluate",
+     "Compare the correct answers under compression or selection with those from whole documents",
      DefineEvaluate});
 
 }  // namespace

@@ -14,6 +14,7 @@ void MeasurementOptions::AddOptions(CLI::App& parser) {
       .add_option("--documents", documents_directory,
                   "A directory of text, PDF and DOCX files; default: the sample contracts")
       ->check(CLI::ExistingDirectory);
+  parser.add_option("--encoder", encoder_name, "The sentence encoder that selects passages");
   CLI::Option* work_option =
       parser.add_option("--work-dir", work_directory,
                         "Keeps each run's result, to resume or to combine several machines' work");
@@ -59,6 +60,15 @@ Result<WorkLog> MeasurementOptions::OpenWorkLog() const {
                      shard_index, shard_count);
   }
   return WorkLog::Open(work_directory, {shard_index, shard_count});
+}
+
+Result<std::shared_ptr<Selector>> MeasurementOptions::LoadSelector(
+    bool selects_for_every_request) const {
+  const std::string default_name(model.name.starts_with("random:") ? kRandomEncoderName
+                                                                   : kDefaultEncoderName);
+  return Selector::Load({.encoder_name = encoder_name.empty() ? default_name : encoder_name,
+                         .load = model.GetLoadOptions(),
+                         .selects_for_every_request = selects_for_every_request});
 }
 
 void MeasurementOptions::ReportMissingShards() const {

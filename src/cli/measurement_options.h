@@ -9,12 +9,14 @@
 #include "calibration/work_log.h"
 #include "cli/model_options.h"
 #include "plan/calibration.h"
+#include "selection/selector.h"
 
 namespace seqsplit {
 
 // The options that `seqsplit calibrate` and `seqsplit evaluate` share.
 struct MeasurementOptions {
   ModelOptions model;
+  std::string encoder_name;
   std::string documents_directory;
   std::string work_directory;
   int shard_index = 0;
@@ -28,6 +30,10 @@ struct MeasurementOptions {
   Result<std::vector<CorpusDocument>> ReadDocuments() const;
 
   Result<WorkLog> OpenWorkLog() const;
+
+  // Selection steps are scored with `selects_for_every_request`, so that their scores also hold for
+  // a list or a summary that is mistaken for a question about a clause.
+  Result<std::shared_ptr<Selector>> LoadSelector(bool selects_for_every_request) const;
 
   // Tells the user how to continue when the results of other shards are missing.
   void ReportMissingShards() const;

@@ -32,7 +32,8 @@ CommandAction DefinePlans(CLI::App& parser) {
 }
 
 const CommandRegistration kPlansCommand(
-    {"plans", "Print the accuracy and the bytes of a model's calibrated plans", DefinePlans});
+    {"plans", "Print the token agreement, bytes and scores of a model's calibrated plans",
+     DefinePlans});
 
 }  // namespace
 }  // namespace seqsplit

@@ -7,24 +7,24 @@
 namespace seqsplit {
 namespace {
 
-// Returns the lower accuracy of the two measurements at `prompt_token_count` whose slice counts
-// enclose `slice_count`. One slice is exact, so it is the implicit lower end of every row.
+// Returns accuracy_lower_bound of the measurement at `prompt_token_count` with the fewest slices
+// from `slice_count` up. More slices compress more positions, so it also bounds plans with fewer.
 std::optional<double> LookUpInRow(std::span<const AccuracyMeasurement> measurements,
                                   int slice_count, int prompt_token_count) {
-  AccuracyMeasurement lower{.slice_count = 1, .accuracy = 1};
-  const AccuracyMeasurement* upper = nullptr;
+  const AccuracyMeasurement* nearest = nullptr;
   for (const AccuracyMeasurement& measurement : measurements) {
-    if (measurement.prompt_token_count != prompt_token_count) continue;
-    if (measurement.slice_count <= slice_count && measurement.slice_count > lower.slice_count) {
-      lower = measurement;
-    }
-    if (measurement.slice_count >= slice_count &&
-        (upper == nullptr || measurement.slice_count < upper->slice_count)) {
-      upper = &measurement;
+    if (measurement.prompt_token_count == prompt_token_count &&
+        measurement.slice_count >= slice_count &&
+        (nearest == nullptr || measurement.slice_count < nearest->slice_count)) {
+      nearest = &measurement;
     }
   }
-  if (upper == nullptr) return std::nullopt;
-  return std::min(lower.accuracy, upper->accuracy);
+  if (nearest == nullptr || nearest->sample_count < kMinSampleCount ||
+      nearest->lookup_count < kMinLookupCount ||
+      nearest->lookup_loss_upper_bound > kMaxLookupLoss) {
+    return std::nullopt;
+  }
+  return nearest->accuracy_lower_bound;
 }
 
 }  // namespace

@@ -99,10 +99,10 @@ CompressionSettings BuildCompressionSettings(std::span<const double> head_scores
 bool IsLossless(const CompressionSettings& compression);
 
 // Returns the token agreement that `settings` is known to reach in a plan of this size: 1 for one
-// slice or lossless settings. Otherwise it is the lower accuracy_lower_bound at the nearest
-// measured length on each side of `prompt_token_count`, each at the nearest slice count from
-// `slice_count` up that has enough samples and passes the lookups. Returns nothing if either length
-// has no such count.
+// slice or lossless settings. Otherwise it is the lower accuracy_lower_bound of two measurements:
+// at the nearest length on each side of `prompt_token_count`, the nearest from `slice_count` up.
+// Returns nothing if either is missing, has too few samples or lookups, or can lose too many
+// lookups.
 std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
                                      int prompt_token_count);
 

@@ -160,7 +160,11 @@ Json EncodeAccuracyMeasurement(const AccuracyMeasurement& measurement) {
           {"accuracy", measurement.accuracy},
           {"accuracy_lower_bound", measurement.accuracy_lower_bound},
           {"accuracy_upper_bound", measurement.accuracy_upper_bound},
-          {"kl_divergence", measurement.kl_divergence}};
+          {"kl_divergence", measurement.kl_divergence},
+          {"sample_count", measurement.sample_count},
+          {"lookup_count", measurement.lookup_count},
+          {"lookup_loss", measurement.lookup_loss},
+          {"lookup_loss_upper_bound", measurement.lookup_loss_upper_bound}};
 }
 
 Json EncodeSelectionStep(const SelectionStep& step) {

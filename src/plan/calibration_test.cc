@@ -13,16 +13,28 @@ namespace {
 
 using ::testing::HasSubstr;
 
+AccuracyMeasurement MakeMeasurement(int slice_count, int prompt_token_count, double lower_bound) {
+  return {.slice_count = slice_count,
+          .prompt_token_count = prompt_token_count,
+          .accuracy = 0.975,
+          .accuracy_lower_bound = lower_bound,
+          .accuracy_upper_bound = 0.98,
+          .sample_count = kMinSampleCount,
+          .lookup_count = kMinLookupCount,
+          .lookup_loss_upper_bound = kMaxLookupLoss};
+}
+
 CalibrationTable MakeTable() {
   CalibrationTable table{.model_hash = "ab12", .head_scores = {0.1, 0.7, 0.1, 0.3}};
   table.compression_steps.push_back(
       {.name = "half",
        .compression = BuildCompressionSettings(table.head_scores, {.retrieval_head_share = 0.5}),
-       .measurements = {{4, 4000, 0.97, 0.96, 0.98, 0.01},
-                        {8, 4000, 0.95},
-                        {4, 12000, 0.96},
-                        {8, 12000, 0.965},
-                        {16, 12000, 0.93}}});
+       .measurements = {MakeMeasurement(4, 4000, 0.97), MakeMeasurement(8, 4000, 0.95),
+                        MakeMeasurement(4, 12000, 0.965), MakeMeasurement(8, 12000, 0.96),
+                        MakeMeasurement(16, 12000, 0.93)}});
+  table.selection_steps = {{"passages-12", 0.12, 12000, "half", 0.9, {{"lookup", 80, 0.5, 0.45}}}};
+  table.question_count = 80;
+  table.whole_document_score = 0.5;
   return table;
 }
 
@@ -32,7 +44,7 @@ TEST(CalibrationTest, HighestScoresBecomeRetrievalHeadsAndTiesBreakByIndex) {
   EXPECT_EQ(settings.heads, (std::vector<HeadCompression>{{4, 16}, {4, 16}, {0, 16}, {4, 16}}));
 }
 
-TEST(CalibrationTest, LookupReturnsTheLowestEnclosingMeasurement) {
+TEST(CalibrationTest, LookupReturnsTheLowerBoundOfTheEnclosingMeasurements) {
   const CalibratedSettings step = MakeTable().compression_steps[0];
   EXPECT_EQ(LookUpAccuracy(step, 4, 4000), 0.97);
   EXPECT_EQ(LookUpAccuracy(step, 2, 4000), 0.97);
@@ -47,6 +59,40 @@ TEST(CalibrationTest, LookupNeverExtrapolates) {
   EXPECT_EQ(LookUpAccuracy(step, 4, 12001), std::nullopt);
   EXPECT_EQ(LookUpAccuracy(step, 17, 12000), std::nullopt);
   EXPECT_EQ(LookUpAccuracy(step, 9, 11999), std::nullopt);
+}
+
+TEST(CalibrationTest, MeasurementNeedsEnoughSamplesAndMustKeepTheLookups) {
+  const auto look_up_after = [](auto change) {
+    CalibratedSettings step = MakeTable().compression_steps[0];
+    change(step.measurements[0]);
+    return LookUpAccuracy(step, 4, 5000);
+  };
+  EXPECT_EQ(look_up_after([](auto&) {}), 0.965);
+  EXPECT_EQ(look_up_after([](auto& point) { --point.sample_count; }), std::nullopt);
+  EXPECT_EQ(look_up_after([](auto& point) { --point.lookup_count; }), std::nullopt);
+  EXPECT_EQ(look_up_after([](auto& point) { point.lookup_loss_upper_bound = 0.031; }),
+            std::nullopt);
+}
+
+TEST(CalibrationTest, SelectionKeepsAtLeastTheScoredTokensAndAGainHidesNoLoss) {
+  const SelectionStep step = MakeTable().selection_steps[0];
+  EXPECT_EQ(CountKeptTokens(step, 4000), 1440);
+  EXPECT_EQ(CountKeptTokens(step, 30000), 3600);
+  EXPECT_DOUBLE_EQ(ComputeKeptScore(step.tasks[0]), 0.9);
+  EXPECT_EQ(ComputeKeptScore({.whole_document_score = 0.1, .score = 0.7}), 1);
+}
+
+TEST(CalibrationTest, FormatVersion1ParsesButItsMeasurementsDoNotCount) {
+  const auto table = ParseCalibrationTable(R"({
+      "format_version": 1, "model_hash": "ab12", "numerics_version": 1, "head_scores": [0.5],
+      "ladder": [{"name": "old", "prefix_token_count": 64, "halo_token_count": 256,
+                  "window_bit_count": 3, "row_bit_counts": [4], "segment_token_counts": [64],
+                  "measurements": [{"slice_count": 6, "prompt_token_count": 4096, "accuracy": 0.99,
+                                    "accuracy_lower_bound": 0.98, "accuracy_upper_bound": 1,
+                                    "kl_divergence": 0.01}]}]})");
+  ASSERT_TRUE(table) << table.error().message;
+  EXPECT_EQ(table->compression_steps.at(0).measurements.at(0).accuracy, 0.99);
+  EXPECT_EQ(LookUpAccuracy(table->compression_steps[0], 6, 4096), std::nullopt);
 }
 
 TEST(CalibrationTest, OneSliceAndLosslessSettingsAreExact) {
@@ -71,6 +117,8 @@ TEST(CalibrationTest, JsonRoundTripPreservesTheTable) {
   EXPECT_EQ(parsed->compression_steps.at(0).compression,
             MakeTable().compression_steps[0].compression);
   EXPECT_EQ(parsed->compression_steps[0].measurements.at(0).accuracy_upper_bound, 0.98);
+  EXPECT_EQ(parsed->selection_steps.at(0).tasks.at(0).score, 0.45);
+  EXPECT_EQ(LookUpAccuracy(parsed->compression_steps[0], 4, 4000), 0.97);
   EXPECT_EQ(FormatCalibrationTable(*parsed), text);
 }
 
@@ -87,6 +135,9 @@ TEST(CalibrationTest, ParserNamesTheInvalidField) {
   EXPECT_THAT(parse_with("/ladder/0/segment_token_counts/0", 0),
               HasSubstr("segment_token_count is 0"));
   EXPECT_THAT(parse_with("/model_hash", 3), HasSubstr("model_hash has the wrong type"));
+  EXPECT_THAT(parse_with("/selection_steps/0/share", 0), HasSubstr("share must be positive"));
+  EXPECT_THAT(parse_with("/selection_steps/0/compression_name", "x"),
+              HasSubstr("names no compression step"));
   EXPECT_FALSE(ParseCalibrationTable("{"));
 }
 

@@ -1,4 +1,4 @@
-#include "calibration/ladder.h"
+#include "calibration/compression_steps.h"
 
 #include <algorithm>
 #include <array>
@@ -11,6 +11,7 @@ constexpr std::string_view kMeansOnlyName = "means-only";
 constexpr std::string_view kUniformName = "uniform-35";
 
 struct StepRecipe {
+  std::string_view name;
   int retrieval_head_percent;
   double mean_bit_count;
   int prefix_token_count;
@@ -18,13 +19,17 @@ struct StepRecipe {
   int window_bit_count;
 };
 
-// journal/summary-compression.md has the measurements behind these values.
-constexpr std::array<StepRecipe, 5> kStepRecipes = {{
-    {27, 3.7, 64, 256, 3},
-    {36, 3.3, 64, 512, 3},
-    {41, 2.87, 64, 256, 3},
-    {45, 3.6, 64, 512, 4},
-    {60, 3.8, 128, 256, 4},
+// journal/summary-compression.md and journal/short-prompt-compression.md have the measurements
+// behind these values. A slice is at least as long as the halo, so short prompts need the last
+// three.
+constexpr std::array<StepRecipe, 7> kStepRecipes = {{
+    {"retrieval-27", 27, 3.7, 64, 256, 3},
+    {"retrieval-41", 41, 2.87, 64, 256, 3},
+    {"retrieval-45", 45, 3.6, 64, 512, 4},
+    {"retrieval-60", 60, 3.8, 128, 256, 4},
+    {"retrieval-70", 70, 3.3, 64, 64, 4},
+    {"rows-3", 100, 3, 0, 0, kCacheBitCount},
+    {"rows-4", 100, 4, 0, 0, kCacheBitCount},
 }};
 
 // Keeps the table's file short.
@@ -57,7 +62,7 @@ std::vector<HeadCompression> AllocateBits(const HeadRanking& ranking, int retrie
   return heads;
 }
 
-CalibrationTable BuildLadder(const ModelShape& shape, const HeadRanking& ranking) {
+CalibrationTable BuildCompressionSteps(const ModelShape& shape, const HeadRanking& ranking) {
   CalibrationTable table{.model_hash = shape.model_hash, .head_scores = ranking.effects};
   std::ranges::transform(table.head_scores, table.head_scores.begin(), RoundToFourDigits);
   table.compression_steps.push_back(
@@ -69,13 +74,21 @@ CalibrationTable BuildLadder(const ModelShape& shape, const HeadRanking& ranking
     const int head_count =
         std::lround(recipe.retrieval_head_percent * ranking.effects.size() / 100.0);
     table.compression_steps.push_back(
-        {fmt::format("retrieval-{}", recipe.retrieval_head_percent),
+        {std::string(recipe.name),
          {.heads = AllocateBits(ranking, head_count, recipe.mean_bit_count),
           .prefix_token_count = recipe.prefix_token_count,
           .halo_token_count = recipe.halo_token_count,
           .window_bit_count = recipe.window_bit_count}});
   }
   return table;
+}
+
+Result<CalibratedSettings> FindCompressionStep(const CalibrationTable& table,
+                                               const std::string& name) {
+  if (name == "lossless") return CalibratedSettings{.name = name};
+  const auto step = std::ranges::find(table.compression_steps, name, &CalibratedSettings::name);
+  if (step != table.compression_steps.end()) return *step;
+  return MakeError(ErrorCode::kNotFound, "the table has no settings named {}", name);
 }
 
 bool IsBaselineStep(const CalibratedSettings& step) {

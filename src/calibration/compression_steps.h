@@ -20,8 +20,13 @@ struct HeadRanking {
 std::vector<HeadCompression> AllocateBits(const HeadRanking& ranking, int retrieval_head_count,
                                           double mean_bit_count);
 
-// Returns a table with head scores and a ladder, but no measurements.
-CalibrationTable BuildLadder(const ModelShape& shape, const HeadRanking& ranking);
+// Returns a table with head scores and compression steps, but no measurements.
+CalibrationTable BuildCompressionSteps(const ModelShape& shape, const HeadRanking& ranking);
+
+// Returns the table's step of that name, or the lossless settings for "lossless". Fails with
+// kNotFound.
+Result<CalibratedSettings> FindCompressionStep(const CalibrationTable& table,
+                                               const std::string& name);
 
 // Returns whether the step exists for comparison only. Such a step is measured at one slice count.
 bool IsBaselineStep(const CalibratedSettings& step);

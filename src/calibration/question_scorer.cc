@@ -1,0 +1,156 @@
+#include "calibration/question_scorer.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/crypto.h"
+#include "calibration/generation.h"
+#include "plan/calibration.h"
+
+namespace seqsplit {
+namespace {
+
+// Raise it with any change to the scoring.
+constexpr int kProcedureVersion = 1;
+constexpr int kAnswerTokenCount = 256;
+constexpr int kYesOrNoTokenCount = 3;
+// Of each document, for present and for absent clauses. Clause labels are so numerous that they
+// would otherwise take most of the time.
+constexpr int kMaxClauseQuestionCount = 2;
+
+std::vector<LabelledQuestion> SelectQuestions(std::span<const LabelledQuestion> questions,
+                                              const std::string& document_name) {
+  std::vector<LabelledQuestion> candidates = ListQuestionsAbout(questions, document_name);
+  std::ranges::stable_sort(candidates, {}, [](const LabelledQuestion& question) {
+    return ComputeSha256(question.document_name + question.text);
+  });
+  LabelledQuestion summary{.kind = "summary", .text = std::string(kSummaryQuestion)};
+  std::vector<LabelledQuestion> selected;
+  std::map<std::string, int> kind_counts;
+  for (LabelledQuestion& question : candidates) {
+    if (IsClauseQuestion(question)) {
+      if (++kind_counts[question.kind] > kMaxClauseQuestionCount) continue;
+      question.text += " Answer Yes or No.";
+    }
+    if (question.kind == kLookupKind)
+      summary.answer_groups.push_back(question.answer_groups.front());
+    selected.push_back(std::move(question));
+  }
+  if (!summary.answer_groups.empty()) selected.push_back(std::move(summary));
+  return selected;
+}
+
+}  // namespace
+
+Result<QuestionScorer> QuestionScorer::Create(Runtime& runtime, WorkLog& log,
+                                              std::span<const CorpusDocument> documents,
+                                              std::span<const LabelledQuestion> questions) {
+  QuestionScorer scorer(runtime, log);
+  for (const CorpusDocument& document : documents) {
+    const std::vector<LabelledQuestion> selected = SelectQuestions(questions, document.name);
+    std::string text = document.text;
+    for (const LabelledQuestion& question : selected) {
+      SEQSPLIT_ASSIGN_OR_RETURN(text, InsertAmendment(text, question));
+    }
+    DocumentPrompts prompts;
+    bool fits_context = true;
+    for (const LabelledQuestion& question : selected) {
+      SEQSPLIT_ASSIGN_OR_RETURN(TokenSequence tokens,
+                                EncodeQuestionPrompt(runtime.model.tokenizer, text, question.text));
+      fits_context &= std::ssize(tokens) + kAnswerTokenCount <= runtime.shape.max_position_count;
+      prompts.push_back({question, LocateEvidence(document.text, question), std::move(tokens)});
+    }
+    if (fits_context && !prompts.empty()) scorer.documents_.push_back(std::move(prompts));
+  }
+  return scorer;
+}
+
+int QuestionScorer::GetMeanPromptTokenCount() const {
+  int64_t token_count = 0;
+  int64_t prompt_count = 0;
+  for (const DocumentPrompts& prompts : documents_) {
+    for (const QuestionPrompt& prompt : prompts) token_count += std::ssize(prompt.tokens);
+    prompt_count += std::ssize(prompts);
+  }
+  return static_cast<int>(token_count / std::max<int64_t>(prompt_count, 1));
+}
+
+Result<std::optional<std::vector<DocumentScores>>> QuestionScorer::ScoreAnswers(
+    const ReadingMethod& method) {
+  const ReadingMethod exact_method;
+  std::vector<DocumentScores> scores(documents_.size());
+  std::vector<DocumentPrompts> rewritten_prompts(documents_.size());
+  std::vector<WorkUnit> units;
+  for (size_t document = 0; document < documents_.size(); ++document) {
+    for (const QuestionPrompt& prompt : documents_[document]) {
+      QuestionPrompt rewritten = prompt;
+      if (method.rewrite_prompt) rewritten.tokens = method.rewrite_prompt(prompt.tokens);
+      const bool is_rewritten = rewritten.tokens != prompt.tokens;
+      scores[document].push_back({.task = GetTaskName(prompt.question),
+                                  .evidence_position = prompt.evidence_position,
+                                  .is_prompt_rewritten = is_rewritten});
+      if (is_rewritten) rewritten_prompts[document].push_back(std::move(rewritten));
+    }
+    units.push_back(BuildWorkUnit(documents_[document], exact_method));
+    units.push_back(BuildWorkUnit(rewritten_prompts[document], method));
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto results, log_.RunStage("Scoring answers", units));
+  if (!results) return std::nullopt;
+  for (size_t document = 0; document < documents_.size(); ++document) {
+    size_t rewritten_index = 0;
+    for (size_t index = 0; index < scores[document].size(); ++index) {
+      ScoredAnswer& answer = scores[document][index];
+      answer.score = answer.is_prompt_rewritten ? (*results)[2 * document + 1][rewritten_index++]
+                                                : (*results)[2 * document][index];
+    }
+  }
+  return scores;
+}
+
+WorkUnit QuestionScorer::BuildWorkUnit(const DocumentPrompts& prompts,
+                                       const ReadingMethod& method) {
+  std::string description =
+      fmt::format("score {} {} {}", kProcedureVersion, method.max_slice_count,
+                  ComputePlanId(BuildPlan(runtime_.shape, {{}}, 1, method.compression)));
+  for (const QuestionPrompt& prompt : prompts) {
+    description +=
+        ComputeSha256(fmt::format("{} {}", prompt.tokens, prompt.question.answer_groups));
+  }
+  return {std::move(description),
+          [&]() -> Result<nlohmann::json> { return ScorePrompts(prompts, method); }};
+}
+
+Result<std::vector<double>> QuestionScorer::ScorePrompts(const DocumentPrompts& prompts,
+                                                         const ReadingMethod& method) {
+  std::vector<PromptBatch::Prompt> requests;
+  for (const QuestionPrompt& prompt : prompts) {
+    requests.push_back({.tokens = prompt.tokens,
+                        .max_answer_token_count = IsClauseQuestion(prompt.question)
+                                                      ? kYesOrNoTokenCount
+                                                      : kAnswerTokenCount});
+  }
+  PromptBatch batch(runtime_);
+  if (IsLossless(method.compression)) {
+    SEQSPLIT_RETURN_IF_ERROR(batch.AddPrompts({{}}, {}, requests));
+  } else {
+    for (const PromptBatch::Prompt& request : requests) {
+      // The last slice must hold a token of the prefix, which excludes the prompt's last token.
+      const auto slices =
+          SplitIntoValidSlices(runtime_.shape, method.compression, std::ssize(request.tokens) - 1,
+                               method.max_slice_count);
+      SEQSPLIT_RETURN_IF_ERROR(batch.AddPrompts(slices, method.compression, {request}));
+    }
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto answers, batch.GenerateAnswers());
+  std::vector<double> scores;
+  scores.reserve(prompts.size());
+  for (size_t index = 0; index < prompts.size(); ++index) {
+    scores.push_back(ScoreOutput(DecodeAnswer(runtime_.model.tokenizer, answers[index]),
+                                 prompts[index].question));
+  }
+  return scores;
+}
+
+}  // namespace seqsplit

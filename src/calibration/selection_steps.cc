@@ -1,0 +1,95 @@
+#include "calibration/selection_steps.h"
+
+#include <algorithm>
+#include <set>
+
+#include "calibration/evaluation_report.h"
+#include "plan/chunk_layout.h"
+#include "plan/kept_ranges.h"
+
+namespace seqsplit {
+namespace {
+
+auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, auto list_ranges) {
+  return [&selector, &tokenizer, list_ranges](const TokenSequence& prompt) -> TokenSequence {
+    const PromptAnalysis analysis = selector.AnalyzePrompt(tokenizer, prompt, /*cache_scope=*/"");
+    const std::vector<TokenRange> ranges = list_ranges(analysis);
+    return ranges.empty() ? prompt : ApplyKeptRanges(prompt, ranges, analysis.GetGapTokens());
+  };
+}
+
+}  // namespace
+
+SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable& table,
+                                 double share, int prompt_token_count) {
+  // The prompts, and so the stored results, then survive the addition of similar documents.
+  prompt_token_count = std::lround(std::stod(fmt::format("{:.1e}", 1.0 * prompt_token_count)));
+  SelectionStep step{.name = fmt::format("passages-{:g}", 100 * share),
+                     .share = share,
+                     .prompt_token_count = prompt_token_count,
+                     .compression_name = "lossless"};
+  const int kept_token_count = CountKeptTokens(step, prompt_token_count);
+  const auto count_bytes = [&](const CompressionSettings& compression) {
+    return ComputeSpanSize(shape, compression, {ContextKind::kSummary, {0, kept_token_count}})
+        .GetTotalBytes();
+  };
+  int64_t min_byte_count = count_bytes({});
+  for (const CalibratedSettings& settings : table.compression_steps) {
+    const int64_t byte_count = count_bytes(settings.compression);
+    if (byte_count < min_byte_count &&
+        LookUpAccuracy(settings, kSelectionSliceCount, kept_token_count) >= kDefaultAccuracyFloor) {
+      min_byte_count = byte_count;
+      step.compression_name = settings.name;
+    }
+  }
+  return step;
+}
+
+ReadingMethod BuildSelectionMethod(Selector& selector, const Tokenizer& tokenizer,
+                                   const SelectionStep& step,
+                                   const CompressionSettings& compression, int max_slice_count) {
+  const auto list_ranges = [step](const PromptAnalysis& analysis) {
+    return analysis.SelectRanges(CountKeptTokens(step, analysis.GetFirstTurnTokenCount()));
+  };
+  return {BuildPromptRewriter(selector, tokenizer, list_ranges), compression, max_slice_count};
+}
+
+ReadingMethod BuildRepetitionMethod(Selector& selector, const Tokenizer& tokenizer) {
+  return {
+      BuildPromptRewriter(selector, tokenizer, std::mem_fn(&PromptAnalysis::RepeatBestPassages))};
+}
+
+void SetSelectionScores(std::span<const DocumentScores> whole,
+                        std::span<const DocumentScores> selected, SelectionStep& step) {
+  std::set<std::string> selected_tasks;
+  for (const DocumentScores& document : selected) {
+    for (const ScoredAnswer& answer : document) {
+      if (answer.is_prompt_rewritten) selected_tasks.insert(answer.task);
+    }
+  }
+  step.tasks.clear();
+  double kept_score_sum = 0;
+  for (const EvaluationRow& row : CompareScores(whole, selected)) {
+    if (!selected_tasks.contains(row.group)) continue;
+    step.tasks.push_back({row.group, row.answer_count,
+                          RoundToFiveDecimals(row.exact_score_sum / row.answer_count),
+                          RoundToFiveDecimals(row.score_sum / row.answer_count)});
+    kept_score_sum += ComputeKeptScore(step.tasks.back());
+  }
+  step.score = RoundToFiveDecimals(kept_score_sum / std::max<size_t>(step.tasks.size(), 1));
+}
+
+void SetWholeDocumentScore(std::span<const DocumentScores> whole, CalibrationTable& table) {
+  const EvaluationRow total = CompareScores(whole, whole).front();
+  table.question_count = total.answer_count;
+  table.whole_document_score = RoundToFiveDecimals(total.score_sum / total.answer_count);
+}
+
+void StoreSelectionStep(SelectionStep step, CalibrationTable& table) {
+  std::erase_if(table.selection_steps,
+                [&](const SelectionStep& other) { return other.share == step.share; });
+  table.selection_steps.push_back(std::move(step));
+  std::ranges::sort(table.selection_steps, {}, &SelectionStep::share);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+
+#include "calibration/question_scorer.h"
+#include "plan/calibration.h"
+#include "selection/selector.h"
+
+namespace seqsplit {
+
+// Selection steps are scored with this many slices: the main job's.
+inline constexpr int kSelectionSliceCount = 6;
+
+// Returns a step without scores, for `prompt_token_count` rounded to two digits. Its compression is
+// the table's step with the fewest bytes that reaches the default accuracy floor on the kept
+// tokens.
+SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable& table,
+                                 double share, int prompt_token_count);
+
+// `selector` and `tokenizer` must outlive the results of these two.
+ReadingMethod BuildSelectionMethod(Selector& selector, const Tokenizer& tokenizer,
+                                   const SelectionStep& step,
+                                   const CompressionSettings& compression, int max_slice_count);
+ReadingMethod BuildRepetitionMethod(Selector& selector, const Tokenizer& tokenizer);
+
+// Sets the step's `tasks` and `score` from two results of QuestionScorer. A task whose questions
+// all got the whole document is left out, because it would raise the mean.
+void SetSelectionScores(std::span<const DocumentScores> whole,
+                        std::span<const DocumentScores> selected, SelectionStep& step);
+
+// Sets the table's `question_count` and `whole_document_score`.
+void SetWholeDocumentScore(std::span<const DocumentScores> whole, CalibrationTable& table);
+
+// Inserts `step` in the order of shares, and removes any other step of its share.
+void StoreSelectionStep(SelectionStep step, CalibrationTable& table);
+
+}  // namespace seqsplit

@@ -109,15 +109,18 @@ void JobSupervisor::HandleTokens(const GatewayJob& job, const wire::TokenDeliver
 }
 
 void JobSupervisor::HandleTick() {
-  Duration token_interval{0};
-  if (const Candidate* candidate = GetStep<Candidate>()) {
-    (*candidate)->HandleTick();
-    if (const NodeId& target = replacement_->move_target; context_.view.IsReachable(target)) {
-      token_interval = ComputeHandoverInterval(context_.planner, context_.timing,
-                                               context_.view.nodes.at(target));
-    }
+  const Candidate* candidate = GetStep<Candidate>();
+  if (candidate != nullptr) (*candidate)->HandleTick();
+  // The withheld tokens also cover the time in which a promoted candidate repeats them.
+  if (tokens_ && tokens_->CountReceived() > tokens_->CountReleased()) {
+    const GatewayJob* successor = candidate != nullptr ? candidate->get() : job_.get();
+    const bool has_owner = successor != nullptr && context_.view.IsReachable(successor->GetOwner());
+    tokens_->ReleaseOverdueToken(
+        context_.GetTime(),
+        ComputeHandoverInterval(
+            context_.planner, context_.timing,
+            has_owner ? context_.view.nodes.at(successor->GetOwner()) : context_.GetSelf()));
   }
-  if (tokens_) tokens_->ReleaseOverdueToken(context_.GetTime(), token_interval);
   if (job_) job_->HandleTick();
   job_ && !job_->IsInPrefill() ? kept_tasks_.ReleaseTasksAfter(0) : kept_tasks_.HandleTick();
   if (job_ && !header_) RefuseIfFarPastDeadline();

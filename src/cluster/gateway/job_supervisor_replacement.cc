@@ -9,6 +9,7 @@
 
 #include "cluster/gateway/job_supervisor.h"
 #include "cluster/planner/node_capacity.h"
+#include "cluster/scheduler/session_balance.h"
 
 namespace seqsplit {
 namespace {
@@ -80,11 +81,17 @@ void JobSupervisor::RequestPlacement() {
   std::vector<NodeId>& standbys = replacement.ready_standbys;
   if (!replacement.move_target.empty()) {
     standbys = job_->ListReadyStandbys();
+    const bool is_failing =
+        view.IsSuspected(job_->GetOwner()) || !view.AcceptsTasks(job_->GetOwner());
     if (std::ranges::count(standbys, replacement.move_target) == 0) {
-      // An unfinished copy must not delay the move to a ready standby of an owner that is failing.
-      const bool is_failing =
-          view.IsSuspected(job_->GetOwner()) || !view.AcceptsTasks(job_->GetOwner());
-      if (is_failing && !standbys.empty()) RetryReplacement();
+      // An unfinished copy must not delay the move to a ready standby.
+      if (is_failing && !standbys.empty()) CancelReplacement();
+      return;
+    }
+    // The loads can have changed during the copy, and the target can have been given a prefill.
+    if (replacement.reason == ReplacementReason::kLoad && !is_failing &&
+        !IsWorthMoving(context_.planner, view.nodes.at(job_->GetOwner()),
+                       view.nodes.at(replacement.move_target), 1)) {
       return;
     }
   }

@@ -184,6 +184,17 @@ TEST_F(GenerationTest, DeliversEachTokenOnceIfASuspectedOwnerIsAlive) {
   for (int index = 0; index < 4; ++index) EXPECT_EQ(supervisor_->GetTokens()[index].index(), index);
 }
 
+TEST_F(GenerationTest, KeepsPacingTheOldOwnersTokensAfterThePromotion) {
+  const uint64_t job_id = SuspectOwner();
+  for (const int index : {1, 2, 3}) DeliverToken("n1", job_id_, index);
+  DeliverToken("n2", job_id, 1);
+  supervisor_->HandleTick();
+  EXPECT_EQ(supervisor_->GetTokens().size(), 2);
+  core_.now += std::chrono::milliseconds(250);
+  supervisor_->HandleTick();
+  EXPECT_EQ(supervisor_->GetTokens().size(), 3);
+}
+
 TEST_F(GenerationTest, UsesTheSpareIfTheFirstStandbyIsSilentToo) {
   report_message_.mutable_job_report()->set_standby("n3");
   report_message_.mutable_job_report()->add_other_ready_standbys("n2");

@@ -21,21 +21,13 @@ Duration PredictStepTime(const Planner& planner, const NodeView& node, int added
       node.generating_context_token_count + added_session_count * session_token_count);
 }
 
-// True if the last of `count` moved sessions should move. The margin keeps measurement noise from
-// moving a session back and forth. Where reading the weights dominates a step, no move reaches that
-// margin, so the session counts, which have no noise, decide.
-bool IsWorthMoving(const Planner& planner, const NodeView& source, const NodeView& target,
-                   int count) {
-  const int64_t token_count =
-      source.generating_context_token_count / source.generating_session_count;
-  const Duration source_time = PredictStepTime(planner, source, 1 - count, token_count);
-  const Duration target_time = PredictStepTime(planner, target, count, token_count);
-  const bool evens_counts =
-      target.generating_session_count + count <= source.generating_session_count - count;
-  if (target.prefill_backlog > source_time && source_time - target_time < kUrgentStepGain)
-    return false;
-  return target_time <
-         (evens_counts && source_time > kMinBalancedStepTime ? source_time : source_time * 3 / 4);
+int64_t GetMeanTokenCount(const NodeView& node) {
+  return node.generating_context_token_count / std::max(node.generating_session_count, 1);
+}
+
+// The margin keeps measurement noise from moving a session back and forth.
+bool IsSubstantialGain(Duration source_time, Duration target_time) {
+  return target_time < source_time * 3 / 4;
 }
 
 }  // namespace
@@ -47,48 +39,48 @@ Duration PredictCopyTime(const NodeView& source, const NodeView& target, int64_t
                            std::max(bits_per_second, kMinBitsPerSecond));
 }
 
+// Where reading the weights dominates a step, no gain is substantial, so the session counts, which
+// have no noise, decide.
+bool IsWorthMoving(const Planner& planner, const NodeView& source, const NodeView& target,
+                   int count) {
+  const Duration source_time =
+      PredictStepTime(planner, source, 1 - count, GetMeanTokenCount(source));
+  const Duration target_time = PredictStepTime(planner, target, count, GetMeanTokenCount(source));
+  if (target.prefill_backlog > source_time && source_time - target_time < kUrgentStepGain)
+    return false;
+  const bool evens_counts =
+      target.generating_session_count + count <= source.generating_session_count - count;
+  return IsSubstantialGain(source_time, target_time) ||
+         (evens_counts && source_time > std::max(target_time, kMinBalancedStepTime));
+}
+
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
                                            const std::set<NodeId>& excluded_nodes) {
-  const auto is_eligible = [&](const NodeId& node, const NodeView& state) {
-    return state.AcceptsTasks() && !excluded_nodes.contains(node);
+  const auto is_eligible = [&](const NodeId& node) {
+    return view.AcceptsTasks(node) && !excluded_nodes.contains(node);
   };
-  NodeId source;
-  Duration source_step_time = kMinBalancedStepTime;
-  for (const auto& [node, state] : view.nodes) {
-    if (!is_eligible(node, state)) continue;
-    if (const Duration time = PredictStepTime(planner, state, 0, 0); time > source_step_time) {
-      source = node;
-      source_step_time = time;
-    }
-  }
-  if (source.empty()) return std::nullopt;
-
-  const NodeView& source_state = view.nodes.at(source);
-  const int64_t token_count =
-      source_state.generating_context_token_count / source_state.generating_session_count;
   const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
   std::optional<SessionMove> move;
-  Duration best_step_time = Duration::max();
-  for (const auto& [node, state] : view.nodes) {
-    if (node == source || !is_eligible(node, state) || slow_nodes.contains(node) ||
-        !IsWorthMoving(planner, source_state, state, 1)) {
-      continue;
-    }
-    if (const Duration time = PredictStepTime(planner, state, 1, token_count);
-        time < best_step_time) {
-      move = {source, node};
-      best_step_time = time;
+  std::pair best_rank(Duration::max(), Duration::max());
+  for (const auto& [source_id, source] : view.nodes) {
+    const Duration source_time = PredictStepTime(planner, source, 0, 0);
+    if (!is_eligible(source_id) || source_time <= kMinBalancedStepTime) continue;
+    const int64_t token_count = GetMeanTokenCount(source);
+    for (const auto& [target_id, target] : view.nodes) {
+      if (!is_eligible(target_id) || slow_nodes.contains(target_id)) continue;
+      int count = 0;
+      while (count < kMaxMovedSessionCount && IsWorthMoving(planner, source, target, count + 1))
+        ++count;
+      const Duration target_time = PredictStepTime(planner, target, 1, token_count);
+      const Duration copy_time =
+          PredictCopyTime(source, target, planner.EstimateSessionBytes(token_count));
+      const std::pair rank(IsSubstantialGain(source_time, target_time) ? -source_time : copy_time,
+                           target_time);
+      if (count == 0 || rank >= best_rank) continue;
+      best_rank = rank;
+      move = {source_id, target_id, count, count * copy_time};
     }
   }
-  if (!move) return std::nullopt;
-
-  const NodeView& target_state = view.nodes.at(move->target);
-  int& count = move->session_count;
-  while (count < kMaxMovedSessionCount &&
-         IsWorthMoving(planner, source_state, target_state, count + 1))
-    ++count;
-  move->copy_time = count * PredictCopyTime(source_state, target_state,
-                                            planner.EstimateSessionBytes(token_count));
   return move;
 }
 

@@ -23,8 +23,12 @@ struct SessionMove {
   Duration copy_time{0};  // Of all its sessions.
 };
 
-// Returns the move that most shortens the slowest decode step, if that step threatens the stream
-// rate, and the move of each session shortens it substantially or evens out the session counts.
+// True if, of `count` moved sessions, the last one should move now.
+bool IsWorthMoving(const Planner& planner, const NodeView& source, const NodeView& target,
+                   int count);
+
+// Considers the nodes whose decode steps threaten the stream rate. Returns the move that shortens
+// the slowest step substantially, or else the quickest one that evens out the session counts.
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
                                            const std::set<NodeId>& excluded_nodes);
 

@@ -64,8 +64,10 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
   wire::StandbyStatus& status = *context_.AddMessage(owner).mutable_standby_status();
   status.set_copy_id(update.copy_id());
   status.set_known_span_count(static_cast<int>(copy.fetches.size()));
-  status.set_complete_span_count(static_cast<int>(std::ranges::count_if(
-      copy.fetches, [&](const auto& fetch) { return cache_.IsComplete(*fetch->span); })));
+  // New blocks are copied first, and must not count in place of a large initial span.
+  const auto incomplete = std::ranges::find_if_not(
+      copy.fetches, [&](const auto& fetch) { return cache_.IsComplete(*fetch->span); });
+  status.set_complete_span_count(static_cast<int>(incomplete - copy.fetches.begin()));
 }
 
 void StandbyCopies::HandleTick() {

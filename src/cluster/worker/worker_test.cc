@@ -184,6 +184,29 @@ TEST_F(WorkerTest, KeepsTheStandbyDuringAMoveAndDropsAnAbandonedTarget) {
   EXPECT_EQ(list_updated_nodes(""), (std::vector<NodeId>{"n1"}));
 }
 
+TEST_F(WorkerTest, CountsNoSpanOfACopyAsCompleteWhileAnEarlierOneIsMissing) {
+  const wire::ResponseHeader header = MakeHeader(192, 192);
+  wire::SessionMessage message;
+  wire::StandbyUpdate& update = *message.mutable_standby_update();
+  *update.mutable_plan() = header.plan();
+  *update.add_spans() = IdentifyHeaderSpan(header, {ContextKind::kRows, {0, 128}});
+  *update.add_spans() = IdentifyHeaderSpan(header, {ContextKind::kRows, {128, 192}});
+  worker_.HandleMessage("n1", message, nullptr);
+  const auto complete_span = [&](int index) {
+    wire::SessionMessage chunk;
+    chunk.mutable_span_chunk()->set_name(ComputeSpanName(update.spans(index)));
+    chunk.mutable_span_chunk()->set_checksum(ComputeChecksum("bytes"));
+    for (int layer = 0; layer < context_.GetModel().layer_count; ++layer) {
+      chunk.mutable_span_chunk()->set_layer(layer);
+      worker_.HandleMessage("n1", chunk, ShareBytes("bytes"));
+    }
+    worker_.HandleMessage("n1", message, nullptr);
+    return TakeMessage(wire::SessionMessage::kStandbyStatus).standby_status().complete_span_count();
+  };
+  EXPECT_EQ(complete_span(1), 0);
+  EXPECT_EQ(complete_span(0), 2);
+}
+
 TEST_F(WorkerTest, FetchesASpareCopyFromItsSourceUntilThatIsLost) {
   const wire::ResponseHeader header = MakeHeader(192, 64);
   wire::SessionMessage message;

@@ -69,8 +69,10 @@ void ScriptedClients::HandleEvent(const std::string& name, const ClientEvent& ev
     if (committed->tokens.back().index() < client.token_count) return;
     if (client.token_count == 0) {
       client.first_token_delay = now - client.start_time;
-    } else {
-      client.longest_pause = std::max(client.longest_pause, now - client.last_token_time);
+    } else if (now - client.last_token_time > client.longest_pause) {
+      client.longest_pause = now - client.last_token_time;
+      environment_.Log("client {} of {} paused for {:.2f} s", name, client.header->response_id(),
+                       ConvertToSeconds(client.longest_pause));
     }
     client.token_count = committed->tokens.back().index() + 1;
     client.last_token_time = now;

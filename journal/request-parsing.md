@@ -19,3 +19,12 @@ conversion permits, which were taken before the body was read.
 A quota waits 2 s before it refuses. A chunked body is charged at the route's limit until it is read, so
 without the wait a burst of small requests through a proxy would be refused.
 
+## Result
+
+Two nodes of `random:tiny` on a busy shared host, one run each. The new code was an unoptimised build. The delay
+is that of the slowest small `/v1/tokenize` request of another key.
+
+| One key sends | Before | After |
+|---|---|---|
+| Forty bodies with 4 MB of `{}` | 4.58 s; peak resident memory 828 MiB | 0.17 s; 285 MiB |
+| Then four prompts of 4.1 million letters | 0.42 s | 0.11 s |

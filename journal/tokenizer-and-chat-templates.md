@@ -31,8 +31,8 @@ sequence filters. Maps became lists of pairs, because `tojson` prints the order 
 key is users' text and needs an origin too.
 
 Check: all 220 templates of `trl`, and those of Granite 3.3 8B and 2B and Granite 4, on six conversations, with
-thinking on and off. The first run matched `transformers` on 217. The other six needed a chained comparison or the
-`float` filter, and none gave other text.
+thinking on and off. The first run matched `transformers` on 217. The other six were refused by name, and matched once
+chained comparisons, `float` and `dict(map)` were added. No run gave other text.
 
 ## Locating messages without copying them
 

@@ -67,7 +67,8 @@ TEMPLATES = [
     "{{ 'y' if [] | select }}{{ [3, 0, 2] | select | min }}{{ [1, 2] | reverse | first }}"
     "{% for k, v in {'b': 1, 'A': (2,), 'c': 0} | dictsort if v %}{{ k }}{{ v }}{{ loop.last }}"
     "{% else %}e{% endfor %}{% for x in [] %}{% else %}e{% endfor %}{{ 1 is in [1] }}"
-    "{{ 1 < 2 <= 2 != 3 }}{{ 1 < 3 < 2 }}{{ '0.5' | float }}{{ 'x' | float }}",
+    "{{ 1 < 2 <= 2 != 3 }}{{ 1 < 3 < 2 }}{{ '0.5' | float }}{{ 'x' | float }}"
+    "{{ dict(messages[0], role='r') }}",
     "{{ messages | tojson }}{{ {'z': [1.5, none, {}], 1: true} | tojson(indent=2) }}"
     "{{ messages[-1] | tojson(ensure_ascii=true, separators=(',', ':'), sort_keys=true) }}"
     "{{ messages }}{{ 3 / 2 }}{{ 2.0 * 2 }}{{ '7' | int + 1 }}{{ '' | default('d', true) }}"

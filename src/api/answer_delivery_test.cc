@@ -185,7 +185,7 @@ TEST(AnswerDeliveryTest, RejectsAnIdempotencyKeyThatFindsAnotherRequest) {
   const auto first = node.Open(kChat, BuildChatBody(), "Idempotency-Key: k\r\n");
   const auto first_call = node.cluster.WaitForCall();
   EXPECT_EQ(std::get<GenerateCall>(first_call.call).header.idempotency_key(), "k");
-  for (const auto& [temperature, status] : {std::pair{1, "200"}, {0, "422"}}) {
+  for (const auto& [temperature, status] : {std::pair{0, "200"}, {1, "422"}}) {
     const auto retry =
         node.Open(kChat, BuildChatBody({{"temperature", temperature}}), "Idempotency-Key: k\r\n");
     EmitAnswer(node.cluster.WaitForCall(), BuildOpenedEvent(first_call.call), "a");

@@ -25,7 +25,7 @@ TEST(ChatTemplateTest, PassesOptions) {
 }
 
 TEST(ChatTemplateTest, NamesUnsupportedFeatureOnlyIfEvaluated) {
-  EXPECT_EQ(RenderTemplate("{% if tools %}{{ tools | tojson(indent=4) }}{% endif %}ok").value(),
+  EXPECT_EQ(RenderTemplate("{% if tools %}{{ dict(**tools) | pprint }}{% endif %}ok").value(),
             "ok");
   for (const auto& [source, feature] : {std::pair{"{{ messages | groupby('role') }}", "groupby"},
                                         {"{% call f() %}{% endcall %}", "call"},

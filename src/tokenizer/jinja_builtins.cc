@@ -99,8 +99,10 @@ bool ApplyJinjaTest(const JinjaValue& subject, const JinjaCall& call, JinjaRunti
 JinjaValue CallJinjaFunction(const JinjaCall& call, JinjaRuntime& runtime) {
   const std::string_view name = call.name;
   const std::vector<JinjaValue>& arguments = call.positional_arguments;
-  if ((name == "namespace" || name == "dict") && arguments.empty()) {
+  const JinjaMap* source = arguments.size() == 1 ? FindJinjaDictionary(arguments[0]) : nullptr;
+  if ((name == "namespace" || name == "dict") && (arguments.empty() || source != nullptr)) {
     JinjaMap map{.is_namespace = name == "namespace"};
+    if (source != nullptr) map.entries = source->entries;
     for (const auto& [keyword, value] : call.keyword_arguments) {
       runtime.SetEntry(map, MakeJinjaText(keyword), value);
     }

@@ -319,7 +319,11 @@ class Parser {
     while (!Skip(")")) {
       const std::string keyword = IsNext("=", 1) ? ExpectName() : "";
       if (!keyword.empty()) Expect("=");
-      AddOperand(call, ParseExpression());
+      // No filter has this name, so unpacking fails only if it is evaluated.
+      const bool is_unpacked = Skip("*") || Skip("**");
+      AddOperand(call, is_unpacked
+                           ? MakeExpression(Kind::kFilter, "argument unpacking", ParseExpression())
+                           : ParseExpression());
       call.operands.back().keyword = keyword;
       if (!IsNext(")")) Expect(",");
     }

@@ -3,8 +3,8 @@
  * a disk is emptied.
  *
  * To bound the state space, a record is kept on two of four nodes instead of three, which leaves no
- * margin over a commit and lets two writers choose disjoint keepers. A length is 1 for the header
- * and 2 with a token. A writer's generation, length and keepers are arbitrary, and its update
+ * margin over a commit and lets two writers choose disjoint replicas. A length is 1 for the header
+ * and 2 with a token. A writer's generation, length and replicas are arbitrary, and its update
  * arrives at any time, repeatedly or never, which covers partitions, pauses and crashes.
  * tests/test_protocol_models.py checks this model and its planted bugs.
  */
@@ -24,7 +24,7 @@ Store stores[NODE_COUNT];
 typedef Writer {
   byte generation;
   byte length;
-  byte keepers; /* The disks that have acknowledged. */
+  byte retained; /* The disks that have acknowledged. */
 }
 Writer writers[WRITER_COUNT];
 
@@ -44,7 +44,7 @@ byte released_replies[3]; /* The number of replies for each released length. */
 #define COPY_COUNT (HAS(0) + HAS(1) + HAS(2) + HAS(3))
 #define DISK_BIT (node == LOST_NODE && was_disk_lost -> 1 << NODE_COUNT : 1 << node)
 #define IS_RESTORED (!was_disk_lost || reported_nodes == 14)
-#define IS_PUBLISHED(writer) (COUNT_BITS(writer.keepers) == 2)
+#define IS_PUBLISHED(writer) (COUNT_BITS(writer.retained) == 2)
 #define COUNTED_REPLIES \
   (released_replies[0] + (longest_reply >= 1) * released_replies[1] + (longest_reply >= 2) * released_replies[2])
 #define store stores[node]
@@ -64,22 +64,22 @@ proctype Connection(byte index; byte node) {
 end:
   do
   :: d_step { /* The store syncs the writer's tokens and generation. */
-    !IS_PUBLISHED(self) && !(self.keepers & DISK_BIT);
+    !IS_PUBLISHED(self) && !(self.retained & DISK_BIT);
     store.locations = (store.length < self.length -> 0 : store.locations);
     store.locations = (store.generation < self.generation -> 0 : store.locations);
     store.length = MAX(store.length, self.length);
     store.generation = MAX(store.generation, self.generation);
-    self.keepers = self.keepers | DISK_BIT;
+    self.retained = self.retained | DISK_BIT;
     committed_length = MAX(committed_length, IS_PUBLISHED(self) * self.length)
   }
   :: d_step { /* The store takes the update's locations. */
     IS_PUBLISHED(self) && store.length > 0 && store.length <= self.length &&
         store.generation <= self.generation;
-    store.locations = self.keepers;
+    store.locations = self.retained;
     store.generation = self.generation
   }
   :: d_step { /* The store releases its copy. */
-    IS_PUBLISHED(self) && store.length > 0 && !(self.keepers & DISK_BIT) &&
+    IS_PUBLISHED(self) && store.length > 0 && !(self.retained & DISK_BIT) &&
         self.length >= store.length && self.generation > store.generation;
     store.released_length = MAX(store.released_length, store.length);
     store.length = 0;
@@ -120,8 +120,8 @@ proctype Environment() {
     stores[LOST_NODE].generation = 0;
     stores[LOST_NODE].locations = 0;
     /* The first round of restoration voids what the old disk acknowledged. */
-    writers[0].keepers = (writers[0].keepers == 1 -> 0 : writers[0].keepers);
-    writers[1].keepers = (writers[1].keepers == 1 -> 0 : writers[1].keepers)
+    writers[0].retained = (writers[0].retained == 1 -> 0 : writers[0].retained);
+    writers[1].retained = (writers[1].retained == 1 -> 0 : writers[1].retained)
   }
   fi
 }

@@ -101,7 +101,6 @@ def test_key_from_the_other_side_of_a_partition_is_not_reported_as_unknown(testb
                 lambda: [r for r in [send_request(urls[0], body={"name": "A"})] if r[0] == 200]
             )
             key_url = f"{urls[2]}/{replies[0][1]['id']}"
-            wait_until(lambda: send_request(urls[2])[0] == 200)
             status, reply = send_request(key_url, method="DELETE")
         finally:
             testbed.heal_network()

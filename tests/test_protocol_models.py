@@ -1,6 +1,7 @@
 """Checks the spin models in specs/ exhaustively, and that each planted bug violates them."""
 
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -40,56 +41,65 @@ PLANTED_BUGS = {
         "    is_fenced[node] = is_fenced[node] || self.is_cancelling;\n",
         "",
     ),
-    "admission after one witness": (
-        "admission",
-        "admitted[index]) >= 2)",
-        "admitted[index]) >= 1)",
-    ),
-    "lookup reply has no roster": ("admission", "roster = roster | applied[other]", "skip"),
     "release at an equal generation": (
         "release",
         "self.generation > store.generation;",
         "self.generation >= store.generation;",
     ),
     "release of a longer copy": ("release", "self.length >= store.length && ", ""),
-    "keeper retains its old locations": (
+    "retained replica keeps its old locations": (
         "release",
         "(store.generation < self.generation -> 0 : store.locations)",
         "store.locations",
     ),
     "locations of an older generation are taken": (
         "release",
-        "store.generation <= self.generation;\n    store.locations = self.keepers;\n"
+        "store.generation <= self.generation;\n    store.locations = self.retained;\n"
         "    store.generation = self.generation",
-        "true;\n    store.locations = self.keepers",
+        "true;\n    store.locations = self.retained",
     ),
     "released copy counts toward the quorum": (
         "release",
         "released_replies[store.released_length]++",
         "released_replies[0]++",
     ),
-    "lease after any one peer": ("catch_up", " && !HAS_AWAITED_PEER;", ";"),
-    "reply from before a pause counts": (
-        "catch_up",
-        "(self.is_expired[peer] -> none : complete)",
-        "complete",
+    "any half is a majority": ("lease", "IS_MAJORITY(set, ALL)", "(COUNT(set) >= 2)"),
+    "confirmation waits for no lease": ("lease", "MAX(wait_ticks, grant_ticks[_pid])", "0"),
+    "lease runs from the reply": ("lease", "= reply_ticks;", "= LEASE_TICKS;"),
+    "restart forgets the grants": ("lease", "[restarted] = LEASE_TICKS", "[restarted] = 0"),
+    "emptied disk votes": ("lease", "voting = voting & ~BIT(_pid);", ""),
+    "catch-up without quarantine": ("lease", " && quarantine_ticks == 0", ""),
+    "emptied disk counts itself": (
+        "lease",
+        "IS_QUORUM(caught_up_with)",
+        "IS_QUORUM(caught_up_with | BIT(restarted))",
     ),
-    "peer without a lease does not answer": (
-        "catch_up",
-        "IS_CONNECTED(peer) && self.exchanges[peer] == none;",
-        "IS_CONNECTED(peer) && self.exchanges[peer] == none && nodes[peer].has_lease;",
+    "votes never expire": ("lease", " && round_ticks > 0", ""),
+    "joint quorum without the old set": ("reconfiguration", "slot == 2 ||", "slot >= 1 ||"),
+    "joint quorum without the new set": ("reconfiguration", "slot == 0 ||", "slot <= 1 ||"),
+    "vote of a later slot counts": ("reconfiguration", "== writer_slot", ">= writer_slot"),
+    "configuration without its catalog": ("reconfiguration", " || HAS(stored, node)", ""),
+    "new set takes over beside old leases": (
+        "reconfiguration",
+        " && (holder_slot > 0 || (grants & promises) == 0)",
+        "",
     ),
+    "accepted decision is ignored": ("paxos", "self.decision == 0 ->", "true ->"),
+    "catch-up loses promises": ("paxos", "acceptors[node].promised > acceptors[0].promised", "0"),
+    "catch-up loses decisions": ("paxos", "acceptors[node].accepted > acceptors[0].accepted", "0"),
+    "round outlasts the quarantine": ("paxos", "proposers[0].votes = 0; ", ""),
 }
 
 
 def run_verifier(model_text, directory):
     (directory / "model.pml").write_text(model_text)
+    shutil.copy(SPECS_DIRECTORY / "quorum.inc", directory)
     for command in (["spin", "-a", "model.pml"], ["gcc", "-O1", "-DSAFETY", "-o", "pan", "pan.c"]):
         subprocess.run(command, cwd=directory, check=True, capture_output=True)
     return subprocess.run(["./pan", "-w22"], cwd=directory, capture_output=True, text=True).stdout
 
 
-@pytest.mark.parametrize("model_name", ["replication", "catch_up", "admission", "release"])
+@pytest.mark.parametrize("model_name", sorted(path.stem for path in SPECS_DIRECTORY.glob("*.pml")))
 def test_model_has_no_violation(model_name, tmp_path):
     output = run_verifier((SPECS_DIRECTORY / f"{model_name}.pml").read_text(), tmp_path)
     assert "errors: 0" in output, output

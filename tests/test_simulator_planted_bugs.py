@@ -51,10 +51,46 @@ PLANTED_BUGS = {
         "reference",
     ),
     "answer before catch-up": PlantedBug(
-        "cluster/replication/catalog_sync.cc",
-        "return lease_end_time_ && context_.core.now < *lease_end_time_;",
-        "return true;",
+        "cluster/catalog/catalog_lease.cc",
+        "if (storage_set.HasQuorum(grantors)) return end_time;",
+        "if (grantors.size() >= 2) return end_time;",
         "catch-up",
+    ),
+    "confirmation before the leases run out": PlantedBug(
+        "cluster/catalog/quorum_round.cc",
+        "if (holder == replies_.end()) return false;",
+        "if (holder == replies_.end()) continue;",
+        "catch-up",
+    ),
+    "emptied disk votes at once": PlantedBug(
+        "cluster/catalog/catalog_lease.cc",
+        " && entry->joining_disk_id() == disk_id",
+        "",
+        "catch-up|agreement",
+    ),
+    "backup is not recognised": PlantedBug(
+        "cluster/replication/local_store.cc",
+        "|| HasReached(position)",
+        "|| HasReached(position) || !voter_.needs_catch_up()",
+        "catch-up|agreement|order|read|repair",
+    ),
+    "admin keys are not ordered": PlantedBug(
+        "cluster/catalog/catalog_change.cc",
+        "change_.is_ordered || ",
+        "",
+        "agreement",
+    ),
+    "accepted decision is ignored": PlantedBug(
+        "cluster/catalog/paxos_proposer.cc",
+        "votes.has_decision() ?",
+        "false ?",
+        "agreement",
+    ),
+    "removed node gets the secret": PlantedBug(
+        "cluster/replication/messenger.cc",
+        "if (catalog_.IsRemoved(destination)) return;",
+        "",
+        "secret",
     ),
     "not found without a quorum": PlantedBug(
         "cluster/replication/record_lookup.cc",
@@ -74,9 +110,9 @@ PLANTED_BUGS = {
         "",
         "repair|order",
     ),
-    "copies are released with two keepers": PlantedBug(
+    "copies are released with two replicas": PlantedBug(
         "cluster/replication/record_writer.cc",
-        "generation != 0 && std::ssize(keepers) == kReplicaCount",
+        "generation != 0 && std::ssize(retained_replicas) == kReplicaCount",
         "generation != 0",
         "release",
     ),

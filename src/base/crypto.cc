@@ -5,6 +5,7 @@
 #include <openssl/sha.h>
 
 #include <cstdlib>
+#include <cstring>
 
 namespace seqsplit {
 
@@ -31,6 +32,12 @@ std::string GenerateRandomBytes(size_t byte_count) {
   auto* data = reinterpret_cast<unsigned char*>(bytes.data());
   if (RAND_bytes(data, static_cast<int>(byte_count)) != 1) std::abort();
   return bytes;
+}
+
+uint64_t GenerateRandomNumber() {
+  uint64_t number = 0;
+  std::memcpy(&number, GenerateRandomBytes(sizeof(number)).data(), sizeof(number));
+  return number;
 }
 
 }  // namespace seqsplit

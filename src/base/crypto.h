@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -27,5 +28,6 @@ std::string ComputeSha256(std::string_view bytes);
 
 // Returns cryptographically secure random bytes. Aborts if the system has no entropy source.
 std::string GenerateRandomBytes(size_t byte_count);
+uint64_t GenerateRandomNumber();
 
 }  // namespace seqsplit

@@ -19,6 +19,7 @@
 #include "node/bootstrap.h"
 #include "node/https_certificate.h"
 #include "node/model_check.h"
+#include "node/store_setup.h"
 
 namespace seqsplit {
 namespace {
@@ -103,6 +104,10 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
     return MakeError(ErrorCode::kConflict, "this machine is already set up: {} or {} is in use",
                      options.config_file.string(), directory.string());
   }
+  if (options.is_lend_only) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the first machine of a cluster cannot be --lend-only");
+  }
   SetOptionUnlessGiven(parser, "--initial-api-key-file", directory / "admin.key");
   SEQSPLIT_RETURN_IF_ERROR(
       LoadOrGenerateCredential(options.GetSecretFile(), GenerateClusterSecret));
@@ -114,6 +119,7 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   }
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeAssets assets, PrepareNodeAssets(settings, *state_file));
   SEQSPLIT_RETURN_IF_ERROR(EncodeSampleConversation(assets.model->tokenizer));
+  SEQSPLIT_RETURN_IF_ERROR(CreateCluster(directory, settings.node_id, settings.machine_id));
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
   SEQSPLIT_RETURN_IF_ERROR(FinishSetup(options));
   fmt::print(

@@ -20,6 +20,7 @@
 #include "cli/node_options.h"
 #include "node/administration.h"
 #include "node/state_file.h"
+#include "node/store_setup.h"
 
 namespace seqsplit {
 namespace {
@@ -236,6 +237,11 @@ Status RunCluster(UpOptions options) {
   if (hangup_action.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<LocalNode> nodes, DescribeNodes(options));
+  const auto has_store = [](const fs::path& path) { return fs::exists(path / "records.db"); };
+  if (std::ranges::none_of(fs::directory_iterator(options.data_directory), has_store)) {
+    const LocalNode& founder = nodes.front();
+    SEQSPLIT_RETURN_IF_ERROR(CreateCluster(founder.data_directory, founder.id, founder.id));
+  }
   for (LocalNode& node : nodes) {
     SEQSPLIT_ASSIGN_OR_RETURN(node.process_id, StartProcess(node.command));
   }

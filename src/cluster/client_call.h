@@ -118,11 +118,11 @@ struct ChangeRegistryCall {
   std::function<Result<RegistryChange>(const RegistryReader& read_registry)> build_change;
 };
 
-// Fails with kUnavailable unless this node has caught up and holds its lease. Event: RegistryRead.
+// Fails with kUnavailable, naming the missing nodes, unless this node holds its lease. Event:
+// RegistryRead.
 struct ReadRegistryCall {
   std::string key_prefix;
-  bool checks_completeness = false;  // Sets RegistryRead::is_complete, by a scan of the members.
-  bool requires_lease = true;        // If false, the entries are those that this node last learned.
+  bool requires_lease = true;  // If false, the entries are those that this node last learned.
 };
 
 // Event: StatusRead.
@@ -184,9 +184,6 @@ struct ChangeApplied {
 
 struct RegistryRead {
   RegistryEntries entries;
-  // False if so many storage nodes are silent that they can have committed a change among
-  // themselves.
-  bool is_complete = true;
 };
 
 struct StatusRead {

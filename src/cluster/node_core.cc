@@ -23,7 +23,6 @@ struct NodeCore::Components {
         replication(core, membership.GetView(),
                     {.retention_period = settings.retention_period,
                      .random_seed = settings.random_seed,
-                     .joins_cluster = settings.joins_cluster,
                      .initial_registry_entries = settings.initial_registry_entries},
                     std::move(snapshot)),
         session{core,
@@ -62,6 +61,7 @@ struct NodeCore::Components {
       return session.AddLogEntry(LogEntry::Level::kError, "a message from node {} is dropped: {}",
                                  message.sender, status.error().message);
     }
+    if (!replication.AdmitSender(message.sender, envelope.identity())) return;
     if (envelope.has_membership()) membership.HandleMessage(message.sender, envelope.membership());
     if (!session.view.nodes.contains(message.sender)) return;
     membership.NoteActivity(message.sender);
@@ -95,10 +95,6 @@ struct NodeCore::Components {
   void HandleInput(const ConnectionReset& reset) {
     replication.HandleConnectionReset(reset.peer);
     worker.HandleConnectionReset(reset.peer);
-  }
-
-  void HandleInput(const SeedIdentified& seed) {
-    replication.HandleSeedIdentified(seed.node, seed.is_only_seed);
   }
 
   void HandleInput(CallStarted started) {
@@ -230,6 +226,7 @@ Outbox NodeCore::HandleInput(CoreInput input, Instant now, int64_t unix_ms) {
   components_->ApplyRegistry();
   components_->ResumePolledResponses();
   components_->DispatchRecordEvents();
+  components_->replication.StampOutgoingMessages();
   return std::exchange(components_->core.outbox, {});
 }
 
@@ -246,7 +243,11 @@ std::vector<std::pair<std::string, std::string>> NodeCore::ListRegistryEntries(
   return components_->replication.ListRegistryEntries(key_prefix);
 }
 
-bool NodeCore::CanCommit() const { return components_->replication.CanCommit(); }
+bool NodeCore::CanCommit() const { return components_->replication.ReachesTwoStores(); }
+
+std::optional<Error> NodeCore::GetStopReason() const {
+  return components_->replication.GetStopReason();
+}
 
 bool NodeCore::IsIdle() const {
   return components_->worker.IsIdle() && components_->gateway.IsIdle() &&

@@ -24,12 +24,6 @@ struct ConnectionReset {
   NodeId peer;
 };
 
-// `node` listens on one of this node's seed addresses.
-struct SeedIdentified {
-  NodeId node;
-  bool is_only_seed = false;
-};
-
 struct CallStarted {
   CallId call_id = 0;
   ClientCall call;
@@ -41,8 +35,8 @@ struct CallClosed {
 
 // MembershipInput carries what the shell measures and learns: link rates, CPU share, a drain
 // request.
-using CoreInput = std::variant<Tick, MessageReceived, ConnectionReset, SeedIdentified, CallStarted,
-                               CallClosed, ExecutorEvent, StoreEvent, MembershipInput>;
+using CoreInput = std::variant<Tick, MessageReceived, ConnectionReset, CallStarted, CallClosed,
+                               ExecutorEvent, StoreEvent, MembershipInput>;
 
 struct CoreSettings {
   MembershipSettings membership;
@@ -52,7 +46,6 @@ struct CoreSettings {
   Duration retention_period = std::chrono::days(30);
   uint64_t random_seed = 0;  // Differs between starts.
   Balancing balancing = Balancing::kAuto;
-  bool joins_cluster = false;  // See ReplicationSettings.
   // See ReplicationSettings. Its settings also apply until the registry has its own.
   RegistryEntries initial_registry_entries;
 };
@@ -77,8 +70,11 @@ class NodeCore {
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
 
-  // True if this node can commit tokens.
+  // True if this node can commit the tokens of its open streams, which needs no lease.
   bool CanCommit() const;
+
+  // Returns why the process has to exit, if it has to.
+  std::optional<Error> GetStopReason() const;
 
   // True if this node runs no task and serves no stream, so a draining node can exit.
   bool IsIdle() const;

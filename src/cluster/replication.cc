@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/catalog/identity_check.h"
+#include "cluster/catalog/quorum_responder.h"
+#include "cluster/catalog/reconfiguration.h"
 #include "cluster/replication/location_announcer.h"
 #include "cluster/replication/record_calls.h"
 #include "cluster/replication/record_repair.h"
-#include "cluster/replication/storage_admission.h"
 
 namespace seqsplit {
 
@@ -17,14 +19,15 @@ struct Replication::Components {
         replica(context, std::move(snapshot.records)),
         repair(context, replica),
         announcer(context, replica),
-        sync(context, settings.joins_cluster,
-             [this](Instant time) { return repair.IsRepairedUpTo(time); }),
-        admission(context, sync),
-        open_records(context, sync),
-        calls(context, sync, open_records) {
-    if (!settings.joins_cluster || !context.catalog.ListRegistry("").empty()) {
+        sync(context, [this](Instant time) { return repair.IsRepairedUpTo(time); }),
+        lease(context, sync),
+        responder(context, sync),
+        reconfiguration({context, sync, lease}),
+        identity_check(context),
+        open_records(context, lease),
+        calls({context, sync, lease}, open_records) {
+    if (!context.storage_set.GetMembers().empty())
       MergeInitialEntries(settings.initial_registry_entries);
-    }
   }
 
   void MergeInitialEntries(const RegistryEntries& initial_entries) {
@@ -40,22 +43,26 @@ struct Replication::Components {
   }
 
   void ApplyDeletions() {
+    for (const std::string& principal : context.catalog.TakeNewPurges())
+      replica.PurgeRecords(principal);
     for (const std::string& response_id : context.catalog.TakeNewDeletions()) {
       replica.Erase(response_id);
       open_records.ReportDeletion(response_id);
     }
   }
 
-  void UpdateRoster() {
-    context.roster.Update();
-    sync.HandleRosterChange();
+  void UpdateLease() {
+    evaluated_sequence = context.store.GetStatus().sequence();
+    sync.DetectRetirement();
+    lease.UpdateState();
   }
 
   void Poll() {
-    if (context.roster.IsOutdated()) UpdateRoster();
-    admission.Poll();
+    if (evaluated_sequence != context.store.GetStatus().sequence()) UpdateLease();
+    reconfiguration.Poll();
     calls.Poll();
     ApplyDeletions();
+    responder.Poll();
     open_records.Poll();
     repair.Poll();
   }
@@ -65,9 +72,14 @@ struct Replication::Components {
   RecordRepair repair;
   LocationAnnouncer announcer;
   CatalogSync sync;
-  StorageAdmission admission;
+  CatalogLease lease;
+  QuorumResponder responder;
+  Reconfiguration reconfiguration;
+  IdentityCheck identity_check;
   OpenRecords open_records;
   RecordCalls calls;
+  uint64_t evaluated_sequence =
+      0;  // Of the status, and so the configuration, that the lease assumes.
 };
 
 Replication::Replication(CoreContext& context, const ClusterView& view,
@@ -78,15 +90,17 @@ Replication::~Replication() = default;
 
 void Replication::HandleTick() {
   Components& parts = *components_;
-  if (parts.context.store.HandleTick()) {
+  parts.context.store.HandleTick([&parts] {
     parts.context.catalog.SaveAll();
     parts.replica.RetryFailedErasures();
-  }
+  });
   parts.context.messenger.RemoveEndedSubscriptions();
   parts.context.catalog.DropExpiredMarkers();
   parts.replica.EraseExpiredRecords();
-  parts.UpdateRoster();
+  if (parts.context.storage_set.GetSlot() == 0) parts.context.storage_set.UpdateMembers();
+  parts.UpdateLease();
   parts.sync.HandleTick();
+  parts.reconfiguration.HandleTick();
   parts.repair.UpdatePendingRepairs();
   parts.announcer.HandleTick();
   parts.Poll();
@@ -96,6 +110,7 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
   Components& parts = *components_;
   if (!parts.context.view.nodes.contains(sender)) return;
   parts.context.catalog.Merge(message.catalog_entries());
+  if (parts.context.storage_set.GetSlot() == 0) parts.context.storage_set.UpdateMembers();
   parts.ApplyDeletions();
   const ReplyAddress address{sender, message.request_id(), message.is_repair()};
   switch (message.body_case()) {
@@ -111,14 +126,15 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
     case wire::ReplicationMessage::kListRequest:
       parts.replica.HandleList(address, message.list_request());
       break;
-    case wire::ReplicationMessage::kChangeRequest:
-      parts.replica.HandleChange(address, message.catalog_entries());
+    case wire::ReplicationMessage::kQuorumRequest:
+      parts.responder.HandleRequest(address, message.quorum_request());
       break;
     case wire::ReplicationMessage::kSyncRequest:
       parts.sync.HandleRequest(address, message.sync_request());
       break;
     case wire::ReplicationMessage::kSyncReply:
       parts.sync.HandleReply(sender, message);
+      parts.UpdateLease();
       break;
     default:
       parts.context.messenger.DispatchReply(sender, message);
@@ -135,12 +151,18 @@ void Replication::HandleConnectionReset(const NodeId& peer) {
   components_->Poll();
 }
 
-void Replication::HandleSeedIdentified(const NodeId& node, bool is_only_seed) {
-  components_->sync.AddSeed(node, is_only_seed);
-}
-
 void Replication::SetRetentionPeriod(Duration retention_period) {
   components_->context.clock.SetRetentionPeriod(retention_period);
+}
+
+bool Replication::AdmitSender(const NodeId& sender, const wire::ClusterIdentity& identity) {
+  return components_->identity_check.AdmitSender(sender, identity);
+}
+
+void Replication::StampOutgoingMessages() { components_->identity_check.StampOutgoingMessages(); }
+
+std::optional<Error> Replication::GetStopReason() const {
+  return components_->identity_check.GetStopReason();
 }
 
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {
@@ -159,35 +181,45 @@ uint64_t Replication::GetRegistryRevision() const {
   return components_->context.catalog.GetRegistryRevision();
 }
 
-bool Replication::HasLease() const { return components_->sync.HasLease(); }
+bool Replication::HasLease() const { return components_->lease.IsHeld(); }
 
-bool Replication::IsIdle() const { return components_->open_records.IsIdle(); }
+bool Replication::IsIdle() const {
+  return components_->open_records.IsIdle() && !components_->calls.HasPendingChange();
+}
 
 bool Replication::IsBeingRestored() const {
   const ReplicationContext& context = components_->context;
   const wire::StoreStatus& status = context.store.GetStatus();
   // A repeated restoration runs on every node at once, so it must not make them all unready.
-  return status.accepts_writes() && context.store.IsReplacement() &&
-         std::ranges::all_of(context.view.nodes, [](const auto& entry) {
-           return entry.second.is_reachable || !entry.second.stores_records;
-         });
+  return status.accepts_writes() && (context.store.IsReplacement() || status.needs_catch_up()) &&
+         components_->lease.ListMissingNodes().empty();
 }
 
 nlohmann::json Replication::DescribeStatus() const {
   const LocalStore& store = components_->context.store;
-  return {{"storage_duty", store.GetStatus().accepts_writes()},
+  const wire::StoreStatus& status = store.GetStatus();
+  const wire::Configuration& configuration = components_->context.storage_set.GetConfiguration();
+  const std::vector<NodeId> voters = ListVoters(configuration.nodes());
+  return {{"storage_duty", status.accepts_writes()},
           {"storage_failure",
            store.GetFailure() ? nlohmann::json(store.GetFailure()->message) : nlohmann::json()},
           {"has_lease", HasLease()},
-          {"is_restored", store.GetStatus().state().is_restored()},
+          {"is_restored", status.state().is_restored() && !status.needs_catch_up()},
+          {"is_voting", IsVoting(status)},
+          {"cluster_id", fmt::format("{:016x}", configuration.identity().cluster_id())},
+          {"epoch", configuration.identity().epoch()},
+          {"founder", voters.empty() ? nlohmann::json() : nlohmann::json(voters.front())},
+          {"voters", voters},
+          {"missing_nodes", components_->lease.ListMissingNodes()},
           {"record_count", components_->replica.GetRecords().size()},
           {"under_replicated_record_count", components_->repair.CountUnderReplicatedRecords()}};
 }
 
-bool Replication::CanCommit() const {
-  return HasLease() &&
-         components_->context.directory.CountWritableMachines() >= kCommitMachineCount;
+bool Replication::ReachesTwoStores() const {
+  return components_->context.directory.CountWritableMachines() >= kCommitMachineCount;
 }
+
+bool Replication::CanCommit() const { return HasLease() && ReachesTwoStores(); }
 
 void Replication::CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) {
   components_->open_records.Create(std::move(header), std::move(compute_nodes));

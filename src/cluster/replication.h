@@ -16,9 +16,6 @@ namespace seqsplit {
 struct ReplicationSettings {
   Duration retention_period = std::chrono::days(30);  // 0 keeps records until they are deleted.
   uint64_t random_seed = 0;                           // Differs between starts.
-  // True if the node was given addresses of other nodes. It then never takes itself for the whole
-  // cluster, even if its disk was emptied and it knows no other member yet.
-  bool joins_cluster = false;
   // Markers last this long, or two retention periods if that is longer.
   Duration min_marker_lifetime = std::chrono::days(1);
   // The node that creates the cluster, and each upgraded one, merges these at version 0. So any
@@ -39,11 +36,17 @@ class Replication : public RecordService {
   void HandleMessage(const NodeId& sender, const wire::ReplicationMessage& message);
   void HandleStoreEvent(StoreEvent event);
   void HandleConnectionReset(const NodeId& peer);
-  void HandleSeedIdentified(const NodeId& node, bool is_only_seed);
   void SetRetentionPeriod(Duration retention_period);
 
-  // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall, WriteRegistryCall and
-  // ReadRegistryCall, and ignores other calls. Each gets exactly one event unless it is closed.
+  // Returns false if every message that `sender` sent with `identity` must be dropped.
+  bool AdmitSender(const NodeId& sender, const wire::ClusterIdentity& identity);
+  // Adds this node's identity to each message in the outbox.
+  void StampOutgoingMessages();
+  // Returns why the process has to exit, if it has to.
+  std::optional<Error> GetStopReason() const;
+
+  // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall and the calls on
+  // the registry, and ignores other calls. Each gets exactly one event unless it is closed.
   void HandleCall(CallId call_id, const ClientCall& call);
   void CloseCall(CallId call_id);
 
@@ -53,15 +56,18 @@ class Replication : public RecordService {
   // Increases with each change of the registry.
   uint64_t GetRegistryRevision() const;
 
-  // True if no record that was written here is still being copied to its replicas.
+  // True if no record that was written here is still being copied to its replicas, and no change
+  // awaits its confirmation.
   bool IsIdle() const;
 
   // True while the copies of this node's previous store are being restored. False while a storage
   // node is unreachable, because restoration then cannot finish.
   bool IsBeingRestored() const;
 
-  // Returns {"storage_duty", "storage_failure", "has_lease", "is_restored", "record_count",
-  // "under_replicated_record_count"}.
+  // True if open records can commit, which needs no lease.
+  bool ReachesTwoStores() const;
+
+  // Returns the `storage` object of `GET /v1/cluster`.
   nlohmann::json DescribeStatus() const;
 
   bool HasLease() const override;

@@ -63,6 +63,7 @@ struct EraseCatalogEntries {
   std::vector<wire::CatalogEntry> entries;
 };
 
+// The state describes the other rows, so after a lost write this fails until a ProbeStore succeeds.
 struct SaveStoreState {
   wire::StoreState state;
 };

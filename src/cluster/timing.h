@@ -34,4 +34,10 @@ static_assert(Timing().GetSearchTimeout() > kSuspicionTimeout,
               "a search must wait for every node that is not suspected");
 static_assert(Timing().outage_timeout > Timing().lease_duration + Timing().scheduler_timeout);
 
+// A node's lease on the catalog ends this long after the request of the exchange that renewed it.
+// Safety needs the same value on every node.
+inline constexpr Duration kCatalogLeaseDuration = std::chrono::seconds(4);
+// How long a call waits for a missing lease.
+inline constexpr Duration kCatalogLeaseWaitTimeout = std::chrono::milliseconds(1500);
+
 }  // namespace seqsplit

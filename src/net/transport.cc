@@ -70,8 +70,6 @@ class TlsTransport final : public Transport {
     SpawnCoroutine(state_.executor, IdentifySeed(address));
   }
 
-  const std::set<std::string>& GetSeedNodes() const override { return seed_nodes_; }
-
   void Send(const std::string& node, Channel channel, Frame frame) override {
     const auto peer = peers_.find(node);
     if (peer != peers_.end()) peer->second.GetSender(channel).Enqueue(std::move(frame));
@@ -190,7 +188,6 @@ class TlsTransport final : public Transport {
       std::chrono::milliseconds retry_delay = kSeedRetryDelay;
       try {
         co_await connection->Dial(address, {}, {});
-        seed_nodes_.insert(connection->GetPeerHello().node_id());
         AddPeer(connection->GetPeerHello().node_id(), connection->GetPeerAddress());
         co_return;
       } catch (const RejectionError& rejection) {
@@ -319,7 +316,6 @@ class TlsTransport final : public Transport {
   tcp::acceptor acceptor_;
   std::unique_ptr<PeerBeacon> beacon_;
   std::map<std::string, Peer> peers_;
-  std::set<std::string> seed_nodes_;
   int pending_handshake_count_ = 0;
   int64_t delivered_bytes_ = 0;
 };

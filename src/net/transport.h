@@ -103,9 +103,6 @@ class Transport {
   // Adds whichever node listens on `address`, and retries until one has answered.
   virtual void AddSeed(const std::string& address) = 0;
 
-  // Returns the nodes that have answered at the addresses of AddSeed.
-  virtual const std::set<std::string>& GetSeedNodes() const = 0;
-
   // Queues `frame`. It is dropped if `peer` is unknown or removed.
   virtual void Send(const std::string& peer, Channel channel, Frame frame) = 0;
 

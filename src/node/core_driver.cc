@@ -93,11 +93,6 @@ void CoreDriver::ApplyInput(CoreInput input) {
 }
 
 void CoreDriver::ApplyTick() {
-  const std::set<NodeId>& seed_nodes = dependencies_.network.GetTransport().GetSeedNodes();
-  if (std::exchange(seed_node_count_, seed_nodes.size()) != seed_nodes.size()) {
-    const bool is_only_seed = dependencies_.settings.seed_addresses.size() == 1;
-    for (const NodeId& node : seed_nodes) ApplyInput(SeedIdentified{node, is_only_seed});
-  }
   ApplyInput(Tick{});
   const Instant now = ReadBootClock();
   if (core_.CanCommit()) last_commit_capable_time_ = now;

@@ -58,7 +58,6 @@ class CoreDriver {
   NodeCore core_;
   uint64_t member_list_hash_ = 0;
   size_t removal_count_ = 0;
-  size_t seed_node_count_ = 0;
   Instant last_commit_capable_time_;
   bool is_open_to_peers_ = false;
   std::vector<CoreInput> held_inputs_;

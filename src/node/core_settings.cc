@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "base/crypto.h"
@@ -15,12 +14,6 @@
 
 namespace seqsplit {
 namespace {
-
-uint64_t GenerateRandomNumber() {
-  uint64_t number = 0;
-  std::memcpy(&number, GenerateRandomBytes(sizeof(number)).data(), sizeof(number));
-  return number;
-}
 
 Result<RegistryEntries> EncodeInitialSettings(const NodeSettings& settings,
                                               const NodeAssets& assets,
@@ -56,7 +49,6 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
                                        const MemoryBudget& memory_budget) {
   CoreSettings core;
   core.balancing = settings.balancing;
-  core.joins_cluster = !settings.seed_addresses.empty();
   core.random_seed = GenerateRandomNumber();
   core.planner.model = assets.model->config.shape;
   SEQSPLIT_ASSIGN_OR_RETURN(core.initial_registry_entries,

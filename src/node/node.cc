@@ -35,7 +35,8 @@ constexpr milliseconds kHousekeepingInterval(200);
 
 constexpr std::chrono::seconds kAddressCheckInterval(2);
 constexpr std::chrono::seconds kCertificateCheckInterval(10);
-// The minimum lets the peers learn of the drain, and lets work that they already assigned arrive.
+// In this idle time the peers learn of the drain, work that they already assigned arrives, and the
+// last replies are sent.
 constexpr milliseconds kMinDrainTime(300);
 constexpr std::chrono::seconds kMaxDrainTime(30);
 // A new gateway would cancel a move in progress, so the streams' handover waits for the moves.
@@ -104,6 +105,10 @@ class RunningNode final : public Node {
       }
     });
     StartPeriodicTask(kHousekeepingInterval, [this] {
+      if (const std::optional<Error> reason = driver_->GetCore().GetStopReason()) {
+        outcome_ = std::unexpected(*reason);
+        return event_loop_.stop();
+      }
       ApplyRegistry();
       is_idle_ = GetSelf().memory_reserved_bytes == 0;
       for (const auto& [node, member] : driver_->GetView().nodes) {
@@ -243,14 +248,16 @@ class RunningNode final : public Node {
     if (is_draining) return;
     spdlog::info("draining before a {}", exit == NodeExit::kStopped ? "stop" : "restart");
     ApplyRegistry();
-    StartPeriodicTask(kTickInterval, [this, start_time = steady_clock::now()] {
+    StartPeriodicTask(kTickInterval, [this, start_time = steady_clock::now(),
+                                      last_busy_time = steady_clock::now()]() mutable {
       const auto elapsed = steady_clock::now() - start_time;
       const bool has_sessions = GetSelf().generating_session_count > 0;
       if (elapsed > (has_sessions ? kMaxHandoverDelay : kMinDrainTime)) {
         driver_->GetCallTable().StartHandover();
       }
       const bool is_idle = driver_->GetCore().IsIdle() && !driver_->GetCallTable().HasOpenStream();
-      if (elapsed > (is_idle ? kMinDrainTime : kMaxDrainTime)) {
+      if (!is_idle) last_busy_time = steady_clock::now();
+      if (elapsed > kMaxDrainTime || steady_clock::now() - last_busy_time > kMinDrainTime) {
         event_loop_.stop();
       }
     });

@@ -26,6 +26,12 @@ ClusterProfile DrawClusterProfile(Environment& environment) {
     const bool is_wireless = environment.DrawPercent(30);
     link = {is_wireless ? 20e6 : 200e6, is_wireless ? Duration(10ms) : Duration(300us)};
   }
+  // The third node can be removed, which must not take the vote of the second machine with it.
+  const auto& nodes = profile.nodes;
+  if (nodes.size() > 3 && nodes[2].hardware.stores_records &&
+      nodes[2].hardware.machine_id != nodes[1].hardware.machine_id) {
+    profile.founder_index = environment.DrawInteger(0, 2);
+  }
   return profile;
 }
 

@@ -15,6 +15,7 @@ struct ClusterProfile {
   };
   std::string_view model_hash;
   std::vector<Node> nodes;
+  int founder_index = 0;
   Balancing balancing = Balancing::kAuto;
 };
 

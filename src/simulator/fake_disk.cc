@@ -22,6 +22,13 @@ StoreSnapshot FakeDisk::LoadSnapshot() {
   return is_corrupt_ ? StoreSnapshot{.failure = MakeCorruptionError()} : store_->LoadSnapshot();
 }
 
+std::unique_ptr<FakeDisk> FakeDisk::CreateBackup() {
+  auto backup = std::make_unique<FakeDisk>(environment_);
+  backup->store_ = store_->CopyToMemory().value();
+  backup->written_counts_ = written_counts_;
+  return backup;
+}
+
 void FakeDisk::Submit(StoreCommand command) {
   queue_.push_back(std::move(command));
   if (!is_syncing_) StartSync();

@@ -33,6 +33,13 @@ class FakeDisk {
   const TokenCounts& GetWrittenCounts() const { return written_counts_; }
   StoreSnapshot LoadSnapshot();
 
+  // Returns a disk with the synced contents of this one.
+  std::unique_ptr<FakeDisk> CreateBackup();
+  // Writes at once, as a command does while the node is off.
+  void SaveState(const wire::StoreState& state) {
+    ExecuteBatch({{.operation = SaveStoreState{state}}});
+  }
+
  private:
   void StartSync();
   std::vector<StoreEvent> ExecuteBatch(const std::vector<StoreCommand>& batch);

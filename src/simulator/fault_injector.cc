@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/offline_changes.h"
+#include "cluster/catalog/storage_set.h"
+
 namespace seqsplit::simulator {
 
 using namespace std::chrono_literals;
@@ -13,6 +16,8 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
   const std::initializer_list<FaultKind> kinds = {
       {"fault: crash", &FaultInjector::CrashNode},
       {"fault: crash of several nodes", &FaultInjector::CrashSeveralNodes},
+      {"fault: stale nodes", &FaultInjector::SwapRunningNodes},
+      {"fault: backup", &FaultInjector::RestoreBackup},
       {"fault: pause", &FaultInjector::PauseNode},
       {"fault: empty disk", &FaultInjector::EmptyDisk},
       {"fault: corrupt disk", &FaultInjector::CorruptDisk},
@@ -81,6 +86,27 @@ bool FaultInjector::CrashSeveralNodes(int node) {
   return true;
 }
 
+// Some nodes miss changes, and then run while those that have the changes are off.
+bool FaultInjector::SwapRunningNodes(int node) {
+  const Duration delay = environment_.DrawDuration(4s, 8s);
+  if (environment_.GetTime() + delay >= end_time_) return false;
+  std::vector<int> stale_nodes;
+  for (const int other : cluster_.ListRunningNodes()) {
+    if (other != node && !environment_.DrawPercent(30)) continue;
+    cluster_.Crash(other, environment_.DrawPercent(60));
+    stale_nodes.push_back(other);
+  }
+  environment_.Schedule(delay, [this, stale_nodes] {
+    for (const int other : cluster_.ListRunningNodes()) {
+      if (!environment_.DrawPercent(30) || !EmptyDisk(other)) CrashNode(other);
+    }
+    for (const int stale : stale_nodes) {
+      if (!cluster_.GetNode(stale).process && stale != removed_node_) cluster_.Start(stale);
+    }
+  });
+  return true;
+}
+
 bool FaultInjector::PauseNode(int node) {
   if (!cluster_.GetNode(node).IsActive()) return false;
   cluster_.Pause(node);
@@ -93,13 +119,16 @@ bool FaultInjector::PauseNode(int node) {
 
 // Trusts what the stores report, so a store that reports its restoration too early loses a record.
 bool FaultInjector::CanLoseDisk(int node) const {
-  if (has_corrupt_disk_ || !cluster_.GetNode(node).hardware.stores_records) return false;
+  if (has_corrupt_disk_ || node == removed_node_ || !cluster_.GetNode(node).hardware.stores_records)
+    return false;
   bool is_removal_repaired = !removed_node_;
   for (int index = 0; index < cluster_.CountNodes(); ++index) {
     const SimulatedNode& other = cluster_.GetNode(index);
     if (index == removed_node_ || !other.hardware.stores_records) continue;
     const wire::StoreState state = other.disk->LoadSnapshot().state;
-    if (index != node && !other.lost_disks.empty() && !state.is_restored()) return false;
+    const bool is_restored = state.is_restored() && !state.voter().needs_catch_up() &&
+                             state.disk_id() != rolled_back_disk_id_;
+    if (index != node && !other.lost_disks.empty() && !is_restored) return false;
     is_removal_repaired |= state.is_restored() && state.retired_digest() != 0;
   }
   return is_removal_repaired;
@@ -109,6 +138,45 @@ bool FaultInjector::EmptyDisk(int node) {
   if (!CanLoseDisk(node)) return false;
   CrashNode(node);
   cluster_.ReplaceDisk(node);
+  return true;
+}
+
+// True if every quorum has a peer that saw the store get further than `backup`.
+bool FaultInjector::IsRollbackDetectable(int node, const wire::StoreState& backup) const {
+  if (HasMajority(backup.voter().configuration().nodes(), {GetNodeId(node)})) return false;
+  for (int index = 0; index < cluster_.CountNodes(); ++index) {
+    const SimulatedNode& peer = cluster_.GetNode(index);
+    if (index == node || index == removed_node_ || !peer.has_joined ||
+        !peer.hardware.stores_records)
+      continue;
+    const auto positions = peer.disk->LoadSnapshot().state.voter().peer_positions();
+    const auto known = positions.find(GetNodeId(node));
+    if (known == positions.end() || known->second.disk_id() != backup.disk_id() ||
+        known->second.version() <= backup.version())
+      return false;
+  }
+  return true;
+}
+
+bool FaultInjector::RestoreBackup(int node) {
+  if (!CanLoseDisk(node)) return false;
+  const SimulatedNode& source = cluster_.GetNode(node);
+  ScheduleUndo([this, node, backup = source.disk->CreateBackup(),
+                members = source.core->GetMembership().ListMembers()]() mutable {
+    if (!cluster_.GetNode(node).process || !CanLoseDisk(node)) return;
+    wire::StoreState state = backup->LoadSnapshot().state;
+    const bool is_announced = !IsRollbackDetectable(node, state) || environment_.DrawPercent(20);
+    environment_.Log("n{} gets a backup of version {}, announced: {}", node, state.version(),
+                     is_announced);
+    environment_.Count(is_announced ? "disk: announced backup" : "disk: unannounced backup");
+    rolled_back_disk_id_ = state.disk_id();
+    if (is_announced) {
+      AnnounceBackup(state);
+      backup->SaveState(state);
+    }
+    CrashNode(node);
+    cluster_.RestoreDisk(node, std::move(backup), std::move(members));
+  });
   return true;
 }
 
@@ -228,10 +296,20 @@ bool FaultInjector::JoinNode(int /*node*/) {
 bool FaultInjector::RemoveNode(int node) {
   if (node < 2 || removed_node_ || !CanLoseDisk(node)) return false;
   removed_node_ = node;
-  cluster_.Crash(node, environment_.DrawPercent(50));
-  cluster_.ReplaceDisk(node);
+  if (environment_.DrawPercent(50)) {
+    StopRemovedNode(node);
+    cluster_.ReplaceDisk(node);
+  } else {
+    environment_.Count("fault: removal of a running node");
+    environment_.Schedule(end_time_ - environment_.GetTime(),
+                          [this, node] { StopRemovedNode(node); });
+  }
   WriteRemoval(node);
   return true;
+}
+
+void FaultInjector::StopRemovedNode(int node) {
+  if (cluster_.GetNode(node).process) cluster_.Crash(node, environment_.DrawPercent(50));
 }
 
 void FaultInjector::WriteRemoval(int node) {

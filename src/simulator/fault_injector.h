@@ -26,13 +26,17 @@ class FaultInjector {
   void ScheduleUndo(Action undo);
   void ScheduleRestart(int node);
   bool CanLoseDisk(int node) const;
+  bool IsRollbackDetectable(int node, const wire::StoreState& backup) const;
+  void StopRemovedNode(int node);
   void WriteRemoval(int node);
   void BlockLinks(const std::vector<std::pair<int, int>>& directions);
 
   bool CrashNode(int node);
   bool CrashSeveralNodes(int node);
+  bool SwapRunningNodes(int node);
   bool PauseNode(int node);
   bool EmptyDisk(int node);
+  bool RestoreBackup(int node);
   bool CorruptDisk(int node);
   bool FillDisk(int node);
   bool SlowDisk(int node);
@@ -56,6 +60,7 @@ class FaultInjector {
   Duration end_time_{0};
   bool has_corrupt_disk_ = false;
   std::optional<int> removed_node_;
+  uint64_t rolled_back_disk_id_ = 0;
 };
 
 }  // namespace seqsplit::simulator

@@ -56,6 +56,7 @@ std::optional<std::string> FindStorageProblem(
       return fmt::format("n{} only lends compute but holds a record", index);
     }
     if (!snapshot.state.is_restored()) return fmt::format("n{} is not restored", index);
+    if (snapshot.state.voter().needs_catch_up()) return fmt::format("n{} does not vote", index);
     storage_machines.insert(node.hardware.machine_id);
     for (const wire::RecordSummary& summary : snapshot.records) {
       const std::string& response_id = summary.metadata().response_id();
@@ -72,7 +73,7 @@ std::optional<std::string> FindStorageProblem(
   }
   if (catalogs.size() > 1) return "the catalogs differ";
   for (const auto& [response_id, response] : responses) {
-    if (response.deletion && !deleted_ids.contains(response_id)) {
+    if (response.deletion_time && !deleted_ids.contains(response_id)) {
       return fmt::format("the deletion of {} was lost", response_id);
     }
     if (response.is_deletion_requested && deleted_ids.contains(response_id)) continue;

@@ -8,9 +8,6 @@
 namespace seqsplit::simulator {
 namespace {
 
-// Connected nodes have exchanged their catalogs after this long.
-constexpr Duration kConvergenceTime = std::chrono::seconds(2);
-
 double LookUpPlanAccuracy(const Plan& plan, int prompt_token_count) {
   if (plan.slices.size() == 1 || IsLossless(plan.compression)) return 1;
   for (const CalibratedSettings& step :
@@ -52,17 +49,13 @@ void HistoryChecker::CheckEvent(CallHistory& call, const ClientEvent& event) {
                           for (const RecordListEntry& record : listed.records) {
                             const auto known = responses_.find(record.response_id);
                             if (known == responses_.end()) continue;
-                            CheckCatchUp(call, known->second.deletion, record.response_id);
+                            CheckCatchUp(call, known->second.deletion_time, record.response_id);
                             if (known->second.header->principal() == call.principal) continue;
                             environment_.ReportViolation("privacy", "{} was listed for {}",
                                                          record.response_id, call.principal);
                           }
                         },
-                        [&](const RegistryRead& read) {
-                          for (const auto& [key, value] : read.entries) {
-                            CheckCatchUp(call, revocations_[key], key);
-                          }
-                        },
+                        [&](const RegistryRead& read) { CheckRegistry(call, read); },
                         [&](const ChangeApplied& applied) { RecordChange(call, applied); },
                         [&](const CallFailed& failure) { CheckFailure(call, failure); },
                         [](const auto&) {}},
@@ -94,7 +87,7 @@ void HistoryChecker::CheckOpening(CallHistory& call, const SharedHeader& header)
   call.response_id = response_id;
   const auto [entry, is_new] = responses_.try_emplace(response_id);
   if (is_new) entry->second = {.header = header, .reference_tokens = GenerateReference(*header)};
-  CheckCatchUp(call, entry->second.deletion, response_id);
+  CheckCatchUp(call, entry->second.deletion_time, response_id);
   if (const auto* generate = std::get_if<GenerateCall>(&call.call)) {
     CheckNewHeader(generate->header, *header);
     CheckDurability(call, entry->second);
@@ -195,6 +188,15 @@ void HistoryChecker::CheckFailure(const CallHistory& call, const CallFailed& fai
       is_valid = !is_known || response->second.is_deletion_requested ||
                  response->second.header->principal() != call.principal;
       environment_.Count("client: not found");
+      // A client that repeats a deletion takes this for its confirmation.
+      if (std::holds_alternative<DeleteCall>(call.call) &&
+          response->second.header->principal() == call.principal) {
+        RecordConfirmation(response->second.deletion_time);
+      }
+      break;
+    case ErrorCode::kUnauthenticated:
+      is_valid = std::holds_alternative<ChangeRegistryCall>(call.call);
+      environment_.Count("client: key revoked before its change");
       break;
     case ErrorCode::kUnavailable:
       is_valid = true;
@@ -219,50 +221,45 @@ void HistoryChecker::CheckFailure(const CallHistory& call, const CallFailed& fai
                                call.node, call.response_id, failure.error.message);
 }
 
-// A node must know of a change if it acknowledged it. It must also know if it has been connected to
-// such a node ever since it last had to catch up, or for kConvergenceTime.
 void HistoryChecker::CheckCatchUp(const CallHistory& call,
-                                  const std::optional<AppliedChange>& change,
+                                  std::optional<Duration> confirmation_time,
                                   const std::string& subject) {
-  if (!change || call.start_time <= change->time) return;
-  const SimulatedNode& node = cluster_.GetNode(call.node);
-  for (const int index : change->reached_nodes) {
-    const SimulatedNode& informed = cluster_.GetNode(index);
-    if (informed.disk_creation_time >= change->request_time) continue;
-    const Duration connected_time =
-        std::max({change->time, informed.active_time,
-                  cluster_.GetNetwork().GetUndisturbedTime(call.node, index)});
-    const bool is_connected =
-        informed.IsActive() &&
-        ((node.catch_up_time == node.active_time && connected_time <= node.catch_up_time) ||
-         std::max(connected_time, node.active_time) <= call.start_time - kConvergenceTime);
-    if (index == call.node || is_connected) {
-      environment_.ReportViolation("catch-up", "n{} served {}, whose deletion n{} had stored",
-                                   call.node, subject, index);
-    }
+  if (!confirmation_time || call.start_time <= *confirmation_time) return;
+  environment_.ReportViolation("catch-up", "n{} ignored the deletion of {}, confirmed at {} ms",
+                               call.node, subject,
+                               *confirmation_time / std::chrono::milliseconds(1));
+}
+
+void HistoryChecker::CheckRegistry(const CallHistory& call, const RegistryRead& read) {
+  bool has_admin_key = false;
+  for (const auto& [key, value] : read.entries) {
+    CheckCatchUp(call, revocation_times_[key], key);
+    has_admin_key |= key.starts_with(kAdminKeyPrefix);
   }
-  environment_.Count("client: stale answer across a partition");
+  if (!has_admin_key && first_admin_key_time_ && call.start_time > *first_admin_key_time_) {
+    environment_.ReportViolation("agreement", "n{} has no admin key", call.node);
+  }
+}
+
+void HistoryChecker::RecordConfirmation(std::optional<Duration>& time) const {
+  if (!time) time = environment_.GetTime();
 }
 
 void HistoryChecker::RecordChange(const CallHistory& call, const ChangeApplied& applied) {
-  AppliedChange change{.request_time = call.start_time, .time = environment_.GetTime()};
-  const ClusterView& view = cluster_.GetNode(call.node).GetView();
-  for (int index = 0; index < cluster_.CountNodes(); ++index) {
-    if (view.nodes.contains(GetNodeId(index)) &&
-        std::ranges::count(applied.unreached_nodes, GetNodeId(index)) == 0) {
-      change.reached_nodes.insert(index);
-    }
-  }
   if (!applied.unreached_nodes.empty()) environment_.Count("client: change missed a node");
-  if (const auto* write = std::get_if<WriteRegistryCall>(&call.call)) {
-    if (!write->value) revocations_[write->key] = std::move(change);
-    return;
+  if (const auto* change = std::get_if<ChangeRegistryCall>(&call.call)) {
+    CheckCatchUp(call, revocation_times_[change->authorizing_key], change->authorizing_key);
+    RecordConfirmation(first_admin_key_time_);
   }
+  for (const auto& [key, value] : applied.writes) {
+    if (!value) RecordConfirmation(revocation_times_[key]);
+  }
+  if (call.response_id.empty()) return;
   ResponseHistory& response = responses_.at(call.response_id);
   if (response.header->principal() != call.principal) {
     environment_.ReportViolation("privacy", "{} deleted {}", call.principal, call.response_id);
   }
-  response.deletion = std::move(change);
+  RecordConfirmation(response.deletion_time);
 }
 
 }  // namespace seqsplit::simulator

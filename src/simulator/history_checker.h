@@ -10,12 +10,7 @@
 
 namespace seqsplit::simulator {
 
-// A deletion or revocation that a client was told is applied.
-struct AppliedChange {
-  Duration request_time{0};
-  Duration time{0};
-  std::set<int> reached_nodes;
-};
+inline constexpr const char* kAdminKeyPrefix = "key/admin/";
 
 // What clients, taken together, have asked of and seen of one response.
 struct ResponseHistory {
@@ -24,7 +19,7 @@ struct ResponseHistory {
   int delivered_count = 0;
   bool is_cancellation_requested = false;
   bool is_deletion_requested = false;
-  std::optional<AppliedChange> deletion;
+  std::optional<Duration> deletion_time;  // When a client was first told that it is deleted.
 };
 
 // One call, and what it has received.
@@ -46,7 +41,8 @@ struct CallHistory {
 //   order       streams have no gap or duplicate, and no delivered token is retracted or lost
 //   read        a read has every token that was delivered before it began
 //   admission   no plan is below the accuracy floor, and every refusal is explicit
-//   catch-up    a node that can know of a deletion or revocation does not contradict it
+//   catch-up    no call that starts after a confirmed deletion or revocation contradicts it
+//   agreement   the last admin key is never revoked
 //   privacy     no call reads another principal's record
 class HistoryChecker {
  public:
@@ -66,14 +62,17 @@ class HistoryChecker {
   void CheckDurability(const CallHistory& call, const ResponseHistory& response);
   void CheckEnd(const CallHistory& call, RecordState state);
   void CheckFailure(const CallHistory& call, const CallFailed& failure);
-  void CheckCatchUp(const CallHistory& call, const std::optional<AppliedChange>& change,
+  void CheckCatchUp(const CallHistory& call, std::optional<Duration> confirmation_time,
                     const std::string& subject);
+  void CheckRegistry(const CallHistory& call, const RegistryRead& read);
+  void RecordConfirmation(std::optional<Duration>& time) const;
   void RecordChange(const CallHistory& call, const ChangeApplied& applied);
 
   Environment& environment_;
   const SimulatedCluster& cluster_;
   std::map<std::string, ResponseHistory> responses_;
-  std::map<std::string, std::optional<AppliedChange>> revocations_;
+  std::map<std::string, std::optional<Duration>> revocation_times_;
+  std::optional<Duration> first_admin_key_time_;
 };
 
 }  // namespace seqsplit::simulator

@@ -1,6 +1,6 @@
 #include "simulator/simulated_cluster.h"
 
-#include "cluster/replication/catalog_sync.h"
+#include "cluster/catalog/offline_changes.h"
 #include "simulator/fake_model.h"
 
 namespace seqsplit::simulator {
@@ -27,6 +27,9 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
     nodes_[index].disk = std::make_unique<FakeDisk>(environment_);
     network_.SetLink(index, nodes_[index].ordinary_link);
   }
+  const SimulatedNode& founder = nodes_[profile_.founder_index];
+  founder.disk->SaveState(BuildFounderState(GetNodeId(profile_.founder_index),
+                                            founder.hardware.machine_id, /*random_id=*/1));
   for (int index = 0; index < CountNodes() - 1; ++index) Start(index);
 }
 
@@ -35,7 +38,6 @@ CoreSettings SimulatedCluster::BuildSettings(int index) {
   CoreSettings settings{.planner = GetFakeModel(profile_.model_hash),
                         .random_seed = environment_.DrawBits()};
   settings.balancing = profile_.balancing;
-  settings.joins_cluster = true;
   MembershipSettings& membership = settings.membership;
   membership.node_id = GetNodeId(index);
   membership.machine_id = node.hardware.machine_id;
@@ -59,7 +61,7 @@ void SimulatedCluster::Start(int index) {
   node.has_joined = true;
   node.incarnation = environment_.DrawBits() | 1;
   node.monotonic_clock_offset = environment_.DrawDuration(0s, 100h);
-  node.active_time = node.catch_up_time = environment_.GetTime();
+  node.active_time = environment_.GetTime();
   node.process = std::make_unique<Process>(environment_);
   node.executor = std::make_unique<FakeExecutor>(
       environment_, *node.process, node.hardware, profile_.model_hash,
@@ -71,10 +73,6 @@ void SimulatedCluster::Start(int index) {
   node.core = std::make_unique<NodeCore>(BuildSettings(index), std::move(snapshot),
                                          GetMonotonicTime(index));
   network_.StartNode(index);
-  // The seeds are the storage nodes that the cluster began with.
-  for (int seed = 0; seed < CountNodes() - 1; ++seed) {
-    if (nodes_[seed].hardware.stores_records) HandleInput(index, SeedIdentified{GetNodeId(seed)});
-  }
   node.process->Schedule(environment_.DrawDuration(0us, kTickInterval),
                          [this, index] { RunTick(index); });
   activation_handler_(index);
@@ -96,25 +94,26 @@ void SimulatedCluster::Crash(int index, bool is_silent) {
 
 void SimulatedCluster::Pause(int index) {
   environment_.Log("n{} pauses", index);
-  nodes_[index].pause_time = environment_.GetTime();
   nodes_[index].process->Pause();
 }
 
 void SimulatedCluster::Resume(int index) {
   environment_.Log("n{} resumes", index);
-  SimulatedNode& node = nodes_[index];
-  node.active_time = environment_.GetTime();
-  if (node.active_time - node.pause_time >= kLeaseDuration) node.catch_up_time = node.active_time;
-  node.process->Resume([&] { activation_handler_(index); });
+  nodes_[index].active_time = environment_.GetTime();
+  nodes_[index].process->Resume([&] { activation_handler_(index); });
 }
 
 void SimulatedCluster::ReplaceDisk(int index) {
   environment_.Log("n{} gets an empty disk", index);
+  RestoreDisk(index, std::make_unique<FakeDisk>(environment_), {});
+}
+
+void SimulatedCluster::RestoreDisk(int index, std::unique_ptr<FakeDisk> backup,
+                                   std::vector<wire::Member> members) {
   SimulatedNode& node = nodes_[index];
   node.lost_disks.push_back({node.incarnation, node.disk->GetWrittenCounts()});
-  node.disk = std::make_unique<FakeDisk>(environment_);
-  node.disk_creation_time = environment_.GetTime();
-  node.stored_members.clear();
+  node.disk = std::move(backup);
+  node.stored_members = std::move(members);
 }
 
 void SimulatedCluster::PostInput(int index, CoreInput input) {
@@ -179,7 +178,10 @@ void SimulatedCluster::HandleInput(int index, CoreInput input) {
       environment_.ReportViolation("validation", "{}", entry.text);
     }
   }
-  for (OutgoingMessage& message : outbox.messages) network_.Send(index, std::move(message));
+  for (OutgoingMessage& message : outbox.messages) {
+    if (!message_filter_) catalog_checker_.CheckMessage(index, message);
+    network_.Send(index, std::move(message));
+  }
   for (const uint64_t id : outbox.cancelled_transfers) network_.CancelTransfer(index, id);
   for (auto& command : outbox.executor_commands) node.executor->Submit(std::move(command));
   for (StoreCommand& command : outbox.store_commands) node.disk->Submit(std::move(command));

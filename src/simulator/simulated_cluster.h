@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulator/catalog_checker.h"
 #include "simulator/cluster_profile.h"
 #include "simulator/fake_disk.h"
 #include "simulator/fake_executor.h"
@@ -30,16 +31,13 @@ struct SimulatedNode {
   std::unique_ptr<FakeDisk> disk;
   std::vector<wire::Member> stored_members;
   std::vector<LostDisk> lost_disks;
-  Duration disk_creation_time{0};
 
   // Null while the node is off.
   std::unique_ptr<Process> process;
   std::unique_ptr<NodeCore> core;
   std::unique_ptr<FakeExecutor> executor;
   uint64_t incarnation = 0;
-  Duration active_time{0};    // Of the latest start or resumption.
-  Duration catch_up_time{0};  // Of the latest start, or resumption after the lease had ended.
-  Duration pause_time{0};
+  Duration active_time{0};  // Of the latest start or resumption.
 
   bool IsActive() const { return process && !process->IsPaused(); }
   const ClusterView& GetView() const { return core->GetMembership().GetView(); }
@@ -63,6 +61,8 @@ class SimulatedCluster {
   void Resume(int index);
   // Requires that the node is off.
   void ReplaceDisk(int index);
+  // The same, with a backup in place of an empty disk.
+  void RestoreDisk(int index, std::unique_ptr<FakeDisk> backup, std::vector<wire::Member> members);
 
   // Does nothing if the node is off.
   void PostInput(int index, CoreInput input);
@@ -109,6 +109,7 @@ class SimulatedCluster {
   ClusterProfile profile_;
   std::deque<SimulatedNode> nodes_;
   Network network_;
+  CatalogChecker catalog_checker_{environment_};
   std::map<CallId, OpenCall> calls_;
   CallId last_call_id_ = 0;
   std::function<void(int)> activation_handler_ = [](int) {};

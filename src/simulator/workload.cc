@@ -43,6 +43,8 @@ CallId Workload::StartCall(int node, ClientCall call, EventHandler handler) {
        handler = std::move(handler)](const std::optional<ClientEvent>& event) mutable {
         if (event) {
           checker_.CheckEvent(history, *event);
+          if (std::holds_alternative<ChangeApplied>(*event))
+            environment_.Schedule(1us, [this] { ProbeAllNodes(); });
           const auto* failure = std::get_if<CallFailed>(&*event);
           environment_.Log("event of type {} at n{} for '{}' after {} tokens {}", event->index(),
                            history.node, history.response_id, history.received_count,
@@ -70,6 +72,7 @@ void Workload::StartRandomOperation() {
     StartRecordCall(node);
   } else if (draw < 90) {
     StartRegistryWrite(node);
+    if (environment_.DrawPercent(60)) StartAdminKeyChanges();
   } else {
     ProbeDeletions(node);
   }
@@ -124,10 +127,39 @@ void Workload::StartRegistryWrite(int node) {
             [this, key](const auto&, const auto&) { registry_keys_.push_back(key); });
 }
 
+// Two administrators act at once. If there are two keys, each revokes the other's.
+void Workload::StartAdminKeyChanges() {
+  const std::vector<std::string> keys(admin_keys_.begin(), admin_keys_.end());
+  for (size_t index = 0; index < 2; ++index) {
+    const WriteRegistryCall write =
+        keys.size() >= 2
+            ? WriteRegistryCall{keys[1 - index]}
+            : WriteRegistryCall{fmt::format("{}{:x}", kAdminKeyPrefix, environment_.DrawBits()),
+                                "value"};
+    const ChangeRegistryCall call{keys.size() >= 2 ? keys[index] : "",
+                                  [write](const RegistryReader&) {
+                                    return RegistryChange{.writes = {write}, .is_ordered = true};
+                                  }};
+    const int node = environment_.DrawElement(cluster_.ListRunningNodes());
+    environment_.Schedule(environment_.DrawDuration(0ms, 60ms), [this, node, call, write] {
+      if (!cluster_.GetNode(node).process) return;
+      StartCall(node, call, [this, write](const auto&, const std::optional<ClientEvent>& event) {
+        admin_keys_.erase(write.key);
+        if (write.value && event && std::holds_alternative<ChangeApplied>(*event))
+          admin_keys_.insert(write.key);
+      });
+    });
+  }
+}
+
+void Workload::ProbeAllNodes() {
+  for (const int node : cluster_.ListRunningNodes()) StartCall(node, ReadRegistryCall{"key/"});
+}
+
 void Workload::ProbeDeletions(int node) {
   StartCall(node, ReadRegistryCall{"key/"});
   for (const auto& [response_id, response] : checker_.GetResponses()) {
-    if (!response.deletion || environment_.DrawPercent(50)) continue;
+    if (!response.deletion_time || environment_.DrawPercent(50)) continue;
     const std::string& principal = response.header->principal();
     StartCall(node, environment_.DrawPercent(50) ? ClientCall(ResumeCall{response_id, principal})
                                                  : ReadRecordCall{response_id, principal});

@@ -46,6 +46,8 @@ class Workload {
   void StartRecordCall(int node);
   void ScheduleRecordPoll();
   void StartRegistryWrite(int node);
+  void StartAdminKeyChanges();
+  void ProbeAllNodes();
   void ProbeDeletions(int node);
   GenerateCall DrawGenerateCall();
   void AppendRandomTokens(int count, wire::ResponseHeader& header);
@@ -64,6 +66,7 @@ class Workload {
   std::deque<Request> requests_;
   std::vector<std::string> response_ids_;  // In the order in which clients learned them.
   std::vector<std::string> registry_keys_;
+  std::set<std::string> admin_keys_;
 };
 
 }  // namespace seqsplit::simulator

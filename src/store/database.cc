@@ -2,7 +2,26 @@
 
 #include <sqlite3.h>
 
+#include <algorithm>
+
 namespace seqsplit {
+namespace {
+
+constexpr int64_t kLogHeaderByteCount = 32;
+constexpr int64_t kWriteByteCount = 1 << 16;  // SQLite's unix VFS writes under 128 KiB at once.
+
+// Overwrites the bytes [begin, end) and syncs them. Returns false on a failure.
+bool WriteZeros(sqlite3_file* file, int64_t begin, int64_t end) {
+  if (begin >= end) return true;
+  const std::string zeros(kWriteByteCount, '\0');
+  for (int64_t offset = begin; offset < end; offset += kWriteByteCount) {
+    const int byte_count = static_cast<int>(std::min(kWriteByteCount, end - offset));
+    if (file->pMethods->xWrite(file, zeros.data(), byte_count, offset) != SQLITE_OK) return false;
+  }
+  return file->pMethods->xSync(file, SQLITE_SYNC_NORMAL) == SQLITE_OK;
+}
+
+}  // namespace
 
 int64_t DatabaseRow::GetInteger(int column) const {
   return sqlite3_column_int64(statement_, column);
@@ -68,6 +87,37 @@ Result<int64_t> Database::QueryInteger(std::string_view sql) {
     return Status();
   }));
   return value;
+}
+
+Status Database::EraseLog() {
+  bool is_incomplete = false;
+  SEQSPLIT_RETURN_IF_ERROR(
+      Execute("PRAGMA wal_checkpoint(RESTART)", {}, [&](const DatabaseRow& row) {
+        is_incomplete = row.GetInteger(0) != 0;
+        return Status();
+      }));
+  sqlite3_file* log = nullptr;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_JOURNAL_POINTER,
+                       static_cast<void*>(&log));
+  if (log == nullptr || log->pMethods == nullptr) return {};  // The database is in memory.
+  // The header is first. With it intact, recovery after a power loss would replay the frames before
+  // the first overwritten one over newer pages.
+  sqlite3_int64 byte_count = 0;
+  if (is_incomplete || log->pMethods->xFileSize(log, &byte_count) != SQLITE_OK ||
+      !WriteZeros(log, 0, std::min<int64_t>(byte_count, kLogHeaderByteCount)) ||
+      !WriteZeros(log, kLogHeaderByteCount, byte_count)) {
+    return MakeError(ErrorCode::kIoFailure, "cannot overwrite the write-ahead log of {}", path_);
+  }
+  return Execute("PRAGMA wal_checkpoint(TRUNCATE)");
+}
+
+Status Database::CopyFrom(Database& source) {
+  sqlite3_backup* backup =
+      sqlite3_backup_init(connection_.get(), "main", source.connection_.get(), "main");
+  if (backup == nullptr) return DescribeLastError();
+  sqlite3_backup_step(backup, /*nPage=*/-1);
+  if (sqlite3_backup_finish(backup) != SQLITE_OK) return DescribeLastError();
+  return {};
 }
 
 bool Database::IsInTransaction() const { return sqlite3_get_autocommit(connection_.get()) == 0; }

@@ -44,6 +44,12 @@ class Database {
   // Returns the first column of the last row of `sql`.
   Result<int64_t> QueryInteger(std::string_view sql);
 
+  // Checkpoints the write-ahead log, overwrites it on the disk and truncates it.
+  Status EraseLog();
+
+  // Replaces all contents with those of `source`.
+  Status CopyFrom(Database& source);
+
   bool IsInTransaction() const;
 
  private:

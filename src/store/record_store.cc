@@ -13,8 +13,9 @@
 namespace seqsplit {
 namespace {
 
-// Version 2 has the same tables, and adds token blocks and released summaries.
-constexpr int64_t kSchemaVersion = 2;
+// Version 2 has the same tables, and adds token blocks and released summaries. Version 3 adds the
+// voter state, purges and each record's retention period.
+constexpr int64_t kSchemaVersion = 3;
 
 template <typename Operation>
 bool HasOperation(const StoreCommand& command) {
@@ -68,7 +69,7 @@ struct RecordStore::State {
     // A process that was killed can leave a transaction in the log that was never synced, or erased
     // rows. The checkpoint syncs the one and removes the others before any row is acknowledged.
     state->has_erased_rows_in_log = true;
-    state->TruncateLog();
+    state->EraseLog();
     return state;
   }
 
@@ -76,14 +77,18 @@ struct RecordStore::State {
     if (permanent_failure) return std::unexpected(*permanent_failure);
     SEQSPLIT_RETURN_IF_ERROR(database.Execute("BEGIN"));
     for (size_t index = 0; index < commands.size(); ++index) {
+      if (write_failure && HasOperation<SaveStoreState>(commands[index])) {
+        events[index].status = std::unexpected(*write_failure);
+        continue;
+      }
       SEQSPLIT_RETURN_IF_ERROR(tables.Apply(commands[index].operation, events[index]));
     }
     return database.Execute("COMMIT");
   }
 
   // Earlier frames of the log still hold erased rows. A failure is retried after the next batch.
-  void TruncateLog() {
-    if (has_erased_rows_in_log && database.Execute("PRAGMA wal_checkpoint(TRUNCATE)")) {
+  void EraseLog() {
+    if (has_erased_rows_in_log && database.EraseLog()) {
       has_erased_rows_in_log = false;
     }
   }
@@ -91,11 +96,17 @@ struct RecordStore::State {
   Database database;
   StoreTables tables;
   std::optional<Error> permanent_failure;  // Fails every command.
+  std::optional<Error> write_failure;      // Of a transaction since the last successful probe.
   bool has_erased_rows_in_log = false;
 };
 
 RecordStore::RecordStore(std::unique_ptr<State> state) : state_(std::move(state)) {}
-RecordStore::~RecordStore() = default;
+
+// SQLite unlinks the log when it closes, which would leave its rows in free blocks.
+RecordStore::~RecordStore() {
+  state_->has_erased_rows_in_log = true;
+  state_->EraseLog();
+}
 
 Result<std::unique_ptr<RecordStore>> RecordStore::Open(
     const std::filesystem::path& data_directory) {
@@ -116,6 +127,12 @@ std::unique_ptr<RecordStore> RecordStore::OpenInMemory() {
   return std::unique_ptr<RecordStore>(new RecordStore(State::Open(":memory:").value()));
 }
 
+Result<std::unique_ptr<RecordStore>> RecordStore::CopyToMemory() {
+  std::unique_ptr<RecordStore> copy = OpenInMemory();
+  SEQSPLIT_RETURN_IF_ERROR(copy->state_->database.CopyFrom(state_->database));
+  return copy;
+}
+
 StoreSnapshot RecordStore::LoadSnapshot() {
   if (state_->permanent_failure) return {.failure = state_->permanent_failure};
   Result<StoreSnapshot> snapshot = state_->tables.LoadSnapshot();
@@ -127,6 +144,11 @@ std::vector<StoreEvent> RecordStore::ExecuteBatch(std::span<const StoreCommand> 
   const Status status = state_->RunTransaction(commands, events);
   if (state_->database.IsInTransaction() && !state_->database.Execute("ROLLBACK")) {
     state_->permanent_failure = status.error();
+  }
+  if (!status) {
+    state_->write_failure = status.error();
+  } else if (std::ranges::any_of(commands, HasOperation<ProbeStore>)) {
+    state_->write_failure.reset();
   }
   for (size_t index = 0; index < commands.size(); ++index) {
     StoreEvent& event = events[index];
@@ -141,7 +163,7 @@ std::vector<StoreEvent> RecordStore::ExecuteBatch(std::span<const StoreCommand> 
   state_->has_erased_rows_in_log |=
       std::ranges::any_of(commands, HasOperation<EraseStoredRecord>) ||
       std::ranges::any_of(commands, HasOperation<ReleaseStoredRecord>);
-  state_->TruncateLog();
+  state_->EraseLog();
   return events;
 }
 

@@ -16,13 +16,16 @@ class RecordStore {
   // Opens or creates `data_directory`/records.db, readable only by its owner. Fails if another
   // process has it open (kConflict) or a later release wrote it (kUnsupported). A corrupt or
   // unwritable database is left untouched and is no error: it is reported in
-  // StoreSnapshot::failure, and the node runs without storage duty.
+  // StoreSnapshot::failure, and the node stores nothing.
   static Result<std::unique_ptr<RecordStore>> Open(const std::filesystem::path& data_directory);
 
   // Returns a store that writes no file, for a node that only lends compute.
   static std::unique_ptr<RecordStore> OpenInMemory();
 
   ~RecordStore();
+
+  // Returns a backup that writes no file.
+  Result<std::unique_ptr<RecordStore>> CopyToMemory();
 
   // Returns everything except the headers and tokens.
   StoreSnapshot LoadSnapshot();

@@ -2,8 +2,12 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sqlite3.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <random>
 
 #include "base/file.h"
 #include "store/row_table.h"
@@ -33,7 +37,7 @@ wire::LocationUpdate MakeUpdate(const std::string& id, int token_count, uint64_t
   update.set_response_id(id);
   update.set_token_count(token_count);
   update.set_generation(generation);
-  update.add_locations()->set_node("keeper");
+  update.add_locations()->set_node("replica");
   return update;
 }
 
@@ -82,6 +86,61 @@ TEST_F(RecordStoreTest, ContentSurvivesReopening) {
   EXPECT_EQ(snapshot.records.at(0).token_count(), 3);
   EXPECT_EQ(Execute(ReadStoredRecord{"a"}).copy.value().SerializeAsString(),
             MakeWrite("a", 0, 3).request.copy().SerializeAsString());
+}
+
+// The bytes that SQLite has returned to the file system, as a raw image of the disk would show
+// them.
+std::string freed_bytes;
+
+int TruncateAndCapture(int descriptor, off_t length) {
+  const std::string content = ReadFile(fmt::format("/proc/self/fd/{}", descriptor)).value_or("");
+  freed_bytes += content.substr(std::min<size_t>(length, content.size()));
+  return ftruncate(descriptor, length);
+}
+
+int UnlinkAndCapture(const char* path) {
+  freed_bytes += ReadFile(path).value_or("");
+  return unlink(path);
+}
+
+TEST_F(RecordStoreTest, ErasedRecordsLeaveNoTraceInFilesOrFreedBlocks) {
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  vfs->xSetSystemCall(vfs, "ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(TruncateAndCapture));
+  vfs->xSetSystemCall(vfs, "unlink", reinterpret_cast<sqlite3_syscall_ptr>(UnlinkAndCapture));
+  // Records of many sizes share pages with records that stay, so that pages are rebalanced.
+  std::mt19937 random(1);
+  std::vector<StoreCommand> erasures;
+  for (int round = 0; round < 20; ++round) {
+    std::vector<StoreCommand> writes;
+    for (int index = 0; index < 100; ++index) {
+      const std::string id = std::to_string(random());
+      const bool is_erased = random() % 3 != 0;
+      WriteStoredRecord write = MakeWrite(id, 0, 1);
+      std::string& header = *write.request.mutable_copy()->mutable_header();
+      const size_t byte_count = 40 + random() % (random() % 4 == 0 ? 9000 : 900);
+      for (header.clear(); header.size() < byte_count;)
+        header += is_erased ? kSecretText : "public";
+      writes.push_back({1, std::move(write)});
+      if (is_erased) erasures.push_back({1, EraseStoredRecord{id}});
+    }
+    store_->ExecuteBatch(writes);
+    if (round % 2 == 0) Reopen();
+    std::ranges::shuffle(erasures, random);
+    store_->ExecuteBatch(std::exchange(erasures, {}));
+    EXPECT_FALSE(HasSecretInFiles()) << round;
+  }
+  vfs->xSetSystemCall(vfs, nullptr, nullptr);
+  EXPECT_FALSE(freed_bytes.empty());
+  EXPECT_FALSE(freed_bytes.contains(kSecretText));
+}
+
+TEST_F(RecordStoreTest, StateIsNotSavedAfterALostWriteUntilAProbeSucceeds) {
+  ASSERT_TRUE(store_->SetSizeLimit(1));
+  ASSERT_FALSE(Execute(MakeWrite("a", 0, 3)).status);
+  ASSERT_TRUE(store_->SetSizeLimit(1 << 30));
+  EXPECT_FALSE(Execute(SaveStoreState{}).status);
+  EXPECT_TRUE(Execute(ProbeStore{}).status);
+  EXPECT_TRUE(Execute(SaveStoreState{}).status);
 }
 
 TEST_F(RecordStoreTest, AcceptsOverlapAndRejectsGapAndDifferentToken) {
@@ -215,7 +274,7 @@ TEST_F(RecordStoreTest, CorruptFileIsReportedAndLeftUntouched) {
 TEST_F(RecordStoreTest, RefusesSecondOpenAndLaterSchema) {
   EXPECT_EQ(RecordStore::Open(directory_).error().code, ErrorCode::kConflict);
   store_.reset();
-  ASSERT_TRUE(Database::Open(GetPath())->Execute("PRAGMA user_version = 3"));
+  ASSERT_TRUE(Database::Open(GetPath())->Execute("PRAGMA user_version = 4"));
   EXPECT_EQ(RecordStore::Open(directory_).error().code, ErrorCode::kUnsupported);
 }
 

@@ -17,6 +17,7 @@ from testbed import network
 from testbed.nodes import (
     build_cluster_description,
     check_node_ready,
+    create_cluster,
     create_node,
     download_model,
     select_cpus,
@@ -151,6 +152,7 @@ class Testbed:
             state.hosts[CLIENT] = Host(CLIENT, CLIENT_ADDRESS, client_link, state.support_cpus)
             network.connect_host(state, state.hosts[CLIENT])
             nodes = [create_node(state, link, state.thread_count) for link in links]
+            create_cluster(state, nodes[0])
             for node in nodes if starts_nodes else []:
                 spawn_node(state, node)
 

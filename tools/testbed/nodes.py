@@ -3,7 +3,9 @@
 import contextlib
 import http.client
 import os
+import shutil
 import subprocess
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -75,6 +77,23 @@ def create_node(
     state.hosts[node.name] = node
     network.connect_host(state, node)
     return node
+
+
+def create_cluster(state: State, founder: Host) -> None:
+    """Gives `founder` the store of a new cluster, unless some node has a store."""
+    if any(state.data_directory.glob("*/records.db")):
+        return
+    with tempfile.TemporaryDirectory() as directory:
+        command = [str(state.binary_directory / "seqsplit"), "init", "--model=random:tiny"]
+        command += [f"--config={directory}/node.toml", f"--data-dir={directory}", "--plain-http"]
+        command += [f"--node-id={founder.name}", f"--machine-id={founder.name}"]
+        command += [f"--peer-listen={founder.address}:{PEER_PORT}"]
+        result = subprocess.run(command, capture_output=True, text=True)
+        if result.returncode != 0:
+            raise TestbedError(f"cannot create the cluster: {result.stderr}")
+        (state.data_directory / founder.name).mkdir(exist_ok=True)
+        for path in Path(directory).glob("records.db*"):
+            shutil.move(path, state.data_directory / founder.name)
 
 
 def build_node_command(state: State, node: Host) -> list[str]:

@@ -10,7 +10,11 @@ namespace seqsplit {
 // when it becomes reachable, and again, with its reply discarded, when its epoch changes.
 class Broadcast {
  public:
-  enum class Audience : uint8_t { kStorageNodes, kAllNodes };
+  enum class Audience : uint8_t {
+    kAllNodes,
+    kStorageNodes,  // Every node that has a store.
+    kStorageSet,    // Those of them that the configuration lists.
+  };
 
   // Sends the request.
   Broadcast(ReplicationContext& context, Audience audience, wire::ReplicationMessage request);

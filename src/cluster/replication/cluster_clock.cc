@@ -10,45 +10,58 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr int64_t kMaxIdleTimeoutMs = 3'600'000;
+// Long enough for a client to resume through another node after its gateway is lost.
+constexpr int64_t kTemporaryRetentionMs = 20'000;
 
 }  // namespace
 
 ClusterClock::ClusterClock(const CoreContext& context, const ReplicationSettings& settings,
                            int64_t stored_time_ms)
     : context_(context),
+      retention_ms_(settings.retention_period / milliseconds(1)),
       min_marker_lifetime_ms_(settings.min_marker_lifetime / milliseconds(1)),
-      offset_ms_(stored_time_ms - GetMonotonicMs()) {
-  SetRetentionPeriod(settings.retention_period);
-}
-
-void ClusterClock::SetRetentionPeriod(Duration retention_period) {
-  retention_ms_ = retention_period / milliseconds(1);
-  idle_timeout_ms_ = std::min(retention_ms_, kMaxIdleTimeoutMs);
-  marker_lifetime_ms_ = std::max(2 * retention_ms_, min_marker_lifetime_ms_);
-}
+      offset_ms_(stored_time_ms - GetMonotonicMs()) {}
 
 void ClusterClock::MergeTime(int64_t peer_time_ms) {
   offset_ms_ = std::max(offset_ms_, peer_time_ms - GetMonotonicMs());
+}
+
+int64_t ClusterClock::ComputeRetentionMs(const wire::RecordMetadata& record) const {
+  int64_t shortest_ms = record.is_temporary() ? kTemporaryRetentionMs : kNoExpiryTimeMs;
+  for (const int64_t period_ms : {retention_ms_, GetOriginalRetentionMs(record)}) {
+    if (period_ms > 0) shortest_ms = std::min(shortest_ms, period_ms);
+  }
+  return shortest_ms;
+}
+
+int64_t ClusterClock::ComputeMarkerLifetimeMs(int64_t original_retention_ms) const {
+  if (original_retention_ms <= 0) return kNoExpiryTimeMs;
+  return std::max(2 * original_retention_ms, min_marker_lifetime_ms_);
 }
 
 bool ClusterClock::IsExpired(const wire::RecordMetadata& record) const {
   const auto has_age = [&](int64_t age_ms) {
     return HasElapsed(age_ms, record.created_cluster_time_ms(), record.created_unix_ms());
   };
+  const int64_t retention_ms = ComputeRetentionMs(record);
   const wire::ActivityTime& activity = record.activity();
-  return retention_ms_ > 0 && has_age(retention_ms_) &&
-         (has_age(marker_lifetime_ms_) ||
-          HasElapsed(idle_timeout_ms_, activity.cluster_time_ms(), activity.unix_ms()));
+  return has_age(retention_ms) &&
+         (has_age(ComputeMarkerLifetimeMs(GetOriginalRetentionMs(record))) ||
+          HasElapsed(std::min(retention_ms, kMaxIdleTimeoutMs), activity.cluster_time_ms(),
+                     activity.unix_ms()));
 }
 
-int64_t ClusterClock::GetRenewalIntervalMs() const {
-  return retention_ms_ > 0 ? idle_timeout_ms_ / 4 + 1 : std::numeric_limits<int64_t>::max();
+int64_t ClusterClock::GetRenewalIntervalMs(const wire::RecordMetadata& record) const {
+  return std::min(ComputeRetentionMs(record), kMaxIdleTimeoutMs) / 4 + 1;
 }
 
-int64_t ClusterClock::GetMarkerCutoffMs() const {
-  if (retention_ms_ <= 0) return 0;
-  const int64_t step_ms = marker_lifetime_ms_ / 32 + 1;
-  return std::max<int64_t>(0, GetTimeMs() / step_ms * step_ms - marker_lifetime_ms_);
+int64_t ClusterClock::ComputeExpiryTimeMs(const wire::CatalogEntry& entry) const {
+  const bool is_marker = entry.kind() == wire::CatalogEntry::DELETION ||
+                         entry.kind() == wire::CatalogEntry::CANCELLATION;
+  const int64_t lifetime_ms = ComputeMarkerLifetimeMs(GetOriginalRetentionMs(entry));
+  if (!is_marker || lifetime_ms == kNoExpiryTimeMs) return kNoExpiryTimeMs;
+  const int64_t step_ms = lifetime_ms / 32 + 1;
+  return ((entry.version() + lifetime_ms) / step_ms + 1) * step_ms;
 }
 
 int64_t ClusterClock::GetMonotonicMs() const {

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 #include "cluster/outbox.h"
 #include "cluster/replication.h"
 
 namespace seqsplit {
+
+inline constexpr int64_t kNoExpiryTimeMs = std::numeric_limits<int64_t>::max();
 
 // Cluster time: the milliseconds during which the cluster has run. It advances with the monotonic
 // clock and adopts any greater value from a peer, so setting a wall clock never moves it.
@@ -16,29 +19,43 @@ class ClusterClock {
 
   int64_t GetTimeMs() const { return GetMonotonicMs() + offset_ms_; }
   void MergeTime(int64_t peer_time_ms);
-  void SetRetentionPeriod(Duration retention_period);
 
-  // True if the record is older than the retention period and has had no activity for that period
-  // or an hour, whichever is shorter. Activity never extends it past the lifetime of a marker, so a
-  // deleted record expires before its marker, also where the deletion is unknown.
+  // A longer period applies only to records that are created afterwards.
+  void SetRetentionPeriod(Duration period) {
+    retention_ms_ = period / std::chrono::milliseconds(1);
+  }
+  int64_t GetRetentionMs() const { return retention_ms_; }
+  // See wire::Configuration.
+  void SetUpgradeRetentionMs(int64_t retention_ms) { upgrade_retention_ms_ = retention_ms; }
+  int64_t GetUpgradeRetentionMs() const { return upgrade_retention_ms_; }
+
+  // True if the record is older than its retention period and has had no activity for that period
+  // or an hour, whichever is shorter. Neither activity nor a later setting extends it past the
+  // lifetime of its markers, so a deleted record expires first, also where the deletion is unknown.
   bool IsExpired(const wire::RecordMetadata& record) const;
 
   // Returns by how much a copy's activity time may lag before a write has to renew it.
-  int64_t GetRenewalIntervalMs() const;
+  int64_t GetRenewalIntervalMs(const wire::RecordMetadata& record) const;
 
-  // Returns the version below which deletion and cancellation markers are dropped. It advances in
-  // steps, so that nodes nearly always hold the same markers.
-  int64_t GetMarkerCutoffMs() const;
+  // Returns the cluster time at which `entry` is dropped, or kNoExpiryTimeMs. It is rounded up, so
+  // that markers expire in batches and nodes nearly always hold the same ones.
+  int64_t ComputeExpiryTimeMs(const wire::CatalogEntry& entry) const;
 
  private:
+  // `item` is a record or its marker. Returns 0 for an unlimited period.
+  int64_t GetOriginalRetentionMs(const auto& item) const {
+    return item.has_retention_ms() ? item.retention_ms() : upgrade_retention_ms_;
+  }
+  // Both return kNoExpiryTimeMs for an unlimited period.
+  int64_t ComputeRetentionMs(const wire::RecordMetadata& record) const;
+  int64_t ComputeMarkerLifetimeMs(int64_t original_retention_ms) const;
   int64_t GetMonotonicMs() const;
   bool HasElapsed(int64_t period_ms, int64_t start_cluster_time_ms, int64_t start_unix_ms) const;
 
   const CoreContext& context_;
+  int64_t retention_ms_;
+  int64_t upgrade_retention_ms_ = 0;
   int64_t min_marker_lifetime_ms_;
-  int64_t retention_ms_ = 0;
-  int64_t idle_timeout_ms_ = 0;
-  int64_t marker_lifetime_ms_ = 0;
   int64_t offset_ms_;
 };
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/catalog/catalog_sync.h"
 #include "cluster/replication/test_cluster.h"
 
 namespace seqsplit {
@@ -37,12 +38,12 @@ TEST(RetentionTest, OpenRecordExpiresOneRetentionPeriodAfterItsLastToken) {
 }
 
 TEST(RetentionTest, ExpiredCopyOfOpenRecordGivesNoNotFound) {
-  TestCluster cluster(5, 10s, 1h);
+  TestCluster cluster(7, 10s, 1h);
   const std::string id = cluster.CreateRecord(0, 3);
   const int absent = cluster.ListHolders(id).back();
   cluster.Crash(absent);
   cluster.RunFor(15s);
-  std::vector<int> sides(5, 1);
+  std::vector<int> sides(7, 1);
   for (const int holder : cluster.ListHolders(id)) sides[holder] = holder == absent ? 1 : 0;
   cluster.Partition(sides);
   cluster.Start(absent);
@@ -52,14 +53,14 @@ TEST(RetentionTest, ExpiredCopyOfOpenRecordGivesNoNotFound) {
 }
 
 TEST(RetentionTest, RecordThatStaysOpenAcrossPartitionExpiresBeforeItsDeletionMarker) {
-  TestCluster cluster(4, 5s, 30s);
+  TestCluster cluster(5, 5s, 30s);
   const std::string id = cluster.CreateRecord(0, 3);
-  std::vector<int> sides(4, 1);
+  std::vector<int> sides(5, 1);
   sides[0] = sides[cluster.ListHolders(id)[1]] = 0;
   const int deleting_node = cluster.ListHolders(id)[2];
   cluster.Partition(sides);
   ASSERT_EQ(GetErrorCode(cluster.Call(deleting_node, DeleteCall{id, "ann"})), std::nullopt);
-  cluster.RunFor(25s);
+  cluster.RunFor(25s - kCatalogLeaseDuration);
   EXPECT_THAT(cluster.ListHolders(id), SizeIs(2));
   cluster.RunFor(10s);
   cluster.Partition({0, 0, 0, 0});
@@ -71,12 +72,63 @@ TEST(RetentionTest, RecordThatStaysOpenAcrossPartitionExpiresBeforeItsDeletionMa
   EXPECT_EQ(ReadErrorCode(cluster, deleting_node, id), ErrorCode::kNotFound);
 }
 
+TEST(RetentionTest, LongerPeriodRevivesNoDeletedRecordAndShorterOneAppliesAtOnce) {
+  TestCluster cluster(3, 10s);
+  const auto set_retention = [&](Duration period) {
+    for (int index = 0; index < 3; ++index)
+      cluster.GetReplication(index).SetRetentionPeriod(period);
+  };
+  const std::string deleted_id = cluster.CreateClosedRecord(0, 3);
+  cluster.Crash(2);
+  cluster.Call(0, DeleteCall{deleted_id, "ann"});
+  cluster.RunFor(20s);
+  ASSERT_THAT(cluster.GetNode(0).store->LoadSnapshot().catalog, IsEmpty());
+  cluster.Start(2);
+  set_retention(1h);
+  EXPECT_EQ(ReadErrorCode(cluster, 2, deleted_id), ErrorCode::kNotFound);
+  const std::string later_id = cluster.CreateClosedRecord(0, 3);
+  cluster.RunFor(30s);
+  EXPECT_THAT(cluster.ListHolders(deleted_id), IsEmpty());
+  EXPECT_THAT(cluster.ListHolders(later_id), SizeIs(3));
+  set_retention(10s);
+  cluster.RunFor(1s);
+  EXPECT_THAT(cluster.ListHolders(later_id), IsEmpty());
+}
+
+TEST(RetentionTest, ShorterPeriodDoesNotShortenTheMarkerOfAnOlderRecord) {
+  TestCluster cluster(3, 1h);
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  cluster.Crash(2);
+  for (int index = 0; index < 2; ++index) cluster.GetReplication(index).SetRetentionPeriod(10s);
+  cluster.Call(0, DeleteCall{id, "ann"});
+  cluster.RunFor(30s);
+  cluster.RestartOnly({0, 1, 2});
+  EXPECT_EQ(ReadErrorCode(cluster, 2, id), ErrorCode::kNotFound);
+}
+
+TEST(RetentionTest, TemporaryRecordIsNeverListedAndExpiresAfterItsGatewayCrashes) {
+  TestCluster cluster(4, /*retention_period=*/0s);
+  const std::string stored_id = cluster.CreateClosedRecord(0, 3);
+  cluster.creates_temporary_records = true;
+  const std::string id = cluster.CreateRecord(0, 3);
+  cluster.RunFor(45s);
+  EXPECT_THAT(cluster.ListHolders(id, 3), SizeIs(3));
+  EXPECT_THAT(std::get<RecordsListed>(cluster.Call(1, ListRecordsCall{"ann"})).records, SizeIs(1));
+  cluster.Crash(0);
+  cluster.RunFor(21s);
+  EXPECT_THAT(cluster.ListHolders(id), testing::ElementsAre(0));
+  cluster.Start(0);
+  EXPECT_EQ(ReadErrorCode(cluster, 0, id), ErrorCode::kNotFound);
+  cluster.RunFor(1s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+  EXPECT_EQ(ReadErrorCode(cluster, 0, stored_id), std::nullopt);
+}
+
 TEST(RetentionTest, StoresLevelOffUnderSteadyLoadWithRestartsAndDeletions) {
   TestCluster cluster(5, 10s, 30s);
   const auto count_catalog_entries = [&] {
     return std::ssize(cluster.GetNode(0).store->LoadSnapshot().catalog);
   };
-  const int64_t roster_entry_count = count_catalog_entries();
   for (int second = 0; second < 120; ++second) {
     const int absent = second / 10 % 5;
     if (second % 10 == 0) cluster.Crash(absent);
@@ -88,11 +140,11 @@ TEST(RetentionTest, StoresLevelOffUnderSteadyLoadWithRestartsAndDeletions) {
     cluster.Call(gateway, CancelCall{cancelled_id, "ann"});
     cluster.RunFor(1s);
     ASSERT_LE(cluster.CountSummaries(), 2 * 11 * 4);
-    ASSERT_LE(count_catalog_entries(), roster_entry_count + 2 * 32);
+    ASSERT_LE(count_catalog_entries(), 2 * 32);
   }
   cluster.RunFor(32s);
   EXPECT_EQ(cluster.CountSummaries(), 0);
-  EXPECT_EQ(count_catalog_entries(), roster_entry_count);
+  EXPECT_EQ(count_catalog_entries(), 0);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cluster/replication/local_store.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace seqsplit {
@@ -9,6 +10,15 @@ constexpr size_t kMaxPendingCommandCount = 4096;
 constexpr Duration kProbeInterval = std::chrono::seconds(5);
 constexpr int64_t kIdleSaveIntervalMs = 60'000;
 constexpr int64_t kBusySaveIntervalMs = 500;
+constexpr int kMaxEarlierRunCount = 32;
+
+wire::DiskPosition GetPosition(const wire::StoreState& state) {
+  wire::DiskPosition position;
+  position.set_disk_id(state.disk_id());
+  position.set_run_id(state.run_id());
+  position.set_version(state.version());
+  return position;
+}
 
 }  // namespace
 
@@ -17,15 +27,23 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
     : context_(context),
       clock_(clock),
       stores_records_(stores_records),
-      is_loaded_(!snapshot.failure),
       is_replacement_(!snapshot.state.is_restored()),
-      loaded_version_(snapshot.state.version()),
-      submitted_version_(loaded_version_) {
+      voter_(snapshot.state.voter()),
+      submitted_version_(snapshot.state.version()) {
   *status_.mutable_state() = snapshot.state;
+  status_.mutable_state()->clear_voter();
+  if (snapshot.state.disk_id() == 0) {
+    status_.mutable_state()->set_disk_id(random_id);
+    voter_.set_needs_catch_up(stores_records);
+  }
   status_.set_process_id(random_id);
-  status_.set_supports_generations(true);
   status_.set_accepts_writes(stores_records);
-  if (snapshot.state.disk_id() == 0) status_.mutable_state()->set_disk_id(random_id);
+  status_.set_is_loaded(stores_records && !snapshot.failure);
+  status_.set_needs_catch_up(voter_.needs_catch_up());
+  status_.set_slot(voter_.configuration().slot());
+  *voter_.add_earlier_runs() = GetPosition(snapshot.state);
+  if (voter_.earlier_runs_size() > kMaxEarlierRunCount)
+    voter_.mutable_earlier_runs()->DeleteSubrange(0, 1);
   if (snapshot.failure) {
     SetFailure(snapshot.failure);
   } else {
@@ -34,9 +52,23 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
 }
 
 void LocalStore::Submit(StoreOperation operation, Continuation continuation) {
-  has_unversioned_write_ |= std::holds_alternative<WriteStoredRecord>(operation);
+  const auto* save = std::get_if<SaveCatalogEntries>(&operation);
+  has_unversioned_write_ |= std::holds_alternative<WriteStoredRecord>(operation) ||
+                            (save != nullptr && !save->entries.empty());
   pending_[next_command_id_] = std::move(continuation);
   context_.outbox.store_commands.push_back({next_command_id_++, std::move(operation)});
+}
+
+void LocalStore::FlushWrites(FlushHandler handler) {
+  if (failure_) return handler(false);
+  Continuation continuation = [this, handler = std::move(handler)](const StoreEvent&) {
+    handler(!failure_);
+  };
+  if (has_unversioned_write_ || has_unsaved_position_) {
+    SaveState(std::move(continuation));
+  } else {
+    Submit(SaveCatalogEntries{}, std::move(continuation));
+  }
 }
 
 void LocalStore::HandleEvent(StoreEvent event) {
@@ -51,50 +83,101 @@ void LocalStore::HandleEvent(StoreEvent event) {
   if (pending.mapped()) pending.mapped()(std::move(event));
 }
 
-bool LocalStore::HandleTick() {
+void LocalStore::HandleTick(const std::function<void()>& repeat_lost_writes) {
   if (!failure_) {
-    const int64_t interval_ms = has_unversioned_write_ ? kBusySaveIntervalMs : kIdleSaveIntervalMs;
+    const int64_t interval_ms =
+        has_unversioned_write_ || has_unsaved_position_ ? kBusySaveIntervalMs : kIdleSaveIntervalMs;
     if (clock_.GetTimeMs() - status_.state().cluster_time_ms() >= interval_ms) SaveState();
-  } else if (is_loaded_ && failure_->code != ErrorCode::kDataCorrupt && pending_.empty() &&
+  } else if (status_.is_loaded() && failure_->code != ErrorCode::kDataCorrupt && pending_.empty() &&
              context_.now >= next_probe_time_) {
     next_probe_time_ = context_.now + kProbeInterval;
-    Submit(ProbeStore{}, [this](const StoreEvent& event) {
+    Submit(ProbeStore{}, [this, repeat_lost_writes](const StoreEvent& event) {
       if (!event.status) return;
       SetFailure(std::nullopt);
+      repeat_lost_writes();
       SaveState();
-      has_recovered_ = true;
     });
   }
-  return std::exchange(has_recovered_, false);
 }
 
 bool LocalStore::IsOverloaded() const { return pending_.size() >= kMaxPendingCommandCount; }
 
-void LocalStore::DetectRollback(const wire::StoreState& state, uint64_t new_disk_id) {
-  if (state.disk_id() != status_.state().disk_id() || state.version() <= loaded_version_) return;
+bool LocalStore::HasReached(const wire::DiskPosition& position) const {
+  if (position.disk_id() != status_.state().disk_id()) {
+    return std::ranges::count(voter_.replaced_disk_ids(), position.disk_id()) > 0;
+  }
+  if (position.run_id() == status_.process_id()) return true;
+  // Versions alone do not tell: a backup that was put back can since have passed the lost version.
+  const auto& runs = voter_.earlier_runs();
+  const auto run = std::ranges::find(runs, position.run_id(), &wire::DiskPosition::run_id);
+  return position.version() <= (run == runs.end() ? runs.begin() : run)->version();
+}
+
+void LocalStore::DetectRollback(const wire::DiskPosition& position, uint64_t new_disk_id) {
+  if (!status_.is_loaded() || HasReached(position)) return;
+  const uint64_t disk_id = status_.state().disk_id();
+  EditVoterState().add_replaced_disk_ids(position.disk_id());
+  if (position.disk_id() != disk_id) {
+    if (voter_.needs_catch_up()) return;
+    voter_.add_replaced_disk_ids(disk_id);
+  }
   context_.outbox.log_entries.push_back(
       {LogEntry::Level::kWarning,
-       fmt::format("The store has version {}, older than version {} that a peer saw; other nodes "
-                   "restore the records that it lacks",
-                   loaded_version_, state.version())});
+       fmt::format("The store is older than version {} that a peer saw. It catches up before it "
+                   "votes, and other nodes restore the records that it lacks",
+                   position.version())});
   status_.mutable_state()->set_disk_id(new_disk_id);
+  status_.mutable_state()->set_is_restored(false);
+  voter_.set_needs_catch_up(true);
   is_replacement_ = true;
-  SetRestored(false);
+  PublishStatus();
+}
+
+void LocalStore::RecordPeerPosition(const NodeId& node, const wire::StoreState& state) {
+  wire::DiskPosition& known = (*voter_.mutable_peer_positions())[node];
+  if (known.disk_id() == state.disk_id() && known.version() >= state.version()) return;
+  known = GetPosition(state);
+  has_unsaved_position_ = true;
+}
+
+void LocalStore::MarkVerified() {
+  status_.set_is_verified(true);
+  status_.set_sequence(status_.sequence() + 1);
+}
+
+void LocalStore::MarkCaughtUp() {
+  voter_.set_needs_catch_up(false);
+  PublishStatus();
 }
 
 void LocalStore::MarkRestored() {
   is_replacement_ = false;
-  SetRestored(true);
+  status_.mutable_state()->set_is_restored(true);
+  PublishStatus();
 }
 
 void LocalStore::MarkUnrestored(uint64_t retired_digest) {
   status_.mutable_state()->set_retired_digest(retired_digest);
-  SetRestored(false);
+  status_.mutable_state()->set_is_restored(false);
+  PublishStatus();
 }
 
-void LocalStore::SetRestored(bool is_restored) {
-  status_.mutable_state()->set_is_restored(is_restored);
+void LocalStore::SetConfiguration(const wire::Configuration& configuration) {
+  *voter_.mutable_configuration() = configuration;
+  voter_.clear_acceptor();
+  PublishStatus();
+}
+
+wire::VoterState& LocalStore::EditVoterState() {
+  has_unversioned_write_ = true;
+  return voter_;
+}
+
+void LocalStore::PublishStatus() {
+  status_.set_slot(voter_.configuration().slot());
+  status_.set_needs_catch_up(voter_.needs_catch_up());
   status_.set_sequence(status_.sequence() + 1);
+  has_unversioned_write_ = true;
   if (!failure_) SaveState();
 }
 
@@ -105,27 +188,35 @@ void LocalStore::SetFailure(std::optional<Error> failure) {
   next_probe_time_ = context_.now + kProbeInterval;
   if (!failure_) {
     context_.outbox.log_entries.push_back(
-        {LogEntry::Level::kInfo, "The store accepts writes again; this node resumes storage duty"});
+        {LogEntry::Level::kInfo, "The store accepts writes again"});
     return;
   }
   const char* remedy = failure_->code == ErrorCode::kDataCorrupt
                            ? "Check the disk, move records.db* aside and restart this node"
-                       : is_loaded_ ? "Duty resumes when the disk accepts writes"
-                                    : "Remove the cause and restart this node";
+                       : status_.is_loaded() ? "It stores again when the disk accepts writes"
+                                             : "Remove the cause and restart this node";
   context_.outbox.log_entries.push_back(
       {LogEntry::Level::kError,
-       fmt::format("This node leaves storage duty, and other nodes restore its copies: {}. {}.",
+       fmt::format("This node stops storing, and other nodes restore its copies: {}. {}.",
                    failure_->message, remedy)});
 }
 
-void LocalStore::SaveState() {
+void LocalStore::SaveState(Continuation continuation) {
   status_.mutable_state()->set_cluster_time_ms(clock_.GetTimeMs());
-  has_unversioned_write_ = false;
+  has_unsaved_position_ = false;
+  if (std::exchange(has_unversioned_write_, false)) ++submitted_version_;
   wire::StoreState state = status_.state();
-  state.set_version(++submitted_version_);
+  state.set_version(submitted_version_);
+  state.set_run_id(status_.process_id());
+  *state.mutable_voter() = voter_;
   Submit(SaveStoreState{std::move(state)},
-         [this, version = submitted_version_](const StoreEvent& event) {
-           if (event.status) status_.mutable_state()->set_version(version);
+         [this, version = submitted_version_,
+          continuation = std::move(continuation)](StoreEvent event) {
+           if (event.status) {
+             status_.mutable_state()->set_version(version);
+             status_.mutable_state()->set_run_id(status_.process_id());
+           }
+           if (continuation) continuation(std::move(event));
          });
 }
 

@@ -9,12 +9,18 @@
 
 namespace seqsplit {
 
-// The core's side of this node's store: pending commands, the store's identity and storage duty.
-// Any failed command ends storage duty. After an I/O failure, duty resumes when a probe succeeds;
-// after corruption, or if the store could not be loaded, it does not.
+// True if the store has every change that its node ever acknowledged, so that it counts in quorums.
+inline bool IsVoting(const wire::StoreStatus& status) {
+  return status.is_loaded() && status.is_verified() && !status.needs_catch_up();
+}
+
+// The core's side of this node's store: pending commands, the store's identity and its voter state.
+// After any failed command the store accepts no writes. After an I/O failure, it accepts them again
+// when a probe succeeds; after corruption, or if it could not be loaded, it does not.
 class LocalStore {
  public:
   using Continuation = std::function<void(StoreEvent)>;
+  using FlushHandler = std::function<void(bool is_stored)>;
 
   // `random_id` identifies this process, and the store too if that is new.
   LocalStore(CoreContext& context, const ClusterClock& clock, const StoreSnapshot& snapshot,
@@ -22,20 +28,31 @@ class LocalStore {
 
   // `continuation`, if any, runs with the command's event.
   void Submit(StoreOperation operation, Continuation continuation = nullptr);
+  // Calls `handler` once the voter state and every earlier command are synced, or have failed.
+  void FlushWrites(FlushHandler handler);
   void HandleEvent(StoreEvent event);
 
-  // Returns true once after a failed store has recovered. Its lost writes should then be repeated.
-  [[nodiscard]] bool HandleTick();
+  // `repeat_lost_writes` runs when a failed store has recovered, before it accepts writes.
+  void HandleTick(const std::function<void()>& repeat_lost_writes);
 
   // True if so many commands are pending that requests from peers should be rejected.
   bool IsOverloaded() const;
 
-  // `state` is what an earlier process of this node reported. If the store was loaded at an older
-  // version, it has lost writes, and takes `new_disk_id` as an emptied store would.
-  void DetectRollback(const wire::StoreState& state, uint64_t new_disk_id);
+  // `position` is how far a peer saw this node's store get. If the store was never there, it has
+  // lost writes, and takes `new_disk_id` as an emptied store would.
+  void DetectRollback(const wire::DiskPosition& position, uint64_t new_disk_id);
+  void RecordPeerPosition(const NodeId& node, const wire::StoreState& state);
 
+  void MarkVerified();
+  void MarkCaughtUp();
   void MarkRestored();
   void MarkUnrestored(uint64_t retired_digest);
+
+  // Also clears the acceptor state.
+  void SetConfiguration(const wire::Configuration& configuration);
+  // The next FlushWrites saves the changes that are made through the result.
+  wire::VoterState& EditVoterState();
+  const wire::VoterState& GetVoterState() const { return voter_; }
 
   // True if this store was not restored when it was loaded, or was rolled back, until it is.
   bool IsReplacement() const { return is_replacement_; }
@@ -44,24 +61,25 @@ class LocalStore {
   const std::optional<Error>& GetFailure() const { return failure_; }
 
  private:
+  bool HasReached(const wire::DiskPosition& position) const;
   void SetFailure(std::optional<Error> failure);
-  void SetRestored(bool is_restored);
-  void SaveState();
+  void PublishStatus();
+  void SaveState(Continuation continuation = nullptr);
 
   CoreContext& context_;
   const ClusterClock& clock_;
   bool stores_records_;
-  bool is_loaded_;
   bool is_replacement_;
   wire::StoreStatus status_;
+  wire::VoterState voter_;
   std::optional<Error> failure_;
   std::map<uint64_t, Continuation> pending_;
   uint64_t next_command_id_ = 1;
   Instant next_probe_time_;
-  uint64_t loaded_version_;
   uint64_t submitted_version_;  // `status_` has the latest synced one.
-  bool has_unversioned_write_ = false;
-  bool has_recovered_ = false;
+  bool has_unversioned_write_ = true;
+  // Saving a position raises no version, or idle nodes would keep each other saving.
+  bool has_unsaved_position_ = false;
 };
 
 }  // namespace seqsplit

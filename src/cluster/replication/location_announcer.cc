@@ -17,7 +17,7 @@ constexpr int kMaxMessageCountPerTick = 6;
 void LocationAnnouncer::HandleTick() {
   DetectStoreChange();
   if (!cursor_) {
-    if (context_.core.now < next_pass_time_ || !context_.directory.CanReleaseCopies()) return;
+    if (context_.core.now < next_pass_time_) return;
     pass_interval_ = std::min(pass_interval_ * kPassIntervalFactor, kMaxPassInterval);
     next_pass_time_ = context_.core.now + pass_interval_;
     cursor_ = "";

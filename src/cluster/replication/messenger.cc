@@ -20,6 +20,7 @@ void Messenger::RemoveEndedSubscriptions() {
 }
 
 void Messenger::Send(const NodeId& destination, wire::ReplicationMessage message) {
+  if (catalog_.IsRemoved(destination)) return;
   OutgoingMessage& outgoing = context_.outbox.messages.emplace_back();
   outgoing.destination = destination;
   outgoing.lane = message.is_repair() ? Lane::kRepair : Lane::kControl;

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/catalog/catalog.h"
 #include "cluster/outbox.h"
 #include "cluster/view.h"
 
@@ -39,14 +40,16 @@ class Messenger {
   };
 
   // `first_request_id` is random, so that replies to an earlier process match no subscription.
-  Messenger(CoreContext& context, const ClusterView& view, uint64_t first_request_id)
-      : context_(context), view_(view), next_request_id_(first_request_id) {}
+  Messenger(CoreContext& context, const ClusterView& view, const Catalog& catalog,
+            uint64_t first_request_id)
+      : context_(context), view_(view), catalog_(catalog), next_request_id_(first_request_id) {}
 
   uint64_t AllocateRequestId() { return next_request_id_++; }
   [[nodiscard]] Subscription Subscribe(ReplyHandler handler);
   void DispatchReply(const NodeId& sender, const wire::ReplicationMessage& message);
   void RemoveEndedSubscriptions();
 
+  // Nothing is sent to a removed node, because its removal carries the new cluster secret.
   void Send(const NodeId& destination, wire::ReplicationMessage message);
   void Reply(const ReplyAddress& address, wire::ReplicationMessage message);
 
@@ -56,6 +59,7 @@ class Messenger {
  private:
   CoreContext& context_;
   const ClusterView& view_;
+  const Catalog& catalog_;
   uint64_t next_request_id_;
   std::map<uint64_t, std::weak_ptr<ReplyHandler>> handlers_;
   std::map<NodeId, uint64_t> reset_counts_;

@@ -7,7 +7,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr Duration kLeaseWaitTimeout = std::chrono::seconds(2);
 constexpr Duration kClosedSessionTimeout = std::chrono::seconds(3);
 constexpr size_t kMaxClosedSessionCount = 256;
 
@@ -22,7 +21,7 @@ void OpenRecords::Create(SharedHeader header, std::vector<NodeId> compute_nodes)
 
 void OpenRecords::Open(const std::string& response_id) {
   Close(response_id);
-  records_[response_id].open_deadline = context_.core.now + kLeaseWaitTimeout;
+  records_[response_id].open_deadline = context_.core.now + kCatalogLeaseWaitTimeout;
   Poll();
 }
 
@@ -82,11 +81,11 @@ void OpenRecords::Poll() {
 }
 
 std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, OpenRecord& record) {
-  if (!record.has_reported_opening && !sync_.HasLease()) {
+  if (!record.has_reported_opening && !lease_.IsHeld()) {
     // Without a lease even the member list can be stale, so no lookup result is kept.
     record.session.reset();
     if (context_.core.now < record.open_deadline) return std::nullopt;
-    return MakeLeaseError();
+    return lease_.MakeQuorumError();
   }
   if (!record.session) {
     record.session = std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kClient);

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/replication/catalog_sync.h"
+#include "cluster/catalog/catalog_lease.h"
 #include "cluster/replication/record_listing.h"
 #include "cluster/replication/record_session.h"
 
@@ -15,8 +15,8 @@ namespace seqsplit {
 // The records that this node's gateway has open, and the events about them; see RecordService.
 class OpenRecords {
  public:
-  OpenRecords(ReplicationContext& context, const CatalogSync& sync)
-      : context_(context), sync_(sync) {}
+  OpenRecords(ReplicationContext& context, const CatalogLease& lease)
+      : context_(context), lease_(lease) {}
 
   void Create(SharedHeader header, std::vector<NodeId> compute_nodes);
   void Open(const std::string& response_id);
@@ -52,7 +52,7 @@ class OpenRecords {
   void PollIdempotencyLookups();
 
   ReplicationContext& context_;
-  const CatalogSync& sync_;
+  const CatalogLease& lease_;
   std::map<std::string, OpenRecord> records_;
   std::list<ClosedSession> closed_sessions_;
   std::map<CallId, RecordListing> idempotency_lookups_;

@@ -1,28 +1,45 @@
 #include "cluster/replication/record_calls.h"
 
+#include <algorithm>
+
 #include "base/overloaded.h"
+#include "cluster/cluster_settings.h"
 #include "cluster/replication/replica.h"
 
 namespace seqsplit {
 namespace {
 
-constexpr Duration kLeaseWaitTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kCallTimeout = std::chrono::seconds(6);
 constexpr size_t kMaxPendingCallCount = 1024;
 constexpr size_t kMaxRegistryKeySize = 256;
-constexpr size_t kMaxRegistryValueSize = 16 << 10;
+constexpr size_t kMaxRegistryValueSize = kMaxSettingBytes;
 
 CallFailed MakeFailure(Error error) {
   const bool is_transient = error.code == ErrorCode::kUnavailable;
   return {std::move(error), is_transient ? kRetryAfter : Duration(0)};
 }
 
-std::optional<ClientEvent> PollChange(CatalogChange& change,
-                                      const std::vector<WriteRegistryCall>& writes) {
-  const std::optional<Result<ChangeApplied>> applied = change.Poll();
-  if (!applied) return std::nullopt;
-  if (!*applied) return MakeFailure(applied->error());
-  return ChangeApplied{(*applied)->unreached_nodes, writes};
+Result<PreparedChange> PrepareRegistryChange(const Catalog& catalog, const RegistryChange& change) {
+  PreparedChange prepared{.is_ordered = change.is_ordered};
+  for (const auto& [key, value] : change.writes) {
+    const size_t value_size = value ? value->size() : 0;
+    if (key.size() > kMaxRegistryKeySize || value_size > kMaxRegistryValueSize) {
+      return MakeError(ErrorCode::kLimitExceeded,
+                       "The registry key has {} bytes and its value {}; the limits are {} and {}.",
+                       key.size(), value_size, kMaxRegistryKeySize, kMaxRegistryValueSize);
+    }
+    const wire::CatalogEntry* previous = catalog.Find(wire::CatalogEntry::REGISTRY, key);
+    if (value && previous != nullptr && previous->is_tombstone()) {
+      return MakeError(ErrorCode::kConflict,
+                       "The registry key was deleted and cannot be written again.");
+    }
+    *prepared.entries.Add() = catalog.BuildEntry(wire::CatalogEntry::REGISTRY, key, value);
+  }
+  for (const std::string& principal : change.purged_principals) {
+    *prepared.entries.Add() =
+        catalog.BuildEntry(wire::CatalogEntry::PURGE, principal, std::nullopt);
+  }
+  return prepared;
 }
 
 }  // namespace
@@ -44,6 +61,18 @@ void RecordCalls::Start(CallId call_id, const ClientCall& call) {
   pending.start_time = context_.core.now;
 }
 
+void RecordCalls::Close(CallId call_id) {
+  const auto entry = calls_.find(call_id);
+  if (entry == calls_.end()) return;
+  entry->second.is_closed = true;
+  if (!entry->second.change) calls_.erase(entry);
+}
+
+bool RecordCalls::HasPendingChange() const {
+  return std::ranges::any_of(calls_,
+                             [](const auto& entry) { return entry.second.change.has_value(); });
+}
+
 void RecordCalls::Poll() {
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     Outcome outcome = PollCall(entry->second);
@@ -51,17 +80,24 @@ void RecordCalls::Poll() {
       ++entry;
       continue;
     }
-    context_.core.outbox.client_events.emplace_back(entry->first, *std::move(outcome));
+    if (!entry->second.is_closed) {
+      context_.core.outbox.client_events.emplace_back(entry->first, *std::move(outcome));
+    }
     entry = calls_.erase(entry);
   }
 }
 
 RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
   const Duration elapsed_time = context_.core.now - pending.start_time;
-  if (pending.change) return PollChange(*pending.change, pending.writes);
-  if (!sync_.HasLease()) {
-    if (elapsed_time < kLeaseWaitTimeout) return std::nullopt;
-    return MakeFailure(MakeLeaseError());
+  if (pending.change) {
+    std::optional<Result<ChangeApplied>> applied = pending.change->Poll();
+    if (!applied) return std::nullopt;
+    if (!*applied) return MakeFailure(applied->error());
+    return **std::move(applied);
+  }
+  if (!services_.lease.IsHeld()) {
+    if (elapsed_time < kCatalogLeaseWaitTimeout) return std::nullopt;
+    return MakeFailure(services_.lease.MakeQuorumError());
   }
   if (elapsed_time >= kCallTimeout) {
     return MakeFailure({ErrorCode::kUnavailable, "Fewer than two machines can store the record."});
@@ -70,16 +106,31 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
       Overloaded{[&](const ReadRecordCall& call) {
                    return PollRead(pending, call.response_id, call.principal, /*cancels=*/false);
                  },
-                 [&](const CancelCall& call) {
+                 [&](const CancelCall& call) -> Outcome {
+                   if (const Status status = CheckKey(call.authorizing_key); !status) {
+                     return MakeFailure(status.error());
+                   }
                    return PollRead(pending, call.response_id, call.principal, /*cancels=*/true);
                  },
                  [&](const DeleteCall& call) { return PollDelete(pending, call); },
                  [&](const ListRecordsCall& call) { return PollList(pending, call); },
-                 [&](const WriteRegistryCall& call) { return PollRegistryWrite(pending, call); },
-                 [&](const ChangeRegistryCall& call) { return PollRegistryChange(pending, call); },
+                 [&](const WriteRegistryCall& call) {
+                   return StartChange(pending, "", [this, &call] {
+                     return PrepareRegistryChange(context_.catalog, {.writes = {call}});
+                   });
+                 },
+                 [&](const ChangeRegistryCall& call) {
+                   return StartChange(
+                       pending, call.authorizing_key, [this, &call]() -> Result<PreparedChange> {
+                         const RegistryReader read_registry =
+                             std::bind_front(&Catalog::ListRegistry, &context_.catalog);
+                         SEQSPLIT_ASSIGN_OR_RETURN(const RegistryChange change,
+                                                   call.build_change(read_registry));
+                         return PrepareRegistryChange(context_.catalog, change);
+                       });
+                 },
                  [&](const ReadRegistryCall& call) -> Outcome {
-                   return RegistryRead{context_.catalog.ListRegistry(call.key_prefix),
-                                       !call.checks_completeness || sync_.HasCompleteCatalog()};
+                   return RegistryRead{context_.catalog.ListRegistry(call.key_prefix)};
                  },
                  [](const auto&) -> Outcome { return std::nullopt; }},
       pending.call);
@@ -100,8 +151,11 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
   }
   if (cancels && session.GetState() == RecordState::kInProgress) {
     // The session's next lookup carries the marker to the replicas. This tells the other nodes.
-    const CatalogChange announcement(
-        context_, context_.catalog.Write(wire::CatalogEntry::CANCELLATION, response_id, ""));
+    wire::ReplicationMessage message;
+    *message.add_catalog_entries() = context_.catalog.BuildMarker(
+        wire::CatalogEntry::CANCELLATION, session.GetWriter()->GetRecord().metadata(), "");
+    context_.catalog.Merge(message.catalog_entries());
+    const Broadcast announcement(context_, Broadcast::Audience::kAllNodes, std::move(message));
     session.Poll();
     return std::nullopt;
   }
@@ -115,13 +169,22 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
   if (!pending.lookup) pending.lookup.emplace(context_, call.response_id, RecordPurpose::kDeletion);
   const std::optional<Result<FoundRecord>> found = pending.lookup->Poll();
   if (!found) return std::nullopt;
+  if (context_.catalog.IsDeleted(call.response_id)) {
+    return StartChange(
+        pending, call.authorizing_key,
+        [error = found->error()]() -> Result<PreparedChange> { return std::unexpected(error); });
+  }
   if (!*found) return MakeFailure(found->error());
   if ((*found)->longest_copy.metadata().principal() != call.principal) {
     return MakeFailure(MakeNotFoundError(call.response_id));
   }
-  pending.change.emplace(context_, context_.catalog.Write(wire::CatalogEntry::DELETION,
-                                                          call.response_id, std::nullopt));
-  return std::nullopt;
+  return StartChange(
+      pending, call.authorizing_key, [this, record = (*found)->longest_copy.metadata()] {
+        PreparedChange change;
+        *change.entries.Add() =
+            context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
+        return change;
+      });
 }
 
 RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, const ListRecordsCall& call) {
@@ -137,42 +200,22 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, const ListRecor
   return listed;
 }
 
-RecordCalls::Outcome RecordCalls::PollRegistryChange(PendingCall& pending,
-                                                     const ChangeRegistryCall& call) {
-  Catalog& catalog = context_.catalog;
-  if (!call.authorizing_key.empty() && catalog.ListRegistry(call.authorizing_key).empty()) {
-    return MakeFailure({ErrorCode::kUnauthenticated, "The API key is unknown or was revoked."});
-  }
-  const Result<RegistryChange> change =
-      call.build_change(std::bind_front(&Catalog::ListRegistry, &catalog));
-  if (!change) return MakeFailure(change.error());
-  std::vector<wire::CatalogEntry> entries;
-  for (const auto& [key, value] : change->writes) {
-    entries.push_back(catalog.Write(wire::CatalogEntry::REGISTRY, key, value));
-  }
-  pending.writes = change->writes;
-  pending.change.emplace(context_, entries);
+RecordCalls::Outcome RecordCalls::StartChange(PendingCall& pending, std::string authorizing_key,
+                                              CatalogChange::Builder build_change) {
+  pending.change.emplace(services_,
+                         [this, key = std::move(authorizing_key),
+                          build_change = std::move(build_change)]() -> Result<PreparedChange> {
+                           SEQSPLIT_RETURN_IF_ERROR(CheckKey(key));
+                           return build_change();
+                         });
   return std::nullopt;
 }
 
-RecordCalls::Outcome RecordCalls::PollRegistryWrite(PendingCall& pending,
-                                                    const WriteRegistryCall& call) {
-  const size_t value_size = call.value ? call.value->size() : 0;
-  if (call.key.size() > kMaxRegistryKeySize || value_size > kMaxRegistryValueSize) {
-    return MakeFailure(
-        {ErrorCode::kLimitExceeded,
-         fmt::format("The registry key has {} bytes and its value {}; the limits are {} and {}.",
-                     call.key.size(), value_size, kMaxRegistryKeySize, kMaxRegistryValueSize)});
-  }
-  const wire::CatalogEntry* previous =
-      context_.catalog.Find(wire::CatalogEntry::REGISTRY, call.key);
-  if (call.value && previous != nullptr && previous->is_tombstone()) {
-    return MakeFailure(
-        {ErrorCode::kConflict, "The registry key was deleted and cannot be written again."});
-  }
-  pending.change.emplace(
-      context_, context_.catalog.Write(wire::CatalogEntry::REGISTRY, call.key, call.value));
-  return std::nullopt;
+Status RecordCalls::CheckKey(const std::string& authorizing_key) const {
+  const wire::CatalogEntry* entry =
+      context_.catalog.Find(wire::CatalogEntry::REGISTRY, authorizing_key);
+  if (authorizing_key.empty() || (entry != nullptr && !entry->is_tombstone())) return {};
+  return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
 }
 
 }  // namespace seqsplit

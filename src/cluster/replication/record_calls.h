@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "cluster/replication/catalog_change.h"
+#include "cluster/catalog/catalog_change.h"
 #include "cluster/replication/open_records.h"
 
 namespace seqsplit {
@@ -13,12 +13,14 @@ namespace seqsplit {
 // call advances only while the node holds its lease, and fails with kUnavailable after a timeout.
 class RecordCalls {
  public:
-  RecordCalls(ReplicationContext& context, const CatalogSync& sync, OpenRecords& open_records)
-      : context_(context), sync_(sync), open_records_(open_records) {}
+  RecordCalls(const CatalogServices& services, OpenRecords& open_records)
+      : services_(services), context_(services.context), open_records_(open_records) {}
 
   void Start(CallId call_id, const ClientCall& call);
-  void Close(CallId call_id) { calls_.erase(call_id); }
+  // A change that has begun runs to its end, without an event.
+  void Close(CallId call_id);
   void Poll();
+  bool HasPendingChange() const;
 
  private:
   struct PendingCall {
@@ -28,7 +30,7 @@ class RecordCalls {
     std::optional<RecordLookup> lookup;
     std::optional<RecordListing> listing;
     std::optional<CatalogChange> change;
-    std::vector<WriteRegistryCall> writes;
+    bool is_closed = false;
   };
 
   // Each returns the call's event, or nothing while it waits.
@@ -38,11 +40,12 @@ class RecordCalls {
                    const std::string& principal, bool cancels);
   Outcome PollDelete(PendingCall& pending, const DeleteCall& call);
   Outcome PollList(PendingCall& pending, const ListRecordsCall& call);
-  Outcome PollRegistryChange(PendingCall& pending, const ChangeRegistryCall& call);
-  Outcome PollRegistryWrite(PendingCall& pending, const WriteRegistryCall& call);
+  Outcome StartChange(PendingCall& pending, std::string authorizing_key,
+                      CatalogChange::Builder build_change);
+  Status CheckKey(const std::string& authorizing_key) const;
 
+  CatalogServices services_;
   ReplicationContext& context_;
-  const CatalogSync& sync_;
   OpenRecords& open_records_;
   std::map<CallId, PendingCall> calls_;
 };

@@ -135,6 +135,8 @@ TEST(RecordCallsTest, RemovedNodeCountsAsMissingUntilItsCopiesAreRestored) {
 TEST(RecordCallsTest, ReadInANewClusterWaitsUntilTheStoresAreRestored) {
   TestCluster cluster(3);
   for (int index = 0; index < 3; ++index) cluster.RestartWithEmptyDisk(index);
+  cluster.ExecuteOperation(0, SaveStoreState{BuildFounderState("0", "0", /*random_id=*/2)});
+  cluster.RestartOnly({0, 1, 2});
   EXPECT_EQ(GetErrorCode(cluster.Call(0, ReadRecordCall{"resp_x", "ann"})), ErrorCode::kNotFound);
 }
 

@@ -32,11 +32,10 @@ RecordListing::RecordListing(ReplicationContext& context, const ListRecordsCall&
 
 std::optional<std::vector<wire::RecordSummary>> RecordListing::Poll() {
   if (!broadcast_.Poll()) {
-    const auto missing_count = std::ranges::count_if(context_.view.nodes, [&](const auto& entry) {
-      return entry.second.stores_records &&
-             !(broadcast_.GetReplies().contains(entry.first) &&
-               context_.directory.GetStatus(entry.first).state().is_restored());
-    });
+    const auto missing_count =
+        std::ranges::count_if(context_.storage_set.GetMembers(), [&](const NodeId& node) {
+          return !broadcast_.GetReplies().contains(node) || !context_.directory.IsRestored(node);
+        });
     if (broadcast_.GetElapsedTime() <
         (missing_count < kCommitMachineCount ? kSingleStragglerTimeout : kListingTimeout)) {
       return std::nullopt;
@@ -47,7 +46,7 @@ std::optional<std::vector<wire::RecordSummary>> RecordListing::Poll() {
     for (const wire::RecordSummary& summary : message.list_reply().records()) {
       const wire::RecordMetadata& metadata = summary.metadata();
       if (context_.catalog.IsDeleted(metadata.response_id()) ||
-          context_.clock.IsExpired(metadata)) {
+          context_.catalog.IsPurged(metadata.principal()) || context_.clock.IsExpired(metadata)) {
         continue;
       }
       const wire::RecordSummary*& longest =

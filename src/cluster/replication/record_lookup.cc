@@ -31,9 +31,9 @@ RecordLookup::RecordLookup(ReplicationContext& context, std::string response_id,
 
 void RecordLookup::SendRequest() {
   is_cancelled_ = context_.catalog.IsCancelled(response_id_);
-  retired_digest_ = context_.roster.GetRetiredDigest();
+  retired_digest_ = context_.storage_set.GetRetiredDigest();
   restored_disk_ids_.clear();
-  for (const auto& [node, is_admitted] : context_.roster.GetMembers()) {
+  for (const NodeId& node : context_.storage_set.GetMembers()) {
     if (!context_.directory.IsRestored(node)) continue;
     restored_disk_ids_[node] = context_.directory.GetStatus(node).state().disk_id();
   }
@@ -72,7 +72,8 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
   } else if (HasQuorum()) {
     return not_found();
   }
-  if (!has_all_replies && elapsed_time < kLookupTimeout) return std::nullopt;
+  if ((!has_all_replies || IsConfigurationStale()) && elapsed_time < kLookupTimeout)
+    return std::nullopt;
   // Every store answers, so some only lack their restoration, which takes a moment in a new
   // cluster.
   if (!is_repair && HasEveryMemberReplied() &&
@@ -95,21 +96,28 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::RecordCopy& lo
     if (final_count >= 0 && final_count <= longest_count) return final_count;
     // The last tokens may have been on one disk only, which is gone. They were never delivered.
   } else if (HasQuorum() && CountMissingReplies() == 0) {
-    context_.catalog.Write(wire::CatalogEntry::CANCELLATION, response_id_,
-                           std::to_string(longest_count));
+    context_.catalog.MergeEntry(context_.catalog.BuildMarker(
+        wire::CatalogEntry::CANCELLATION, longest_copy.metadata(), std::to_string(longest_count)));
   }
   if (HasQuorum() || IsFinished(longest_copy)) return longest_count;
   return std::nullopt;
 }
 
 bool RecordLookup::HasQuorum() const {
-  return CountMissingReplies() <
-         std::min<int64_t>(kCommitMachineCount, std::ssize(context_.roster.GetMembers()));
+  return !IsConfigurationStale() &&
+         CountMissingReplies() <
+             std::min<int64_t>(kCommitMachineCount, std::ssize(context_.storage_set.GetMembers()));
+}
+
+bool RecordLookup::IsConfigurationStale() const {
+  return std::ranges::any_of(broadcast_->GetReplies(), [&](const auto& entry) {
+    return entry.second.lookup_reply().slot() > context_.storage_set.GetSlot();
+  });
 }
 
 bool RecordLookup::HasEveryMemberReplied() const {
-  return std::ranges::all_of(context_.roster.GetMembers(), [&](const auto& member) {
-    return broadcast_->GetReplies().contains(member.first);
+  return std::ranges::all_of(context_.storage_set.GetMembers(), [&](const NodeId& node) {
+    return broadcast_->GetReplies().contains(node);
   });
 }
 
@@ -117,13 +125,13 @@ int RecordLookup::CountMissingReplies() const {
   const wire::RecordCopy* longest_copy = FindLongestCopy();
   const int found_length = longest_copy == nullptr ? 0 : longest_copy->tokens_size() + 1;
   int missing_count = 0;
-  for (const auto& [node, is_admitted] : context_.roster.GetMembers()) {
+  for (const NodeId& node : context_.storage_set.GetMembers()) {
     const auto reply = broadcast_->GetReplies().find(node);
     const auto restored = restored_disk_ids_.find(node);
     const bool counts = reply != broadcast_->GetReplies().end() &&
                         restored != restored_disk_ids_.end() &&
                         context_.directory.IsRestored(node) &&
-                        context_.roster.GetRetiredDigest() == retired_digest_ &&
+                        context_.storage_set.GetRetiredDigest() == retired_digest_ &&
                         reply->second.lookup_reply().disk_id() == restored->second &&
                         reply->second.lookup_reply().released_length() <= found_length;
     if (!counts) ++missing_count;
@@ -136,7 +144,8 @@ const wire::RecordCopy* RecordLookup::FindLongestCopy() const {
   bool is_expired = true;
   for (const auto& [node, message] : broadcast_->GetReplies()) {
     const wire::LookupReply& reply = message.lookup_reply();
-    if (!reply.has_copy()) continue;
+    if (!reply.has_copy() || context_.catalog.IsPurged(reply.copy().metadata().principal()))
+      continue;
     is_expired &= context_.clock.IsExpired(reply.copy().metadata());
     if (!longest || reply.copy().tokens_size() > longest->tokens_size()) longest = &reply.copy();
   }

@@ -30,14 +30,13 @@ struct FoundRecord {
   uint64_t generation = 0;  // The greatest of all replies.
 };
 
-// The same for a record that never existed, was deleted, has expired or is another principal's.
 // True if the last token of `copy` ends its response.
 bool IsFinished(const wire::RecordCopy& copy);
 
 // Asks every storage node for its copy of a record.
 //
-// A commit is on two machines, so the replies of all but one node of the StorageRoster include it.
-// Each reply brings its sender's roster, and a store that is not restored does not count. That
+// A commit is on two machines, so the replies of all but one node of the StorageSet include it.
+// No reply may have a later configuration, and a store that is not restored does not count. That
 // quorum is required to conclude that a record does not exist, to read an unfinished one, and to
 // fix the length of a cancelled one. Otherwise any copy will do, because missing tokens are
 // generated again, identically.
@@ -56,6 +55,7 @@ class RecordLookup {
 
  private:
   void SendRequest();
+  bool IsConfigurationStale() const;
   bool HasEveryMemberReplied() const;
   int CountMissingReplies() const;
   bool HasQuorum() const;

@@ -45,8 +45,7 @@ void RecordRepair::StartRepair(const std::string& response_id) {
 
 void RecordRepair::StartSurplusRepair() {
   const auto next = surplus_ids_.upper_bound(surplus_cursor_);
-  if (next == surplus_ids_.end() || !context_.directory.IsWritable(context_.view.self) ||
-      !context_.directory.CanReleaseCopies()) {
+  if (next == surplus_ids_.end() || !context_.directory.IsWritable(context_.view.self)) {
     surplus_cursor_.clear();
     next_surplus_time_ = context_.core.now + kRetryDelay;
     return;

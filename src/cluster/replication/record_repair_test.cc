@@ -59,7 +59,7 @@ TEST(RecordRepairTest, StoreWithOlderVersionCountsAsEmptied) {
   cluster.Start(0);
   cluster.RunFor(2s);
   EXPECT_THAT(cluster.ListHolders(id, 4), SizeIs(3));
-  EXPECT_EQ(cluster.GetReplication(0).DescribeStatus()["is_restored"], true);
+  EXPECT_TRUE(cluster.GetNode(0).store->LoadSnapshot().state.is_restored());
 }
 
 TEST(RecordRepairTest, EmptiedDiskIsRestoredWhileRecordsAreOpen) {
@@ -71,7 +71,7 @@ TEST(RecordRepairTest, EmptiedDiskIsRestoredWhileRecordsAreOpen) {
     cluster.AppendTokens(0, id, index, index + 1);
     cluster.RunFor(kTickInterval);
   }
-  EXPECT_EQ(cluster.GetReplication(emptied).DescribeStatus()["is_restored"], true);
+  EXPECT_TRUE(cluster.GetNode(emptied).store->LoadSnapshot().state.is_restored());
   EXPECT_THAT(cluster.ListHolders(id, 125), SizeIs(3));
 }
 

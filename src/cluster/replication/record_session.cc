@@ -17,6 +17,8 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_created_unix_ms(header_->created_unix_ms());
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
   metadata.set_api_metadata(header_->api_metadata());
+  metadata.set_is_temporary(header_->is_temporary());
+  metadata.set_retention_ms(context.clock.GetRetentionMs());
   writer_.emplace(context, std::move(record), purpose_, std::move(compute_nodes));
 }
 
@@ -28,7 +30,8 @@ RecordSession::RecordSession(ReplicationContext& context, std::string response_i
 
 void RecordSession::Poll() {
   if (failure_) return;
-  if (context_.catalog.IsDeleted(response_id_)) {
+  if (context_.catalog.IsDeleted(response_id_) ||
+      (header_ && context_.catalog.IsPurged(header_->principal()))) {
     Fail(MakeNotFoundError(response_id_));
     return;
   }

@@ -190,7 +190,7 @@ bool RecordWriter::NeedsWrite(const ReplicaState& replica) const {
   return replica.sent_count != record_.tokens_size() ||
          replica.sent_generation != replica.required_generation ||
          record_.metadata().activity().cluster_time_ms() - replica.sent_activity_time_ms >=
-             context_.clock.GetRenewalIntervalMs();
+             context_.clock.GetRenewalIntervalMs(record_.metadata());
 }
 
 void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
@@ -228,7 +228,7 @@ bool RecordWriter::IsLate(const ReplicaState& replica, Duration timeout) const {
          context_.core.now >= replica.pending_writes.front().send_time + timeout;
 }
 
-std::vector<NodeId> RecordWriter::SelectKeepers() const {
+std::vector<NodeId> RecordWriter::SelectRetainedReplicas() const {
   std::set<std::tuple<bool, uint64_t, NodeId>> ranks;
   for (const auto& [node, replica] : replicas_) {
     if (replica.synced_count == record_.tokens_size() && !replica.has_failed &&
@@ -236,25 +236,26 @@ std::vector<NodeId> RecordWriter::SelectKeepers() const {
       ranks.emplace(replica.required_generation == 0, HashNode(node), node);
     }
   }
-  std::vector<NodeId> keepers;
+  std::vector<NodeId> retained_replicas;
   std::set<std::string_view> machines;
-  for (const auto& [is_new_keeper, hash, node] : ranks) {
-    if (std::ssize(keepers) == kReplicaCount) break;
-    if (machines.insert(context_.view.nodes.at(node).machine_id).second) keepers.push_back(node);
+  for (const auto& [is_newly_retained, hash, node] : ranks) {
+    if (std::ssize(retained_replicas) == kReplicaCount) break;
+    if (machines.insert(context_.view.nodes.at(node).machine_id).second)
+      retained_replicas.push_back(node);
   }
-  return keepers;
+  return retained_replicas;
 }
 
 bool RecordWriter::PublishLocations() {
   if (!IsFullyCommitted()) return false;
   if (!has_written_ && purpose_ != RecordPurpose::kRepair) return true;
-  const std::vector<NodeId> keepers = SelectKeepers();
-  if (std::ssize(keepers) < context_.directory.GetTargetReplicaCount()) return false;
+  const std::vector<NodeId> retained_replicas = SelectRetainedReplicas();
+  if (std::ssize(retained_replicas) < context_.directory.GetTargetReplicaCount()) return false;
   // A new record without a substitute has no surplus copy, which saves a write to each replica.
   const uint64_t generation =
       is_new_ && std::ssize(holders_) <= kReplicaCount ? 0 : new_generation_;
   bool is_synced = true;
-  for (const NodeId& node : keepers) {
+  for (const NodeId& node : retained_replicas) {
     ReplicaState& replica = replicas_.at(node);
     replica.required_generation = generation;
     SendWrites(node, replica);
@@ -267,9 +268,8 @@ bool RecordWriter::PublishLocations() {
   update.set_response_id(record_.metadata().response_id());
   update.set_token_count(record_.tokens_size());
   update.set_generation(generation);
-  update.set_releases_copies(generation != 0 && std::ssize(keepers) == kReplicaCount &&
-                             context_.directory.CanReleaseCopies());
-  for (const NodeId& node : keepers) {
+  update.set_releases_copies(generation != 0 && std::ssize(retained_replicas) == kReplicaCount);
+  for (const NodeId& node : retained_replicas) {
     wire::ReplicaLocation& location = *update.add_locations();
     location.set_node(node);
     location.set_disk_id(replicas_.at(node).disk_id);

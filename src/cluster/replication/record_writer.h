@@ -32,9 +32,9 @@ class RecordWriter {
   bool IsFullyCommitted() const { return committed_count_ == record_.tokens_size(); }
   bool HasConflict() const { return has_conflict_; }
 
-  // Once the target number of replicas have the whole record, selects them as its keepers and has
-  // them sync a new generation. Then tells every holder, so that the others release their copies,
-  // and returns true. Only a repair publishes a record that it has not written to.
+  // Once the target number of replicas have the whole record, selects them as the retained replicas
+  // and has them sync a new generation. Then tells every holder, so that the others release their
+  // copies, and returns true. Only a repair publishes a record that it has not written to.
   bool PublishLocations();
 
  private:
@@ -51,7 +51,7 @@ class RecordWriter {
     std::optional<int> sent_count;  // Nothing until the header is sent.
     std::optional<int> synced_count;
     int64_t sent_activity_time_ms = 0;
-    uint64_t required_generation = 0;  // Set when it becomes a keeper.
+    uint64_t required_generation = 0;  // Set when it is selected as a retained replica.
     uint64_t sent_generation = 0;
     uint64_t synced_generation = 0;
     std::deque<PendingWrite> pending_writes;
@@ -67,7 +67,7 @@ class RecordWriter {
   void SendWrites(const NodeId& node, ReplicaState& replica);
   void UpdateCommittedCount();
   // Returns up to kReplicaCount long-term replicas with the whole record, on distinct machines.
-  std::vector<NodeId> SelectKeepers() const;
+  std::vector<NodeId> SelectRetainedReplicas() const;
   uint64_t HashNode(const NodeId& node) const;
   bool IsLate(const ReplicaState& replica, Duration timeout) const;
 

@@ -109,11 +109,14 @@ TEST(RecordWriterTest, ResumeCommitsTokensThatOnlyOneReplicaHas) {
 TEST(RecordWriterTest, CopiesSeenBeforeTheLeaseDoNotCommit) {
   TestCluster cluster(3);
   const std::string id = cluster.CreateClosedRecord(0, 2);
-  for (int index = 0; index < 3; ++index) cluster.Crash(index);
-  cluster.Start(1);
-  cluster.Start(2);
+  cluster.RestartOnly({1, 2});
   cluster.GetReplication(1).OpenRecord(id);
   cluster.RunFor(500ms);
+  EXPECT_FALSE(cluster.GetReplication(1).HasLease());
+  cluster.drops_message = [&](int sender, int, const auto&) {
+    return sender == 2 && cluster.GetReplication(1).HasLease();
+  };
+  cluster.RunFor(1s);
   cluster.Crash(2);
   cluster.RunFor(1s);
   EXPECT_TRUE(cluster.FindLastEvent<RecordOpened>(1));

@@ -83,8 +83,7 @@ void Replica::HandleLookup(const ReplyAddress& address, const std::string& respo
           reply.set_released_length(event.summary->released_length());
         }
         if (event.status) reply.set_disk_id(context_.store.GetStatus().state().disk_id());
-        if (!address.is_repair)
-          context_.catalog.AppendRosterEntries(*message.mutable_catalog_entries());
+        reply.set_slot(context_.storage_set.GetSlot());
         ReplyWithMarkers(address, response_id, std::move(message));
       });
 }
@@ -101,8 +100,9 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
             : keys.lower_bound({request.cursor_created_unix_ms(), request.cursor_response_id()});
     for (auto key = std::make_reverse_iterator(end); key != keys.rend(); ++key) {
       const wire::RecordSummary& summary = records_.at(key->second);
-      if (!request.idempotency_key().empty() &&
-          request.idempotency_key() != summary.metadata().idempotency_key()) {
+      if (request.idempotency_key().empty()
+              ? summary.metadata().is_temporary()
+              : request.idempotency_key() != summary.metadata().idempotency_key()) {
         continue;
       }
       wire::RecordSummary& listed = *reply.add_records();
@@ -142,19 +142,17 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   if (can_write) context_.store.Submit(SaveLocations{update});
 }
 
-void Replica::HandleChange(const ReplyAddress& address, const Catalog::Entries& entries) {
-  SaveCatalogEntries save;
-  for (const wire::CatalogEntry& entry : entries) {
-    if (const wire::CatalogEntry* merged = context_.catalog.Find(entry.kind(), entry.key())) {
-      save.entries.push_back(*merged);
-    }
+void Replica::PurgeRecords(const std::string& principal) {
+  const auto owned = records_by_principal_.find(principal);
+  if (owned == records_by_principal_.end()) return;
+  // The markers make the other nodes erase the context that they have cached for these records.
+  Catalog::Entries markers;
+  for (const auto& [created_unix_ms, response_id] : owned->second) {
+    if (context_.catalog.IsDeleted(response_id)) continue;
+    *markers.Add() = context_.catalog.BuildMarker(
+        wire::CatalogEntry::DELETION, records_.at(response_id).metadata(), std::nullopt);
   }
-  context_.store.Submit(std::move(save), [this, address](const StoreEvent& event) {
-    wire::ReplicationMessage message;
-    message.mutable_change_reply()->set_is_synced(event.status && failed_erasures_.empty());
-    context_.catalog.AppendRosterEntries(*message.mutable_catalog_entries());
-    context_.messenger.Reply(address, std::move(message));
-  });
+  context_.catalog.Merge(markers);
 }
 
 void Replica::Erase(const std::string& response_id) {
@@ -195,10 +193,11 @@ void Replica::IndexRecord(wire::RecordSummary summary) {
     released_summaries_[response_id] = std::move(summary);
   } else {
     released_summaries_.erase(response_id);
-    records_by_principal_[summary.metadata().principal()].emplace(
-        summary.metadata().created_unix_ms(), response_id);
+    const std::string principal = summary.metadata().principal();
+    records_by_principal_[principal].emplace(summary.metadata().created_unix_ms(), response_id);
     records_[response_id] = std::move(summary);
     changed_records_.insert(response_id);
+    if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   }
   if (context_.catalog.IsDeleted(response_id)) Erase(response_id);
 }

@@ -27,8 +27,8 @@ class Replica {
   void HandleList(const ReplyAddress& address, const wire::ListRequest& request);
   void HandleLocationUpdate(const wire::LocationUpdate& update);
 
-  // Replies once `entries`, which the catalog has merged, and their erasures are synced.
-  void HandleChange(const ReplyAddress& address, const Catalog::Entries& entries);
+  // Writes a deletion marker for each record of `principal` that this node holds.
+  void PurgeRecords(const std::string& principal);
 
   // Erases this node's copy or released summary, if it has one.
   void Erase(const std::string& response_id);

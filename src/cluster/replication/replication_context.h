@@ -2,8 +2,8 @@
 
 #include <random>
 
+#include "cluster/catalog/catalog.h"
 #include "cluster/replication.h"
-#include "cluster/replication/catalog.h"
 #include "cluster/replication/messenger.h"
 #include "cluster/replication/store_directory.h"
 
@@ -19,12 +19,12 @@ struct ReplicationContext {
       : core(core_context),
         view(cluster_view),
         random(settings.random_seed),
-        messenger(core, view, random()),
         clock(core, settings, snapshot.state.cluster_time_ms()),
         store(core, clock, snapshot, view.nodes.at(view.self).stores_records, random() | 1),
         catalog(store, clock, snapshot.catalog),
-        roster(catalog, view),
-        directory(view, store, roster) {}
+        messenger(core, view, catalog, random()),
+        storage_set(store, catalog, clock, view),
+        directory(view, store, storage_set) {}
 
   // Returns a duration in [0, limit).
   Duration DrawDuration(Duration limit) { return Duration(random() % limit.count()); }
@@ -32,11 +32,11 @@ struct ReplicationContext {
   CoreContext& core;
   const ClusterView& view;
   std::mt19937_64 random;
-  Messenger messenger;
   ClusterClock clock;
   LocalStore store;
   Catalog catalog;
-  StorageRoster roster;
+  Messenger messenger;
+  StorageSet storage_set;
   StoreDirectory directory;
 };
 

@@ -13,7 +13,8 @@ void StoreDirectory::Update(const NodeId& node, const wire::StoreStatus& status)
     return;
   }
   const uint64_t known_disk_id = known.state().disk_id();
-  if (known_disk_id != 0 && known_disk_id != status.state().disk_id() && roster_.IsAdmitted(node)) {
+  if (known_disk_id != 0 && known_disk_id != status.state().disk_id() &&
+      storage_set_.IsAdmitted(node)) {
     replaced_disk_ids_[node] = known_disk_id;
   }
   known = status;
@@ -26,22 +27,18 @@ const wire::StoreStatus& StoreDirectory::GetStatus(const NodeId& node) const {
 }
 
 bool StoreDirectory::IsRestored(const NodeId& node) const {
-  const wire::StoreState& state = GetStatus(node).state();
-  return state.is_restored() && state.retired_digest() == roster_.GetRetiredDigest();
+  const wire::StoreStatus& status = GetStatus(node);
+  return status.is_verified() && status.state().is_restored() &&
+         status.state().retired_digest() == storage_set_.GetRetiredDigest();
 }
 
 bool StoreDirectory::IsWritable(const NodeId& node) const {
-  return view_.IsReachable(node) && GetStatus(node).accepts_writes() && roster_.IsAdmitted(node);
+  return view_.IsReachable(node) && GetStatus(node).accepts_writes() &&
+         storage_set_.IsAdmitted(node);
 }
 
 bool StoreDirectory::IsLongTermReplica(const NodeId& node) const {
   return IsWritable(node) && !view_.nodes.at(node).is_draining;
-}
-
-bool StoreDirectory::CanReleaseCopies() const {
-  return std::ranges::all_of(statuses_, [&](const auto& entry) {
-    return entry.second.supports_generations() || !view_.IsReachable(entry.first);
-  });
 }
 
 int StoreDirectory::CountWritableMachines() const {

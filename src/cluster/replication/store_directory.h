@@ -4,8 +4,8 @@
 #include <set>
 #include <string>
 
+#include "cluster/catalog/storage_set.h"
 #include "cluster/replication/local_store.h"
-#include "cluster/replication/storage_roster.h"
 #include "cluster/view.h"
 
 namespace seqsplit {
@@ -19,8 +19,8 @@ inline constexpr int kReplicaCount = 3;
 class StoreDirectory {
  public:
   StoreDirectory(const ClusterView& view, const LocalStore& local_store,
-                 const StorageRoster& roster)
-      : view_(view), local_store_(local_store), roster_(roster) {}
+                 const StorageSet& storage_set)
+      : view_(view), local_store_(local_store), storage_set_(storage_set) {}
 
   void Update(const NodeId& node, const wire::StoreStatus& status);
 
@@ -36,14 +36,11 @@ class StoreDirectory {
   // True if `node` has the copies that were lost with its earlier stores and with retired nodes.
   bool IsRestored(const NodeId& node) const;
 
-  // True if `node` is reachable, admitted and on storage duty.
+  // True if `node` is reachable, admitted and accepts writes.
   bool IsWritable(const NodeId& node) const;
 
   // True if `node` is writable and not draining, so that its copies count as replicas.
   bool IsLongTermReplica(const NodeId& node) const;
-
-  // False while a reachable node runs a release that ignores generations and released summaries.
-  bool CanReleaseCopies() const;
 
   // Both counts stop at kReplicaCount.
   int CountWritableMachines() const;
@@ -55,7 +52,7 @@ class StoreDirectory {
 
   const ClusterView& view_;
   const LocalStore& local_store_;
-  const StorageRoster& roster_;
+  const StorageSet& storage_set_;
   std::map<NodeId, wire::StoreStatus> statuses_;
   std::map<NodeId, wire::StoreState> previous_states_;
   std::map<NodeId, uint64_t> replaced_disk_ids_;

@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cluster/catalog/offline_changes.h"
 #include "cluster/replication.h"
 #include "store/record_store.h"
 
@@ -32,9 +33,10 @@ struct TestNode {
   bool is_store_unreadable = false;  // At its next start.
   bool is_late_member = false;
   uint64_t incarnation = 0;
+  RegistryEntries initial_registry_entries;
   std::unique_ptr<RecordStore> store = RecordStore::OpenInMemory();
   std::vector<StoreCommand> unsynced_commands;
-  std::deque<std::pair<NodeId, wire::ReplicationMessage>> inbox;
+  std::deque<std::pair<NodeId, wire::Envelope>> inbox;
   CoreContext context;
   ClusterView view;
   std::unique_ptr<Replication> replication;
@@ -43,7 +45,7 @@ struct TestNode {
 
 class TestCluster {
  public:
-  // Nodes are named "0", "1" and so on, and are all caught up on return.
+  // Nodes are named "0", "1" and so on, and are all caught up on return. Node 0 is the founder.
   explicit TestCluster(int node_count, Duration retention_period = std::chrono::days(30),
                        Duration min_marker_lifetime = Duration(0))
       : retention_period_(retention_period),
@@ -51,6 +53,7 @@ class TestCluster {
         nodes_(node_count),
         sides_(node_count, 0) {
     for (int index = 0; index < node_count; ++index) nodes_[index].machine_id = GetName(index);
+    ExecuteOperation(0, SaveStoreState{BuildFounderState("0", "0", /*random_id=*/1)});
     for (int index = 0; index < node_count; ++index) Start(index);
     RunFor(std::chrono::seconds(3));
   }
@@ -69,7 +72,8 @@ class TestCluster {
         node.context, node.view,
         ReplicationSettings{.retention_period = retention_period_,
                             .random_seed = node.incarnation,
-                            .min_marker_lifetime = min_marker_lifetime_},
+                            .min_marker_lifetime = min_marker_lifetime_,
+                            .initial_registry_entries = node.initial_registry_entries},
         node.is_store_unreadable ? StoreSnapshot{.failure = Error{ErrorCode::kDataCorrupt}}
                                  : node.store->LoadSnapshot());
   }
@@ -81,6 +85,24 @@ class TestCluster {
     node.unsynced_commands.clear();
     node.inbox.clear();
     UpdateViews();
+  }
+
+  StoreEvent ExecuteOperation(int index, StoreOperation operation) {
+    const std::vector<StoreCommand> commands = {{1, std::move(operation)}};
+    return nodes_[index].store->ExecuteBatch(commands)[0];
+  }
+
+  // Requires that the node is not running.
+  void EditStoreState(int index, const std::function<void(wire::StoreState&)>& edit) {
+    wire::StoreState state = nodes_[index].store->LoadSnapshot().state;
+    edit(state);
+    ExecuteOperation(index, SaveStoreState{state});
+  }
+
+  // Crashes every node, and starts these.
+  void RestartOnly(const std::vector<int>& indexes) {
+    for (int index = 0; index < std::ssize(nodes_); ++index) Crash(index);
+    for (const int index : indexes) Start(index);
   }
 
   void RestartWithEmptyDisk(int index) {
@@ -148,8 +170,15 @@ class TestCluster {
   }
 
   ClientEvent Call(int index, const ClientCall& call) {
-    const CallId call_id = ++call_count_;
-    GetReplication(index).HandleCall(call_id, call);
+    return WaitForEvent(StartCall(index, call));
+  }
+
+  CallId StartCall(int index, const ClientCall& call) {
+    GetReplication(index).HandleCall(++call_count_, call);
+    return call_count_;
+  }
+
+  ClientEvent WaitForEvent(CallId call_id) {
     DeliverAll();
     for (int tick = 0; tick < 500 && !call_events_.contains(call_id); ++tick) RunFor(kTickInterval);
     return call_events_.at(call_id);
@@ -160,6 +189,7 @@ class TestCluster {
     auto header = std::make_shared<wire::ResponseHeader>();
     header->set_principal("ann");
     header->set_idempotency_key(idempotency_key);
+    header->set_is_temporary(creates_temporary_records);
     header->set_created_unix_ms(unix_ms++);
     header->mutable_prompt_tokens()->Resize(5000, 1000);
     header->set_response_id(ComputeResponseId(*header));
@@ -183,8 +213,7 @@ class TestCluster {
   }
 
   std::optional<wire::RecordCopy> ReadCopy(int index, const std::string& response_id) {
-    const std::vector<StoreCommand> read = {{1, ReadStoredRecord{response_id}}};
-    return nodes_[index].store->ExecuteBatch(read)[0].copy;
+    return ExecuteOperation(index, ReadStoredRecord{response_id}).copy;
   }
 
   // Returns the nodes, running or not, whose stores have at least `token_count` tokens.
@@ -218,7 +247,10 @@ class TestCluster {
   }
 
   int64_t unix_ms = 1'800'000'000'000;
+  bool creates_temporary_records = false;
   std::set<Lane> stalled_lanes;  // Their messages never arrive.
+  std::function<bool(int sender, int receiver, const wire::ReplicationMessage&)> drops_message =
+      [](int, int, const auto&) { return false; };
   int64_t sent_byte_count = 0;
   std::map<wire::ReplicationMessage::BodyCase, int> sent_message_counts;
 
@@ -231,8 +263,9 @@ class TestCluster {
     TestNode& node = nodes_[index];
     if (!node.is_running || node.is_paused) return false;
     bool has_progress = !node.inbox.empty();
-    for (const auto& [sender, message] : std::exchange(node.inbox, {})) {
-      node.replication->HandleMessage(sender, message);
+    for (const auto& [sender, envelope] : std::exchange(node.inbox, {})) {
+      if (!node.replication->AdmitSender(sender, envelope.identity())) continue;
+      node.replication->HandleMessage(sender, envelope.replication());
     }
     if (!node.is_disk_stalled && !node.unsynced_commands.empty()) {
       has_progress = true;
@@ -242,17 +275,19 @@ class TestCluster {
       }
     }
     for (RecordEvent& event : node.replication->TakeEvents()) node.events.push_back(event);
+    node.replication->StampOutgoingMessages();
     Outbox outbox = std::exchange(node.context.outbox, {});
     for (StoreCommand& command : outbox.store_commands) node.unsynced_commands.push_back(command);
     for (auto& [call_id, event] : outbox.client_events) call_events_[call_id] = event;
     for (const OutgoingMessage& message : outbox.messages) {
       const int destination = std::stoi(message.destination);
       if (destination >= std::ssize(nodes_) || !IsConnected(index, destination) ||
-          stalled_lanes.contains(message.lane))
+          stalled_lanes.contains(message.lane) ||
+          drops_message(index, destination, message.envelope.replication()))
         continue;
       sent_byte_count += static_cast<int64_t>(message.envelope.ByteSizeLong());
       ++sent_message_counts[message.envelope.replication().body_case()];
-      nodes_[destination].inbox.emplace_back(GetName(index), message.envelope.replication());
+      nodes_[destination].inbox.emplace_back(GetName(index), message.envelope);
     }
     return has_progress || !outbox.messages.empty() || !outbox.store_commands.empty();
   }
@@ -266,6 +301,11 @@ class TestCluster {
   CallId call_count_ = 0;
   std::map<CallId, ClientEvent> call_events_;
 };
+
+inline RegistryEntries ReadRegistry(TestCluster& cluster, int index,
+                                    const std::string& key_prefix) {
+  return std::get<RegistryRead>(cluster.Call(index, ReadRegistryCall{key_prefix})).entries;
+}
 
 // Returns nothing if the call succeeded.
 inline std::optional<ErrorCode> GetErrorCode(const ClientEvent& event) {

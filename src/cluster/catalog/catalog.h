@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -11,7 +12,10 @@
 
 namespace seqsplit {
 
-// The registry, the storage roster and the deletion and cancellation markers. Every node holds all
+// Returns the node that `entry` removes from the cluster, if any.
+std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry);
+
+// The registry, and the deletion, cancellation and purge markers. Every node holds all
 // of them. Merging is commutative and idempotent: a tombstone wins, then the greater version, then
 // the greater value. Entries are hashed into buckets, so that two nodes find their differences by
 // comparing digests.
@@ -26,18 +30,23 @@ class Catalog {
   // Applies `entries` at once and saves those that changed the catalog.
   void Merge(const Entries& entries);
 
-  // Creates an entry that supersedes the one held here, merges it and returns it.
-  wire::CatalogEntry Write(wire::CatalogEntry::Kind kind, const std::string& key,
-                           const std::optional<std::string>& value);
+  void MergeEntry(const wire::CatalogEntry& entry);
+
+  // Both return an entry that supersedes the one held here. No `value` makes a tombstone.
+  wire::CatalogEntry BuildEntry(wire::CatalogEntry::Kind kind, const std::string& key,
+                                const std::optional<std::string>& value) const;
+  wire::CatalogEntry BuildMarker(wire::CatalogEntry::Kind kind, const wire::RecordMetadata& record,
+                                 const std::optional<std::string>& value) const;
 
   // Returns null if there is no entry. The pointer is valid until the next change.
   const wire::CatalogEntry* Find(wire::CatalogEntry::Kind kind, const std::string& key) const;
   bool IsDeleted(const std::string& response_id) const;
   bool IsCancelled(const std::string& response_id) const;
+  bool IsPurged(const std::string& principal) const;
+  bool IsRemoved(const NodeId& node) const { return removed_nodes_.contains(node); }
   void AppendMarkers(const std::string& response_id, Entries& output) const;
 
-  const std::map<NodeId, wire::CatalogEntry>& GetRosterEntries() const { return roster_entries_; }
-  void AppendRosterEntries(Entries& output) const;
+  const std::set<NodeId>& GetLegacyStorageNodes() const { return legacy_storage_nodes_; }
 
   // Returns the registry's keys that start with `key_prefix`, and their values, in order.
   std::vector<std::pair<std::string, std::string>> ListRegistry(
@@ -48,12 +57,16 @@ class Catalog {
 
   // Returns and clears the response IDs whose deletion was learned since the last call.
   std::vector<std::string> TakeNewDeletions() { return std::exchange(new_deletions_, {}); }
+  // The same for purged principals.
+  std::vector<std::string> TakeNewPurges() { return std::exchange(new_purges_, {}); }
 
   uint64_t GetDigest() const { return digest_; }
   uint64_t GetBucketDigest(int bucket) const { return buckets_[bucket].digest; }
   void AppendBucket(int bucket, Entries& output) const;
 
   void DropExpiredMarkers();
+  // Drops every registry entry except the tombstones and the removals of nodes.
+  void DropRegistryValues();
   void SaveAll();
 
  private:
@@ -65,7 +78,7 @@ class Catalog {
 
   bool Insert(const wire::CatalogEntry& entry);
   void ToggleDigests(Bucket& bucket, const wire::CatalogEntry& entry);
-  bool IsExpired(const wire::CatalogEntry& entry) const;
+  void DropEntries(const std::function<bool(const wire::CatalogEntry&)>& should_drop);
 
   LocalStore& store_;
   const ClusterClock& clock_;
@@ -73,9 +86,12 @@ class Catalog {
   uint64_t digest_ = 0;
   std::map<std::string, std::string> registry_values_;  // Without the tombstones.
   uint64_t registry_revision_ = 0;
-  std::map<NodeId, wire::CatalogEntry> roster_entries_;
+  std::set<NodeId> legacy_storage_nodes_;
+  std::set<NodeId> removed_nodes_;
   std::vector<std::string> new_deletions_;
-  int64_t marker_cutoff_ms_ = 0;
+  std::vector<std::string> new_purges_;
+  int64_t next_expiry_time_ms_ = 0;   // No marker expires earlier.
+  int64_t upgrade_retention_ms_ = 0;  // The one that `next_expiry_time_ms_` assumes.
 };
 
 }  // namespace seqsplit

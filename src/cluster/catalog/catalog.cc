@@ -1,4 +1,4 @@
-#include "cluster/replication/catalog.h"
+#include "cluster/catalog/catalog.h"
 
 #include <xxhash.h>
 
@@ -18,6 +18,14 @@ auto GetPrecedence(const wire::CatalogEntry& entry) {
 
 }  // namespace
 
+std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry) {
+  if (entry.kind() != wire::CatalogEntry::REGISTRY || entry.is_tombstone() ||
+      !entry.key().starts_with(kRemovalKeyPrefix)) {
+    return std::nullopt;
+  }
+  return entry.key().substr(kRemovalKeyPrefix.size());
+}
+
 Catalog::Catalog(LocalStore& store, const ClusterClock& clock,
                  const std::vector<wire::CatalogEntry>& stored_entries)
     : store_(store), clock_(clock) {
@@ -36,18 +44,27 @@ void Catalog::Merge(const Entries& entries) {
   if (!save.entries.empty()) store_.Submit(std::move(save));
 }
 
-wire::CatalogEntry Catalog::Write(wire::CatalogEntry::Kind kind, const std::string& key,
-                                  const std::optional<std::string>& value) {
+void Catalog::MergeEntry(const wire::CatalogEntry& entry) { Merge(Entries(&entry, &entry + 1)); }
+
+wire::CatalogEntry Catalog::BuildEntry(wire::CatalogEntry::Kind kind, const std::string& key,
+                                       const std::optional<std::string>& value) const {
   const wire::CatalogEntry* previous = Find(kind, key);
-  Entries entries;
-  wire::CatalogEntry& entry = *entries.Add();
+  wire::CatalogEntry entry;
   entry.set_kind(kind);
   entry.set_key(key);
   entry.set_value(value.value_or(""));
   entry.set_is_tombstone(!value);
   entry.set_version(std::max(clock_.GetTimeMs(), previous ? previous->version() + 1 : 0));
-  Merge(entries);
   return entry;
+}
+
+wire::CatalogEntry Catalog::BuildMarker(wire::CatalogEntry::Kind kind,
+                                        const wire::RecordMetadata& record,
+                                        const std::optional<std::string>& value) const {
+  wire::CatalogEntry marker = BuildEntry(kind, record.response_id(), value);
+  marker.set_version(std::max(marker.version(), record.created_cluster_time_ms()));
+  if (record.has_retention_ms()) marker.set_retention_ms(record.retention_ms());
+  return marker;
 }
 
 const wire::CatalogEntry* Catalog::Find(wire::CatalogEntry::Kind kind,
@@ -71,8 +88,8 @@ void Catalog::AppendMarkers(const std::string& response_id, Entries& output) con
   }
 }
 
-void Catalog::AppendRosterEntries(Entries& output) const {
-  for (const auto& [node, entry] : roster_entries_) *output.Add() = entry;
+bool Catalog::IsPurged(const std::string& principal) const {
+  return Find(wire::CatalogEntry::PURGE, principal) != nullptr;
 }
 
 std::vector<std::pair<std::string, std::string>> Catalog::ListRegistry(
@@ -90,12 +107,33 @@ void Catalog::AppendBucket(int bucket, Entries& output) const {
 }
 
 void Catalog::DropExpiredMarkers() {
-  const int64_t cutoff_ms = clock_.GetMarkerCutoffMs();
-  if (std::exchange(marker_cutoff_ms_, cutoff_ms) == cutoff_ms) return;
+  const int64_t time_ms = clock_.GetTimeMs();
+  const int64_t retention_ms = clock_.GetUpgradeRetentionMs();
+  if (std::exchange(upgrade_retention_ms_, retention_ms) == retention_ms &&
+      time_ms < next_expiry_time_ms_)
+    return;
+  next_expiry_time_ms_ = kNoExpiryTimeMs;
+  DropEntries([&](const wire::CatalogEntry& entry) {
+    const int64_t expiry_time_ms = clock_.ComputeExpiryTimeMs(entry);
+    if (expiry_time_ms <= time_ms) return true;
+    next_expiry_time_ms_ = std::min(next_expiry_time_ms_, expiry_time_ms);
+    return false;
+  });
+}
+
+void Catalog::DropRegistryValues() {
+  ++registry_revision_;
+  DropEntries([&](const wire::CatalogEntry& entry) {
+    return entry.kind() == wire::CatalogEntry::REGISTRY && !ParseRemovedNode(entry) &&
+           registry_values_.erase(entry.key()) > 0;
+  });
+}
+
+void Catalog::DropEntries(const std::function<bool(const wire::CatalogEntry&)>& should_drop) {
   EraseCatalogEntries erase;
   for (Bucket& bucket : buckets_) {
     std::erase_if(bucket.entries, [&](const auto& held) {
-      if (!IsExpired(held.second)) return false;
+      if (!should_drop(held.second)) return false;
       ToggleDigests(bucket, held.second);
       erase.entries.push_back(held.second);
       return true;
@@ -113,7 +151,9 @@ void Catalog::SaveAll() {
 }
 
 bool Catalog::Insert(const wire::CatalogEntry& entry) {
-  if (IsExpired(entry)) return false;
+  const int64_t expiry_time_ms = clock_.ComputeExpiryTimeMs(entry);
+  if (expiry_time_ms <= clock_.GetTimeMs()) return false;
+  next_expiry_time_ms_ = std::min(next_expiry_time_ms_, expiry_time_ms);
   Bucket& bucket = buckets_[ComputeBucketIndex(entry.key())];
   const auto [held, is_new] = bucket.entries.try_emplace({entry.kind(), entry.key()}, entry);
   if (!is_new) {
@@ -122,7 +162,10 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
     held->second = entry;
   }
   ToggleDigests(bucket, entry);
-  if (entry.kind() == wire::CatalogEntry::ROSTER) roster_entries_[entry.key()] = entry;
+  if (entry.kind() == wire::CatalogEntry::LEGACY_STORAGE_NODE)
+    legacy_storage_nodes_.insert(entry.key());
+  if (entry.kind() == wire::CatalogEntry::PURGE) new_purges_.push_back(entry.key());
+  if (const std::optional<NodeId> node = ParseRemovedNode(entry)) removed_nodes_.insert(*node);
   if (entry.kind() != wire::CatalogEntry::REGISTRY) return true;
   ++registry_revision_;
   if (entry.is_tombstone()) {
@@ -138,12 +181,6 @@ void Catalog::ToggleDigests(Bucket& bucket, const wire::CatalogEntry& entry) {
   const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
   bucket.digest ^= hash;
   digest_ ^= hash;
-}
-
-bool Catalog::IsExpired(const wire::CatalogEntry& entry) const {
-  const bool is_marker = entry.kind() == wire::CatalogEntry::DELETION ||
-                         entry.kind() == wire::CatalogEntry::CANCELLATION;
-  return is_marker && entry.version() < marker_cutoff_ms_;
 }
 
 }  // namespace seqsplit

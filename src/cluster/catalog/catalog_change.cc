@@ -1,0 +1,147 @@
+#include "cluster/catalog/catalog_change.h"
+
+#include <algorithm>
+
+#include "cluster/catalog/configuration_change.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr Duration kOrderingTimeout = std::chrono::seconds(20);
+constexpr int kMaxRecentChangeCount = 64;
+
+}  // namespace
+
+CatalogChange::CatalogChange(const CatalogServices& services, Builder build_change)
+    : services_(services),
+      context_(services.context),
+      build_change_(std::move(build_change)),
+      change_id_(context_.random()),
+      deadline_(context_.core.now + kOrderingTimeout),
+      last_lease_time_(context_.core.now),
+      round_(std::make_unique<QuorumRound>(context_, services.sync, QuorumRound::Goal::kMerged)) {}
+
+std::optional<Result<ChangeApplied>> CatalogChange::Poll() {
+  Status status;
+  if (phase_ == Phase::kConfirm) {
+    status = PollConfirmation();
+  } else if (services_.lease.IsHeld()) {
+    last_lease_time_ = context_.core.now;
+    status = phase_ == Phase::kSync ? PollSync() : PollOrder();
+  } else if (context_.core.now >= last_lease_time_ + kCatalogLeaseWaitTimeout) {
+    status = std::unexpected(services_.lease.MakeQuorumError());
+  }
+  if (!status) {
+    Error& error = status.error();
+    if (error.code == ErrorCode::kNotFound) {
+      // The cause can be an unconfirmed deletion, and a client that retries takes this for success.
+      not_found_error_ = std::move(error);
+      change_ = {};
+      StartConfirmation();
+      return std::nullopt;
+    }
+    if (error.code == ErrorCode::kUnavailable) {
+      error.message += was_proposed_
+                           ? " The change is not confirmed, but can still take effect; repeat it."
+                           : " Nothing was changed.";
+    }
+    return std::unexpected(std::move(error));
+  }
+  if (phase_ != Phase::kDone) return std::nullopt;
+  if (not_found_error_) return std::unexpected(*not_found_error_);
+  ChangeApplied applied{.unreached_nodes = round_->ListUnreachedNodes()};
+  for (const wire::CatalogEntry& entry : change_.entries) {
+    if (entry.kind() != wire::CatalogEntry::REGISTRY) continue;
+    applied.writes.push_back(
+        {entry.key(), entry.is_tombstone() ? std::nullopt : std::optional(entry.value())});
+  }
+  return applied;
+}
+
+Status CatalogChange::PollSync() {
+  const QuorumRound::State state = round_->Poll();
+  if (state == QuorumRound::State::kPending) return {};
+  if (state != QuorumRound::State::kSucceeded)
+    return std::unexpected(services_.lease.MakeQuorumError());
+  SEQSPLIT_RETURN_IF_ERROR(PrepareChange());
+  if (change_.is_ordered || !removed_nodes_.empty()) {
+    phase_ = Phase::kOrder;
+    return PollOrder();
+  }
+  was_proposed_ = true;
+  context_.catalog.Merge(change_.entries);
+  StartConfirmation();
+  return {};
+}
+
+Status CatalogChange::PrepareChange() {
+  SEQSPLIT_ASSIGN_OR_RETURN(change_, build_change_());
+  removed_nodes_.clear();
+  for (const wire::CatalogEntry& entry : change_.entries) {
+    if (std::optional<NodeId> node = ParseRemovedNode(entry))
+      removed_nodes_.insert(*std::move(node));
+  }
+  if (!removed_nodes_.contains(context_.view.self)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "Node {} cannot remove itself.",
+                   context_.view.self);
+}
+
+Status CatalogChange::PollOrder() {
+  while (true) {
+    if (!proposer_) {
+      if (context_.core.now >= deadline_) {
+        return MakeError(ErrorCode::kUnavailable, "Concurrent changes delayed this one for {} s.",
+                         kOrderingTimeout / std::chrono::seconds(1));
+      }
+      proposer_.emplace(services_, removed_nodes_, [this] { return BuildDecision(); });
+    }
+    const std::optional<Status> status = proposer_->Poll();
+    if (!status) return {};
+    SEQSPLIT_RETURN_IF_ERROR(*status);
+    proposer_.reset();
+    if (std::ranges::count(context_.storage_set.GetConfiguration().recent_change_ids(),
+                           change_id_) > 0) {
+      StartConfirmation();
+      return {};
+    }
+  }
+}
+
+Result<wire::Decision> CatalogChange::BuildDecision() {
+  const wire::Configuration& current = context_.storage_set.GetConfiguration();
+  wire::Decision decision;
+  wire::Configuration& next = *decision.mutable_configuration() = BuildNextConfiguration(current);
+  if (context_.storage_set.IsJoint()) return decision;
+  SEQSPLIT_RETURN_IF_ERROR(PrepareChange());
+  StorageNodes remaining_nodes = SubtractNodes(current.nodes(), removed_nodes_);
+  if (remaining_nodes.size() < current.nodes_size()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        next, BuildJointConfiguration(current, std::move(remaining_nodes), context_.view));
+    next.mutable_excluded_nodes()->Add(removed_nodes_.begin(), removed_nodes_.end());
+  } else {
+    *decision.mutable_entries() = change_.entries;
+    auto& change_ids = *next.mutable_recent_change_ids();
+    if (change_ids.size() >= kMaxRecentChangeCount) change_ids.erase(change_ids.begin());
+    change_ids.Add(change_id_);
+  }
+  was_proposed_ = true;
+  return decision;
+}
+
+void CatalogChange::StartConfirmation() {
+  phase_ = Phase::kConfirm;
+  wire::ReplicationMessage request;
+  *request.mutable_catalog_entries() = change_.entries;
+  round_ = std::make_unique<QuorumRound>(context_, services_.sync, QuorumRound::Goal::kConfirmed,
+                                         std::move(request));
+}
+
+Status CatalogChange::PollConfirmation() {
+  const QuorumRound::State state = round_->Poll();
+  if (state == QuorumRound::State::kFailed)
+    return std::unexpected(services_.lease.MakeQuorumError());
+  if (state == QuorumRound::State::kSucceeded) phase_ = Phase::kDone;
+  return {};
+}
+
+}  // namespace seqsplit

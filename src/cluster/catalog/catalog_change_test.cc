@@ -1,0 +1,132 @@
+#include <gmock/gmock.h>
+
+#include "cluster/replication/test_cluster.h"
+
+namespace seqsplit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::UnorderedElementsAre;
+
+ChangeRegistryCall MakeCall(const std::string& authorizing_key, const RegistryChange& change) {
+  return {authorizing_key, [change](const RegistryReader&) { return change; }};
+}
+
+ChangeRegistryCall MakeRevocation(const std::string& authorizing_key, const std::string& key,
+                                  bool is_ordered) {
+  return {authorizing_key, [=](const RegistryReader& read_registry) -> Result<RegistryChange> {
+            if (read_registry(key).empty()) return MakeError(ErrorCode::kNotFound, "no such key");
+            return RegistryChange{.writes = {{key, std::nullopt}}, .is_ordered = is_ordered};
+          }};
+}
+
+TEST(CatalogChangeTest, ConfirmationWaitsUntilTheOtherSideHasLostItsLeases) {
+  TestCluster cluster(6);
+  cluster.Call(0, WriteRegistryCall{"key/a", "1"});
+  cluster.Partition({0, 0, 0, 1, 1, 1});
+  const auto applied = std::get<ChangeApplied>(cluster.Call(1, WriteRegistryCall{"key/a", {}}));
+  EXPECT_THAT(applied.unreached_nodes, ElementsAre("3", "4", "5"));
+  for (int index = 3; index < 6; ++index) EXPECT_FALSE(cluster.GetReplication(index).HasLease());
+  EXPECT_EQ(GetErrorCode(cluster.Call(4, WriteRegistryCall{"key/b", "2"})),
+            ErrorCode::kUnavailable);
+
+  const int64_t start_unix_ms = cluster.unix_ms;
+  EXPECT_FALSE(GetErrorCode(cluster.Call(1, WriteRegistryCall{"other", "1"})));
+  EXPECT_EQ(cluster.unix_ms, start_unix_ms) << "expired leases delay no change";
+  cluster.Partition({0, 0, 0, 0, 0, 0});
+  for (int index = 0; index < 6; ++index)
+    EXPECT_THAT(ReadRegistry(cluster, index, "key/"), IsEmpty());
+}
+
+TEST(CatalogChangeTest, KeyIsCheckedAfterTheSyncWithAMajority) {
+  TestCluster cluster(3);
+  cluster.Call(0, WriteRegistryCall{"key/a", "1"});
+  cluster.Partition({0, 0, 1});
+  cluster.StartCall(0, WriteRegistryCall{"key/a", {}});
+  cluster.DeliverAll();
+  ASSERT_THAT(ReadRegistry(cluster, 2, "key/"), SizeIs(1));
+  cluster.Partition({0, 1, 1});
+  EXPECT_EQ(GetErrorCode(cluster.Call(2, MakeCall("key/a", {.writes = {{"key/b", "1"}}}))),
+            ErrorCode::kUnauthenticated);
+}
+
+TEST(CatalogChangeTest, TwoAdministratorsCannotRevokeEachOther) {
+  TestCluster cluster(5);
+  cluster.Call(0, MakeCall("", {.writes = {{"key/a", "1"}, {"key/b", "1"}}}));
+  const CallId first = cluster.StartCall(1, MakeRevocation("key/a", "key/b", /*is_ordered=*/true));
+  const CallId second = cluster.StartCall(4, MakeRevocation("key/b", "key/a", /*is_ordered=*/true));
+  EXPECT_THAT((std::vector{GetErrorCode(cluster.WaitForEvent(first)),
+                           GetErrorCode(cluster.WaitForEvent(second))}),
+              UnorderedElementsAre(std::nullopt, ErrorCode::kUnauthenticated));
+  for (int index = 0; index < 5; ++index)
+    EXPECT_THAT(ReadRegistry(cluster, index, "key/"), SizeIs(1));
+}
+
+TEST(CatalogChangeTest, ConcurrentOrderedChangesAreEachAppliedOnce) {
+  TestCluster cluster(5);
+  const ChangeRegistryCall append{
+      "", [](const RegistryReader& read_registry) {
+        return RegistryChange{
+            .writes = {{fmt::format("key/{}", read_registry("key/").size()), "1"}},
+            .is_ordered = true};
+      }};
+  std::vector<CallId> call_ids(20);
+  for (int index = 0; index < 20; ++index) call_ids[index] = cluster.StartCall(index % 5, append);
+  std::set<std::string> keys;
+  for (const CallId call_id : call_ids)
+    keys.insert(std::get<ChangeApplied>(cluster.WaitForEvent(call_id)).writes.at(0).key);
+  EXPECT_THAT(keys, SizeIs(20));
+  EXPECT_THAT(ReadRegistry(cluster, 0, "key/"), SizeIs(20));
+}
+
+TEST(CatalogChangeTest, AcceptedDecisionOfACrashedProposerIsCompleted) {
+  TestCluster cluster(3);
+  cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {
+    return message.quorum_reply().acceptor().has_decision();
+  };
+  cluster.StartCall(0, MakeCall("", {.writes = {{"key/a", "1"}}, .is_ordered = true}));
+  cluster.RunFor(100ms);
+  ASSERT_THAT(ReadRegistry(cluster, 0, "key/"), IsEmpty());
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  cluster.RestartOnly({1, 2});
+  cluster.RunFor(5s);
+  EXPECT_THAT(ReadRegistry(cluster, 2, "key/"), SizeIs(1));
+}
+
+TEST(CatalogChangeTest, UnconfirmedDeletionIsNotReportedAsNotFound) {
+  TestCluster cluster(2);
+  cluster.Call(0, WriteRegistryCall{"key/a", "1"});
+  const std::vector<ClientCall> calls = {MakeRevocation("", "key/a", /*is_ordered=*/false),
+                                         DeleteCall{cluster.CreateClosedRecord(0, 2), "ann"}};
+  cluster.Crash(1);
+  for (const ClientCall& call : calls) {
+    EXPECT_EQ(GetErrorCode(cluster.Call(0, call)), ErrorCode::kUnavailable);
+    EXPECT_EQ(GetErrorCode(cluster.Call(0, call)), ErrorCode::kUnavailable);
+  }
+  cluster.Start(1);
+  for (const ClientCall& call : calls)
+    EXPECT_EQ(GetErrorCode(cluster.Call(0, call)), ErrorCode::kNotFound);
+}
+
+TEST(CatalogChangeTest, PurgeErasesOpenRecordsAndCopiesOnAbsentNodes) {
+  TestCluster cluster(4);
+  const std::string closed_id = cluster.CreateClosedRecord(3, 2);
+  cluster.Crash(3);
+  const std::string open_id = cluster.CreateRecord(1, 2);
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, MakeCall("", {.purged_principals = {"bob"}}))));
+  EXPECT_THAT(std::get<RecordsListed>(cluster.Call(2, ListRecordsCall{"ann"})).records, SizeIs(2));
+
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, MakeCall("", {.purged_principals = {"ann"}}))));
+  EXPECT_THAT(cluster.ListHolders(open_id), IsEmpty());
+  EXPECT_THAT(cluster.ListHolders(closed_id), ElementsAre(3));
+  EXPECT_EQ(cluster.FindLastEvent<RecordFailed>(1).value().error.code, ErrorCode::kNotFound);
+  cluster.Start(3);
+  EXPECT_EQ(GetErrorCode(cluster.Call(3, ReadRecordCall{closed_id, "ann"})), ErrorCode::kNotFound);
+  EXPECT_EQ(cluster.CountSummaries(), 0);
+}
+
+}  // namespace
+}  // namespace seqsplit

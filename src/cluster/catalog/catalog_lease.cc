@@ -1,0 +1,127 @@
+#include "cluster/catalog/catalog_lease.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace seqsplit {
+namespace {
+
+// The time that the remaining storage nodes get to connect after a quorum has.
+constexpr Duration kConnectionGracePeriod = std::chrono::seconds(1);
+constexpr Duration kFirstWarningDelay = std::chrono::seconds(5);
+constexpr Duration kWarningInterval = std::chrono::minutes(1);
+
+}  // namespace
+
+void CatalogLease::UpdateState() {
+  const wire::StoreStatus& status = context_.store.GetStatus();
+  if (!status.is_verified() && HasPassedVerification()) context_.store.MarkVerified();
+  if (status.needs_catch_up() && HasCaughtUp()) context_.store.MarkCaughtUp();
+  end_time_ = ComputeEndTime();
+  LogMissingLease();
+}
+
+void CatalogLease::LogMissingLease() {
+  if (IsHeld() || !warning_time_) warning_time_ = context_.core.now + kFirstWarningDelay;
+  if (context_.core.now < warning_time_) return;
+  warning_time_ = context_.core.now + kWarningInterval;
+  context_.core.outbox.log_entries.push_back(
+      {LogEntry::Level::kWarning, MakeQuorumError().message});
+}
+
+std::set<NodeId> CatalogLease::SelectPeers(
+    const std::function<bool(const CatalogExchange&)>& predicate) const {
+  std::set<NodeId> peers;
+  for (const NodeId& node : context_.storage_set.GetMembers()) {
+    const CatalogExchange* exchange = sync_.FindExchange(node);
+    if (exchange != nullptr && predicate(*exchange)) peers.insert(node);
+  }
+  return peers;
+}
+
+bool CatalogLease::HasPassedVerification() {
+  std::set<NodeId> checked = SelectPeers([](const CatalogExchange&) { return true; });
+  checked.insert(context_.view.self);
+  if (!context_.storage_set.HasQuorum(checked)) return false;
+  if (!grace_end_time_) grace_end_time_ = context_.core.now + kConnectionGracePeriod;
+  return std::ranges::all_of(context_.storage_set.GetMembers(), [&](const NodeId& node) {
+    return checked.contains(node) ||
+           (context_.core.now >= grace_end_time_ && !context_.view.IsReachable(node));
+  });
+}
+
+bool CatalogLease::HasCaughtUp() const {
+  const StorageSet& storage_set = context_.storage_set;
+  const NodeId& self = context_.view.self;
+  if (!storage_set.GetMembers().contains(self)) return false;
+  const uint64_t disk_id = context_.store.GetStatus().state().disk_id();
+  const wire::StorageNode* entry = FindStorageNode(storage_set.GetConfiguration().nodes(), self);
+  if (entry != nullptr && entry->joining_disk_id() == disk_id) return true;  // It has never voted.
+
+  // A round that counted the lost store can still reach its other voters during the quarantine.
+  const auto is_usable = [&](const CatalogExchange& exchange) {
+    return exchange.start_time >= sync_.GetQuarantineEndTime() && exchange.disk_id == disk_id &&
+           exchange.status.is_loaded();
+  };
+  const std::set<NodeId> voting_peers = SelectPeers([&](const CatalogExchange& exchange) {
+    return is_usable(exchange) && IsVoting(exchange.status);
+  });
+  return storage_set.HasQuorum(voting_peers) ||
+         SelectPeers(is_usable).size() + 1 == storage_set.GetMembers().size();
+}
+
+Instant CatalogLease::ComputeEndTime() const {
+  const StorageSet& storage_set = context_.storage_set;
+  if (storage_set.GetSlot() == 0) return Instant::min();
+  std::multimap<Instant, NodeId, std::greater<>> grants;
+  if (IsVoting(context_.store.GetStatus())) grants.emplace(Instant::max(), context_.view.self);
+  for (const NodeId& node : storage_set.GetMembers()) {
+    const CatalogExchange* exchange = sync_.FindExchange(node);
+    if (exchange != nullptr && IsVoting(exchange->status))
+      grants.emplace(exchange->start_time + kCatalogLeaseDuration, node);
+  }
+  std::set<NodeId> grantors;
+  for (const auto& [end_time, node] : grants) {
+    grantors.insert(node);
+    if (storage_set.HasQuorum(grantors)) return end_time;
+  }
+  return Instant::min();
+}
+
+std::vector<NodeId> CatalogLease::ListMissingNodes() const {
+  std::vector<NodeId> missing_nodes;
+  for (const NodeId& node : context_.storage_set.GetMembers()) {
+    if (!context_.view.IsReachable(node)) missing_nodes.push_back(node);
+  }
+  return missing_nodes;
+}
+
+Error CatalogLease::MakeQuorumError() const {
+  const StorageSet& storage_set = context_.storage_set;
+  if (storage_set.GetMembers().empty()) {
+    return {
+        ErrorCode::kUnavailable,
+        "This node has not reached a member of its cluster. Start the other machines, or set this "
+        "one up with `seqsplit join`. Only `seqsplit init` and `seqsplit up` create a cluster."};
+  }
+  std::string message = storage_set.AwaitsUpgrade()
+                            ? "The upgrade has to merge the catalogs of all but one storage node."
+                            : "This node has not synced with a majority of the storage machines.";
+  if (const std::vector<NodeId> missing_nodes = ListMissingNodes(); !missing_nodes.empty()) {
+    message += fmt::format(" Switch on or reconnect: {}.", fmt::join(missing_nodes, ", "));
+  }
+  std::vector<NodeId> impaired_nodes;
+  for (const NodeId& node : storage_set.GetMembers()) {
+    const wire::StoreStatus& status = context_.directory.GetStatus(node);
+    if (context_.view.IsReachable(node) && (status.needs_catch_up() || !status.accepts_writes()))
+      impaired_nodes.push_back(node);
+  }
+  if (!impaired_nodes.empty()) {
+    message += fmt::format(" Stores that have failed or have to catch up: {}.",
+                           fmt::join(impaired_nodes, ", "));
+  }
+  return {ErrorCode::kUnavailable, std::move(message)};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/catalog/catalog_sync.h"
+
+namespace seqsplit {
+
+// Derives from the exchanges whether this node may answer clients, and whether its store votes.
+//
+// The node holds a lease while the voting nodes whose catalogs it has recently merged, itself
+// included, are a quorum. A store votes once the peers have checked it for a rollback. One that is
+// new or rolled back must also catch up, with voting peers that are a quorum by themselves, or with
+// all peers.
+class CatalogLease {
+ public:
+  CatalogLease(ReplicationContext& context, const CatalogSync& sync)
+      : context_(context), sync_(sync) {}
+
+  // Runs at each tick, and after each change of the exchanges or the configuration.
+  void UpdateState();
+
+  bool IsHeld() const { return context_.core.now < end_time_; }
+
+  // Returns the storage nodes that this node does not reach.
+  std::vector<NodeId> ListMissingNodes() const;
+  // Returns kUnavailable, with the machines that an administrator has to switch on.
+  Error MakeQuorumError() const;
+
+ private:
+  // Returns the peers among the storage nodes whose latest exchange satisfies `predicate`.
+  std::set<NodeId> SelectPeers(const std::function<bool(const CatalogExchange&)>& predicate) const;
+  bool HasPassedVerification();
+  bool HasCaughtUp() const;
+  Instant ComputeEndTime() const;
+  void LogMissingLease();
+
+  ReplicationContext& context_;
+  const CatalogSync& sync_;
+  Instant end_time_ = Instant::min();
+  std::optional<Instant> grace_end_time_;
+  std::optional<Instant> warning_time_;
+};
+
+}  // namespace seqsplit

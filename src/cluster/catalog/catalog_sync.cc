@@ -1,0 +1,260 @@
+#include "cluster/catalog/catalog_sync.h"
+
+#include <algorithm>
+
+#include "cluster/catalog/ballot.h"
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kMinExchangeInterval = milliseconds(500);
+constexpr Duration kMaxExchangeInterval = milliseconds(1600);
+static_assert(kCatalogLeaseDuration > kMaxExchangeInterval * 3 / 2 + kMaxSilenceTimeout,
+              "a lease must outlast every silence that the failure detector tolerates");
+constexpr Duration kExchangeIntervalPerMember = milliseconds(50);  // 20 exchanges a second.
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+constexpr int kPageEntryCount = 500;
+
+}  // namespace
+
+CatalogSync::CatalogSync(ReplicationContext& context, RepairPredicate is_repaired_up_to)
+    : context_(context),
+      is_repaired_up_to_(std::move(is_repaired_up_to)),
+      quarantine_end_time_(context.core.now + kCatalogLeaseDuration) {}
+
+void CatalogSync::HandleTick() {
+  // A removed node stays until its grant ends, so that a change waits for its lease too.
+  std::erase_if(peers_, [&](const auto& entry) {
+    return !context_.view.nodes.contains(entry.first) &&
+           entry.second.grant_end_time.value_or(quarantine_end_time_) <= context_.core.now;
+  });
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (node != context_.view.self) PollPeer(node, peers_[node]);
+  }
+  UpdateRestoredState();
+}
+
+void CatalogSync::DetectRetirement() {
+  const uint64_t retired_digest = context_.storage_set.GetRetiredDigest();
+  if (context_.storage_set.GetSlot() == 0 ||
+      context_.store.GetStatus().state().retired_digest() == retired_digest)
+    return;
+  context_.store.MarkUnrestored(retired_digest);
+  restoration_id_ = 0;
+  for (auto& [node, peer] : peers_) peer.request_id.reset();
+}
+
+uint64_t CatalogSync::RequestExchange(const NodeId& node) {
+  if (node == context_.view.self) return 0;
+  Peer& peer = peers_[node];
+  const uint64_t number = peer.started_exchange_count + 1;
+  peer.next_exchange_time = context_.core.now;
+  PollPeer(node, peer);
+  return number;
+}
+
+bool CatalogSync::HasCompletedExchange(const NodeId& node, uint64_t number) const {
+  const CatalogExchange* exchange = FindExchange(node);
+  return number <= (exchange == nullptr ? 0 : exchange->number);
+}
+
+const CatalogExchange* CatalogSync::FindExchange(const NodeId& node) const {
+  const auto peer = peers_.find(node);
+  if (peer == peers_.end()) return nullptr;
+  const std::optional<CatalogExchange>& exchange = peer->second.exchange;
+  return exchange ? &*exchange : nullptr;
+}
+
+void CatalogSync::AppendGrants(wire::QuorumReply& reply) const {
+  for (const auto& [node, peer] : peers_) {
+    const Duration remaining_time =
+        peer.grant_end_time.value_or(quarantine_end_time_) - context_.core.now;
+    if (remaining_time <= Duration(0)) continue;
+    wire::LeaseGrant& grant = *reply.add_grants();
+    grant.set_node(node);
+    grant.set_process_id(peer.grant_process_id);
+    grant.set_remaining_us(remaining_time.count());
+  }
+}
+
+void CatalogSync::PollPeer(const NodeId& node, Peer& peer) {
+  const Instant now = context_.core.now;
+  // A late reply of a peer that counts as unreachable still renews the lease.
+  if (!context_.view.IsReachable(node)) {
+    peer.next_exchange_time = now;
+    peer.request_time = now - kRequestTimeout;
+    return;
+  }
+  if (const ConnectionEpoch epoch = context_.messenger.GetEpoch(node); epoch != peer.epoch) {
+    peer.epoch = epoch;
+    peer.request_id.reset();
+    peer.next_exchange_time = now;
+  }
+  const bool is_due = peer.request_id
+                          ? now >= peer.request_time + kRequestTimeout
+                          : now >= peer.next_exchange_time ||
+                                peer.announced_sequence != context_.store.GetStatus().sequence();
+  if (!is_due) return;
+  const Duration interval =
+      std::clamp<Duration>(kExchangeIntervalPerMember * std::ssize(context_.view.nodes),
+                           kMinExchangeInterval, kMaxExchangeInterval);
+  ++peer.started_exchange_count;
+  peer.first_reply.reset();
+  peer.exchange_disk_id = context_.store.GetStatus().state().disk_id();
+  peer.exchange_start_time = now;
+  peer.next_exchange_time = now + interval / 2 + context_.DrawDuration(interval);
+  SendRequest(node, peer, std::nullopt);
+}
+
+void CatalogSync::SendRequest(const NodeId& node, Peer& peer, std::optional<int> first_bucket) {
+  peer.request_id = context_.messenger.AllocateRequestId();
+  peer.request_time = context_.core.now;
+  peer.announced_sequence = context_.store.GetStatus().sequence();
+  wire::ReplicationMessage message;
+  message.set_request_id(*peer.request_id);
+  wire::SyncRequest& request = *message.mutable_sync_request();
+  *request.mutable_status() = BuildStatus();
+  request.set_restoration_id(restoration_id_);
+  request.set_has_checked_position(peer.has_checked_position);
+  request.set_digest(context_.catalog.GetDigest());
+  if (first_bucket) {
+    request.set_first_bucket(*first_bucket);
+    for (int bucket = 0; bucket < Catalog::kBucketCount; ++bucket) {
+      request.add_bucket_digests(context_.catalog.GetBucketDigest(bucket));
+    }
+  }
+  context_.messenger.Send(node, std::move(message));
+}
+
+void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request) {
+  MergeStatus(address.node, request.status());
+  Peer& peer = peers_[address.node];
+  peer.grant_end_time = context_.core.now + kCatalogLeaseDuration;
+  peer.grant_process_id = request.status().process_id();
+  if (request.status().slot() > context_.storage_set.GetSlot() ||
+      (IsVoting(request.status()) && !(peer.exchange && IsVoting(peer.exchange->status)))) {
+    RequestExchange(address.node);
+  }
+  wire::ReplicationMessage message;
+  wire::SyncReply& reply = *message.mutable_sync_reply();
+  *reply.mutable_status() = BuildStatus();
+  DescribeVoterState(address.node, request, reply);
+  if (request.digest() == context_.catalog.GetDigest()) {
+    reply.set_is_complete(true);
+    // With an equal slot, this node knows of every removal that the requester does.
+    if (request.restoration_id() != 0 &&
+        request.status().slot() == context_.storage_set.GetSlot()) {
+      if (std::exchange(peer.restoration_id, request.restoration_id()) !=
+          request.restoration_id()) {
+        peer.restoration_start_time = context_.core.now;
+      }
+      reply.set_is_repair_complete(is_repaired_up_to_(peer.restoration_start_time));
+    }
+  } else if (request.bucket_digests_size() == Catalog::kBucketCount) {
+    int bucket = std::max(0, request.first_bucket());
+    for (; bucket < Catalog::kBucketCount && message.catalog_entries_size() < kPageEntryCount;
+         ++bucket) {
+      if (request.bucket_digests(bucket) == context_.catalog.GetBucketDigest(bucket)) continue;
+      context_.catalog.AppendBucket(bucket, *message.mutable_catalog_entries());
+    }
+    reply.set_next_bucket(bucket);
+    reply.set_is_complete(bucket >= Catalog::kBucketCount);
+  }
+  context_.messenger.Reply(address, std::move(message));
+}
+
+void CatalogSync::DescribeVoterState(const NodeId& node, const wire::SyncRequest& request,
+                                     wire::SyncReply& reply) {
+  const wire::StoreStatus& status = request.status();
+  const wire::VoterState& voter = context_.store.GetVoterState();
+  // The known position is the evidence of a rollback, so it stays until its node has seen it.
+  const auto known = voter.peer_positions().find(node);
+  if (known != voter.peer_positions().end() && !request.has_checked_position()) {
+    *reply.mutable_known_position() = known->second;
+  } else if (status.is_loaded() && status.state().version() > 0) {
+    context_.store.RecordPeerPosition(node, status.state());
+  }
+  if (status.slot() < voter.configuration().slot())
+    *reply.mutable_configuration() = voter.configuration();
+  if (status.needs_catch_up() && voter.has_acceptor() &&
+      context_.storage_set.GetMembers().contains(node)) {
+    *reply.mutable_acceptor() = voter.acceptor();
+  }
+}
+
+void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessage& message) {
+  const auto found = peers_.find(sender);
+  if (found == peers_.end() || found->second.request_id != message.request_id()) return;
+  Peer& peer = found->second;
+  const wire::SyncReply& reply = message.sync_reply();
+  peer.request_id.reset();
+  MergeStatus(sender, reply.status());
+  if (reply.has_known_position()) {
+    context_.store.DetectRollback(reply.known_position(), context_.random() | 1);
+    peer.next_exchange_time = context_.core.now;
+  }
+  peer.has_checked_position = true;
+  peer.has_completed_repairs |= reply.is_repair_complete();
+  if (!peer.first_reply) peer.first_reply = reply;
+  if (!reply.is_complete()) {
+    SendRequest(sender, peer, reply.next_bucket());
+    return;
+  }
+  CompleteExchange(peer, *peer.first_reply);
+  PollPeer(sender, peer);
+}
+
+// Only the first reply's configuration is covered: a later one can have entries in earlier pages.
+void CatalogSync::CompleteExchange(Peer& peer, const wire::SyncReply& first_reply) {
+  peer.exchange = {peer.exchange_start_time, peer.started_exchange_count, peer.exchange_disk_id,
+                   first_reply.status()};
+  context_.storage_set.AdoptConfiguration(first_reply.configuration());
+  if (first_reply.has_acceptor() && context_.store.GetStatus().needs_catch_up() &&
+      first_reply.status().slot() == context_.storage_set.GetSlot()) {
+    MergeAcceptorState(first_reply.acceptor(), *context_.store.EditVoterState().mutable_acceptor());
+  }
+}
+
+void CatalogSync::MergeStatus(const NodeId& node, const wire::StoreStatus& status) {
+  context_.clock.MergeTime(status.state().cluster_time_ms());
+  context_.directory.Update(node, status);
+}
+
+wire::StoreStatus CatalogSync::BuildStatus() const {
+  wire::StoreStatus status = context_.store.GetStatus();
+  status.mutable_state()->set_cluster_time_ms(context_.clock.GetTimeMs());
+  return status;
+}
+
+void CatalogSync::UpdateRestoredState() {
+  if (context_.store.GetStatus().state().is_restored()) return;
+  const NodeId& self = context_.view.self;
+  if (!context_.storage_set.IsAdmitted(self) && context_.view.nodes.at(self).stores_records) return;
+  const std::set<NodeId>& members = context_.storage_set.GetMembers();
+  bool has_storage_peer = false;
+  bool have_all_answered = std::ranges::all_of(
+      members, [&](const NodeId& node) { return context_.view.nodes.contains(node); });
+  bool have_all_repaired = true;
+  for (const auto& [node, peer] : peers_) {
+    const bool is_member = members.contains(node);
+    has_storage_peer |= is_member;
+    if (is_member || context_.view.IsReachable(node))
+      have_all_answered &= peer.exchange.has_value();
+    if (is_member) have_all_repaired &= peer.has_completed_repairs;
+  }
+  if (!has_storage_peer || !have_all_answered) return;
+  if (restoration_id_ != 0 && have_all_repaired) {
+    restoration_id_ = 0;
+    context_.store.MarkRestored();
+  } else if (restoration_id_ == 0) {
+    restoration_id_ = context_.random() | 1;
+    for (auto& [node, peer] : peers_) {
+      peer.has_completed_repairs = false;
+      peer.next_exchange_time = context_.core.now;
+    }
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "cluster/replication/replication_context.h"
+#include "cluster/timing.h"
+
+namespace seqsplit {
+
+// A completed exchange: this node has everything that the peer had at `start_time`.
+struct CatalogExchange {
+  Instant start_time;
+  uint64_t number = 0;       // Counts the exchanges that were started with this peer.
+  uint64_t disk_id = 0;      // This node's, at `start_time`.
+  wire::StoreStatus status;  // The peer's, before it sent any entry.
+};
+
+// Pulls missing catalog entries, and then the configuration, from each peer in turn. Exchanges also
+// carry store statuses and cluster time. CatalogLease derives the lease from them.
+//
+// A new store becomes restored in two rounds. After the first, no gateway still counts an
+// acknowledgement from the previous store. In the second, every storage node reports that the
+// records that it held at that point have their replicas. Removing a storage node loses its
+// copies too, so every store then goes through the same rounds.
+class CatalogSync {
+ public:
+  // Tells whether the repairs that were pending here at the given time are complete.
+  using RepairPredicate = std::function<bool(Instant)>;
+
+  CatalogSync(ReplicationContext& context, RepairPredicate is_repaired_up_to);
+
+  void HandleTick();
+  // Restarts restoration if a node has retired since it began.
+  void DetectRetirement();
+  void HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request);
+  void HandleReply(const NodeId& sender, const wire::ReplicationMessage& message);
+
+  // Starts an exchange with `node` as soon as none is in flight, and returns its number.
+  uint64_t RequestExchange(const NodeId& node);
+  // True if that exchange or a later one is complete, or if `number` is 0.
+  bool HasCompletedExchange(const NodeId& node, uint64_t number) const;
+  // Returns the latest one, or null.
+  const CatalogExchange* FindExchange(const NodeId& node) const;
+
+  // Adds every node whose lease can rest on an exchange that this node has answered.
+  void AppendGrants(wire::QuorumReply& reply) const;
+
+  // Returns the time at which the votes and grants of this node's earlier processes have expired.
+  Instant GetQuarantineEndTime() const { return quarantine_end_time_; }
+
+ private:
+  struct Peer {
+    ConnectionEpoch epoch;
+    std::optional<uint64_t> request_id;  // Of the request in flight.
+    Instant request_time;
+    Instant exchange_start_time;
+    Instant next_exchange_time;
+    uint64_t started_exchange_count = 0;
+    uint64_t exchange_disk_id = 0;
+    std::optional<wire::SyncReply> first_reply;  // Of the exchange in flight.
+    std::optional<CatalogExchange> exchange;
+    bool has_checked_position = false;
+    uint64_t announced_sequence = 0;  // Of this node's status.
+    // Of the peer's latest request.
+    std::optional<Instant> grant_end_time;
+    uint64_t grant_process_id = 0;
+    // The peer's latest restoration, and when this node learned of it.
+    uint64_t restoration_id = 0;
+    Instant restoration_start_time;
+    bool has_completed_repairs = false;  // For this node's restoration.
+  };
+
+  void PollPeer(const NodeId& node, Peer& peer);
+  void SendRequest(const NodeId& node, Peer& peer, std::optional<int> first_bucket);
+  void DescribeVoterState(const NodeId& node, const wire::SyncRequest& request,
+                          wire::SyncReply& reply);
+  void CompleteExchange(Peer& peer, const wire::SyncReply& first_reply);
+  void MergeStatus(const NodeId& node, const wire::StoreStatus& status);
+  wire::StoreStatus BuildStatus() const;
+  void UpdateRestoredState();
+
+  ReplicationContext& context_;
+  RepairPredicate is_repaired_up_to_;
+  Instant quarantine_end_time_;
+  std::map<NodeId, Peer> peers_;
+  uint64_t restoration_id_ = 0;  // Not 0 during the second round.
+};
+
+}  // namespace seqsplit

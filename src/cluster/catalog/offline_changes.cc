@@ -1,0 +1,73 @@
+#include "cluster/catalog/offline_changes.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <ranges>
+
+#include "cluster/catalog/storage_set.h"
+
+namespace seqsplit {
+namespace {
+
+// Slots of different epochs never coincide.
+constexpr int kEpochSlotShift = 32;
+
+}  // namespace
+
+wire::StoreState BuildFounderState(const NodeId& node, const std::string& machine_id,
+                                   uint64_t random_id) {
+  wire::StoreState state;
+  state.set_disk_id(random_id);
+  wire::Configuration& configuration = *state.mutable_voter()->mutable_configuration();
+  configuration.mutable_identity()->set_cluster_id(random_id);
+  configuration.set_slot(1);
+  AddStorageNode(configuration, node, machine_id);
+  return state;
+}
+
+void AnnounceBackup(wire::StoreState& state) {
+  if (state.disk_id() != 0) state.mutable_voter()->add_replaced_disk_ids(state.disk_id());
+  state.clear_disk_id();
+  state.clear_is_restored();
+}
+
+Status StartNextEpoch(wire::StoreState& state, const NodeId& self,
+                      const std::set<NodeId>& lost_nodes, uint64_t random_id) {
+  wire::VoterState& voter = *state.mutable_voter();
+  wire::Configuration& configuration = *voter.mutable_configuration();
+  std::map<NodeId, std::string> machine_ids;
+  for (const auto* nodes : {&configuration.previous_nodes(), &configuration.nodes()}) {
+    for (const wire::StorageNode& node : *nodes) machine_ids[node.node_id()] = node.machine_id();
+  }
+  if (!machine_ids.contains(self) || lost_nodes.contains(self)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "node {} is not a surviving storage node; run this command on one", self);
+  }
+  for (const NodeId& node : lost_nodes) {
+    if (machine_ids.contains(node)) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not among the storage nodes: {}", node,
+                     fmt::join(std::views::keys(machine_ids), ", "));
+  }
+
+  wire::ClusterIdentity& identity = *configuration.mutable_identity();
+  if (identity.cluster_id() == 0) identity.set_cluster_id(random_id);
+  identity.set_epoch(identity.epoch() + 1);
+  identity.set_epoch_id(random_id);
+  identity.clear_surviving_nodes();
+  configuration.set_slot(uint64_t{identity.epoch()} << kEpochSlotShift);
+  configuration.set_retired_digest(random_id);
+  configuration.clear_previous_nodes();
+  configuration.clear_nodes();
+  AddStorageNode(configuration, self, machine_ids.at(self));
+  for (const auto& [node, machine_id] : machine_ids) {
+    if (lost_nodes.contains(node)) continue;
+    identity.add_surviving_nodes(node);
+    if (node != self) AddStorageNode(configuration, node, machine_id);
+  }
+  voter.clear_acceptor();
+  voter.set_needs_catch_up(true);  // The other survivors can have changes that this store lacks.
+  return {};
+}
+
+}  // namespace seqsplit

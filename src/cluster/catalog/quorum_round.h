@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/catalog/catalog_sync.h"
+#include "cluster/replication/broadcast.h"
+
+namespace seqsplit {
+
+// Merges this node's catalog with those of a quorum, in both directions. Only voters with this
+// node's configuration count. An attempt that ends without a quorum is repeated for a few seconds.
+//
+// Votes count for kCatalogLeaseDuration from the request. A store that is emptied after its vote
+// starts to catch up only later than that, when the rest of the quorum has voted too.
+class QuorumRound {
+ public:
+  enum class Goal : uint8_t {
+    kMerged,     // This node has every confirmed change.
+    kStored,     // The quorum, with at least two machines, has synced the catalog and the ballot.
+    kConfirmed,  // As kStored, and every other node has the catalog or has lost its lease.
+  };
+  enum class State : uint8_t { kPending, kSucceeded, kFailed, kPreempted };
+
+  // `request` can have catalog entries, which spare the receivers an exchange, and a ballot with or
+  // without a decision. The machines of `departing_nodes` are not required as the second machine.
+  QuorumRound(ReplicationContext& context, CatalogSync& sync, Goal goal,
+              wire::ReplicationMessage request = {}, std::set<NodeId> departing_nodes = {});
+
+  // kPreempted: a voter has promised a greater ballot, or the ballot's slot is decided.
+  State Poll();
+
+  // Returns the greatest promise and the greatest accepted ballot, with its decision, of the votes.
+  const wire::AcceptorState& GetMergedVotes() const { return merged_votes_; }
+  // Returns the members that have not synced the catalog.
+  std::vector<NodeId> ListUnreachedNodes() const;
+
+ private:
+  struct Reply {
+    wire::QuorumReply message;
+    Instant arrival_time;
+    uint64_t exchange_number = 0;  // Of the exchange that brings the sender's catalog.
+  };
+
+  void StartAttempt();
+  void CollectReplies();
+  State PollVotes(bool has_all_replies);
+  bool IsVote(const wire::QuorumReply& reply) const;
+  bool HasEnoughMachines(const std::set<NodeId>& voters) const;
+  bool HaveStaleLeasesExpired() const;
+
+  ReplicationContext& context_;
+  CatalogSync& sync_;
+  Goal goal_;
+  wire::ReplicationMessage request_;
+  std::set<NodeId> departing_nodes_;
+  Instant retry_end_time_;
+  Instant attempt_start_time_;
+  std::unique_ptr<Broadcast> broadcast_;
+  std::map<NodeId, Reply> replies_;
+  wire::AcceptorState merged_votes_;
+  std::set<NodeId> quorum_;  // Empty until there is one.
+};
+
+}  // namespace seqsplit

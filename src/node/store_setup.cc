@@ -1,0 +1,76 @@
+#include "node/store_setup.h"
+
+#include "base/crypto.h"
+#include "cluster/catalog/offline_changes.h"
+#include "cluster/catalog/storage_set.h"
+#include "node/state_file.h"
+#include "store/record_store.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct LoadedStore {
+  static Result<LoadedStore> Open(const fs::path& data_directory, bool must_exist) {
+    if (must_exist && !fs::exists(data_directory / "records.db")) {
+      return MakeError(ErrorCode::kNotFound, "{} has no records.db", data_directory.string());
+    }
+    SEQSPLIT_ASSIGN_OR_RETURN(std::unique_ptr<RecordStore> store,
+                              RecordStore::Open(data_directory));
+    StoreSnapshot snapshot = store->LoadSnapshot();
+    if (snapshot.failure) return std::unexpected(*snapshot.failure);
+    return LoadedStore{std::move(store), std::move(snapshot.state)};
+  }
+
+  Status SaveState() const {
+    const StoreCommand command{.operation = SaveStoreState{state}};
+    return store->ExecuteBatch({&command, 1}).front().status;
+  }
+
+  std::unique_ptr<RecordStore> store;
+  wire::StoreState state;
+};
+
+}  // namespace
+
+Status CreateCluster(const fs::path& data_directory, const NodeId& node,
+                     const std::string& machine_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
+                            LoadedStore::Open(data_directory, /*must_exist=*/false));
+  if (store.state.version() != 0) {
+    return MakeError(ErrorCode::kConflict, "{} has the records.db of an existing cluster",
+                     data_directory.string());
+  }
+  store.state = BuildFounderState(node, machine_id, GenerateRandomNumber() | 1);
+  return store.SaveState();
+}
+
+Status MarkStoreAsBackup(const fs::path& data_directory) {
+  SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
+                            LoadedStore::Open(data_directory, /*must_exist=*/true));
+  AnnounceBackup(store.state);
+  return store.SaveState();
+}
+
+Result<std::set<NodeId>> RecoverCluster(const fs::path& data_directory,
+                                        const std::set<NodeId>& lost_nodes, bool is_dry_run) {
+  SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
+                            LoadedStore::Open(data_directory, /*must_exist=*/true));
+  SEQSPLIT_ASSIGN_OR_RETURN(const wire::NodeState node_state, ReadNodeState(data_directory));
+  wire::Configuration& configuration = *store.state.mutable_voter()->mutable_configuration();
+  if (configuration.identity().cluster_id() == 0 && !store.state.voter().needs_catch_up()) {
+    // The upgrade lacks the nodes to choose a configuration.
+    for (const wire::Member& member : node_state.members()) {
+      if (member.stores_records())
+        AddStorageNode(configuration, member.node_id(), member.machine_id());
+    }
+  }
+  SEQSPLIT_RETURN_IF_ERROR(
+      StartNextEpoch(store.state, node_state.node_id(), lost_nodes, GenerateRandomNumber() | 1));
+  if (!is_dry_run) SEQSPLIT_RETURN_IF_ERROR(store.SaveState());
+  const auto& surviving_nodes = configuration.identity().surviving_nodes();
+  return std::set<NodeId>(surviving_nodes.begin(), surviving_nodes.end());
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,26 @@
+#pragma once
+
+// Changes to records.db while its node is stopped. Each fails with kConflict while the node runs.
+
+#include <filesystem>
+#include <set>
+#include <string>
+
+#include "base/error.h"
+#include "cluster/types.h"
+
+namespace seqsplit {
+
+// Creates a cluster with a new ID, whose founder is `node`. Fails with kConflict if the store has
+// been used.
+Status CreateCluster(const std::filesystem::path& data_directory, const NodeId& node,
+                     const std::string& machine_id);
+
+// See AnnounceBackup. Fails with kNotFound if there is no store.
+Status MarkStoreAsBackup(const std::filesystem::path& data_directory);
+
+// See StartNextEpoch. Returns the surviving storage nodes. With `is_dry_run` it changes nothing.
+Result<std::set<NodeId>> RecoverCluster(const std::filesystem::path& data_directory,
+                                        const std::set<NodeId>& lost_nodes, bool is_dry_run);
+
+}  // namespace seqsplit

@@ -1,0 +1,91 @@
+"""The majority of six machines across a partition, and on saturated links with busy CPUs."""
+
+import contextlib
+import json
+import os
+import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+from fault_support import MODEL
+from faults.scenarios import saturate_links
+from local_cluster import BINARY_PATH, LocalNode
+from testbed import Testbed
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+STREAM_TOKEN_COUNT = 2000
+
+
+@pytest.fixture(scope="module")
+def testbed():
+    options = {"model": MODEL, "node_count": 6, "thread_count": 1, "pins_cpus": False}
+    options |= {"serve_arguments": ["--deadline-ms=60000"], "binary_directory": BINARY_PATH.parent}
+    with Testbed.start(f"test-{uuid.uuid4().hex}", profile_name="wired", **options) as running:
+        yield running
+
+
+@pytest.fixture
+def nodes(testbed):
+    cluster = testbed.describe_cluster()
+    testbed.heal_network()
+    testbed.wait_until_ready()
+    with testbed.enter_host():
+        yield [LocalNode(**node, api_key=cluster["api_key"]) for node in cluster["nodes"]]
+
+
+def test_founders_half_serves_and_streams_finish_on_both_halves(testbed, nodes):
+    key = nodes[0].request_json("/v1/admin/keys", {"name": "Ann"})
+    body = {"model": "any", "messages": [{"role": "user", "content": "Hello"}], "stream": True}
+    body |= {"min_tokens": STREAM_TOKEN_COUNT, "max_tokens": STREAM_TOKEN_COUNT}
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        streams = [
+            stack.enter_context(nodes[index].open_url("/v1/chat/completions", body))
+            for index in (1, 4)
+        ]
+        for stream in streams:
+            next(line for line in stream if line.startswith(b"data:"))
+        contents = [pool.submit(stream.read) for stream in streams]
+        testbed.partition_network(*([node.id for node in side] for side in (nodes[:3], nodes[3:])))
+        assert not contents[1].done()
+
+        reply = nodes[2].request_json(f"/v1/admin/keys/{key['id']}", method="DELETE")
+        assert reply["unreached_nodes"] == ["node3", "node4", "node5"]
+        for node in nodes[3:]:
+            reply = node.request_json("/v1/models", api_key=key["api_key"], expected_status=503)
+            assert "reconnect: node0, node1, node2." in reply["error"]["message"]
+        for node in nodes[:3]:
+            node.complete_chat()
+        for content in contents:
+            *_, last_event, terminator = content.result().split(b"data: ")
+            assert terminator.strip() == b"[DONE]"
+            assert json.loads(last_event.splitlines()[0])["choices"][0]["finish_reason"] == "length"
+
+
+def test_leases_survive_saturated_slow_links_and_busy_cpus(testbed, nodes):
+    for node in nodes:
+        testbed.set_link(node.id, rate_mbit=20)
+    # Every thread of every node shares one CPU with four busy loops.
+    cpus = {max(os.sched_getaffinity(0))}
+    for node in nodes:
+        for thread_id in os.listdir(f"/proc/{node.pid}/task"):
+            os.sched_setaffinity(int(thread_id), cpus)
+
+    def check_lease(node):
+        end_time_s = time.monotonic() + 10
+        while time.monotonic() < end_time_s:
+            assert node.is_ready()  # Unlike other requests, this one does not wait for a lease.
+            node.request_json("/v1/models")
+            time.sleep(0.05)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(nodes)) as pool:
+        for _ in range(4):
+            process = stack.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
+            stack.callback(process.kill)
+            os.sched_setaffinity(process.pid, cpus)
+        injector = SimpleNamespace(testbed=testbed, node_ids=[node.id for node in nodes])
+        stack.enter_context(saturate_links(injector))
+        list(pool.map(check_lease, nodes))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
+#include <valarray>
 
 #include "kernels/portable_math.h"
 #include "selection/text_pattern.h"
@@ -14,11 +15,11 @@ std::string_view GetRequestWordsText();
 
 namespace {
 
-constexpr int kTrainingStepCount = 500;
-constexpr float kLearningRate = 5;
-constexpr float kWeightDecay = 0.0005F;
+constexpr int kTrainingStepCount = 800;
+constexpr float kLearningRate = 3;
+constexpr float kWeightDecay = 0.0003F;
 // Selection for a whole-document request costs a wrong answer, and the opposite error only time.
-constexpr double kMinWholeDocumentProbability = 0.25;
+constexpr double kMinWholeDocumentProbability = 0.33;
 
 bool NamesWholeDocumentTask(std::string_view request) {
   static const TextPattern kPhrases(
@@ -44,7 +45,7 @@ TextPattern CompileWordList(const std::string& kind) {
 }
 
 // A request about the whole document names a task, such as a review, and no topic of a clause.
-std::array<float, 7> ComputeWordingFeatures(std::string_view request) {
+std::array<float, 9> ComputeWordingFeatures(std::string_view request) {
   static const TextPattern kWord("[A-Za-z]{2,}");
   static const TextPattern kTaskWord = CompileWordList("task");
   static const TextPattern kTopicWord = CompileWordList("topic");
@@ -54,6 +55,11 @@ std::array<float, 7> ComputeWordingFeatures(std::string_view request) {
       R"(|\b(?:the|an?|any) (?!most important)(?:[\w-]+ ){1,3}(?:clause|provision)\b|\b(?:say|anything) about\b)");
   static const TextPattern kAsksForOneFact(
       R"((?i)\b(?:whom?|when|whether|how (?:long|much|many|often|soon|quickly))\b)");
+  static const TextPattern kRefersToDocument(
+      R"((?i)\b(?:this|these|it|here|attached|the (?:two|contract|agreement|document|lease|draft|text|deal))\b)");
+  static const TextPattern kAsksYesOrNoAboutTopic(
+      R"((?i)(?:^|\. )(?:is|are|do|does|can|may|must) )"
+      R"((?!you|this|it\b|any|the (?:contract|agreement|document)|there any))");
   float task_word_count = 0;
   float topic_word_count = 0;
   float other_word_count = 0;  // Names do not count.
@@ -73,7 +79,31 @@ std::array<float, 7> ComputeWordingFeatures(std::string_view request) {
           static_cast<float>(topic_word_count + other_word_count == 0),
           static_cast<float>(kNamesOneClause.OccursIn(request)),
           static_cast<float>(kAsksForOneFact.OccursIn(request)),
+          static_cast<float>(kRefersToDocument.OccursIn(request)),
+          static_cast<float>(kAsksYesOrNoAboutTopic.OccursIn(request)),
           1};
+}
+
+// Compares each token with the nearest token in the examples of each class. Whole-document requests
+// have a small vocabulary, so a token that is far from all of theirs names a topic.
+std::array<float, 5> ComputeNeighborFeatures(const TokenSimilarities& similarities,
+                                             std::span<const LabelledRequest> examples,
+                                             const LabelledRequest* excluded_example) {
+  std::valarray<float> whole_cosines(similarities.deviations.size());
+  std::valarray<float> clause_cosines(whole_cosines.size());
+  for (size_t token = 0; token < whole_cosines.size(); ++token) {
+    for (size_t index = 0; index < examples.size(); ++index) {
+      if (&examples[index] == excluded_example) continue;
+      float& cosine =
+          (examples[index].needs_whole_document ? whole_cosines : clause_cosines)[token];
+      cosine = std::max(cosine, static_cast<float>(similarities.deviations[token][index]));
+    }
+  }
+  const std::valarray<float> margins = whole_cosines - clause_cosines;
+  const auto token_count = static_cast<float>(margins.size());
+  // The constants give each feature a spread of about 1.
+  return {4 * (whole_cosines.min() - 0.4F), 5 * (whole_cosines.sum() / token_count - 0.6F),
+          8 * margins.sum() / token_count, 3 * margins.min(), 3 * margins.max()};
 }
 
 float ComputeProbability(std::span<const float> weights, std::span<const float> features) {
@@ -91,29 +121,30 @@ std::vector<LabelledRequest> ParseLabelledRequests(std::string_view lines) {
   return requests;
 }
 
-RequestClassifier::RequestClassifier(ThreadPool& pool, const SentenceEncoder& encoder) {
-  const std::vector<LabelledRequest> examples = ParseLabelledRequests(GetRequestExamplesText());
-  const auto example_count = static_cast<float>(examples.size());
-  std::vector<std::string> texts(examples.size());
-  std::ranges::transform(examples, texts.begin(), &LabelledRequest::text);
+RequestClassifier::RequestClassifier(ThreadPool& pool, const SentenceEncoder& encoder)
+    : examples_(ParseLabelledRequests(GetRequestExamplesText())) {
+  const auto example_count = static_cast<float>(examples_.size());
+  std::vector<std::string> texts(examples_.size());
+  std::ranges::transform(examples_, texts.begin(), &LabelledRequest::text);
   const std::vector<QueryEmbedding> embeddings = EmbedQueries(pool, encoder, texts);
   mean_direction_.resize(embeddings.front().direction.size());
   for (const QueryEmbedding& embedding : embeddings) {
+    example_embeddings_.push_back(QuantizeEmbedding(embedding));
     for (size_t index = 0; index < mean_direction_.size(); ++index) {
       mean_direction_[index] += embedding.direction[index] / example_count;
     }
   }
-  std::vector<std::vector<float>> features(examples.size());
-  for (size_t index = 0; index < examples.size(); ++index) {
-    features[index] = ComputeFeatures(texts[index], embeddings[index]);
+  std::vector<std::vector<float>> features(examples_.size());
+  for (size_t index = 0; index < examples_.size(); ++index) {
+    features[index] = ComputeFeatures(texts[index], embeddings[index], &examples_[index]);
   }
 
   weights_.resize(features.front().size());
   for (int step = 0; step < kTrainingStepCount; ++step) {
     const std::vector<float> old_weights = weights_;
     for (float& weight : weights_) weight *= 1 - kLearningRate * kWeightDecay;
-    for (size_t example = 0; example < examples.size(); ++example) {
-      const float error = static_cast<float>(examples[example].needs_whole_document) -
+    for (size_t example = 0; example < examples_.size(); ++example) {
+      const float error = static_cast<float>(examples_[example].needs_whole_document) -
                           ComputeProbability(old_weights, features[example]);
       const float factor = kLearningRate * error / example_count;
       for (size_t index = 0; index < weights_.size(); ++index)
@@ -122,13 +153,17 @@ RequestClassifier::RequestClassifier(ThreadPool& pool, const SentenceEncoder& en
   }
 }
 
-std::vector<float> RequestClassifier::ComputeFeatures(std::string_view request,
-                                                      const QueryEmbedding& embedding) const {
+std::vector<float> RequestClassifier::ComputeFeatures(
+    std::string_view request, const QueryEmbedding& embedding,
+    const LabelledRequest* excluded_example) const {
   std::vector<float> features(mean_direction_.size());
   std::ranges::transform(embedding.direction, mean_direction_, features.begin(), std::minus());
   const float norm = std::sqrt(ComputeDotProduct(features, features));
   for (float& feature : features) feature /= norm;
   std::ranges::copy(ComputeWordingFeatures(request), std::back_inserter(features));
+  std::ranges::copy(ComputeNeighborFeatures(MatchTokens(embedding, example_embeddings_), examples_,
+                                            excluded_example),
+                    std::back_inserter(features));
   return features;
 }
 

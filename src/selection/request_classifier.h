@@ -18,8 +18,9 @@ struct LabelledRequest {
 std::vector<LabelledRequest> ParseLabelledRequests(std::string_view lines);
 
 // Tells requests about a whole document from questions about clauses. Certain phrases decide alone.
-// Otherwise a logistic regression on the embedding and the wording decides, with a threshold that
-// counts a doubtful request as one about the whole document. Immutable and thread-safe.
+// Otherwise a logistic regression on the embedding, the wording and the nearest examples decides,
+// with a threshold that counts a doubtful request as one about the whole document. Immutable and
+// thread-safe.
 class RequestClassifier {
  public:
   // Trains on request_examples.txt, so it fits any encoder.
@@ -29,9 +30,12 @@ class RequestClassifier {
   bool NeedsWholeDocument(std::string_view request, const QueryEmbedding& embedding) const;
 
  private:
-  std::vector<float> ComputeFeatures(std::string_view request,
-                                     const QueryEmbedding& embedding) const;
+  // In training, an example is not its own neighbour.
+  std::vector<float> ComputeFeatures(std::string_view request, const QueryEmbedding& embedding,
+                                     const LabelledRequest* excluded_example = nullptr) const;
 
+  std::vector<LabelledRequest> examples_;
+  PassageEmbeddings example_embeddings_;
   std::vector<float> mean_direction_;
   std::vector<float> weights_;
 };

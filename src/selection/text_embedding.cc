@@ -62,19 +62,23 @@ float ComputeDotProduct(std::span<const float> left, std::span<const float> righ
   return std::accumulate(sums.begin(), sums.end(), 0.0F);
 }
 
+std::shared_ptr<const PassageEmbedding> QuantizeEmbedding(const QueryEmbedding& embedding) {
+  PassageEmbedding result{embedding.direction, embedding.token_norms};
+  ThreadPool calling_thread(1);
+  result.rows.Quantize(calling_thread,
+                       {.data = embedding.rows.data(),
+                        .row_count = static_cast<int>(embedding.token_norms.size()) + 1,
+                        .column_count = static_cast<int>(embedding.direction.size())});
+  return std::make_shared<const PassageEmbedding>(std::move(result));
+}
+
 PassageEmbeddings EmbedPassages(ThreadPool& pool, const SentenceEncoder& encoder,
                                 std::span<const std::string> texts) {
   PassageEmbeddings embeddings(texts.size());
-  EncodeWithPrefix(
-      pool, encoder, "passage: ", texts,
-      [&](int index, MatrixView<const float> states, MatrixView<const float> tokens) {
-        QueryEmbedding summary = SummarizeStates(states, tokens);
-        PassageEmbedding embedding{std::move(summary.direction), std::move(summary.token_norms)};
-        ThreadPool calling_thread(1);
-        embedding.rows.Quantize(calling_thread,
-                                {summary.rows.data(), tokens.row_count + 1, states.column_count});
-        embeddings[index] = std::make_shared<const PassageEmbedding>(std::move(embedding));
-      });
+  EncodeWithPrefix(pool, encoder, "passage: ", texts,
+                   [&](int index, MatrixView<const float> states, MatrixView<const float> tokens) {
+                     embeddings[index] = QuantizeEmbedding(SummarizeStates(states, tokens));
+                   });
   return embeddings;
 }
 

@@ -34,6 +34,9 @@ PassageEmbeddings EmbedPassages(ThreadPool& pool, const SentenceEncoder& encoder
 std::vector<QueryEmbedding> EmbedQueries(ThreadPool& pool, const SentenceEncoder& encoder,
                                          std::span<const std::string> texts);
 
+std::shared_ptr<const PassageEmbedding> QuantizeEmbedding(const QueryEmbedding& embedding);
+
+// Returns the bytes of memory that `embedding` takes.
 size_t MeasureEmbedding(const PassageEmbedding& embedding);
 
 float ComputeDotProduct(std::span<const float> left, std::span<const float> right);

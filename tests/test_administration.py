@@ -171,7 +171,9 @@ def test_node_with_another_model_is_refused(start_cluster):
 
 def test_model_is_copied_resumed_checked_and_kept(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2, model="HuggingFaceTB/SmolLM2-135M-Instruct")
-    joiner = cluster.describe_new_node("joiner", "--cache-dir", tmp_path / "empty-cache")
+    # Only the model's bytes are counted, so the joiner copies no encoder.
+    flags = ["--encoder", "random:tiny", "--cache-dir", tmp_path / "empty-cache"]
+    joiner = cluster.describe_new_node("joiner", *flags)
 
     def count_copied_megabytes():
         """Restarts the joiner and returns what its peers sent it in the background."""

@@ -139,6 +139,8 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   if (own_status->contains("model_error")) {
     report.RequireCheck(false, subject + " model", own_status->value("model_error", ""));
   }
+  warn_if(own_status->contains("encoder_failure"),
+          "it selects no passages, because " + own_status->value("encoder_failure", ""));
   const json& storage = own_status->at("storage");
   warn_if(
       status["nodes"].size() > 1 && node["stores_records"] && !storage.value("is_restored", true),

@@ -273,7 +273,7 @@ CommandAction DefineUp(CLI::App& parser) {
       ->check(CLI::Range(256, 1 << 30));
   const size_t own_option_count = parser.get_options().size();
   AddSettingOptions(parser, options->setting_texts);
-  for (const char* name : {"--balancing", "--log-level"}) {
+  for (const char* name : {"--balancing", "--encoder", "--log-level"}) {
     parser.add_option(name)->description("As for `seqsplit serve`");
   }
   return [options, &parser, own_option_count] {

@@ -76,7 +76,8 @@ Result<HttpClientReply> GetRange(const HubSettings& settings, const std::string&
     return consume_body(offset, bytes);
   };
   request.should_continue = [&](std::chrono::milliseconds silence) {
-    return silence < std::chrono::seconds(settings.idle_timeout_seconds);
+    return !settings.stop.stop_requested() &&
+           silence < std::chrono::seconds(settings.idle_timeout_seconds);
   };
   return SendHttpRequest(request);
 }
@@ -117,7 +118,8 @@ Result<std::string> GetHubResource(const HubSettings& settings, const std::strin
     first_byte = end_offset;
     failure_count = end_offset > highest_offset ? 1 : failure_count + 1;
     highest_offset = std::max(highest_offset, end_offset);
-    if (error.code != ErrorCode::kUnavailable || failure_count == kMaxFailureCount) {
+    if (error.code != ErrorCode::kUnavailable || failure_count == kMaxFailureCount ||
+        settings.stop.stop_requested()) {
       return std::unexpected(error);
     }
     std::chrono::milliseconds delay = kRetryDelay * failure_count;

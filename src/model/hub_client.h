@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -14,6 +15,7 @@ struct HubSettings {
   std::string token;
   bool allows_download = true;  // If false, a model that is not there yet fails with kNotFound.
   int idle_timeout_seconds = 30;
+  std::stop_token stop;  // A request to stop makes a transfer fail.
 };
 
 // Returns the defaults, overridden by the variables and the token file of huggingface_hub.

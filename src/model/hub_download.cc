@@ -61,18 +61,18 @@ class ModelDownload {
     SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory));
     RemoveOtherFiles(directory, files);
 
-    std::string manifest;
+    std::vector<ModelFile> verified_files;
     for (const RemoteFile& file : files) {
       const fs::path path = directory / file.name;
       SEQSPLIT_ASSIGN_OR_RETURN(const std::string sha256, DownloadVerified(file, path, progress));
-      manifest += fmt::format("{}  {}\n", sha256, file.name);
+      verified_files.push_back({path, file.byte_count, sha256});
       finished_byte_count_ += file.byte_count;
       if (file.name != "config.json") continue;
       // An unsupported model is refused before its weights are downloaded.
       SEQSPLIT_ASSIGN_OR_RETURN(const std::string config_text, ReadFile(path));
       SEQSPLIT_RETURN_IF_ERROR(validate_config(config_text));
     }
-    return WriteFileAtomically(directory / kManifestName, manifest);
+    return WriteManifest(verified_files);
   }
 
  private:
@@ -262,6 +262,14 @@ Result<fs::path> ResolveModelPath(const std::string& name_or_path, const LoadOpt
 
 fs::path GetCacheDirectory(const LoadOptions& options) {
   return options.cache_directory.empty() ? GetDefaultCacheDirectory() : options.cache_directory;
+}
+
+Status WriteManifest(std::span<const ModelFile> files) {
+  std::string manifest;
+  for (const ModelFile& file : files) {
+    manifest += fmt::format("{}  {}\n", file.sha256, file.path.filename().string());
+  }
+  return WriteFileAtomically(files.front().path.parent_path() / kManifestName, manifest);
 }
 
 Status CheckDownloadedFiles(std::span<const ModelFile> files) {

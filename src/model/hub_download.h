@@ -33,6 +33,9 @@ Result<std::filesystem::path> ResolveModelPath(const std::string& name_or_path,
 
 std::filesystem::path GetCacheDirectory(const LoadOptions& options);
 
+// Stores the hashes for CheckDownloadedFiles. `files` is not empty, and all are in one directory.
+Status WriteManifest(std::span<const ModelFile> files);
+
 // Fails with kDataCorrupt if FetchHubModel downloaded `files` and one has since changed or
 // vanished.
 Status CheckDownloadedFiles(std::span<const ModelFile> files);

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/crypto.h"
+#include "model/hub_download.h"
 #include "model/progress_bar.h"
 #include "node/model_server.h"
 #include "node/state_file.h"
@@ -141,6 +142,22 @@ Result<LocatedModel> CopyOfferedModel(PeerClient& client, const NodeSettings& se
   return model;
 }
 
+Status CopyOfferedEncoder(PeerClient& client, const NodeId& peer, const wire::EncoderOffer& offer,
+                          const fs::path& directory, const std::stop_token& stop) {
+  SEQSPLIT_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  std::vector<ModelFile> files;
+  for (const wire::ModelFileDescription& file : offer.files()) {
+    files.push_back(
+        {directory / fs::path(file.name()).filename(), file.byte_count(), file.sha256()});
+  }
+  // The hashes come first, so that an incomplete copy never loads.
+  SEQSPLIT_RETURN_IF_ERROR(WriteManifest(files));
+  for (int index = 0; index < offer.files_size(); ++index) {
+    SEQSPLIT_RETURN_IF_ERROR(CopyFile(client, peer, offer.files(index), files[index].path, stop));
+  }
+  return {};
+}
+
 }  // namespace
 
 void DeleteOtherModelCopies(const NodeSettings& settings, const std::string& model_hash) {
@@ -203,6 +220,24 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
                     stop);
   }
   return MakeError(ErrorCode::kCancelled, "the model copy was stopped");
+}
+
+Status CopyEncoderFromPeers(PeerClient& client, const fs::path& directory,
+                            const std::stop_token& stop) {
+  wire::PeerMessage request;
+  request.set_encoder_offer_request(true);
+  Status status = MakeError(ErrorCode::kNotFound, "no peer offers a sentence encoder");
+  // A node that has just started is still connecting to its peers.
+  const auto deadline = steady_clock::now() + std::chrono::seconds(2);
+  while (steady_clock::now() < deadline && !stop.stop_requested()) {
+    for (const PeerClient::Reply& reply : client.QueryPeers(request, kOfferPeriod, stop)) {
+      if (reply.message.encoder_offer().files().empty()) continue;
+      status =
+          CopyOfferedEncoder(client, reply.sender, reply.message.encoder_offer(), directory, stop);
+      if (status) return status;
+    }
+  }
+  return status;
 }
 
 }  // namespace seqsplit

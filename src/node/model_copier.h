@@ -33,4 +33,9 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
 // Deletes the files that CopyModelFromPeers copied for models with another hash.
 void DeleteOtherModelCopies(const NodeSettings& settings, const std::string& model_hash);
 
+// Copies the sentence encoder of any peer into `directory`, continuing an interrupted copy, and
+// stores its hashes there. Fails with kNotFound if no peer offers one within two seconds.
+Status CopyEncoderFromPeers(PeerClient& client, const std::filesystem::path& directory,
+                            const std::stop_token& stop);
+
 }  // namespace seqsplit

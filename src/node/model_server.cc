@@ -18,6 +18,16 @@ SharedBytes ReadBlock(const ModelFile& file, uint64_t offset) {
                                                               : nullptr;
 }
 
+void DescribeFiles(std::span<const ModelFile> files,
+                   google::protobuf::RepeatedPtrField<wire::ModelFileDescription>& descriptions) {
+  for (const ModelFile& file : files) {
+    wire::ModelFileDescription& description = *descriptions.Add();
+    description.set_name(file.path.filename());
+    description.set_byte_count(file.byte_count);
+    description.set_sha256(file.sha256);
+  }
+}
+
 }  // namespace
 
 ModelServer::ModelServer(boost::asio::io_context& event_loop, PeerNetwork& network,
@@ -30,6 +40,7 @@ ModelServer::ModelServer(boost::asio::io_context& event_loop, PeerNetwork& netwo
   network.SubscribeToMessages(
       [this](const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
         if (message.has_model_offer_request()) SendOffer(sender);
+        if (message.has_encoder_offer_request()) SendEncoderOffer(sender);
         if (message.has_model_block_request()) SendBlock(sender, message.model_block_request());
       });
 }
@@ -37,27 +48,36 @@ ModelServer::ModelServer(boost::asio::io_context& event_loop, PeerNetwork& netwo
 void ModelServer::SendOffer(const NodeId& peer) {
   wire::PeerMessage reply;
   *reply.mutable_model_offer() = describe_model_();
-  for (const ModelFile& file : files_) {
-    wire::ModelFileDescription& description = *reply.mutable_model_offer()->add_files();
-    description.set_name(file.path.filename());
-    description.set_byte_count(file.byte_count);
-    description.set_sha256(file.sha256);
-  }
+  DescribeFiles(files_, *reply.mutable_model_offer()->mutable_files());
   network_.Send(peer, Channel::kControl, reply);
+}
+
+void ModelServer::SendEncoderOffer(const NodeId& peer) {
+  wire::PeerMessage reply;
+  DescribeFiles(encoder_files_, *reply.mutable_encoder_offer()->mutable_files());
+  network_.Send(peer, Channel::kControl, reply);
+}
+
+const ModelFile* ModelServer::FindFile(const std::string& sha256) const {
+  for (const std::vector<ModelFile>* files : {&files_, &encoder_files_}) {
+    const auto file = std::ranges::find(*files, sha256, &ModelFile::sha256);
+    if (file != files->end()) return &*file;
+  }
+  return nullptr;
 }
 
 void ModelServer::SendBlock(const NodeId& peer, const wire::ModelBlock& block) {
   wire::PeerMessage reply;
   *reply.mutable_model_block() = block;
-  const auto file = std::ranges::find(files_, block.sha256(), &ModelFile::sha256);
-  if (file == files_.end() || block.offset() >= file->byte_count ||
+  const ModelFile* file = FindFile(block.sha256());
+  if (file == nullptr || block.offset() >= file->byte_count ||
       pending_read_count_ == kMaxPendingReadCount) {
     network_.Send(peer, Channel::kBackground, reply);
     return;
   }
   ++pending_read_count_;
-  boost::asio::post(reader_, [this, peer, reply, file] {
-    const SharedBytes bytes = ReadBlock(*file, reply.model_block().offset());
+  boost::asio::post(reader_, [this, peer, reply, file = *file] {
+    const SharedBytes bytes = ReadBlock(file, reply.model_block().offset());
     boost::asio::post(event_loop_, [this, peer, reply, bytes] {
       --pending_read_count_;
       network_.Send(peer, Channel::kBackground, reply, bytes);

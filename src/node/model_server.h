@@ -20,13 +20,21 @@ class ModelServer {
               std::vector<ModelFile> files, std::function<wire::ModelOffer()> describe_model);
   ~ModelServer() { reader_.stop(); }
 
+  void OfferEncoder(std::span<const ModelFile> files) {
+    encoder_files_.assign(files.begin(), files.end());
+  }
+
  private:
   void SendOffer(const NodeId& peer);
+  void SendEncoderOffer(const NodeId& peer);
+  // Returns null if no offered file has that hash.
+  const ModelFile* FindFile(const std::string& sha256) const;
   void SendBlock(const NodeId& peer, const wire::ModelBlock& block);
 
   boost::asio::io_context& event_loop_;
   PeerNetwork& network_;
   const std::vector<ModelFile> files_;
+  std::vector<ModelFile> encoder_files_;
   const std::function<wire::ModelOffer()> describe_model_;
   int pending_read_count_ = 0;
   boost::asio::thread_pool reader_{1};

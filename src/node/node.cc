@@ -23,6 +23,7 @@
 #include "node/model_updater.h"
 #include "node/node_metrics.h"
 #include "node/raised_priority.h"
+#include "node/selector_loader.h"
 #include "node/weight_monitor.h"
 
 namespace seqsplit {
@@ -45,6 +46,9 @@ constexpr std::chrono::seconds kMaxHandoverDelay(15);
 class RunningNode final : public Node {
  public:
   explicit RunningNode(NodeSettings settings) : settings_(std::move(settings)) {}
+  ~RunningNode() override {
+    if (selection_) selection_->StopLoading();
+  }
 
   Status Initialize() {
     SEQSPLIT_ASSIGN_OR_RETURN(state_file_,
@@ -69,11 +73,8 @@ class RunningNode final : public Node {
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
     spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
                  settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
-    selection_ = std::make_shared<SelectionService>(
-        SelectorOptions{.encoder_name = settings_.encoder.empty() ? std::string(kDefaultEncoderName)
-                                                                  : settings_.encoder,
-                        .load = {.thread_count = settings_.thread_count,
-                                 .cache_directory = settings_.cache_directory}});
+    selection_ =
+        std::make_shared<SelectionService>(BuildSelectorLoader(event_loop_, *network_, settings_));
     driver_ = std::make_unique<CoreDriver>(
         CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
                                  *selection_, [this] { return DescribeShell(); }},
@@ -163,6 +164,9 @@ class RunningNode final : public Node {
     const std::shared_ptr<const ClusterSettings> settings = driver_->GetCore().GetSettings();
     if (settings->selection_floor || !GetModelName().starts_with("random:")) {
       selection_->StartLoading();
+    }
+    if (const auto selector = selection_->GetLoadedSelector()) {
+      model_server_->OfferEncoder(selector->GetEncoderFiles());
     }
     selection_->EraseIdleEmbeddings(ComputeCacheLifetime(settings->GetRetentionPeriod()));
   }
@@ -290,6 +294,9 @@ class RunningNode final : public Node {
                              {"model_dry_run", model_dry_run_.DescribeCheck()}};
     if (!model_error_.empty()) fields["model_error"] = model_error_;
     if (const auto& warning = deadline_check_.GetWarning()) fields["deadline_warning"] = *warning;
+    if (const Status status = selection_->GetLoadStatus(); !status) {
+      fields["encoder_failure"] = status.error().message;
+    }
     return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
 

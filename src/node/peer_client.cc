@@ -14,11 +14,12 @@ PeerClient::PeerClient(boost::asio::io_context& event_loop, PeerNetwork& network
     : event_loop_(event_loop), network_(network) {
   network.SubscribeToMessages([this](const NodeId& sender, const wire::PeerMessage& message,
                                      const SharedBytes& attachment) {
-    if (!message.has_model_offer() && !message.has_model_block() &&
+    if (!message.has_model_offer() && !message.has_encoder_offer() && !message.has_model_block() &&
         !message.has_certificate_reply() && !message.has_member_list()) {
       return;
     }
     const std::lock_guard lock(mutex_);
+    if (message.has_model_block() && message.model_block().sha256() != requested_sha256_) return;
     if (replies_.size() == kMaxQueuedReplyCount) replies_.pop_front();
     replies_.push_back({sender, message, attachment});
     has_reply_.notify_one();
@@ -27,6 +28,7 @@ PeerClient::PeerClient(boost::asio::io_context& event_loop, PeerNetwork& network
 
 void PeerClient::SendRequest(NodeId peer, wire::PeerMessage request) {
   boost::asio::post(event_loop_, [this, peer = std::move(peer), request = std::move(request)] {
+    requested_sha256_ = request.model_block_request().sha256();
     network_.Send(peer, Channel::kControl, request);
   });
 }

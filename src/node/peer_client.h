@@ -40,6 +40,8 @@ class PeerClient {
  private:
   boost::asio::io_context& event_loop_;
   PeerNetwork& network_;
+  // Blocks of other files are for another client. Used on the event loop's thread.
+  std::string requested_sha256_;
   std::mutex mutex_;
   std::condition_variable_any has_reply_;
   std::deque<Reply> replies_;

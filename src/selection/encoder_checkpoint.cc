@@ -127,4 +127,13 @@ Result<EncoderCheckpoint> OpenEncoderCheckpoint(const std::string& name_or_path,
   return checkpoint;
 }
 
+Status DownloadDefaultEncoder(const LoadOptions& options, const std::stop_token& stop) {
+  HubSettings settings = ReadHubSettings();
+  settings.stop = stop;
+  SEQSPLIT_RETURN_IF_ERROR(FetchHubModel(std::string(kDefaultEncoderName),
+                                         GetCacheDirectory(options) / "models", settings,
+                                         ValidateEncoderConfig));
+  return {};
+}
+
 }  // namespace seqsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -40,5 +41,8 @@ struct EncoderCheckpoint {
 // is downloaded unless it is in the cache. Checks the files' hashes, and fails, as LoadModel does.
 Result<EncoderCheckpoint> OpenEncoderCheckpoint(const std::string& name_or_path,
                                                 const LoadOptions& options);
+
+// Downloads kDefaultEncoderName into the cache of `options`, unless it is there.
+Status DownloadDefaultEncoder(const LoadOptions& options, const std::stop_token& stop);
 
 }  // namespace seqsplit

@@ -10,10 +10,14 @@ constexpr std::chrono::minutes kRetryInterval(1);
 
 }  // namespace
 
-void SelectionService::LaunchLoad() {
+SelectionService::SelectionService(const SelectorOptions& options)
+    : SelectionService([options](const std::stop_token&) { return Selector::Load(options); }) {}
+
+void SelectionService::LaunchLoadIfDue() {
+  if (Clock::now() < retry_time_ || stop_source_.stop_requested()) return;
   retry_time_ = Clock::time_point::max();
   load_ = std::async(std::launch::async, [this] {
-    Result<std::shared_ptr<Selector>> selector = Selector::Load(options_);
+    Result<std::shared_ptr<Selector>> selector = load_selector_(stop_source_.get_token());
     if (!selector) {
       selector = MakeError(ErrorCode::kUnavailable, "the sentence encoder is not available: {}",
                            selector.error().message);
@@ -27,12 +31,27 @@ void SelectionService::LaunchLoad() {
 
 void SelectionService::StartLoading() {
   const std::scoped_lock lock(mutex_);
-  if (!load_.valid()) LaunchLoad();
+  LaunchLoadIfDue();
+}
+
+void SelectionService::StopLoading() {
+  std::unique_lock lock(mutex_);
+  stop_source_.request_stop();
+  if (selector_ == nullptr) selector_ = MakeError(ErrorCode::kUnavailable, "the node is stopping");
+  const std::shared_future<void> load = load_;
+  lock.unlock();
+  if (load.valid()) load.wait();
+}
+
+Status SelectionService::GetLoadStatus() {
+  const std::scoped_lock lock(mutex_);
+  SEQSPLIT_RETURN_IF_ERROR(selector_);
+  return {};
 }
 
 Result<std::shared_ptr<Selector>> SelectionService::GetSelector() {
   std::unique_lock lock(mutex_);
-  if (Clock::now() >= retry_time_) LaunchLoad();
+  LaunchLoadIfDue();
   if (selector_ == nullptr) {
     const std::shared_future<void> load = load_;
     lock.unlock();

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <future>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <stop_token>
 #include <string>
 
 #include "selection/selector.h"
@@ -17,10 +19,19 @@ class SelectionService {
  public:
   using Clock = std::chrono::steady_clock;
 
-  explicit SelectionService(SelectorOptions options) : options_(std::move(options)) {}
+  using Loader = std::function<Result<std::shared_ptr<Selector>>(const std::stop_token& stop)>;
 
-  // Starts the first load, on another thread.
+  explicit SelectionService(Loader load_selector) : load_selector_(std::move(load_selector)) {}
+  explicit SelectionService(const SelectorOptions& options);
+
+  // Starts the first load on another thread, or repeats a load that failed a minute ago.
   void StartLoading();
+
+  // Interrupts a load in progress and waits for it. The loader is not called again.
+  void StopLoading();
+
+  // Returns the error of the latest load, if it failed.
+  Status GetLoadStatus();
 
   // Waits for the first load. After a failure it returns that error at once, and repeats the load
   // in the background at most once a minute.
@@ -40,9 +51,10 @@ class SelectionService {
     Clock::time_point time;
   };
 
-  void LaunchLoad();
+  void LaunchLoadIfDue();
 
-  const SelectorOptions options_;
+  const Loader load_selector_;
+  std::stop_source stop_source_;
   std::mutex mutex_;
   Result<std::shared_ptr<Selector>> selector_;  // Null until the first load has ended.
   std::map<std::string, Response> responses_;

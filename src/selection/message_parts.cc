@@ -63,14 +63,12 @@ size_t MeasureRequest(std::string_view text, TextEnd text_end) {
   return byte_count;
 }
 
-size_t MeasureTrailingRequest(std::string_view message) {
+size_t MeasureLabelledRequest(std::string_view message) {
   static const TextPattern kLabel(kQuestionLabel);
   // A label with a whole document behind it introduces a leading request.
   const size_t window = std::min(kMaxRequestByteCount, message.size() / 2);
   const auto label = kLabel.FindFirstMatch(message, message.size() - window);
-  const size_t labelled_size = label ? message.end() - label->front().begin() : 0;
-  message.remove_suffix(labelled_size);
-  return labelled_size + MeasureRequest(message, TextEnd::kBack);
+  return label ? message.end() - label->front().begin() : 0;
 }
 
 std::vector<std::string_view> SplitDocuments(std::string_view text) {
@@ -89,14 +87,16 @@ std::vector<std::string_view> SplitDocuments(std::string_view text) {
 
 MessageParts SplitMessage(std::string_view message) {
   if (message.size() <= kMaxRequestBlockByteCount) return {.requests = {message}};
-  const std::string_view trailing =
-      message.substr(message.size() - MeasureTrailingRequest(message));
-  std::string_view rest(message.begin(), trailing.begin());
+  const size_t labelled_byte_count = MeasureLabelledRequest(message);
+  std::string_view rest = message.substr(0, message.size() - labelled_byte_count);
+  rest.remove_suffix(MeasureRequest(rest, TextEnd::kBack));
+  const std::string_view trailing = message.substr(rest.size());
   // The white space before a trailing request separates it from whatever passage precedes it.
   if (!trailing.empty()) rest = rest.substr(0, rest.find_last_not_of(" \t\r\n") + 1);
   const std::string_view leading = rest.substr(0, MeasureRequest(rest, TextEnd::kFront));
   rest.remove_prefix(leading.size());
-  MessageParts parts{.requests = {leading, trailing}};
+  MessageParts parts{.requests = {leading, trailing},
+                     .has_trailing_label = labelled_byte_count > 0};
   std::erase(parts.requests, "");
   if (rest.size() >= kMinDocumentByteCount) parts.documents = SplitDocuments(rest);
   return parts;

@@ -10,6 +10,7 @@ namespace seqsplit {
 struct MessageParts {
   std::vector<std::string_view> documents;
   std::vector<std::string_view> requests;
+  bool has_trailing_label = false;  // Such as "Question:".
 };
 
 // Separates the questions and instructions at either end of `message` from the documents between

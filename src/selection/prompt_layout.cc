@@ -102,7 +102,8 @@ std::vector<UserTurn> ListUserTurns(const Tokenizer& tokenizer, const DecodedPro
     for (const std::string_view document : parts.documents) {
       const TokenRange range{prompt.FindPosition(document.begin()),
                              prompt.FindPosition(document.end())};
-      turn.documents.push_back({range, range.end == turn.end_position});
+      turn.documents.push_back(
+          {range, !parts.has_trailing_label && document.end() == parts.documents.back().end()});
       turn.passage_position = range.end;
     }
     for (const std::string_view request : parts.requests) turn.request.append(request) += '\n';

@@ -33,8 +33,8 @@ class DecodedPrompt {
 
 struct DocumentRange {
   TokenRange range;
-  // True if nothing follows it in its message, so that it may end with an unrecognised instruction.
-  bool ends_message = false;
+  // True if no label follows it, so that its last sentences may be part of the request.
+  bool has_uncertain_end = false;
 };
 
 // The user messages between two answers.

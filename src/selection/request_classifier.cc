@@ -135,9 +135,9 @@ RequestClassifier::RequestClassifier(ThreadPool& pool, const SentenceEncoder& en
     }
   }
   std::vector<std::vector<float>> features(examples_.size());
-  for (size_t index = 0; index < examples_.size(); ++index) {
+  pool.ParallelFor(static_cast<int>(examples_.size()), [&](int index) {
     features[index] = ComputeFeatures(texts[index], embeddings[index], &examples_[index]);
-  }
+  });
 
   weights_.resize(features.front().size());
   for (int step = 0; step < kTrainingStepCount; ++step) {

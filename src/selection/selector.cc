@@ -16,6 +16,7 @@ namespace {
 constexpr std::string_view kGapMarker = " [...]\n";
 // The sentences that start in this many bytes usually give the title, the date and the parties.
 constexpr int kOpeningByteCount = 350;
+constexpr int kUncertainEndByteCount = 150;
 // These bound the time and the memory of one call.
 constexpr size_t kMaxDocumentByteCount = size_t{1} << 20;
 constexpr size_t kMaxTurnCount = 64;
@@ -30,7 +31,7 @@ struct DocumentSentences {
   void AppendDocument(const DecodedPrompt& prompt, const DocumentRange& document) {
     const std::string_view text = prompt.GetText(document.range);
     const char* counted_end = text.begin();
-    const size_t first_index = sentences.size();
+
     int page = 1;
     for (Sentence& sentence : SplitIntoSentences(text)) {
       const char* begin = sentence.source.begin();
@@ -38,14 +39,15 @@ struct DocumentSentences {
       TokenRange range = document.range;
       if (sentence.text_offset > 0)
         prompt_sentences.back().passage.range.end = range.begin = prompt.FindPosition(begin);
-      prompt_sentences.push_back({.passage = {range, ReplaceInvalidUtf8(sentence.source), page},
-                                  .is_always_kept = sentence.text_offset < kOpeningByteCount});
+      const bool may_be_request =
+          document.has_uncertain_end && text.end() - sentence.source.end() < kUncertainEndByteCount;
+      prompt_sentences.push_back(
+          {.passage = {range, ReplaceInvalidUtf8(sentence.source), page},
+           .is_always_kept = sentence.text_offset < kOpeningByteCount || may_be_request});
 
       texts.push_back(sentence.text);
       sentences.push_back(std::move(sentence));
     }
-    if (document.ends_message && sentences.size() > first_index)
-      prompt_sentences.back().is_always_kept = true;
   }
 };
 
@@ -105,7 +107,7 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            const std::string& cache_scope, AnalyzedPrompt& result) {
   auto documents = SplitDocuments(prompt, turns);
   if (!documents) return documents.error();
-  const std::vector<TurnQuestion> questions = ReadTurnQuestions(*pool, encoder, classifier, turns);
+  const std::vector<TurnQuestion> questions = ReadTurnQuestions(encoder, classifier, turns);
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
            (selects_for_every_request || !question.needs_whole_document);

@@ -28,8 +28,8 @@ struct SelectorOptions {
 // its threads and a cache of embeddings. A result depends only on the encoder, the tokenizer and
 // the prompt: not on the cache, the thread count or the machine.
 //
-// Thread-safe. Embedding an uncached 12,000-token document blocks for about a core-second, so do
-// not call AnalyzePrompt or EmbedDocuments on an I/O thread.
+// Thread-safe. Embedding an uncached 12,000-token document blocks for one to two core-seconds, so
+// do not call AnalyzePrompt or EmbedDocuments on an I/O thread.
 class Selector {
  public:
   // Downloads the encoder as LoadModel does, and fails as it does.

@@ -102,6 +102,12 @@ TEST_F(SelectorTest, FindsQuestionInEachLayout) {
   }
 }
 
+TEST_F(SelectorTest, KeepsStatementsThatPrecedeUnlabelledQuestion) {
+  const std::string request =
+      "\n\nWe moved on 3 May.\n\nOur van was late.\n\nHow much is the deposit?";
+  EXPECT_THAT(SelectText({{"user", lease_ + request}}), HasSubstr(request));
+}
+
 TEST_F(SelectorTest, SelectsFromPromptWithoutTemplate) {
   prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion + "\nAnswer:").value();
   const PromptAnalysis analysis = selector_->AnalyzePrompt(tokenizer_, prompt_, "");

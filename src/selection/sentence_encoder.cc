@@ -10,7 +10,7 @@ namespace {
 
 // One thread takes a batch through every layer, so no layer ends in a barrier. Smaller batches read
 // the weights more often, and larger ones outgrow the second-level cache.
-constexpr int kMinBatchRowCount = 96;
+constexpr int kMinBatchRowCount = 128;
 
 // Returns the index of each batch's first text, and then the number of texts.
 std::vector<int> SplitIntoBatches(std::span<const std::vector<TokenId>> texts) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 namespace seqsplit {
@@ -114,27 +115,36 @@ TokenSimilarities MatchTokens(const QueryEmbedding& query, PassageEmbeddingSpan 
   const std::vector lowest(token_count, std::vector(passages.size(), -1.0));
   TokenSimilarities similarities{lowest, lowest};
   AlignedBuffer<float> product_memory;
+  std::vector<float> best_states(token_count);
+  std::vector<float> best_deviations;
   for (size_t index = 0; index < passages.size(); ++index) {
     const std::span<const TokenNorms> norms = passages[index]->token_norms;
     const int row_count = static_cast<int>(norms.size());
     product_memory.Reset((norms.size() + 1) * shape.output_count);
     const MatrixView<float> products{product_memory.data(), row_count + 1, shape.output_count};
     MultiplyLinear(calling_thread, passages[index]->rows, query_rows, products);
+    std::ranges::fill(best_states, std::numeric_limits<float>::lowest());
+    best_deviations = best_states;
     // The last row and column are products with the means, which complete those of the states.
-    const std::span<const float> mean_products = products.GetRow(row_count);
-    for (int token = 0; token < token_count; ++token) {
-      const float mean_product = mean_products[token] + mean_products.back();
-      float best_state = std::numeric_limits<float>::lowest();
-      float best_deviation = best_state;
-      for (int row = 0; row < row_count; ++row) {
-        const float product = products.GetRow(row)[token];
-        const float state_product = product + products.GetRow(row).back() + mean_product;
-        best_state = std::max(best_state, state_product * norms[row].inverse_state_norm);
-        best_deviation = std::max(best_deviation, product * norms[row].inverse_deviation_norm);
+    const std::span<float> mean_products = products.GetRow(row_count);
+    for (float& product : mean_products.first(token_count)) product += mean_products.back();
+    for (int row = 0; row < row_count; ++row) {
+      const std::span<const float> row_products = products.GetRow(row);
+      const float query_mean_product = row_products.back();
+      const TokenNorms row_norms = norms[row];
+      for (int token = 0; token < token_count; ++token) {
+        const float state_product = row_products[token] + query_mean_product + mean_products[token];
+        best_states[token] =
+            std::max(best_states[token], state_product * row_norms.inverse_state_norm);
+        best_deviations[token] = std::max(best_deviations[token],
+                                          row_products[token] * row_norms.inverse_deviation_norm);
       }
-      similarities.states[token][index] = best_state * query.token_norms[token].inverse_state_norm;
+    }
+    for (int token = 0; token < token_count; ++token) {
+      similarities.states[token][index] =
+          best_states[token] * query.token_norms[token].inverse_state_norm;
       similarities.deviations[token][index] =
-          best_deviation * query.token_norms[token].inverse_deviation_norm;
+          best_deviations[token] * query.token_norms[token].inverse_deviation_norm;
     }
   }
   return similarities;

@@ -51,7 +51,7 @@ Query BuildQuery(std::span<const std::string> sentences, double weight,
 
 }  // namespace
 
-std::vector<TurnQuestion> ReadTurnQuestions(ThreadPool& pool, const SentenceEncoder& encoder,
+std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
                                             const RequestClassifier& classifier,
                                             std::span<const UserTurn> turns) {
   std::vector<TurnQuestion> questions;
@@ -74,7 +74,9 @@ std::vector<TurnQuestion> ReadTurnQuestions(ThreadPool& pool, const SentenceEnco
     if (!is_dependent) context = sentences;
   }
 
-  std::vector<QueryEmbedding> embeddings = EmbedQueries(pool, encoder, texts);
+  // A question that occupied the selector's pool would leave another call's document one thread.
+  ThreadPool calling_thread(1);
+  std::vector<QueryEmbedding> embeddings = EmbedQueries(calling_thread, encoder, texts);
   auto next_embedding = std::make_move_iterator(embeddings.begin());
   for (TurnQuestion& question : questions) {
     for (Query& query : question.queries) {

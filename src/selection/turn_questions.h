@@ -17,7 +17,7 @@ struct TurnQuestion {
 };
 
 // Returns one element for each turn. It depends on no later turn.
-std::vector<TurnQuestion> ReadTurnQuestions(ThreadPool& pool, const SentenceEncoder& encoder,
+std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
                                             const RequestClassifier& classifier,
                                             std::span<const UserTurn> turns);
 

@@ -55,7 +55,7 @@ inline void AttendLanes(const EncoderHead& head, Floats* columns) {
       keys[index] = head.keys.GetRow(std::min(first_key + index, row_count - 1)).data();
     }
     Floats sums[kEncoderSumCount] = {};
-    for (int column = 0; column < head_size; ++column) {
+    SEQSPLIT_PRAGMA(GCC unroll 4) for (int column = 0; column < head_size; ++column) {
       SEQSPLIT_UNROLL for (int index = 0; index < kEncoderSumCount; ++index) {
         sums[index] = MultiplyAdd(columns[column], Broadcast(keys[index][column]), sums[index]);
       }
@@ -73,7 +73,7 @@ inline void AttendLanes(const EncoderHead& head, Floats* columns) {
   const Floats inverse_denominators = 1.0F / denominators;
   for (int first_column = 0; first_column < head_size; first_column += kEncoderSumCount) {
     Floats sums[kEncoderSumCount] = {};
-    for (int key = 0; key < row_count; ++key) {
+    SEQSPLIT_PRAGMA(GCC unroll 2) for (int key = 0; key < row_count; ++key) {
       const float* values = head.values.GetRow(key).data() + first_column;
       SEQSPLIT_UNROLL for (int index = 0; index < kEncoderSumCount; ++index) {
         sums[index] = MultiplyAdd(weights[key], Broadcast(values[index]), sums[index]);

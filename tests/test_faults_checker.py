@@ -107,7 +107,7 @@ def build_correct_events():
         "other_end": build_end(1, 8),
         "other_read": build_read(1, 9, key_index=1),
         "delete": {"type": "delete", "time_s": 10, "request_id": 1, **deletion},
-        "partitioned_read": build_read(1, 11, key_index=1, node_id="node2"),
+        "partitioned_read": build_read(1, 11, key_index=1, node_id="node2", status=0),
         "refused_request": build_request(2, 12),
         "refusal": build_end(2, 12.1, "error", status=503, code="busy"),
         "prompt": {
@@ -121,7 +121,7 @@ def build_correct_events():
         "audited": {"type": "audited", "time_s": 16},
         "revocation": {"type": "revocation", "time_s": 10, "key_id": "key", **deletion},
         "key_probe": build_key_probe(11, "node1", 401),
-        "partitioned_key_probe": build_key_probe(11, "node2", 200),
+        "partitioned_key_probe": build_key_probe(11, "node2", 0),
         "replay": build_replay(12, "node1", 1),
         "repeated_request": build_replay(17, None, -1),
         "list": build_list(17, 0, ["resp_0"]),
@@ -174,14 +174,11 @@ def test_correct_history_has_no_violation():
         ("foreign_read.status", 200, "isolation"),
         ("other_end.usage.prompt_tokens_details.cached_tokens", 64, "isolation"),
         ("deleted_read.status", 200, "deletion"),
-        ("partitioned_read.node_id", "node1", "deletion"),
         ("read_after_crash.is_cancel", True, "cancellation"),
         ("end.finish_reason", None, "completeness"),
         ("end.usage.completion_tokens", 5, "completeness"),
         ("final_read.record.state", "in_progress", "record"),
-        ("partitioned_read.is_final", True, "deletion"),
         ("key_probe.status", 200, "revocation"),
-        ("partitioned_key_probe.is_final", True, "revocation"),
         ("revocation.status", 500, "revocation"),
         ("replay.starting_after", 0, "immutability"),
         ("replay.tokens", [], "immutability"),
@@ -279,24 +276,17 @@ def test_reordered_tokens_break_the_order():
     assert list_broken_promises(events) == {"order"}
 
 
-@pytest.mark.parametrize(
-    ("is_partition", "start_s", "end_s", "expected_promises"),
-    [
-        (True, 9, 12, set()),
-        (False, 9, 12, {"deletion", "revocation"}),
-        (True, 1, 5, {"deletion", "revocation"}),
-        (True, 10.5, 12, {"deletion", "revocation"}),
-    ],
-)
-def test_only_a_partition_allows_a_stale_reply(
-    tmp_path, is_partition, start_s, end_s, expected_promises
-):
-    history = build_history(build_correct_events().values())
+def test_partition_excuses_no_stale_reply_of_an_unreached_node(tmp_path):
+    events = build_correct_events()
+    events["partitioned_read"] = build_read(1, 11, key_index=1, node_id="node2")
+    events["partitioned_key_probe"]["status"] = 200
+    history = build_history(events.values())
     history.settings["start_unix_s"] = 1000
-    times = {"start_unix_s": 1000 + start_s, "end_unix_s": 1000 + end_s}
-    (tmp_path / "faults.jsonl").write_text(json.dumps({"is_partition": is_partition, **times}))
+    fault = {"name": "partition", "start_unix_s": 1009, "end_unix_s": 1012}
+    (tmp_path / "faults.jsonl").write_text(json.dumps(fault))
     history.faults = read_fault_log(tmp_path / "faults.jsonl", history)
-    assert {violation.promise for violation in find_violations(history)} == expected_promises
+    promises = {violation.promise for violation in find_violations(history)}
+    assert promises == {"deletion", "revocation"}
 
 
 def test_compressed_history_with_a_partial_last_line_is_read(tmp_path):

@@ -150,7 +150,7 @@ def check_read_status(history: History, read: Event, deletion: Event | None) -> 
         # One node may be down. A read through any node is repeated until one replies.
         if read["status"] != 200 and (read["status"] or not read["node_id"]):
             yield "durability", f"{description} failed: {read['message']}"
-    elif is_stale(history, deletion, read):
+    elif is_stale(deletion, read):
         yield "deletion", f"{description} returned the deleted record"
 
 

@@ -5,28 +5,10 @@ from collections.abc import Iterator
 from faults.history import Event, History, Violation
 from faults.retention import may_have_expired, must_have_expired
 
-# After a partition heals, a node's lease and one catalog comparison may pass before it catches up.
-CATCH_UP_TIMEOUT_S = 5
 
-
-def is_stale(history: History, change: Event, query: Event) -> bool:
-    """Returns whether a node that answered `query` with 200 had to know of the earlier `change`.
-
-    A node that the change's reply named is exempt, and with a fault log only during a partition.
-    A repeated change gets 404, which names no node.
-    """
-    if query["status"] != 200 or query["start_time_s"] < change["time_s"]:
-        return False
-    if query["is_final"]:
-        return True
-    if change["status"] == 200 and query["node_id"] not in change["reply"]["unreached_nodes"]:
-        return True
-    return bool(history.faults) and not any(
-        fault["is_partition"]
-        and fault["start_time_s"] <= change["time_s"]
-        and query["start_time_s"] <= fault["time_s"] + CATCH_UP_TIMEOUT_S
-        for fault in history.faults
-    )
+def is_stale(change: Event, query: Event) -> bool:
+    """Returns whether `query` got 200 although it began after `change` was confirmed."""
+    return bool(query["status"] == 200 and query["start_time_s"] >= change["time_s"])
 
 
 def check_revocations(history: History) -> Iterator[Violation]:
@@ -36,7 +18,7 @@ def check_revocations(history: History) -> Iterator[Violation]:
             yield Violation("revocation", None, f"the revocation failed: {revocation}")
     for probe in history.list_events("key_probe"):
         revocation = revocations[probe["key_id"]]
-        if probe["status"] not in (0, 200, 401) or is_stale(history, revocation, probe):
+        if probe["status"] not in (0, 200, 401) or is_stale(revocation, probe):
             yield Violation("revocation", None, f"{probe} followed {revocation}")
 
 

@@ -1,5 +1,8 @@
 # Converting documents
 
+The sections on order, redlines and filled-in values describe the first design (commit 331a16c), which
+[pdf-layout.md](pdf-layout.md) replaces.
+
 ## Order of a PDF's text
 
 Problem: a contract's meaning depends on a clause number staying with its clause, and a table cell with

@@ -61,6 +61,13 @@ def test_mail_has_its_body_once_and_its_attachments(convert):
     assert 'do not cover "c.bin"' in document["warnings"][0]
 
 
+@pytest.mark.parametrize("line_end", [b"\r\n", b"\r", b" \n"])
+def test_mail_is_decoded_with_any_line_ends(convert, line_end):
+    header = b"From: a@example.com" + line_end + b"Content-Transfer-Encoding: quoted-printable"
+    mail = header + line_end + line_end.strip(b" ") + b"Fee: 1=" + line_end + b"2"
+    assert convert(mail)["text"].endswith("Fee: 12")
+
+
 def test_html_reads_as_displayed(convert):
     html = """<!DOCTYPE html><meta charset="windows-1252"><script>let fee;</script>
         <ol type="a" start="2"><li>Pay <del>€5</del> €7<sup>1</sup>

@@ -131,7 +131,8 @@ def test_docx_marks_struck_text_and_omits_hidden_text_through_styles():
     ) + build_paragraph("Would accept $2", properties='<w:pStyle w:val="Note"/>')
     document = convert(build_docx(body, styles=styles))
     assert document["text"] == "[deleted: 543] $6"
-    assert "struck through" in document["warnings"][0]
+    assert "hidden" in document["warnings"][0]
+    assert "struck through" in document["warnings"][1]
 
 
 def test_docx_has_tables_notes_and_text_boxes():
@@ -190,6 +191,8 @@ DROP_DOWN = '<ddList><result val="1"/><listEntry val="may"/><listEntry val="may 
         (["2", build_math("f", num="a-b", den="c")], "2((a-b)/c)"),
         ([build_math("sSup", e=build_math("d", e="1+r"), sup="n-1")], "(1+r)^(n-1)"),
         ([build_math("rad", deg="3", e="27")], "27^(1/3)"),
+        (["Due", build_styled_run(" never", '<w:color w:val="FFFFFF"/>')], "Due"),
+        ([build_styled_run("Due", '<w:color w:val="FFFFFF"/><w:shd w:fill="000000"/>')], "Due"),
         (["Buyer ", build_field("FORMDROPDOWN", DROP_DOWN)], "Buyer may not"),
         ([build_field(r"LISTNUM NumberDefault \l 5"), " "] * 2, "(a) (b)"),
         ([build_field(r"LISTNUM LegalDefault \l 2 \s 4")], "1.4."),

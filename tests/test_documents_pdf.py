@@ -155,6 +155,15 @@ def test_annotations_and_drawn_lines_delete_text_and_underlines_do_not():
     assert "redline" in document["warnings"][0]
 
 
+def test_large_word_between_two_lines_does_not_interleave_them():
+    def paint(canvas):
+        draw_rows(canvas, [["Buyer pays $5."], ["Seller pays $7."]])
+        canvas.setFontSize(30)
+        canvas.drawString(140, 691, "Signed")
+
+    assert read_pages(paint) == "Buyer pays $5. Signed\nSeller pays $7."
+
+
 def test_hyphen_at_a_line_end_stays_only_in_a_compound():
     rows = [
         ["Seller shall defend and also indem-"],

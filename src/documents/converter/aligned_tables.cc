@@ -130,8 +130,10 @@ std::vector<size_t> ListSpannedColumns(const Segment& segment,
     if (OverlapsHorizontally(columns[index], segment.box)) indexes.push_back(index);
   }
   const Rectangle span = columns[indexes.front()].GetUnion(columns[indexes.back()]);
-  if (segment.row_index == 0 ||
-      std::abs(span.GetCenterX() - segment.box.GetCenterX()) < segment.words[0].font_size) {
+  const bool is_centered =
+      segment.box.GetWidth() < 0.9 * span.GetWidth() &&
+      std::abs(span.GetCenterX() - segment.box.GetCenterX()) < segment.words[0].font_size;
+  if (segment.row_index == 0 || is_centered) {
     return indexes;
   }
   return {std::ranges::max(indexes, {}, [&](size_t index) {
@@ -192,15 +194,12 @@ AlignedTable FormatAlignedTable(std::span<const TextRow> rows,
       break;
     }
     for (const auto part : parts) segments.push_back({part, GetBounds(part), index});
-    // Lines after the table can lie in its first column.
-    if ((parts.size() > 1 && !is_clause) ||
-        (row_count == index && first_word.box.left > segments[0].box.right)) {
-      row_count = index + 1;
-    } else if (row_count == index &&
-               first_word.draw_index <
-                   segments[segments.size() - parts.size() - 1].words[0].draw_index) {
-      row_count = index + 1;  // A further line of the last row's first cell.
-    }
+    // A line in the first column belongs to the table only if it was drawn before the row's last
+    // cell.
+    const bool extends_table = index > 0 && row_count == index &&
+                               (first_word.box.left > segments[0].box.right ||
+                                first_word.draw_index < rows[index - 1].back().draw_index);
+    if ((parts.size() > 1 && !is_clause) || extends_table) row_count = index + 1;
   }
   std::erase_if(segments, [&](const Segment& segment) { return segment.row_index >= row_count; });
   std::vector<Rectangle> columns = std::move(continued_columns);

@@ -12,7 +12,7 @@ bool IsInteger(std::string_view text) {
 
 std::string FormatFraction(pugi::xml_node fraction, const std::string& numerator,
                            const std::string& denominator) {
-  const std::string text = FormatOperand(numerator) + "/" + FormatOperand(denominator);
+  std::string text = FormatOperand(numerator) + "/" + FormatOperand(denominator);
   const auto is_factor = [](pugi::xml_node sibling, bool is_before) {
     const std::string_view run_text = sibling.child("t").text().get();
     if (run_text.empty()) return sibling.child("e") || sibling.child("num");

@@ -1,5 +1,7 @@
 #include "documents/converter/docx_styles.h"
 
+#include <algorithm>
+
 namespace seqsplit {
 namespace {
 
@@ -50,6 +52,12 @@ pugi::xml_node DocxStyles::FindRunProperty(pugi::xml_node run, const char* name)
     }
   }
   return {};
+}
+
+bool DocxStyles::HasParagraphShading(pugi::xml_node paragraph) const {
+  return std::ranges::any_of(
+      ListInheritedIds(GetChildValue(paragraph.child("pPr"), "pStyle")),
+      [this](const std::string& id) { return !FindStyle(id).child("pPr").child("shd").empty(); });
 }
 
 }  // namespace seqsplit

@@ -61,6 +61,7 @@ class DocxTextExtractor {
     const pugi::xml_node body = package_.GetPart("officeDocument").child("body");
     sections_ = body.select_nodes("sectPr | .//pPr/sectPr");
     sections_.sort();
+    has_page_background_ = !body.select_nodes("../background | .//anchor[@behindDoc='1']").empty();
     std::string text = ExtractChildren(body) + "\n";
     // Explicit breaks alone would give wrong page numbers if the text also overflows pages.
     if (!has_rendered_breaks_ &&
@@ -208,9 +209,25 @@ class DocxTextExtractor {
     return MapSymbolText(fonts.attribute("ascii").value(), RemoveMarks(element.text().get()));
   }
 
+  // Tables, text boxes, styles and floating shapes can supply another background.
+  bool IsWhiteOnWhite(pugi::xml_node run) const {
+    const pugi::xml_node properties = run.child("rPr");
+    if (!HasValue(GetChildValue(properties, "color"), "FFFFFF") || has_page_background_)
+      return false;
+    const pugi::xml_node paragraph = FindAncestor(run, "p");
+    return !JoinLines(run.child_value("t")).empty() && !properties.child("shd") &&
+           !properties.child("highlight") && !properties.child("rStyle") &&
+           !paragraph.child("pPr").child("shd") && !styles_.HasParagraphShading(paragraph) &&
+           !FindAncestor(run, "tc") && !FindAncestor(run, "txbxContent");
+  }
+
   std::string ExtractRun(pugi::xml_node run) {
     std::string text = ExtractChildren(run);
-    if (styles_.IsRunPropertyOn(run, "vanish")) return {};
+    if (styles_.IsRunPropertyOn(run, "vanish") || IsWhiteOnWhite(run)) {
+      if (!JoinLines(text).empty())
+        AddWarning(document_, "Text that is hidden or white was left out.");
+      return {};
+    }
     const pugi::xml_attribute alignment =
         styles_.FindRunProperty(run, "vertAlign").attribute("val");
     const int offset = styles_.FindRunProperty(run, "position").attribute("val").as_int();
@@ -307,6 +324,7 @@ class DocxTextExtractor {
   std::map<std::string, int> note_counts_;
   std::vector<Note> notes_;
   std::vector<Field> fields_;  // The open fields, innermost last.
+  bool has_page_background_ = false;
   bool page_has_text_ = false;
   bool has_rendered_breaks_ = false;
 };

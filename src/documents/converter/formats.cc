@@ -16,6 +16,19 @@ constexpr int kMaxNestingDepth = 8;
 constexpr size_t kMaxWarningCount = 20;
 constexpr size_t kMaxNameLength = 100;
 
+// Returns `text` with "\n" line ends, and without white space at the end of a line or the text.
+std::string NormalizeLines(const std::string& text) {
+  std::string normalized;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == '\r' && text[index + 1] == '\n') continue;
+    const bool ends_line = text[index] == '\n' || text[index] == '\r';
+    if (ends_line) normalized.erase(normalized.find_last_not_of(" \t") + 1);
+    normalized += ends_line ? '\n' : text[index];
+  }
+  normalized.erase(normalized.find_last_not_of(" \t\n\f") + 1);
+  return normalized.erase(0, normalized.find_first_not_of(" \t\n"));
+}
+
 // Office stores an encrypted DOCX in the old container format, as the stream EncryptedPackage.
 Result<Document> ExtractCompoundFileText(std::string_view bytes) {
   const bool is_outlook_message = bytes.contains("_\0_\0s\0u\0b\0s\0t\0g\0"sv);
@@ -29,7 +42,8 @@ Result<Document> ExtractCompoundFileText(std::string_view bytes) {
                          "or .msg. Save it as PDF, or a message as .eml.");
 }
 
-// A mail starts with header fields, among them From and one that a typed memo does not have.
+// A mail starts with header fields, among them MIME-Version, or From and one that a typed memo does
+// not have.
 bool IsMail(std::string_view bytes) {
   bool has_sender = false, has_transport_field = false;
   while (!bytes.empty() && bytes[0] != '\r' && bytes[0] != '\n') {
@@ -41,8 +55,9 @@ bool IsMail(std::string_view bytes) {
     std::ranges::transform(name, name.begin(),
                            [](unsigned char code) { return std::tolower(code); });
     has_sender |= name == "from";
-    has_transport_field |= name == "mime-version" || name == "message-id" || name == "received" ||
-                           name.starts_with("content-");
+    if (name == "mime-version") return true;
+    has_transport_field |=
+        name == "message-id" || name == "received" || name.starts_with("content-");
   }
   return has_sender && has_transport_field;
 }
@@ -64,7 +79,8 @@ Result<Document> ExtractCharacterFileText(std::string_view bytes, std::string en
     encoding = match.str(1).ends_with("8859-1") ? "windows-1252" : match.str(1);
   }
   SEQSPLIT_ASSIGN_OR_RETURN(Document document, DecodePlainText(bytes, encoding));
-  if (IsMail(document.text)) return ExtractMailText(document.text);  // It had a byte order mark.
+  document.text = NormalizeLines(document.text);
+  if (IsMail(document.text)) return ExtractMailText(document.text);
   return IsHtml(document.text) ? ExtractHtmlText(document.text) : document;
 }
 
@@ -80,25 +96,16 @@ Result<Document> RunReader(std::string_view bytes, const std::string& text_encod
                ? ExtractOfficeText(bytes, "odt")
                : ExtractDocxText(bytes);
   }
-  if (IsMail(bytes)) return ExtractMailText(bytes);
+  // GMime keeps the white space that a relay adds to quoted-printable lines. Binary parts stay
+  // intact.
+  if (IsMail(bytes))
+    return ExtractMailText(bytes.contains('\0') ? std::string(bytes)
+                                                : NormalizeLines(std::string(bytes)));
   const size_t pdf_offset = bytes.substr(0, kMaxPdfHeaderOffset).find("%PDF-");
   if (pdf_offset == 0 || (pdf_offset != std::string_view::npos && bytes.contains("%%EOF"))) {
     return ExtractPdfText(bytes);
   }
   return ExtractCharacterFileText(bytes, text_encoding);
-}
-
-// Returns `text` with "\n" line ends, and without white space at the end of a line or the text.
-std::string NormalizeLines(const std::string& text) {
-  std::string normalized;
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] == '\r' && text[index + 1] == '\n') continue;
-    const bool ends_line = text[index] == '\n' || text[index] == '\r';
-    if (ends_line) normalized.erase(normalized.find_last_not_of(" \t") + 1);
-    normalized += ends_line ? '\n' : text[index];
-  }
-  normalized.erase(normalized.find_last_not_of(" \t\n\f") + 1);
-  return normalized.erase(0, normalized.find_first_not_of(" \t\n"));
 }
 
 }  // namespace

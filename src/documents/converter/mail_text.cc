@@ -36,6 +36,9 @@ void AppendLeafPart(Document& document, GMimeObject* object) {
   }
   const std::unique_ptr<char, void (*)(void*)> text(
       g_mime_text_part_get_text(GMIME_TEXT_PART(object)), g_free);
+  if (DecodeContent(part).contains('\0')) {
+    AddWarning(document, "The mail's body has a zero byte, so answers may not cover its end.");
+  }
   if (!text) return;
   const std::unique_ptr<char, void (*)(void*)> valid_text(g_utf8_make_valid(text.get(), -1),
                                                           g_free);

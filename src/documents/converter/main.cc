@@ -19,6 +19,9 @@
 namespace seqsplit {
 namespace {
 
+// The child adds this to its exit status, to distinguish a result from a library's call of exit().
+constexpr int kResultStatusOffset = 100;
+
 void PrintJson(const nlohmann::json& value) {
   std::cout << value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << '\n'
             << std::flush;
@@ -75,7 +78,7 @@ int SuperviseConversion(const std::string& text_encoding) {
   if (child_id == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     EnterSandbox(scratch_directory);
-    _exit(PrintResult(ConvertStandardInput(text_encoding)));
+    _exit(kResultStatusOffset + PrintResult(ConvertStandardInput(text_encoding)));
   }
   siginfo_t received{};
   while (sigwaitinfo(&signals, &received) < 0 ||
@@ -87,7 +90,8 @@ int SuperviseConversion(const std::string& text_encoding) {
   waitpid(child_id, &status, 0);
   std::error_code ignored;
   std::filesystem::remove_all(scratch_directory, ignored);
-  if (WIFEXITED(status) && WEXITSTATUS(status) <= 1) return WEXITSTATUS(status);
+  const int result_status = WIFEXITED(status) ? WEXITSTATUS(status) - kResultStatusOffset : -1;
+  if (result_status == 0 || result_status == 1) return result_status;
   if (received.si_signo != SIGCHLD) return 1;
   return PrintResult(
       MakeError(ErrorCode::kDataCorrupt,

@@ -169,8 +169,10 @@ Result<std::vector<OcrPage>> RecognizePages(int page_count,
     setpriority(PRIO_PROCESS, 0, kNiceValue);  // Other people's answers take precedence.
     tesseract::TessBaseAPI engine;
     if (engine.Init(nullptr, ListLanguages().c_str(), tesseract::OEM_LSTM_ONLY) != 0) return false;
-    // Tesseract's own page segmentation drops isolated cells, such as an X in a table.
+    // Tesseract only finds lines. Columns and tables come from the layout analysis of PDF text.
     engine.SetPageSegMode(tesseract::PSM_SINGLE_BLOCK);
+    engine.SetVariable("tessedit_char_blacklist",
+                       "|");  // With the rules erased, it is a 1 or an I.
     for (int index = next_index++; index < page_count; index = next_index++) {
       pages[index] = RecognizeImage(engine, load_image(index));
       const std::lock_guard lock(progress_mutex);

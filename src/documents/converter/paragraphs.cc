@@ -82,6 +82,10 @@ bool ContinuesParagraph(const TextLine& previous, const TextLine& next) {
   const bool is_full = previous.unused_width < next.first_word_width + previous.font_size;
   const bool is_long = previous_text.size() >= kMinWrappedLineBytes;
   const std::string first_word = next_text.substr(0, next_text.find(' '));
+  // The label of a field, as in "Rent: $900".
+  if (first_word.ends_with(':') && first_word != next_text &&
+      u_isupper(GetFirstCharacter(first_word)))
+    return false;
   if (IsListLabel(first_word)) {
     // A citation or a number in parentheses can start a wrapped line.
     if (ends_clause || previous_text.ends_with(" and") || previous_text.ends_with(" or") ||

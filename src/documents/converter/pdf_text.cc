@@ -36,8 +36,8 @@ void CountSyntaxError(ErrorCategory category, Goffset offset, const char*) {
 
 std::unique_ptr<PDFDoc> OpenPdf(std::string_view bytes) {
   static const GlobalParamsIniter initializer(CountSyntaxError);
-  return std::make_unique<PDFDoc>(
-      new MemStream(bytes.data(), 0, std::ssize(bytes), Object(objNull)));
+  const char* data = bytes.data();
+  return std::make_unique<PDFDoc>(new MemStream(data, 0, std::ssize(bytes), Object(objNull)));
 }
 
 struct OcrRequest {

@@ -121,6 +121,25 @@ std::vector<Word> JoinGlyphs(std::vector<Word> glyphs) {
   return words;
 }
 
+// Joins each run of at least four single characters with narrow gaps: "R E N T" is one word.
+void JoinSpacedLetters(std::vector<Word>& words) {
+  const auto is_character = [](const Word& word) {
+    return word.text.size() == 1 && (std::isalnum(static_cast<unsigned char>(word.text[0])) ||
+                                     std::string_view("$,.").contains(word.text));
+  };
+  const auto are_adjacent = [&](const Word& left, const Word& right) {
+    return is_character(left) && is_character(right) && !left.has_space_after &&
+           std::abs(right.box.left - left.box.right) < 0.24 * left.font_size &&
+           std::abs(right.box.bottom - left.box.bottom) < 0.1 * left.font_size;
+  };
+  for (size_t begin = 0, end = 1; begin < words.size(); begin = end++) {
+    while (end < words.size() && are_adjacent(words[end - 1], words[end])) ++end;
+    for (size_t index = begin + 1; end - begin >= 4 && index < end; ++index) {
+      words[index - 1].box.right = words[index].box.left;
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
@@ -142,6 +161,7 @@ std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
     ResolveOverprinting(content.words);
     MarkChangedWords(content);
     content.words = JoinGlyphs(std::move(content.words));
+    JoinSpacedLetters(content.words);
     if (!content.words.empty()) contents.push_back(std::move(content));
   }
   std::ranges::stable_sort(contents, std::greater(),

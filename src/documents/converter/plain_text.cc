@@ -29,9 +29,10 @@ Result<Document> DecodePlainText(std::string_view bytes, std::string encoding) {
   text.resize(output - text.data());
 
   if (text.contains('\0') || (remaining_input_size > 0 && bytes.contains('\0'))) {
-    return MakeError(ErrorCode::kUnsupported,
-                     "The file is not a PDF, a DOCX or text in {}: it contains zero bytes.",
-                     encoding);
+    return MakeError(
+        ErrorCode::kUnsupported,
+        "The file is neither a known document format nor text in {}: it contains zero bytes.",
+        encoding);
   }
   if (remaining_input_size > 0) {
     return MakeError(

@@ -31,6 +31,12 @@ std::vector<TextRow*> ListMarginRows(std::vector<TextRow>& rows, const Rectangle
     const double share =
         (is_top ? word.box.bottom - page.top : page.bottom - word.box.bottom) / page.GetHeight();
     if (word.is_table || share > kMarginShare) break;
+    // The heading of a table without rules stays above its rows on each page.
+    if (is_top && share >= kEdgeShare && depth + 1 < rows.size() &&
+        SplitRow(rows[depth], 1).size() >= 3 && SplitRow(rows[depth + 1], 1).size() >= 3 &&
+        rows[depth + 1][0].box.bottom - word.box.bottom < 3 * word.font_size) {
+      break;
+    }
     const bool is_separated = depth + 1 == rows.size()
                                   ? !is_top
                                   : std::abs(GetLargestWord(*get_row(depth + 1)).box.bottom -

@@ -90,6 +90,7 @@ void EnterSandbox(const std::string& scratch_directory) {
   for (const char* name : {"HOME", "TMPDIR"}) setenv(name, scratch_directory.c_str(), 1);
   SetResourceLimit(RLIMIT_CORE, 0);
   if (kIsSanitized) return;
+  SetResourceLimit(RLIMIT_FSIZE, kMaxConverterMemoryBytes);
   SetResourceLimit(RLIMIT_AS, kMaxConverterMemoryBytes);
   mallopt(M_ARENA_MAX, 8);  // Each arena reserves 64 MiB of address space.
   prctl(PR_SET_DUMPABLE, 0);

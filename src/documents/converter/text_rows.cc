@@ -30,6 +30,7 @@ int GetScriptLevel(std::span<const Word> row, size_t index) {
     const double size_ratio = word.font_size / neighbor.font_size;
     // A filled-in value is off the baseline too, but is not drawn in sequence with its label.
     if (std::abs(word.draw_index - neighbor.draw_index) != 1 || size_ratio < 0.4 ||
+        std::abs(rise_em) > 0.7 ||
         -word.box.GetIntersection(neighbor.box).GetWidth() > 0.35 * neighbor.font_size) {
       continue;
     }
@@ -117,7 +118,7 @@ bool LinkFootnote(Word& word, bool is_separated, FootnoteReferences& references)
   }
   if (label.ends_with('.')) label.pop_back();
   const auto [begin, end] = references.equal_range(label);
-  if (begin == end ||
+  if (begin == end || word.box.top < begin->second.first->box.bottom ||
       !(word.font_size < 0.95 * begin->second.second || (is_separated && label == word.text))) {
     return false;
   }
@@ -134,7 +135,7 @@ bool LinkFootnote(Word& word, bool is_separated, FootnoteReferences& references)
 std::vector<TextRow> GroupRows(std::vector<Word> words) {
   std::ranges::stable_sort(words, {}, &Word::GetLineBaseline);
   std::vector<TextRow> rows;
-  double baseline = 0, font_size = 0;  // Of the last row's largest word.
+  double baseline = 0, font_size = 0;  // Of the last row.
   for (Word& word : words) {
     const auto [smaller_size, larger_size] = std::minmax(font_size, word.font_size);
     const bool is_below =
@@ -144,7 +145,8 @@ std::vector<TextRow> GroupRows(std::vector<Word> words) {
       rows.emplace_back();
       font_size = 0;
     }
-    if (word.font_size > 1.1 * font_size) {
+    // A large word between two lines, such as a signature, must not connect them.
+    if (word.font_size > 1.1 * font_size && rows.back().size() < 2) {
       baseline = word.GetLineBaseline();
       font_size = word.font_size;
     }
@@ -244,28 +246,25 @@ void MarkChangedWords(PageContent& content) {
 }
 
 void LinkFootnotes(std::vector<Word>& words) {
-  std::vector<TextRow> rows = GroupRows(std::move(words));
   FootnoteReferences references;
-  bool has_note = false;
-  double previous_baseline = 0;
-  for (TextRow& row : rows) {
-    const bool is_separated =
-        has_note || row[0].box.bottom - previous_baseline > 3 * row[0].font_size;
-    previous_baseline = row[0].box.bottom;
-    for (size_t index = 0; index < row.size(); ++index) {
-      Word& word = row[index];
-      const bool is_last = index + 1 == row.size();
-      // A note can also start in a second column.
-      if (index == 0 || word.box.left - row[index - 1].box.right > word.font_size) {
-        has_note |= !is_last && LinkFootnote(word, is_separated && index == 0, references);
-      } else if (GetScriptLevel(row, index) > 0 &&
-                 (is_last || !row[index + 1].text.starts_with('/'))) {
-        references.emplace(word.text, std::pair(&word, row[index - 1].font_size));
-      }
+  for (size_t index = 1; index < words.size(); ++index) {
+    const bool is_numerator = index + 1 < words.size() && words[index + 1].text.starts_with('/');
+    if (words[index].base_word_baseline && GetScriptLevel(words, index) > 0 && !is_numerator) {
+      references.emplace(words[index].text, std::pair(&words[index], words[index - 1].font_size));
     }
   }
-  words.clear();
-  for (TextRow& row : rows) std::ranges::move(row, std::back_inserter(words));
+  bool has_note = false;
+  Rectangle previous_box;
+  for (Word& word : words) {
+    const double distance_em = std::abs(word.box.bottom - previous_box.bottom) / word.font_size;
+    const bool starts_line =
+        distance_em > 0.8 || word.box.left - previous_box.right > 2 * word.font_size;
+    if (starts_line && !word.base_word_baseline && &word != &words.back() &&
+        std::abs((&word)[1].box.bottom - word.box.bottom) < word.font_size) {
+      has_note |= LinkFootnote(word, has_note || distance_em > 3, references);
+    }
+    previous_box = word.box;
+  }
 }
 
 }  // namespace seqsplit

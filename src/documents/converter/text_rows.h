@@ -37,7 +37,8 @@ bool IsListLabel(const std::string& text);
 // underlined words as inserted.
 void MarkChangedWords(PageContent& content);
 
-// Rewrites the label of each footnote, and the raised references to it, as "[1]".
+// Rewrites the label of each footnote, and the raised references to it, as "[1]". `words` is in the
+// order of drawing.
 void LinkFootnotes(std::vector<Word>& words);
 
 }  // namespace seqsplit

@@ -17,7 +17,7 @@ inline constexpr int kMaxTaskRowCount = 288;
 
 // Some rows of a linear layer's input, multiplied by the panels [first_panel, end_panel).
 struct LinearTask {
-  MatrixView<const int8_t> input_codes;
+  ActivationCodes input_codes;
   const float* input_scales = nullptr;
   const PackedMatrix* weights = nullptr;
   // If set, the task computes SwiGLU with `weights` as the up projection, and ignores `options`.
@@ -31,8 +31,8 @@ struct LinearTask {
 struct KernelTable {
   // The offset that the left-hand codes of signed products carry.
   int code_offset;
-  // Whether quantize_activations appends a list of PairOverflow to the codes.
-  bool lists_pair_overflows;
+  // Of one row's segment of ActivationCodes.
+  size_t segment_byte_count;
 
   void (*rotate_hadamard)(std::span<float> values);
   void (*normalize_rms)(std::span<float> values, const float* weights, float epsilon);
@@ -43,7 +43,8 @@ struct KernelTable {
   // `values`.
   float (*quantize_row)(std::span<const float> values, int code_offset, int8_t* codes);
   float (*quantize_activations)(std::span<const float> values, const float* next_values,
-                                const QuantizeOptions& options, float* scratch, int8_t* codes);
+                                const QuantizeOptions& options, float* scratch,
+                                const ActivationCodes& row);
   void (*add_levels)(const char* codes, int bit_count, const float* levels, float scale,
                      const float* offsets, std::span<float> values);
 

@@ -57,17 +57,30 @@ inline void WritePanelColumn(std::span<const int8_t> codes, int column, int8_t* 
   }
 }
 
-// An element of the list that follows a row of activation codes (see simd/pair_overflows.h). In the
-// first element, `value` cancels the offset of the weights. In the others it holds four codes that
-// are missing from `step`. The last element only ends the list.
-struct PairOverflow {
-  int32_t step;
-  int32_t value;
-};
+// Activation rows are cut into segments, and the segments of all rows at one depth are consecutive.
+// A product therefore reads them as one stream, while the weights of that depth stay in the
+// first-level cache.
+inline constexpr int kSegmentStepCount = 128;
+inline constexpr int kSegmentCodeCount = kSegmentStepCount * kStepDepth;
+// A product may divide a segment into chunks of a multiple of this.
+inline constexpr int kMinChunkStepCount = 32;
 
-constexpr int GetOverflowByteCount(int code_count) {
-  return (code_count / kStepDepth + 2) * sizeof(PairOverflow);
-}
+// A segment for simd/short_sums.h. On other instruction sets a segment is only the codes.
+inline constexpr int kShortSumStepCount = 4;
+struct alignas(64) ShortSumSegment {
+  // Codes that are missing from `step`.
+  struct Overflow {
+    int32_t codes;
+    int16_t step;
+    int16_t code_sum;
+  };
+
+  int8_t codes[kSegmentCodeCount];
+  int32_t initial_sums[kSegmentStepCount / kShortSumStepCount];  // Two 16-bit lanes for each group.
+  // How many overflows lie before the end of each kMinChunkStepCount steps.
+  uint16_t overflow_ends[kSegmentStepCount / kMinChunkStepCount];
+  Overflow overflows[2 * kSegmentStepCount];
+};
 
 // 4-bit weights expand to int8 codes, nibble * multiplier + minimum, and then take the int8 path.
 // Each group of kInt4GroupDepth weights has its own multiplier and minimum.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <vector>
 
 #include "base/integer_math.h"
 #include "kernels/kernel_table.h"
@@ -9,32 +10,64 @@
 namespace seqsplit {
 namespace {
 
-constexpr int kQuantizeTaskRowCount = 16;
-// More tasks than threads let fast threads take over the work of slow ones.
-constexpr int kTasksPerThread = 16;
+constexpr int kQuantizeTaskRowCount = 8;
+// A task takes at most this fraction of a thread's share of the remaining work.
+constexpr int kTaskShareDivisor = 3;
+// Fewer rows would wait for the weights.
+constexpr int kMinSplitRowCount = 48;
+// A multiple of the tile heights.
+constexpr int kRowAlignment = 24;
 
-// Splits `whole` into blocks of rows and ranges of panels, and runs them.
-bool RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
-  const int row_count = whole.input_codes.row_count;
-  if (row_count == 0) return true;
-  const int panel_count = GetPanelCount(whole.weights->shape);
-  const int thread_count = pool.GetThreadCount();
+struct TaskRange {
+  int first_row;
+  int end_row;
+  int first_panel;
+  int end_panel;
+};
+
+// Returns where part `index` of `part_count` parts of `row_count` rows begins.
+int FindRowBoundary(int row_count, int index, int part_count) {
+  return std::min(row_count, RoundUpToMultiple(row_count * index / part_count, kRowAlignment));
+}
+
+// Tasks shrink with the remaining work: long ones prefetch their next panel, and short ones let the
+// threads finish together.
+std::vector<TaskRange> ListTasks(int row_count, int panel_count, int thread_count) {
   const int block_count = DivideRoundingUp(row_count, kMaxTaskRowCount);
-  const int range_count =
-      thread_count == 1 ? 1 : std::min(panel_count, kTasksPerThread * thread_count);
+  std::vector<TaskRange> tasks;
+  for (int block = 0; block < block_count; ++block) {
+    const int first_row = FindRowBoundary(row_count, block, block_count);
+    const int block_row_count = FindRowBoundary(row_count, block + 1, block_count) - first_row;
+    for (int panel = 0; panel < panel_count; panel = tasks.back().end_panel) {
+      const int remaining_count = (block_count - block) * panel_count - panel;
+      const int end_panel = std::min(
+          panel_count, panel + std::max(1, remaining_count / (kTaskShareDivisor * thread_count)));
+      const int part_count =
+          remaining_count < thread_count ? std::max(1, block_row_count / kMinSplitRowCount) : 1;
+      for (int part = 0; part < part_count; ++part) {
+        tasks.push_back({first_row + FindRowBoundary(block_row_count, part, part_count),
+                         first_row + FindRowBoundary(block_row_count, part + 1, part_count), panel,
+                         end_panel});
+      }
+    }
+  }
+  return tasks;
+}
+
+bool RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
+  const std::vector<TaskRange> ranges = ListTasks(
+      whole.input_codes.row_count, GetPanelCount(whole.weights->shape), pool.GetThreadCount());
   const KernelTable& kernels = GetKernelTable();
   std::atomic<bool> is_intact = true;
-  pool.ParallelFor(block_count * range_count, [&](int index) {
-    const int block = index / range_count;
-    const int range = index % range_count;
-    const int first_row = row_count * block / block_count;
-    const int task_row_count = row_count * (block + 1) / block_count - first_row;
+  pool.ParallelFor(std::ssize(ranges), [&](int index) {
+    const auto [first_row, end_row, first_panel, end_panel] = ranges[index];
+    const int task_row_count = end_row - first_row;
     LinearTask task = whole;
     task.input_codes = whole.input_codes.SliceRows(first_row, task_row_count);
     task.input_scales += first_row;
     task.output = whole.output.SliceRows(first_row, task_row_count);
-    task.first_panel = panel_count * range / range_count;
-    task.end_panel = panel_count * (range + 1) / range_count;
+    task.first_panel = first_panel;
+    task.end_panel = end_panel;
     if (!kernels.multiply_panels(task)) is_intact = false;
   });
   return is_intact;
@@ -45,15 +78,10 @@ bool RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
 void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> input,
                                     const QuantizeOptions& options) {
   const KernelTable& kernels = GetKernelTable();
-  const int row_byte_count =
-      input.column_count +
-      (kernels.lists_pair_overflows ? GetOverflowByteCount(input.column_count) : 0);
-  // An odd number of cache lines between rows keeps the rows of a tile in different cache sets.
-  const int row_stride = (DivideRoundingUp(row_byte_count, kCacheLineByteCount) | 1) *
-                         static_cast<int>(kCacheLineByteCount);
-  codes_.Reset(static_cast<size_t>(input.row_count) * row_stride);
+  const size_t segment_stride = input.row_count * kernels.segment_byte_count;
+  codes_.Reset(DivideRoundingUp(input.column_count, kSegmentCodeCount) * segment_stride);
   scales_.Reset(input.row_count);
-  codes_view_ = {codes_.data(), input.row_count, input.column_count, row_stride};
+  codes_view_ = {codes_.data(), input.row_count, kernels.segment_byte_count, segment_stride};
   pool.ParallelFor(DivideRoundingUp(input.row_count, kQuantizeTaskRowCount), [&](int index) {
     thread_local AlignedBuffer<float> scratch;
     scratch.Reset(input.column_count);
@@ -61,7 +89,7 @@ void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> in
     for (int row = index * kQuantizeTaskRowCount; row < end_row; ++row) {
       const float* next_values = input.GetRow(std::min(row + 1, input.row_count - 1)).data();
       scales_[row] = kernels.quantize_activations(input.GetRow(row), next_values, options,
-                                                  scratch.data(), codes_view_.GetRow(row).data());
+                                                  scratch.data(), codes_view_.SliceRows(row, 1));
     }
   });
 }

@@ -24,6 +24,22 @@ struct QuantizeOptions {
   bool is_rotated = false;
 };
 
+// Rows of codes in segments (see layouts.h), in the form that the current instruction set
+// multiplies.
+struct ActivationCodes {
+  int8_t* data = nullptr;
+  int row_count = 0;
+  size_t row_stride = 0;
+  size_t segment_stride = 0;
+
+  int8_t* GetSegment(int row, int segment) const {
+    return data + row * row_stride + segment * segment_stride;
+  }
+  ActivationCodes SliceRows(int first_row, int count) const {
+    return {GetSegment(first_row, 0), count, row_stride, segment_stride};
+  }
+};
+
 // The input of a linear layer: rotated int8 rows with one scale each. Reuse one to reuse its
 // memory. Any number of threads may read it.
 class QuantizedActivations {
@@ -32,14 +48,14 @@ class QuantizedActivations {
   void Quantize(ThreadPool& pool, MatrixView<const float> input,
                 const QuantizeOptions& options = {});
 
-  // The codes are in the form that the current instruction set multiplies.
-  MatrixView<const int8_t> GetCodes() const { return codes_view_; }
+  const ActivationCodes& GetCodes() const { return codes_view_; }
+  size_t GetByteCount() const { return codes_.size() + scales_.size() * sizeof(float); }
   std::span<const float> GetScales() const { return scales_; }
 
  private:
   AlignedBuffer<int8_t> codes_;
   AlignedBuffer<float> scales_;
-  MatrixView<int8_t> codes_view_;
+  ActivationCodes codes_view_;
 };
 
 struct LinearOptions {

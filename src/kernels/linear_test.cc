@@ -161,6 +161,42 @@ TEST_P(LinearTest, MapsZeroInputToZero) {
   EXPECT_THAT(ComputeProduct(), testing::Each(0.0F));
 }
 
+// Every weight code is 127 or -127, and some rows have the signs of a weight row or a single sign.
+TEST(LinearSumTest, IsExactAroundTheLimitsOf16BitSums) {
+  constexpr int kInputCount = 704;
+  constexpr int kOutputCount = 4;
+  constexpr int kRowCount = 127 * kOutputCount;
+  const std::vector<float> noise = GenerateNormalValues(kRowCount * kInputCount, 1);
+  std::vector<float> signs(kOutputCount * kInputCount);
+  for (int index = 0; index < std::ssize(signs); ++index) {
+    signs[index] = index < kInputCount || (index >= 2 * kInputCount && noise[index] > 0) ? 1 : -1;
+  }
+  std::vector<float> codes(noise.size());
+  for (int index = 0; index < std::ssize(codes); ++index) {
+    const int magnitude =
+        index / (kOutputCount * kInputCount) + (noise.rbegin()[index] > 0 ? 1 : 0);
+    codes[index] = signs[index % signs.size()] * (index % kInputCount == 0 ? 127 : magnitude);
+  }
+  std::vector<float> weights = signs;
+  RotateHadamard(weights);
+  ThreadPool pool(2);
+  const OwnedPackedMatrix packed(pool, {weights.data(), kOutputCount, kInputCount},
+                                 WeightFormat::kInt8);
+  const std::vector<float> actual = ComputeOnEveryInstructionSet([&] {
+    QuantizedActivations input;
+    input.Quantize(pool, {codes.data(), kRowCount, kInputCount}, {.is_rotated = true});
+    std::vector<float> output(kRowCount * kOutputCount);
+    MultiplyLinear(pool, input, packed.GetMatrix(), {output.data(), kRowCount, kOutputCount});
+    return output;
+  });
+  for (int index = 0; index < std::ssize(actual); ++index) {
+    const float* row = &codes[index / kOutputCount * kInputCount];
+    const float* column = &signs[index % kOutputCount * kInputCount];
+    ASSERT_NEAR(actual[index], std::inner_product(row, row + kInputCount, column, 0.0), 0.1)
+        << index;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, LinearTest,
                          testing::Values(LinearCase{1, 258, 64}, LinearCase{5, 64, 576},
                                          LinearCase{14, 70, 960}, LinearCase{301, 129, 128},

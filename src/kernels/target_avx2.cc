@@ -14,11 +14,11 @@ namespace {
 constexpr int kTileRowCount = 4;
 constexpr int kTileVectorCount = 2;
 constexpr int kUnrolledStepCount = 4;
-constexpr bool kSumsPairsIn16Bits = true;
+constexpr bool kSumsIn16Bits = true;
 constexpr int kCodeOffset = 0;
 
 // The 16-bit sums of vpmaddubsw cannot saturate: a pair of products is at most 2 * 127 * 127, or
-// 255 * 128 for the operands of pair_overflows.h.
+// 255 * 128 for the operands of short_sums.h.
 SEQSPLIT_INLINE Ints AddUnsignedProducts(Ints sums, Ints left, Ints right) {
   const __m256i pairs =
       _mm256_maddubs_epi16(reinterpret_cast<__m256i>(left), reinterpret_cast<__m256i>(right));
@@ -39,6 +39,8 @@ SEQSPLIT_INLINE Ints AddSignedProducts(Ints sums, Ints left, Ints right) {
 }  // namespace
 }  // namespace seqsplit
 
+#include "kernels/simd/short_sums.h"
+// The algorithms use the specialisation above.
 #include "kernels/simd/kernel_list.h"
 
 SEQSPLIT_END_TARGET

@@ -13,7 +13,7 @@ SEQSPLIT_DEFINE_VECTORS(16);
 constexpr int kTileRowCount = 6;
 constexpr int kTileVectorCount = 4;
 constexpr int kUnrolledStepCount = 1;
-constexpr bool kSumsPairsIn16Bits = false;
+constexpr bool kSumsIn16Bits = false;
 constexpr int kCodeOffset = kUnsignedCodeOffset;
 
 SEQSPLIT_INLINE Floats MultiplyAdd(Floats left, Floats right, Floats addend) {

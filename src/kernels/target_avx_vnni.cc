@@ -14,7 +14,7 @@ namespace {
 constexpr int kTileRowCount = 6;
 constexpr int kTileVectorCount = 2;
 constexpr int kUnrolledStepCount = 4;
-constexpr bool kSumsPairsIn16Bits = false;
+constexpr bool kSumsIn16Bits = false;
 constexpr int kCodeOffset = kUnsignedCodeOffset;
 
 // With the intrinsic, g++ 12 copies each accumulator to another register around the instruction.

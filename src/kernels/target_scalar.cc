@@ -9,7 +9,7 @@ SEQSPLIT_DEFINE_VECTORS(1);
 constexpr int kTileRowCount = 2;
 constexpr int kTileVectorCount = 2;
 constexpr int kUnrolledStepCount = 1;
-constexpr bool kSumsPairsIn16Bits = false;
+constexpr bool kSumsIn16Bits = false;
 constexpr int kCodeOffset = 0;
 
 SEQSPLIT_INLINE Floats MultiplyAdd(Floats left, Floats right, Floats addend) {

@@ -96,9 +96,8 @@ std::vector<QueryEmbedding> EmbedQueries(ThreadPool& pool, const SentenceEncoder
 }
 
 size_t MeasureEmbedding(const PassageEmbedding& embedding) {
-  const MatrixView<const int8_t> codes = embedding.rows.GetCodes();
   return sizeof(embedding) + std::span(embedding.direction).size_bytes() +
-         codes.row_count * (codes.row_stride + sizeof(float) + sizeof(TokenNorms));
+         embedding.rows.GetByteCount() + embedding.rows.GetCodes().row_count * sizeof(TokenNorms);
 }
 
 TokenSimilarities MatchTokens(const QueryEmbedding& query, PassageEmbeddingSpan passages) {

@@ -26,6 +26,8 @@ class WordSum {
     }
   }
 
+  SEQSPLIT_INLINE void AddLanes(Words words) { lanes_ += words; }
+
   SEQSPLIT_INLINE uint32_t GetTotal() const {
     uint32_t total = remainder_;
     SEQSPLIT_UNROLL for (int lane = 0; lane < kLaneCount; ++lane) total += lanes_[lane];

@@ -14,7 +14,7 @@ namespace {
 
 constexpr KernelTable kKernelList = {
     .code_offset = kCodeOffset,
-    .lists_pair_overflows = kSumsPairsIn16Bits,
+    .segment_byte_count = kSumsIn16Bits ? sizeof(ShortSumSegment) : kSegmentCodeCount,
     .rotate_hadamard = RotateRow,
     .normalize_rms = NormalizeRow,
     .exponentiate_row = ExponentiateValues,

@@ -4,47 +4,68 @@
 
 #include "kernels/simd/checksum_kernels.h"
 #include "kernels/simd/output_writer.h"
-#include "kernels/simd/pair_overflows.h"
 #include "kernels/simd/tile_product.h"
 
 namespace seqsplit {
 namespace {
 
-// A chunk of a panel stays in the first-level cache while every row is multiplied by it.
-constexpr int kChunkStepCount = 128;
-// The rows of a large task do not fit in the second-level cache, so it reads them in long runs and
-// keeps the chunk in that cache instead.
-constexpr int kMinLargeTaskRowCount = 128;
-constexpr int kLargeChunkStepCount = 512;
-// For one tile of rows. The chunk is also the prefetch distance.
-constexpr int kStreamingChunkStepCount = 32;
+constexpr int kLinearTileRowCount = kSumsIn16Bits ? 48 : kTileRowCount;
 
 struct alignas(kCacheLineByteCount) LinearScratch {
   PanelSums sums;
-  int8_t expanded_steps[kLargeChunkStepCount][kStepByteCount];
-  const PairOverflow* next_overflows[kMaxTaskRowCount];
+  int8_t expanded_steps[kSegmentStepCount][kStepByteCount];
 };
 
-// Multiplies rows by one chunk. Meanwhile it prefetches the next chunk at an even rate, with
-// kPrefetchCount instructions for each kUnrolledStepCount steps.
+SEQSPLIT_INLINE Words SumTileWeights(const int8_t* step) {
+  Words sums = {};
+  SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+    sums += Load<Words>(step + vector * sizeof(Words));
+  }
+  return sums;
+}
+
+// Multiplies rows by one chunk, with kPrefetchCount prefetches of the next chunk for each
+// kUnrolledStepCount steps.
 template <int kPrefetchCount>
-struct ChunkProduct {
-  static constexpr LeftCodes kLeftCodes =
-      kSumsPairsIn16Bits ? LeftCodes::kPairLimited : LeftCodes::kSigned;
+struct ChunkProduct : ChunkOperands {
+  // With few rows the product waits for memory, so its loop sums the weights' words at no cost.
+  static constexpr bool kHasFewRows = kPrefetchCount > 1;
+  // The unrolled loops have no register to spare.
+  static constexpr bool kSumsWords = kHasFewRows && kUnrolledStepCount == 1;
+
+  SEQSPLIT_INLINE void MultiplyRows(int row_count) {
+    if constexpr (kSumsIn16Bits) {
+      for (int first_row = 0; first_row < row_count; first_row += kLinearTileRowCount) {
+        const int end_row = std::min(row_count, first_row + kLinearTileRowCount);
+        if (writer != nullptr) writer->PrefetchRows(first_row, end_row);
+        ShortSums<kSumsIn16Bits>::MultiplyRows(*this, first_row, end_row - first_row);
+        if (writer != nullptr) writer->WriteRows(first_row, end_row);
+      }
+    } else {
+      ForEachRowTile(*this, 0, row_count);
+    }
+  }
 
   template <int kRowCount>
   [[gnu::noinline]] void Multiply(int first_row) {
     if (writer != nullptr) writer->PrefetchRows(first_row, first_row + kRowCount);
+    Words word_sums = {};
+    const int8_t* next_rows = segments + (first_row + kRowCount) * kSegmentCodeCount;
     for (int column = 0; column < kPanelWidth; column += kTileWidth) {
       Tile<kRowCount> tile;
       tile.LoadSums(initial_sums + first_row * initial_stride + column, initial_stride);
-      const int8_t* left = input.GetRow(first_row).data() + first_step * kStepDepth;
+      const int8_t* left = segments + first_row * kSegmentCodeCount + first_step * kStepDepth;
       const int8_t* step = steps + column * kStepDepth;
       const std::byte* line = prefetch;
       for (int index = 0; index < step_count; index += kUnrolledStepCount) {
-        tile.template AddSteps<kLeftCodes>(left, input.row_stride, step);
+        tile.template AddSteps<LeftCodes::kSigned>(left, kSegmentCodeCount, step);
         SEQSPLIT_UNROLL for (int offset = 0; offset < kPrefetchCount; ++offset) {
           PrefetchLine(line + offset * kCacheLineByteCount);
+        }
+        if constexpr (kSumsWords) word_sums += SumTileWeights(step);
+        if constexpr (!kHasFewRows) {
+          PrefetchLine(next_rows);
+          next_rows += kRowCount * kUnrolledStepCount * kStepDepth * kTileWidth / kPanelWidth;
         }
         left += kUnrolledStepCount * kStepDepth;
         step += kUnrolledStepCount * kStepByteCount;
@@ -53,26 +74,12 @@ struct ChunkProduct {
       prefetch = line;
       tile.StoreSums(sums + first_row * kPanelWidth + column, kPanelWidth);
     }
-    if constexpr (kSumsPairsIn16Bits) {
-      for (int row = first_row; row < first_row + kRowCount; ++row) {
-        AddPairOverflows(input.GetRow(row), steps, first_step, first_step + step_count,
-                         next_overflows[row], sums + row * kPanelWidth);
-      }
-    }
+    last_word_sums = word_sums;
     if (writer != nullptr) writer->WriteRows(first_row, first_row + kRowCount);
   }
 
-  MatrixView<const int8_t> input;
-  const PairOverflow** next_overflows;
-  const int8_t* steps;
-  int first_step;
-  int step_count;
-  const int32_t* initial_sums;
-  int initial_stride;
-  int32_t* sums;
-  const std::byte* prefetch;
-  ptrdiff_t prefetch_stride;
   const OutputWriter* writer;  // Set for the last chunk.
+  Words last_word_sums = {};   // Of `steps`, if kSumsWords.
 };
 
 // No product of a nibble and a multiplier exceeds 255, so a 16-bit product expands two codes.
@@ -97,7 +104,7 @@ inline void ExpandInt4Groups(const Int4GroupPair& pair, int8_t* steps) {
 }
 
 inline int CountTiles(int row_count) {
-  return (row_count + kTileRowCount - 1) / kTileRowCount * (kPanelWidth / kTileWidth);
+  return (row_count + kLinearTileRowCount - 1) / kLinearTileRowCount * (kPanelWidth / kTileWidth);
 }
 
 // Writes the integer sums of `input` with one panel of `matrix` to sums[row][kPanelWidth], and
@@ -105,7 +112,7 @@ inline int CountTiles(int row_count) {
 // Returns SumWords of the panel without its header; each chunk is summed while it is still in
 // cache.
 template <int kPrefetchCount>
-uint32_t MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix& matrix, int panel,
+uint32_t MultiplyPanel(const ActivationCodes& input, const PackedMatrix& matrix, int panel,
                        const void* next_panel, int32_t* sums, const OutputWriter* writer,
                        LinearScratch& scratch) {
   constexpr int kPairStepCount = 2 * kInt4GroupStepCount;
@@ -114,9 +121,9 @@ uint32_t MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix
   const int stored_step_size = is_int4 ? sizeof(Int4GroupPair) / kPairStepCount : kStepByteCount;
   const int total_step_count = matrix.shape.input_count / kStepDepth;
   const int tile_count = CountTiles(input.row_count);
-  const int chunk_step_count = input.row_count <= kTileRowCount          ? kStreamingChunkStepCount
-                               : input.row_count < kMinLargeTaskRowCount ? kChunkStepCount
-                                                                         : kLargeChunkStepCount;
+  // For one tile of rows, the chunk is also the prefetch distance.
+  const int chunk_step_count =
+      input.row_count <= kTileRowCount ? kMinChunkStepCount : kSegmentStepCount;
   WordSum word_sum;
   for (int first_step = 0; first_step < total_step_count; first_step += chunk_step_count) {
     const int step_count = std::min(chunk_step_count, total_step_count - first_step);
@@ -124,18 +131,17 @@ uint32_t MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix
         reinterpret_cast<const std::byte*>(&columns + 1) + first_step * stored_step_size;
     const bool is_last = first_step + step_count == total_step_count;
     ChunkProduct<kPrefetchCount> product{
-        .input = input,
-        .next_overflows = scratch.next_overflows,
-        .steps = reinterpret_cast<const int8_t*>(chunk),
-        .first_step = first_step,
-        .step_count = step_count,
-        .initial_sums = first_step == 0 ? GetInitialSums(columns) : sums,
-        .initial_stride = first_step == 0 ? 0 : kPanelWidth,
-        .sums = sums,
-        .prefetch = is_last ? static_cast<const std::byte*>(next_panel)
-                            : chunk + step_count * stored_step_size,
-        .prefetch_stride = (kUnrolledStepCount * stored_step_size + tile_count - 1) / tile_count,
-        .writer = is_last ? writer : nullptr};
+        {.segments = input.GetSegment(0, first_step / kSegmentStepCount),
+         .first_step = first_step % kSegmentStepCount,
+         .step_count = step_count,
+         .steps = reinterpret_cast<const int8_t*>(chunk),
+         .initial_sums = first_step == 0 ? GetInitialSums(columns) : sums,
+         .initial_stride = first_step == 0 ? 0 : kPanelWidth,
+         .sums = sums,
+         .prefetch = is_last ? static_cast<const std::byte*>(next_panel)
+                             : chunk + step_count * stored_step_size,
+         .prefetch_stride = (kUnrolledStepCount * stored_step_size + tile_count - 1) / tile_count},
+        is_last ? writer : nullptr};
     if (is_int4) {
       for (int step = 0; step < step_count; step += kPairStepCount) {
         ExpandInt4Groups(*reinterpret_cast<const Int4GroupPair*>(chunk + step * stored_step_size),
@@ -143,8 +149,12 @@ uint32_t MultiplyPanel(const MatrixView<const int8_t>& input, const PackedMatrix
       }
       product.steps = scratch.expanded_steps[0];
     }
-    ForEachRowTile(product, 0, input.row_count);
-    word_sum.AddWords(chunk, step_count * stored_step_size);
+    product.MultiplyRows(input.row_count);
+    if (ChunkProduct<kPrefetchCount>::kSumsWords && !is_int4) {
+      word_sum.AddLanes(product.last_word_sums);
+    } else {
+      word_sum.AddWords(chunk, step_count * stored_step_size);
+    }
   }
   return word_sum.GetTotal();
 }
@@ -161,7 +171,7 @@ inline bool MultiplyPanels(const LinearTask& task) {
   const bool is_streaming = task.input_codes.row_count <= kTileRowCount;
   if (is_streaming) {
     PrefetchValues({GetPanel(first_matrix, task.first_panel).scales,
-                    kStreamingChunkStepCount * kStepByteCount / sizeof(float)});
+                    kMinChunkStepCount * kStepByteCount / sizeof(float)});
   }
   bool is_intact = true;
   for (int panel = task.first_panel; panel < task.end_panel; ++panel) {

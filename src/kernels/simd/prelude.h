@@ -12,7 +12,7 @@
 //   kLaneCount, Floats, Ints, Words   Vectors of float, int32_t and uint32_t.
 //   kTileRowCount, kTileVectorCount   The accumulators that fit in registers.
 //   kUnrolledStepCount                The steps in one iteration of a product loop: 1, 2 or 4.
-//   kSumsPairsIn16Bits                Selects the product of pair_overflows.h for linear layers.
+//   kSumsIn16Bits                Selects the product of short_sums.h for linear layers.
 //   kCodeOffset                       0 or kUnsignedCodeOffset.
 //   MultiplyAdd(a, b, c)              a * b + c, rounded once.
 //   Max(a, b)                         a > b ? a : b.

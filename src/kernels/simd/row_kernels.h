@@ -2,8 +2,7 @@
 
 // Rotation, normalisation and quantisation of one row.
 
-#include "kernels/simd/pair_overflows.h"
-#include "kernels/simd/vector_math.h"
+#include "kernels/simd/tile_product.h"
 
 namespace seqsplit {
 namespace {
@@ -91,9 +90,7 @@ inline void RotateHeads(const float* coarse_row, const float* fine_row, int head
   }
 }
 
-inline float QuantizeValues(std::span<const float> values, int code_offset, int8_t* codes) {
-  // Below this magnitude the inverse scale could overflow, so the row becomes zero.
-  constexpr float kMinMagnitude = 0x1p-100F;
+SEQSPLIT_INLINE float FindMaxMagnitude(std::span<const float> values) {
   Floats maxima = {};
   for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
     Run run;
@@ -102,19 +99,32 @@ inline float QuantizeValues(std::span<const float> values, int code_offset, int8
     }
     maxima = Max(maxima, ReduceVectors<Reduction::kMax>(run));
   }
-  const float magnitude = ReduceLanes<Reduction::kMax>(maxima);
+  return ReduceLanes<Reduction::kMax>(maxima);
+}
+
+// `magnitude` becomes kMaxCode.
+SEQSPLIT_INLINE void RoundToCodes(std::span<const float> values, float magnitude, int code_offset,
+                                  int8_t* codes) {
+  // Below this magnitude the inverse scale could overflow, so the row becomes zero.
+  constexpr float kMinMagnitude = 0x1p-100F;
   const Floats inverse_scale = Broadcast(magnitude > kMinMagnitude ? kMaxCode / magnitude : 0);
   const Floats addend = Broadcast(kRoundingAddend + static_cast<float>(code_offset));
   for (size_t index = 0; index < values.size(); index += kLaneCount) {
     const Words rounded = GetBits(MultiplyAdd(Load(&values[index]), inverse_scale, addend));
     StoreLowBytes(rounded, codes + index);
   }
+}
+
+inline float QuantizeValues(std::span<const float> values, int code_offset, int8_t* codes) {
+  const float magnitude = FindMaxMagnitude(values);
+  RoundToCodes(values, magnitude, code_offset, codes);
   return magnitude / kMaxCode;
 }
 
 // Factors that are common to the row go into its scale, not into its values.
 inline float QuantizeActivations(std::span<const float> values, const float* next_values,
-                                 const QuantizeOptions& options, float* scratch, int8_t* codes) {
+                                 const QuantizeOptions& options, float* scratch,
+                                 const ActivationCodes& row) {
   const float* weights = options.norm_weights.empty() ? nullptr : options.norm_weights.data();
   const bool is_rotated = options.is_rotated;
   float factor = is_rotated ? 1 : kHadamardNormalizer;
@@ -133,9 +143,18 @@ inline float QuantizeActivations(std::span<const float> values, const float* nex
       Store(run[index], scratch + begin + index * kLaneCount);
     }
   }
-  factor *= QuantizeValues({scratch, values.size()}, kCodeOffset, codes);
-  if constexpr (kSumsPairsIn16Bits) MovePairOverflows(codes, static_cast<int>(values.size()));
-  return factor;
+  const float magnitude = FindMaxMagnitude({scratch, values.size()});
+  const int size = static_cast<int>(values.size());
+  for (int begin = 0; begin < size; begin += kSegmentCodeCount) {
+    const int code_count = std::min(kSegmentCodeCount, size - begin);
+    int8_t* segment = row.GetSegment(0, begin / kSegmentCodeCount);
+    RoundToCodes(std::span(scratch + begin, code_count), magnitude, kCodeOffset, segment);
+    if constexpr (kSumsIn16Bits) {
+      ShortSums<kSumsIn16Bits>::PrepareSegment(*reinterpret_cast<ShortSumSegment*>(segment),
+                                               code_count / kStepDepth);
+    }
+  }
+  return factor * (magnitude / kMaxCode);
 }
 
 }  // namespace

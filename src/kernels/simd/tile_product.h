@@ -9,16 +9,14 @@ namespace {
 
 constexpr int kTileWidth = kTileVectorCount * kLaneCount;
 
-enum class LeftCodes { kSigned, kUnsigned, kPairLimited };
+enum class LeftCodes { kSigned, kUnsigned };
 
 template <LeftCodes kLeftCodes>
 SEQSPLIT_INLINE Ints AddProducts(Ints sums, Ints left, Ints right) {
   if constexpr (kLeftCodes == LeftCodes::kSigned) {
     return AddSignedProducts(sums, left, right);
-  } else if constexpr (kLeftCodes == LeftCodes::kUnsigned) {
-    return AddUnsignedProducts(sums, left, right);
   } else {
-    return AddUnsignedProducts(sums, right ^ static_cast<int32_t>(0x80808080), left);
+    return AddUnsignedProducts(sums, left, right);
   }
 }
 
@@ -74,6 +72,28 @@ constexpr int32_t kZeroSums[kPanelWidth] = {};
 SEQSPLIT_INLINE const int32_t* GetInitialSums(const ColumnScales& columns) {
   return kCodeOffset == 0 ? kZeroSums : columns.offset_corrections;
 }
+
+// The product of a task's rows with one chunk of a panel of weights.
+struct ChunkOperands {
+  const int8_t* segments;  // Of each row.
+  int first_step;          // Within the segments.
+  int step_count;
+  const int8_t* steps;  // The weights, from `first_step` on.
+  const int32_t* initial_sums;
+  int initial_stride;
+  int32_t* sums;  // [row][kPanelWidth]
+  // The next chunk is prefetched at an even rate: by the stride for each tile's kUnrolledStepCount
+  // steps.
+  const std::byte* prefetch;
+  ptrdiff_t prefetch_stride;
+};
+
+// Defined in short_sums.h, for kSumsIn16Bits.
+template <bool kIsEnabled>
+struct ShortSums {
+  static void PrepareSegment(ShortSumSegment& segment, int step_count);
+  static void MultiplyRows(ChunkOperands& chunk, int first_row, int row_count);
+};
 
 // Calls kernel.Multiply<N>(first_row) for tiles of N <= kRowCount rows that cover the given rows.
 template <int kRowCount = kTileRowCount, typename Kernel>

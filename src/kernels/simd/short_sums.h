@@ -1,0 +1,219 @@
+#pragma once
+
+// An exact product for linear layers on AVX2, which has no instruction that adds byte products to
+// 32 bits. It multiplies into 16-bit lanes of two products each, and widens those only once for
+// each group of four steps: 5 multiplications in place of 8.
+//
+// The weights are multiplied as unsigned bytes (code + 128), so no sign moves between the operands.
+// For any weights, the result is exact if the activation codes meet two limits:
+//   - The two codes of a pair add up to at most 128 in magnitude, so no product saturates.
+//   - The magnitudes of a lane's eight codes add up to at most 258, so its true sum fits. The sum
+//   may
+//     wrap around on the way, and starts from a value that cancels the weights' offset.
+// Codes that break a limit move to a list, and are multiplied separately.
+
+#include "kernels/simd/tile_product.h"
+
+namespace seqsplit {
+namespace {
+
+using Shorts [[gnu::vector_size(sizeof(Ints))]] = int16_t;
+using WrappingShorts [[gnu::vector_size(sizeof(Ints))]] = uint16_t;
+
+constexpr int16_t kMaxLaneMagnitude = INT16_MAX / kMaxCode;
+constexpr Ints kByteOnes = Ints{} + 0x01010101;
+
+SEQSPLIT_INLINE Shorts MultiplyPairs(Ints unsigned_bytes, Ints signed_bytes) {
+  return reinterpret_cast<Shorts>(_mm256_maddubs_epi16(reinterpret_cast<__m256i>(unsigned_bytes),
+                                                       reinterpret_cast<__m256i>(signed_bytes)));
+}
+
+SEQSPLIT_INLINE Ints AddLanePairs(Shorts shorts) {
+  return reinterpret_cast<Ints>(
+      _mm256_madd_epi16(reinterpret_cast<__m256i>(shorts), _mm256_set1_epi16(1)));
+}
+
+SEQSPLIT_INLINE Ints LoadUnsignedWeights(const int8_t* codes) {
+  return Load<Ints>(codes) ^ static_cast<int32_t>(0x80808080);
+}
+
+// Each 32-bit lane of `steps` belongs to one step. Combines the lanes of each group.
+template <typename Vector, typename Operation>
+SEQSPLIT_INLINE Vector ReduceStepGroups(Vector steps, const Operation& combine) {
+  static_assert(kShortSumStepCount == 4);
+  steps = combine(steps, reinterpret_cast<Vector>(
+                             _mm256_shuffle_epi32(reinterpret_cast<__m256i>(steps), 0xb1)));
+  return combine(steps, reinterpret_cast<Vector>(
+                            _mm256_shuffle_epi32(reinterpret_cast<__m256i>(steps), 0x4e)));
+}
+inline Shorts AddShorts(Shorts left, Shorts right) { return left + right; }
+inline Ints SelectLargerInts(Ints left, Ints right) { return left > right ? left : right; }
+
+// Returns the second code of each pair that breaks the first limit, and zeros elsewhere.
+SEQSPLIT_INLINE Ints SelectPairOverflows(Ints steps) {
+  const Shorts sums = MultiplyPairs(kByteOnes, steps);
+  return steps & reinterpret_cast<Ints>(~0xff & ((sums > 128) | (sums < -128)));
+}
+
+// Returns, in each step, the magnitude of its codes in the lanes that break the second limit.
+SEQSPLIT_INLINE Ints MeasureExcess(Ints steps) {
+  const Shorts magnitudes = MultiplyPairs(
+      kByteOnes, reinterpret_cast<Ints>(_mm256_abs_epi8(reinterpret_cast<__m256i>(steps))));
+  return AddLanePairs(magnitudes & (ReduceStepGroups(magnitudes, AddShorts) > kMaxLaneMagnitude));
+}
+
+// Clears the step with the largest excess in each group, if any.
+SEQSPLIT_INLINE Ints ClearLargestSteps(Ints steps) {
+  const Ints excess = MeasureExcess(steps);
+  const Ints keys = excess * kLaneCount + GetLaneIndices(LaneIndices());
+  return steps & ((excess == 0) | (keys != ReduceStepGroups(keys, SelectLargerInts)));
+}
+
+template <>
+struct ShortSums<true> {
+  // Limits the first `step_count` steps of segment.codes, and fills the other fields.
+  static void PrepareSegment(ShortSumSegment& segment, int step_count) {
+    int overflow_count = 0;
+    for (int first_step = 0; first_step < step_count; first_step += kMinChunkStepCount) {
+      // The codes that each limit removes from each step, and a bit for each element that is not 0.
+      int32_t moved_codes[2 * kMinChunkStepCount];
+      int32_t code_sums[2 * kMinChunkStepCount];
+      uint64_t moved_mask = 0;
+      const auto store_moved = [&](Ints moved, int index) {
+        StoreBytes(moved, moved_codes + index);
+        StoreBytes(AddLanePairs(MultiplyPairs(kByteOnes, moved)), code_sums + index);
+        moved_mask |= uint64_t{GetLaneMask(moved != 0)} << index;
+      };
+      for (int index = 0; index < std::min(kMinChunkStepCount, step_count - first_step);
+           index += kLaneCount) {
+        const int step = first_step + index;
+        const Ints original = Load<Ints>(segment.codes + step * kStepDepth);
+        const Ints paired = original ^ SelectPairOverflows(original);
+        Ints limited = ClearLargestSteps(paired);
+        while (GetLaneMask(MeasureExcess(limited) != 0) != 0) limited = ClearLargestSteps(limited);
+        store_moved(original ^ paired, index);
+        store_moved(paired ^ limited, kMinChunkStepCount + index);
+        StoreSteps(limited, step, segment);
+      }
+      for (; moved_mask != 0; moved_mask &= moved_mask - 1) {
+        const unsigned index = std::countr_zero(moved_mask);
+        segment.overflows[overflow_count++] = {
+            .codes = moved_codes[index],
+            .step = static_cast<int16_t>(first_step + index % kMinChunkStepCount),
+            .code_sum = static_cast<int16_t>(code_sums[index])};
+      }
+      segment.overflow_ends[first_step / kMinChunkStepCount] = overflow_count;
+    }
+  }
+
+  // The weights stay in registers while the rows pass, and the sums stay in memory.
+  [[gnu::noinline]] static void MultiplyRows(ChunkOperands& chunk, int first_row, int row_count) {
+    const std::span segments(reinterpret_cast<const ShortSumSegment*>(chunk.segments) + first_row,
+                             row_count);
+    int32_t* const sums = chunk.sums + first_row * kPanelWidth;
+    for (int row = 0; row < row_count; ++row) {
+      PrefetchSegment(segments.data() + row + kSegmentPrefetchDistance);
+      StartSums(chunk, segments[row], chunk.initial_sums + (first_row + row) * chunk.initial_stride,
+                sums + row * kPanelWidth);
+    }
+    const int8_t* weights = chunk.steps;
+    const std::byte* line = chunk.prefetch;
+    const ptrdiff_t prefetch_stride = chunk.prefetch_stride;
+    const int end_step = chunk.first_step + chunk.step_count;
+    for (int step = chunk.first_step; step < end_step; step += kShortSumStepCount) {
+      for (int column = 0; column < kPanelWidth; column += kTileWidth) {
+        AddStepGroup(segments, step, weights + column * kStepDepth, sums + column);
+        SEQSPLIT_UNROLL for (int offset = 0; offset < kStepByteCount;
+                             offset += kCacheLineByteCount) {
+          PrefetchLine(line + offset);
+        }
+        line += prefetch_stride;
+      }
+      weights += kShortSumStepCount * kStepByteCount;
+    }
+    chunk.prefetch = line;
+  }
+
+ private:
+  static constexpr int kSegmentPrefetchDistance = 4;
+
+  // Most segments use only their first overflows.
+  SEQSPLIT_INLINE static void PrefetchSegment(const ShortSumSegment* segment) {
+    constexpr size_t kByteCount = offsetof(ShortSumSegment, overflows) + 2 * kCacheLineByteCount;
+    SEQSPLIT_UNROLL for (size_t offset = 0; offset < kByteCount; offset += kCacheLineByteCount) {
+      PrefetchLine(reinterpret_cast<const std::byte*>(segment) + offset);
+    }
+  }
+
+  SEQSPLIT_INLINE static void StoreSteps(Ints steps, int first_step, ShortSumSegment& segment) {
+    StoreBytes(steps, segment.codes + first_step * kStepDepth);
+    const auto code_sums = reinterpret_cast<WrappingShorts>(
+        ReduceStepGroups(MultiplyPairs(kByteOnes, steps), AddShorts));
+    const auto initial_sums = reinterpret_cast<Ints>(-code_sums * kUnsignedCodeOffset);
+    SEQSPLIT_UNROLL for (int lane = 0; lane < kLaneCount; lane += kShortSumStepCount) {
+      segment.initial_sums[(first_step + lane) / kShortSumStepCount] = initial_sums[lane];
+    }
+  }
+
+  // Writes `initial_sums` plus the products of the overflows in the chunk.
+  SEQSPLIT_INLINE static void StartSums(const ChunkOperands& chunk, const ShortSumSegment& segment,
+                                        const int32_t* initial_sums, int32_t* sums) {
+    const int first_part = chunk.first_step / kMinChunkStepCount;
+    const int last_part = (chunk.first_step + chunk.step_count - 1) / kMinChunkStepCount;
+    Ints totals[kRunVectorCount] = {};
+    int32_t code_sum = 0;
+    for (int index = first_part == 0 ? 0 : segment.overflow_ends[first_part - 1];
+         index < segment.overflow_ends[last_part]; ++index) {
+      const ShortSumSegment::Overflow& overflow = segment.overflows[index];
+      const int8_t* weights = chunk.steps + (overflow.step - chunk.first_step) * kStepByteCount;
+      code_sum += overflow.code_sum;
+      SEQSPLIT_UNROLL for (int vector = 0; vector < kRunVectorCount; ++vector) {
+        totals[vector] = AddUnsignedProducts(totals[vector],
+                                             LoadUnsignedWeights(weights + vector * sizeof(Ints)),
+                                             Ints{} + overflow.codes);
+      }
+    }
+    SEQSPLIT_UNROLL for (int vector = 0; vector < kRunVectorCount; ++vector) {
+      StoreBytes(totals[vector] + Load<Ints>(initial_sums + vector * kLaneCount) -
+                     kUnsignedCodeOffset * code_sum,
+                 sums + vector * kLaneCount);
+    }
+  }
+
+  SEQSPLIT_INLINE static void AddStepGroup(std::span<const ShortSumSegment> segments,
+                                           size_t first_step, const int8_t* weights,
+                                           int32_t* sums) {
+    Ints right[kShortSumStepCount][kTileVectorCount];
+    SEQSPLIT_UNROLL for (int step = 0; step < kShortSumStepCount; ++step) {
+      SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+        right[step][vector] =
+            LoadUnsignedWeights(weights + step * kStepByteCount + vector * sizeof(Ints));
+      }
+    }
+    SEQSPLIT_PRAGMA(GCC unroll 2) for (const ShortSumSegment& segment : segments) {
+      const auto initial = reinterpret_cast<WrappingShorts>(
+          Ints{} + segment.initial_sums[first_step / kShortSumStepCount]);
+      WrappingShorts partial_sums[kTileVectorCount];
+      SEQSPLIT_UNROLL for (int step = 0; step < kShortSumStepCount; ++step) {
+        const Ints left = Ints{} + Load<int32_t>(segment.codes + (first_step + step) * kStepDepth);
+        SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+          partial_sums[vector] =
+              (step == 0 ? initial : partial_sums[vector]) +
+              reinterpret_cast<WrappingShorts>(MultiplyPairs(right[step][vector], left));
+          // Otherwise g++ 12 reassociates the sums, and runs out of registers.
+          asm("" : "+x"(partial_sums[vector]));
+        }
+      }
+      SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+        int32_t* target = sums + vector * kLaneCount;
+        StoreBytes(
+            Load<Ints>(target) + AddLanePairs(reinterpret_cast<Shorts>(partial_sums[vector])),
+            target);
+      }
+      sums += kPanelWidth;
+    }
+  }
+};
+
+}  // namespace
+}  // namespace seqsplit

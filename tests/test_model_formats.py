@@ -237,6 +237,27 @@ def test_gguf_tokenizer_equals_tokenizer_json(tmp_path):
     assert outputs == [outputs[0]] * 3
 
 
+def test_gguf_without_a_pre_tokenizer_loads_only_with_llama_3s_vocabulary(tmp_path):
+    (tmp_path / "text").write_text("1234")
+
+    def start_tokenizer(start_text):
+        def add_metadata(writer):
+            tokenizer_json = json.loads(build_tokenizer().backend_tokenizer.to_str())
+            texts = {index: f"<{index}>" for index in range(256, 128256)}
+            texts |= {256: "123", 128000: start_text}
+            tokenizer_json["model"]["vocab"] |= {text: index for index, text in texts.items()}
+            add_gguf_tokenizer(writer, tokenizer_json, "gpt-2")
+            del writer.kv_data[0]["tokenizer.ggml.pre"]
+
+        path = write_gguf(tmp_path / "a.gguf", build_model("llama"), "llama", "F16", add_metadata)
+        return start_seqsplit(tmp_path, "tokenize", "--model", path, tmp_path / "text")
+
+    # Llama 3 splits a number after three digits.
+    expected = [256, *build_tokenizer().encode("4")]
+    assert json.loads(read_output(start_tokenizer("<|begin_of_text|>"))) == expected
+    assert "tokenizer.ggml.pre" in read_error(start_tokenizer("<s>"))
+
+
 @pytest.mark.parametrize("template_start", ["", "{{ bos_token }}"])
 def test_gguf_metadata_sets_start_token_end_tokens_and_sampling(
     template_start, start_cluster, tmp_path, monkeypatch

@@ -198,7 +198,12 @@ Result<TokenizerData> ParseTokenizer(const JsonFields& fields) {
       .repetition_penalty = fields.Get("general.sampling.penalty_repeat", 1.0F)};
   SEQSPLIT_RETURN_IF_ERROR(ValidateSamplingDefaults(data.sampling_defaults));
   data.chat_template = fields.Get<std::string>("tokenizer.chat_template", "");
-  const auto pre_tokenizer_name = fields.Get<std::string>("tokenizer.ggml.pre");
+  // Early conversions of Llama 3 lack the key. For another vocabulary, a guess could split wrongly.
+  const bool is_llama3 =
+      data.vocabulary.size() == 128256 && data.vocabulary[128000] == "<|begin_of_text|>";
+  const auto pre_tokenizer_name = is_llama3
+                                      ? fields.Get<std::string>("tokenizer.ggml.pre", "llama-bpe")
+                                      : fields.Get<std::string>("tokenizer.ggml.pre");
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
   SEQSPLIT_ASSIGN_OR_RETURN(data.pre_tokenizer, GetNamedPreTokenizer(pre_tokenizer_name));
   return data;

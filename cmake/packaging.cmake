@@ -1,6 +1,15 @@
 # Install rules and packages; see scripts/package. `cmake --install` installs the component
 # `program`, which is also the Debian package. The archive adds the component `libraries`.
 
+# Installs packaging/NAME as NAME.gz, compressed as Debian policy requires.
+function(seqsplit_install_compressed name destination)
+  set(source ${PROJECT_SOURCE_DIR}/packaging/${name})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
+  execute_process(COMMAND gzip -9n INPUT_FILE ${source} OUTPUT_FILE ${PROJECT_BINARY_DIR}/${name}.gz
+                  COMMAND_ERROR_IS_FATAL ANY)
+  install(FILES ${PROJECT_BINARY_DIR}/${name}.gz DESTINATION ${destination} COMPONENT program)
+endfunction()
+
 set(installed_programs seqsplit seqsplit-convert)
 set(library_directory lib/seqsplit)
 foreach(program IN LISTS installed_programs)
@@ -13,7 +22,12 @@ endforeach()
 install(TARGETS ${installed_programs} RUNTIME_DEPENDENCY_SET libraries
         RUNTIME DESTINATION bin COMPONENT program)
 install(FILES packaging/seqsplit.service DESTINATION lib/systemd/system COMPONENT program)
-install(FILES LICENSE DESTINATION share/doc/seqsplit RENAME copyright COMPONENT program)
+install(FILES CHANGELOG.md packaging/copyright DESTINATION share/doc/seqsplit COMPONENT program)
+install(FILES LICENSE DESTINATION share/doc/seqsplit COMPONENT libraries EXCLUDE_FROM_ALL)
+seqsplit_install_compressed(changelog share/doc/seqsplit)
+foreach(program IN LISTS installed_programs)
+  seqsplit_install_compressed(${program}.1 share/man/man1)
+endforeach()
 install(DIRECTORY docs samples DESTINATION share/doc/seqsplit COMPONENT program)
 # The C library has to be the one that matches the machine's loader.
 install(RUNTIME_DEPENDENCY_SET libraries
@@ -21,7 +35,7 @@ install(RUNTIME_DEPENDENCY_SET libraries
         LIBRARY DESTINATION ${library_directory} COMPONENT libraries EXCLUDE_FROM_ALL)
 install(SCRIPT packaging/copy_library_licenses.cmake COMPONENT libraries EXCLUDE_FROM_ALL)
 
-set(CPACK_PACKAGE_CONTACT "The seqsplit authors")
+set(CPACK_PACKAGE_CONTACT "The seqsplit authors <maintainers@seqsplit.example>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "One private language model across an office's CPU machines")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "Splits each long document over the machines of a cluster, and serves the\nanswer through an OpenAI-compatible API and a web page.")

@@ -1,0 +1,53 @@
+"""The Debian package, the Python client's package, and the limits of the service."""
+
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tomllib
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from local_cluster import BINARY_PATH, run_seqsplit
+
+ROOT_DIRECTORY = Path(__file__).parent.parent
+
+
+def test_every_package_has_the_version_of_the_newest_changelog_entry():
+    version = run_seqsplit("--version").stdout.strip()
+    assert (ROOT_DIRECTORY / "CHANGELOG.md").read_text().startswith(f"# Changelog\n\n## {version}")
+    assert (ROOT_DIRECTORY / "packaging/changelog").read_text().startswith(f"seqsplit ({version})")
+    for path in ("pyproject.toml", "python/pyproject.toml"):
+        assert tomllib.loads((ROOT_DIRECTORY / path).read_text())["project"]["version"] == version
+
+
+@pytest.mark.parametrize("subdirectory", [".", "python"])
+def test_pip_installs_the_client(subdirectory, tmp_path):
+    source, target = tmp_path / "source", tmp_path / "target"
+    shutil.copytree(ROOT_DIRECTORY / "python", source / "python")
+    shutil.copy(ROOT_DIRECTORY / "pyproject.toml", source)
+    command = [sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation"]
+    subprocess.run([*command, "--target", target, source / subdirectory], check=True)
+    assert len(list(target.glob("seqsplit_client-*.dist-info"))) == 1
+    command = [sys.executable, "-S", "-c", "from seqsplit_client import Client"]
+    subprocess.run(command, env=os.environ | {"PYTHONPATH": target}, check=True)
+
+
+def test_debian_package_passes_lintian(tmp_path):
+    subprocess.run(["cpack", "-G", "DEB", "-B", tmp_path], cwd=BINARY_PATH.parents[1], check=True)
+    subprocess.run(["lintian", "--fail-on", "error,warning", *tmp_path.glob("*.deb")], check=True)
+
+
+def test_node_accepts_more_connections_than_its_soft_descriptor_limit(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[2]
+    node.stop()
+    node.command = ["prlimit", "--nofile=128:", *node.command]
+    cluster.start_node(node)
+    host, port = node.get_option("--http-listen").split(":")
+    with ExitStack() as stack:
+        for _ in range(200):
+            stack.enter_context(socket.create_connection((host, int(port))))
+        assert node.is_ready()

@@ -160,6 +160,15 @@ json Answer::FormatPlanSummary() const {
   return summary;
 }
 
+std::optional<std::string> DescribeFailure(const wire::ResponseHeader& header, RecordState state) {
+  const int version = header.plan().numerics_version();
+  if (state != RecordState::kInProgress || version == kNumericsVersion) return std::nullopt;
+  return fmt::format(
+      "This response was started at numerics version {}, and this release, at version {}, cannot "
+      "continue it. Send the request again.",
+      version, kNumericsVersion);
+}
+
 const char* GetStateName(RecordState state) {
   if (state == RecordState::kInProgress) return "in_progress";
   return state == RecordState::kCompleted ? "completed" : "cancelled";

@@ -92,6 +92,9 @@ class Answer {
   size_t stop_byte_count_ = 0;  // The bytes of the last released token that a stop string has cut.
 };
 
+// Returns why an unfinished response of another numerics version has ended, or else nothing.
+std::optional<std::string> DescribeFailure(const wire::ResponseHeader& header, RecordState state);
+
 // Returns "in_progress", "completed" or "cancelled".
 const char* GetStateName(RecordState state);
 

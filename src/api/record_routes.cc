@@ -13,6 +13,7 @@ using nlohmann::json;
 HttpResponse BuildRecordResponse(const RequestContext& context, const RecordRead& record) {
   json body = FormatRecordJson(*record.header, record.tokens);
   body["state"] = GetStateName(record.state);
+  if (const auto failure = DescribeFailure(*record.header, record.state)) body["error"] = *failure;
   const ApiResult<Answer> answer = Answer::Create(context.services.vocabularies, record);
   body["text"] = answer ? json(answer->GetText()) : json();
   if (answer && !answer->GetThinking().empty()) body["reasoning_text"] = answer->GetThinking();

@@ -22,6 +22,7 @@ std::string GetMessageId(const Answer& answer) { return GetItemId(answer, "msg_"
 std::string GetReasoningId(const Answer& answer) { return GetItemId(answer, "rs_"); }
 
 std::string_view GetStatus(const Answer& answer) {
+  if (DescribeFailure(answer.GetHeader(), answer.GetState())) return "failed";
   const wire::FinishReason reason = answer.GetFinishReason();
   const bool is_truncated =
       answer.GetState() == RecordState::kCompleted &&
@@ -67,7 +68,8 @@ json FormatMessage(const std::string& id, std::string_view role, std::string_vie
 json FormatOutputMessage(const Answer& answer, json parts) {
   const std::string_view status = GetStatus(answer);
   return FormatMessage(GetMessageId(answer), "assistant",
-                       status == "cancelled" ? "incomplete" : status, std::move(parts));
+                       status == "cancelled" || status == "failed" ? "incomplete" : status,
+                       std::move(parts));
 }
 
 json FormatUsage(const Answer& answer) {
@@ -109,7 +111,9 @@ json FormatResponse(const Answer& answer) {
                    {"incomplete_details", nullptr},
                    {"output", json::array()},
                    {"usage", has_ended ? FormatUsage(answer) : json()}};
-  if (answer.GetFinishReason() == wire::FINISH_REASON_REPETITION) {
+  if (const auto failure = DescribeFailure(answer.GetHeader(), answer.GetState())) {
+    response["error"] = {{"code", "server_error"}, {"message", *failure}};
+  } else if (answer.GetFinishReason() == wire::FINISH_REASON_REPETITION) {
     // None of OpenAI's values for incomplete_details.reason applies.
     response["seqsplit"] = {{"finish_reason", "repetition"}};
   } else if (GetStatus(answer) == "incomplete") {

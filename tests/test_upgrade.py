@@ -1,0 +1,105 @@
+"""The data directories of earlier releases open whole.
+
+create_release_archive.py wrote the archives with the builds of a6120b4 (records.db schema 1) and
+331a16c (schema 2).
+"""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from api_support import CHAT_PATH
+from local_cluster import LocalCluster, wait_until
+
+DATA_DIRECTORY = Path(__file__).parent / "data"
+CONFIGURED_VALUES = [(0.5, 7), (0.98, 30), (0.9, 8)]  # Each node's floor and retention in days.
+
+
+@pytest.fixture(scope="module", params=["schema-1", "schema-2"])
+def upgraded(request, tmp_path_factory):
+    """Returns the running cluster, and what the earlier release answered."""
+    directory = tmp_path_factory.mktemp(request.param)
+    shutil.unpack_archive(DATA_DIRECTORY / f"{request.param}.tar.xz", directory)
+    expected = json.loads((directory / "expected.json").read_text())
+    (directory / "cluster").mkdir()
+    shutil.copy(directory / "admin.key", directory / "cluster")
+    with LocalCluster(directory / "cluster") as cluster:
+        for node in cluster.nodes:
+            node.stop()
+        for node, (floor, days) in zip(cluster.nodes, CONFIGURED_VALUES, strict=True):
+            shutil.rmtree(node.data_dir)
+            state_file = (directory / node.id).rename(node.data_dir) / "state"
+            for address, peer in zip(expected["peer_addresses"], cluster.nodes, strict=True):
+                new_address = peer.get_option("--peer-listen").encode()
+                state_file.write_bytes(
+                    state_file.read_bytes().replace(address.encode(), new_address)
+                )
+            # Without seeds, only the state file names the peers.
+            while "--seed" in node.command:
+                index = node.command.index("--seed")
+                del node.command[index : index + 2]
+            node.command += ["--accuracy-floor", floor, "--retention-days", days]
+            cluster.start_node(node, wait_until_ready=False)
+        for node in cluster.nodes:
+            wait_until(node.is_ready)
+            node.api_key = expected["keys"]["Ana"]["api_key"]
+        yield cluster, expected
+
+
+def remove_new_fields(value, expected):
+    if isinstance(value, dict) and isinstance(expected, dict):
+        return {key: remove_new_fields(value.get(key), expected[key]) for key in expected}
+    if isinstance(value, list) and isinstance(expected, list) and len(value) == len(expected):
+        return list(map(remove_new_fields, value, expected))
+    return value
+
+
+def test_every_node_gives_the_replies_of_the_earlier_release(upgraded):
+    cluster, expected = upgraded
+    for node in cluster.nodes:
+        for path, reply in expected["replies"].items():
+            assert remove_new_fields(node.request_json(path), reply) == reply, path
+
+
+def test_deletion_and_revocation_stay_in_force(upgraded):
+    cluster, expected = upgraded
+    for node in cluster.nodes:
+        node.request_json(f"/v1/records/{expected['ids']['deleted']}", expected_status=404)
+        node.request_json("/v1/me", None, 401, api_key=expected["keys"]["Revoked"]["api_key"])
+
+
+def test_unfinished_response_ends_with_its_reason(upgraded):
+    cluster, expected = upgraded
+    node, response_id = cluster.nodes[1], expected["ids"]["unfinished"]
+    response = node.request_json(f"/v1/responses/{response_id}")
+    assert response["status"] == "failed" and "numerics version 1" in response["error"]["message"]
+    with node.open_url(f"/v1/streams/{response_id}") as stream:
+        assert b"numerics version 1" in stream.read()
+
+
+def test_idempotency_key_finds_the_stored_response(upgraded):
+    cluster, expected = upgraded
+    body, headers = expected["bodies"]["sampled"], {"Idempotency-Key": "sampled"}
+    reply = cluster.nodes[2].request_json(CHAT_PATH, body, headers=headers)
+    assert reply["id"] == expected["ids"]["sampled"]
+
+
+def test_highest_floor_and_longest_retention_apply(upgraded):
+    cluster, _ = upgraded
+
+    def read_values(node):
+        settings = node.request_json("/v1/admin/settings", api_key=cluster.api_key)
+        return settings["accuracy_floor"], settings["retention_days"]
+
+    wait_until(lambda: set(map(read_values, cluster.nodes)) == {(0.98, 30)})
+
+
+def test_holder_of_a_revoked_key_is_a_person_with_records(upgraded):
+    cluster, expected = upgraded
+    key_id = expected["keys"]["Revoked"]["id"]
+    assert key_id in cluster.run_command("people", "list").stdout
+    api_key = cluster.run_command("keys", "rotate", key_id).stdout.strip()
+    assert len(cluster.nodes[1].request_json("/v1/records", api_key=api_key)["data"]) == 1
+    cluster.run_command("people", "purge", key_id)
+    assert key_id not in cluster.run_command("people", "list").stdout

@@ -1,5 +1,7 @@
 // The routes that manage people, API keys and settings, and those that the node supplies.
 
+#include <algorithm>
+
 #include "api/people.h"
 #include "api/route.h"
 
@@ -50,9 +52,10 @@ Awaitable<ApiResult<std::vector<Person>>> ReadPeople(const RequestContext& conte
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
                                (co_await context.RunCall<RegistryRead, ReadRegistryCall>()));
   co_return ListPeople([&](const std::string& key_prefix) {
-    RegistryEntries entries = registry.entries;
-    std::erase_if(entries, [&](const auto& entry) { return !entry.first.starts_with(key_prefix); });
-    return entries;
+    const auto entries = std::ranges::equal_range(
+        registry.entries, key_prefix, {},
+        [&](const auto& entry) { return entry.first.substr(0, key_prefix.size()); });
+    return RegistryEntries(entries.begin(), entries.end());
   });
 }
 

@@ -27,7 +27,11 @@ bool IsSameRequest(const wire::ResponseHeader& retry, const wire::ResponseHeader
   if (retry_prompt.size() + sampling.max_tokens() == original_prompt.size() + max_tokens) {
     sampling.set_max_tokens(max_tokens);
   }
-  if (sampling.SerializeAsString() != original.sampling().SerializeAsString()) return false;
+  // Another release filled in other sampling defaults.
+  if (original.plan().numerics_version() == kNumericsVersion &&
+      sampling.SerializeAsString() != original.sampling().SerializeAsString()) {
+    return false;
+  }
   if (std::ranges::equal(retry_prompt, original_prompt)) return true;
   const auto retry_time = DecodeRecordMetadata(retry.api_metadata()).prompt_time;
   const auto original_time = DecodeRecordMetadata(original.api_metadata()).prompt_time;

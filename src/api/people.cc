@@ -61,6 +61,13 @@ std::vector<Person> ListPeople(const RegistryReader& read_registry) {
       }
     }
   }
+  // Release 0.1.0 kept nothing of a revoked key but its hash, although it still owns records.
+  const std::string deleted_prefix = fmt::format("{}{}", kDeletedKeyPrefix, kApiKeyRegistryPrefix);
+  for (const auto& [registry_key, value] : read_registry(deleted_prefix)) {
+    const std::string id = GetApiKeyId(registry_key.substr(deleted_prefix.size()));
+    const Principal key{.id = id, .key_id = id, .name = id};
+    if (read_registry(GetRevokedRegistryKey(key)).empty()) people_by_id[id].keys.push_back(key);
+  }
   std::vector<Person> people;
   for (auto& [id, person] : people_by_id) {
     std::ranges::stable_sort(person.keys, {}, &Principal::rotation_count);

@@ -4,6 +4,7 @@
 
 #include "api/responses_format.h"
 #include "api/route.h"
+#include "tokenizer/utf8.h"
 
 namespace seqsplit {
 namespace {
@@ -51,10 +52,26 @@ RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
                                 {{"id", context.id}, {"object", object_type}, {"deleted", true}});
 }
 
-// Reads the cluster's lists, newest first, until they hold the page and one more record.
+Awaitable<ApiResult<int64_t>> ReadCursorTime(const RequestContext& context,
+                                             std::string response_id) {
+  if (IsValidUtf8(response_id)) {
+    const ApiResult<RecordRead> record =
+        co_await context.RunCall<RecordRead, ReadRecordCall>(response_id, context.principal.id);
+    if (record) co_return record->header->created_unix_ms();
+    if (record.error().status != 404) co_return std::unexpected(record.error());
+  }
+  co_return MakeApiError(400, "invalid_value", "Parameter 'after' names no record.", "after");
+}
+
+// Reads the cluster's lists, from the cursor on, until they hold the page and one more record.
 RouteResult ListRecords(RequestContext& context) {
   json items = json::array();
-  ListRecordsCall call{context.principal.id};
+  ListRecordsCall call{context.principal.id, context.GetRequest().GetQueryValue("after")};
+  if (!call.cursor_response_id.empty()) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(call.cursor_created_unix_ms,
+                                 co_await ReadCursorTime(context, call.cursor_response_id));
+    items.push_back({{"id", call.cursor_response_id}});
+  }
   while (true) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
                                  (co_await context.RunCall<RecordsListed, ListRecordsCall>(call)));

@@ -92,6 +92,9 @@ struct WriteRegistryCall {
   std::optional<std::string> value;  // Nothing deletes the key.
 };
 
+// Each deleted key is listed under this prefix, with an empty value.
+inline constexpr std::string_view kDeletedKeyPrefix = "deleted/";
+
 using RegistryEntries = std::vector<std::pair<std::string, std::string>>;  // Sorted by key.
 using RegistryReader = std::function<RegistryEntries(const std::string& key_prefix)>;
 

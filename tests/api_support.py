@@ -56,3 +56,12 @@ def build_pdf(page_texts, **canvas_options):
         canvas.showPage()
     canvas.save()
     return output.getvalue()
+
+
+def remove_new_fields(value, expected):
+    """Returns the JSON `value` without the object keys that `expected` lacks."""
+    if isinstance(value, dict) and isinstance(expected, dict):
+        return {key: remove_new_fields(value.get(key), expected[key]) for key in expected}
+    if isinstance(value, list) and isinstance(expected, list) and len(value) == len(expected):
+        return list(map(remove_new_fields, value, expected))
+    return value

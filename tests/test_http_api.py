@@ -286,7 +286,10 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
                 assert "admin" in path or path in ("/assets/{id}", "/ca.crt"), (method, path, reply)
                 assert json.loads(reply)["error"]["code"] in ("not_found", "invalid_request")
                 continue
-            content = operation["responses"]["200"]["content"]
+            success = operation["responses"]["200"]
+            if "$ref" in success:
+                success = document["components"]["responses"][success["$ref"].rsplit("/")[-1]]
+            content = success["content"]
             if schema := content.get("application/json", {}).get("schema"):
                 components = {"components": document["components"]}
                 jsonschema.validate(json.loads(reply), {**schema, **components})

@@ -166,3 +166,14 @@ def test_unknown_deleted_and_foreign_records_give_the_same_reply(cluster):
                 reply = node.request_json(target, method=method.upper(), expected_status=404)
                 replies.add(json.dumps(reply).replace(response_id, "ID"))
     assert len(replies) == 1, replies
+
+
+def test_list_pages_through_only_the_persons_records(cluster):
+    node, api_key = cluster.nodes[0], create_key(cluster, "Ana")["api_key"]
+    ids = [complete_chat(cluster, api_key)["id"] for _ in range(5)][::-1]
+    for index, response_id in enumerate(ids):
+        page = node.request_json(f"/v1/records?limit=2&after={response_id}", api_key=api_key)
+        assert [record["id"] for record in page["data"]] == ids[index + 1 : index + 3]
+        assert page["has_more"] == (index + 3 < len(ids))
+    for cursor in (complete_chat(cluster, cluster.api_key)["id"], "unknown", "%ff"):
+        node.request_json(f"/v1/records?after={cursor}", api_key=api_key, expected_status=400)

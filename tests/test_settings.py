@@ -75,3 +75,10 @@ def test_up_applies_only_the_options_that_changed_since_its_last_start(tmp_path)
     with LocalCluster(tmp_path / "cluster", "--retention-days", 8, node_count=2) as cluster:
         settings = change_settings(cluster)
     assert (settings["deadline_ms"], settings["retention_days"]) == (9000, 8)
+
+
+def test_init_writes_values_that_are_no_toml_numbers_as_valid_toml(create_machine):
+    machine = create_machine("first")
+    options = ["--model", "random:tiny", "--selection-floor", "none", "--accuracy-floor", ".9"]
+    run_seqsplit("init", *machine.flags, *options)
+    run_seqsplit("join-command", *machine.config)

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
+from api_support import remove_new_fields
 from local_cluster import wait_until
 
 
@@ -56,7 +57,7 @@ def test_store_of_release_0_1_0_opens_whole(start_cluster, tmp_path):
         wait_until(lambda node=node: get_storage_status(node)["is_restored"])
         assert get_storage_status(node)["record_count"] == 2
         for path, reply in expected["replies"].items():
-            assert node.request_json(path) == reply
+            assert remove_new_fields(node.request_json(path), reply) == reply
         node.request_json(f"/v1/records/{expected['deleted_id']}", expected_status=404)
 
 

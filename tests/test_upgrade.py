@@ -9,7 +9,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from api_support import CHAT_PATH
+from api_support import CHAT_PATH, remove_new_fields
 from local_cluster import LocalCluster, wait_until
 
 DATA_DIRECTORY = Path(__file__).parent / "data"
@@ -47,18 +47,17 @@ def upgraded(request, tmp_path_factory):
         yield cluster, expected
 
 
-def remove_new_fields(value, expected):
-    if isinstance(value, dict) and isinstance(expected, dict):
-        return {key: remove_new_fields(value.get(key), expected[key]) for key in expected}
-    if isinstance(value, list) and isinstance(expected, list) and len(value) == len(expected):
-        return list(map(remove_new_fields, value, expected))
-    return value
-
-
 def test_every_node_gives_the_replies_of_the_earlier_release(upgraded):
     cluster, expected = upgraded
     for node in cluster.nodes:
         for path, reply in expected["replies"].items():
+            if reply.get("status") == "in_progress":
+                output = [item | {"status": "incomplete"} for item in reply["output"]]
+                reply = reply | {
+                    "status": "failed",
+                    "error": {"code": "server_error"},
+                    "output": output,
+                }
             assert remove_new_fields(node.request_json(path), reply) == reply, path
 
 

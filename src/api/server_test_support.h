@@ -170,6 +170,7 @@ inline StreamOpened BuildOpenedEvent(const ClientCall& generate_call) {
   auto header =
       std::make_shared<wire::ResponseHeader>(std::get<GenerateCall>(generate_call).header);
   header->set_response_id(kTestResponseId);
+  header->mutable_plan()->set_numerics_version(kNumericsVersion);
   header->set_calibrated_accuracy(0.97);
   return {header, std::chrono::milliseconds(800)};
 }

@@ -43,7 +43,7 @@ void AddSettingOptions(CLI::App& parser, SettingTexts& texts) {
   add_option("deadline_ms", "Time to the first token");
   add_option("accuracy_floor", "Lowest token agreement of a plan");
   add_option("selection_floor", "Lowest share of the whole document's score that passages keep")
-      ->default_str("\"none\"");
+      ->default_str("none");
   add_option("retention_days", "Age at which records are deleted; 0.007: 10 minutes; 0: never");
   add_option("time_zone", "IANA zone of the date in prompts; default: this machine's")
       ->type_name("TEXT");

@@ -35,7 +35,11 @@ void ApplyValue(CLI::Option& option, const toml::node& value, const fs::path& di
 std::string FormatTomlValue(const CLI::Option& option, const std::string& text) {
   const std::string type = option.get_type_name();
   if (option.get_expected_max() == 0) return text.empty() ? "false" : "true";
-  if (type.contains("INT") || type.starts_with("FLOAT")) return text;
+  // An option also takes text that is no TOML number, such as "none" and ".5".
+  if ((type.contains("INT") || type.starts_with("FLOAT")) &&
+      nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false).is_number()) {
+    return text;
+  }
   const bool is_path =
       type.starts_with(kPathTypeName) || (option.get_name() == "--model" && fs::exists(text));
   // Every JSON string is a TOML string.

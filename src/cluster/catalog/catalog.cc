@@ -170,6 +170,7 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
   ++registry_revision_;
   if (entry.is_tombstone()) {
     registry_values_.erase(entry.key());
+    registry_values_[std::string(kDeletedKeyPrefix) + entry.key()] = "";
   } else {
     registry_values_[entry.key()] = entry.value();
   }

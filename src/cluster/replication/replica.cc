@@ -15,6 +15,10 @@ bool HasSameLocations(const wire::RecordSummary& summary, const wire::LocationUp
       });
 }
 
+std::set<std::string> ListIndexKeys(const wire::RecordMetadata& metadata) {
+  return {"", metadata.idempotency_key()};
+}
+
 // Checks the summaries from `cursor` on, and advances it.
 std::vector<std::string> FindExpiredIds(const std::map<std::string, wire::RecordSummary>& summaries,
                                         const ClusterClock& clock, std::string& cursor) {
@@ -91,7 +95,8 @@ void Replica::HandleLookup(const ReplyAddress& address, const std::string& respo
 void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& request) {
   wire::ReplicationMessage message;
   wire::ListReply& reply = *message.mutable_list_reply();
-  if (const auto owned = records_by_principal_.find(request.principal());
+  if (const auto owned =
+          records_by_principal_.find({request.principal(), request.idempotency_key()});
       owned != records_by_principal_.end()) {
     const auto& keys = owned->second;
     const auto end =
@@ -100,11 +105,7 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
             : keys.lower_bound({request.cursor_created_unix_ms(), request.cursor_response_id()});
     for (auto key = std::make_reverse_iterator(end); key != keys.rend(); ++key) {
       const wire::RecordSummary& summary = records_.at(key->second);
-      if (request.idempotency_key().empty()
-              ? summary.metadata().is_temporary()
-              : request.idempotency_key() != summary.metadata().idempotency_key()) {
-        continue;
-      }
+      if (request.idempotency_key().empty() && summary.metadata().is_temporary()) continue;
       wire::RecordSummary& listed = *reply.add_records();
       *listed.mutable_metadata() = summary.metadata();
       listed.set_token_count(summary.token_count());
@@ -143,7 +144,7 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
 }
 
 void Replica::PurgeRecords(const std::string& principal) {
-  const auto owned = records_by_principal_.find(principal);
+  const auto owned = records_by_principal_.find({principal, ""});
   if (owned == records_by_principal_.end()) return;
   // The markers make the other nodes erase the context that they have cached for these records.
   Catalog::Entries markers;
@@ -165,9 +166,11 @@ bool Replica::UnindexRecord(const std::string& response_id) {
   const auto found = records_.find(response_id);
   if (found == records_.end()) return false;
   const wire::RecordMetadata& metadata = found->second.metadata();
-  const auto owned = records_by_principal_.find(metadata.principal());
-  owned->second.erase({metadata.created_unix_ms(), response_id});
-  if (owned->second.empty()) records_by_principal_.erase(owned);
+  for (const std::string& key : ListIndexKeys(metadata)) {
+    const auto owned = records_by_principal_.find({metadata.principal(), key});
+    owned->second.erase({metadata.created_unix_ms(), response_id});
+    if (owned->second.empty()) records_by_principal_.erase(owned);
+  }
   records_.erase(found);
   changed_records_.insert(response_id);
   return true;
@@ -194,7 +197,10 @@ void Replica::IndexRecord(wire::RecordSummary summary) {
   } else {
     released_summaries_.erase(response_id);
     const std::string principal = summary.metadata().principal();
-    records_by_principal_[principal].emplace(summary.metadata().created_unix_ms(), response_id);
+    for (const std::string& key : ListIndexKeys(summary.metadata())) {
+      records_by_principal_[{principal, key}].emplace(summary.metadata().created_unix_ms(),
+                                                      response_id);
+    }
     records_[response_id] = std::move(summary);
     changed_records_.insert(response_id);
     if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);

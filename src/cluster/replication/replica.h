@@ -52,8 +52,9 @@ class Replica {
 
   ReplicationContext& context_;
   std::map<std::string, wire::RecordSummary> records_;
-  // Principal to (created_unix_ms, response ID).
-  std::map<std::string, std::set<std::pair<int64_t, std::string>>> records_by_principal_;
+  // (principal, idempotency key) to (created_unix_ms, response ID). The empty key has all records.
+  std::map<std::pair<std::string, std::string>, std::set<std::pair<int64_t, std::string>>>
+      records_by_principal_;
   std::map<std::string, wire::RecordSummary> released_summaries_;
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;

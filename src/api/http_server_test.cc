@@ -176,7 +176,8 @@ TEST(HttpServerTest, ListsRecordsFromTheCursorAndPastATruncatedList) {
   EXPECT_EQ(std::get<ListRecordsCall>(second.call).cursor_response_id, "resp_2");
   EXPECT_EQ(std::get<ListRecordsCall>(second.call).cursor_created_unix_ms, 20);
   second.emit(RecordsListed{{{"resp_1", 10}}});
-  EXPECT_THAT(client->ReadUntil(), testing::HasSubstr(R"("first_id":"resp_1","has_more":false)"));
+  EXPECT_THAT(client->ReadUntil(),
+              testing::HasSubstr(R"("first_id":"resp_3","has_more":false,"last_id":"resp_1")"));
 }
 
 }  // namespace

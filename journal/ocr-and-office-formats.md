@@ -27,5 +27,11 @@ analysis as a PDF's, which keeps the empty cells of a scanned table.
 Wrong guess: only thin lines needed erasing. A bar of 5 points was read as "ee". At nice 10, one page took over
 40 s on a host with a load of 90; OCR now runs at nice 4, just below the compute threads.
 
+Wrong guess: Tesseract could treat each page as one block and leave columns to our layout analysis. It then
+garbled the lines of two columns whose baselines differ. Its own segmentation now runs first, and a pass
+as one block reads only the ink that is left. On a two-column page with tables, exact rows rose from 6 to 14
+of 16. That second pass at first inserted 13 stray characters into 30 pages, five of them a "1": fragments of
+letters outside their word's box. Short words that touch a known word are now ignored.
+
 A page that is illegible is tried in the three other orientations, which costs nothing for upright pages.
 Tesseract's orientation detection was not measured.

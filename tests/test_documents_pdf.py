@@ -186,6 +186,21 @@ def test_font_without_a_unicode_map_gets_ocr():
     assert "OCR" in document["warnings"][0]
 
 
+def test_scan_with_unaligned_columns_has_one_after_the_other():
+    columns = [
+        [f"the {party} shall pay ${100 + index} for goods and" for index in range(10)]
+        for party in ("buyer", "seller")
+    ]
+
+    def paint(canvas):
+        for column, lines in enumerate(columns):
+            for index, line in enumerate(lines):
+                canvas.drawString(60 + 240 * column, 700 - 14 * index - 6 * column, line)
+
+    text = convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"]
+    assert text.split() == " ".join(columns[0] + columns[1]).split()
+
+
 def test_scan_with_a_stamp_has_both_texts():
     def paint(canvas):
         canvas.drawImage(ImageReader(scan_first_page(draw_pdf(draw_ruled_table))), 0, 0, 595, 842)

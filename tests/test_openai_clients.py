@@ -259,7 +259,7 @@ def test_file_part_becomes_the_text_of_its_file(cluster, client):
         ([{"file_data": "not base64!"}], "base64"),
         ([{"file_data": "UmVu-dA=="}], "base64"),
         ([{"file_data": ""}], "no text"),
-        ([{"file_data": base64.b64encode(b"{\\rtf1}").decode()}], "RTF"),
+        ([{"file_data": base64.b64encode(b"\0\1").decode()}], "zero bytes"),
         ([{"file_data": "UmVudA=="}] * 9, "limit is 8"),
     ],
 )

@@ -194,11 +194,12 @@ AlignedTable FormatAlignedTable(std::span<const TextRow> rows,
       break;
     }
     for (const auto part : parts) segments.push_back({part, GetBounds(part), index});
-    // A line in the first column belongs to the table only if it was drawn before the row's last
-    // cell.
-    const bool extends_table = index > 0 && row_count == index &&
-                               (first_word.box.left > segments[0].box.right ||
-                                first_word.draw_index < rows[index - 1].back().draw_index);
+    // A line in the first column belongs to the table only if it continues a cell.
+    const bool extends_table =
+        index > 0 && row_count == index &&
+        (first_word.box.left > segments[0].box.right ||
+         first_word.draw_index < rows[index - 1].back().draw_index ||
+         (!is_clause && std::islower(static_cast<unsigned char>(first_word.text[0]))));
     if ((parts.size() > 1 && !is_clause) || extends_table) row_count = index + 1;
   }
   std::erase_if(segments, [&](const Segment& segment) { return segment.row_index >= row_count; });

@@ -46,6 +46,18 @@ Image BinarizeImage(Pix* gray) {
   return Image(binary);
 }
 
+bool IsBlank(Pix* gray) {
+  constexpr int kMinInkContrast = 32;
+  int darkest_value = 0, lightest_value = 0;
+  pixGetRangeValues(gray, 2, L_SELECT_RED, &darkest_value, &lightest_value);
+  return lightest_value - darkest_value < kMinInkContrast;
+}
+
+// Includes a margin for blurred edges.
+void ErasePixels(Pix* gray, int x, int y, int width, int height) {
+  pixRasterop(gray, x - 2, y - 2, width + 4, height + 4, PIX_SET, nullptr, 0, 0);
+}
+
 // Returns the long, thin lines of `gray` in points, and erases them, because Tesseract skips or
 // misreads text that touches them.
 std::vector<Rectangle> ExtractRules(Pix* gray, double points_per_pixel) {
@@ -66,7 +78,7 @@ std::vector<Rectangle> ExtractRules(Pix* gray, double points_per_pixel) {
       const double thickness = std::min(box.GetWidth(), box.GetHeight());
       if (thickness <= kMaxRuleThickness) rules.push_back(box);
       if (thickness <= (is_horizontal ? kMaxBarThickness : kMaxRuleThickness)) {
-        pixRasterop(gray, x - 2, y - 2, width + 4, height + 4, PIX_SET, nullptr, 0, 0);
+        ErasePixels(gray, x, y, width, height);
       }
     }
     boxaDestroy(&boxes);
@@ -80,6 +92,58 @@ struct Recognition {
   bool is_legible = false;
 };
 
+struct RecognizedWord {
+  Word word;
+  bool is_confident;
+};
+
+// Returns the words that Tesseract finds with the segmentation `mode`, and erases them from
+// `image`.
+std::vector<RecognizedWord> ExtractWords(tesseract::TessBaseAPI& engine, Pix* image,
+                                         tesseract::PageSegMode mode, int resolution) {
+  const double scale = kPointsPerInch / resolution;
+  std::vector<RecognizedWord> words;
+  engine.SetPageSegMode(mode);
+  engine.SetImage(image);
+  engine.SetSourceResolution(resolution);
+  if (engine.Recognize(nullptr) != 0) return words;
+  const std::unique_ptr<tesseract::ResultIterator> iterator(engine.GetIterator());
+  for (bool has_word = iterator != nullptr; has_word;
+       has_word = iterator->Next(tesseract::RIL_WORD)) {
+    const std::unique_ptr<char[]> text(iterator->GetUTF8Text(tesseract::RIL_WORD));
+    if (!text || text[0] == ' ' || text[0] == '\0') continue;
+    int left = 0, right = 0, top = 0, bottom = 0, left_y = 0, right_y = 0;
+    iterator->BoundingBox(tesseract::RIL_WORD, &left, &top, &right, &bottom);
+    ErasePixels(image, left, top, right - left, bottom - top);
+    float row_height = 0, descender_height = 0, ascender_height = 0;
+    iterator->Baseline(tesseract::RIL_WORD, &left, &left_y, &right, &right_y);
+    iterator->RowAttributes(&row_height, &descender_height, &ascender_height);
+    const double font_size = std::max(row_height * scale, 1.0);
+    const double baseline = (left_y + right_y) * scale / 2;
+    std::u32string characters = ConvertToUtf32(text.get());
+    // Tesseract gives both cases for a lone letter whose cases differ only in size.
+    if (characters == U"Xx" || characters == U"xX") characters = U"X";
+    if (IsRightToLeft(text.get())) std::ranges::reverse(characters);
+    const bool is_horizontal = std::abs(right - left) >= std::abs(right_y - left_y);
+    words.push_back(
+        {{.text = ConvertToUtf8(characters),
+          .box = {std::min(left, right) * scale, baseline - kCapitalHeightEm * font_size,
+                  std::max(left, right) * scale, baseline},
+          .font_size = font_size,
+          .has_space_after = true},
+         is_horizontal && iterator->Confidence(tesseract::RIL_WORD) >= kMinWordConfidence});
+  }
+  return words;
+}
+
+// Tesseract's word boxes can cut a letter, and the rest of it then resembles a 1 or an l.
+bool IsLetterFragment(const Word& candidate, const std::vector<Word>& words) {
+  return candidate.text.size() <= 3 && std::ranges::any_of(words, [&](const Word& word) {
+           const Rectangle overlap = word.box.GetIntersection(candidate.box);
+           return std::min(overlap.GetWidth(), 2 * overlap.GetHeight()) > -0.6 * word.font_size;
+         });
+}
+
 Recognition RecognizeUprightImage(tesseract::TessBaseAPI& engine, Pix* source) {
   const int resolution = std::max(pixGetXRes(source), 1);
   const double scale = kPointsPerInch / resolution;
@@ -89,46 +153,31 @@ Recognition RecognizeUprightImage(tesseract::TessBaseAPI& engine, Pix* source) {
   PageContent& content = result.page.content;
   content.page_box = {0, 0, pixGetWidth(source) * scale, pixGetHeight(source) * scale};
   content.rules = ExtractRules(image.get(), scale);
-  engine.SetImage(image.get());
-  engine.SetSourceResolution(resolution);
-  if (engine.Recognize(nullptr) != 0) return result;
   size_t byte_count = 0;
-  const std::unique_ptr<tesseract::ResultIterator> iterator(engine.GetIterator());
-  for (bool has_word = iterator != nullptr; has_word;
-       has_word = iterator->Next(tesseract::RIL_WORD)) {
-    const std::unique_ptr<char[]> text(iterator->GetUTF8Text(tesseract::RIL_WORD));
-    if (!text || text[0] == ' ' || text[0] == '\0') continue;
-    int left = 0, right = 0, left_y = 0, right_y = 0;
-    float row_height = 0, descender_height = 0, ascender_height = 0;
-    iterator->Baseline(tesseract::RIL_WORD, &left, &left_y, &right, &right_y);
-    iterator->RowAttributes(&row_height, &descender_height, &ascender_height);
-    const double font_size = std::max(row_height * scale, 1.0),
-                 baseline = (left_y + right_y) * scale / 2;
-    std::u32string characters = ConvertToUtf32(text.get());
-    if (IsRightToLeft(text.get())) std::ranges::reverse(characters);
-    content.words.push_back(
-        {.text = ConvertToUtf8(characters),
-         .box = {std::min(left, right) * scale, baseline - kCapitalHeightEm * font_size,
-                 std::max(left, right) * scale, baseline},
-         .font_size = font_size,
-         .has_space_after = true});
-    byte_count += content.words.back().text.size();
-    const bool is_horizontal = std::abs(right - left) >= std::abs(right_y - left_y);
-    if (is_horizontal && iterator->Confidence(tesseract::RIL_WORD) >= kMinWordConfidence) {
-      result.confident_byte_count += content.words.back().text.size();
+  // The first pass separates columns, but skips isolated words, such as an X in a table. The second
+  // reads what is left, where only a confident word is not noise.
+  for (const auto mode : {tesseract::PSM_AUTO, tesseract::PSM_SINGLE_BLOCK}) {
+    if (IsBlank(image.get())) break;
+    for (auto& [word, is_confident] : ExtractWords(engine, image.get(), mode, resolution)) {
+      if (mode != tesseract::PSM_AUTO && IsLetterFragment(word, content.words)) continue;
+      if (!is_confident && mode != tesseract::PSM_AUTO) {
+        result.page.is_uncertain |= word.text.size() > 2;
+        continue;
+      }
+      byte_count += word.text.size();
+      if (is_confident) result.confident_byte_count += word.text.size();
+      content.words.push_back(std::move(word));
     }
   }
   MarkChangedWords(content);
-  result.page.is_uncertain = 5 * result.confident_byte_count < 4 * byte_count;
+  result.page.is_uncertain |= 5 * result.confident_byte_count < 4 * byte_count;
   result.is_legible = 2 * result.confident_byte_count > byte_count;
   return result;
 }
 
 OcrPage RecognizeImage(tesseract::TessBaseAPI& engine, const Image& image) {
   if (!image) return {};
-  int darkest_value = 0, lightest_value = 0;
-  pixGetRangeValues(image.get(), 2, L_SELECT_RED, &darkest_value, &lightest_value);
-  if (lightest_value - darkest_value < 32) return {.is_blank = true};
+  if (IsBlank(image.get())) return {.is_blank = true};
   Recognition best = RecognizeUprightImage(engine, image.get());
   for (int quadrant_count = 1; quadrant_count < 4 && !best.is_legible; ++quadrant_count) {
     const Image rotated(pixRotateOrth(image.get(), quadrant_count));
@@ -169,8 +218,6 @@ Result<std::vector<OcrPage>> RecognizePages(int page_count,
     setpriority(PRIO_PROCESS, 0, kNiceValue);  // Other people's answers take precedence.
     tesseract::TessBaseAPI engine;
     if (engine.Init(nullptr, ListLanguages().c_str(), tesseract::OEM_LSTM_ONLY) != 0) return false;
-    // Tesseract only finds lines. Columns and tables come from the layout analysis of PDF text.
-    engine.SetPageSegMode(tesseract::PSM_SINGLE_BLOCK);
     engine.SetVariable("tessedit_char_blacklist",
                        "|");  // With the rules erased, it is a 1 or an I.
     for (int index = next_index++; index < page_count; index = next_index++) {
@@ -206,7 +253,7 @@ void AddOcrWarnings(Document& document, const std::vector<OcrPage>& pages,
                  "Text recognition (OCR) can misread numbers, check boxes and handwriting. Text "
                  "came from it on these pages",
                  recognized);
-  AddPageWarning(document, "OCR was uncertain of many words on these pages", uncertain);
+  AddPageWarning(document, "OCR could not read some words on these pages", uncertain);
   AddPageWarning(
       document,
       "Answers do not cover the pictures on these pages, in which OCR found no legible text",

@@ -22,7 +22,7 @@ using Image = std::unique_ptr<Pix, ImageDeleter>;
 struct OcrPage {
   PageContent content;
   bool is_rotated = false;    // `content` is turned by a multiple of 90 degrees from the image.
-  bool is_uncertain = false;  // Tesseract has low confidence in many words.
+  bool is_uncertain = false;  // Words were skipped, or many have low confidence.
   bool is_blank = false;
 };
 

@@ -67,8 +67,8 @@ def test_any_four_of_six_serve_and_two_name_the_missing_machines(start_cluster):
     run_only(cluster, cluster.nodes[1:3])
     time.sleep(LEASE_DURATION_S)
     for node in cluster.nodes[1:3]:
-        wait_for_refusal(node, "Switch on or reconnect: node0, node3, node4, node5.")
-        assert not node.is_ready()
+        for path in ("/v1/models", "/health"):
+            wait_for_refusal(node, "Switch on or reconnect: node0, node3, node4, node5.", path)
 
 
 def test_no_request_is_refused_when_the_founder_crashes(start_cluster):

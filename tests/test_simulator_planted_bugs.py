@@ -53,7 +53,7 @@ PLANTED_BUGS = {
     "answer before catch-up": PlantedBug(
         "cluster/catalog/catalog_lease.cc",
         "if (storage_set.HasQuorum(grantors)) return end_time;",
-        "if (grantors.size() >= 2) return end_time;",
+        "if (storage_set.HasQuorum(grantors) || grantors.size() >= 2) return end_time;",
         "catch-up",
     ),
     "confirmation before the leases run out": PlantedBug(

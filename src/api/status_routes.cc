@@ -1,5 +1,6 @@
 // The routes that describe the node, the model and the cluster.
 
+#include <fmt/format.h>
 #include <prometheus/text_serializer.h>
 
 #include "api/node_urls.h"
@@ -18,10 +19,17 @@ json FormatModel(const HttpServerSettings& settings) {
           {"max_model_len", settings.context_token_limit}};
 }
 
+std::string DescribeMissingNodes(const StatusRead& status) {
+  const nlohmann::json::json_pointer path("/storage/missing_nodes");
+  const auto nodes = nlohmann::json::parse(status.json).value(path, std::vector<std::string>());
+  return nodes.empty() ? "" : fmt::format(" Switch on or reconnect: {}.", fmt::join(nodes, ", "));
+}
+
 RouteResult GetHealth(RequestContext& context) {
   const ApiResult<StatusRead> status = co_await context.ReadStatus();
   if (!status || !status->is_ready || !context.services.is_initial_key_registered) {
-    co_return MakeApiError(503, "unavailable", "This node is not ready to admit requests.");
+    const std::string cause = status ? DescribeMissingNodes(*status) : "";
+    co_return MakeApiError(503, "unavailable", "This node is not ready to admit requests." + cause);
   }
   co_return BuildJsonResponse({{"status", "ok"}});
 }

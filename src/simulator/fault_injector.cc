@@ -96,9 +96,13 @@ bool FaultInjector::SwapRunningNodes(int node) {
     cluster_.Crash(other, environment_.DrawPercent(60));
     stale_nodes.push_back(other);
   }
-  environment_.Schedule(delay, [this, stale_nodes] {
+  environment_.Schedule(delay, [this, stale_nodes]() mutable {
     for (const int other : cluster_.ListRunningNodes()) {
-      if (!environment_.DrawPercent(30) || !EmptyDisk(other)) CrashNode(other);
+      if (environment_.DrawPercent(50) && EmptyDisk(other)) {
+        stale_nodes.push_back(other);
+      } else {
+        CrashNode(other);
+      }
     }
     for (const int stale : stale_nodes) {
       if (!cluster_.GetNode(stale).process && stale != removed_node_) cluster_.Start(stale);

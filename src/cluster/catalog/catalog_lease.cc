@@ -9,6 +9,9 @@ namespace {
 
 // The time that the remaining storage nodes get to connect after a quorum has.
 constexpr Duration kConnectionGracePeriod = std::chrono::seconds(1);
+// A node that misses the upgrade contributes no settings, and nodes load their model at different
+// speeds.
+constexpr Duration kUpgradeGracePeriod = std::chrono::seconds(5);
 constexpr Duration kFirstWarningDelay = std::chrono::seconds(5);
 constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
@@ -44,7 +47,11 @@ bool CatalogLease::HasPassedVerification() {
   std::set<NodeId> checked = SelectPeers([](const CatalogExchange&) { return true; });
   checked.insert(context_.view.self);
   if (!context_.storage_set.HasQuorum(checked)) return false;
-  if (!grace_end_time_) grace_end_time_ = context_.core.now + kConnectionGracePeriod;
+  if (!grace_end_time_) {
+    grace_end_time_ =
+        context_.core.now +
+        (context_.storage_set.AwaitsUpgrade() ? kUpgradeGracePeriod : kConnectionGracePeriod);
+  }
   return std::ranges::all_of(context_.storage_set.GetMembers(), [&](const NodeId& node) {
     return checked.contains(node) ||
            (context_.core.now >= grace_end_time_ && !context_.view.IsReachable(node));

@@ -136,7 +136,7 @@ TEST(UpgradeTest, AllButOneNodeMergeAndALateNodeContributesOnlyRevocations) {
   EXPECT_THAT(std::get<CallFailed>(cluster.Call(0, ReadRegistryCall{""})).error.message,
               HasSubstr("all but one storage node. Switch on or reconnect: 3, 4."));
   cluster.Start(3);
-  cluster.RunFor(3s);
+  cluster.RunFor(7s);
   EXPECT_THAT(ReadRegistry(cluster, 0, "shared/"), ElementsAre(Pair("shared/4", "")));
   cluster.Start(4);
   cluster.RunFor(2s);

@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -184,6 +185,21 @@ def test_recovery_starts_an_epoch_that_stops_the_lost_nodes(start_cluster):
     cluster.start_node(lost_nodes[0])
     cluster.run_command("remove", "node1")
     assert get_storage_status(lost_nodes[0])["voters"] == ["node2", "node3", "node0"]
+
+
+def test_cluster_is_rebuilt_from_the_backup_of_one_node(start_cluster):
+    cluster = start_cluster()
+    emptied, restored, _ = cluster.nodes
+    path = f"/v1/records/{restored.complete_chat()['id']}"
+    record = restored.request_json(path)
+    restored.stop(signal.SIGTERM)
+    run_only(cluster, [])
+    shutil.rmtree(emptied.data_dir)
+    run_seqsplit("restore", "--data-dir", restored.data_dir)
+    run_seqsplit("recover", "--data-dir", restored.data_dir, "node0", "node2", "--yes")
+    run_only(cluster, [emptied, restored])
+    wait_until(emptied.is_ready, 120)
+    assert emptied.request_json(path) == record
 
 
 def test_replicas_expire_an_unstored_record_whose_gateway_is_killed(start_cluster):

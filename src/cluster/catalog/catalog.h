@@ -44,6 +44,7 @@ class Catalog {
   bool IsCancelled(const std::string& response_id) const;
   bool IsPurged(const std::string& principal) const;
   bool IsRemoved(const NodeId& node) const { return removed_nodes_.contains(node); }
+  const std::set<NodeId>& GetRemovedNodes() const { return removed_nodes_; }
   void AppendMarkers(const std::string& response_id, Entries& output) const;
 
   const std::set<NodeId>& GetLegacyStorageNodes() const { return legacy_storage_nodes_; }

@@ -68,14 +68,19 @@ const CatalogExchange* CatalogSync::FindExchange(const NodeId& node) const {
 }
 
 void CatalogSync::AppendGrants(wire::QuorumReply& reply) const {
-  for (const auto& [node, peer] : peers_) {
-    const Duration remaining_time =
-        peer.grant_end_time.value_or(quarantine_end_time_) - context_.core.now;
-    if (remaining_time <= Duration(0)) continue;
+  const auto append_grant = [&](const NodeId& node, Instant end_time, uint64_t process_id) {
+    if (end_time <= context_.core.now) return;
     wire::LeaseGrant& grant = *reply.add_grants();
     grant.set_node(node);
-    grant.set_process_id(peer.grant_process_id);
-    grant.set_remaining_us(remaining_time.count());
+    grant.set_process_id(process_id);
+    grant.set_remaining_us((end_time - context_.core.now).count());
+  };
+  for (const auto& [node, peer] : peers_) {
+    append_grant(node, peer.grant_end_time.value_or(quarantine_end_time_), peer.grant_process_id);
+  }
+  // An earlier process can have answered a node just before its removal.
+  for (const NodeId& node : context_.catalog.GetRemovedNodes()) {
+    append_grant(node, quarantine_end_time_, /*process_id=*/0);
   }
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/replication/test_cluster.h"
+#include "cluster/timing.h"
 
 namespace seqsplit {
 namespace {
@@ -95,6 +96,16 @@ TEST(ReconfigurationTest, RemovedFounderVotesOnItsRemovalButNeverGetsTheSecret) 
   // Without its own vote, the founder of two could not be removed.
   EXPECT_FALSE(GetErrorCode(cluster.Call(2, WriteRegistryCall{"removed/1", "1"})));
   EXPECT_EQ(cluster.GetReplication(2).DescribeStatus()["founder"], "2");
+}
+
+TEST(ReconfigurationTest, ChangeWaitsForTheLeaseOfARemovedNodeAlthoughItsGrantorsRestarted) {
+  TestCluster cluster(3);
+  cluster.StartCall(0, WriteRegistryCall{"removed/laptop", "1"});
+  cluster.RunFor(100ms);
+  cluster.RestartOnly({0, 1, 2});
+  const int64_t start_unix_ms = cluster.unix_ms;
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{"key/a", std::nullopt})));
+  EXPECT_GE(cluster.unix_ms - start_unix_ms, kCatalogLeaseDuration / 1ms);
 }
 
 wire::CatalogEntry MakeEntry(wire::CatalogEntry::Kind kind, const std::string& key,

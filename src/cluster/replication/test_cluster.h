@@ -304,7 +304,11 @@ class TestCluster {
 
 inline RegistryEntries ReadRegistry(TestCluster& cluster, int index,
                                     const std::string& key_prefix) {
-  return std::get<RegistryRead>(cluster.Call(index, ReadRegistryCall{key_prefix})).entries;
+  RegistryEntries entries =
+      std::get<RegistryRead>(cluster.Call(index, ReadRegistryCall{key_prefix})).entries;
+  std::erase_if(entries,
+                [](const auto& entry) { return entry.first.starts_with(kDeletedKeyPrefix); });
+  return entries;
 }
 
 // Returns nothing if the call succeeded.

@@ -26,6 +26,8 @@ A lock in the registry needs an expiry and a majority for each turn. Nodes go in
 instead, and each waits until its predecessors offer the new model and can commit, or have failed, or have
 been silent for three minutes.
 
-## Limits
+## Shared memory
 
-The memory check is for each node. It does not add up nodes that share a host, as those of `seqsplit up` do.
+My first check compared each node with its own limit, so three nodes of `seqsplit up` passed with a model
+that fits their host once. A limit now carries the identity of its host or control group, and is divided
+among the nodes that share it. The group's path cannot be that identity: every container sees its own as `/`.

@@ -4,7 +4,7 @@ import re
 import subprocess
 
 import pytest
-from local_cluster import BINARY_PATH, run_seqsplit, wait_until
+from local_cluster import BINARY_PATH, LocalCluster, run_seqsplit, wait_until
 from tiny_checkpoints import build_model, save_checkpoint
 
 LARGE_MODEL = "random:granite-4.0-350m"
@@ -65,6 +65,13 @@ def test_model_that_exceeds_any_nodes_memory_is_refused(start_cluster):
     wait_until(lambda: small_node.request_json("/v1/cluster")["model_change"]["state"] == "failed")
     assert_every_node_runs_the_model(cluster)
     assert "draining" not in cluster.log_path.read_text()
+
+
+def test_nodes_in_one_control_group_share_its_limit(tmp_path):
+    cluster = LocalCluster(tmp_path / "cluster")
+    cluster.command = build_limited_command("memory.max", 1500 << 20) + cluster.command
+    with cluster:
+        assert "has 500 MiB" in cluster.run_command("set-model", LARGE_MODEL, check=False).stderr
 
 
 def test_model_that_fails_to_load_is_withdrawn(start_cluster, tmp_path):

@@ -1,11 +1,15 @@
 """The cluster's settings: `seqsplit settings`, its route, and the options with initial values."""
 
 import json
+from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, build_chat_body, create_key
 from local_cluster import LocalCluster, run_seqsplit
 
+BUILT_IN_TABLE_PATH = (
+    Path(__file__).parents[1] / "src/plan/calibration_tables/granite-4.0-350m.json"
+)
 SETTINGS_PATH = "/v1/admin/settings"
 
 
@@ -82,3 +86,23 @@ def test_init_writes_values_that_are_no_toml_numbers_as_valid_toml(create_machin
     options = ["--model", "random:tiny", "--selection-floor", "none", "--accuracy-floor", ".9"]
     run_seqsplit("init", *machine.flags, *options)
     run_seqsplit("join-command", *machine.config)
+
+
+def test_uploaded_table_reaches_a_node_that_was_off(start_cluster, tmp_path):
+    cluster = start_cluster()
+    table = json.loads(BUILT_IN_TABLE_PATH.read_text())
+    path = tmp_path / "table.json"
+    path.write_text(json.dumps(table))
+    assert (
+        "another model"
+        in cluster.run_command("settings", f"calibration={path}", check=False).stderr
+    )
+    model_hash = cluster.nodes[0].request_json("/v1/cluster")["model_hash"]
+    path.write_text(json.dumps(table | {"model_hash": model_hash}))
+    cluster.nodes[2].stop()
+    change_settings(cluster, f"calibration={path}")
+    path.unlink()
+    cluster.start_node(cluster.nodes[2])
+    for node in cluster.nodes:
+        assert node.request_json(SETTINGS_PATH)["calibration"] == "uploaded"
+    assert change_settings(cluster, "calibration=built-in")["calibration"] == "built-in"

@@ -1,5 +1,6 @@
 #include "base/resource_limits.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,12 +33,19 @@ std::vector<std::filesystem::path> ListControlGroups(const std::string& controll
 
 }  // namespace
 
-int64_t ReadMemoryLimitBytes() {
-  int64_t limit = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+MemoryLimit ReadMemoryLimit() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  MemoryLimit limit{sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE), boot_id};
   for (const auto& directory : ListControlGroups("memory")) {
     for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
-      int64_t group_limit = 0;
-      if (std::ifstream(directory / name) >> group_limit) limit = std::min(limit, group_limit);
+      int64_t byte_count = 0;
+      // Containers see their different groups under one path, so the inode identifies a group.
+      struct stat status{};
+      if (std::ifstream(directory / name) >> byte_count && byte_count < limit.byte_count &&
+          stat(directory.c_str(), &status) == 0) {
+        limit = {byte_count, boot_id + "/" + std::to_string(status.st_ino)};
+      }
     }
   }
   return limit;

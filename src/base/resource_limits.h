@@ -3,11 +3,20 @@
 // The limits of this process's control groups, of version 1 or 2.
 
 #include <cstdint>
+#include <string>
 
 namespace seqsplit {
 
+struct MemoryLimit {
+  int64_t byte_count = 0;
+  std::string pool_id;  // Equal for the processes whose memory counts against this limit together.
+
+  bool operator==(const MemoryLimit&) const = default;
+};
+
 // Returns the physical memory, or the control group's limit if that is lower.
-int64_t ReadMemoryLimitBytes();
+MemoryLimit ReadMemoryLimit();
+inline int64_t ReadMemoryLimitBytes() { return ReadMemoryLimit().byte_count; }
 
 // Returns how many processors' time the control group may use; infinity without a quota.
 double ReadProcessorQuota();

@@ -140,7 +140,8 @@ Status RunCalibration(const CalibrateOptions& options) {
   fmt::print("{}", FormatCalibrationReport(runtime.shape, *table));
   SEQSPLIT_RETURN_IF_ERROR(
       WriteFileAtomically(options.output_path, FormatCalibrationTable(*table)));
-  fmt::print("\nWrote {}. Pass it to every node as --calibration-file.\n", options.output_path);
+  fmt::print("\nWrote {0}. Apply it with `seqsplit settings calibration={0}`.\n",
+             options.output_path);
   return {};
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "base/resource_limits.h"
 #include "node/administration.h"
 #include "tokenizer/utf8.h"
 
@@ -193,19 +192,18 @@ Status ModelUpdater::ConfirmModel(const std::stop_token& stop) {
 }
 
 Result<LocatedModel> ModelUpdater::PrepareChange(const wire::ModelChange& change,
-                                                 MemoryLimits memory_limits,
+                                                 const MemoryLimits& memory_limits,
                                                  const std::stop_token& stop) {
   spdlog::info("preparing the change to the model {}", change.name());
   const LoadOptions options = BuildLoadOptions(settings_, change.weight_bit_count());
-  const MemoryLimits::value_type own_limit(settings_.node_id, ReadMemoryLimitBytes());
   if (change.source_node() != settings_.node_id) {
     SEQSPLIT_ASSIGN_OR_RETURN(LocatedModel copy,
                               CopyModelFromPeers(client_, settings_, change.change_id(), stop));
-    SEQSPLIT_RETURN_IF_ERROR(CheckModelFiles(copy.location, options, {own_limit}));
+    SEQSPLIT_RETURN_IF_ERROR(
+        CheckModelFiles(copy.location, options, {*memory_limits.find(settings_.node_id)}));
     WaitForTurn(change, memory_limits, stop);
     return copy;
   }
-  memory_limits.insert(own_limit);
   SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape,
                             CheckModelFiles(change.name(), options, memory_limits));
   LocatedModel located{.location = change.name()};

@@ -30,7 +30,7 @@ class ModelUpdater {
   ModelUpdater(PeerClient& client, const NodeSettings& settings, StateFile& state_file,
                LocatedModel loaded, bool is_confirmed, Callbacks callbacks);
 
-  // Reports the registry's latest ModelChange. `memory_limits` has the reachable peers.
+  // Reports the registry's latest ModelChange. `memory_limits` has the reachable nodes.
   void RequestChange(const wire::ModelChange& change, const MemoryLimits& memory_limits);
 
   // Returns the call that replaces the latest ModelChange in the registry, if this node is its
@@ -51,7 +51,8 @@ class ModelUpdater {
   std::string FindFailure(const std::string& change_id) const;
   void WaitForTurn(const wire::ModelChange& change, const MemoryLimits& peers,
                    const std::stop_token& stop);
-  Result<LocatedModel> PrepareChange(const wire::ModelChange& change, MemoryLimits memory_limits,
+  Result<LocatedModel> PrepareChange(const wire::ModelChange& change,
+                                     const MemoryLimits& memory_limits,
                                      const std::stop_token& stop);
 
   PeerClient& client_;

@@ -9,7 +9,6 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "base/resource_limits.h"
 #include "node/administration.h"
 #include "node/core_driver.h"
 #include "node/core_settings.h"
@@ -18,6 +17,7 @@
 #include "node/host_monitor.h"
 #include "node/https_certificate.h"
 #include "node/link_prober.h"
+#include "node/memory_limit_exchange.h"
 #include "node/model_dry_run.h"
 #include "node/model_server.h"
 #include "node/model_updater.h"
@@ -35,6 +35,7 @@ using std::chrono::steady_clock;
 constexpr milliseconds kHousekeepingInterval(200);
 
 constexpr std::chrono::seconds kAddressCheckInterval(2);
+constexpr std::chrono::seconds kMemoryLimitCheckInterval(2);
 constexpr std::chrono::seconds kCertificateCheckInterval(10);
 // In this idle time the peers learn of the drain, work that they already assigned arrives, and the
 // last replies are sent.
@@ -84,7 +85,7 @@ class RunningNode final : public Node {
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
     ServeCertificates(*network_, settings_.data_directory);
     ServeMemberList(*network_, *state_file_);
-    ExchangeMemoryLimits();
+    memory_limits_ = std::make_unique<MemoryLimitExchange>(*network_);
     CommitModelTrial(settings_, *state_file_);
     StartModelServices();
     return {};
@@ -135,6 +136,7 @@ class RunningNode final : public Node {
     StartPeriodicTask(kCertificateCheckInterval, BuildRenewalTask(*network_, settings_, [this] {
                         StartDrain(NodeExit::kRestartNeeded);
                       }));
+    StartPeriodicTask(kMemoryLimitCheckInterval, [this] { memory_limits_->UpdateOwnLimit(); });
     if (settings_.is_peer_address_detected) {
       StartPeriodicTask(kAddressCheckInterval, [this] { CheckAddress(); });
     }
@@ -169,27 +171,6 @@ class RunningNode final : public Node {
       model_server_->OfferEncoder(selector->GetEncoderFiles());
     }
     selection_->EraseIdleEmbeddings(ComputeCacheLifetime(settings->GetRetentionPeriod()));
-  }
-
-  void ExchangeMemoryLimits() {
-    network_->SubscribeToEvents([this](const NodeId& peer, PeerEvent event) {
-      if (event != PeerEvent::kConnected) return;
-      wire::PeerMessage message;
-      message.set_memory_limit_bytes(ReadMemoryLimitBytes());
-      network_->Send(peer, Channel::kControl, message);
-    });
-    network_->SubscribeToMessages(
-        [this](const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
-          if (message.has_memory_limit_bytes())
-            memory_limits_[sender] = message.memory_limit_bytes();
-        });
-  }
-
-  MemoryLimits ListReachableMemoryLimits() const {
-    MemoryLimits limits = memory_limits_;
-    std::erase_if(
-        limits, [this](const auto& entry) { return !driver_->GetView().IsReachable(entry.first); });
-    return limits;
   }
 
   void StartModelServices() {
@@ -319,7 +300,7 @@ class RunningNode final : public Node {
   void ApplyModelChange() {
     wire::ModelChange change;
     if (change.ParseFromString(ReadRegistryValue(std::string(kModelChangeKey)))) {
-      model_updater_->RequestChange(change, ListReachableMemoryLimits());
+      model_updater_->RequestChange(change, memory_limits_->ListLimits(driver_->GetView()));
     }
     if (auto withdrawal = model_updater_->BuildWithdrawal(); withdrawal && !is_withdrawing_) {
       is_withdrawing_ = true;
@@ -336,8 +317,7 @@ class RunningNode final : public Node {
         change.source_node() != settings_.node_id) {
       return;
     }
-    MemoryLimits limits = ListReachableMemoryLimits();
-    limits[settings_.node_id] = ReadMemoryLimitBytes();
+    const MemoryLimits limits = memory_limits_->ListLimits(driver_->GetView());
     model_dry_run_.RequestCheck(change, BuildLoadOptions(settings_, change.weight_bit_count()),
                                 limits, driver_->GetCore());
     if (model_dry_run_.DescribeCheck()["state"] != "preparing") finished_dry_run_value_ = value;
@@ -360,7 +340,7 @@ class RunningNode final : public Node {
   ModelDryRun model_dry_run_;
   std::string finished_dry_run_value_;
   std::string model_error_;
-  MemoryLimits memory_limits_;  // Of the peers.
+  std::unique_ptr<MemoryLimitExchange> memory_limits_;
   bool is_withdrawing_ = false;
   bool is_draining_ = false;
   bool has_logged_settings_ = false;

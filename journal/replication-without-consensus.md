@@ -4,7 +4,8 @@
 
 Tokens must be on two machines before delivery, while any two survivors, and both sides of a
 partition, keep serving. That rules out a majority, and so a consensus log and an agreed replica set.
-The options below were compared on paper unless they have numbers.
+The options below were compared on paper unless they have numbers. Leases, joins and backups now use
+[a majority](majority-for-the-catalog.md); commit 331a16c has the versions described here.
 
 ## Where a record lives
 

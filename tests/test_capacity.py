@@ -1,6 +1,9 @@
 """Tests of `seqsplit capacity` on random-weight models, which need no download."""
 
 import json
+import os
+import pty
+import re
 import subprocess
 
 import pytest
@@ -81,3 +84,31 @@ def test_invalid_input_is_named(arguments, message):
     result = run_capacity(*arguments)
     assert result.returncode != 0
     assert message in result.stderr
+
+
+def test_recommends_the_best_model_that_meets_the_deadline():
+    def get_recommendation(peak_tops, deadline_ms):
+        flags = ["--model", "random:tiny", "--no-search", "--json", "--memory-gb-per-second", 80]
+        flags += ["--peak-tops", peak_tops, "--deadline-ms", deadline_ms]
+        choices = json.loads(run_seqsplit("capacity", *flags).stdout)["choices"]
+        best = next((choice for choice in choices if choice["is_recommended"]), {})
+        return best.get("model"), best.get("selection_floor") is not None
+
+    large_model = "ibm-granite/granite-3.3-8b-instruct"
+    assert get_recommendation(peak_tops=5, deadline_ms=4000) == (large_model, True)
+    assert get_recommendation(peak_tops=20, deadline_ms=600_000) == (large_model, False)
+    assert get_recommendation(peak_tops=1.5, deadline_ms=4000)[0] != large_model
+
+
+def test_init_on_a_terminal_asks_for_the_model_and_the_floor(tmp_path):
+    controller, terminal = pty.openpty()
+    os.write(controller, b"many\n4\n1\n")
+    flags = ["--config", tmp_path / "node.toml", "--data-dir", tmp_path / "data", "--threads", 1]
+    # The download fails, and its error names the model that was chosen.
+    environment = {**os.environ, "HF_HUB_OFFLINE": "1"}
+    result = run_seqsplit("init", *flags, check=False, stdin=terminal, env=environment)
+    assert "Enter a number from 2" in result.stdout
+    assert "Choices for 4 machines" in result.stdout
+    assert re.search(r"0\.\d\d +\w+ keeps \d+%", result.stdout)
+    assert "needs a longer deadline" in result.stdout
+    assert "granite-3.3-8b-instruct" in result.stderr

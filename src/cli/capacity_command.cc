@@ -5,22 +5,18 @@
 
 #include "base/file.h"
 #include "base/json_fields.h"
+#include "base/resource_limits.h"
 #include "cli/command.h"
+#include "cli/machine_options.h"
+#include "cli/model_choices.h"
 #include "cli/model_options.h"
 #include "cluster/planner/capacity.h"
-#include "cluster/planner/cost_model.h"
 #include "cluster/planner/node_capacity.h"
-#include "kernels/hardware_limits.h"
 
 namespace seqsplit {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-// Links below this rate are assumed to be Wi-Fi.
-constexpr double kMinWiredMegabitsPerSecond = 400;
-constexpr Duration kWiredRoundTripTime = std::chrono::milliseconds(1);
-constexpr Duration kWirelessRoundTripTime = std::chrono::milliseconds(10);
 
 struct CapacityOptions {
   ModelOptions model;
@@ -29,10 +25,8 @@ struct CapacityOptions {
   double accuracy_floor = PlannerSettings{}.accuracy_floor;
   std::string status_path;
   int machine_count = 0;
-  std::vector<double> link_megabits_per_second = {900, 900, 900, 500, 300, 100};
-  std::vector<double> peak_teraoperations_per_second;
-  double memory_gigabytes_per_second = 0;
-  double memory_budget_gigabytes = 0;
+  MachineOptions machines;
+  std::optional<double> selection_floor;
   int deadline_ms = 4000;
   Traffic traffic;
   bool skips_search = false;
@@ -51,6 +45,9 @@ Result<ClusterView> ApplyClusterStatus(const CLI::App& parser, CapacityOptions& 
   };
   adopt_field("--deadline-ms", "deadline_ms", options.deadline_ms);
   adopt_field("--accuracy-floor", "accuracy_floor", options.accuracy_floor);
+  if (!options.selection_floor && status.Contains("selection_floor")) {
+    options.selection_floor = status.Get<double>("selection_floor");
+  }
   if (parser.count("--model") == 0) {
     options.model.name = status.Get<std::string>("model");
     adopt_field("--weight-bits", "weight_bits", options.model.weight_bit_count);
@@ -84,34 +81,6 @@ Result<ClusterView> ApplyClusterStatus(const CLI::App& parser, CapacityOptions& 
   return view;
 }
 
-// Measures this host for the rates that the options omit.
-ClusterView DescribeMachines(CapacityOptions options) {
-  std::vector<double>& peaks = options.peak_teraoperations_per_second;
-  if (peaks.empty() || options.memory_gigabytes_per_second == 0) {
-    ThreadPool pool(options.model.thread_count);
-    if (peaks.empty()) peaks = {MeasureInt8Peak(pool, std::chrono::milliseconds(200)) / 1e12};
-    if (options.memory_gigabytes_per_second == 0) {
-      options.memory_gigabytes_per_second = MeasureMemoryBandwidth(pool) / 1e9;
-    }
-  }
-  const std::vector<double>& links = options.link_megabits_per_second;
-  ClusterView view;
-  for (size_t index = 0; index < std::max(links.size(), peaks.size()); ++index) {
-    const double link = links[index % links.size()];
-    view.nodes[fmt::format("{:06}", index)] = {
-        .is_reachable = true,
-        .can_compute = true,
-        .operations_per_second = kPrefillShareOfPeak * peaks[index % peaks.size()] * 1e12,
-        .memory_bytes_per_second = options.memory_gigabytes_per_second * 1e9,
-        .send_bits_per_second = link * 1e6,
-        .receive_bits_per_second = link * 1e6,
-        .round_trip_time =
-            link < kMinWiredMegabitsPerSecond ? kWirelessRoundTripTime : kWiredRoundTripTime,
-        .memory_budget_bytes = static_cast<int64_t>(options.memory_budget_gigabytes * 1e9)};
-  }
-  return view;
-}
-
 Result<CalibrationTable> SelectCalibration(const CapacityOptions& options,
                                            const ModelShape& shape) {
   if (options.borrows_calibration) return BorrowBuiltInCalibrationTable(shape);
@@ -137,10 +106,8 @@ Json DescribeTasks(const ClusterView& view, const Placement& placement) {
 
 Result<Json> BuildReport(const CapacityOptions& options, const Planner& planner,
                          const ClusterView& machines) {
-  Traffic traffic = options.traffic;
-  traffic.deadline = std::chrono::milliseconds(options.deadline_ms);
-  const int machine_count =
-      options.machine_count > 0 ? options.machine_count : static_cast<int>(machines.nodes.size());
+  Traffic traffic = ApplySelectionFloor(planner.GetSettings(), options.traffic);
+  const int machine_count = options.machine_count;
   const ClusterView view = RepeatMachines(machines, machine_count);
   SEQSPLIT_ASSIGN_OR_RETURN(const Proposal idle, ProposeIdlePlan(planner, view, traffic));
   const NodeView& owner = view.nodes.at(idle.placement.tasks.back().node);
@@ -150,6 +117,7 @@ Result<Json> BuildReport(const CapacityOptions& options, const Planner& planner,
       std::chrono::steady_clock::now() - start_time;
   Json report = {{"machine_count", machine_count},
                  {"idle_first_token_seconds", ConvertToSeconds(idle.predicted_first_token_time)},
+                 {"read_token_count", traffic.prompt_token_count},
                  {"slice_count", idle.plan.slices.size()},
                  {"calibrated_accuracy",
                   options.borrows_calibration ? Json() : Json(idle.calibrated_accuracy)},
@@ -192,7 +160,7 @@ void PrintReport(const CapacityOptions& options, const Json& report) {
              get_number("slice_count"),
              options.borrows_calibration
                  ? "borrowed settings, which show speed and not accuracy"
-                 : fmt::format("accuracy {:.1f}%", 100 * get_number("calibrated_accuracy")));
+                 : fmt::format("token agreement {:.1f}%", 100 * get_number("calibrated_accuracy")));
   fmt::print("At {:g} requests an hour: {:.1f}% on time", options.traffic.requests_per_hour,
              100 * get_number("on_time_share"));
   if (get_number("on_time_share") > 0) {
@@ -214,9 +182,10 @@ void PrintReport(const CapacityOptions& options, const Json& report) {
 }
 
 Status PredictCapacity(const CLI::App& parser, CapacityOptions options) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const ClusterView machines, options.status_path.empty()
-                                                            ? DescribeMachines(options)
-                                                            : ApplyClusterStatus(parser, options));
+  SEQSPLIT_ASSIGN_OR_RETURN(const ClusterView machines,
+                            options.status_path.empty()
+                                ? DescribeMachines(options.machines, options.model.thread_count)
+                                : ApplyClusterStatus(parser, options));
   SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape,
                             ReadModelShape(options.model.name, options.model.GetLoadOptions()));
   if (options.traffic.prompt_token_count >= shape.max_position_count) {
@@ -230,12 +199,20 @@ Status PredictCapacity(const CLI::App& parser, CapacityOptions options) {
                "The model is not calibrated, so only lossless plans are considered. See "
                "`seqsplit calibrate`, or pass --borrow-calibration for an estimate.\n");
   }
-  const Planner planner({shape, std::move(calibration), options.accuracy_floor});
-  SEQSPLIT_ASSIGN_OR_RETURN(const Json report, BuildReport(options, planner, machines));
+  const Planner planner({shape, std::move(calibration), options.accuracy_floor,
+                         options.selection_floor, kMeasuredOperationsPerTransferredByte});
+  options.traffic.deadline = std::chrono::milliseconds(options.deadline_ms);
+  if (options.machine_count == 0) options.machine_count = static_cast<int>(machines.nodes.size());
+  const std::vector<ModelChoice> choices = ListModelChoices(
+      RepeatMachines(machines, options.machine_count), options.traffic, ReadMemoryLimitBytes());
+  SEQSPLIT_ASSIGN_OR_RETURN(Json report, BuildReport(options, planner, machines));
   if (options.prints_json) {
+    report["choices"] = FormatModelChoices(choices);
     fmt::print("{}\n", report.dump(2));
   } else {
     PrintReport(options, report);
+    fmt::print("\nThe measured models on these machines:\n\n");
+    PrintModelChoices(choices, options.traffic);
   }
   return {};
 }
@@ -256,14 +233,15 @@ void AddMachineOptions(CLI::App& parser, CapacityOptions& options) {
         ->check(RejectNan)
         ->excludes(status);
   };
-  add_description("--link-mbit", options.link_megabits_per_second, "Each machine's link, in Mbit/s")
+  add_description("--link-mbit", options.machines.link_megabits_per_second,
+                  "Each machine's link, in Mbit/s")
       ->capture_default_str();
   add_description(
-      "--peak-tops", options.peak_teraoperations_per_second,
+      "--peak-tops", options.machines.peak_teraoperations_per_second,
       "Each machine's int8 peak from `seqsplit bench`; default: --threads of this host");
-  add_description("--memory-gb-per-second", options.memory_gigabytes_per_second,
+  add_description("--memory-gb-per-second", options.machines.memory_gigabytes_per_second,
                   "Memory bandwidth; default: that of this host");
-  add_description("--memory-budget-gb", options.memory_budget_gigabytes,
+  add_description("--memory-budget-gb", options.machines.memory_budget_gigabytes,
                   "Memory for context on each machine; default: no limit");
   parser.add_option("--machines", options.machine_count, "Repeat the machines up to this count")
       ->check(CLI::Range(1, kMaxSizedMachineCount));
@@ -287,6 +265,8 @@ CommandAction DefineCapacityCommand(CLI::App& parser) {
   add_number("--simulated-requests", traffic.simulated_request_count, 100, 1e7, "Arrivals a run");
   add_number("--deadline-ms", options->deadline_ms, 1, 1e8, "First-token deadline");
   add_number("--accuracy-floor", options->accuracy_floor, 0, 1, "Lowest calibrated accuracy");
+  add_number("--selection-floor", options->selection_floor, 0, 1,
+             "Lowest share of the whole contract's score that passages may keep");
   parser.add_option("--calibration-file", options->calibration_path, "From `seqsplit calibrate`")
       ->excludes(parser.add_flag("--borrow-calibration", options->borrows_calibration,
                                  "Assume the default model's compression settings"));

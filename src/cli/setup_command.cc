@@ -13,8 +13,10 @@
 #include "base/file.h"
 #include "cli/command.h"
 #include "cli/credential_file.h"
+#include "cli/model_dialog.h"
 #include "cli/node_options.h"
 #include "cli/toml_options.h"
+#include "cluster/cluster_settings.h"
 #include "node/administration.h"
 #include "node/bootstrap.h"
 #include "node/https_certificate.h"
@@ -94,6 +96,27 @@ Status PrintJoinCommand(const NodeOptions& options) {
   return {};
 }
 
+void ChooseModel(CLI::App& parser, const NodeOptions& options) {
+  const CLI::Option* deadline_option = parser.get_option("--deadline-ms");
+  const Duration deadline =
+      *deadline_option
+          ? std::chrono::milliseconds(std::atoi(deadline_option->results().back().c_str()))
+          : ClusterSettings().deadline;
+  const std::optional<ModelChoice> choice =
+      AskForModelChoice(options.settings.model, options.settings.thread_count, deadline);
+  if (!choice) return;
+  SetOptionUnlessGiven(parser, "--model", choice->model_name);
+  if (const std::optional<double> floor = choice->GetSelectionFloor()) {
+    SetOptionUnlessGiven(parser, "--selection-floor", fmt::to_string(*floor));
+  }
+  if (choice->idle_first_token_time > deadline && !*deadline_option) {
+    const auto deadline_ms =
+        SuggestDeadline(choice->idle_first_token_time) / std::chrono::milliseconds(1);
+    fmt::print("This choice needs a longer deadline, so deadline_ms is {}.\n", deadline_ms);
+    SetOptionUnlessGiven(parser, "--deadline-ms", fmt::to_string(deadline_ms));
+  }
+}
+
 Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   if (options.config_file.empty()) options.config_file = GetDefaultConfigFile();
   SetMachineDefaults(parser, options);
@@ -108,6 +131,7 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the first machine of a cluster cannot be --lend-only");
   }
+  if (parser.count("--selection-floor") == 0) ChooseModel(parser, options);
   SetOptionUnlessGiven(parser, "--initial-api-key-file", directory / "admin.key");
   SEQSPLIT_RETURN_IF_ERROR(
       LoadOrGenerateCredential(options.GetSecretFile(), GenerateClusterSecret));

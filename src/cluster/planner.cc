@@ -85,7 +85,12 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
                        "the cluster's selection floor or calibration has just changed");
   }
   const auto list_nodes = [&](const ClusterView& source) {
-    return ListNodeCapacities(source, request.excluded_nodes, models_->decode_model, token_count);
+    std::vector<NodeCapacity> nodes =
+        ListNodeCapacities(source, request.excluded_nodes, models_->decode_model, token_count);
+    for (NodeCapacity& node : nodes) {
+      node.operations_per_transferred_byte = settings_.operations_per_transferred_byte;
+    }
+    return nodes;
   };
   const std::vector<NodeCapacity> nodes = list_nodes(view);
   if (const Status status = CheckComputeNodes(nodes); !status) {

@@ -21,7 +21,13 @@ struct PlannerSettings {
   CalibrationTable calibration;
   double accuracy_floor = kDefaultAccuracyFloor;
   std::optional<double> selection_floor;  // Without it, every prompt is read whole.
+  // What encryption, checksums and the network stack take from a node's compute, for each byte that
+  // it sends or receives.
+  double operations_per_transferred_byte = 0;
 };
+
+// Its value on real machines; see journal/transfers-cost-compute.md.
+inline constexpr double kMeasuredOperationsPerTransferredByte = 10000;
 
 inline bool IsStepPermitted(const SelectionStep& step, std::optional<double> selection_floor) {
   return selection_floor && step.score >= *selection_floor;

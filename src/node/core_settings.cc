@@ -51,6 +51,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   core.balancing = settings.balancing;
   core.random_seed = GenerateRandomNumber();
   core.planner.model = assets.model->config.shape;
+  core.planner.operations_per_transferred_byte = kMeasuredOperationsPerTransferredByte;
   SEQSPLIT_ASSIGN_OR_RETURN(core.initial_registry_entries,
                             EncodeInitialSettings(settings, assets, state));
 

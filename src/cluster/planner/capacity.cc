@@ -14,7 +14,8 @@ constexpr double kSecondsPerHour = 3600;
 NewRequest BuildRequest(const Traffic& traffic) {
   return {.prompt_token_count = traffic.prompt_token_count,
           .max_answer_token_count = traffic.answer_token_count,
-          .deadline = traffic.deadline};
+          .deadline = traffic.deadline,
+          .selection_step = traffic.selection_step};
 }
 
 // The reservations of a cluster whose tasks run as predicted.
@@ -135,6 +136,19 @@ int FindFirstSatisfying(int low, int high, auto predicate) {
 
 }  // namespace
 
+Traffic ApplySelectionFloor(const PlannerSettings& settings, Traffic traffic) {
+  for (const SelectionStep& step : settings.calibration.selection_steps) {
+    const int token_count = CountKeptTokens(step, traffic.prompt_token_count);
+    if (IsStepPermitted(step, settings.selection_floor) &&
+        token_count < traffic.prompt_token_count) {
+      traffic.prompt_token_count = token_count;
+      traffic.selection_step = step.name;
+      break;
+    }
+  }
+  return traffic;
+}
+
 Result<Proposal> ProposeIdlePlan(const Planner& planner, const ClusterView& view,
                                  const Traffic& traffic) {
   NewRequest request = BuildRequest(traffic);
@@ -203,7 +217,10 @@ std::optional<std::string> DescribeUnreachableDeadline(const Planner& planner,
       std::min(traffic.prompt_token_count,
                planner.GetSettings().model.max_position_count - traffic.answer_token_count);
   const Result<Proposal> proposal = ProposeIdlePlan(planner, idle_view, traffic);
-  if (!proposal || proposal->predicted_first_token_time <= deadline) return std::nullopt;
+  if (!proposal || proposal->predicted_first_token_time <= deadline ||
+      CanServe(planner, idle_view, ApplySelectionFloor(planner.GetSettings(), traffic))) {
+    return std::nullopt;
+  }
 
   const std::optional<int> machine_count = CountRequiredMachines(planner, idle_view, traffic);
   constexpr int kTokenStep = 100;

@@ -23,7 +23,11 @@ struct Traffic {
   Duration deadline = std::chrono::seconds(4);
   double requests_per_hour = 300;
   int simulated_request_count = 1500;
+  std::string selection_step;  // Set if the prompts are selected from longer ones.
 };
+
+// Returns `traffic` with the shortest prompts that the selection floor permits.
+Traffic ApplySelectionFloor(const PlannerSettings& settings, Traffic traffic);
 
 struct TrafficOutcome {
   double on_time_share = 0;  // A refusal is a miss.

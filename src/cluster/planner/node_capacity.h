@@ -46,6 +46,7 @@ struct NodeCapacity {
   double operations_per_second = 0;  // After decode takes its share.
   double send_bytes_per_second = 0;
   double receive_bytes_per_second = 0;
+  double operations_per_transferred_byte = 0;
   double latency_seconds = 0;  // One way.
   double free_memory_bytes = 0;
   double held_bytes = 0;  // Of the context that the request can use.

@@ -142,6 +142,10 @@ void PlacementGraph::RouteNextCopy(Span& span) {
   span.copies.push_back(copy);
 }
 
+const PlacementGraph::LinkLoad& PlacementGraph::GetTaskLinkLoad(size_t task_index) const {
+  return link_loads_[task_rounds_[task_index] * nodes_.size() + layout_[task_index].node_index];
+}
+
 PlacementGraph::LinkLoad& PlacementGraph::GetLinkLoad(const Copy& copy, int node_index) {
   return link_loads_[copy.round * nodes_.size() + node_index];
 }
@@ -186,9 +190,8 @@ Placement PlacementGraph::BuildPlacement(int answer_token_count) const {
         .predicted_compute_time = ConvertToDuration(compute_seconds),
         .predicted_busy_time =
             ConvertToDuration(std::max(task.finish_seconds - start_seconds, compute_seconds)),
-        .predicted_send_time = ConvertToDuration(
-            link_loads_[task_rounds_[task_index] * nodes_.size() + task.node_index].sent_bytes /
-            node.send_bytes_per_second),
+        .predicted_send_time =
+            ConvertToDuration(GetTaskLinkLoad(task_index).sent_bytes / node.send_bytes_per_second),
         .memory_bytes = static_cast<int64_t>(
             cost_model_->EstimateMemoryBytes(task.extent, generates ? answer_token_count : 0))});
     for (const int span_index : task_inputs_[task_index]) {

@@ -76,6 +76,7 @@ class PlacementGraph {
   void RouteSpans();
   void RouteNextCopy(Span& span);
   LinkLoad& GetLinkLoad(const Copy& copy, int node_index);
+  const LinkLoad& GetTaskLinkLoad(size_t task_index) const;
   NodeId SelectStandby() const;
 
   // placement_timeline.cc

@@ -88,6 +88,17 @@ TEST_F(PromptChoiceTest, TakesAMoreAccurateStepThatCostsUnderFivePercent) {
   EXPECT_LE(chosen.predicted_first_token_time, 1.05 * fastest.predicted_first_token_time);
 }
 
+TEST_F(PromptChoiceTest, CountsTheComputeThatTransfersTake) {
+  NewRequest request = MakeRequest(2000);
+  request.accuracy_floor = 1;
+  const auto predict_time = [&] {
+    return Planner(settings_).ProposePlan(view_, request).value().predicted_first_token_time;
+  };
+  const Duration time_without_cost = predict_time();
+  settings_.operations_per_transferred_byte = kMeasuredOperationsPerTransferredByte;
+  EXPECT_GT(predict_time(), 1.05 * time_without_cost);
+}
+
 TEST_F(PromptChoiceTest, SuggestedDeadlineIsAdmitted) {
   variants_.resize(1);
   const Refusal refusal = ChooseAtRate(300).error();

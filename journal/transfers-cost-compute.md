@@ -1,0 +1,34 @@
+# Transfers cost compute
+
+## Problem
+
+The first runs of the 8B shape on `office`, with 1,440 selected tokens, took 2.04 s against a prediction of
+1.8 s, and the plans were lossless although two compressed steps passed the floor. The planner had found
+lossless within 5% of the fastest, because the links could carry its 250 MB in time. But the timelines showed
+that tasks which relayed computed up to 55% longer than predicted, while the first task, which receives
+nothing, met its prediction. Encryption, checksums and the network stack run on the same eight cores.
+
+## Options
+
+Seven sequential requests each, on the same running nodes. The embeddings were cached in all rows but the
+first, from which 0.18 s is subtracted here.
+
+| Model of a transfer | First token: median (range) | Predicted over measured, median | Plans |
+|---|---|---|---|
+| Link time only | 1.95 s (1.68 to 2.03) | 0.88 | Mixed |
+| The same, without the preference for accuracy | 2.00 s (1.73 to 2.36) | 0.86 | Mixed |
+| 4,000 operations a byte | 1.94 s (1.70 to 2.56) | 0.85 | `rows-3` |
+| The same, and 70% of each link | 1.99 s (1.84 to 2.12) | 0.89 | `rows-3`; the 100 Mbit/s node gets 128 tokens |
+| **10,000 operations a byte** | 1.76 s (1.71 to 1.81) | 1.00 | `rows-3`; that node gets 256 |
+
+I expected the preference for accuracy to be the cause, and a pessimistic link rate to be the cure. Neither was.
+A lower link rate takes tokens from the slow-link node, which is the one node that transfers cost almost nothing.
+
+## Decision
+
+Each task pays 10,000 operations for each byte that its node sends or receives. That is about 18 ns of one core,
+and includes the tunnels between the virtual machines. A real network should cost less, so predictions there
+will be somewhat long. Measuring it on each node is the better design, and is not built.
+
+As a constant inside the cost model it failed five planner tests, which describe machines without that cost, as
+the simulator does. So it is a setting of the planner, which real nodes and `capacity` set.

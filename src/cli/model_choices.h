@@ -1,0 +1,40 @@
+#pragma once
+
+// The measured models, as choices for given machines.
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/planner/capacity.h"
+
+namespace seqsplit {
+
+struct ModelChoice {
+  std::string model_name;
+  std::optional<SelectionStep> selection_step;  // Nothing if whole documents are read.
+  int64_t memory_bytes = 0;                     // Of the weights and one request, on one machine.
+  Duration idle_first_token_time{0};
+  double on_time_share = 0;
+  double score = 0;  // The share of correct answers. A gain from passages is not counted.
+  bool is_recommended = false;
+
+  // Returns the highest floor in hundredths that permits the step.
+  std::optional<double> GetSelectionFloor() const;
+};
+
+// Returns the choices of `model_name`, or of all models, in descending order of score. It
+// recommends the first that fits `memory_limit_bytes` and meets the deadline for most of `traffic`,
+// if any does.
+std::vector<ModelChoice> ListModelChoices(const ClusterView& view, const Traffic& traffic,
+                                          int64_t memory_limit_bytes,
+                                          const std::string& model_name = "");
+
+// Prints a table whose rows are numbered from 1.
+void PrintModelChoices(std::span<const ModelChoice> choices, const Traffic& traffic);
+
+nlohmann::ordered_json FormatModelChoices(std::span<const ModelChoice> choices);
+
+}  // namespace seqsplit

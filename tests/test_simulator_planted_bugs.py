@@ -23,6 +23,7 @@ class PlantedBug(NamedTuple):
     original: str
     replacement: str
     expected_checker: str
+    fault_name: str = ""  # Restricts the faults, for a bug that needs a rare one.
 
 
 PLANTED_BUGS = {
@@ -55,6 +56,7 @@ PLANTED_BUGS = {
         "if (storage_set.HasQuorum(grantors)) return end_time;",
         "if (storage_set.HasQuorum(grantors) || grantors.size() >= 2) return end_time;",
         "catch-up",
+        "fault: partition",
     ),
     "confirmation before the leases run out": PlantedBug(
         "cluster/catalog/quorum_round.cc",
@@ -67,12 +69,14 @@ PLANTED_BUGS = {
         " && entry->joining_disk_id() == disk_id",
         "",
         "catch-up|agreement",
+        "stale nodes",
     ),
     "backup is not recognised": PlantedBug(
         "cluster/replication/local_store.cc",
         "|| HasReached(position)",
         "|| HasReached(position) || !voter_.needs_catch_up()",
         "catch-up|agreement|order|read|repair",
+        "backup",
     ),
     "admin keys are not ordered": PlantedBug(
         "cluster/catalog/catalog_change.cc",
@@ -158,7 +162,7 @@ def test_simulator_reports_planted_bug(bug_name, tmp_path):
     bug = PLANTED_BUGS[bug_name]
     executable_path = link_simulator(compile_patched_copy(bug, tmp_path))
     result = subprocess.run(
-        [executable_path, "--count", str(MAX_SEED_COUNT), "--fail-fast"],
+        [executable_path, "--count", str(MAX_SEED_COUNT), "--fail-fast", "--fault", bug.fault_name],
         capture_output=True,
         text=True,
     )

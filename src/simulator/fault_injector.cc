@@ -9,7 +9,8 @@ namespace seqsplit::simulator {
 
 using namespace std::chrono_literals;
 
-FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster)
+FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster,
+                             std::string_view fault_name)
     : environment_(environment),
       cluster_(cluster),
       mean_interval_(environment.DrawDuration(400ms, 2500ms)) {
@@ -35,6 +36,12 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
       {"fault: drain", &FaultInjector::DrainNode},
       {"fault: busy CPU", &FaultInjector::TakeCpu},
       {"fault: task failure", &FaultInjector::FailTask}};
+  if (!fault_name.empty()) {
+    std::ranges::copy_if(kinds, std::back_inserter(enabled_kinds_),
+                         [&](const FaultKind& kind) { return kind.name.contains(fault_name); });
+    if (enabled_kinds_.empty())
+      environment.ReportViolation("usage", "no fault has the name '{}'", fault_name);
+  }
   const int enabled_percent = environment.DrawElement(std::array{15, 40, 100});
   while (enabled_kinds_.empty()) {
     std::ranges::copy_if(kinds, std::back_inserter(enabled_kinds_), [&](const FaultKind&) {

@@ -12,7 +12,8 @@ namespace seqsplit::simulator {
 // is lost only when the previous loss has been repaired: the promises assume that much.
 class FaultInjector {
  public:
-  FaultInjector(Environment& environment, SimulatedCluster& cluster);
+  // Unless `fault_name` is empty, exactly the kinds whose name contains it are enabled.
+  FaultInjector(Environment& environment, SimulatedCluster& cluster, std::string_view fault_name);
 
   // Injects faults until `end_time`. All are undone by then.
   void Run(Duration end_time);

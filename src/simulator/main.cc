@@ -28,6 +28,8 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   parser.add_option("--threads", options.thread_count, "The number of seeds that run at once")
       ->check(CLI::PositiveNumber);
+  parser.add_option("--fault", options.fault_name,
+                    "Inject only the faults with this in their name");
   parser.add_flag("--verbose", options.is_verbose, "Print faults, calls, messages and logs");
   parser.add_flag("--fail-fast", options.stops_at_first_violation, "Stop at the first violation");
   std::string scenario_path;

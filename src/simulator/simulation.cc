@@ -32,12 +32,12 @@ void RunUntilResolved(Environment& environment, std::string_view checker, Durati
   }
 }
 
-void RunSimulation(Environment& environment) {
+void RunSimulation(Environment& environment, std::string_view fault_name) {
   SimulatedCluster cluster(environment);
   HistoryChecker checker(environment, cluster);
   RecoveryChecker recovery_checker(environment, cluster);
   Workload workload(environment, cluster, checker);
-  FaultInjector faults(environment, cluster);
+  FaultInjector faults(environment, cluster, fault_name);
 
   environment.RunFor(kStartUpTime);
   workload.Run(kStartUpTime + kFaultPhaseTime);
@@ -75,7 +75,7 @@ SimulationResults RunSimulations(const SimulationOptions& options) {
       lock.unlock();
       Environment environment(current_seed, options.is_verbose);
       try {
-        RunSimulation(environment);
+        RunSimulation(environment, options.fault_name);
       } catch (const std::exception& exception) {
         environment.ReportViolation("exception", "{}", exception.what());
       }

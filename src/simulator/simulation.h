@@ -13,6 +13,7 @@ struct SimulationOptions {
   int seed_count = 1;
   int thread_count = 1;
   bool is_verbose = false;  // Prints faults, calls, events and the nodes' logs.
+  std::string fault_name;   // If not empty, only the faults whose name contains it are injected.
   bool stops_at_first_violation = false;
 };
 

@@ -11,9 +11,9 @@ namespace seqsplit {
 // Tells the stores that missed a repair to release their copies. Such a store cannot detect the
 // surplus itself, because every store in its old locations can be reachable again.
 //
-// The first keeper of each repaired record repeats its LocationUpdate to the unlisted stores. It
-// passes over its records at a bounded rate: soon after a store or a connection changes, and then
-// at growing intervals. `context` and `replica` must outlive the object.
+// The first listed replica of each repaired record repeats its LocationUpdate to the unlisted
+// stores. It passes over its records at a bounded rate: soon after a store or a connection changes,
+// and then at growing intervals. `context` and `replica` must outlive the object.
 class LocationAnnouncer {
  public:
   LocationAnnouncer(ReplicationContext& context, const Replica& replica)

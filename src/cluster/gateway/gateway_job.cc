@@ -75,7 +75,7 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
   grant->second = true;
   const int step_count = progress_.CountSteps();
   progress_.SetReport(sender, report);
-  if (progress_.CountSteps() != step_count || (report.is_queued() && IsInPrefill()))
+  if (progress_.CountSteps() != step_count || (report.has_queue_us() && IsInPrefill()))
     last_progress_time_ = context_.GetTime();
   if (sender != GetOwner()) return;
 

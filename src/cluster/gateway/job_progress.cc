@@ -186,7 +186,11 @@ double JobProgress::MeasureSlowdown(const std::set<NodeId>& ignored_nodes) const
 Duration JobProgress::ProjectComputeTime() const {
   Duration longest_time{0};
   for (const wire::PlacedTask& task : placement_.tasks()) {
-    longest_time = std::max(longest_time, ProjectLayerTime(task) * CountRemainingLayers(task));
+    const auto report = reports_.find(task.node());
+    const Duration queue_time(
+        report != reports_.end() && CountRemainingLayers(task) > 0 ? report->second.queue_us() : 0);
+    longest_time =
+        std::max(longest_time, queue_time + ProjectLayerTime(task) * CountRemainingLayers(task));
   }
   return longest_time;
 }

@@ -54,7 +54,8 @@ class JobProgress {
   // Returns how many times its prediction the compute of the other nodes takes, and at least 1.
   double MeasureSlowdown(const std::set<NodeId>& ignored_nodes) const;
 
-  // Returns the longest remaining compute time of a task, at the rate that it has had so far.
+  // Returns the longest remaining time of a task: its node's queue, and its compute at the rate
+  // that it has had so far.
   Duration ProjectComputeTime() const;
 
  private:

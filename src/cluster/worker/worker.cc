@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <limits>
 #include <ranges>
 #include <tuple>
 
@@ -264,14 +263,19 @@ void Worker::HandleConnectionReset(const NodeId& peer) {
   cache_.HandleConnectionReset(peer);
 }
 
+std::optional<Duration> Worker::FindQueueTime(int64_t priority) const {
+  std::optional<Duration> time;
+  for (const auto& [key, job] : jobs_) {
+    if (job.GetPriority() < priority && !job.HasGenerated())
+      time = time.value_or(Duration()) + job.ProjectBacklog();
+  }
+  return time;
+}
+
 void Worker::HandleTick() {
   RemoveJobs(&WorkerJob::HasLeaseExpired);
   MaintainStandbys();
-  int64_t first_priority = std::numeric_limits<int64_t>::max();
-  for (const auto& [key, job] : jobs_) {
-    if (!job.HasGenerated()) first_priority = std::min(first_priority, job.GetPriority());
-  }
-  for (auto& [key, job] : jobs_) job.HandleTick(first_priority);
+  for (auto& [key, job] : jobs_) job.HandleTick(FindQueueTime(job.GetPriority()));
   standby_copies_.HandleTick();
   head_service_.HandleTick();
   head_scheduler_.HandleTick();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -53,6 +54,7 @@ class Worker {
   std::vector<HeadCandidate> ListHeadCandidates() const;
   void RecordHeadMove(TaskId task_id, const wire::HeadMove& move);
   void ImportChunks();
+  std::optional<Duration> FindQueueTime(int64_t priority) const;
   void EvictSpans();
   void RecordDecodeStep(const DecodeStepCompleted& step);
   WorkerJob* FindJob(TaskId task_id);

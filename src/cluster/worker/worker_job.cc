@@ -217,8 +217,8 @@ void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
   SendReport();
 }
 
-void WorkerJob::HandleTick(int64_t first_priority) {
-  is_queued_ = priority_ > first_priority;
+void WorkerJob::HandleTick(std::optional<Duration> queue_time) {
+  queue_time_ = queue_time;
   if (standbys_.GetFirstStandby() != reported_standby_) SendReport();
   if (IsDecoding()) standbys_.SendUpdates(origin_, session_spans_);
 }

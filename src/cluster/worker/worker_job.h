@@ -47,12 +47,14 @@ class WorkerJob {
   bool ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment);
 
   void RenewLease(const wire::LeaseRenewal& renewal);
-  // `first_priority` is that of the first job in this node's queue of prefills.
-  void HandleTick(int64_t first_priority);
+  // `queue_time` is as JobReport.queue_us.
+  void HandleTick(std::optional<Duration> queue_time);
   void SendReport();
 
   // Adds this job's reservations. The backlog counts work of `last_class` and earlier classes.
   void AddLoad(WorkerLoad& load, wire::WorkClass last_class) const;
+  // Returns the remaining time of its prefill, as predicted or, if that is longer, as measured.
+  Duration ProjectBacklog() const;
 
   // Appends the tasks that are decoding, or that have completed some layers of a prefill.
   void AddHeadCandidates(std::vector<HeadCandidate>& candidates) const;
@@ -113,7 +115,7 @@ class WorkerJob {
   HeadMoves head_moves_;
   Instant start_time_;
   Lease lease_;
-  bool is_queued_ = false;
+  std::optional<Duration> queue_time_;
   std::optional<Error> error_;
 };
 

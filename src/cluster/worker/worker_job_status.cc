@@ -17,7 +17,7 @@ void WorkerJob::SendReport() {
   report.set_state(error_ ? wire::JobReport::STATE_FAILED : wire::JobReport::STATE_GRANTED);
   if (error_) report.set_error_message(error_->message);
   report.set_token_count(CountTokens());
-  report.set_is_queued(is_queued_);
+  if (queue_time_) report.set_queue_us(queue_time_->count());
   *report.mutable_head_moves() = head_moves_;
   standbys_.AddToReport(report);
   reported_standby_ = report.standby();
@@ -40,16 +40,25 @@ void WorkerJob::SendReport() {
   for (const auto& [span, output] : outputs_) add_span(*output, {});
 }
 
-void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
+Duration WorkerJob::ProjectBacklog() const {
   const int layer_count = context_.GetModel().layer_count;
+  Duration backlog{0};
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.has_ended) continue;
+    const int completed_count = task.progress.completed_layer_count();
+    const Duration measured_time(task.progress.compute_us() * layer_count /
+                                 std::max(completed_count, 1));
+    backlog += std::max(Duration(task.placed.predicted_busy_us()), measured_time) *
+               (layer_count - completed_count) / layer_count;
+  }
+  return backlog;
+}
+
+void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
+  if (work_class_ <= last_class) load.prefill_backlog += ProjectBacklog();
   for (const auto& [task_id, task] : tasks_) {
     if (task.has_ended) continue;
     load.memory_reserved_bytes += task.placed.memory_bytes();
-    if (work_class_ <= last_class) {
-      const int remaining_layer_count = layer_count - task.progress.completed_layer_count();
-      load.prefill_backlog +=
-          Duration(task.placed.predicted_busy_us()) * remaining_layer_count / layer_count;
-    }
     if (task.placed.generates() && CountRemainingTokens() > 1) {
       ++load.generating_session_count;
       load.generating_context_token_count += header_->prompt_tokens_size() + std::ssize(tokens_);

@@ -162,7 +162,7 @@ void NodeOptions::AddServingOptions(CLI::App& parser) {
       ->check(CLI::Range(1, 1024));
   parser
       .add_option("--memory-budget-mb", memory_budget_mb,
-                  "MiB for keys and values; 0: half of what the weights leave")
+                  "MiB for keys and values; 0: at least half of what the weights leave")
       ->check(CLI::Range(0, 1 << 30));
   AddSettingOptions(parser, setting_texts);
   const std::map<std::string, Balancing> balancing_names = {{"auto", Balancing::kAuto},

@@ -190,8 +190,9 @@ struct RegistryRead {
 };
 
 struct StatusRead {
-  bool is_ready = false;  // A GenerateCall could be admitted if the cluster were idle.
-  std::string json;       // The body of `GET /v1/cluster`.
+  bool is_ready = false;        // A GenerateCall could be admitted if the cluster were idle.
+  std::string json;             // The body of `GET /v1/cluster`.
+  int context_token_limit = 0;  // From Planner::FindContextLimit; 0 if no node can compute.
 };
 
 // The `retry_after` of a failure that has no better estimate.

@@ -170,6 +170,12 @@ void Membership::SetWorkerLoad(const WorkerLoad& load) {
   report_.set_generating_session_count(load.generating_session_count);
   report_.set_generating_context_token_count(load.generating_context_token_count);
   report_.set_memory_reserved_bytes(load.memory_reserved_bytes);
+  const SessionMemory& memory = load.session_memory;
+  report_.set_memory_stream_bytes(memory.stream_bytes);
+  report_.set_memory_final_bytes(memory.final_bytes);
+  report_.set_memory_cached_bytes(memory.cached_bytes);
+  *report_.mutable_memory_takeover_bytes() = {memory.takeover_bytes.begin(),
+                                              memory.takeover_bytes.end()};
   UpdateOwnView();
 }
 

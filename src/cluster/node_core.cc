@@ -85,11 +85,7 @@ struct NodeCore::Components {
     wire::HoldingsReply& reply = *session.AddMessage(sender).mutable_holdings_reply();
     reply.set_query_id(query.query_id());
     reply.set_is_gateway(gateway.HasJob(query.response_id()));
-    reply.set_has_orphaned_job(worker.HasOrphanedJob(query.response_id()));
-    for (wire::SpanIdentity& span :
-         worker.GetCache().ListUsableSpans(DecodePlan(query.plan()), query.block_keys())) {
-      *reply.add_spans() = std::move(span);
-    }
+    worker.AddHoldings(query, reply);
   }
 
   void HandleInput(const ConnectionReset& reset) {
@@ -184,7 +180,18 @@ struct NodeCore::Components {
     }
   }
 
-  StatusRead ReadStatus(const ReadStatusCall& call) const {
+  // The search runs again only when the memory of the computing nodes has changed.
+  int FindContextLimit() {
+    std::vector<int64_t> budgets;
+    for (const auto& [node, state] : session.view.nodes) {
+      if (state.AcceptsTasks()) budgets.push_back(state.memory_budget_bytes);
+    }
+    if (std::exchange(context_limit_budgets, budgets) != budgets)
+      context_token_limit = planner.FindContextLimit(session.view);
+    return context_token_limit;
+  }
+
+  StatusRead ReadStatus(const ReadStatusCall& call) {
     const ClusterView& view = session.view;
     const bool is_ready = replication.CanCommit() && !replication.IsBeingRestored() &&
                           view.IsReachable(view.scheduler) && !session.GetSelf().is_draining;
@@ -197,7 +204,8 @@ struct NodeCore::Components {
     status["cache_bytes"] = worker.GetCache().CountBytes();
     status["totals"] = request_log.FormatTotals();
     if (call.includes_requests) status["requests"] = request_log.FormatRequests();
-    return {is_ready, status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+    return {is_ready, status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+            FindContextLimit()};
   }
 
   CoreContext core;
@@ -212,6 +220,8 @@ struct NodeCore::Components {
   std::shared_ptr<const ClusterSettings> cluster_settings;
   RegistryEntries applied_setting_entries;
   uint64_t applied_registry_revision = 0;
+  std::vector<int64_t> context_limit_budgets;
+  int context_token_limit = 0;
 };
 
 NodeCore::NodeCore(CoreSettings settings, StoreSnapshot snapshot, Instant now)

@@ -32,6 +32,11 @@ void CopyReport(const wire::NodeReport& report, const wire::NodeReport& own_repo
   view.generating_context_token_count = report.generating_context_token_count();
   view.memory_budget_bytes = report.memory_budget_bytes();
   view.memory_reserved_bytes = report.memory_reserved_bytes();
+  view.session_memory = {.stream_bytes = report.memory_stream_bytes(),
+                         .final_bytes = report.memory_final_bytes(),
+                         .cached_bytes = report.memory_cached_bytes(),
+                         .takeover_bytes = {report.memory_takeover_bytes().begin(),
+                                            report.memory_takeover_bytes().end()}};
 }
 
 bool AreWeightsDisputed(const wire::NodeReport& own_report,

@@ -21,6 +21,8 @@ struct TaskInput {
   ContextSpan span;
   NodeId source;
   int usable_end = 0;
+  // Set if the owner lacks the memory to keep the span beside its cache: another node that has it.
+  NodeId standby_source;
 };
 
 struct PlacedTask {
@@ -44,9 +46,13 @@ struct PlacedTask {
 // Which node computes what. Tasks are ordered by position; the last one generates, on the owner.
 struct Placement {
   std::vector<PlacedTask> tasks;
-  // The node that can copy the owner's spans soonest, which the owner prefers as its standby. Empty
-  // if there is no other node.
+  // The node with the memory for a standby that can copy the owner's spans soonest, which the owner
+  // prefers. Empty if there is none.
   NodeId standby;
+  int64_t standby_memory_bytes = 0;  // Beyond that node's tasks.
+  // The owner's cache as it is reserved now, and when the answer reaches its limit.
+  int64_t cache_bytes = 0;
+  int64_t final_cache_bytes = 0;
 };
 
 }  // namespace seqsplit

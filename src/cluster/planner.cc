@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "cluster/planner/node_capacity.h"
@@ -109,8 +110,9 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
       SearchPlans(settings_, *models_, list_nodes(idle_view), request, Duration{0});
   if (!proposal && !idle_proposal) {
     return MakeRefusal(ErrorCode::kLimitExceeded, {},
-                       "no node's memory budget holds a prompt of {} tokens with an answer of {}",
-                       token_count, request.max_answer_token_count);
+                       "a prompt of {} tokens with an answer of up to {} exceeds the {} tokens "
+                       "that fit the nodes' memory budgets",
+                       token_count, request.max_answer_token_count, FindContextLimit(view));
   }
   const double idle_seconds =
       ConvertToSeconds((idle_proposal ? idle_proposal : proposal)->predicted_first_token_time);
@@ -163,6 +165,7 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
   // An admitted response continues even if its stream will be slow.
   for (NodeCapacity& node : nodes) {
     node.accepts_session = true;
+    node.max_cache_bytes = node.max_final_cache_bytes = node.memory_budget_bytes;
     if (slow_nodes.contains(*node.id)) node.task_penalty_seconds += kSlowLinkPenaltySeconds;
   }
   std::optional<int> owner;
@@ -173,13 +176,38 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
                        *request.required_owner);
     }
   }
-  std::optional<Placement> placement = SearchPlacements(CostModel(shape, request.plan.compression),
-                                                        std::move(nodes), request, owner);
+  const CostModel cost_model(shape, request.plan.compression);
+  std::optional<Placement> placement = SearchPlacements(cost_model, nodes, request, owner);
+  if (!placement) {
+    for (NodeCapacity& node : nodes) {
+      node.free_memory_bytes =
+          node.memory_budget_bytes - static_cast<double>(node.view->session_memory.stream_bytes);
+    }
+    placement = SearchPlacements(cost_model, std::move(nodes), request, owner);
+  }
   if (!placement) {
     return MakeError(ErrorCode::kBusy, "no node has the free memory for a session of {} tokens",
                      request.max_token_count);
   }
   return *std::move(placement);
+}
+
+int Planner::FindContextLimit(ClusterView view) const {
+  RemoveReservations(view);
+  const PlannerModels lossless_models{{models_->options.front()}, models_->decode_model};
+  const auto has_plan = [&](int token_count) {
+    const std::vector<NodeCapacity> nodes =
+        ListNodeCapacities(view, {}, models_->decode_model, token_count);
+    // A prompt token needs more memory than an answer token, and two answer tokens need a standby.
+    const NewRequest request{.prompt_token_count = token_count, .max_answer_token_count = 2};
+    return SearchPlans(settings_, lossless_models, nodes, request, Duration{0}).has_value();
+  };
+  const int position_count = settings_.model.max_position_count;
+  if (has_plan(position_count)) return position_count;
+  const auto block_counts = std::views::iota(1, position_count / kBlockTokenCount + 1);
+  const auto first_too_large = std::ranges::partition_point(
+      block_counts, [&](int block_count) { return has_plan(block_count * kBlockTokenCount); });
+  return static_cast<int>(first_too_large - block_counts.begin()) * kBlockTokenCount;
 }
 
 double Planner::CountOperations(const Plan& plan, TokenRange range) const {

@@ -100,9 +100,14 @@ class Planner {
                                                const NewRequest& request) const;
 
   // Places the generating task, and tasks for only those spans that it needs and no holding has.
-  // A missing slice is shared among several nodes where that is faster. Fails with kUnavailable or,
-  // for lack of memory, kBusy.
+  // A missing slice is shared among several nodes where that is faster. If the free memory is too
+  // small, it counts on that of standbys and prefills. Fails with kUnavailable or, for lack of
+  // memory, kBusy.
   Result<Placement> PlaceResponse(const ClusterView& view, const PlacementRequest& request) const;
+
+  // Returns the most tokens of a prompt and its answer that the model and the memory of the idle
+  // cluster hold without compression. It runs up to a dozen searches.
+  int FindContextLimit(ClusterView view) const;
 
   // Returns the int8 operations, weighted by kernel efficiency, of the prefill of `range`. This is
   // the unit of NodeView::operations_per_second.

@@ -13,6 +13,26 @@ namespace seqsplit {
 // A lower link rate is no measurement.
 inline constexpr double kMinBitsPerSecond = 1e6;
 
+// The parts of a node's memory that decide whether it can take a session; see
+// spans/memory_ledger.h.
+struct SessionMemory {
+  int64_t stream_bytes = 0;  // Reserved memory that an interrupted stream cannot reclaim.
+  int64_t final_bytes = 0;   // Of its sessions' caches, if every answer reaches its limit.
+  int64_t cached_bytes = 0;  // Of whole contexts that nothing reserves.
+  // By owner, the caches that this node needs to take over that owner's sessions.
+  std::map<NodeId, int64_t> takeover_bytes;
+
+  int64_t GetTakeoverBytes(const NodeId& owner) const {
+    const auto found = takeover_bytes.find(owner);
+    return found == takeover_bytes.end() ? 0 : found->second;
+  }
+  int64_t GetMaxTakeoverBytes() const {
+    int64_t max_bytes = 0;
+    for (const auto& [owner, bytes] : takeover_bytes) max_bytes = std::max(max_bytes, bytes);
+    return max_bytes;
+  }
+};
+
 // What one node knows about a member, from its heartbeats. Soft state.
 struct NodeView {
   std::string machine_id;    // Two copies are safe only if their machine IDs differ.
@@ -44,6 +64,7 @@ struct NodeView {
   int64_t generating_context_token_count = 0;  // Summed over those sessions.
   int64_t memory_budget_bytes = 0;
   int64_t memory_reserved_bytes = 0;  // By tasks and pinned context; evictable cache is excluded.
+  SessionMemory session_memory;
 
   bool AcceptsTasks() const { return is_reachable && can_compute && !is_draining; }
   double GetLinkRate() const { return std::min(send_bits_per_second, receive_bits_per_second); }
@@ -98,6 +119,7 @@ struct WorkerLoad {
   int generating_session_count = 0;
   int64_t generating_context_token_count = 0;
   int64_t memory_reserved_bytes = 0;
+  SessionMemory session_memory;
 };
 
 }  // namespace seqsplit

@@ -86,7 +86,8 @@ Resumable SequenceTask::RunPrefill() {
                            .remote_attention = &delegation_};
   PassOptions options = {.keeps_layers = command_.generates};
   if (command_.generates) {
-    while (!cache_.ReserveLayers(range.end)) co_yield Progress::kRunnable;
+    while (command_.allocates_cache_in_advance && !cache_.ReserveLayers(range.end))
+      co_yield Progress::kRunnable;
     sequence.first_logit_position = command_.header->prompt_tokens_size() - 1;
     options.on_logits = [this](int, int position, std::span<const float> logits) {
       AcceptLogits(position, logits);

@@ -36,6 +36,9 @@ struct StartTask {
   // The runnable prefill with the lowest (priority, range.begin) runs. Preemption takes a few
   // milliseconds.
   int64_t priority = 0;
+  // If false, a generating task allocates each layer's cache only as it frees that layer's chunks.
+  // Its page faults then take longer.
+  bool allocates_cache_in_advance = true;
 };
 
 // Provides one layer of a span. Chunks arrive in any order. Blocks that the task does not require

@@ -33,11 +33,23 @@ Result<RegistryEntries> EncodeInitialSettings(const NodeSettings& settings,
 
 }  // namespace
 
+int64_t ComputeDefaultBudgetBytes(int64_t limit_bytes, int64_t weight_bytes) {
+  // The rest is for the operating system and the document converter.
+  constexpr int64_t kMaxResidentPercent = 85;
+  // The program, the sentence encoder with its cache, and the buffers that no job reserves.
+  constexpr int64_t kUnbudgetedBytes = int64_t{512} << 20;
+  const int64_t available_bytes =
+      limit_bytes / 100 * kMaxResidentPercent - weight_bytes - kUnbudgetedBytes;
+  // A model's contexts grow with its weights, so only a large model takes more than half.
+  return std::max(
+      {(limit_bytes - weight_bytes) / 2, std::min(available_bytes, weight_bytes), int64_t{0}});
+}
+
 MemoryBudget ComputeMemoryBudget(const NodeSettings& settings, const Model& model) {
   int64_t total_bytes = settings.memory_budget_bytes;
   if (total_bytes == 0) {
     const int64_t weight_bytes = model.weights.memory.size();
-    total_bytes = std::max<int64_t>(ReadMemoryLimitBytes() - weight_bytes, 0) / 2;
+    total_bytes = ComputeDefaultBudgetBytes(ReadMemoryLimitBytes(), weight_bytes);
   }
   const int64_t engine_reserve_bytes = ComputeEngineReserveBytes(model.config, total_bytes);
   return {.engine_reserve_bytes = engine_reserve_bytes,

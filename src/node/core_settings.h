@@ -11,6 +11,10 @@ struct MemoryBudget {
   int64_t session_bytes = 0;
 };
 
+// Returns half of what the weights leave of `limit_bytes`. Where that is less than the weights, it
+// returns up to their size, as long as the node stays within 85% of `limit_bytes`.
+int64_t ComputeDefaultBudgetBytes(int64_t limit_bytes, int64_t weight_bytes);
+
 MemoryBudget ComputeMemoryBudget(const NodeSettings& settings, const Model& model);
 
 // Combines the configuration with a measurement of this machine, which

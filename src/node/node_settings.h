@@ -33,7 +33,7 @@ struct NodeSettings {
   std::string encoder;                    // See SelectorOptions. Empty selects the default.
   std::filesystem::path cache_directory;  // See LoadOptions.
   int thread_count = 1;
-  int64_t memory_budget_bytes = 0;  // 0: half of the memory that the weights leave.
+  int64_t memory_budget_bytes = 0;  // 0 stands for ComputeDefaultBudgetBytes.
   Balancing balancing = Balancing::kAuto;
 
   // The argument of EncodeSettings, as JSON text. The registry's settings take precedence.

@@ -47,7 +47,7 @@ ClusterProfile BuildOfficeProfile(int machine_count) {
                               .thread_count = 8,
                               .operations_per_second = 4.2e12,
                               .memory_bytes_per_second = 105e9,
-                              .memory_budget_bytes = int64_t{3700} << 20},
+                              .memory_budget_bytes = int64_t{4100} << 20},
                              {bits_per_second, bits_per_second < 500e6 ? Duration(10ms) : 300us}});
   }
   return profile;

@@ -10,6 +10,7 @@ namespace seqsplit::simulator {
 namespace {
 
 constexpr int kEndOfSequencePeriod = 200;
+constexpr int kMaxCalibratedTokenCount = 8000;
 
 uint64_t HashValues(std::initializer_list<uint64_t> values) {
   return XXH3_64bits(values.begin(), values.size() * sizeof(uint64_t));
@@ -29,7 +30,7 @@ PlannerSettings BuildFakeModel(const ModelShape& shape) {
     step.compression = BuildCompressionSettings(
         table.head_scores,
         {.retrieval_head_share = share, .prefix_token_count = 64, .halo_token_count = 128});
-    for (const int token_count : {500, 8000}) {
+    for (const int token_count : {500, kMaxCalibratedTokenCount}) {
       for (int slice_count = 2; slice_count <= 8; ++slice_count) {
         const double agreement = accuracy - 0.001 * slice_count;
         step.measurements.push_back({.slice_count = slice_count,
@@ -41,6 +42,24 @@ PlannerSettings BuildFakeModel(const ModelShape& shape) {
       }
     }
   }
+  return settings;
+}
+
+// Its one step has the sizes of Granite 3.3 8B's retrieval-70, or slightly larger ones.
+PlannerSettings BuildCompressedModel(PlannerSettings settings) {
+  CalibrationTable& table = settings.calibration;
+  table.model_hash = settings.model.model_hash = kCompressedLargeModelHash;
+  CalibratedSettings step = table.compression_steps.back();
+  step.compression = BuildCompressionSettings(table.head_scores, {.retrieval_head_share = 0.7,
+                                                                  .row_bit_count = 3,
+                                                                  .segment_token_count = 32,
+                                                                  .prefix_token_count = 64,
+                                                                  .halo_token_count = 64});
+  for (AccuracyMeasurement& measurement : step.measurements) {
+    if (measurement.prompt_token_count == kMaxCalibratedTokenCount)
+      measurement.prompt_token_count = settings.model.max_position_count;
+  }
+  table.compression_steps = {step};
   return settings;
 }
 
@@ -107,10 +126,14 @@ const PlannerSettings& GetFakeModel(std::string_view model_hash) {
                                                         .head_size = 128,
                                                         .vocabulary_size = 49159,
                                                         .max_position_count = 131072});
+  static const PlannerSettings kCompressedLarge = BuildCompressedModel(kLarge);
+  if (model_hash == kCompressedLargeModelHash) return kCompressedLarge;
   return model_hash == kLargeModelHash ? kLarge : kSmall;
 }
 
-int GetChunkScale(std::string_view model_hash) { return model_hash == kLargeModelHash ? 256 : 1; }
+int GetChunkScale(std::string_view model_hash) {
+  return model_hash.starts_with(kLargeModelHash) ? 256 : 1;
+}
 
 uint64_t EmbedBlock(std::span<const TokenId> tokens, int position) {
   return XXH3_64bits_withSeed(tokens.data(), tokens.size_bytes(), position);

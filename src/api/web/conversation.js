@@ -1,7 +1,7 @@
 // One open conversation. Each turn is a stored response whose metadata names the conversation.
 
 import { generateId, waitForDelay } from "./client.js";
-import { DocumentPanel } from "./document_panel.js";
+import { DocumentPanel, isLengthError } from "./document_panel.js";
 import { createNotice, getElement } from "./dom.js";
 import { Turn } from "./turn.js";
 
@@ -184,7 +184,7 @@ export class Conversation {
   }
 
   #showError(error) {
-    const isFull = error.code === "context_length_exceeded" && this.#turnCount > 0;
+    const isFull = isLengthError(error) && this.#turnCount > 0;
     const remedy = isFull ? " Start a new conversation." : "";
     this.showNotices(createNotice("error", error.message, remedy));
   }

@@ -10,6 +10,10 @@ const POLL_INTERVAL_MS = 250;
 // The document precedes the question, as in `seqsplit ask`, so that its context is reusable.
 const QUESTION_LABEL = "\n\nQuestion:";
 
+export function isLengthError(error) {
+  return ["context_length_exceeded", "limit_exceeded"].includes(error.code);
+}
+
 export class DocumentPanel {
   #controller = new AbortController();
   #text = "";
@@ -136,7 +140,7 @@ export class DocumentPanel {
       if (signal.aborted) return false;
       this.#show("");
       const notice = createNotice("error", `${file.name}: ${error.message}`);
-      if (error.code === "context_length_exceeded") notice.append(" Split it into smaller files.");
+      if (isLengthError(error)) notice.append(" Split it into smaller files.");
       if (error.code === "wrong_text_encoding") {
         const retry = () => this.attachFiles(files, "windows-1252");
         notice.append(createButton("Open as windows-1252", retry));
@@ -158,7 +162,7 @@ export class DocumentPanel {
     try {
       await this.client.streamPrefill({ messages, signal, onProgress });
     } catch (error) {
-      if (signal.aborted || error.code === "context_length_exceeded") throw error;
+      if (signal.aborted || isLengthError(error)) throw error;
     }
     this.#setStatus("Ready");
   }

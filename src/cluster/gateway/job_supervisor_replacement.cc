@@ -154,8 +154,12 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
       replacement.ready_standbys.empty()
           ? holdings.FindLargestHolder(XXH3_64bits(response_id.data(), response_id.size()))
           : replacement.ready_standbys.front();
+  ClusterView view = context_.view;
+  // An orphaned job has its memory already.
+  if (const std::optional<NodeId>& owner = search.GetOrphanedOwner(); owner && !is_move)
+    view.nodes.at(*owner).memory_budget_bytes = 0;
   const Result<Placement> placement =
-      SelectPlacement(context_.planner, context_.view, request, holder, response_id);
+      SelectPlacement(context_.planner, std::move(view), request, holder, response_id);
   if (!placement) {
     // A response that even the idle nodes cannot hold must not keep new requests out.
     ClusterView idle_view = context_.view;

@@ -177,7 +177,9 @@ TEST_F(HeadSchedulerTest, ServiceGrantsOneLeaseWithinMemoryUntilItExpires) {
   EXPECT_FALSE(is_granted("n2", 200e6));
   EXPECT_TRUE(is_granted("n2", 300e6));
   EXPECT_FALSE(is_granted("n3", 300e6));
-  EXPECT_GT(service.CountReservedBytes(), 200e6);
+  MemoryLedger ledger(0);
+  service.AddToLedger(ledger);
+  EXPECT_GT(ledger.CountReservedBytes(), 200e6);
   core_.now += context_.timing.lease_duration + kTickInterval;
   service.HandleTick();
   EXPECT_TRUE(service.IsIdle());

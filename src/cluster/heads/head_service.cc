@@ -57,20 +57,21 @@ void HeadService::StartLease(const NodeId& home, const wire::HeadLease& request,
       .id = request.lease_id(),
       .response_id = request.header().response_id(),
       .task_id = context_.CreateId(),
-      .reserved_bytes = CountAttendedBytes(context_.GetModel(), plan, heads, request.end()),
+      .cache_bytes = CountAttendedBytes(context_.GetModel(), plan, heads, request.end()),
       .lease = Lease(context_)};
   const SpanOrigin origin = {served.response_id, request.block_keys().substr(0, kKeyByteCount),
                              request.header().plan()};
+  int64_t required_bytes = served.cache_bytes;
   for (const wire::SpanIdentity& identity : request.spans()) {
     const ContextSpan span = DecodeSpan(identity);
     const int usable_end = FindUsableEnd(identity, plan, request.block_keys());
     if (usable_end == span.range.begin) return;
     SpanPin pin = cache_.PinSpan(identity, origin);
-    if (!cache_.IsComplete(*pin))
-      served.reserved_bytes += context_.planner.CountSpanBytes(plan, span);
+    // The cache and `pin` are the only holders of a span that the ledger does not count yet.
+    if (pin.use_count() == 2) required_bytes += pin->complete_byte_count;
     served.inputs.push_back({exchange_.StartFetch({std::move(pin), home}), usable_end});
   }
-  if (served.reserved_bytes > available_bytes) return;
+  if (required_bytes > available_bytes) return;
   context_.core.outbox.executor_commands.emplace_back(
       StartHeadServer{.task_id = served.task_id,
                       .header = std::make_shared<const wire::ResponseHeader>(request.header()),
@@ -116,6 +117,13 @@ void HeadService::HandleTick() {
 
 void HeadService::RemoveResponse(const std::string& response_id) {
   if (served_ && served_->response_id == response_id) EndLease();
+}
+
+void HeadService::AddToLedger(MemoryLedger& ledger) const {
+  if (!served_) return;
+  ledger.AddEngineBytes(MemoryRole::kStandby, served_->cache_bytes);
+  for (const SpanInput& input : served_->inputs)
+    ledger.AddSpan(MemoryRole::kStandby, input.fetch->span);
 }
 
 bool HeadService::HasLease(const NodeId& home, uint64_t lease_id) const {

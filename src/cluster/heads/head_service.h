@@ -31,7 +31,9 @@ class HeadService {
   void HandleTick();
   void RemoveResponse(const std::string& response_id);
 
-  int64_t CountReservedBytes() const { return served_ ? served_->reserved_bytes : 0; }
+  void AddToLedger(MemoryLedger& ledger) const;
+  // Requires a lease. The home task then computes the heads itself.
+  void EndLease();
   bool IsIdle() const { return !served_; }
 
  private:
@@ -41,14 +43,13 @@ class HeadService {
     std::string response_id;
     TaskId task_id = 0;
     std::vector<SpanInput> inputs;
-    int64_t reserved_bytes = 0;
+    int64_t cache_bytes = 0;
     bool has_context = false;
     Lease lease;
   };
 
   bool HasLease(const NodeId& home, uint64_t lease_id) const;
   void StartLease(const NodeId& home, const wire::HeadLease& request, int64_t available_bytes);
-  void EndLease();
   void SendStatus(const NodeId& home, uint64_t lease_id);
 
   SessionContext& context_;

@@ -18,8 +18,8 @@ constexpr double kQuantizationOperationsPerValue = 450;
 // A layer's fixed costs, mostly reading its weights, equal the linear layers of this many tokens.
 constexpr double kWeightReadTokenCount = 32;
 
-// A row in the engine's cache, relative to a row in a kRows chunk.
-constexpr double kCacheRowSizeFactor = 1.15;
+// The scales, bias and checksum of a row of one head in the engine's cache; see KvBlockHeader.
+constexpr double kCacheRowHeaderBytes = 24;
 
 double CountLayerWeights(const ModelShape& shape) {
   const double attention_width =
@@ -66,7 +66,12 @@ CostModel::CostModel(const ModelShape& shape, const CompressionSettings& compres
   copy_operations_per_row_ = kCopyOperationsPerValue * kv_value_count;
   quantization_operations_per_row_ = kQuantizationOperationsPerValue * kv_value_count;
   logit_operations_ = 2 * kWeightReadTokenCount * shape.vocabulary_size * shape.hidden_size;
-  activation_bytes_per_token_ = sizeof(float) * (2.0 * shape.hidden_size + projected_value_count);
+  // An attention state has a code and a float for each query value, and four floats for each query.
+  activation_bytes_per_token_ =
+      sizeof(float) * (shape.hidden_size + projected_value_count) +
+      shape.query_head_count * (shape.head_size + sizeof(float) * (shape.head_size + 4.0));
+  cache_bytes_per_token_ =
+      shape.layer_count * (kv_value_count + kCacheRowHeaderBytes * shape.kv_head_count);
 }
 
 CostModel::LayerProfile CostModel::BuildLayerProfile(const ModelShape& shape,
@@ -164,19 +169,29 @@ double CostModel::EstimateInputBytes(const TaskExtent& task) const {
          GetRowBytesPerToken() * (task.range.begin - task.slice_begin);
 }
 
-double CostModel::EstimateMemoryBytes(const TaskExtent& task, int answer_token_count) const {
-  const double own_token_count = task.range.GetLength() + answer_token_count;
-  const double cache_row_count =
-      own_token_count + CountInputRows(task, total_, GetLayerCount()) / GetLayerCount();
-  // A task that does not generate keeps only its current layer in the cache.
-  const bool generates = answer_token_count > 0;
-  const double cache_bytes = cache_row_count * GetRowBytesPerToken() * kCacheRowSizeFactor /
-                             (generates ? 1 : GetLayerCount());
-  // Any task can be asked for its rows, by a later task of its slice or by the standby.
-  const double output_bytes_per_token =
-      GetRowBytesPerToken() + (generates ? 0 : GetSummaryBytesPerToken());
-  return cache_bytes + EstimateInputBytes(task) + own_token_count * output_bytes_per_token +
-         task.range.GetLength() * activation_bytes_per_token_;
+double CostModel::EstimateCacheBytes(const TaskExtent& task, int answer_token_count) const {
+  return cache_bytes_per_token_ * (CountInputRows(task, total_, GetLayerCount()) / GetLayerCount() +
+                                   task.range.GetLength() + answer_token_count);
+}
+
+double CostModel::EstimatePrefillBytes(const TaskExtent& task, bool generates) const {
+  const double token_count = task.range.GetLength();
+  // A generating task frees its activations before it encodes its rows.
+  if (generates)
+    return token_count * std::max(activation_bytes_per_token_ - GetRowBytesPerToken(), 0.0);
+  // Any other task keeps only its current layer in the cache.
+  return token_count * activation_bytes_per_token_ + EstimateCacheBytes(task, 0) / GetLayerCount();
+}
+
+double CostModel::EstimateMemoryBytes(const TaskExtent& task, int answer_token_count,
+                                      bool exports_rows) const {
+  const double row_bytes = GetRowBytesPerToken() * task.range.GetLength();
+  if (answer_token_count > 0) {
+    return EstimateCacheBytes(task, std::min(answer_token_count, kReservedAnswerTokenCount)) +
+           EstimatePrefillBytes(task, true) + row_bytes;
+  }
+  return EstimatePrefillBytes(task, false) + EstimateInputBytes(task) +
+         EstimateSummaryBytes(task.range, true) + (exports_rows ? row_bytes : 0);
 }
 
 int CostModel::GetMinSliceTokenCount() const {

@@ -14,6 +14,10 @@ namespace seqsplit {
 // it.
 inline constexpr double kPrefillShareOfPeak = 0.75;
 
+// A session reserves memory for this many answer tokens beyond those that it has; see
+// journal/memory-ledger.md.
+inline constexpr int kReservedAnswerTokenCount = 4 * kBlockTokenCount;
+
 // The positions that a task computes, and the start of the slice that holds them.
 struct TaskExtent {
   TokenRange range;
@@ -52,9 +56,18 @@ class CostModel {
   // Returns the size of ListRequiredContext for `task`.
   double EstimateInputBytes(const TaskExtent& task) const;
 
-  // Returns the peak memory of a task with its inputs and outputs. `answer_token_count` is 0 unless
-  // the task generates.
-  double EstimateMemoryBytes(const TaskExtent& task, int answer_token_count) const;
+  // Returns the size of a generating task's cache when it has `answer_token_count` more tokens.
+  double EstimateCacheBytes(const TaskExtent& task, int answer_token_count) const;
+
+  // Returns what the engine needs only during the prefill of a task, beyond its spans and the cache
+  // of a generating task.
+  double EstimatePrefillBytes(const TaskExtent& task, bool generates) const;
+
+  // Returns the least memory in which a task runs. `answer_token_count` is 0 unless the task
+  // generates; it then need not keep its inputs beside its cache. `exports_rows` is true if a later
+  // task of its slice follows.
+  double EstimateMemoryBytes(const TaskExtent& task, int answer_token_count,
+                             bool exports_rows) const;
 
   // Returns the share of an earlier slice's rows that a token attends to; a mean counts as one row.
   double GetAttendedShare() const { return total_.attended_share / GetLayerCount(); }
@@ -101,6 +114,7 @@ class CostModel {
   double quantization_operations_per_row_;
   double logit_operations_;
   double activation_bytes_per_token_;
+  double cache_bytes_per_token_;  // Of all layers.
 };
 
 // Returns the bytes of weights that one decode step reads.

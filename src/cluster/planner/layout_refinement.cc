@@ -29,9 +29,9 @@ std::optional<Layout> MoveTokens(const Workload& workload, std::span<const NodeC
           original.slice_begin == original.range.begin ? extent.range.begin : previous.slice_begin;
     }
     extent.range.end = extent.range.begin + length;
-    if (workload.cost_model->EstimateMemoryBytes(extent,
-                                                 is_last ? workload.answer_token_count : 0) >
-        nodes[moved[index].node_index].free_memory_bytes) {
+    if (!nodes[moved[index].node_index].HasMemoryForTask(*workload.cost_model, extent,
+                                                         is_last ? workload.answer_token_count : 0,
+                                                         ExportsRows(layout, index))) {
       return std::nullopt;
     }
   }

@@ -54,6 +54,14 @@ NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
   const double target_seconds = std::max(kTargetStepSeconds, 1.5 * lone_step_seconds);
   const double decode_share = ComputeDecodeShare(current_step_seconds);
   const double round_trip_seconds = ConvertToSeconds(node.round_trip_time);
+  const SessionMemory& memory = node.session_memory;
+  const double budget_bytes = node.memory_budget_bytes > 0
+                                  ? static_cast<double>(node.memory_budget_bytes)
+                                  : std::numeric_limits<double>::max();
+  const double free_bytes = budget_bytes - static_cast<double>(node.memory_reserved_bytes);
+  // Its cache, and at most as much in spans.
+  const double session_bytes = 2 * decode_model.GetBytesPerContextToken() * context_token_count;
+  const double unused_bytes = free_bytes - static_cast<double>(memory.cached_bytes);
   return {
       .view = &node,
       .accepts_session = next_step_seconds <= kMaxStepFactor * target_seconds,
@@ -64,10 +72,12 @@ NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
       .receive_bytes_per_second =
           GetOrDefault(node.receive_bits_per_second, kDefaultBitsPerSecond) / 8,
       .latency_seconds = round_trip_seconds / 2,
-      .free_memory_bytes =
-          node.memory_budget_bytes > 0
-              ? static_cast<double>(node.memory_budget_bytes - node.memory_reserved_bytes)
-              : std::numeric_limits<double>::max(),
+      .memory_budget_bytes = budget_bytes,
+      .free_memory_bytes = free_bytes,
+      .max_cache_bytes =
+          budget_bytes - static_cast<double>(memory.stream_bytes + memory.GetMaxTakeoverBytes()),
+      .max_final_cache_bytes = budget_bytes - static_cast<double>(memory.final_bytes),
+      .eviction_share = 1 - std::clamp(unused_bytes / session_bytes, 0.0, 1.0),
       .session_penalty_seconds =
           kStepPenaltyWeight * (next_step_seconds - lone_step_seconds) +
           kSlowStepPenaltyWeight * std::max(0.0, next_step_seconds - target_seconds),
@@ -114,12 +124,23 @@ double ComputeDecodeShare(double step_seconds) {
                   std::min(kMaxSlowDecodeShare, step_seconds / kMaxStepIntervalSeconds));
 }
 
+bool NodeCapacity::HasMemoryForTask(const CostModel& cost_model, const TaskExtent& task,
+                                    int answer_token_count, bool exports_rows) const {
+  if (cost_model.EstimateMemoryBytes(task, answer_token_count, exports_rows) > free_memory_bytes)
+    return false;
+  const int reserved_token_count = std::min(answer_token_count, kReservedAnswerTokenCount);
+  return answer_token_count == 0 ||
+         (cost_model.EstimateCacheBytes(task, reserved_token_count) <= max_cache_bytes &&
+          cost_model.EstimateCacheBytes(task, answer_token_count) <= max_final_cache_bytes);
+}
+
 void RemoveReservations(ClusterView& view) {
   for (auto& [id, node] : view.nodes) {
     node.prefill_backlog = {};
     node.generating_session_count = 0;
     node.generating_context_token_count = 0;
     node.memory_reserved_bytes = 0;
+    node.session_memory = {};
   }
 }
 

@@ -48,12 +48,23 @@ struct NodeCapacity {
   double receive_bytes_per_second = 0;
   double operations_per_transferred_byte = 0;
   double latency_seconds = 0;  // One way.
-  double free_memory_bytes = 0;
+  double memory_budget_bytes = 0;
+  double free_memory_bytes = 0;  // For tasks, including what they may reclaim.
+  // The largest cache of a new session: now, so that the node can still take over the sessions of
+  // any one owner; and at the answer's limit, so that every answer can reach its own.
+  double max_cache_bytes = 0;
+  double max_final_cache_bytes = 0;
+  // The share of a new session's memory for which the node would evict whole contexts.
+  double eviction_share = 0;
   double held_bytes = 0;  // Of the context that the request can use.
   // What one more session costs the node's streams, as an equivalent first-token delay.
   double session_penalty_seconds = 0;
   // The same for a prefill, which triples the gaps of streams that are slow already.
   double task_penalty_seconds = 0;
+
+  // The last two parameters are as in CostModel::EstimateMemoryBytes.
+  bool HasMemoryForTask(const CostModel& cost_model, const TaskExtent& task, int answer_token_count,
+                        bool exports_rows) const;
 };
 
 // Returns the reachable nodes of `view` in ID order, for a session of `context_token_count` tokens.

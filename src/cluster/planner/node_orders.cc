@@ -46,7 +46,7 @@ std::vector<RankedNode> RankNodes(const Workload& workload, std::span<const Node
   const double output_bytes =
       generates ? 0 : cost_model.GetSummaryBytesPerToken() * share.range.GetLength();
   const double memory_bytes =
-      cost_model.EstimateMemoryBytes(share, generates ? workload.answer_token_count : 0);
+      cost_model.EstimateMemoryBytes(share, generates ? workload.answer_token_count : 0, false);
   std::vector<RankedNode> ranking;
   ranking.reserve(nodes.size());
   for (int index = 0; index < std::ssize(nodes); ++index) {
@@ -61,8 +61,11 @@ std::vector<RankedNode> RankNodes(const Workload& workload, std::span<const Node
         kLinkTieBreakWeight * transfer_seconds;
     // A node without memory for the share can at best take a smaller one.
     constexpr double kMemoryShortagePenaltySeconds = 100;
+    const bool has_memory =
+        generates ? node.HasMemoryForTask(cost_model, share, workload.answer_token_count, false)
+                  : memory_factor <= 1;
     ranking.push_back({node.start_seconds + seconds +
-                           (memory_factor > 1 ? kMemoryShortagePenaltySeconds * memory_factor : 0) +
+                           (has_memory ? 0 : kMemoryShortagePenaltySeconds * (1 + memory_factor)) +
                            (generates ? node.session_penalty_seconds : 0),
                        index});
   }

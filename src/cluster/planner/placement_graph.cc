@@ -19,10 +19,12 @@ constexpr double kDeliverySeconds = 0.025;
 
 PlacementGraph::PlacementGraph(const Plan& plan, const CostModel& cost_model,
                                std::span<const NodeCapacity> nodes,
-                               std::span<const HeldSpan> held_spans, Layout layout)
+                               std::span<const HeldSpan> held_spans, Layout layout,
+                               int answer_token_count)
     : cost_model_(&cost_model),
       nodes_(nodes),
       layout_(std::move(layout)),
+      answer_token_count_(answer_token_count),
       estimated_seconds_(layout_.back().finish_seconds -
                          nodes[layout_.back().node_index].start_seconds) {
   for (const HeldSpan& held : held_spans) {
@@ -46,6 +48,7 @@ PlacementGraph::PlacementGraph(const Plan& plan, const CostModel& cost_model,
     }
   }
   link_loads_.resize((round + 1) * nodes.size());
+  owner_keeps_inputs_ = CanOwnerKeepInputs();
   RouteSpans();
 
   std::vector<double> free_seconds(nodes.size());
@@ -124,6 +127,9 @@ void PlacementGraph::RouteNextCopy(Span& span) {
   double best_seconds = std::numeric_limits<double>::infinity();
   for (int index = 0; index < std::ssize(span.copies); ++index) {
     const Copy& source = span.copies[index];
+    const bool is_owner_input =
+        source.node_index == layout_.back().node_index && source.source_copy >= 0;
+    if (is_owner_input && !owner_keeps_inputs_) continue;
     const NodeCapacity& node = nodes_[source.node_index];
     const double seconds = (GetLinkLoad(copy, source.node_index).sent_bytes + span.byte_count) /
                                node.send_bytes_per_second +
@@ -150,30 +156,14 @@ PlacementGraph::LinkLoad& PlacementGraph::GetLinkLoad(const Copy& copy, int node
   return link_loads_[copy.round * nodes_.size() + node_index];
 }
 
-NodeId PlacementGraph::SelectStandby() const {
-  const LayoutTask& generating_task = layout_.back();
-  const NodeCapacity& owner = nodes_[generating_task.node_index];
-  std::vector<double> missing_bytes(
-      nodes_.size(), cost_model_->GetRowBytesPerToken() * generating_task.extent.range.GetLength());
-  for (const int span_index : task_inputs_.back()) {
-    const Span& span = spans_[span_index];
-    for (int index = 0; index < std::ssize(nodes_); ++index) {
-      if (FindCopy(span.copies, index) == nullptr) missing_bytes[index] += span.byte_count;
-    }
+Placement PlacementGraph::BuildPlacement() const {
+  Placement placement{.cache_bytes = std::llround(EstimateReservedCacheBytes()),
+                      .final_cache_bytes = std::llround(cost_model_->EstimateCacheBytes(
+                          layout_.back().extent, answer_token_count_))};
+  if (const std::optional<int> standby = SelectStandby(/*ignores_reservations=*/false)) {
+    placement.standby = *nodes_[*standby].id;
+    placement.standby_memory_bytes = std::llround(EstimateStandbyBytes(*standby));
   }
-  std::optional<std::pair<double, int>> best;
-  for (int index = 0; index < std::ssize(nodes_); ++index) {
-    const NodeCapacity& node = nodes_[index];
-    if (!node.accepts_tasks || &node == &owner) continue;
-    const std::pair key{
-        missing_bytes[index] / node.receive_bytes_per_second + node.session_penalty_seconds, index};
-    if (!best || key < *best) best = key;
-  }
-  return best ? *nodes_[best->second].id : NodeId{};
-}
-
-Placement PlacementGraph::BuildPlacement(int answer_token_count) const {
-  Placement placement{.standby = SelectStandby()};
   // No task passes its first layer before every earlier task has started.
   double start_seconds = 0;
   for (size_t task_index = 0; task_index < layout_.size(); ++task_index) {
@@ -192,13 +182,14 @@ Placement PlacementGraph::BuildPlacement(int answer_token_count) const {
             ConvertToDuration(std::max(task.finish_seconds - start_seconds, compute_seconds)),
         .predicted_send_time =
             ConvertToDuration(GetTaskLinkLoad(task_index).sent_bytes / node.send_bytes_per_second),
-        .memory_bytes = static_cast<int64_t>(
-            cost_model_->EstimateMemoryBytes(task.extent, generates ? answer_token_count : 0))});
+        .memory_bytes = static_cast<int64_t>(EstimateTaskBytes(task_index))});
     for (const int span_index : task_inputs_[task_index]) {
       const Span& span = spans_[span_index];
       const Copy& copy = *FindCopy(span.copies, task.node_index);
       const Copy& source = copy.source_copy < 0 ? copy : span.copies[copy.source_copy];
       placed.inputs.push_back({span.span, *nodes_[source.node_index].id, span.usable_end});
+      if (const std::optional<int> holder = generates ? FindStandbySource(span) : std::nullopt)
+        placed.inputs.back().standby_source = *nodes_[*holder].id;
     }
   }
   return placement;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -34,13 +35,17 @@ class PlacementGraph {
  public:
   // `held_spans` and the outputs of earlier tasks must cover each task's required context.
   PlacementGraph(const Plan& plan, const CostModel& cost_model, std::span<const NodeCapacity> nodes,
-                 std::span<const HeldSpan> held_spans, Layout layout);
+                 std::span<const HeldSpan> held_spans, Layout layout, int answer_token_count);
 
   // Returns the layout with finish times from a layer-by-layer simulation. The last is the time at
   // which the first token is delivered.
   const Layout& GetLayout() const { return layout_; }
 
-  Placement BuildPlacement(int answer_token_count) const;
+  // Returns true if the owner has the memory for the inputs that it must keep, and another node has
+  // it for a standby. No standby is required where no other node could hold one even if idle.
+  bool HasMemoryForSession() const;
+
+  Placement BuildPlacement() const;
 
  private:
   // A node's copy of a span: held, produced by a task, or received from an earlier copy.
@@ -77,7 +82,16 @@ class PlacementGraph {
   void RouteNextCopy(Span& span);
   LinkLoad& GetLinkLoad(const Copy& copy, int node_index);
   const LinkLoad& GetTaskLinkLoad(size_t task_index) const;
-  NodeId SelectStandby() const;
+
+  // placement_memory.cc
+  double EstimateTaskBytes(size_t task_index) const;
+  double EstimateReservedCacheBytes() const;
+  bool CanOwnerKeepInputs() const;
+  std::optional<int> FindStandbySource(const Span& span) const;
+  double CountMissingSessionBytes(int node_index) const;
+  double EstimateStandbyBytes(int node_index) const;
+  bool CanHoldStandby(int node_index, bool ignores_reservations) const;
+  std::optional<int> SelectStandby(bool ignores_reservations) const;
 
   // placement_timeline.cc
   void SimulateTask(int task_index);
@@ -88,6 +102,8 @@ class PlacementGraph {
   const CostModel* cost_model_;
   std::span<const NodeCapacity> nodes_;
   Layout layout_;
+  int answer_token_count_;
+  bool owner_keeps_inputs_ = true;
   double estimated_seconds_;  // The time for which the tasks run, before the simulation.
   std::vector<Span> spans_;
   std::vector<std::vector<int>> task_inputs_;  // Indices in spans_.

@@ -30,6 +30,7 @@ class PlannerPropertyTest : public ::testing::Test {
       node.generating_context_token_count = node.generating_session_count * Draw(1, 12000);
       node.memory_reserved_bytes =
           Draw(0, 3) == 0 ? node.memory_budget_bytes - (int64_t{Draw(0, 600)} << 20) : 0;
+      node.session_memory.stream_bytes = node.memory_reserved_bytes;
     }
   }
 

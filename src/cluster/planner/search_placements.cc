@@ -77,7 +77,7 @@ class PlacementSearch {
       for (const double factor : {1.3, 2.0}) TryRounds(round_size, factor);
     }
     if (!best_graph_) return std::nullopt;
-    return best_graph_->BuildPlacement(answer_token_count_);
+    return best_graph_->BuildPlacement();
   }
 
  private:
@@ -113,7 +113,7 @@ class PlacementSearch {
       for (const LayoutTask& task : layouts.front()) {
         NodeCapacity& node = nodes[task.node_index];
         node.start_seconds = task.finish_seconds;
-        node.free_memory_bytes -= cost_model_.EstimateMemoryBytes(task.extent, 0);
+        node.free_memory_bytes -= cost_model_.EstimateMemoryBytes(task.extent, 0, true);
         earlier_tasks.push_back(task);
       }
     }
@@ -124,7 +124,8 @@ class PlacementSearch {
     for (const Layout& round : last_rounds.first(std::min(kSimulatedCount, last_rounds.size()))) {
       Layout layout = earlier_tasks;
       layout.insert(layout.end(), round.begin(), round.end());
-      PlacementGraph graph(request_.plan, cost_model_, nodes_, held_spans_, std::move(layout));
+      PlacementGraph graph(request_.plan, cost_model_, nodes_, held_spans_, std::move(layout),
+                           answer_token_count_);
       const double score = ScoreLayout(graph.GetLayout(), nodes_, 0);
       if (score < best_score_) {
         best_score_ = score;

@@ -57,10 +57,9 @@ class PlanSearch {
     for (const ReusableContext& reusable : request_.reusable) AddReuseStrategies(reusable);
     std::vector<Candidate> candidates;
     for (const Strategy& strategy : strategies_) AppendCandidates(strategy, candidates);
+    KeepPromisingCandidates(candidates);
     if (candidates.empty()) return std::nullopt;
 
-    KeepPromisingCandidates(candidates);
-    for (Candidate& candidate : candidates) Simulate(candidate);
     const auto get_rank = [&](const Candidate& candidate) { return GetRank(candidate); };
     std::ranges::stable_sort(candidates, {}, get_rank);
     candidates.resize(std::min(candidates.size(), kRefinedCount));
@@ -223,13 +222,21 @@ class PlanSearch {
     return {std::max(candidate.GetSeconds(), limit_seconds_), candidate.score};
   }
 
-  // Keeps the best by score, and the fastest of the others in case the deadline is close.
-  static void KeepPromisingCandidates(std::vector<Candidate>& candidates) {
-    if (candidates.size() <= kSimulatedByScoreCount + kSimulatedByTimeCount) return;
-    std::ranges::stable_sort(candidates, {}, &Candidate::score);
-    std::ranges::stable_sort(candidates.begin() + kSimulatedByScoreCount, candidates.end(), {},
-                             &Candidate::GetSeconds);
-    candidates.resize(kSimulatedByScoreCount + kSimulatedByTimeCount);
+  // Simulates and keeps the best by score, and the fastest of the others in case the deadline is
+  // close. Candidates that lack memory do not count.
+  void KeepPromisingCandidates(std::vector<Candidate>& candidates) const {
+    std::vector<Candidate> kept;
+    const auto keep_best = [&](size_t count, auto get_key) {
+      std::ranges::stable_sort(candidates, {}, get_key);
+      auto next = candidates.begin();
+      for (count += kept.size(); kept.size() < count && next != candidates.end(); ++next) {
+        if (Simulate(*next)) kept.push_back(std::move(*next));
+      }
+      candidates.erase(candidates.begin(), next);
+    };
+    keep_best(kSimulatedByScoreCount, &Candidate::score);
+    keep_best(kSimulatedByTimeCount, &Candidate::GetSeconds);
+    candidates = std::move(kept);
   }
 
   Plan BuildPlan(const Candidate& candidate) const {
@@ -248,20 +255,27 @@ class PlanSearch {
 
   PlacementGraph BuildGraph(const Plan& plan, const Candidate& candidate) const {
     const Strategy& strategy = *candidate.strategy;
-    return {plan, strategy.option->cost_model, nodes_, strategy.held_spans, candidate.layout};
+    return {plan,
+            strategy.option->cost_model,
+            nodes_,
+            strategy.held_spans,
+            candidate.layout,
+            strategy.workload.answer_token_count};
   }
 
-  void Simulate(Candidate& candidate) const {
-    candidate.layout = BuildGraph(BuildPlan(candidate), candidate).GetLayout();
+  // Returns false if the session or its standby lacks memory.
+  bool Simulate(Candidate& candidate) const {
+    const PlacementGraph graph = BuildGraph(BuildPlan(candidate), candidate);
+    candidate.layout = graph.GetLayout();
     UpdateScore(candidate);
+    return graph.HasMemoryForSession();
   }
 
   void Refine(Candidate& candidate) const {
     const Strategy& strategy = *candidate.strategy;
     const auto try_layout = [&](const Layout& layout) {
       Candidate variant{&strategy, layout};
-      Simulate(variant);
-      if (GetRank(variant) >= GetRank(candidate)) return false;
+      if (!Simulate(variant) || GetRank(variant) >= GetRank(candidate)) return false;
       candidate = std::move(variant);
       return true;
     };
@@ -288,8 +302,7 @@ class PlanSearch {
       std::optional<Layout> layout = BalanceWorkload(strategy.workload, strategy.nodes, order);
       if (!layout) continue;
       Candidate candidate{&strategy, *std::move(layout)};
-      Simulate(candidate);
-      if (GetAccuracy(candidate) > GetAccuracy(chosen) &&
+      if (Simulate(candidate) && GetAccuracy(candidate) > GetAccuracy(chosen) &&
           GetRank(candidate).first <= GetRank(best).first &&
           candidate.GetSeconds() <= kMaxAccuracyCostFactor * best.GetSeconds()) {
         chosen = std::move(candidate);
@@ -299,10 +312,8 @@ class PlanSearch {
   }
 
   Proposal BuildProposal(const Candidate& candidate) const {
-    const Strategy& strategy = *candidate.strategy;
     Proposal proposal{.plan = BuildPlan(candidate)};
-    proposal.placement =
-        BuildGraph(proposal.plan, candidate).BuildPlacement(strategy.workload.answer_token_count);
+    proposal.placement = BuildGraph(proposal.plan, candidate).BuildPlacement();
     proposal.calibrated_accuracy = GetAccuracy(candidate);
     if (selection_step_ != nullptr) proposal.selection_score = selection_step_->score;
     proposal.cached_token_count = candidate.layout.front().extent.range.begin;

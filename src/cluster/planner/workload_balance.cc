@@ -16,6 +16,10 @@ constexpr double kFinishTimeTolerance = 0.005;
 constexpr double kRelativePenaltyPerTask = 0.005;
 constexpr double kPenaltySecondsPerTask = 0.004;
 
+// Evicting as much cached context as the request has costs this share of its time: the chance that
+// a question on that context follows.
+constexpr double kEvictionPenaltyShare = 0.15;
+
 // The number of later requests that wait for a layout's work: on an idle cluster, and for each
 // request's worth of backlog.
 constexpr double kIdleWaitingRequestCount = 0.25;
@@ -83,8 +87,8 @@ class Balancer {
       task.finish_seconds = std::max(task.finish_seconds, layout[index - 1].finish_seconds);
       if (CreatesSlices() && indices_in_slice_[layout.size() - 1 - index] > 0) {
         task.extent.slice_begin = layout[index - 1].extent.slice_begin;
-        if (cost_model_.EstimateMemoryBytes(task.extent, 0) >
-            nodes_[task.node_index].free_memory_bytes) {
+        if (!nodes_[task.node_index].HasMemoryForTask(
+                cost_model_, task.extent, 0, SharesSliceWithNextTask(layout.size() - 1 - index))) {
           return std::nullopt;
         }
       }
@@ -94,6 +98,16 @@ class Balancer {
 
  private:
   bool CreatesSlices() const { return workload_.max_slice_count > 1; }
+
+  bool SharesSliceWithNextTask(size_t later_task_count) const {
+    return later_task_count > 0 && indices_in_slice_[later_task_count - 1] > 0;
+  }
+
+  // For the task that is being assigned.
+  bool SendsRows(const TaskExtent& task, const TaskExtent& extent) const {
+    return CreatesSlices() ? SharesSliceWithNextTask(reversed_layout_.size())
+                           : task.range.end < extent.range.end;
+  }
 
   std::optional<LayoutTask> FindLongestTask(const TaskExtent& extent, int end, int position,
                                             double limit_seconds) const {
@@ -133,9 +147,7 @@ class Balancer {
     const bool is_in_open_slice =
         workload_.answer_token_count > 0 &&
         (CreatesSlices() ? later_task_count == 0 : &extent == &workload_.extents.back());
-    const bool sends_rows =
-        CreatesSlices() ? later_task_count > 0 && indices_in_slice_[later_task_count - 1] > 0
-                        : task.range.end < extent.range.end;
+    const bool sends_rows = SendsRows(task, extent);
     const double sent_bytes =
         (is_in_open_slice ? 0 : cost_model_.EstimateSummaryBytes(task.range, !sends_rows)) +
         (sends_rows ? cost_model_.GetRowBytesPerToken() * task.range.GetLength() : 0);
@@ -148,8 +160,8 @@ class Balancer {
                          double limit_seconds) const {
     if (PredictOutputSeconds(task, extent, position) > limit_seconds) return false;
     const int answer_token_count = reversed_layout_.empty() ? workload_.answer_token_count : 0;
-    return cost_model_.EstimateMemoryBytes(task, answer_token_count) <=
-           nodes_[order_[position]].free_memory_bytes;
+    return nodes_[order_[position]].HasMemoryForTask(cost_model_, task, answer_token_count,
+                                                     SendsRows(task, extent));
   }
 
   std::optional<LayoutTask> FitTask(const TaskExtent& extent, TokenRange range, int position,
@@ -211,7 +223,10 @@ std::optional<Layout> BalanceWorkload(const Workload& workload, std::span<const 
 
 double ScoreLayout(const Layout& layout, std::span<const NodeCapacity> nodes, double load_weight) {
   const double finish_seconds = layout.back().finish_seconds;
-  double score = finish_seconds + nodes[layout.back().node_index].session_penalty_seconds;
+  const NodeCapacity& owner = nodes[layout.back().node_index];
+  double score =
+      finish_seconds + owner.session_penalty_seconds +
+      kEvictionPenaltyShare * owner.eviction_share * (finish_seconds - owner.start_seconds);
   for (const LayoutTask& task : layout) {
     const NodeCapacity& node = nodes[task.node_index];
     const double occupied_seconds = task.finish_seconds - node.start_seconds;

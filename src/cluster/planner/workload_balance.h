@@ -42,6 +42,12 @@ struct LayoutTask {
 // Ordered by position. The last task has the latest finish_seconds.
 using Layout = std::vector<LayoutTask>;
 
+// Returns true if the task after `index` is in the same slice, and so needs its rows.
+inline bool ExportsRows(const Layout& layout, size_t index) {
+  return index + 1 < layout.size() &&
+         layout[index + 1].extent.slice_begin == layout[index].extent.slice_begin;
+}
+
 // Returns the task counts that are worth trying for `workload`, in ascending order.
 std::vector<int> ListTaskCounts(const Workload& workload, std::span<const NodeCapacity> nodes);
 

@@ -9,6 +9,16 @@ namespace {
 // A proposal is added to the view for this long. After that, heartbeats include its reservations.
 constexpr Duration kReportDelay = std::chrono::milliseconds(250);
 
+void AddSessionMemory(const wire::Placement& placement, const NodeId& owner, ClusterView& view) {
+  SessionMemory& memory = view.nodes.at(owner).session_memory;
+  memory.stream_bytes += placement.cache_bytes();
+  memory.final_bytes += placement.final_cache_bytes();
+  if (!view.nodes.contains(placement.proposed_standby())) return;
+  NodeView& standby = view.nodes.at(placement.proposed_standby());
+  standby.memory_reserved_bytes += placement.standby_memory_bytes();
+  standby.session_memory.takeover_bytes[owner] += placement.cache_bytes();
+}
+
 }  // namespace
 
 void RecentProposals::AddEntry(Entry entry, const ClusterView& view, const Placement& placement) {
@@ -69,6 +79,7 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
       if (!is_unreported) continue;
       node.memory_reserved_bytes += task.memory_bytes();
       if (task.generates()) {
+        AddSessionMemory(entry.proposal.placement(), task.node(), view);
         ++node.generating_session_count;
         node.generating_context_token_count += entry.request.prompt_token_count();
       }

@@ -188,6 +188,7 @@ wire::PlanReply Scheduler::ReviewRefusal(const RequestKey& key, const Variants& 
     for (auto& [id, node] : view.nodes) {
       node.generating_session_count = 0;
       node.generating_context_token_count = node.memory_reserved_bytes = 0;
+      node.session_memory = {};
     }
     const auto later = context_.planner.ProposePlan(view, shortest);
     if (later && request.deadline_us() > 0) {

@@ -62,6 +62,7 @@ std::optional<NodeId> HoldingSet::FindLargestHolder(size_t rank) const {
 wire::TaskInput HoldingSet::EncodeInput(const TaskInput& input) const {
   wire::TaskInput encoded;
   encoded.set_source(input.source);
+  encoded.set_standby_source(input.standby_source);
   const auto held = entries_.find(input.span);
   if (held != entries_.end() && input.usable_end <= held->second.usable_end &&
       held->second.usable_end < input.span.range.end) {
@@ -84,6 +85,9 @@ wire::Placement HoldingSet::EncodePlacement(const Placement& placement) const {
   }
   wire::Placement encoded;
   encoded.set_proposed_standby(placement.standby);
+  encoded.set_standby_memory_bytes(placement.standby_memory_bytes);
+  encoded.set_cache_bytes(placement.cache_bytes);
+  encoded.set_final_cache_bytes(placement.final_cache_bytes);
   const int session_token_count = placement.tasks.back().range.end;
   for (const auto& [node, token_count] : CountHeldTokens()) {
     if (token_count >= kMinHolderShare * session_token_count) encoded.add_holders(node);

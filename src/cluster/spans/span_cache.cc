@@ -14,14 +14,18 @@ uint64_t ComputeChecksum(const std::string& bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
+std::shared_ptr<CachedSpan> SpanCache::CreateDetachedSpan(const wire::SpanIdentity& identity,
+                                                          const SpanOrigin& origin) const {
+  return std::make_shared<CachedSpan>(CachedSpan{
+      .name = ComputeSpanName(identity),
+      .identity = identity,
+      .complete_byte_count =
+          context_.planner.CountSpanBytes(DecodePlan(origin.plan), DecodeSpan(identity))});
+}
+
 SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin) {
-  const std::string name = ComputeSpanName(identity);
-  std::shared_ptr<CachedSpan>& span = spans_[name];
-  if (!span) {
-    span = std::make_shared<CachedSpan>(CachedSpan{.name = name, .identity = identity});
-    span->complete_byte_count =
-        context_.planner.CountSpanBytes(DecodePlan(origin.plan), DecodeSpan(identity));
-  }
+  std::shared_ptr<CachedSpan>& span = spans_[ComputeSpanName(identity)];
+  if (!span) span = CreateDetachedSpan(identity, origin);
   span->origin = origin;
   span->response_ids.insert(origin.response_id);
   span->last_use_time = context_.GetTime();
@@ -49,13 +53,14 @@ bool SpanCache::AppendChunk(const std::string& name, int layer, SharedBytes byte
   return true;
 }
 
-std::vector<wire::SpanIdentity> SpanCache::ListUsableSpans(const Plan& plan,
-                                                           const std::string& block_keys) const {
+std::vector<wire::SpanIdentity> SpanCache::OfferUsableSpans(const Plan& plan,
+                                                            const std::string& block_keys) {
   std::vector<wire::SpanIdentity> identities;
   for (const auto& [name, span] : spans_) {
     if (IsComplete(*span) && !span->is_erased &&
         FindUsableEnd(span->identity, plan, block_keys) > span->identity.range().begin()) {
       identities.push_back(span->identity);
+      span->last_use_time = context_.GetTime();
     }
   }
   return identities;
@@ -80,27 +85,34 @@ void SpanCache::EraseDocument(const std::string& document_key) {
 void SpanCache::EvictSpans(int64_t limit_bytes) {
   const Instant now = context_.GetTime();
   std::vector<const CachedSpan*> unpinned;
-  int64_t unpinned_bytes = 0;
+  int64_t total_bytes = 0;
   for (auto& [name, span] : spans_) {
+    total_bytes += span->complete_byte_count;
     if (span.use_count() > 1) {
       span->last_use_time = now;
     } else {
       unpinned.push_back(span.get());
-      unpinned_bytes += EstimateBytes(*span, std::ssize(span->chunks));
     }
   }
   const Duration lifetime = ComputeCacheLifetime(context_.retention_period);
-  const auto is_useless = [&](const CachedSpan* span) {
-    return span->is_erased || !IsComplete(*span) || now - span->last_use_time > lifetime;
+  const auto is_reusable = [&](const CachedSpan* span) {
+    return !span->is_erased && IsComplete(*span) && now - span->last_use_time <= lifetime;
   };
+  // A span that was just used or offered can be the input of a placement that is about to start.
   // Among spans of equal age, later positions go first: they are unusable without earlier ones.
   std::ranges::stable_sort(unpinned, {}, [&](const CachedSpan* span) {
-    return std::tuple(!is_useless(span), span->last_use_time, -span->identity.range().begin());
+    return std::tuple(is_reusable(span), now - span->last_use_time < context_.timing.lease_duration,
+                      span->is_in_whole_context, span->last_use_time,
+                      -span->identity.range().begin());
   });
+  cached_context_bytes_ = 0;
   for (const CachedSpan* span : unpinned) {
-    if (unpinned_bytes <= limit_bytes && !is_useless(span)) break;
-    unpinned_bytes -= EstimateBytes(*span, std::ssize(span->chunks));
-    RemoveSpan(span->name);
+    if (total_bytes > limit_bytes || !is_reusable(span)) {
+      total_bytes -= span->complete_byte_count;
+      RemoveSpan(span->name);
+    } else if (span->is_in_whole_context) {
+      cached_context_bytes_ += span->complete_byte_count;
+    }
   }
 }
 

@@ -28,6 +28,9 @@ struct CachedSpan {
   std::vector<uint64_t> checksums;     // Of each chunk, when it was stored.
   int64_t complete_byte_count = 0;     // Of all layers.
   Instant last_use_time;
+  // This node has had the whole context with it, from which it answers a follow-up without a
+  // transfer.
+  bool is_in_whole_context = false;
   bool is_erased = false;  // Its document was deleted, so it is dropped with its last pin.
 };
 
@@ -44,6 +47,14 @@ class SpanCache {
   // Returns the span, and adds it without chunks if it is absent.
   SpanPin PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin);
 
+  // Returns a span without chunks that is outside the cache, so that its chunks can be discarded.
+  std::shared_ptr<CachedSpan> CreateDetachedSpan(const wire::SpanIdentity& identity,
+                                                 const SpanOrigin& origin) const;
+
+  void MarkAsWholeContext(const CachedSpan& span) {
+    spans_.at(span.name)->is_in_whole_context = true;
+  }
+
   // Returns null if the span is absent.
   SpanPin FindSpan(const std::string& name) const;
 
@@ -52,17 +63,18 @@ class SpanCache {
   // Stores the chunk and returns true if the span is present and `layer` is its next layer.
   bool AppendChunk(const std::string& name, int layer, SharedBytes bytes, uint64_t checksum);
 
-  // Returns the complete spans of which some part is usable for these tokens under `plan`.
-  std::vector<wire::SpanIdentity> ListUsableSpans(const Plan& plan,
-                                                  const std::string& block_keys) const;
+  // Returns the complete spans of which some part is usable for these tokens under `plan`. This
+  // counts as their use.
+  std::vector<wire::SpanIdentity> OfferUsableSpans(const Plan& plan, const std::string& block_keys);
 
   // Returns the keys of the documents that have spans cached for `response_id`.
   std::set<std::string> FindDocumentKeys(const std::string& response_id) const;
 
   void EraseDocument(const std::string& document_key);
 
-  // Drops the unpinned spans that are incomplete, erased or expired, and then the least recently
-  // used ones until the unpinned spans take at most `limit_bytes`.
+  // Drops the unpinned spans that are incomplete, erased or expired, and then others until all
+  // spans take at most `limit_bytes` when they are complete: parts of contexts before whole ones,
+  // and the least recently used first.
   void EvictSpans(int64_t limit_bytes);
 
   // Sends the changes since the last call to the scheduler, or all spans if it has changed.
@@ -73,6 +85,8 @@ class SpanCache {
   // Returns the size of `layer_count` of the span's chunks, from their mean size.
   int64_t EstimateBytes(const CachedSpan& span, int64_t layer_count) const;
   int64_t CountBytes() const;
+  // Returns the size of the unpinned spans of whole contexts, as of the latest EvictSpans.
+  int64_t GetCachedContextBytes() const { return cached_context_bytes_; }
 
  private:
   void RemoveSpan(const std::string& name);
@@ -80,6 +94,7 @@ class SpanCache {
   SessionContext& context_;
   std::map<std::string, std::shared_ptr<CachedSpan>> spans_;
   std::set<std::string> changed_names_;
+  int64_t cached_context_bytes_ = 0;
   std::pair<NodeId, uint64_t> informed_scheduler_;  // Its ID and incarnation.
 };
 

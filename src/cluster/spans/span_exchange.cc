@@ -81,11 +81,20 @@ bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chun
     RestartSubscriptions(sender);
     return false;
   }
-  return StoreChunk(chunk.name(), chunk.layer(), std::move(bytes), chunk.checksum());
+  bool is_stored = StoreChunk(chunk.name(), chunk.layer(), bytes, chunk.checksum());
+  for (const Subscription& subscription : subscriptions_) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    if (fetch && fetch->detached_span && fetch->span->name == chunk.name() &&
+        chunk.layer() == std::ssize(fetch->span->chunks) && !cache_.IsComplete(*fetch->span)) {
+      fetch->detached_span->chunks.push_back(bytes);
+      is_stored = true;
+    }
+  }
+  return is_stored;
 }
 
 void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
-  const SpanPin span = cache_.FindSpan(subscriber.name);
+  const SpanPin& span = subscriber.span = cache_.FindSpan(subscriber.name);
   for (; span && subscriber.next_layer < std::ssize(span->chunks); ++subscriber.next_layer) {
     const uint64_t checksum = span->checksums[subscriber.next_layer];
     if (ComputeChecksum(*span->chunks[subscriber.next_layer]) != checksum) {
@@ -147,6 +156,18 @@ void SpanExchange::HandleUnsubscription(const NodeId& sender,
 void SpanExchange::HandleConnectionReset(const NodeId& peer) {
   RemoveSubscribers([&](const auto& key, const Subscriber&) { return key.first == peer; });
   RestartSubscriptions(peer);
+}
+
+void SpanExchange::AddToLedger(MemoryLedger& ledger) const {
+  for (const auto& [key, subscriber] : subscribers_)
+    ledger.AddSpan(subscriber.GetRole(), subscriber.span);
+}
+
+bool SpanExchange::CancelTransfers(MemoryRole role) {
+  const size_t subscriber_count = subscribers_.size();
+  RemoveSubscribers(
+      [&](const auto&, const Subscriber& subscriber) { return subscriber.GetRole() == role; });
+  return subscribers_.size() < subscriber_count;
 }
 
 Duration SpanExchange::PredictTransferBacklog() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/lease.h"
+#include "cluster/spans/memory_ledger.h"
 #include "cluster/spans/span_cache.h"
 
 namespace seqsplit {
@@ -20,6 +21,8 @@ class SpanExchange {
     NodeId source;
     bool is_background = false;
     SendOrder order;  // The source adds each chunk's layer.
+    // Equal to `span` if that is outside the cache, and otherwise null.
+    std::shared_ptr<CachedSpan> detached_span;
   };
   // Keeps a fetch active, and its span pinned.
   using FetchHandle = std::shared_ptr<const Fetch>;
@@ -32,7 +35,7 @@ class SpanExchange {
   // Stores a chunk and sends it to subscribers. Returns false if it is not the span's next chunk.
   bool AddChunk(const std::string& name, int layer, SharedBytes bytes);
 
-  // Returns AddChunk's result; false for a chunk with a wrong checksum.
+  // Returns false unless the chunk has the right checksum and is the next one of a span.
   bool HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk, SharedBytes bytes);
   void HandleSubscription(const NodeId& sender, const wire::SpanSubscription& subscription);
   void HandleUnsubscription(const NodeId& sender, const wire::SpanUnsubscription& unsubscription);
@@ -42,6 +45,11 @@ class SpanExchange {
   // Returns how long this node's link needs, in its busier direction, for the chunks that tasks
   // here or elsewhere have subscribed to and not yet received.
   Duration PredictTransferBacklog() const;
+
+  // Adds the spans that are being sent, whose chunks the transport's queues keep in memory.
+  void AddToLedger(MemoryLedger& ledger) const;
+  // Cancels the outgoing transfers with `role`. Returns false if there is none.
+  bool CancelTransfers(MemoryRole role);
 
  private:
   struct Subscription {
@@ -58,6 +66,11 @@ class SpanExchange {
     int received_layer_count = 0;  // As of the latest renewal.
     uint64_t transfer_id = 0;
     Lease lease;
+    SpanPin span;  // Null while the cache lacks it.
+
+    MemoryRole GetRole() const {
+      return lane == Lane::kBulk ? MemoryRole::kPrefill : MemoryRole::kStandby;
+    }
   };
 
   bool StoreChunk(const std::string& name, int layer, SharedBytes bytes, uint64_t checksum);

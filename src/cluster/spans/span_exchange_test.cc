@@ -88,7 +88,7 @@ TEST_F(SpanExchangeTest, EvictsTheOldestUnpinnedSpanFirst) {
   const SpanPin pinned = cache_.FindSpan(AddCompleteSpan("alice"));
   const std::string older = AddCompleteSpan("bob");
   const std::string newer = AddCompleteSpan("carol");
-  cache_.EvictSpans(cache_.CountBytes() / 3);
+  cache_.EvictSpans(cache_.CountBytes() * 2 / 3);
   EXPECT_NE(cache_.FindSpan(pinned->name), nullptr);
   EXPECT_EQ(cache_.FindSpan(older), nullptr);
   EXPECT_NE(cache_.FindSpan(newer), nullptr);

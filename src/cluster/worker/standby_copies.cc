@@ -1,9 +1,11 @@
 #include "cluster/worker/standby_copies.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "cluster/spans/span_identity.h"
+#include "cluster/worker/session_spans.h"
 
 namespace seqsplit {
 namespace {
@@ -17,34 +19,43 @@ SendOrder GetCopyOrder(bool is_initial, int rank, const wire::SpanIdentity& span
   return {.priority = DecodeSpan(span).kind == ContextKind::kRows ? 2 : 1};
 }
 
-}  // namespace
-
-SpanExchange::FetchHandle StandbyCopies::StartFetch(const NodeId& owner,
-                                                    const wire::StandbyUpdate& update,
-                                                    bool is_initial, SpanPin span) {
-  const bool has_other_source = is_initial && context_.view.IsReachable(update.source());
-  const SendOrder order = GetCopyOrder(is_initial, update.rank(), span->identity);
-  return exchange_.StartFetch({.span = std::move(span),
-                               .source = has_other_source ? update.source() : owner,
-                               .is_background = true,
-                               .order = order});
+bool HasRoomForCopy(const MemoryLedger& ledger, MemoryRole role) {
+  if (role == MemoryRole::kStandby)
+    return ledger.CountReservedBytes() <= ledger.GetBudgetBytes() && ledger.CanTakeOverSessions();
+  return static_cast<double>(ledger.CountBytes(MemoryRole::kSpare)) <=
+         (1 - kMinFreeShareForNewSpare) * static_cast<double>(ledger.GetBudgetBytes());
 }
 
+}  // namespace
+
 void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate& update,
-                                 int64_t available_bytes) {
-  Copy& copy = copies_.try_emplace({owner, update.copy_id()}, Copy{Lease(context_)}).first->second;
+                                 const std::function<MemoryLedger()>& build_ledger) {
+  const CopyKey key(owner, update.copy_id());
+  if (update.has_ended()) {
+    copies_.erase(key);
+    return;
+  }
+  Copy& copy = copies_.try_emplace(key, Copy{Lease(context_)}).first->second;
   copy.lease.Renew();
+  copy.role = update.rank() == 0 ? MemoryRole::kStandby : MemoryRole::kSpare;
+  copy.cache_bytes = update.cache_bytes();
+  copy.growth_bytes = update.growth_bytes();
   if (update.has_plan()) {
     copy.origin = {update.response_id(), update.document_key(), update.plan()};
     copy.initial_span_count = update.spans_size();
   }
-  // The source and the order change when the session loses another standby.
-  for (size_t index = 0; index < copy.fetches.size(); ++index) {
-    SpanExchange::FetchHandle& fetch = copy.fetches[index];
-    if (cache_.IsComplete(*fetch->span)) continue;
-    fetch = StartFetch(owner, update, index < copy.initial_span_count, fetch->span);
-  }
+  const bool is_new = copy.fetches.empty();
+  PinNewSpans(update, copy);
+  if (is_new && !HasRoomForCopy(build_ledger(), copy.role)) return RefuseCopy(key);
+  if (!update.is_in_prefill()) StartFetches(owner, update, copy);
 
+  wire::StandbyStatus& status = *context_.AddMessage(owner).mutable_standby_status();
+  status.set_copy_id(update.copy_id());
+  status.set_known_span_count(static_cast<int>(copy.fetches.size()));
+  status.set_complete_span_count(CountCompleteSpans(copy));
+}
+
+void StandbyCopies::PinNewSpans(const wire::StandbyUpdate& update, Copy& copy) {
   const Plan plan = DecodePlan(copy.origin.plan);
   const ModelShape& model = context_.GetModel();
   const bool is_valid =
@@ -52,22 +63,45 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
       ValidatePlan(plan, plan.slices.back().end, model.layer_count * model.kv_head_count);
   for (int64_t index = std::ssize(copy.fetches) - update.first_span_index();
        is_valid && index >= 0 && index < update.spans_size(); ++index) {
-    const wire::SpanIdentity& identity = update.spans(static_cast<int>(index));
-    const int64_t byte_count = context_.planner.CountSpanBytes(plan, DecodeSpan(identity));
-    if (byte_count > available_bytes) break;
-    available_bytes -= byte_count;
-    copy.reserved_bytes += byte_count;
-    copy.fetches.push_back(StartFetch(owner, update, copy.fetches.size() < copy.initial_span_count,
-                                      cache_.PinSpan(identity, copy.origin)));
+    // A fetch from this node subscribes to nothing.
+    copy.fetches.push_back(exchange_.StartFetch(
+        {.span = cache_.PinSpan(update.spans(static_cast<int>(index)), copy.origin),
+         .source = context_.view.self}));
   }
+}
 
-  wire::StandbyStatus& status = *context_.AddMessage(owner).mutable_standby_status();
-  status.set_copy_id(update.copy_id());
-  status.set_known_span_count(static_cast<int>(copy.fetches.size()));
-  // New blocks are copied first, and must not count in place of a large initial span.
+// The sources and the order change when the session loses another standby.
+void StandbyCopies::StartFetches(const NodeId& owner, const wire::StandbyUpdate& update,
+                                 Copy& copy) {
+  for (size_t index = 0; index < copy.fetches.size(); ++index) {
+    const SpanPin span = copy.fetches[index]->span;
+    if (update.has_owner_released_spans()) cache_.MarkAsWholeContext(*span);
+    if (cache_.IsComplete(*span)) continue;
+    const bool is_initial = index < copy.initial_span_count;
+    const auto span_source = update.span_sources().find(static_cast<int>(index));
+    const bool has_other_source = is_initial && context_.view.IsReachable(update.source());
+    copy.fetches[index] = exchange_.StartFetch(
+        {.span = span,
+         .source = span_source != update.span_sources().end() ? span_source->second
+                   : has_other_source                         ? update.source()
+                                                              : owner,
+         .is_background = true,
+         .order = GetCopyOrder(is_initial, update.rank(), span->identity)});
+  }
+}
+
+// New blocks are copied first, and must not count in place of a large initial span.
+int StandbyCopies::CountCompleteSpans(const Copy& copy) const {
   const auto incomplete = std::ranges::find_if_not(
       copy.fetches, [&](const auto& fetch) { return cache_.IsComplete(*fetch->span); });
-  status.set_complete_span_count(static_cast<int>(incomplete - copy.fetches.begin()));
+  return static_cast<int>(incomplete - copy.fetches.begin());
+}
+
+void StandbyCopies::RefuseCopy(const CopyKey& key) {
+  wire::StandbyStatus& status = *context_.AddMessage(key.first).mutable_standby_status();
+  status.set_copy_id(key.second);
+  status.set_lacks_memory(true);
+  copies_.erase(copies_.find(key));
 }
 
 void StandbyCopies::HandleTick() {
@@ -79,10 +113,39 @@ void StandbyCopies::RemoveResponse(const std::string& response_id) {
                 [&](const auto& entry) { return entry.second.origin.response_id == response_id; });
 }
 
-int64_t StandbyCopies::CountReservedBytes() const {
-  int64_t byte_count = 0;
-  for (const auto& [key, copy] : copies_) byte_count += copy.reserved_bytes;
-  return byte_count;
+void StandbyCopies::MarkAsTakenOver(const std::string& response_id) {
+  for (auto& [key, copy] : copies_) {
+    if (copy.origin.response_id == response_id) copy.role = MemoryRole::kSpare;
+  }
+}
+
+void StandbyCopies::AddToLedger(MemoryLedger& ledger) const {
+  for (const auto& [key, copy] : copies_) {
+    for (const SpanExchange::FetchHandle& fetch : copy.fetches)
+      ledger.AddSpan(copy.role, fetch->span);
+    if (copy.role != MemoryRole::kStandby) continue;
+    ledger.AddGrowthBytes(copy.growth_bytes);
+    ledger.AddTakeoverBytes(key.first, copy.cache_bytes);
+  }
+}
+
+// The copies of a silent owner go last, because their takeovers are about to start. Unfinished
+// copies go first, and then large ones, so that the fewest sessions lose their standby.
+bool StandbyCopies::DropCopy(MemoryRole role) {
+  const auto dropped = std::ranges::min_element(copies_, {}, [&](const auto& entry) {
+    const auto& [key, copy] = entry;
+    return std::tuple(copy.role != role, !context_.view.IsResponsive(key.first),
+                      std::cmp_greater_equal(CountCompleteSpans(copy), copy.initial_span_count),
+                      -copy.cache_bytes);
+  });
+  if (dropped == copies_.end() || dropped->second.role != role) return false;
+  if (role == MemoryRole::kStandby) {
+    context_.AddLogEntry(LogEntry::Level::kWarning,
+                         "the standby copy of response {} is dropped: streams need its memory",
+                         dropped->second.origin.response_id);
+  }
+  RefuseCopy(dropped->first);
+  return true;
 }
 
 }  // namespace seqsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <utility>
@@ -16,30 +17,41 @@ class StandbyCopies {
   StandbyCopies(SessionContext& context, SpanCache& cache, SpanExchange& exchange)
       : context_(context), cache_(cache), exchange_(exchange) {}
 
-  // Spans that would exceed `available_bytes` are not copied.
+  // Refuses a new copy unless the ledger, which `build_ledger` returns with it, has room for it. An
+  // accepted copy grows until DropCopy.
   void HandleUpdate(const NodeId& owner, const wire::StandbyUpdate& update,
-                    int64_t available_bytes);
+                    const std::function<MemoryLedger()>& build_ledger);
   void HandleTick();
   void RemoveResponse(const std::string& response_id);
+  // Makes the copies of a response that this node now owns spares, so that they reserve nothing.
+  void MarkAsTakenOver(const std::string& response_id);
 
-  int64_t CountReservedBytes() const;
+  void AddToLedger(MemoryLedger& ledger) const;
+  // Drops one copy with `role` and tells its owner. Returns false if there is none.
+  bool DropCopy(MemoryRole role);
 
  private:
+  using CopyKey = std::pair<NodeId, uint64_t>;  // The owner and its copy ID.
   struct Copy {
     Lease lease;
     SpanOrigin origin;
     std::vector<SpanExchange::FetchHandle> fetches;
     size_t initial_span_count = 0;  // Later spans are the session's new blocks.
-    int64_t reserved_bytes = 0;
+    MemoryRole role = MemoryRole::kStandby;
+    // As in wire::StandbyUpdate.
+    int64_t cache_bytes = 0;
+    int64_t growth_bytes = 0;
   };
 
-  SpanExchange::FetchHandle StartFetch(const NodeId& owner, const wire::StandbyUpdate& update,
-                                       bool is_initial, SpanPin span);
+  void PinNewSpans(const wire::StandbyUpdate& update, Copy& copy);
+  void StartFetches(const NodeId& owner, const wire::StandbyUpdate& update, Copy& copy);
+  int CountCompleteSpans(const Copy& copy) const;
+  void RefuseCopy(const CopyKey& key);
 
   SessionContext& context_;
   SpanCache& cache_;
   SpanExchange& exchange_;
-  std::map<std::pair<NodeId, uint64_t>, Copy> copies_;  // By owner and copy ID.
+  std::map<CopyKey, Copy> copies_;
 };
 
 }  // namespace seqsplit

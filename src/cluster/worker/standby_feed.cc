@@ -11,11 +11,15 @@ StandbyFeed::StandbyFeed(SessionContext& context, NodeId standby)
       copy_id_(context.CreateId()),
       lease_(context) {}
 
-void StandbyFeed::SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans,
-                             int rank) {
-  if (!lease_.RenewIfDue(/*reports_progress=*/!IsReady()) && sent_span_count_ == std::ssize(spans))
+void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& session, int rank,
+                             const NodeId& ready_standby) {
+  const std::vector<SessionSpans::Span>& spans = session.spans;
+  if (!lease_.RenewIfDue(/*reports_progress=*/!IsReady() && !is_in_prefill_) &&
+      sent_span_count_ == std::ssize(spans) && is_in_prefill_ == session.is_in_prefill) {
     return;
+  }
   sent_span_count_ = static_cast<int>(spans.size());
+  is_in_prefill_ = session.is_in_prefill;
 
   wire::StandbyUpdate& update = *context_->AddMessage(standby_).mutable_standby_update();
   update.set_copy_id(copy_id_);
@@ -23,11 +27,26 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin
   update.set_document_key(origin.document_key);
   update.set_source(source_);
   update.set_rank(rank);
+  update.set_is_in_prefill(is_in_prefill_);
+  update.set_has_owner_released_spans(session.HasReleasedSpans());
+  update.set_cache_bytes(session.cache_bytes);
+  update.set_growth_bytes(session.growth_bytes);
+  for (int index = complete_span_count_; index < sent_span_count_; ++index) {
+    if (spans[index].pin) continue;
+    (*update.mutable_span_sources())[index] =
+        ready_standby.empty() ? spans[index].standby_source : ready_standby;
+  }
   if (known_span_count_ == 0) *update.mutable_plan() = origin.plan;
   update.set_first_span_index(known_span_count_);
   for (int index = known_span_count_; index < sent_span_count_; ++index) {
-    *update.add_spans() = spans[index]->identity;
+    *update.add_spans() = spans[index].identity;
   }
+}
+
+void StandbyFeed::SendEnd() {
+  wire::StandbyUpdate& update = *context_->AddMessage(standby_).mutable_standby_update();
+  update.set_copy_id(copy_id_);
+  update.set_has_ended(true);
 }
 
 bool StandbyFeed::HandleStatus(const NodeId& sender, const wire::StandbyStatus& status) {
@@ -37,7 +56,9 @@ bool StandbyFeed::HandleStatus(const NodeId& sender, const wire::StandbyStatus& 
     completed_round_count_ = 0;
   }
   known_span_count_ = std::clamp(status.known_span_count(), 0, sent_span_count_);
-  if (IsReady() || status.complete_span_count() < awaited_span_count_) return false;
+  complete_span_count_ = std::min(status.complete_span_count(), known_span_count_);
+  if (is_in_prefill_ || IsReady() || status.complete_span_count() < awaited_span_count_)
+    return false;
   if (awaited_span_count_ > 0) ++completed_round_count_;
   if (status.complete_span_count() >= sent_span_count_) completed_round_count_ = kCopyRoundCount;
   awaited_span_count_ = sent_span_count_;

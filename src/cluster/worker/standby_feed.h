@@ -1,9 +1,7 @@
 #pragma once
 
-#include <vector>
-
 #include "cluster/lease.h"
-#include "cluster/spans/span_cache.h"
+#include "cluster/worker/session_spans.h"
 
 namespace seqsplit {
 
@@ -12,14 +10,19 @@ class StandbyFeed {
  public:
   StandbyFeed(SessionContext& context, NodeId standby);
 
-  // Sends an update if one is due. `spans` only ever grows. `rank` is as in StandbyUpdate.
-  void SendUpdate(const SpanOrigin& origin, const std::vector<SpanPin>& spans, int rank);
+  // Sends an update if one is due. `rank` is as in StandbyUpdate. `ready_standby` provides the
+  // spans that the owner has released, and may be empty.
+  void SendUpdate(const SpanOrigin& origin, const SessionSpans& session, int rank,
+                  const NodeId& ready_standby);
+
+  void SendEnd();
 
   // Returns true if the standby has just become ready.
   bool HandleStatus(const NodeId& sender, const wire::StandbyStatus& status);
 
   const NodeId& GetStandby() const { return standby_; }
   uint64_t GetCopyId() const { return copy_id_; }
+  int GetCompleteSpanCount() const { return complete_span_count_; }
 
   // The node from which the standby fetches the session's initial spans.
   const NodeId& GetSource() const { return source_; }
@@ -39,6 +42,8 @@ class StandbyFeed {
   uint64_t copy_id_;
   int sent_span_count_ = 0;
   int known_span_count_ = 0;
+  int complete_span_count_ = 0;
+  bool is_in_prefill_ = true;   // As of the latest update.
   int awaited_span_count_ = 0;  // The current round ends when this many spans are complete.
   int completed_round_count_ = 0;
   Lease lease_;

@@ -9,12 +9,12 @@ class StandbyFeedTest : public SessionTest {
  protected:
   // Sends an update with `span_count` spans, and handles the standby's reply to it.
   void ExchangeUpdate(int span_count, int complete_span_count, int known_span_count) {
-    for (int index = static_cast<int>(spans_.size()); index < span_count; ++index) {
+    for (int index = static_cast<int>(session_.spans.size()); index < span_count; ++index) {
       const ContextSpan span{ContextKind::kRows, {index * 64, index * 64 + 64}};
-      spans_.push_back(cache_.PinSpan(IdentifyHeaderSpan(header_, span), origin_));
+      session_.AddSpan(cache_.PinSpan(IdentifyHeaderSpan(header_, span), origin_));
     }
     core_.now += std::chrono::seconds(1);
-    feed_.SendUpdate(origin_, spans_, /*rank=*/0);
+    feed_.SendUpdate(origin_, session_, /*rank=*/0, /*ready_standby=*/{});
     wire::StandbyStatus status;
     status.set_copy_id(
         TakeMessage(wire::SessionMessage::kStandbyUpdate).standby_update().copy_id());
@@ -26,7 +26,7 @@ class StandbyFeedTest : public SessionTest {
   wire::ResponseHeader header_ = MakeHeader(1024, 1024);
   SpanOrigin origin_{header_.response_id(), "document", header_.plan()};
   SpanCache cache_{context_};
-  std::vector<SpanPin> spans_;
+  SessionSpans session_;
   StandbyFeed feed_{context_, "n1"};
 };
 

@@ -16,7 +16,8 @@ constexpr double kProposalBonus = 0.9;
 constexpr int kTokenCountPerSpare = 256;
 // A copy takes up to half a CPU at each end, so a second spare waits for any longer prefill.
 constexpr Duration kMaxBacklogForNewSpare = std::chrono::milliseconds(300);
-constexpr double kMinFreeShareForNewSpare = 0.4;
+// With less of its budget free, a node takes only small tasks of a prefill.
+constexpr double kPreferredFreeShare = 0.15;
 // The owner's unfinished copies to the fastest link. A slower link gets proportionally fewer.
 constexpr double kMaxCopyCountToFastestLink = 2.2;
 // A node's own session delays a takeover by this share of another takeover.
@@ -35,14 +36,42 @@ class StandbySelector {
   // Adds one standby if the session has exactly `standby_count`.
   void AddStandby(const OwnedSession& session, int standby_count) {
     const std::vector<StandbyFeed>& feeds = session.standbys->GetFeeds();
-    if (std::ssize(feeds) != standby_count) return;
+    if (std::ssize(feeds) != standby_count || !session.can_be_copied) return;
     const NodeId node = feeds.empty() ? SelectFirstStandby(session) : SelectSpare(session);
     if (node.empty()) return;
     session.standbys->AddStandby(node);
     CountFeed(feeds.back());
   }
 
+  // A full node drops standby copies when its answers outgrow their reservations, so the copy moves
+  // before that.
+  void ReplaceFullStandby(const OwnedSession& session) {
+    StandbySet& standbys = *session.standbys;
+    const std::vector<StandbyFeed>& feeds = standbys.GetFeeds();
+    if (feeds.empty() || !feeds.front().IsReady()) return;
+    if (GetFreeShare(standbys.GetFirstStandby(), 0) > 0) return standbys.SetSuccessor({});
+    if (feeds.size() > 1) return;
+    const NodeId node = SelectFirstStandby(session);
+    if (node.empty() || unfinished_copy_counts_[node] > 0 || IsOnOwnerMachine(node)) return;
+    standbys.SetSuccessor(node);
+    CountFeed(feeds.back());
+  }
+
  private:
+  double GetFreeShare(const NodeId& node, int64_t added_bytes) const {
+    return ComputeFreeMemoryShare(view_.nodes.at(node), added_bytes);
+  }
+
+  // The proposed node's reservations can include spans of the session.
+  bool HasMemory(const NodeId& node, const OwnedSession& session) const {
+    const NodeView& state = view_.nodes.at(node);
+    const SessionMemory& memory = state.session_memory;
+    return node == session.standbys->GetProposedNode() ||
+           (GetFreeShare(node, session.memory_bytes) >= 0 &&
+            memory.stream_bytes + memory.GetTakeoverBytes(view_.self) + session.cache_bytes <=
+                state.memory_budget_bytes);
+  }
+
   void CountFeed(const StandbyFeed& feed) {
     ++session_counts_[feed.GetStandby()];
     if (!feed.IsReady()) ++unfinished_copy_counts_[feed.GetStandby()];
@@ -59,7 +88,8 @@ class StandbySelector {
   std::vector<NodeId> ListCandidates(const OwnedSession& session) const {
     std::vector<NodeId> nodes;
     for (const auto& [node, state] : view_.nodes) {
-      if (node != view_.self && state.AcceptsTasks() &&
+      if (node != view_.self && state.AcceptsTasks() && HasMemory(node, session) &&
+          !session.standbys->LacksMemory(node) &&
           std::ranges::count(session.standbys->GetFeeds(), node, &StandbyFeed::GetStandby) == 0) {
         nodes.push_back(node);
       }
@@ -67,9 +97,9 @@ class StandbySelector {
     return nodes;
   }
 
-  // Prefers another machine, then free memory, then a holder. A node takes sessions over one after
-  // another, so they are spread, by the square of the link rate: a slower link also spends longer
-  // on prefills, to which copies yield.
+  // Prefers another machine, then a holder, then free memory behind a fast link. A node takes
+  // sessions over one after another, so they are spread, by the square of the link rate: a slower
+  // link also spends longer on prefills, to which copies yield.
   NodeId SelectFirstStandby(const OwnedSession& session) {
     const std::vector<NodeId> nodes = ListCandidates(session);
     if (nodes.empty()) return {};
@@ -77,9 +107,9 @@ class StandbySelector {
       const double session_count =
           1 + session_counts_[node] -
           (node == session.standbys->GetProposedNode() ? kProposalBonus : 0);
-      return std::tuple(IsOnOwnerMachine(node),
-                        ComputeFreeMemoryShare(view_.nodes.at(node), session.memory_bytes) < 0,
-                        !session.standbys->IsHolder(node),
+      const bool is_preferred = !slow_link_nodes_.contains(node) &&
+                                GetFreeShare(node, session.memory_bytes) >= kPreferredFreeShare;
+      return std::tuple(IsOnOwnerMachine(node), !session.standbys->IsHolder(node), !is_preferred,
                         session_count / std::pow(GetLinkRate(node), 2));
     });
   }
@@ -96,8 +126,7 @@ class StandbySelector {
     std::erase_if(nodes, [&](const NodeId& node) {
       return (!needs_copy && !standbys.IsHolder(node)) || IsOnOwnerMachine(node) ||
              slow_link_nodes_.contains(node) ||
-             ComputeFreeMemoryShare(view_.nodes.at(node), session.memory_bytes) <
-                 kMinFreeShareForNewSpare;
+             GetFreeShare(node, session.memory_bytes) < kMinFreeShareForNewSpare;
     });
     if (nodes.empty()) return {};
     const auto get_rate = [&](const NodeId& node) { return GetLinkRate(node); };
@@ -154,6 +183,7 @@ void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessi
   for (int standby_count = 0; standby_count < StandbySet::kMaxStandbyCount; ++standby_count) {
     for (const OwnedSession& session : sessions) selector.AddStandby(session, standby_count);
   }
+  for (const OwnedSession& session : sessions) selector.ReplaceFullStandby(session);
   DivideTakeovers(view, slow_link_nodes, sessions);
 }
 

@@ -10,12 +10,14 @@ namespace seqsplit {
 // One session of the owner, `view.self`.
 struct OwnedSession {
   StandbySet* standbys = nullptr;
-  int64_t memory_bytes = 0;
-  int token_count = 0;  // Of its answer so far.
+  int64_t memory_bytes = 0;  // Of one copy.
+  int token_count = 0;       // Of its answer so far.
+  int64_t cache_bytes = 0;   // What a takeover needs.
+  bool can_be_copied = true;
 };
 
-// Replaces the lost standbys of all of an owner's sessions, adds spares, and divides the takeovers
-// among the ready standbys. See journal/spare-standbys.md.
+// Replaces the standbys of an owner's sessions that are lost or whose node is full, adds spares,
+// and divides the takeovers among the ready standbys. See journal/spare-standbys.md.
 void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions);
 
 }  // namespace seqsplit

@@ -1,15 +1,17 @@
 #include "cluster/worker/standby_set.h"
 
 #include <algorithm>
+#include <ranges>
 #include <string>
 #include <tuple>
+#include <utility>
 
 #include "cluster/node_draw.h"
 
 namespace seqsplit {
 namespace {
 
-// A node with less free memory than this loses its spare copies, so that they refuse no request.
+// A node with less free memory than this loses its spare copies.
 constexpr double kMinFreeShareWithSpares = 0.25;
 
 }  // namespace
@@ -34,6 +36,34 @@ bool StandbySet::IsHolder(const NodeId& node) const {
   const auto found = holder_incarnations_.find(node);
   return found != holder_incarnations_.end() && context_.view.IsReachable(node) &&
          found->second == context_.view.nodes.at(node).incarnation;
+}
+
+bool StandbySet::LacksMemory(const NodeId& node) const {
+  const auto found = refusal_times_.find(node);
+  return found != refusal_times_.end() &&
+         context_.GetTime() - found->second < context_.timing.lease_duration;
+}
+
+// A spare does not count, because any request can reclaim it.
+int StandbySet::CountCopiedSpans() const {
+  return !feeds_.empty() && feeds_.front().IsReady() ? feeds_.front().GetCompleteSpanCount() : 0;
+}
+
+bool StandbySet::CanCopySession(const SessionSpans& session) const {
+  return std::ranges::all_of(session.spans | std::views::drop(CountCopiedSpans()),
+                             [&](const SessionSpans::Span& span) {
+                               return span.pin || context_.view.IsReachable(span.standby_source);
+                             });
+}
+
+void StandbySet::SetSuccessor(const NodeId& node) {
+  if (successor_ != move_target_) RemoveStandby(successor_);
+  successor_ = node;
+  if (!node.empty()) AddStandby(node);
+}
+
+void StandbySet::RemoveStandby(const NodeId& node) {
+  std::erase_if(feeds_, [&](const StandbyFeed& feed) { return feed.GetStandby() == node; });
 }
 
 void StandbySet::AddStandby(const NodeId& node) {
@@ -72,7 +102,7 @@ void StandbySet::RemoveUnusableStandbys(const std::set<NodeId>& slow_link_nodes)
   for (StandbyFeed& feed : feeds_) {
     const NodeId& node = feed.GetStandby();
     if (!view.AcceptsTasks(node)) continue;
-    if (node != move_target_) {
+    if (node != move_target_ && node != successor_) {
       const bool can_be_spare =
           ComputeFreeMemoryShare(view.nodes.at(node), 0) >= kMinFreeShareWithSpares &&
           !slow_link_nodes.contains(node) && !slow_link_nodes.contains(view.self);
@@ -82,6 +112,7 @@ void StandbySet::RemoveUnusableStandbys(const std::set<NodeId>& slow_link_nodes)
     kept_feeds.push_back(std::move(feed));
   }
   feeds_ = std::move(kept_feeds);
+  if (!view.AcceptsTasks(successor_) || successor_ == GetFirstStandby()) successor_.clear();
 }
 
 // Draws a node in proportion to its uplink's rate, so that the copies of all sessions share the
@@ -95,21 +126,30 @@ NodeId StandbySet::SelectSource(const StandbyFeed& feed) const {
   });
 }
 
-void StandbySet::SendUpdates(const SpanOrigin& origin, const std::vector<SpanPin>& spans) {
+void StandbySet::SendUpdates(const SpanOrigin& origin, const SessionSpans& session) {
+  const NodeId ready_standby = CountCopiedSpans() > 0 ? GetFirstStandby() : NodeId();
   for (int index = 0; index < std::ssize(feeds_); ++index) {
     StandbyFeed& feed = feeds_[index];
     if (!feed.IsReady()) feed.SetSource(SelectSource(feed));
-    feed.SendUpdate(origin, spans, feed.GetStandby() == move_target_ ? 0 : index);
+    const bool is_reserved = feed.GetStandby() == move_target_ || feed.GetStandby() == successor_;
+    feed.SendUpdate(origin, session, is_reserved ? 0 : index, ready_standby);
   }
 }
 
 bool StandbySet::HandleStatus(const NodeId& sender, const wire::StandbyStatus& status) {
   const auto feed = std::ranges::find(feeds_, sender, &StandbyFeed::GetStandby);
   if (feed == feeds_.end()) return false;
+  if (status.lacks_memory() && status.copy_id() == feed->GetCopyId()) {
+    refusal_times_[sender] = context_.GetTime();
+    if (sender == successor_) successor_.clear();
+    feeds_.erase(feed);
+    return true;
+  }
   const bool was_ready = feed->IsReady();
   const bool has_become_ready = feed->HandleStatus(sender, status);
   if (feed->IsReady() != was_ready) SortFeeds();
   if (has_become_ready) AddHolder(sender);
+  if (has_become_ready && sender == successor_) PreferStandby(std::exchange(successor_, {}));
   return has_become_ready;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -17,6 +18,8 @@ class StandbySet {
   StandbySet(SessionContext& context, const wire::JobAssignment& assignment);
 
   void AddStandby(const NodeId& node);
+  // Adds a standby that replaces the first one when it is ready. An empty `node` abandons that.
+  void SetSuccessor(const NodeId& node);
   // Adds `target` if it accepts tasks. Any other value abandons an unfinished copy to the last one.
   void SetMoveTarget(const NodeId& target);
   // Moves `node` to the front if it is a ready standby, unless a ready move target is there.
@@ -25,9 +28,10 @@ class StandbySet {
   // or are behind a slow link.
   void RemoveUnusableStandbys(const std::set<NodeId>& slow_link_nodes);
 
-  // Sends the updates that are due. `spans` only ever grows.
-  void SendUpdates(const SpanOrigin& origin, const std::vector<SpanPin>& spans);
-  // Returns true if a standby has just become ready.
+  // Sends the updates that are due.
+  void SendUpdates(const SpanOrigin& origin, const SessionSpans& session);
+  void SendEnd() { std::ranges::for_each(feeds_, &StandbyFeed::SendEnd); }
+  // Returns true if a standby has just become ready, or was removed for lack of memory.
   bool HandleStatus(const NodeId& sender, const wire::StandbyStatus& status);
   void AddToReport(wire::JobReport& report) const;
 
@@ -38,16 +42,25 @@ class StandbySet {
   const NodeId& GetProposedNode() const { return proposed_node_; }
   // True if `node` had nearly all of the session's spans, and has not restarted since.
   bool IsHolder(const NodeId& node) const;
+  // True if `node` has recently refused or dropped a copy.
+  bool LacksMemory(const NodeId& node) const;
+  // Returns how many of the session's first spans the first standby has confirmed, if it is ready.
+  int CountCopiedSpans() const;
+  // True if a new standby has a source for each span.
+  bool CanCopySession(const SessionSpans& session) const;
 
  private:
   void AddHolder(const NodeId& node);
   void SortFeeds();
+  void RemoveStandby(const NodeId& node);
   NodeId SelectSource(const StandbyFeed& feed) const;
 
   SessionContext& context_;
   std::vector<StandbyFeed> feeds_;
   NodeId proposed_node_;
   NodeId move_target_;
+  NodeId successor_;
+  std::map<NodeId, Instant> refusal_times_;
   std::map<NodeId, uint64_t> holder_incarnations_;
 };
 

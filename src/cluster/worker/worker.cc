@@ -10,9 +10,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr Duration kEvictionInterval = std::chrono::milliseconds(200);
-// Unpinned spans take at most this part of the memory budget, and only what no job has reserved.
-constexpr int kCacheBudgetDivisor = 4;
 constexpr double kDecodeSampleWeight = 0.05;
 constexpr double kMinDecodeTimeFactor = 0.25;
 constexpr double kMaxDecodeTimeFactor = 8;
@@ -30,7 +27,7 @@ Worker::Worker(SessionContext& context)
       head_service_(context, cache_, exchange_),
       head_scheduler_(context, {std::bind_front(&Worker::ListHeadCandidates, this),
                                 std::bind_front(&Worker::RecordHeadMove, this)}),
-      next_eviction_time_(context.GetTime()) {}
+      next_reclaim_time_(context.GetTime()) {}
 
 void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& message,
                            SharedBytes attachment) {
@@ -51,7 +48,10 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       }
       return;
     case wire::SessionMessage::kStandbyUpdate:
-      return standby_copies_.HandleUpdate(sender, message.standby_update(), CountAvailableBytes());
+      standby_copies_.HandleUpdate(sender, message.standby_update(),
+                                   std::bind_front(&Worker::BuildLedger, this));
+      if (!message.standby_update().spans().empty()) ReclaimMemory();
+      return;
     case wire::SessionMessage::kStandbyStatus:
       for (auto& [key, job] : jobs_) {
         if (job.GetStandbys().HandleStatus(sender, message.standby_status())) job.SendReport();
@@ -60,7 +60,9 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
     case wire::SessionMessage::kMoveAdviceForOwner:
       return ForwardMoveAdvice(message.move_advice_for_owner());
     case wire::SessionMessage::kHeadLease:
-      return head_service_.HandleLease(sender, message.head_lease(), CountAvailableBytes());
+      return head_service_.HandleLease(
+          sender, message.head_lease(),
+          context_.GetSelf().memory_budget_bytes - BuildLedger().CountReservedBytes());
     case wire::SessionMessage::kHeadLeaseStatus:
       return head_scheduler_.HandleStatus(sender, message.head_lease_status());
     case wire::SessionMessage::kHeadRelease:
@@ -70,7 +72,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       return head_scheduler_.HandleReply(sender, message.head_message(), std::move(attachment));
     case wire::SessionMessage::kDocumentErasure:
       cache_.EraseDocument(message.document_erasure().document_key());
-      return EvictSpans();
+      return ReclaimMemory();
     default:
       return;
   }
@@ -80,20 +82,24 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
   const JobKey key(gateway, assignment.job_id());
   if (!jobs_.contains(key)) AdoptOrphanedJob(key, assignment);
   if (!jobs_.contains(key)) {
-    Status status = CheckReservation(assignment);
+    Status status = CheckDeadline(assignment);
     if (status) {
       status = jobs_.try_emplace(key, context_, cache_, exchange_, gateway, assignment)
-                   .first->second.StartTasks(assignment);
+                   .first->second.OpenTasks(assignment);
     }
     if (status) status = CheckLocalInputs(jobs_.at(key));
+    if (status) status = CheckMemory(jobs_.at(key));
     if (!status) {
       RemoveJob(key);
       return SendFailureReport(key, wire::JobReport::STATE_REFUSED, status.error().message);
     }
-    EvictSpans();
+    WorkerJob& job = jobs_.at(key);
+    if (job.HasSession()) standby_copies_.MarkAsTakenOver(job.GetResponseId());
+    job.StartTasks(/*is_memory_short=*/!BuildLedger().FitsBudget(MemoryRole::kDuplicate));
   }
   MaintainStandbys();
   jobs_.at(key).SendReport();
+  ReclaimMemory();
 }
 
 void Worker::RemoveJob(const JobKey& key) {
@@ -120,11 +126,14 @@ Status Worker::CheckLocalInputs(const WorkerJob& job) const {
 void Worker::MaintainStandbys() {
   std::vector<OwnedSession> sessions;
   for (auto& [key, job] : jobs_) {
-    if (const std::optional<int64_t> memory_bytes = job.FindSessionBytes()) {
-      sessions.push_back({.standbys = &job.GetStandbys(),
-                          .memory_bytes = *memory_bytes,
-                          .token_count = job.CountTokens()});
-    }
+    // An answer of one token never decodes.
+    if (!job.HasSession() || job.CountTokens() + job.CountRemainingTokens() <= 1) continue;
+    const SessionSpans& session = job.GetSession();
+    sessions.push_back({.standbys = &job.GetStandbys(),
+                        .memory_bytes = session.CountCopyBytes(),
+                        .token_count = job.CountTokens(),
+                        .cache_bytes = session.cache_bytes,
+                        .can_be_copied = job.GetStandbys().CanCopySession(session)});
   }
   AssignStandbys(context_.view, sessions);
 }
@@ -136,6 +145,18 @@ std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(
   });
 }
 
+void Worker::AddHoldings(const wire::HoldingsQuery& query, wire::HoldingsReply& reply) {
+  for (wire::SpanIdentity& span :
+       cache_.OfferUsableSpans(DecodePlan(query.plan()), query.block_keys()))
+    *reply.add_spans() = std::move(span);
+  const auto orphan = FindOrphanedJob(query.response_id());
+  if (orphan == jobs_.end()) return;
+  reply.set_has_orphaned_job(true);
+  for (const SessionSpans::Span& span : orphan->second.GetSession().spans) {
+    if (!span.pin) *reply.add_spans() = span.identity;
+  }
+}
+
 void Worker::AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment) {
   const auto orphan = FindOrphanedJob(assignment.header().response_id());
   if (orphan == jobs_.end() || orphan->first.first == key.first) return;
@@ -145,16 +166,10 @@ void Worker::AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assi
   jobs_.insert(std::move(entry));
 }
 
-Status Worker::CheckReservation(const wire::JobAssignment& assignment) const {
-  int64_t memory_bytes = 0;
+Status Worker::CheckDeadline(const wire::JobAssignment& assignment) const {
   Duration finish_time = GetLoad(assignment.work_class()).prefill_backlog;
   for (const wire::PlacedTask& task : assignment.tasks()) {
-    memory_bytes += task.memory_bytes();
     finish_time += Duration(task.predicted_compute_us());
-  }
-  if (const int64_t available_bytes = CountAvailableBytes(); memory_bytes > available_bytes) {
-    return MakeError(ErrorCode::kBusy, "the job needs {} bytes of memory and {} are available",
-                     memory_bytes, available_bytes);
   }
   if (assignment.deadline_us() > 0 && finish_time > Duration(assignment.deadline_us())) {
     return MakeError(ErrorCode::kBusy, "the job would end in {} ms and its deadline is in {} ms",
@@ -189,7 +204,7 @@ void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
     const std::vector<NodeId> standbys = job.GetStandbys().ListReadyStandbys();
     candidates.emplace_back(
         std::ranges::count(standbys, advice.target()) > 0, standbys.empty(),
-        job.CountRemainingTokens() / static_cast<double>(job.FindSessionBytes().value_or(0) + 1),
+        job.CountRemainingTokens() / static_cast<double>(job.GetSession().CountCopyBytes() + 1),
         key);
   }
   std::ranges::sort(candidates, std::greater());
@@ -280,14 +295,9 @@ void Worker::HandleTick() {
   head_service_.HandleTick();
   head_scheduler_.HandleTick();
   exchange_.HandleTick();
-  if (context_.GetTime() >= next_eviction_time_) EvictSpans();
+  if (context_.GetTime() >= next_reclaim_time_ || !BuildLedger().FitsBudget(MemoryRole::kSpare))
+    ReclaimMemory();
   cache_.PublishChanges();
-}
-
-void Worker::EvictSpans() {
-  next_eviction_time_ = context_.GetTime() + kEvictionInterval;
-  cache_.EvictSpans(std::min(CountAvailableBytes(),
-                             context_.GetSelf().memory_budget_bytes / kCacheBudgetDivisor));
 }
 
 void Worker::HandleRecordDeletion(const std::string& response_id) {
@@ -305,18 +315,20 @@ void Worker::HandleRecordDeletion(const std::string& response_id) {
 }
 
 WorkerLoad Worker::GetLoad(wire::WorkClass last_class) const {
+  const MemoryLedger ledger = BuildLedger();
+  // Growth that the budget cannot cover is not reserved; it will reclaim memory.
+  const int64_t used_bytes = ledger.CountBytes(MemoryRole::kStandby);
   WorkerLoad load{.operations_per_second = operations_per_second_,
                   .decode_time_factor = decode_time_factor_,
-                  .memory_reserved_bytes =
-                      standby_copies_.CountReservedBytes() + head_service_.CountReservedBytes()};
+                  .memory_reserved_bytes = std::min(ledger.CountReservedBytes(),
+                                                    std::max(used_bytes, ledger.GetBudgetBytes())),
+                  .session_memory = ledger.GetSessionMemory()};
+  load.session_memory.cached_bytes =
+      cache_.GetCachedContextBytes() + ledger.CountBytes(MemoryRole::kDuplicate) - used_bytes;
   for (const auto& [key, job] : jobs_) job.AddLoad(load, last_class);
   // A new task needs the link as well as the CPU.
   load.prefill_backlog = std::max(load.prefill_backlog, exchange_.PredictTransferBacklog());
   return load;
-}
-
-int64_t Worker::CountAvailableBytes() const {
-  return context_.GetSelf().memory_budget_bytes - GetLoad().memory_reserved_bytes;
 }
 
 }  // namespace seqsplit

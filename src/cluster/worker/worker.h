@@ -30,6 +30,9 @@ class Worker {
   // The backlog counts work of `last_class` and earlier classes.
   WorkerLoad GetLoad(wire::WorkClass last_class = wire::WORK_CLASS_DEADLINE) const;
 
+  // An orphaned job continues from its cache, so the spans that it has released count as held.
+  void AddHoldings(const wire::HoldingsQuery& query, wire::HoldingsReply& reply);
+
   bool HasOrphanedJob(const std::string& response_id) const {
     return FindOrphanedJob(response_id) != jobs_.end();
   }
@@ -47,7 +50,7 @@ class Worker {
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
   Status CheckLocalInputs(const WorkerJob& job) const;
   void MaintainStandbys();
-  Status CheckReservation(const wire::JobAssignment& assignment) const;
+  Status CheckDeadline(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
   void ForwardMoveAdvice(const wire::MoveAdvice& advice);
   void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause);
@@ -55,10 +58,16 @@ class Worker {
   void RecordHeadMove(TaskId task_id, const wire::HeadMove& move);
   void ImportChunks();
   std::optional<Duration> FindQueueTime(int64_t priority) const;
-  void EvictSpans();
   void RecordDecodeStep(const DecodeStepCompleted& step);
   WorkerJob* FindJob(TaskId task_id);
-  int64_t CountAvailableBytes() const;
+
+  // worker_memory.cc
+  MemoryLedger BuildLedger() const;
+  Status CheckMemory(const WorkerJob& job) const;
+  void ReclaimMemory();
+  bool ReleaseMemory();
+  bool ReleaseJobSpans(MemoryRole role);
+  bool EvictJob(MemoryRole role);
 
   SessionContext& context_;
   SpanCache cache_;
@@ -69,7 +78,7 @@ class Worker {
   std::map<JobKey, WorkerJob> jobs_;
   double operations_per_second_ = 0;
   double decode_time_factor_ = 1;
-  Instant next_eviction_time_;
+  Instant next_reclaim_time_;
 };
 
 }  // namespace seqsplit

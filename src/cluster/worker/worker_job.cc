@@ -24,6 +24,8 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& ex
       priority_((int64_t{work_class_} << kAdmissionOrderBitCount) +
                 (assignment.admission_order() & ((int64_t{1} << kAdmissionOrderBitCount) - 1))),
       is_balancing_(assignment.is_balancing()),
+      is_recovery_(!is_balancing_ && (work_class_ == wire::WORK_CLASS_RECOVERY ||
+                                      !assignment.known_tokens().empty())),
       header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
       plan_(DecodePlan(header_->plan())),
       block_keys_(*header_),
@@ -37,11 +39,12 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& ex
 
 void WorkerJob::StopTasks() {
   for (const auto& [task_id, task] : tasks_) {
-    if (!task.has_ended) context_.core.outbox.executor_commands.emplace_back(StopTask{task_id});
+    if (task.has_started && !task.has_ended)
+      context_.core.outbox.executor_commands.emplace_back(StopTask{task_id});
   }
 }
 
-Status WorkerJob::StartTasks(const wire::JobAssignment& assignment) {
+Status WorkerJob::OpenTasks(const wire::JobAssignment& assignment) {
   const ModelShape& model = context_.GetModel();
   if (plan_.model_hash != model.model_hash || plan_.numerics_version != kNumericsVersion) {
     return MakeError(ErrorCode::kUnsupported,
@@ -50,11 +53,31 @@ Status WorkerJob::StartTasks(const wire::JobAssignment& assignment) {
   }
   SEQSPLIT_RETURN_IF_ERROR(
       ValidatePlan(plan_, header_->prompt_tokens_size(), model.layer_count * model.kv_head_count));
+  cost_model_ = std::make_unique<const CostModel>(model, plan_.compression);
   for (const wire::PlacedTask& placed : assignment.tasks()) {
-    SEQSPLIT_RETURN_IF_ERROR(StartPlacedTask(placed));
+    SEQSPLIT_RETURN_IF_ERROR(OpenTask(placed));
+  }
+  UpdateSession();
+  return {};
+}
+
+void WorkerJob::StartTasks(bool is_memory_short) {
+  for (auto& [task_id, task] : tasks_) {
+    task.has_started = true;
+    context_.core.outbox.executor_commands.emplace_back(
+        StartTask{.task_id = task_id,
+                  .header = header_,
+                  .range = DecodeRange(task.placed.range()),
+                  .outputs = task.outputs,
+                  .generates = task.placed.generates(),
+                  .known_tokens = tokens_,
+                  .priority = priority_,
+                  .allocates_cache_in_advance = !is_memory_short && !session_.HasReleasedSpans()});
+  }
+  for (const SessionSpans::Span& span : session_.spans) {
+    if (span.pin) cache_.MarkAsWholeContext(*span.pin);
   }
   ImportChunks();
-  return {};
 }
 
 std::vector<SpanPin> WorkerJob::ListLocalInputs() const {
@@ -77,7 +100,7 @@ bool WorkerJob::ProvidesSpan(const SpanPin& span) const {
          });
 }
 
-Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed) {
+Status WorkerJob::OpenTask(const wire::PlacedTask& placed) {
   const TokenRange range = DecodeRange(placed.range());
   const int token_count = header_->prompt_tokens_size() + CountTokens();
   if (range.GetLength() <= 0 || !TokenRange{0, token_count}.Contains(range)) {
@@ -88,28 +111,25 @@ Status WorkerJob::StartPlacedTask(const wire::PlacedTask& placed) {
   *task.progress.mutable_range() = placed.range();
   const SendOrder order{.priority = priority_, .position = range.begin};
   for (const wire::TaskInput& encoded_input : placed.inputs()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input, order));
-    if (placed.generates()) session_spans_.push_back(input.fetch->span);
+    const bool is_detached = placed.generates() && !encoded_input.standby_source().empty() &&
+                             encoded_input.source() != context_.view.self;
+    SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input, order, is_detached));
+    if (placed.generates()) session_.AddSpan(input.fetch->span, encoded_input.standby_source());
+    if (is_detached) session_.spans.back().pin = nullptr;
     task.inputs.push_back(std::move(input));
   }
-  StartTask command{.task_id = context_.CreateId(),
-                    .header = header_,
-                    .range = range,
-                    .generates = placed.generates(),
-                    .known_tokens = tokens_,
-                    .priority = priority_};
   for (const ContextSpan& span : ListProducibleContext(plan_, range)) {
     if (span.kind == ContextKind::kRows && !placed.exports_rows()) continue;
-    command.outputs.push_back(span);
-    SpanPin output = PinOutput(span);
-    if (placed.generates()) session_spans_.push_back(std::move(output));
+    task.outputs.push_back(span);
+    const SpanPin output = PinOutput(span);
+    if (placed.generates()) session_.AddSpan(output);
   }
-  tasks_.emplace(command.task_id, std::move(task));
-  context_.core.outbox.executor_commands.emplace_back(std::move(command));
+  tasks_.emplace(context_.CreateId(), std::move(task));
   return {};
 }
 
-Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendOrder& order) {
+Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendOrder& order,
+                                       bool is_detached) {
   const ContextSpan span = DecodeSpan(input.span());
   const wire::SpanIdentity identity = input.span().block_keys().empty() && span.range.begin >= 0
                                           ? IdentifySpan(plan_, block_keys_.GetKeys(), span)
@@ -120,10 +140,10 @@ Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendO
                      "input [{}, {}) belongs to another plan or prompt", span.range.begin,
                      span.range.end);
   }
-  return SpanInput{
-      .fetch = exchange_.StartFetch(
-          {.span = cache_.PinSpan(identity, origin_), .source = input.source(), .order = order}),
-      .usable_end = usable_end};
+  SpanExchange::Fetch fetch{.source = input.source(), .order = order};
+  if (is_detached) fetch.detached_span = cache_.CreateDetachedSpan(identity, origin_);
+  fetch.span = is_detached ? fetch.detached_span : cache_.PinSpan(identity, origin_);
+  return SpanInput{.fetch = exchange_.StartFetch(std::move(fetch)), .usable_end = usable_end};
 }
 
 SpanPin WorkerJob::PinOutput(const ContextSpan& span) {
@@ -139,7 +159,15 @@ void WorkerJob::ImportChunks() {
 void WorkerJob::HandleChunk(ChunkProduced event) {
   if (!outputs_.contains(event.span)) {
     origin_.document_key = block_keys_.GetDocumentKey();
-    session_spans_.push_back(PinOutput(event.span));
+    // A span that was complete before this task produced it can have been released.
+    const auto is_same_span = [&](const SessionSpans::Span& span) {
+      return DecodeSpan(span.identity) == event.span;
+    };
+    if (!tasks_.at(event.task_id).placed.generates() ||
+        std::ranges::any_of(session_.spans, is_same_span))
+      return;
+    session_.AddSpan(PinOutput(event.span));
+    cache_.MarkAsWholeContext(*outputs_.at(event.span));
   }
   exchange_.AddChunk(outputs_.at(event.span)->name, event.layer, std::move(event.bytes));
 }
@@ -170,6 +198,7 @@ void WorkerJob::HandleTaskEnd(const TaskEnded& event) {
   task.has_ended = true;
   if (event.status && task.placed.generates() && last_token_) {
     cache_.PublishChanges();
+    standbys_.SendEnd();
     AppendToken(*last_token_);
   }
   if (event.status) return;
@@ -220,7 +249,8 @@ void WorkerJob::RenewLease(const wire::LeaseRenewal& renewal) {
 void WorkerJob::HandleTick(std::optional<Duration> queue_time) {
   queue_time_ = queue_time;
   if (standbys_.GetFirstStandby() != reported_standby_) SendReport();
-  if (IsDecoding()) standbys_.SendUpdates(origin_, session_spans_);
+  UpdateSession();
+  if (HasSession()) standbys_.SendUpdates(origin_, session_);
 }
 
 void WorkerJob::RecordHeadMove(const wire::HeadMove& move) {

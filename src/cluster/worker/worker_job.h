@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/heads/head_scheduler.h"
 #include "cluster/lease.h"
+#include "cluster/planner/cost_model.h"
 #include "cluster/spans/span_identity.h"
 #include "cluster/spans/span_input.h"
 #include "cluster/worker/standby_set.h"
@@ -14,7 +16,7 @@
 namespace seqsplit {
 
 // This node's tasks of one placement. It connects them to the span exchange and to their gateway.
-// Its spans stay pinned until it is destroyed.
+// Its spans stay pinned until ReleaseSpans or its destruction.
 class WorkerJob {
  public:
   WorkerJob(SessionContext& context, SpanCache& cache, SpanExchange& exchange, NodeId gateway,
@@ -22,8 +24,10 @@ class WorkerJob {
   WorkerJob(const WorkerJob&) = delete;
   WorkerJob& operator=(const WorkerJob&) = delete;
 
-  // Checks the tasks and their inputs against the plan and the tokens, then starts the tasks.
-  Status StartTasks(const wire::JobAssignment& assignment);
+  // Checks the tasks and their inputs against the plan and the tokens, and pins their spans.
+  Status OpenTasks(const wire::JobAssignment& assignment);
+  // `is_memory_short` is true if the node cannot hold the inputs beside the cache.
+  void StartTasks(bool is_memory_short);
   // Call it before destruction.
   void StopTasks();
 
@@ -51,7 +55,14 @@ class WorkerJob {
   void HandleTick(std::optional<Duration> queue_time);
   void SendReport();
 
-  // Adds this job's reservations. The backlog counts work of `last_class` and earlier classes.
+  void AddToLedger(MemoryLedger& ledger) const;
+  // Unpins the spans with `role`, which is kDuplicate or kStandby. Returns false if there is none.
+  bool ReleaseSpans(MemoryRole role);
+  // True if it continues a response that has lost or must leave its owner.
+  bool IsRecovery() const { return is_recovery_; }
+
+  // Adds this job's sessions and backlog. The backlog counts work of `last_class` and earlier
+  // classes.
   void AddLoad(WorkerLoad& load, wire::WorkClass last_class) const;
   // Returns the remaining time of its prefill, as predicted or, if that is longer, as measured.
   Duration ProjectBacklog() const;
@@ -71,8 +82,9 @@ class WorkerJob {
   bool IsMovable() const;
   int CountTokens() const { return static_cast<int>(tokens_.size()); }
   int CountRemainingTokens() const;
-  // Returns the memory reserved for its generating task, unless it has none or that has ended.
-  std::optional<int64_t> FindSessionBytes() const;
+  // True if it has a generating task that has not ended.
+  bool HasSession() const { return FindSessionTask() != nullptr; }
+  const SessionSpans& GetSession() const { return session_; }
   const std::string& GetResponseId() const { return origin_.response_id; }
   StandbySet& GetStandbys() { return standbys_; }
 
@@ -81,13 +93,23 @@ class WorkerJob {
     wire::PlacedTask placed;
     std::vector<SpanInput> inputs;
     wire::TaskProgress progress;
+    std::vector<ContextSpan> outputs;
+    bool has_started = false;
     bool has_ended = false;
   };
 
-  Status StartPlacedTask(const wire::PlacedTask& placed);
-  Result<SpanInput> OpenInput(const wire::TaskInput& input, const SendOrder& order);
+  Status OpenTask(const wire::PlacedTask& placed);
+  Result<SpanInput> OpenInput(const wire::TaskInput& input, const SendOrder& order,
+                              bool is_detached);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;
+  const Task* FindSessionTask() const;
+  TaskExtent GetExtent(const Task& task) const;
+  int64_t EstimateCacheBytes(const Task& task, int added_token_count) const;
+  void UpdateSession();
+  MemoryRole GetPrefillRole() const;
+  MemoryRole GetSessionSpanRole(int span_index, bool can_be_copied) const;
+  std::vector<SpanPin> ListPinnedSpans(const Task& task) const;
   void AppendToken(const wire::Token& token);
   void SendTokens(int first_index);
 
@@ -99,8 +121,10 @@ class WorkerJob {
   wire::WorkClass work_class_;
   int64_t priority_;
   bool is_balancing_;
+  bool is_recovery_;
   SharedHeader header_;
   Plan plan_;
+  std::unique_ptr<const CostModel> cost_model_;  // Set once the plan is known to be valid.
   BlockKeyChain block_keys_;
   SpanOrigin origin_;
   std::vector<wire::Token> tokens_;
@@ -109,7 +133,7 @@ class WorkerJob {
   std::optional<wire::Token> last_token_;
   std::map<TaskId, Task> tasks_;
   std::map<ContextSpan, SpanPin> outputs_;
-  std::vector<SpanPin> session_spans_;  // The generating task's inputs and outputs.
+  SessionSpans session_;
   StandbySet standbys_;
   NodeId reported_standby_;
   HeadMoves head_moves_;

@@ -58,7 +58,6 @@ void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
   if (work_class_ <= last_class) load.prefill_backlog += ProjectBacklog();
   for (const auto& [task_id, task] : tasks_) {
     if (task.has_ended) continue;
-    load.memory_reserved_bytes += task.placed.memory_bytes();
     if (task.placed.generates() && CountRemainingTokens() > 1) {
       ++load.generating_session_count;
       load.generating_context_token_count += header_->prompt_tokens_size() + std::ssize(tokens_);
@@ -67,6 +66,8 @@ void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
 }
 
 void WorkerJob::AddHeadCandidates(std::vector<HeadCandidate>& candidates) const {
+  // A head server copies the context from this node.
+  if (session_.HasReleasedSpans()) return;
   for (const auto& [task_id, task] : tasks_) {
     const int layer_count = task.progress.completed_layer_count();
     if (task.has_ended || layer_count == 0) continue;
@@ -126,11 +127,11 @@ bool WorkerJob::IsMovable() const {
   return IsDecoding() && (!is_balancing_ || context_.GetTime() - start_time_ > kMinResidenceTime);
 }
 
-std::optional<int64_t> WorkerJob::FindSessionBytes() const {
+const WorkerJob::Task* WorkerJob::FindSessionTask() const {
   for (const auto& [task_id, task] : tasks_) {
-    if (task.placed.generates() && !task.has_ended) return task.placed.memory_bytes();
+    if (task.placed.generates() && !task.has_ended) return &task;
   }
-  return std::nullopt;
+  return nullptr;
 }
 
 int WorkerJob::CountRemainingTokens() const {

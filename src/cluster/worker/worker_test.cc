@@ -74,7 +74,7 @@ TEST_F(WorkerTest, GrantsAJobAheadOfWorkWithALongDeadline) {
 
 TEST_F(WorkerTest, RefusesAJobBeyondTheMemoryBudget) {
   wire::JobAssignment assignment = MakeAssignment(1);
-  assignment.mutable_tasks(0)->set_memory_bytes(view_.nodes["n0"].memory_budget_bytes + 1);
+  view_.nodes["n0"].memory_budget_bytes = 1 << 20;
   EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_REFUSED);
 }
 

@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "cluster/planner/node_capacity.h"
+#include "simulator/fake_model.h"
 #include "simulator/recovery_checker.h"
 #include "simulator/scenarios/scripted_clients.h"
 
@@ -39,6 +40,7 @@ struct Command {
 
 ClusterProfile BuildProfile(const Command& command) {
   ClusterProfile profile = BuildOfficeProfile(command.GetInteger("machines", 6));
+  if (command.GetInteger("is_compressed", 0) != 0) profile.model_hash = kCompressedLargeModelHash;
   if (const int64_t megabyte_count = command.GetInteger("memory_mb", 0); megabyte_count > 0) {
     for (auto& node : profile.nodes) node.hardware.memory_budget_bytes = megabyte_count << 20;
   }
@@ -103,8 +105,9 @@ class ScenarioRunner {
     header.set_nonce(command.name);
     header.set_created_unix_ms(cluster_.GetUnixMs(0));
     header.mutable_sampling()->set_top_p(1);
-    header.mutable_sampling()->set_max_tokens(command.GetInteger("answer", 100));
-    header.mutable_sampling()->set_min_tokens(header.sampling().max_tokens());
+    header.mutable_sampling()->set_min_tokens(command.GetInteger("answer", 100));
+    header.mutable_sampling()->set_max_tokens(
+        command.GetInteger("answer_limit", header.sampling().min_tokens()));
     clients_.StartClient(command.name, gateway, std::move(call));
   }
 

@@ -4,8 +4,11 @@
 // is a line `VERB NAME KEY=VALUE...`, and the indented lines after it are its expected trace.
 //
 //   cluster office [machines=6] [memory_mb=]  Starts n0, n1, ... The next node is a lent laptop.
+//                  [is_compressed=0]          By default, plans for over 8,000 tokens are lossless.
 //   request NAME [gateway=n0] [tokens=1600] [answer=100] [deadline_s=4] [key=] [principal=NAME]
 //                [question=0]                 One principal always sends the same document.
+//                [answer_limit=]              Until then, one token in 200 after `answer` is the
+//                last.
 //   prefill NAME ...                          The same document without a question.
 //   traffic PREFIX count= interval_s= [is_random=0] ...  Requests of different people, not traced.
 //   close NAME, resume NAME [gateway=]

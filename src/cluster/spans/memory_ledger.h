@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <unordered_map>
+#include <utility>
+
+#include "cluster/spans/span_cache.h"
+
+namespace seqsplit {
+
+// Why a node holds memory, in the order in which it gives that memory up. Unpinned spans have no
+// role: they fill what the roles leave of the budget.
+enum class MemoryRole : uint8_t {
+  kSpare,      // A session's second or third standby copy.
+  kDuplicate,  // A span whose rows are in an owner's cache, and that another node has.
+  // Later roles are reserved: only an admitted stream reclaims them, never a new request.
+  kStandby,  // A first standby copy; the owner's spans until that has them; a head server.
+  kPrefill,  // The spans and buffers of a request before its first token.
+  kStream,   // An owner's cache, and the spans and buffers of a recovery.
+};
+
+// A snapshot of everything that holds a node's memory. A span counts once, at its complete size,
+// under the latest role that any holder gives it. See journal/memory-ledger.md.
+class MemoryLedger {
+ public:
+  explicit MemoryLedger(int64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+  // Ignores a null `span`.
+  void AddSpan(MemoryRole role, const SpanPin& span);
+  void AddEngineBytes(MemoryRole role, int64_t byte_count);
+  // Adds memory for the next answer tokens. It is reserved, but other roles use it until then.
+  void AddGrowthBytes(int64_t byte_count) { growth_bytes_ += byte_count; }
+  // These two are as in SessionMemory.
+  void AddFinalBytes(int64_t byte_count) { sessions_.final_bytes += byte_count; }
+  void AddTakeoverBytes(const NodeId& owner, int64_t byte_count) {
+    sessions_.takeover_bytes[owner] += byte_count;
+  }
+
+  int64_t GetBudgetBytes() const { return budget_bytes_; }
+  // Returns the bytes of `first_role` and the later roles.
+  int64_t CountBytes(MemoryRole first_role) const;
+  int64_t CountReservedBytes() const { return CountBytes(MemoryRole::kStandby) + growth_bytes_; }
+  // Returns what the engine leaves of the budget for pinned and unpinned spans.
+  int64_t GetSpanLimitBytes() const { return budget_bytes_ - engine_bytes_; }
+  SessionMemory GetSessionMemory() const;
+
+  bool FitsBudget(MemoryRole first_role) const { return CountBytes(first_role) <= budget_bytes_; }
+  // True if the node can take over the sessions of any one owner, by reclaiming the earlier roles.
+  bool CanTakeOverSessions() const {
+    return CountBytes(MemoryRole::kStream) + sessions_.GetMaxTakeoverBytes() <= budget_bytes_;
+  }
+  // True if every answer of the node's sessions can reach its limit in the same way.
+  bool CanFinishAnswers() const { return sessions_.final_bytes <= budget_bytes_; }
+
+ private:
+  int64_t budget_bytes_;
+  std::array<int64_t, std::to_underlying(MemoryRole::kStream) + 1> role_bytes_{};
+  std::unordered_map<const CachedSpan*, MemoryRole> span_roles_;
+  int64_t engine_bytes_ = 0;
+  int64_t growth_bytes_ = 0;
+  SessionMemory sessions_;
+};
+
+}  // namespace seqsplit

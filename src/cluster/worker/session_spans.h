@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "cluster/spans/span_cache.h"
+
+namespace seqsplit {
+
+// A node takes a spare copy only if this share of its memory budget stays free.
+inline constexpr double kMinFreeShareForNewSpare = 0.4;
+
+// What a session's owner tells its standbys.
+struct SessionSpans {
+  struct Span {
+    wire::SpanIdentity identity;
+    SpanPin pin;  // Null if the owner has its rows only in the engine's cache.
+    int64_t byte_count = 0;
+    NodeId standby_source;  // As in wire::TaskInput.
+  };
+
+  // The generating task's inputs and outputs. It only ever grows.
+  std::vector<Span> spans;
+  // These are as in wire::StandbyUpdate.
+  bool is_in_prefill = false;
+  int64_t cache_bytes = 0;
+  int64_t growth_bytes = 0;
+
+  void AddSpan(const SpanPin& span, const NodeId& standby_source = {}) {
+    spans.push_back({span->identity, span, span->complete_byte_count, standby_source});
+  }
+  bool HasReleasedSpans() const {
+    return std::ranges::any_of(spans, [](const Span& span) { return !span.pin; });
+  }
+  // Returns what a standby reserves.
+  int64_t CountCopyBytes() const {
+    int64_t byte_count = growth_bytes;
+    for (const Span& span : spans) byte_count += span.byte_count;
+    return byte_count;
+  }
+};
+
+}  // namespace seqsplit

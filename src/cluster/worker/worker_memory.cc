@@ -1,0 +1,90 @@
+// The members of Worker that grant and reclaim memory.
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+#include <vector>
+
+#include "cluster/worker/worker.h"
+
+namespace seqsplit {
+
+MemoryLedger Worker::BuildLedger() const {
+  MemoryLedger ledger(context_.GetSelf().memory_budget_bytes);
+  for (const auto& [key, job] : jobs_) job.AddToLedger(ledger);
+  standby_copies_.AddToLedger(ledger);
+  head_service_.AddToLedger(ledger);
+  exchange_.AddToLedger(ledger);
+  return ledger;
+}
+
+// `job` is in the ledger already, so spans that the node has pinned for another purpose cost
+// nothing.
+Status Worker::CheckMemory(const WorkerJob& job) const {
+  const MemoryLedger ledger = BuildLedger();
+  const int64_t byte_count =
+      job.IsRecovery() ? ledger.CountBytes(MemoryRole::kStream) : ledger.CountReservedBytes();
+  if (byte_count > ledger.GetBudgetBytes()) {
+    return MakeError(ErrorCode::kBusy,
+                     "with the job, the node needs {} bytes of a memory budget of {}", byte_count,
+                     ledger.GetBudgetBytes());
+  }
+  if (job.IsRecovery() || !job.HasSession()) return {};
+  if (!ledger.CanFinishAnswers())
+    return MakeError(ErrorCode::kBusy,
+                     "the node lacks the memory for every answer to reach its limit");
+  if (!ledger.CanTakeOverSessions())
+    return MakeError(ErrorCode::kBusy,
+                     "the node would lack the memory for its standbys' takeovers");
+  return {};
+}
+
+void Worker::ReclaimMemory() {
+  next_reclaim_time_ = context_.GetTime() + context_.timing.progress_interval;
+  MemoryLedger ledger = BuildLedger();
+  while (!ledger.FitsBudget(MemoryRole::kSpare) && ReleaseMemory()) ledger = BuildLedger();
+  cache_.EvictSpans(ledger.GetSpanLimitBytes());
+}
+
+// Releases one holder of the earliest MemoryRole that has any. Returns false if none is left.
+bool Worker::ReleaseMemory() {
+  using enum MemoryRole;
+  if (standby_copies_.DropCopy(kSpare) || ReleaseJobSpans(kDuplicate)) return true;
+  if (!head_service_.IsIdle()) {
+    head_service_.EndLease();
+    return true;
+  }
+  return ReleaseJobSpans(kStandby) || exchange_.CancelTransfers(kStandby) ||
+         standby_copies_.DropCopy(kStandby) || EvictJob(kPrefill) ||
+         exchange_.CancelTransfers(kPrefill) || EvictJob(kStream);
+}
+
+// The largest session goes first, so that the fewest sessions depend on other nodes' copies.
+bool Worker::ReleaseJobSpans(MemoryRole role) {
+  std::vector<WorkerJob*> jobs;
+  jobs.reserve(jobs_.size());
+  for (auto& [key, job] : jobs_) jobs.push_back(&job);
+  std::ranges::stable_sort(jobs, std::greater(),
+                           [](const WorkerJob* job) { return job->GetSession().CountCopyBytes(); });
+  return std::ranges::any_of(jobs, [&](WorkerJob* job) { return job->ReleaseSpans(role); });
+}
+
+// The gateway places the job's response again, ahead of new requests. Admission leaves the memory
+// for every answer, so a stream is evicted only after takeovers have added others.
+bool Worker::EvictJob(MemoryRole role) {
+  const auto has_role = [&](const WorkerJob& job) {
+    return (job.IsRecovery() || job.HasGenerated()) == (role == MemoryRole::kStream);
+  };
+  const auto evicted = std::ranges::max_element(jobs_, {}, [&](auto& entry) {
+    WorkerJob& job = entry.second;
+    return std::tuple(has_role(job), !job.HasGenerated(),
+                      !job.GetStandbys().ListReadyStandbys().empty(), job.GetPriority());
+  });
+  if (evicted == jobs_.end() || !has_role(evicted->second)) return false;
+  const JobKey key = evicted->first;
+  RemoveJob(key);
+  SendFailureReport(key, wire::JobReport::STATE_UNKNOWN, "streams needed the job's memory");
+  return true;
+}
+
+}  // namespace seqsplit

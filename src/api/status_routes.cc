@@ -11,12 +11,13 @@ namespace {
 
 using nlohmann::json;
 
-json FormatModel(const HttpServerSettings& settings) {
+json FormatModel(const HttpServerSettings& settings, const StatusRead& status) {
   return {{"id", settings.model_name},
           {"object", "model"},
           {"created", 0},
           {"owned_by", "seqsplit"},
-          {"max_model_len", settings.context_token_limit}};
+          {"max_model_len", status.context_token_limit > 0 ? status.context_token_limit
+                                                           : settings.context_token_limit}};
 }
 
 std::string DescribeMissingNodes(const StatusRead& status) {
@@ -43,13 +44,16 @@ RouteResult GetMetrics(RequestContext& context) {
 }
 
 RouteResult ListModels(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead status, co_await context.ReadStatus());
   co_return BuildJsonResponse(
-      {{"object", "list"}, {"data", json::array({FormatModel(context.services.settings)})}});
+      {{"object", "list"},
+       {"data", json::array({FormatModel(context.services.settings, status)})}});
 }
 
 // Every name selects the cluster's model, as it does in a request for an answer.
 RouteResult GetModel(RequestContext& context) {
-  co_return BuildJsonResponse(FormatModel(context.services.settings));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead status, co_await context.ReadStatus());
+  co_return BuildJsonResponse(FormatModel(context.services.settings, status));
 }
 
 // Without the admin role, the reply has only what failover needs, and no other person's requests.

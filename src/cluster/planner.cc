@@ -193,7 +193,15 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
 }
 
 int Planner::FindContextLimit(ClusterView view) const {
-  RemoveReservations(view);
+  // Every node must name the same limit, so only the budgets count. The rates change the layouts
+  // that a search tries, for which the rest of each budget leaves room.
+  constexpr int64_t kMarginDivisor = 20;
+  for (auto& [id, node] : view.nodes) {
+    node = {.is_reachable = node.AcceptsTasks(),
+            .can_compute = true,
+            .memory_budget_bytes =
+                node.memory_budget_bytes - node.memory_budget_bytes / kMarginDivisor};
+  }
   const PlannerModels lossless_models{{models_->options.front()}, models_->decode_model};
   const auto has_plan = [&](int token_count) {
     const std::vector<NodeCapacity> nodes =

@@ -192,6 +192,12 @@ Placement PlacementGraph::BuildPlacement() const {
         placed.inputs.back().standby_source = *nodes_[*holder].id;
     }
   }
+  // A recovery that lacks the memory releases even the only copy of an input once it is decoded.
+  const LayoutTask& last_task = layout_.back();
+  if (SumTaskBytes(layout_.back().node_index) > nodes_[last_task.node_index].free_memory_bytes) {
+    placement.tasks.back().memory_bytes = static_cast<int64_t>(cost_model_->EstimateMemoryBytes(
+        last_task.extent, answer_token_count_, /*exports_rows=*/false));
+  }
   return placement;
 }
 

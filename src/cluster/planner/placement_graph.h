@@ -85,6 +85,7 @@ class PlacementGraph {
 
   // placement_memory.cc
   double EstimateTaskBytes(size_t task_index) const;
+  double SumTaskBytes(int node_index) const;
   double EstimateReservedCacheBytes() const;
   bool CanOwnerKeepInputs() const;
   std::optional<int> FindStandbySource(const Span& span) const;

@@ -19,6 +19,14 @@ double PlacementGraph::EstimateTaskBytes(size_t task_index) const {
   return byte_count;
 }
 
+double PlacementGraph::SumTaskBytes(int node_index) const {
+  double byte_count = 0;
+  for (size_t task_index = 0; task_index < layout_.size(); ++task_index) {
+    if (layout_[task_index].node_index == node_index) byte_count += EstimateTaskBytes(task_index);
+  }
+  return byte_count;
+}
+
 double PlacementGraph::EstimateReservedCacheBytes() const {
   return cost_model_->EstimateCacheBytes(layout_.back().extent,
                                          std::min(answer_token_count_, kReservedAnswerTokenCount));
@@ -27,7 +35,7 @@ double PlacementGraph::EstimateReservedCacheBytes() const {
 // It reclaims no memory for that.
 bool PlacementGraph::CanOwnerKeepInputs() const {
   const NodeCapacity& owner = nodes_[layout_.back().node_index];
-  return EstimateTaskBytes(layout_.size() - 1) <=
+  return SumTaskBytes(layout_.back().node_index) <=
          owner.memory_budget_bytes - static_cast<double>(owner.view->memory_reserved_bytes);
 }
 
@@ -73,10 +81,7 @@ double PlacementGraph::EstimateStandbyBytes(int node_index) const {
 
 bool PlacementGraph::CanHoldStandby(int node_index, bool ignores_reservations) const {
   const NodeCapacity& node = nodes_[node_index];
-  double byte_count = EstimateStandbyBytes(node_index);
-  for (size_t task_index = 0; task_index < layout_.size(); ++task_index) {
-    if (layout_[task_index].node_index == node_index) byte_count += EstimateTaskBytes(task_index);
-  }
+  const double byte_count = EstimateStandbyBytes(node_index) + SumTaskBytes(node_index);
   const double cache_bytes = EstimateReservedCacheBytes();
   if (ignores_reservations) return std::max(byte_count, cache_bytes) <= node.memory_budget_bytes;
   const SessionMemory& memory = node.view->session_memory;
@@ -105,7 +110,7 @@ std::optional<int> PlacementGraph::SelectStandby(bool ignores_reservations) cons
 }
 
 bool PlacementGraph::HasMemoryForSession() const {
-  return EstimateTaskBytes(layout_.size() - 1) <=
+  return SumTaskBytes(layout_.back().node_index) <=
              nodes_[layout_.back().node_index].free_memory_bytes &&
          (SelectStandby(/*ignores_reservations=*/false) ||
           !SelectStandby(/*ignores_reservations=*/true));

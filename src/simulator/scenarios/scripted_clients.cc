@@ -14,6 +14,8 @@ std::string DescribeError(const Error& error) {
       return "busy";
     case ErrorCode::kDeadlineUnreachable:
       return "deadline_unreachable";
+    case ErrorCode::kLimitExceeded:
+      return "limit_exceeded";
     case ErrorCode::kDataCorrupt:
       return "data_corrupt";
     default:

@@ -1,0 +1,225 @@
+#include "cluster/session_test_support.h"
+#include "cluster/worker/worker.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kContextTokenCount = 12800;
+constexpr int kPromptTokenCount = kContextTokenCount + 1;
+
+// Every response has a context of one span. Memory is in units of that span's size, in which the
+// cache of a session takes 1.12.
+class WorkerMemoryTest : public SessionTest {
+ protected:
+  static constexpr ContextSpan kSpan{ContextKind::kRows, {0, kContextTokenCount}};
+
+  wire::ResponseHeader MakeResponse(const std::string& principal) const {
+    return MakeHeader(kPromptTokenCount, kPromptTokenCount, principal);
+  }
+
+  std::string GetSpanName(const std::string& principal) const {
+    return ComputeSpanName(IdentifyHeaderSpan(MakeResponse(principal), kSpan));
+  }
+
+  bool IsCached(const std::string& principal) const {
+    return worker_.GetCache().FindSpan(GetSpanName(principal)) != nullptr;
+  }
+
+  void SetBudget(double span_count) {
+    view_.nodes["n0"].memory_budget_bytes = static_cast<int64_t>(span_count * span_bytes_);
+  }
+
+  double CountReservedSpans() const {
+    return static_cast<double>(worker_.GetLoad().memory_reserved_bytes) / span_bytes_;
+  }
+
+  void DeliverSpan(const std::string& principal, const SharedBytes& bytes = ShareBytes("bytes")) {
+    wire::SessionMessage message;
+    message.mutable_span_chunk()->set_name(GetSpanName(principal));
+    message.mutable_span_chunk()->set_checksum(ComputeChecksum(*bytes));
+    for (int layer = 0; layer < context_.GetModel().layer_count; ++layer) {
+      message.mutable_span_chunk()->set_layer(layer);
+      worker_.HandleMessage("n1", message, bytes);
+    }
+  }
+
+  // Returns false if the node refuses the copy.
+  bool AddStandbyCopy(const NodeId& owner, const std::string& principal, int rank = 0) {
+    const wire::ResponseHeader header = MakeResponse(principal);
+    wire::SessionMessage message;
+    wire::StandbyUpdate& update = *message.mutable_standby_update();
+    update.set_copy_id(context_.CreateId());
+    update.set_response_id(header.response_id());
+    update.set_rank(rank);
+    update.set_cache_bytes(static_cast<int64_t>(1.12 * span_bytes_));
+    *update.mutable_plan() = header.plan();
+    *update.add_spans() = IdentifyHeaderSpan(header, kSpan);
+    worker_.HandleMessage(owner, message, nullptr);
+    DeliverSpan(principal);
+    return !TakeMessage(wire::SessionMessage::kStandbyStatus).standby_status().lacks_memory();
+  }
+
+  wire::JobAssignment MakeAssignment(const std::string& principal, const NodeId& source,
+                                     wire::WorkClass work_class = wire::WORK_CLASS_DEADLINE) {
+    wire::JobAssignment assignment;
+    assignment.set_job_id(context_.CreateId());
+    assignment.set_work_class(work_class);
+    *assignment.mutable_header() = MakeResponse(principal);
+    wire::PlacedTask& task = *assignment.add_tasks();
+    *task.mutable_range() = EncodeRange({kContextTokenCount, kPromptTokenCount});
+    task.set_generates(true);
+    wire::TaskInput& input = *task.add_inputs();
+    input.set_source(source);
+    *input.mutable_span() = IdentifyHeaderSpan(assignment.header(), kSpan);
+    return assignment;
+  }
+
+  // Returns false if the node refuses the job.
+  bool AssignJob(const wire::JobAssignment& assignment) {
+    core_.outbox = {};
+    wire::SessionMessage message;
+    *message.mutable_job_assignment() = assignment;
+    worker_.HandleMessage("n5", message, nullptr);
+    if (core_.outbox.executor_commands.empty()) return false;
+    task_ = std::get<StartTask>(core_.outbox.executor_commands.front());
+    return true;
+  }
+
+  void DecodeTokens(int token_count) {
+    worker_.HandleExecutorEvent(LayerCompleted{task_.task_id, context_.GetModel().layer_count - 1});
+    for (int index = 0; index < token_count; ++index)
+      worker_.HandleExecutorEvent(TokenProduced{task_.task_id});
+    worker_.HandleTick();
+  }
+
+  double span_bytes_ = static_cast<double>(planner_.CountSpanBytes({}, kSpan));
+  Worker worker_{context_};
+  StartTask task_;  // Of the latest job.
+};
+
+TEST_F(WorkerMemoryTest, CountsASpanOnceForAllItsHolders) {
+  ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
+  ASSERT_TRUE(AddStandbyCopy("n2", "alice"));
+  EXPECT_EQ(CountReservedSpans(), 1);
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0")));
+  EXPECT_NEAR(CountReservedSpans(), 2.14, 0.02);
+  EXPECT_TRUE(task_.allocates_cache_in_advance);
+}
+
+TEST_F(WorkerMemoryTest, ConvertsAStandbyCopyIntoTheCacheOfATakeover) {
+  SetBudget(2.2);
+  ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
+  ASSERT_TRUE(AddStandbyCopy("n2", "bob"));
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0", wire::WORK_CLASS_RECOVERY)));
+  EXPECT_FALSE(task_.allocates_cache_in_advance);
+  EXPECT_FALSE(IsCached("alice"));
+  EXPECT_TRUE(IsCached("bob"));
+}
+
+TEST_F(WorkerMemoryTest, GivesTheMemoryOfAStandbyToARecoveryButNotToANewRequest) {
+  SetBudget(2.2);
+  ASSERT_TRUE(AddStandbyCopy("n2", "bob"));
+  EXPECT_FALSE(AssignJob(MakeAssignment("alice", "n1")));
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1", wire::WORK_CLASS_RECOVERY)));
+  EXPECT_TRUE(TakeMessage(wire::SessionMessage::kStandbyStatus).standby_status().lacks_memory());
+  EXPECT_FALSE(AssignJob(MakeAssignment("carol", "n1", wire::WORK_CLASS_RECOVERY)));
+}
+
+TEST_F(WorkerMemoryTest, GivesTheMemoryOfAPrefillToARecovery) {
+  SetBudget(2.2);
+  wire::JobAssignment prefill = MakeAssignment("bob", "n1");
+  prefill.mutable_tasks(0)->set_generates(false);
+  ASSERT_TRUE(AssignJob(prefill));
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1", wire::WORK_CLASS_RECOVERY)));
+  const wire::JobReport report = TakeMessage(wire::SessionMessage::kJobReport).job_report();
+  EXPECT_EQ(report.job_id(), prefill.job_id());
+  EXPECT_EQ(report.state(), wire::JobReport::STATE_UNKNOWN);
+}
+
+TEST_F(WorkerMemoryTest, GivesTheMemoryOfASpareToANewRequest) {
+  SetBudget(2.2);
+  ASSERT_TRUE(AddStandbyCopy("n2", "bob", /*rank=*/1));
+  EXPECT_EQ(CountReservedSpans(), 0);
+  EXPECT_TRUE(AssignJob(MakeAssignment("alice", "n1")));
+  EXPECT_FALSE(IsCached("bob"));
+}
+
+TEST_F(WorkerMemoryTest, RefusesACopyThatItCouldNotTakeOverWithTheOwnersOthers) {
+  SetBudget(2.1);
+  ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
+  EXPECT_FALSE(AddStandbyCopy("n1", "bob"));
+  EXPECT_TRUE(AddStandbyCopy("n2", "bob"));
+  EXPECT_FALSE(AddStandbyCopy("n3", "carol"));
+}
+
+TEST_F(WorkerMemoryTest, ReservesAStandbyAtAdmissionAndItsOwnSpansUntilThatHasThem) {
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1")));
+  worker_.HandleTick();
+  EXPECT_TRUE(TakeMessage(wire::SessionMessage::kStandbyUpdate).standby_update().is_in_prefill());
+  DeliverSpan("alice");
+  DecodeTokens(1);
+  EXPECT_NEAR(CountReservedSpans(), 2.14, 0.02);
+
+  const OutgoingMessage update = TakeMessages(wire::SessionMessage::kStandbyUpdate).at(0);
+  wire::SessionMessage message;
+  wire::StandbyStatus& status = *message.mutable_standby_status();
+  status.set_copy_id(update.envelope.session().standby_update().copy_id());
+  status.set_known_span_count(1);
+  status.set_complete_span_count(1);
+  worker_.HandleMessage(update.destination, message, nullptr);
+  EXPECT_NEAR(CountReservedSpans(), 1.14, 0.02);
+  EXPECT_TRUE(IsCached("alice"));
+}
+
+TEST_F(WorkerMemoryTest, ReservesAnswerTokensAsTheyComeAndStarvesNoStream) {
+  SetBudget(3.3);
+  const auto assign_long_answer = [&] {
+    wire::JobAssignment assignment = MakeAssignment("alice", "n1");
+    assignment.mutable_header()->mutable_sampling()->set_max_tokens(kContextTokenCount * 3 / 2);
+    return AssignJob(assignment);
+  };
+  ASSERT_TRUE(assign_long_answer());
+  EXPECT_FALSE(assign_long_answer());
+  ASSERT_TRUE(AddStandbyCopy("n2", "bob"));
+  DeliverSpan("alice");
+  DecodeTokens(kContextTokenCount * 3 / 2 - 2);
+  EXPECT_FALSE(IsCached("bob"));
+  EXPECT_NEAR(CountReservedSpans(), 2.8, 0.02);
+  EXPECT_EQ(worker_.GetLoad().generating_session_count, 1);
+}
+
+TEST_F(WorkerMemoryTest, KeepsNoChunkOfAnInputThatTheStandbyFetchesElsewhere) {
+  SetBudget(1.2);
+  wire::JobAssignment assignment = MakeAssignment("alice", "n1");
+  assignment.mutable_tasks(0)->mutable_inputs(0)->set_standby_source("n3");
+  ASSERT_TRUE(AssignJob(assignment));
+  const SharedBytes bytes = ShareBytes("bytes");
+  DeliverSpan("alice", bytes);
+  EXPECT_EQ(core_.outbox.executor_commands.size(), 1 + context_.GetModel().layer_count);
+  core_.outbox = {};
+  EXPECT_EQ(bytes.use_count(), 1);
+  DecodeTokens(1);
+  EXPECT_EQ(TakeMessage(wire::SessionMessage::kStandbyUpdate).standby_update().span_sources().at(0),
+            "n3");
+}
+
+TEST_F(WorkerMemoryTest, FillsTheFreeMemoryWithCacheAndEvictsWholeContextsLast) {
+  SetBudget(3.2);
+  const auto expire_leases = [&] {
+    core_.now += std::chrono::seconds(4);
+    worker_.HandleTick();
+  };
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1")));
+  DeliverSpan("alice");
+  for (const char* principal : {"bob", "carol", "dave"}) {
+    expire_leases();
+    ASSERT_TRUE(AddStandbyCopy("n2", principal));
+  }
+  expire_leases();
+  EXPECT_EQ(CountReservedSpans(), 0);
+  EXPECT_FALSE(IsCached("bob"));
+  EXPECT_TRUE(IsCached("alice") && IsCached("carol") && IsCached("dave"));
+}
+
+}  // namespace
+}  // namespace seqsplit

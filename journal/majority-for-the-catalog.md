@@ -45,7 +45,7 @@ violates an assertion.
 
 The simulator found one bug, in one of the first 5,400 seeds. A running node was removed, both voters restarted, and a revocation
 was confirmed 1.4 s later while the removed node still held its lease. A restarted voter assumed a grant for every member,
-and a removed node is none. The models missed it because their lease holder is always known.
+and a removed node is none. The models missed it because their lease holder is always known. With the fix, 10,000 seeds pass.
 
 Two checks were weaker than I had assumed. Comparing the decisions that nodes learn did not catch a proposer that ignores
 accepted values in 300 seeds, because the first proposer spreads its decision within a round trip. The checker now tests

@@ -136,6 +136,23 @@ void SpanExchange::HandleSubscription(const NodeId& sender,
   subscriber.received_layer_count = subscription.first_layer();
   subscriber.lease.Renew();
   SendChunks(sender, subscriber);
+  // A task's subscription can arrive before the assignment of the span's producer.
+  if (subscriber.span || !subscription.is_background()) return;
+  context_.AddMessage(sender).mutable_span_absence()->set_subscription_id(
+      subscription.subscription_id());
+}
+
+void SpanExchange::HandleAbsence(const NodeId& sender, const wire::SpanAbsence& absence) {
+  for (Subscription& subscription : subscriptions_) {
+    subscription.is_absent |=
+        subscription.source == sender && subscription.id == absence.subscription_id();
+  }
+}
+
+bool SpanExchange::IsAbsent(const FetchHandle& fetch) const {
+  return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
+    return subscription.is_absent && subscription.fetch.lock() == fetch;
+  });
 }
 
 template <typename Predicate>

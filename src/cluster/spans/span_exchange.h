@@ -39,6 +39,9 @@ class SpanExchange {
   bool HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk, SharedBytes bytes);
   void HandleSubscription(const NodeId& sender, const wire::SpanSubscription& subscription);
   void HandleUnsubscription(const NodeId& sender, const wire::SpanUnsubscription& unsubscription);
+  void HandleAbsence(const NodeId& sender, const wire::SpanAbsence& absence);
+  // True if the source of a background fetch has replied that it lacks the span.
+  bool IsAbsent(const FetchHandle& fetch) const;
   void HandleConnectionReset(const NodeId& peer);
   void HandleTick();
 
@@ -57,6 +60,7 @@ class SpanExchange {
     NodeId source;
     uint64_t id = 0;
     Lease lease;
+    bool is_absent = false;
   };
   struct Subscriber {
     std::string name;

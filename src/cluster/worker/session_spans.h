@@ -16,7 +16,9 @@ struct SessionSpans {
     wire::SpanIdentity identity;
     SpanPin pin;  // Null if the owner has its rows only in the engine's cache.
     int64_t byte_count = 0;
-    NodeId standby_source;  // As in wire::TaskInput.
+    NodeId other_holder;  // As of the placement. May be empty.
+    // False if the placement lacked the memory to keep it until a standby has it.
+    bool is_reserved = true;
   };
 
   // The generating task's inputs and outputs. It only ever grows.
@@ -26,8 +28,8 @@ struct SessionSpans {
   int64_t cache_bytes = 0;
   int64_t growth_bytes = 0;
 
-  void AddSpan(const SpanPin& span, const NodeId& standby_source = {}) {
-    spans.push_back({span->identity, span, span->complete_byte_count, standby_source});
+  void AddSpan(const SpanPin& span) {
+    spans.push_back({span->identity, span, span->complete_byte_count});
   }
   bool HasReleasedSpans() const {
     return std::ranges::any_of(spans, [](const Span& span) { return !span.pin; });

@@ -1,6 +1,7 @@
 #include "cluster/worker/standby_copies.h"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 #include <utility>
 
@@ -45,9 +46,15 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
     copy.initial_span_count = update.spans_size();
   }
   const bool is_new = copy.fetches.empty();
+  // A copy that moves takes memory on two nodes, so it waits until it has the link to itself.
+  if (is_new && update.replaces_standby() && std::ranges::any_of(copies_, [&](const auto& entry) {
+        return entry.first != key && !HasInitialSpans(entry.second);
+      })) {
+    return RefuseCopy(key);
+  }
   PinNewSpans(update, copy);
   if (is_new && !HasRoomForCopy(build_ledger(), copy.role)) return RefuseCopy(key);
-  if (!update.is_in_prefill()) StartFetches(owner, update, copy);
+  if (!update.is_in_prefill() && !StartFetches(owner, update, copy)) return RefuseCopy(key);
 
   wire::StandbyStatus& status = *context_.AddMessage(owner).mutable_standby_status();
   status.set_copy_id(update.copy_id());
@@ -70,24 +77,37 @@ void StandbyCopies::PinNewSpans(const wire::StandbyUpdate& update, Copy& copy) {
   }
 }
 
-// The sources and the order change when the session loses another standby.
-void StandbyCopies::StartFetches(const NodeId& owner, const wire::StandbyUpdate& update,
+// The sources and the order change when the session loses another standby. Returns false if a span
+// has no source left.
+bool StandbyCopies::StartFetches(const NodeId& owner, const wire::StandbyUpdate& update,
                                  Copy& copy) {
   for (size_t index = 0; index < copy.fetches.size(); ++index) {
     const SpanPin span = copy.fetches[index]->span;
     if (update.has_owner_released_spans()) cache_.MarkAsWholeContext(*span);
     if (cache_.IsComplete(*span)) continue;
+    if (exchange_.IsAbsent(copy.fetches[index]))
+      copy.absent_spans.emplace(index, copy.fetches[index]->source);
     const bool is_initial = index < copy.initial_span_count;
     const auto span_source = update.span_sources().find(static_cast<int>(index));
-    const bool has_other_source = is_initial && context_.view.IsReachable(update.source());
-    copy.fetches[index] = exchange_.StartFetch(
-        {.span = span,
-         .source = span_source != update.span_sources().end() ? span_source->second
-                   : has_other_source                         ? update.source()
-                                                              : owner,
-         .is_background = true,
-         .order = GetCopyOrder(is_initial, update.rank(), span->identity)});
+    const std::array sources{
+        span_source != update.span_sources().end() ? span_source->second : NodeId(),
+        is_initial ? update.source() : owner, owner};
+    const auto source = std::ranges::find_if(sources, [&](const NodeId& node) {
+      return (node == owner || context_.view.IsReachable(node)) && node != context_.view.self &&
+             !copy.absent_spans.contains({index, node});
+    });
+    if (source == sources.end()) return false;
+    copy.fetches[index] =
+        exchange_.StartFetch({.span = span,
+                              .source = *source,
+                              .is_background = true,
+                              .order = GetCopyOrder(is_initial, update.rank(), span->identity)});
   }
+  return true;
+}
+
+bool StandbyCopies::HasInitialSpans(const Copy& copy) const {
+  return std::cmp_greater_equal(CountCompleteSpans(copy), copy.initial_span_count);
 }
 
 // New blocks are copied first, and must not count in place of a large initial span.
@@ -100,7 +120,7 @@ int StandbyCopies::CountCompleteSpans(const Copy& copy) const {
 void StandbyCopies::RefuseCopy(const CopyKey& key) {
   wire::StandbyStatus& status = *context_.AddMessage(key.first).mutable_standby_status();
   status.set_copy_id(key.second);
-  status.set_lacks_memory(true);
+  status.set_is_refused(true);
   copies_.erase(copies_.find(key));
 }
 
@@ -135,8 +155,7 @@ bool StandbyCopies::DropCopy(MemoryRole role) {
   const auto dropped = std::ranges::min_element(copies_, {}, [&](const auto& entry) {
     const auto& [key, copy] = entry;
     return std::tuple(copy.role != role, !context_.view.IsResponsive(key.first),
-                      std::cmp_greater_equal(CountCompleteSpans(copy), copy.initial_span_count),
-                      -copy.cache_bytes);
+                      HasInitialSpans(copy), -copy.cache_bytes);
   });
   if (dropped == copies_.end() || dropped->second.role != role) return false;
   if (role == MemoryRole::kStandby) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -36,7 +37,8 @@ class StandbyCopies {
     Lease lease;
     SpanOrigin origin;
     std::vector<SpanExchange::FetchHandle> fetches;
-    size_t initial_span_count = 0;  // Later spans are the session's new blocks.
+    size_t initial_span_count = 0;                     // Later spans are the session's new blocks.
+    std::set<std::pair<size_t, NodeId>> absent_spans;  // An index, and a source that lacks it.
     MemoryRole role = MemoryRole::kStandby;
     // As in wire::StandbyUpdate.
     int64_t cache_bytes = 0;
@@ -44,8 +46,9 @@ class StandbyCopies {
   };
 
   void PinNewSpans(const wire::StandbyUpdate& update, Copy& copy);
-  void StartFetches(const NodeId& owner, const wire::StandbyUpdate& update, Copy& copy);
+  bool StartFetches(const NodeId& owner, const wire::StandbyUpdate& update, Copy& copy);
   int CountCompleteSpans(const Copy& copy) const;
+  bool HasInitialSpans(const Copy& copy) const;
   void RefuseCopy(const CopyKey& key);
 
   SessionContext& context_;

@@ -4,10 +4,17 @@
 #include <utility>
 
 namespace seqsplit {
+namespace {
 
-StandbyFeed::StandbyFeed(SessionContext& context, NodeId standby)
+// Another node sends a span in place of its owner if its uplink is this many times as fast.
+constexpr double kMinSourceRateFactor = 2;
+
+}  // namespace
+
+StandbyFeed::StandbyFeed(SessionContext& context, NodeId standby, bool replaces_standby)
     : context_(&context),
       standby_(std::move(standby)),
+      replaces_standby_(replaces_standby),
       copy_id_(context.CreateId()),
       lease_(context) {}
 
@@ -27,14 +34,20 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& sessi
   update.set_document_key(origin.document_key);
   update.set_source(source_);
   update.set_rank(rank);
+  update.set_replaces_standby(replaces_standby_ && !ready_standby.empty());
   update.set_is_in_prefill(is_in_prefill_);
   update.set_has_owner_released_spans(session.HasReleasedSpans());
   update.set_cache_bytes(session.cache_bytes);
   update.set_growth_bytes(session.growth_bytes);
+  const ClusterView& view = context_->view;
+  const auto get_send_rate = [&](const NodeId& node) {
+    return view.IsReachable(node) ? view.nodes.at(node).send_bits_per_second : 0;
+  };
   for (int index = complete_span_count_; index < sent_span_count_; ++index) {
-    if (spans[index].pin) continue;
-    (*update.mutable_span_sources())[index] =
-        ready_standby.empty() ? spans[index].standby_source : ready_standby;
+    const SessionSpans::Span& span = spans[index];
+    const NodeId& source = ready_standby.empty() ? span.other_holder : ready_standby;
+    if (!span.pin || get_send_rate(source) > kMinSourceRateFactor * get_send_rate(view.self))
+      (*update.mutable_span_sources())[index] = source;
   }
   if (known_span_count_ == 0) *update.mutable_plan() = origin.plan;
   update.set_first_span_index(known_span_count_);

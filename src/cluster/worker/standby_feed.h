@@ -8,7 +8,7 @@ namespace seqsplit {
 // The owner's end of one copy of a session. It lists the session's spans to the standby.
 class StandbyFeed {
  public:
-  StandbyFeed(SessionContext& context, NodeId standby);
+  StandbyFeed(SessionContext& context, NodeId standby, bool replaces_standby = false);
 
   // Sends an update if one is due. `rank` is as in StandbyUpdate. `ready_standby` provides the
   // spans that the owner has released, and may be empty.
@@ -38,6 +38,7 @@ class StandbyFeed {
 
   SessionContext* context_;
   NodeId standby_;
+  bool replaces_standby_;
   NodeId source_;
   uint64_t copy_id_;
   int sent_span_count_ = 0;

@@ -47,7 +47,7 @@ TEST_F(StandbyFeedTest, BecomesReadyAlthoughEveryUpdateAddsASpan) {
   EXPECT_TRUE(feed_.IsReady());
 }
 
-TEST_F(StandbyFeedTest, IsNotReadyWhileTheStandbyLacksMemoryForASpan) {
+TEST_F(StandbyFeedTest, IsNotReadyWhileTheStandbyHasRefusedForASpan) {
   for (int span_count = 3; span_count < 8; ++span_count) ExchangeUpdate(span_count, 2, 2);
   EXPECT_FALSE(feed_.IsReady());
 }

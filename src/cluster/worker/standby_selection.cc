@@ -18,6 +18,9 @@ constexpr int kTokenCountPerSpare = 256;
 constexpr Duration kMaxBacklogForNewSpare = std::chrono::milliseconds(300);
 // With less of its budget free, a node takes only small tasks of a prefill.
 constexpr double kPreferredFreeShare = 0.15;
+// With more free, a node can own another long session, so it keeps its copies.
+constexpr double kMaxFreeShareForBalancing = 0.35;
+constexpr double kMinBalancingGainShare = 0.05;
 // The owner's unfinished copies to the fastest link. A slower link gets proportionally fewer.
 constexpr double kMaxCopyCountToFastestLink = 2.2;
 // A node's own session delays a takeover by this share of another takeover.
@@ -43,17 +46,22 @@ class StandbySelector {
     CountFeed(feeds.back());
   }
 
-  // A full node drops standby copies when its answers outgrow their reservations, so the copy moves
-  // before that.
-  void ReplaceFullStandby(const OwnedSession& session) {
+  // Moves a copy from a node that is short of memory to the one with the most, whose link is often
+  // too slow for an owner or for a first copy. The session keeps its ready standby meanwhile.
+  void BalanceStandbyMemory(const OwnedSession& session) {
     StandbySet& standbys = *session.standbys;
     const std::vector<StandbyFeed>& feeds = standbys.GetFeeds();
-    if (feeds.empty() || !feeds.front().IsReady()) return;
-    if (GetFreeShare(standbys.GetFirstStandby(), 0) > 0) return standbys.SetSuccessor({});
-    if (feeds.size() > 1) return;
-    const NodeId node = SelectFirstStandby(session);
-    if (node.empty() || unfinished_copy_counts_[node] > 0 || IsOnOwnerMachine(node)) return;
-    standbys.SetSuccessor(node);
+    if (feeds.size() != 1 || !feeds.front().IsReady() || !session.can_be_copied) return;
+    const double free_share = GetFreeShare(standbys.GetFirstStandby(), 0);
+    if (free_share >= kMaxFreeShareForBalancing) return;
+    std::vector<NodeId> nodes = ListCandidates(session);
+    std::erase_if(nodes, [&](const NodeId& node) {
+      return unfinished_copy_counts_[node] > 0 || IsOnOwnerMachine(node) ||
+             GetFreeShare(node, session.memory_bytes) < free_share + kMinBalancingGainShare;
+    });
+    if (nodes.empty()) return;
+    standbys.AddSuccessor(
+        std::ranges::max(nodes, {}, [&](const NodeId& node) { return GetFreeShare(node, 0); }));
     CountFeed(feeds.back());
   }
 
@@ -89,7 +97,7 @@ class StandbySelector {
     std::vector<NodeId> nodes;
     for (const auto& [node, state] : view_.nodes) {
       if (node != view_.self && state.AcceptsTasks() && HasMemory(node, session) &&
-          !session.standbys->LacksMemory(node) &&
+          !session.standbys->HasRefused(node) &&
           std::ranges::count(session.standbys->GetFeeds(), node, &StandbyFeed::GetStandby) == 0) {
         nodes.push_back(node);
       }
@@ -183,7 +191,7 @@ void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessi
   for (int standby_count = 0; standby_count < StandbySet::kMaxStandbyCount; ++standby_count) {
     for (const OwnedSession& session : sessions) selector.AddStandby(session, standby_count);
   }
-  for (const OwnedSession& session : sessions) selector.ReplaceFullStandby(session);
+  for (const OwnedSession& session : sessions) selector.BalanceStandbyMemory(session);
   DivideTakeovers(view, slow_link_nodes, sessions);
 }
 

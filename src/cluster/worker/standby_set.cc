@@ -38,7 +38,7 @@ bool StandbySet::IsHolder(const NodeId& node) const {
          found->second == context_.view.nodes.at(node).incarnation;
 }
 
-bool StandbySet::LacksMemory(const NodeId& node) const {
+bool StandbySet::HasRefused(const NodeId& node) const {
   const auto found = refusal_times_.find(node);
   return found != refusal_times_.end() &&
          context_.GetTime() - found->second < context_.timing.lease_duration;
@@ -50,20 +50,15 @@ int StandbySet::CountCopiedSpans() const {
 }
 
 bool StandbySet::CanCopySession(const SessionSpans& session) const {
-  return std::ranges::all_of(session.spans | std::views::drop(CountCopiedSpans()),
-                             [&](const SessionSpans::Span& span) {
-                               return span.pin || context_.view.IsReachable(span.standby_source);
-                             });
+  return std::ranges::all_of(
+      session.spans | std::views::drop(CountCopiedSpans()), [&](const SessionSpans::Span& span) {
+        return span.pin || (!span.is_reserved && context_.view.IsReachable(span.other_holder));
+      });
 }
 
-void StandbySet::SetSuccessor(const NodeId& node) {
-  if (successor_ != move_target_) RemoveStandby(successor_);
+void StandbySet::AddSuccessor(const NodeId& node) {
   successor_ = node;
-  if (!node.empty()) AddStandby(node);
-}
-
-void StandbySet::RemoveStandby(const NodeId& node) {
-  std::erase_if(feeds_, [&](const StandbyFeed& feed) { return feed.GetStandby() == node; });
+  feeds_.emplace_back(context_, node, /*replaces_standby=*/true);
 }
 
 void StandbySet::AddStandby(const NodeId& node) {
@@ -139,7 +134,7 @@ void StandbySet::SendUpdates(const SpanOrigin& origin, const SessionSpans& sessi
 bool StandbySet::HandleStatus(const NodeId& sender, const wire::StandbyStatus& status) {
   const auto feed = std::ranges::find(feeds_, sender, &StandbyFeed::GetStandby);
   if (feed == feeds_.end()) return false;
-  if (status.lacks_memory() && status.copy_id() == feed->GetCopyId()) {
+  if (status.is_refused() && status.copy_id() == feed->GetCopyId()) {
     refusal_times_[sender] = context_.GetTime();
     if (sender == successor_) successor_.clear();
     feeds_.erase(feed);
@@ -148,9 +143,18 @@ bool StandbySet::HandleStatus(const NodeId& sender, const wire::StandbyStatus& s
   const bool was_ready = feed->IsReady();
   const bool has_become_ready = feed->HandleStatus(sender, status);
   if (feed->IsReady() != was_ready) SortFeeds();
-  if (has_become_ready) AddHolder(sender);
-  if (has_become_ready && sender == successor_) PreferStandby(std::exchange(successor_, {}));
-  return has_become_ready;
+  if (!has_become_ready) return false;
+  AddHolder(sender);
+  proposed_node_.clear();
+  if (sender == successor_) {
+    successor_.clear();
+    std::erase_if(feeds_, [&](StandbyFeed& other) {
+      const bool is_replaced = other.GetStandby() != sender && other.GetStandby() != move_target_;
+      if (is_replaced) other.SendEnd();
+      return is_replaced;
+    });
+  }
+  return true;
 }
 
 std::vector<NodeId> StandbySet::ListReadyStandbys() const {

@@ -18,8 +18,8 @@ class StandbySet {
   StandbySet(SessionContext& context, const wire::JobAssignment& assignment);
 
   void AddStandby(const NodeId& node);
-  // Adds a standby that replaces the first one when it is ready. An empty `node` abandons that.
-  void SetSuccessor(const NodeId& node);
+  // Adds a standby that replaces the first one when it is ready.
+  void AddSuccessor(const NodeId& node);
   // Adds `target` if it accepts tasks. Any other value abandons an unfinished copy to the last one.
   void SetMoveTarget(const NodeId& target);
   // Moves `node` to the front if it is a ready standby, unless a ready move target is there.
@@ -31,19 +31,19 @@ class StandbySet {
   // Sends the updates that are due.
   void SendUpdates(const SpanOrigin& origin, const SessionSpans& session);
   void SendEnd() { std::ranges::for_each(feeds_, &StandbyFeed::SendEnd); }
-  // Returns true if a standby has just become ready, or was removed for lack of memory.
+  // Returns true if a standby has just become ready, or has refused its copy.
   bool HandleStatus(const NodeId& sender, const wire::StandbyStatus& status);
   void AddToReport(wire::JobReport& report) const;
 
   const std::vector<StandbyFeed>& GetFeeds() const { return feeds_; }
   NodeId GetFirstStandby() const { return feeds_.empty() ? NodeId() : feeds_.front().GetStandby(); }
   std::vector<NodeId> ListReadyStandbys() const;
-  // The node that the planner expects to need the smallest copy. May be empty.
+  // The node that the planner expects to need the smallest copy. Empty once a copy is ready.
   const NodeId& GetProposedNode() const { return proposed_node_; }
   // True if `node` had nearly all of the session's spans, and has not restarted since.
   bool IsHolder(const NodeId& node) const;
   // True if `node` has recently refused or dropped a copy.
-  bool LacksMemory(const NodeId& node) const;
+  bool HasRefused(const NodeId& node) const;
   // Returns how many of the session's first spans the first standby has confirmed, if it is ready.
   int CountCopiedSpans() const;
   // True if a new standby has a source for each span.
@@ -52,7 +52,6 @@ class StandbySet {
  private:
   void AddHolder(const NodeId& node);
   void SortFeeds();
-  void RemoveStandby(const NodeId& node);
   NodeId SelectSource(const StandbyFeed& feed) const;
 
   SessionContext& context_;

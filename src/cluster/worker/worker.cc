@@ -42,6 +42,8 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       return exchange_.HandleSubscription(sender, message.span_subscription());
     case wire::SessionMessage::kSpanUnsubscription:
       return exchange_.HandleUnsubscription(sender, message.span_unsubscription());
+    case wire::SessionMessage::kSpanAbsence:
+      return exchange_.HandleAbsence(sender, message.span_absence());
     case wire::SessionMessage::kSpanChunk:
       if (exchange_.HandleChunk(sender, message.span_chunk(), std::move(attachment))) {
         ImportChunks();

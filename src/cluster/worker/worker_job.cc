@@ -111,11 +111,19 @@ Status WorkerJob::OpenTask(const wire::PlacedTask& placed) {
   *task.progress.mutable_range() = placed.range();
   const SendOrder order{.priority = priority_, .position = range.begin};
   for (const wire::TaskInput& encoded_input : placed.inputs()) {
-    const bool is_detached = placed.generates() && !encoded_input.standby_source().empty() &&
-                             encoded_input.source() != context_.view.self;
+    const bool is_reserved = !placed.generates() || encoded_input.standby_source().empty();
+    const bool is_local = encoded_input.source() == context_.view.self;
+    const bool is_detached = !is_reserved && !is_local;
     SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input, order, is_detached));
-    if (placed.generates()) session_.AddSpan(input.fetch->span, encoded_input.standby_source());
-    if (is_detached) session_.spans.back().pin = nullptr;
+    if (const SpanPin& span = input.fetch->span; placed.generates()) {
+      session_.spans.push_back({.identity = span->identity,
+                                .pin = is_detached ? nullptr : span,
+                                .byte_count = span->complete_byte_count,
+                                .other_holder = is_reserved && !is_local
+                                                    ? encoded_input.source()
+                                                    : encoded_input.standby_source(),
+                                .is_reserved = is_reserved});
+    }
     task.inputs.push_back(std::move(input));
   }
   for (const ContextSpan& span : ListProducibleContext(plan_, range)) {

@@ -43,7 +43,7 @@ MemoryRole WorkerJob::GetSessionSpanRole(int span_index, bool can_be_copied) con
   if (!cache_.IsComplete(*span.pin))
     return session_.is_in_prefill ? GetPrefillRole() : MemoryRole::kStream;
   const bool is_awaited =
-      can_be_copied && span_index >= standbys_.CountCopiedSpans() && span.standby_source.empty();
+      can_be_copied && span_index >= standbys_.CountCopiedSpans() && span.is_reserved;
   return is_awaited ? MemoryRole::kStandby : MemoryRole::kDuplicate;
 }
 

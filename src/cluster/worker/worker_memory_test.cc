@@ -56,7 +56,7 @@ class WorkerMemoryTest : public SessionTest {
     *update.add_spans() = IdentifyHeaderSpan(header, kSpan);
     worker_.HandleMessage(owner, message, nullptr);
     DeliverSpan(principal);
-    return !TakeMessage(wire::SessionMessage::kStandbyStatus).standby_status().lacks_memory();
+    return !TakeMessage(wire::SessionMessage::kStandbyStatus).standby_status().is_refused();
   }
 
   wire::JobAssignment MakeAssignment(const std::string& principal, const NodeId& source,
@@ -121,7 +121,7 @@ TEST_F(WorkerMemoryTest, GivesTheMemoryOfAStandbyToARecoveryButNotToANewRequest)
   ASSERT_TRUE(AddStandbyCopy("n2", "bob"));
   EXPECT_FALSE(AssignJob(MakeAssignment("alice", "n1")));
   ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1", wire::WORK_CLASS_RECOVERY)));
-  EXPECT_TRUE(TakeMessage(wire::SessionMessage::kStandbyStatus).standby_status().lacks_memory());
+  EXPECT_TRUE(TakeMessage(wire::SessionMessage::kStandbyStatus).standby_status().is_refused());
   EXPECT_FALSE(AssignJob(MakeAssignment("carol", "n1", wire::WORK_CLASS_RECOVERY)));
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 // A smaller task saves less time than its messages take. It is 256 tokens of a 350M model.
 constexpr double kMinOperationsPerNewTask = 2e11;
+// A task of this length is tried with any model, since its nodes can be slow.
+constexpr int kUsefulTaskTokenCount = 256;
 constexpr int kOwnerCandidateCount = 2;
 // Link rates within this factor count as equal.
 constexpr double kSimilarRateFactor = 1.25;
@@ -124,8 +126,9 @@ std::vector<int> ListTaskCounts(const Workload& workload, std::span<const NodeCa
   for (const TaskExtent& extent : workload.extents) {
     operation_count += workload.cost_model->CountOperations({{0, extent.range.GetLength()}});
   }
-  const int useful_count = std::min(workload.CountTokens() / kBlockTokenCount,
-                                    static_cast<int>(operation_count / kMinOperationsPerNewTask));
+  const int useful_count = std::clamp(static_cast<int>(operation_count / kMinOperationsPerNewTask),
+                                      workload.CountTokens() / kUsefulTaskTokenCount,
+                                      workload.CountTokens() / kBlockTokenCount);
   const int max_count =
       std::min({static_cast<int>(std::ranges::count(nodes, true, &NodeCapacity::accepts_tasks)),
                 std::max(min_count, useful_count), kMaxParallelTaskCount});

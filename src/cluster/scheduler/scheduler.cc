@@ -219,7 +219,12 @@ bool Scheduler::ShouldAwaitRunningPrefill(const RequestKey& key, const wire::Pla
     const Duration deadline(request.deadline_us());
     if (proposal == nullptr) return shared_share > 0.5 && wait_time < deadline;
     const Duration own_time = proposal->predicted_first_token_time;
-    return wait_time < own_time * shared_share &&
+    // The wait saves only the shared tokens that are not cached yet.
+    const double saved_share =
+        (static_cast<double>(shared_size) / kKeyByteCount * kBlockTokenCount -
+         proposal->cached_token_count) /
+        (proposal->plan.slices.back().end - proposal->cached_token_count);
+    return wait_time < own_time * std::min(saved_share, shared_share) &&
            (request.work_class() > wire::WORK_CLASS_DEADLINE ||
             wait_time + own_time * kMinMarginFactor < deadline);
   });

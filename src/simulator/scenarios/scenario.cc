@@ -95,6 +95,7 @@ class ScenarioRunner {
     GenerateCall call{.deadline = ConvertToDuration(command.GetNumber("deadline_s", 4))};
     wire::ResponseHeader& header = call.header;
     header.set_principal(command.GetText("principal", command.name));
+    header.set_cache_scope(command.GetText("group"));
     std::vector<TokenId> tokens(command.GetInteger("tokens", 1600), 1);
     if (command.verb == "prefill") {
       return clients_.StartClient(command.name, gateway, PrefillCall{tokens, header.principal()});

@@ -7,6 +7,7 @@
 //                  [is_compressed=0]          By default, plans for over 8,000 tokens are lossless.
 //   request NAME [gateway=n0] [tokens=1600] [answer=100] [deadline_s=4] [key=] [principal=NAME]
 //                [question=0]                 One principal always sends the same document.
+//                [group=]                     Its principals share cached contexts.
 //                [answer_limit=]              Until then, one token in 200 after `answer` is the
 //                last.
 //   prefill NAME ...                          The same document without a question.

@@ -107,6 +107,7 @@ std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string&
     metrics["with_standby"] += is_streaming && !roles.ready_standby.empty();
     metrics["on_laptop"] += is_streaming && roles.owner == GetNodeId(cluster_.CountNodes() - 1);
     metrics["on_time"] += client.first_token_delay && !is_late;
+    metrics["prefills"] += client.header && client.header->cached_token_count() == 0;
     metrics["late"] += is_late;
     metrics["busy"] += client.error_code == ErrorCode::kBusy;
     metrics["failed"] += client.error_code && client.error_code != ErrorCode::kBusy;

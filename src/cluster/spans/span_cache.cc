@@ -53,11 +53,13 @@ bool SpanCache::AppendChunk(const std::string& name, int layer, SharedBytes byte
   return true;
 }
 
-std::vector<wire::SpanIdentity> SpanCache::OfferUsableSpans(const Plan& plan,
+std::vector<wire::SpanIdentity> SpanCache::OfferUsableSpans(const std::string& response_id,
+                                                            const Plan& plan,
                                                             const std::string& block_keys) {
   std::vector<wire::SpanIdentity> identities;
   for (const auto& [name, span] : spans_) {
-    if (IsComplete(*span) && !span->is_erased &&
+    if (IsComplete(*span) && !span->may_be_corrupt &&
+        (!span->is_erased || span->response_ids.contains(response_id)) &&
         FindUsableEnd(span->identity, plan, block_keys) > span->identity.range().begin()) {
       identities.push_back(span->identity);
       span->last_use_time = context_.GetTime();
@@ -74,10 +76,11 @@ std::set<std::string> SpanCache::FindDocumentKeys(const std::string& response_id
   return keys;
 }
 
-void SpanCache::EraseDocument(const std::string& document_key) {
+void SpanCache::EraseDocument(const std::string& document_key, bool may_be_corrupt) {
   for (auto& [name, span] : spans_) {
     if (span->origin.document_key != document_key) continue;
     span->is_erased = true;
+    span->may_be_corrupt |= may_be_corrupt;
     changed_names_.insert(name);
   }
 }

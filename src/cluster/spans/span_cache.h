@@ -31,7 +31,8 @@ struct CachedSpan {
   // This node has had the whole context with it, from which it answers a follow-up without a
   // transfer.
   bool is_in_whole_context = false;
-  bool is_erased = false;  // Its document was deleted, so it is dropped with its last pin.
+  bool is_erased = false;       // Its document was deleted, so it is dropped with its last pin.
+  bool may_be_corrupt = false;  // Implies `is_erased`.
 };
 
 uint64_t ComputeChecksum(const std::string& bytes);
@@ -64,13 +65,15 @@ class SpanCache {
   bool AppendChunk(const std::string& name, int layer, SharedBytes bytes, uint64_t checksum);
 
   // Returns the complete spans of which some part is usable for these tokens under `plan`. This
-  // counts as their use.
-  std::vector<wire::SpanIdentity> OfferUsableSpans(const Plan& plan, const std::string& block_keys);
+  // counts as their use. An erased span is offered only to a response that has used it, so that
+  // deleting another record of its document does not turn a takeover into a rebuild.
+  std::vector<wire::SpanIdentity> OfferUsableSpans(const std::string& response_id, const Plan& plan,
+                                                   const std::string& block_keys);
 
   // Returns the keys of the documents that have spans cached for `response_id`.
   std::set<std::string> FindDocumentKeys(const std::string& response_id) const;
 
-  void EraseDocument(const std::string& document_key);
+  void EraseDocument(const std::string& document_key, bool may_be_corrupt = false);
 
   // Drops the unpinned spans that are incomplete, erased or expired, and then others until all
   // spans take at most `limit_bytes` when they are complete: parts of contexts before whole ones,

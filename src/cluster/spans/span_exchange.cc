@@ -103,7 +103,7 @@ void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
           LogEntry::Level::kError,
           "a cached chunk of layer {} has changed in memory; its document's spans are erased",
           subscriber.next_layer);
-      return cache_.EraseDocument(span->origin.document_key);
+      return cache_.EraseDocument(span->origin.document_key, /*may_be_corrupt=*/true);
     }
     OutgoingMessage message{.destination = peer,
                             .lane = subscriber.lane,

@@ -122,6 +122,19 @@ TEST_F(StandbySelectionTest, TakesHoldersAtOnceAndDividesTheTakeovers) {
   }
 }
 
+TEST_F(StandbySelectionTest, MovesACopyOffAFullNodeAndKeepsItReadyMeanwhile) {
+  const StandbySet& standbys = AddSession(0, "n1");
+  CompleteCopies();
+  for (auto& [node, state] : view_.nodes) {
+    if (node != "n5") state.memory_reserved_bytes = state.memory_budget_bytes / 10 * 9;
+  }
+  AssignStandbys(view_, sessions_);
+  EXPECT_THAT(standbys.ListReadyStandbys(), ElementsAre("n1"));
+  EXPECT_EQ(CompleteCopies().at("n5").rank(), 0);
+  EXPECT_THAT(standbys.ListReadyStandbys(), ElementsAre("n5"));
+  EXPECT_TRUE(TakeMessage(wire::SessionMessage::kStandbyUpdate).standby_update().has_ended());
+}
+
 TEST_F(StandbySelectionTest, ARestartedNodeIsNoHolder) {
   const StandbySet& standbys = AddSession(0, {}, {"n3"});
   EXPECT_TRUE(standbys.IsHolder("n3"));

@@ -149,7 +149,7 @@ std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(
 
 void Worker::AddHoldings(const wire::HoldingsQuery& query, wire::HoldingsReply& reply) {
   for (wire::SpanIdentity& span :
-       cache_.OfferUsableSpans(DecodePlan(query.plan()), query.block_keys()))
+       cache_.OfferUsableSpans(query.response_id(), DecodePlan(query.plan()), query.block_keys()))
     *reply.add_spans() = std::move(span);
   const auto orphan = FindOrphanedJob(query.response_id());
   if (orphan == jobs_.end()) return;

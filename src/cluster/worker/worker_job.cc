@@ -212,7 +212,7 @@ void WorkerJob::HandleTaskEnd(const TaskEnded& event) {
   if (event.status) return;
   error_ = event.status.error();
   // The inputs may be the cause, so no later placement may use them from this node.
-  cache_.EraseDocument(origin_.document_key);
+  cache_.EraseDocument(origin_.document_key, /*may_be_corrupt=*/true);
   SendReport();
 }
 

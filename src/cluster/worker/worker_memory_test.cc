@@ -203,6 +203,46 @@ TEST_F(WorkerMemoryTest, KeepsNoChunkOfAnInputThatTheStandbyFetchesElsewhere) {
             "n3");
 }
 
+TEST_F(WorkerMemoryTest, OffersAnErasedStandbyCopyOnlyToItsOwnResponse) {
+  ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
+  wire::SessionMessage message;
+  message.mutable_document_erasure();
+  worker_.HandleMessage("n2", message, nullptr);
+  const auto count_offered_spans = [&](const std::string& response_id) {
+    wire::HoldingsQuery query;
+    query.set_response_id(response_id);
+    *query.mutable_plan() = MakeResponse("alice").plan();
+    query.set_block_keys(BlockKeyChain(MakeResponse("alice")).GetKeys());
+    wire::HoldingsReply reply;
+    worker_.AddHoldings(query, reply);
+    return reply.spans_size();
+  };
+  EXPECT_EQ(count_offered_spans("resp_alice"), 1);
+  EXPECT_EQ(count_offered_spans("resp_later"), 0);
+}
+
+TEST_F(WorkerMemoryTest, TriesEachSourceOfASpanAndThenReleasesTheCopy) {
+  wire::SessionMessage message;
+  wire::StandbyUpdate& update = *message.mutable_standby_update();
+  *update.mutable_plan() = MakeResponse("alice").plan();
+  *update.add_spans() = IdentifyHeaderSpan(MakeResponse("alice"), kSpan);
+  (*update.mutable_span_sources())[0] = "n2";
+  worker_.HandleMessage("n1", message, nullptr);
+  for (const char* source : {"n2", "n1"}) {
+    const OutgoingMessage subscription =
+        TakeMessages(wire::SessionMessage::kSpanSubscription).at(0);
+    EXPECT_EQ(subscription.destination, source);
+    EXPECT_EQ(CountReservedSpans(), 1);
+    wire::SessionMessage absence;
+    absence.mutable_span_absence()->set_subscription_id(
+        subscription.envelope.session().span_subscription().subscription_id());
+    worker_.HandleMessage(source, absence, nullptr);
+    worker_.HandleMessage("n1", message, nullptr);
+  }
+  EXPECT_TRUE(TakeMessage(wire::SessionMessage::kStandbyStatus).standby_status().is_refused());
+  EXPECT_EQ(CountReservedSpans(), 0);
+}
+
 TEST_F(WorkerMemoryTest, FillsTheFreeMemoryWithCacheAndEvictsWholeContextsLast) {
   SetBudget(3.2);
   const auto expire_leases = [&] {

@@ -141,6 +141,31 @@ TEST(CalibrationTest, ParserNamesTheInvalidField) {
   EXPECT_FALSE(ParseCalibrationTable("{"));
 }
 
+TEST(CalibrationTest, BuiltInTablesCompressShortAndLongPromptsAtTheDefaultFloor) {
+  const std::vector<CalibrationTable> tables = ListBuiltInCalibrationTables();
+  ASSERT_EQ(tables.size(), 3);
+  for (const CalibrationTable& table : tables) {
+    for (const auto& size : {std::pair{2, 1000}, {8, 1000}, {32, 4096}, {6, 12000}, {32, 32000}}) {
+      EXPECT_TRUE(std::ranges::any_of(table.compression_steps,
+                                      [&](const CalibratedSettings& step) {
+                                        return LookUpAccuracy(step, size.first, size.second) >=
+                                               kDefaultAccuracyFloor;
+                                      }))
+          << table.model_name << ": " << size.first << " slices of " << size.second << " tokens";
+    }
+  }
+}
+
+TEST(CalibrationTest, RandomModelBorrowsTheTableOfTheNearestSize) {
+  const CalibrationTable large =
+      BorrowBuiltInCalibrationTable({.layer_count = 40, .hidden_size = 4096, .kv_head_count = 8});
+  EXPECT_EQ(large.model_name, "ibm-granite/granite-3.3-8b-instruct");
+  EXPECT_FALSE(large.selection_steps.empty());
+  const CalibrationTable tiny =
+      BorrowBuiltInCalibrationTable({.layer_count = 2, .hidden_size = 128, .kv_head_count = 2});
+  EXPECT_EQ(tiny.model_name, "ibm-granite/granite-4.0-350m");
+}
+
 TEST(CalibrationTest, BuiltInTablesParseAndAreFoundByModelHash) {
   for (const auto& json : nlohmann::json::parse(GetBuiltInCalibrationTablesJson())) {
     const auto table = ParseCalibrationTable(json.dump());

@@ -68,11 +68,11 @@ inline constexpr int kMinChunkStepCount = 32;
 // A segment for simd/short_sums.h. On other instruction sets a segment is only the codes.
 inline constexpr int kShortSumStepCount = 4;
 struct alignas(64) ShortSumSegment {
-  // Codes that are missing from `step`.
+  // Codes that are missing from `step`. The two codes of a pair have one sign.
   struct Overflow {
-    int32_t codes;
-    int16_t step;
-    int16_t code_sum;
+    int32_t magnitudes;  // Four bytes.
+    int32_t signs;       // Two 16-bit lanes of 1 or -1.
+    int32_t step;
   };
 
   int8_t codes[kSegmentCodeCount];

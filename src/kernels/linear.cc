@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kQuantizeTaskRowCount = 8;
 // A task takes at most this fraction of a thread's share of the remaining work.
-constexpr int kTaskShareDivisor = 3;
+constexpr int kTaskShareDivisor = 8;
 // Fewer rows would wait for the weights.
 constexpr int kMinSplitRowCount = 48;
 // A multiple of the tile heights.

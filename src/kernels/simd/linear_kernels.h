@@ -16,22 +16,11 @@ struct alignas(kCacheLineByteCount) LinearScratch {
   int8_t expanded_steps[kSegmentStepCount][kStepByteCount];
 };
 
-SEQSPLIT_INLINE Words SumTileWeights(const int8_t* step) {
-  Words sums = {};
-  SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
-    sums += Load<Words>(step + vector * sizeof(Words));
-  }
-  return sums;
-}
-
 // Multiplies rows by one chunk, with kPrefetchCount prefetches of the next chunk for each
 // kUnrolledStepCount steps.
 template <int kPrefetchCount>
 struct ChunkProduct : ChunkOperands {
-  // With few rows the product waits for memory, so its loop sums the weights' words at no cost.
   static constexpr bool kHasFewRows = kPrefetchCount > 1;
-  // The unrolled loops have no register to spare.
-  static constexpr bool kSumsWords = kHasFewRows && kUnrolledStepCount == 1;
 
   SEQSPLIT_INLINE void MultiplyRows(int row_count) {
     if constexpr (kSumsIn16Bits) {
@@ -49,6 +38,8 @@ struct ChunkProduct : ChunkOperands {
   template <int kRowCount>
   [[gnu::noinline]] void Multiply(int first_row) {
     if (writer != nullptr) writer->PrefetchRows(first_row, first_row + kRowCount);
+    // A partial tile is the last one, and has the registers to sum the weights' words on the way.
+    constexpr bool kSumsWords = kRowCount < kTileRowCount;
     Words word_sums = {};
     const int8_t* next_rows = segments + (first_row + kRowCount) * kSegmentCodeCount;
     for (int column = 0; column < kPanelWidth; column += kTileWidth) {
@@ -58,11 +49,17 @@ struct ChunkProduct : ChunkOperands {
       const int8_t* step = steps + column * kStepDepth;
       const std::byte* line = prefetch;
       for (int index = 0; index < step_count; index += kUnrolledStepCount) {
-        tile.template AddSteps<LeftCodes::kSigned>(left, kSegmentCodeCount, step);
+        SEQSPLIT_UNROLL for (int offset = 0; offset < kUnrolledStepCount; ++offset) {
+          const int8_t* weights = step + offset * kStepByteCount;
+          tile.template AddStep<LeftCodes::kSigned>(left + offset * kStepDepth, kSegmentCodeCount,
+                                                    weights);
+          SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
+            if constexpr (kSumsWords) word_sums += Load<Words>(weights + vector * sizeof(Words));
+          }
+        }
         SEQSPLIT_UNROLL for (int offset = 0; offset < kPrefetchCount; ++offset) {
           PrefetchLine(line + offset * kCacheLineByteCount);
         }
-        if constexpr (kSumsWords) word_sums += SumTileWeights(step);
         if constexpr (!kHasFewRows) {
           PrefetchLine(next_rows);
           next_rows += kRowCount * kUnrolledStepCount * kStepDepth * kTileWidth / kPanelWidth;
@@ -74,12 +71,12 @@ struct ChunkProduct : ChunkOperands {
       prefetch = line;
       tile.StoreSums(sums + first_row * kPanelWidth + column, kPanelWidth);
     }
-    last_word_sums = word_sums;
+    if constexpr (kSumsWords) last_word_sums = word_sums;
     if (writer != nullptr) writer->WriteRows(first_row, first_row + kRowCount);
   }
 
   const OutputWriter* writer;  // Set for the last chunk.
-  Words last_word_sums = {};   // Of `steps`, if kSumsWords.
+  Words last_word_sums = {};   // Of `steps`, after a partial tile.
 };
 
 // No product of a nibble and a multiplier exceeds 255, so a 16-bit product expands two codes.
@@ -150,7 +147,7 @@ uint32_t MultiplyPanel(const ActivationCodes& input, const PackedMatrix& matrix,
       product.steps = scratch.expanded_steps[0];
     }
     product.MultiplyRows(input.row_count);
-    if (ChunkProduct<kPrefetchCount>::kSumsWords && !is_int4) {
+    if (!kSumsIn16Bits && !is_int4 && input.row_count % kTileRowCount != 0) {
       word_sum.AddLanes(product.last_word_sums);
     } else {
       word_sum.AddWords(chunk, step_count * stored_step_size);

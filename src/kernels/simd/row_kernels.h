@@ -90,16 +90,10 @@ inline void RotateHeads(const float* coarse_row, const float* fine_row, int head
   }
 }
 
-SEQSPLIT_INLINE float FindMaxMagnitude(std::span<const float> values) {
-  Floats maxima = {};
-  for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
-    Run run;
-    SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
-      run[index] = GetMagnitudes(Load(&values[begin + index * kLaneCount]));
-    }
-    maxima = Max(maxima, ReduceVectors<Reduction::kMax>(run));
-  }
-  return ReduceLanes<Reduction::kMax>(maxima);
+// Overwrites `run`.
+SEQSPLIT_INLINE Floats FindMaxMagnitudes(Run& run) {
+  SEQSPLIT_UNROLL for (Floats& vector : run) vector = GetMagnitudes(vector);
+  return ReduceVectors<Reduction::kMax>(run);
 }
 
 // `magnitude` becomes kMaxCode.
@@ -116,7 +110,13 @@ SEQSPLIT_INLINE void RoundToCodes(std::span<const float> values, float magnitude
 }
 
 inline float QuantizeValues(std::span<const float> values, int code_offset, int8_t* codes) {
-  const float magnitude = FindMaxMagnitude(values);
+  Floats maxima = {};
+  for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
+    Run run;
+    LoadVectors(&values[begin], run);
+    maxima = Max(maxima, FindMaxMagnitudes(run));
+  }
+  const float magnitude = ReduceLanes<Reduction::kMax>(maxima);
   RoundToCodes(values, magnitude, code_offset, codes);
   return magnitude / kMaxCode;
 }
@@ -128,6 +128,7 @@ inline float QuantizeActivations(std::span<const float> values, const float* nex
   const float* weights = options.norm_weights.empty() ? nullptr : options.norm_weights.data();
   const bool is_rotated = options.is_rotated;
   float factor = is_rotated ? 1 : kHadamardNormalizer;
+  Floats maxima = {};
   if (weights != nullptr) factor *= ComputeInverseRms(values, options.norm_epsilon);
   for (size_t begin = 0; begin < values.size(); begin += kRunLength) {
     Run run;
@@ -142,8 +143,9 @@ inline float QuantizeActivations(std::span<const float> values, const float* nex
     SEQSPLIT_UNROLL for (int index = 0; index < kRunVectorCount; ++index) {
       Store(run[index], scratch + begin + index * kLaneCount);
     }
+    maxima = Max(maxima, FindMaxMagnitudes(run));
   }
-  const float magnitude = FindMaxMagnitude({scratch, values.size()});
+  const float magnitude = ReduceLanes<Reduction::kMax>(maxima);
   const int size = static_cast<int>(values.size());
   for (int begin = 0; begin < size; begin += kSegmentCodeCount) {
     const int code_count = std::min(kSegmentCodeCount, size - begin);

@@ -28,9 +28,18 @@ SEQSPLIT_INLINE Shorts MultiplyPairs(Ints unsigned_bytes, Ints signed_bytes) {
                                                        reinterpret_cast<__m256i>(signed_bytes)));
 }
 
-SEQSPLIT_INLINE Ints AddLanePairs(Shorts shorts) {
+SEQSPLIT_INLINE Ints AddLanePairs(Shorts shorts, Shorts factors = Shorts{} + 1) {
   return reinterpret_cast<Ints>(
-      _mm256_madd_epi16(reinterpret_cast<__m256i>(shorts), _mm256_set1_epi16(1)));
+      _mm256_madd_epi16(reinterpret_cast<__m256i>(shorts), reinterpret_cast<__m256i>(factors)));
+}
+
+// The floating-point broadcast needs only a load unit on every AVX2 processor.
+SEQSPLIT_INLINE Ints LoadBroadcast(const void* word) {
+  Ints words;
+  asm("vbroadcastss %1, %0"
+      : "=x"(words)
+      : "m"(*static_cast<const char(*)[sizeof(int32_t)]>(word)));
+  return words;
 }
 
 SEQSPLIT_INLINE Ints LoadUnsignedWeights(const int8_t* codes) {
@@ -39,7 +48,7 @@ SEQSPLIT_INLINE Ints LoadUnsignedWeights(const int8_t* codes) {
 
 // Each 32-bit lane of `steps` belongs to one step. Combines the lanes of each group.
 template <typename Vector, typename Operation>
-SEQSPLIT_INLINE Vector ReduceStepGroups(Vector steps, const Operation& combine) {
+SEQSPLIT_INLINE Vector CombineStepGroups(Vector steps, const Operation& combine) {
   static_assert(kShortSumStepCount == 4);
   steps = combine(steps, reinterpret_cast<Vector>(
                              _mm256_shuffle_epi32(reinterpret_cast<__m256i>(steps), 0xb1)));
@@ -49,24 +58,34 @@ SEQSPLIT_INLINE Vector ReduceStepGroups(Vector steps, const Operation& combine) 
 inline Shorts AddShorts(Shorts left, Shorts right) { return left + right; }
 inline Ints SelectLargerInts(Ints left, Ints right) { return left > right ? left : right; }
 
-// Returns the second code of each pair that breaks the first limit, and zeros elsewhere.
-SEQSPLIT_INLINE Ints SelectPairOverflows(Ints steps) {
+// Returns what one overflow can hold of each step: the codes that have the sign of their pair's
+// sum.
+SEQSPLIT_INLINE Ints SelectMovableCodes(Ints steps) {
+  using Bytes [[gnu::vector_size(sizeof(Ints))]] = int8_t;
+  return steps & ~(reinterpret_cast<Ints>(reinterpret_cast<Bytes>(steps) < 0) ^
+                   reinterpret_cast<Ints>(MultiplyPairs(kByteOnes, steps) < 0));
+}
+
+// Reduces the steps that break the first limit.
+SEQSPLIT_INLINE Ints LimitPairs(Ints steps) {
   const Shorts sums = MultiplyPairs(kByteOnes, steps);
-  return steps & reinterpret_cast<Ints>(~0xff & ((sums > 128) | (sums < -128)));
+  return steps ^
+         (SelectMovableCodes(steps) & (reinterpret_cast<Ints>((sums > 128) | (sums < -128)) != 0));
 }
 
 // Returns, in each step, the magnitude of its codes in the lanes that break the second limit.
 SEQSPLIT_INLINE Ints MeasureExcess(Ints steps) {
   const Shorts magnitudes = MultiplyPairs(
       kByteOnes, reinterpret_cast<Ints>(_mm256_abs_epi8(reinterpret_cast<__m256i>(steps))));
-  return AddLanePairs(magnitudes & (ReduceStepGroups(magnitudes, AddShorts) > kMaxLaneMagnitude));
+  return AddLanePairs(magnitudes & (CombineStepGroups(magnitudes, AddShorts) > kMaxLaneMagnitude));
 }
 
-// Clears the step with the largest excess in each group, if any.
-SEQSPLIT_INLINE Ints ClearLargestSteps(Ints steps) {
+// Reduces the step with the largest excess in each group, if any.
+SEQSPLIT_INLINE Ints ReduceLargestSteps(Ints steps) {
   const Ints excess = MeasureExcess(steps);
   const Ints keys = excess * kLaneCount + GetLaneIndices(LaneIndices());
-  return steps & ((excess == 0) | (keys != ReduceStepGroups(keys, SelectLargerInts)));
+  return steps ^ (SelectMovableCodes(steps) & (excess != 0) &
+                  (keys == CombineStepGroups(keys, SelectLargerInts)));
 }
 
 template <>
@@ -75,32 +94,31 @@ struct ShortSums<true> {
   static void PrepareSegment(ShortSumSegment& segment, int step_count) {
     int overflow_count = 0;
     for (int first_step = 0; first_step < step_count; first_step += kMinChunkStepCount) {
-      // The codes that each limit removes from each step, and a bit for each element that is not 0.
-      int32_t moved_codes[2 * kMinChunkStepCount];
-      int32_t code_sums[2 * kMinChunkStepCount];
+      // Two overflows for each step, and a bit for each that is not empty.
+      int32_t magnitudes[2 * kMinChunkStepCount];
+      int32_t signs[2 * kMinChunkStepCount];
       uint64_t moved_mask = 0;
       const auto store_moved = [&](Ints moved, int index) {
-        StoreBytes(moved, moved_codes + index);
-        StoreBytes(AddLanePairs(MultiplyPairs(kByteOnes, moved)), code_sums + index);
+        StoreBytes(_mm256_abs_epi8(reinterpret_cast<__m256i>(moved)), magnitudes + index);
+        StoreBytes((MultiplyPairs(kByteOnes, moved) < 0) | 1, signs + index);
         moved_mask |= uint64_t{GetLaneMask(moved != 0)} << index;
       };
       for (int index = 0; index < std::min(kMinChunkStepCount, step_count - first_step);
            index += kLaneCount) {
         const int step = first_step + index;
         const Ints original = Load<Ints>(segment.codes + step * kStepDepth);
-        const Ints paired = original ^ SelectPairOverflows(original);
-        Ints limited = ClearLargestSteps(paired);
-        while (GetLaneMask(MeasureExcess(limited) != 0) != 0) limited = ClearLargestSteps(limited);
-        store_moved(original ^ paired, index);
-        store_moved(paired ^ limited, kMinChunkStepCount + index);
+        Ints limited = ReduceLargestSteps(LimitPairs(original));
+        while (GetLaneMask(MeasureExcess(limited) != 0) != 0) limited = ReduceLargestSteps(limited);
+        const Ints moved = original ^ limited;
+        store_moved(SelectMovableCodes(moved), index);
+        store_moved(SelectMovableCodes(moved) ^ moved, kMinChunkStepCount + index);
         StoreSteps(limited, step, segment);
       }
       for (; moved_mask != 0; moved_mask &= moved_mask - 1) {
         const unsigned index = std::countr_zero(moved_mask);
         segment.overflows[overflow_count++] = {
-            .codes = moved_codes[index],
-            .step = static_cast<int16_t>(first_step + index % kMinChunkStepCount),
-            .code_sum = static_cast<int16_t>(code_sums[index])};
+            magnitudes[index], signs[index],
+            static_cast<int32_t>(first_step + index % kMinChunkStepCount)};
       }
       segment.overflow_ends[first_step / kMinChunkStepCount] = overflow_count;
     }
@@ -139,7 +157,7 @@ struct ShortSums<true> {
 
   // Most segments use only their first overflows.
   SEQSPLIT_INLINE static void PrefetchSegment(const ShortSumSegment* segment) {
-    constexpr size_t kByteCount = offsetof(ShortSumSegment, overflows) + 2 * kCacheLineByteCount;
+    constexpr size_t kByteCount = offsetof(ShortSumSegment, overflows) + 3 * kCacheLineByteCount;
     SEQSPLIT_UNROLL for (size_t offset = 0; offset < kByteCount; offset += kCacheLineByteCount) {
       PrefetchLine(reinterpret_cast<const std::byte*>(segment) + offset);
     }
@@ -148,7 +166,7 @@ struct ShortSums<true> {
   SEQSPLIT_INLINE static void StoreSteps(Ints steps, int first_step, ShortSumSegment& segment) {
     StoreBytes(steps, segment.codes + first_step * kStepDepth);
     const auto code_sums = reinterpret_cast<WrappingShorts>(
-        ReduceStepGroups(MultiplyPairs(kByteOnes, steps), AddShorts));
+        CombineStepGroups(MultiplyPairs(kByteOnes, steps), AddShorts));
     const auto initial_sums = reinterpret_cast<Ints>(-code_sums * kUnsignedCodeOffset);
     SEQSPLIT_UNROLL for (int lane = 0; lane < kLaneCount; lane += kShortSumStepCount) {
       segment.initial_sums[(first_step + lane) / kShortSumStepCount] = initial_sums[lane];
@@ -160,23 +178,23 @@ struct ShortSums<true> {
                                         const int32_t* initial_sums, int32_t* sums) {
     const int first_part = chunk.first_step / kMinChunkStepCount;
     const int last_part = (chunk.first_step + chunk.step_count - 1) / kMinChunkStepCount;
-    Ints totals[kRunVectorCount] = {};
-    int32_t code_sum = 0;
+    Ints totals[kRunVectorCount];
+    SEQSPLIT_UNROLL for (int vector = 0; vector < kRunVectorCount; ++vector) {
+      totals[vector] = Load<Ints>(initial_sums + vector * kLaneCount);
+    }
     for (int index = first_part == 0 ? 0 : segment.overflow_ends[first_part - 1];
          index < segment.overflow_ends[last_part]; ++index) {
       const ShortSumSegment::Overflow& overflow = segment.overflows[index];
       const int8_t* weights = chunk.steps + (overflow.step - chunk.first_step) * kStepByteCount;
-      code_sum += overflow.code_sum;
+      const Ints magnitudes = LoadBroadcast(&overflow.magnitudes);
+      const auto signs = reinterpret_cast<Shorts>(LoadBroadcast(&overflow.signs));
       SEQSPLIT_UNROLL for (int vector = 0; vector < kRunVectorCount; ++vector) {
-        totals[vector] = AddUnsignedProducts(totals[vector],
-                                             LoadUnsignedWeights(weights + vector * sizeof(Ints)),
-                                             Ints{} + overflow.codes);
+        totals[vector] += AddLanePairs(
+            MultiplyPairs(magnitudes, Load<Ints>(weights + vector * sizeof(Ints))), signs);
       }
     }
     SEQSPLIT_UNROLL for (int vector = 0; vector < kRunVectorCount; ++vector) {
-      StoreBytes(totals[vector] + Load<Ints>(initial_sums + vector * kLaneCount) -
-                     kUnsignedCodeOffset * code_sum,
-                 sums + vector * kLaneCount);
+      StoreBytes(totals[vector], sums + vector * kLaneCount);
     }
   }
 
@@ -192,10 +210,10 @@ struct ShortSums<true> {
     }
     SEQSPLIT_PRAGMA(GCC unroll 2) for (const ShortSumSegment& segment : segments) {
       const auto initial = reinterpret_cast<WrappingShorts>(
-          Ints{} + segment.initial_sums[first_step / kShortSumStepCount]);
+          LoadBroadcast(&segment.initial_sums[first_step / kShortSumStepCount]));
       WrappingShorts partial_sums[kTileVectorCount];
       SEQSPLIT_UNROLL for (int step = 0; step < kShortSumStepCount; ++step) {
-        const Ints left = Ints{} + Load<int32_t>(segment.codes + (first_step + step) * kStepDepth);
+        const Ints left = LoadBroadcast(segment.codes + (first_step + step) * kStepDepth);
         SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
           partial_sums[vector] =
               (step == 0 ? initial : partial_sums[vector]) +

@@ -1,0 +1,77 @@
+# Linear layers on short slices of an 8B model
+
+## Problem
+
+Six nodes share 1,500 tokens, so each multiplies about 256 rows by 8 GB of weights. The product kernel takes 87%
+of that time, and the layers ran at 68% to 81% of the int8 peak. No change here alters a bit.
+
+Variants ran in turn in one process, on 4 threads of a busy Zen 5 host. Sums of times were useless there, with
+ratios of 45% to 105% for one variant; the figures are trimmed means or medians of paired runs.
+
+## Where the rows come from
+
+The guess was that the weights arrive late, since 4-bit weights ran faster. But they need only 4 GB/s. The
+profile showed stalls after the loads of activations: 256 rows are 1 MB, or 3.3 MB for the down projection, and
+each panel reads all of them again, in six short streams at a time. Share of the peak of the bare product, two runs:
+
+| Activations; steps in a chunk of weights | 258 x 4,096 | 258 x 12,800 | 384 x 12,800 |
+|---|---|---|---|
+| Rows; 512 (before) | 84%, 86% | 59%, 72% | 74%, 58% |
+| Rows; 128 | 91%, 90% | 57%, 75% | 74%, 51% |
+| Interleaved by tile, prefetched; 128 | 95%, 92% | 89%, 90% | 86%, 87% |
+| **Segments of 512 codes, prefetched; 128** | 94%, 94% | 95%, 93% | 89%, 90% |
+| The same; 64 | 93%, 92% | 95%, 93% | 90%, 90% |
+| The same; 512 | 92%, 90% | 91%, 90% | 87%, 87% |
+| The same; 128, two panels for each tile of rows | 93%, 93% | 91%, 91% | 89%, 89% |
+
+Without the software prefetch, the new order gained nothing. Unrolling by 2 or 4 gained nothing either. Whole
+layers gained only 3% to 7% at 192 to 256 rows and 9% at 96, checksums included, and reach 78% to 87% of the
+peak. Their profile is now flat across the loop's instructions.
+
+## Tasks and slow threads
+
+Tasks now shrink towards the end of a product, and the last panels are split by rows. Speed against the earlier
+code at 96 rows, beside two processes that run in bursts, two runs each:
+
+| First task's part of a thread's share | Idle | 2 ms of every 5 | 0.2 ms of every 0.4 |
+|---|---|---|---|
+| A third | 1.10 | 1.05, 1.04 | 1.02, 1.02 |
+| A sixteenth | 1.09 | 1.04, 1.03 | 1.05, 1.05 |
+| A sixteenth, and idle threads spin for 2 ms in place of 0.2 | 1.08 | 1.06, 1.07 | 1.07, 1.04 |
+
+An eighth was chosen. One panel of the down projection takes 0.65 ms, so idle threads went to sleep at many
+barriers, and a sleeping thread cannot give its processor to a preempted one. Beside a second engine on the same
+cores, the longer spin gained 7% to 15%. Threads now spin longer only while a loop is unfinished.
+
+## AVX2
+
+`vpmaddubsw` and `vpmaddwd` share the multipliers, and the earlier kernel reached 76% to 86% of that pair's
+peak. The only way up is fewer of the second, which widens to 32 bits. The other rows are estimates.
+
+| Steps for each widening | Limit that keeps it exact | Multiplications for 4 steps | Groups that break it, for normal codes |
+|---|---|---|---|
+| 1 (before) | A pair's sum is at most 128 | 8 | 2% |
+| 2, without wraparound | The positive and the negative codes each add up to 128 | 6 | 15% |
+| **4, with wraparound** | Eight magnitudes add up to 258 | 5 | 30% |
+| 4, by the Cauchy-Schwarz inequality | Norms of 128 and 256, so the weights need a fallback too | 5 | 8% |
+
+| Version, at 256 rows | Speed against before |
+|---|---|
+| 8 rows for each load of weights | 1.08 to 1.10 |
+| 24 rows | 1.12 |
+| 48 rows | 1.19 to 1.25 |
+| Overflows as magnitudes and signs, 3 instructions a vector in place of 4 | The same; 1.05 to 1.08 on the 350M shape |
+| `vbroadcastss` in place of `vpbroadcastd` | The same |
+
+The estimate was 1.44. It counted multiplications, but the loop has 27 instructions where it had 32, and on these
+hosts, whose cores run two hardware threads, time follows the instruction count. A single row is slower: by 4% on
+the 8B shape with 4 threads, and by 13% on one thread of the 350M shape.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Fusing rotation, RoPE and quantisation | RoPE and the rotations of heads take about 1% of a short slice. Quantising takes 2%, and needs a row's maximum, so the floats must be stored first anyway |
+| Skipping the key product of a skipped block | The skip is decided from that product. At 8B a third of the blocks are skipped at 12,000 tokens, and attention is 3% of a 1,500-token prompt. Another test would change bits |
+| Sending a chunk tile by tile | Up to 144 rows a thread are one tile, and keys and values already leave before the queries are projected. A chunk's delay shifts later slices once, not at each layer |
+| Less work in the last layer | It already computes only keys and values for rows without logits |

@@ -2,72 +2,102 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <utility>
+
+#include "plan/decode_share.h"
+
 namespace seqsplit {
 namespace {
 
 using std::chrono::milliseconds;
 
+struct Workload {
+  int thread_count = 1;
+  int step_ms = 0;  // On all threads.
+  int prefill_row_count = 2000;
+  int slow_step_ms = 0;  // If not 0, the time of every second step.
+};
+
 struct Shares {
   double steps_per_second = 0;
   double decode_share = 0;
-  int longest_burst_ms = 0;
+  int longest_prefill_pause_ms = 0;
+  int longest_gap_ms = 0;
+  int max_thread_count = 0;
 };
 
-// Simulates a prefill beside decode steps of `step_ms`, both in stages of a millisecond.
-Shares SimulateCompetition(int step_ms) {
+// Simulates a prefill beside decode, both in stages of a millisecond.
+Shares SimulateCompetition(const Workload& workload) {
   constexpr int kDurationMs = 60000;
-  DecodeThrottle throttle;
+  DecodeThrottle throttle(workload.thread_count);
   Shares shares;
-  int decode_ms = 0;
-  int burst_ms = 0;
+  int step_count = 0;
+  int thread_ms = 0;
+  int compute_ms = 0;
+  int gap_ms = 0;
+  int pause_ms = 0;
   for (int time_ms = 0; time_ms < kDurationMs; ++time_ms) {
     const DecodeThrottle::TimePoint now{milliseconds(time_ms)};
-    if (throttle.GetNextDecodeTime(now) > now) {
-      throttle.RecordPrefill(milliseconds(1));
-      burst_ms = 0;
-      continue;
-    }
-    throttle.RecordCompetingDecode(milliseconds(1));
-    shares.longest_burst_ms = std::max(shares.longest_burst_ms, ++burst_ms);
-    if (++decode_ms % step_ms == 0) {
-      throttle.RecordCompletedStep(now + milliseconds(1), milliseconds(step_ms));
-    }
+    const double step_thread_ms =
+        workload.thread_count * std::max(workload.step_ms, step_count % 2 * workload.slow_step_ms);
+    const auto [thread_count, retry_time] = throttle.GrantThreads(
+        now, thread_ms / step_thread_ms, GetMaxDecodeShare(workload.prefill_row_count));
+    EXPECT_TRUE(thread_count > 0 || retry_time > now);
+    pause_ms = thread_count == workload.thread_count ? pause_ms + 1 : 0;
+    shares.longest_prefill_pause_ms = std::max(shares.longest_prefill_pause_ms, pause_ms);
+    shares.longest_gap_ms = std::max(shares.longest_gap_ms, ++gap_ms);
+    shares.max_thread_count = std::max(shares.max_thread_count, thread_count);
+    shares.decode_share += 1.0 * thread_count / workload.thread_count / kDurationMs;
+    thread_ms += thread_count;
+    if (thread_count > 0) ++compute_ms;
+    if (thread_ms < step_thread_ms) continue;
+    throttle.RecordCompletedStep(now + milliseconds(1), milliseconds(compute_ms));
+    thread_ms = compute_ms = gap_ms = 0;
+    ++step_count;
   }
-  shares.decode_share = 1.0 * decode_ms / kDurationMs;
-  shares.steps_per_second = shares.decode_share * 1000 / step_ms;
+  shares.steps_per_second = step_count * 1000.0 / kDurationMs;
   return shares;
 }
 
-TEST(DecodeThrottleTest, ShortStepsRunAtJustOverTenPerSecond) {
+class DecodeThrottleTest : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, DecodeThrottleTest, testing::Values(1, 2, 4, 8));
+
+TEST_P(DecodeThrottleTest, ShortStepsRunAtJustOverTenPerSecond) {
   for (const int step_ms : {1, 10, 28, 32}) {
-    EXPECT_NEAR(SimulateCompetition(step_ms).steps_per_second, 11, 1) << step_ms << " ms";
+    EXPECT_NEAR(SimulateCompetition({GetParam(), step_ms}).steps_per_second, 11, 1)
+        << step_ms << " ms";
   }
 }
 
-TEST(DecodeThrottleTest, LongStepsGetOneThirdInShortBursts) {
-  for (const int step_ms : {40, 100, 125}) {
-    const Shares shares = SimulateCompetition(step_ms);
+TEST_P(DecodeThrottleTest, LongStepsGetOneThirdInShortBursts) {
+  for (const int step_ms : {40, 100, 120}) {
+    const Shares shares = SimulateCompetition({GetParam(), step_ms});
     EXPECT_NEAR(shares.decode_share, 1 / 3.0, 0.005) << step_ms << " ms";
-    EXPECT_LE(shares.longest_burst_ms, 31);
+    EXPECT_LE(shares.longest_prefill_pause_ms, GetParam() == 1 ? 31 : 0);
   }
 }
 
-TEST(DecodeThrottleTest, SlowStepsKeepTheirIntervalWithUpToFourFifths) {
-  for (const int step_ms : {150, 200, 260}) {
-    EXPECT_NEAR(SimulateCompetition(step_ms).steps_per_second, 2.5, 0.02) << step_ms << " ms";
-  }
-  EXPECT_NEAR(SimulateCompetition(1000).decode_share, 0.8, 0.01);
+TEST_P(DecodeThrottleTest, ShortPrefillLosesOneEighth) {
+  const Shares shares = SimulateCompetition({GetParam(), 35, 256});
+  EXPECT_NEAR(shares.decode_share, 1 / 8.0, 0.005);
+  EXPECT_EQ(shares.max_thread_count, 1);
 }
 
-TEST(DecodeThrottleTest, AStepThatTurnsOutSlowShortensThePrefillsTime) {
-  DecodeThrottle throttle;
-  const DecodeThrottle::TimePoint now{milliseconds(1000)};
-  throttle.RecordCompletedStep(now, milliseconds(40));
-  throttle.RecordPrefill(milliseconds(160));
-  throttle.RecordCompetingDecode(milliseconds(80));
-  EXPECT_GT(throttle.GetNextDecodeTime(now), now);
-  throttle.RecordStepEstimate(milliseconds(250));
-  EXPECT_EQ(throttle.GetNextDecodeTime(now), now);
+TEST_P(DecodeThrottleTest, SlowStepsKeepTheirIntervalWithUpToFourFifths) {
+  for (const int row_count : {256, 2000}) {
+    for (const int step_ms : {150, 200, 260}) {
+      const Shares shares = SimulateCompetition({GetParam(), step_ms, row_count});
+      EXPECT_NEAR(shares.steps_per_second, 2.6, 0.1) << step_ms << " ms";
+      EXPECT_LE(shares.longest_gap_ms, 400) << step_ms << " ms";
+    }
+    EXPECT_NEAR(SimulateCompetition({GetParam(), 1000, row_count}).decode_share, 0.78, 0.02);
+  }
+}
+
+TEST_P(DecodeThrottleTest, SlowStepAfterFastStepKeepsItsInterval) {
+  const Workload workload = {.thread_count = GetParam(), .step_ms = 40, .slow_step_ms = 250};
+  EXPECT_LE(SimulateCompetition(workload).longest_gap_ms, 400);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ struct Model;
 // own. See engine/task.h for the commands and events.
 class Executor {
  public:
-  // Runs on the executor's thread, in event order. It must not block; it may call Submit.
+  // Runs on one of those threads at a time, in event order. It must not block; it may call Submit.
   using EventCallback = std::function<void(ExecutorEvent)>;
 
   // `model` must outlive the executor. With `reserved_bytes` (see ComputeEngineReserveBytes), it

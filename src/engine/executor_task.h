@@ -14,7 +14,7 @@ inline int64_t CountMicroseconds(ExecutorClock::duration duration) {
   return std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
 }
 
-// Work that the executor schedules by priority. Used on the executor's thread only. After an error
+// Work that the executor schedules by priority. Used by one thread at a time. After an error
 // the task is destroyed.
 class ExecutorTask {
  public:

@@ -63,6 +63,36 @@ TEST(ExecutorTest, SessionAmongTwentyFourOthersEqualsItsReference) {
             kSessionCount);
 }
 
+TEST(ExecutorTest, SessionsAndPrefillsThatOverlapEqualTheirReferences) {
+  const SharedHeader prefill_header = BuildHeader(BuildPlan({1500}), 3);
+  const std::vector<wire::Token> expected = GenerateReferenceTokens(*prefill_header);
+  for (const int thread_count : {1, 2, 6}) {
+    ExecutorHarness harness(thread_count);
+    harness.StartRange(1, BuildHeader(BuildPlan({60}), 30000), {0, 60});
+    harness.RunUntil([&] { return !harness.tokens[1].empty(); });
+    // Two prefills are always queued, until the session has made three steps beside them.
+    TaskId task_id = 2;
+    const auto run_prefill = [&] {
+      harness.StartRange(task_id + 1, prefill_header, {0, 1500}, {}, task_id + 1);
+      harness.RunUntil([&] { return !harness.tokens[task_id].empty(); });
+      ++task_id;
+    };
+    harness.StartRange(task_id, prefill_header, {0, 1500});
+    run_prefill();
+    const size_t token_count = harness.tokens[1].size() + 3;
+    while (harness.tokens[1].size() < token_count) run_prefill();
+    harness.Submit(StopTask{1});
+    for (; task_id >= 2; --task_id) {
+      ASSERT_TRUE(harness.RunUntilEnded(task_id));
+      EXPECT_EQ(harness.tokens[task_id], expected);
+    }
+    auto session_tokens = GenerateReferenceTokens(*BuildHeader(BuildPlan({60}), token_count + 1));
+    session_tokens.pop_back();
+    harness.tokens[1].resize(token_count);
+    EXPECT_EQ(harness.tokens[1], session_tokens);
+  }
+}
+
 TEST(ExecutorTest, TakeoverContinuesFromAnyBlockWithShuffledAndRepeatedChunks) {
   const SharedHeader header = BuildSlicedHeader(150);
   const std::vector<wire::Token> expected = GenerateReferenceTokens(*header);

@@ -36,8 +36,8 @@ struct PassBuffers {
 int64_t ComputeEngineReserveBytes(const ModelConfig& config, int64_t budget_bytes);
 
 // Keeps a bounded amount of released memory, because a page fault on the first-token path costs up
-// to 3 ms for each MB on a virtual machine. Not thread-safe. It must outlive its leases, and
-// `config` must outlive it.
+// to 3 ms for each MB on a virtual machine. Thread-safe, except for Reserve. It must outlive its
+// leases, and `config` must outlive it.
 class MemoryPools {
  public:
   explicit MemoryPools(const ModelConfig& config);

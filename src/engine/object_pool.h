@@ -1,13 +1,14 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
 namespace seqsplit {
 
 // Keeps up to `max_idle_count` released objects, so that their memory is reused without page
-// faults. Not thread-safe. It must outlive its leases.
+// faults. Thread-safe, except for Fill. It must outlive its leases.
 template <typename Object>
 class ObjectPool {
  public:
@@ -15,6 +16,7 @@ class ObjectPool {
     ObjectPool* pool;
     void operator()(Object* released) const {
       std::unique_ptr<Object> object(released);
+      const std::lock_guard lock(pool->mutex_);
       if (pool->idle_objects_.size() < pool->max_idle_count_) {
         pool->idle_objects_.push_back(std::move(object));
       }
@@ -34,6 +36,7 @@ class ObjectPool {
 
   // Returns the most recently released object, or a new one.
   Lease Acquire() {
+    const std::lock_guard lock(mutex_);
     if (idle_objects_.empty()) idle_objects_.push_back(std::make_unique<Object>());
     Lease lease(idle_objects_.back().release(), Releaser{this});
     idle_objects_.pop_back();
@@ -41,6 +44,7 @@ class ObjectPool {
   }
 
  private:
+  std::mutex mutex_;
   size_t max_idle_count_;
   std::vector<std::unique_ptr<Object>> idle_objects_;
 };

@@ -13,8 +13,8 @@
 
 namespace seqsplit {
 
-// What every computation on one model shares. One thread at a time may use it. It must outlive
-// those computations, and `model` must outlive it.
+// What every computation on one model shares. One thread and the pool's background task may use it
+// at a time. It must outlive those computations, and `model` must outlive it.
 struct Runtime {
   Runtime(const Model& model, int thread_count);
 

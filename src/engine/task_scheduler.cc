@@ -6,6 +6,7 @@
 
 #include "base/overloaded.h"
 #include "engine/head_server.h"
+#include "plan/decode_share.h"
 
 namespace seqsplit {
 
@@ -19,175 +20,184 @@ TaskScheduler::TaskScheduler(const Model& model, int thread_count,
           if (end == nullptr) return;
           end->status = std::move(status);
         }
+        const std::lock_guard lock(event_mutex_);
         emit_event(std::move(event));
       }) {
   runtime_.should_yield = [this, has_commands = std::move(has_commands)] {
-    return has_commands(yields_to_chunks_) || ExecutorClock::now() >= yield_time_;
+    return has_commands(yields_to_chunks_) || runtime_.pool.ShouldJoinBackgroundTask() ||
+           ExecutorClock::now() >= std::min(entry_yield_time_.load(), decode_yield_time_.load());
   };
 }
 
 template <typename Task>
 void TaskScheduler::AddTask(TaskId task_id, Result<std::shared_ptr<Task>> task, int64_t priority,
-                            int begin) {
+                            TokenRange range) {
   if (task) {
-    entries_[task_id] = {*std::move(task), priority, begin};
+    entries_[task_id] = {*std::move(task), priority, range};
   } else {
     EndTask(task_id, std::unexpected(task.error()));
   }
 }
 
-void TaskScheduler::UpdateTask(TaskId task_id, const std::function<Status(Entry&)>& handler) {
-  const auto found = entries_.find(task_id);
-  if (found == entries_.end()) return;
-  found->second.is_blocked = false;
-  if (found->second.is_decoding && decode_step_) decode_step_->is_blocked = false;
-  if (const Status status = handler(found->second); !status) EndTask(task_id, status);
+void TaskScheduler::UpdateTask(TaskId task_id,
+                               const std::function<Status(ExecutorTask&)>& handler) {
+  ExecutorTask* task = nullptr;
+  if (const auto found = entries_.find(task_id); found != entries_.end()) {
+    found->second.is_blocked = false;
+    task = found->second.task.get();
+  } else {
+    PauseBackgroundDecode();
+    task = decode_batch_.WakeTask(task_id);
+  }
+  if (task == nullptr) return;
+  if (const Status status = handler(*task); !status) EndTask(task_id, status);
+}
+
+void TaskScheduler::RemoveTask(TaskId task_id) {
+  if (entries_.erase(task_id) > 0) return;
+  PauseBackgroundDecode();
+  decode_batch_.RemoveTask(task_id);
 }
 
 void TaskScheduler::EndTask(TaskId task_id, const Status& status) {
-  entries_.erase(task_id);
+  RemoveTask(task_id);
   emit_event_(TaskEnded{task_id, status});
 }
 
 void TaskScheduler::HandleCommand(ExecutorCommand command) {
-  const auto delegate_heads = [](Entry& entry, const DelegateHeads& delegation) {
-    if (auto* task = dynamic_cast<SequenceTask*>(entry.task.get())) task->Delegate(delegation);
-    return Status();
-  };
-  std::visit(
-      Overloaded{
-          [&](StartTask& start) {
-            AddTask(start.task_id, SequenceTask::Create(runtime_, start, emit_event_),
-                    start.priority, start.range.begin);
-          },
-          [&](StartHeadServer& start) {
-            AddTask(start.task_id, HeadServer::Create(runtime_, start, emit_event_), start.priority,
-                    start.begin);
-          },
-          [&](ImportChunk& chunk) {
-            UpdateTask(chunk.task_id, [&](Entry& entry) { return entry.task->AcceptChunk(chunk); });
-          },
-          [&](ImportHeadMessage& message) {
-            UpdateTask(message.task_id,
-                       [&](Entry& entry) { return entry.task->AcceptHeadMessage(message.bytes); });
-          },
-          [&](DelegateHeads& heads) {
-            UpdateTask(heads.task_id, [&](Entry& entry) { return delegate_heads(entry, heads); });
-          },
-          [&](StopTask& stop) {
-            // A decode step that includes the task must not wait for its head server.
-            UpdateTask(stop.task_id, [&](Entry& entry) { return delegate_heads(entry, {}); });
-            entries_.erase(stop.task_id);
-          }},
-      command);
+  std::visit(Overloaded{[&](StartTask& start) {
+                          AddTask(start.task_id, SequenceTask::Create(runtime_, start, emit_event_),
+                                  start.priority, start.range);
+                        },
+                        [&](StartHeadServer& start) {
+                          AddTask(start.task_id, HeadServer::Create(runtime_, start, emit_event_),
+                                  start.priority, {start.begin, runtime_.shape.max_position_count});
+                        },
+                        [&](ImportChunk& chunk) {
+                          UpdateTask(chunk.task_id,
+                                     [&](ExecutorTask& task) { return task.AcceptChunk(chunk); });
+                        },
+                        [&](ImportHeadMessage& message) {
+                          UpdateTask(message.task_id, [&](ExecutorTask& task) {
+                            return task.AcceptHeadMessage(message.bytes);
+                          });
+                        },
+                        [&](DelegateHeads& heads) {
+                          UpdateTask(heads.task_id, [&](ExecutorTask& task) {
+                            if (auto* sequence = dynamic_cast<SequenceTask*>(&task))
+                              sequence->Delegate(heads);
+                            return Status();
+                          });
+                        },
+                        [&](StopTask& stop) { RemoveTask(stop.task_id); }},
+             command);
 }
 
-ExecutorClock::time_point TaskScheduler::GetWakeTime() const {
+ExecutorClock::time_point TaskScheduler::GetEntryWakeTime() const {
   auto wake_time = ExecutorClock::time_point::max();
   for (const Entry& entry : std::views::values(entries_)) {
     if (entry.is_blocked) wake_time = std::min(wake_time, entry.task->GetWakeTime());
   }
-  if (decode_step_ && decode_step_->is_blocked) {
-    for (const auto& task : decode_step_->tasks)
-      wake_time = std::min(wake_time, task->GetWakeTime());
-  }
   return wake_time;
 }
 
+ExecutorClock::time_point TaskScheduler::GetWakeTime() const {
+  if (runtime_.pool.HasBackgroundTask()) return {};
+  return std::min(GetEntryWakeTime(), decode_batch_.GetWakeTime());
+}
+
 bool TaskScheduler::RunNextStage() {
-  if (const Status status = GetMemoryStatus(); !status) {
-    decode_step_.reset();
-    while (!entries_.empty()) EndTask(entries_.begin()->first, status);
-    return false;
-  }
-  const auto now = ExecutorClock::now();
-  if (now >= GetWakeTime()) {
-    for (Entry& entry : std::views::values(entries_)) entry.is_blocked = false;
-    if (decode_step_) decode_step_->is_blocked = false;
-  }
-  bool has_decoding_task = false;
-  bool has_prefill = false;
   std::pair<const TaskId, Entry>* next = nullptr;
   for (auto& candidate : entries_) {
     const Entry& entry = candidate.second;
-    (entry.is_decoding ? has_decoding_task : has_prefill) = true;
-    if (entry.is_decoding || entry.is_blocked) continue;
+    if (entry.is_blocked && ExecutorClock::now() < entry.task->GetWakeTime()) continue;
     if (next == nullptr || entry.GetOrder() < next->second.GetOrder()) next = &candidate;
   }
-  if (!has_prefill) throttle_.ClearCredit();
-
-  const bool can_decode = decode_step_ ? !decode_step_->is_blocked : has_decoding_task;
-  const auto decode_time =
-      can_decode ? throttle_.GetNextDecodeTime(now) : ExecutorClock::time_point::max();
-  yield_time_ = GetWakeTime();
-  if (can_decode && (next == nullptr || decode_time <= now)) {
-    RunDecodeStage(next != nullptr);
+  if (next == nullptr) PauseBackgroundDecode();
+  // Read before the status, so that no pass is resumed after it has failed in the background.
+  const bool has_background_decode = runtime_.pool.HasBackgroundTask();
+  if (const Status status = GetMemoryStatus(); !status) {
+    PauseBackgroundDecode();
+    decode_batch_.EndTasks(status);
+    while (!entries_.empty()) EndTask(entries_.begin()->first, status);
+    return false;
+  }
+  if (next != nullptr) next->second.is_blocked = false;
+  entry_yield_time_ = GetEntryWakeTime();
+  const int pool_thread_count = runtime_.pool.GetThreadCount();
+  if (next == nullptr) {
+    throttle_.EndGrant();
+    decode_yield_time_ = ExecutorClock::time_point::max();
+    if (ExecutorClock::now() < decode_batch_.GetWakeTime()) return false;
+    RunDecodeStage(pool_thread_count);
     return true;
   }
-  if (next == nullptr) return false;
-  yield_time_ = std::min(yield_time_, decode_time);
+
+  max_decode_share_ = GetMaxDecodeShare(next->second.range.GetLength());
+  const int thread_count = has_background_decode ? 0 : GrantDecodeThreads();
+  if (thread_count == pool_thread_count) {
+    RunDecodeStage(thread_count);
+    return true;
+  }
+  if (thread_count > 0) {
+    runtime_.pool.SetBackgroundThreadCount(thread_count);
+    runtime_.pool.StartBackgroundTask([this, thread_count] { RunBackgroundDecode(thread_count); });
+  }
   yields_to_chunks_ = std::ranges::any_of(std::views::values(entries_), [&](const Entry& entry) {
     return entry.is_blocked && entry.GetOrder() < next->second.GetOrder();
   });
   RunPrefillStage(next->first, next->second);
-  throttle_.RecordPrefill(ExecutorClock::now() - now);
   return true;
 }
 
 void TaskScheduler::RunPrefillStage(TaskId task_id, Entry& entry) {
   const Result<Progress> progress = entry.task->Resume();
-  if (!progress) {
-    EndTask(task_id, std::unexpected(progress.error()));
-  } else if (*progress != Progress::kDone) {
-    entry.is_blocked = *progress == Progress::kBlocked;
-  } else if (dynamic_cast<SequenceTask&>(*entry.task).HasMoreTokens()) {
-    entry.is_decoding = true;
+  if (!progress) return EndTask(task_id, std::unexpected(progress.error()));
+  entry.is_blocked = *progress == Progress::kBlocked;
+  if (*progress != Progress::kDone) return;
+  if (!dynamic_cast<SequenceTask&>(*entry.task).HasMoreTokens()) return EndTask(task_id, {});
+  PauseBackgroundDecode();
+  if (decode_batch_.IsEmpty()) throttle_.RecordFirstToken(ExecutorClock::now());
+  decode_batch_.AddTask(std::static_pointer_cast<SequenceTask>(entry.task));
+  entries_.erase(task_id);
+}
+
+int TaskScheduler::GrantDecodeThreads() {
+  const auto now = ExecutorClock::now();
+  DecodeThrottle::Grant grant = {.retry_time = decode_batch_.GetWakeTime()};
+  if (now < grant.retry_time) {
+    throttle_.EndGrant();
   } else {
-    EndTask(task_id, {});
+    grant = throttle_.GrantThreads(now, decode_batch_.GetStepProgress(), max_decode_share_);
+  }
+  decode_yield_time_ = grant.thread_count > 0 ? ExecutorClock::time_point::max() : grant.retry_time;
+  return grant.thread_count;
+}
+
+void TaskScheduler::RunDecodeStage(int thread_count) {
+  if (const auto step_time = decode_batch_.RunStage(thread_count)) {
+    throttle_.RecordCompletedStep(ExecutorClock::now(), *step_time);
   }
 }
 
-void TaskScheduler::StartDecodeStep() {
-  decode_step_ = std::make_unique<DecodeStep>();
-  DecodeStep& step = *decode_step_;
-  std::vector<PassSequence> sequences;
-  for (const Entry& entry : std::views::values(entries_)) {
-    if (!entry.is_decoding) continue;
-    step.tasks.push_back(std::static_pointer_cast<SequenceTask>(entry.task));
-    sequences.push_back(step.tasks.back()->GetDecodeSequence());
-  }
-  const auto accept_logits = [&step](int index, int position, std::span<const float> logits) {
-    step.tasks[index]->AcceptLogits(position, logits);
-  };
-  step.pass.emplace(runtime_, sequences, PassOptions{.on_logits = accept_logits});
-}
-
-void TaskScheduler::RunDecodeStage(bool delays_prefill) {
-  const auto start_time = ExecutorClock::now();
-  if (!decode_step_) StartDecodeStep();
-  DecodeStep& step = *decode_step_;
-  const Result<Progress> progress = step.pass->Resume();
-  if (!progress) return;  // A memory error, for which RunNextStage ends every task.
-  step.is_blocked = progress == Progress::kBlocked;
-  if (progress == Progress::kDone) {
-    for (const auto& task : step.tasks) {
-      if (!entries_.contains(task->GetId())) continue;
-      task->CompleteDecodeStep();
-      if (!task->HasMoreTokens()) EndTask(task->GetId(), {});
+void TaskScheduler::RunBackgroundDecode(int thread_count) {
+  ThreadPool& pool = runtime_.pool;
+  while (thread_count > 0 && !should_pause_decode_ && GetMemoryStatus()) {
+    if (thread_count == pool.GetThreadCount()) {
+      // The scheduler's own thread follows when the prefill yields.
+      decode_yield_time_ = ExecutorClock::time_point();
+      --thread_count;
     }
+    pool.SetBackgroundThreadCount(thread_count);
+    RunDecodeStage(thread_count);
+    thread_count = GrantDecodeThreads();
   }
-  const auto end_time = ExecutorClock::now();
-  step.compute_time += end_time - start_time;
-  if (delays_prefill) throttle_.RecordCompetingDecode(end_time - start_time);
-  if (progress != Progress::kDone) {
-    // Other programs can slow a step several times, so the previous one is no reliable estimate.
-    return throttle_.RecordStepEstimate(step.compute_time * (runtime_.shape.layer_count + 1) /
-                                        (step.pass->GetCompletedLayerCount() + 1));
-  }
-  throttle_.RecordCompletedStep(end_time, step.compute_time);
-  emit_event_(DecodeStepCompleted{static_cast<int>(step.tasks.size()),
-                                  CountMicroseconds(step.compute_time)});
-  decode_step_.reset();
+}
+
+void TaskScheduler::PauseBackgroundDecode() {
+  should_pause_decode_ = true;
+  runtime_.pool.FinishBackgroundTask();
+  should_pause_decode_ = false;
 }
 
 }  // namespace seqsplit

@@ -1,17 +1,20 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
-#include <optional>
-#include <vector>
+#include <mutex>
 
+#include "engine/decode_batch.h"
 #include "engine/decode_throttle.h"
 #include "engine/executor_task.h"
 #include "engine/sequence_task.h"
 
 namespace seqsplit {
 
-// The executor's tasks, and the choice of what runs next. Not thread-safe.
+// The executor's tasks, and the choice of what runs next. Decode waits for memory and a prefill
+// does not, so beside a prefill the decode batch runs as the pool's background task. Not
+// thread-safe.
 class TaskScheduler {
  public:
   // Whether commands are waiting. Called from every pool thread.
@@ -19,6 +22,7 @@ class TaskScheduler {
 
   TaskScheduler(const Model& model, int thread_count, Executor::EventCallback emit_event,
                 CommandCheck has_commands);
+  ~TaskScheduler() { PauseBackgroundDecode(); }
 
   void ReserveMemory(int64_t byte_count) { runtime_.memory.Reserve(runtime_.pool, byte_count); }
 
@@ -34,41 +38,49 @@ class TaskScheduler {
   ExecutorClock::time_point GetWakeTime() const;
 
  private:
+  // A task that is not in the decode batch.
   struct Entry {
     std::shared_ptr<ExecutorTask> task;
     int64_t priority = 0;
-    int begin = 0;
+    TokenRange range;
     bool is_blocked = false;
-    bool is_decoding = false;
 
-    auto GetOrder() const { return std::pair(priority, begin); }
-  };
-
-  struct DecodeStep {
-    // A stopped task stays here until the step ends.
-    std::vector<std::shared_ptr<SequenceTask>> tasks;
-    std::optional<ForwardPass> pass;
-    ExecutorClock::duration compute_time{};
-    bool is_blocked = false;
+    auto GetOrder() const { return std::pair(priority, range.begin); }
   };
 
   template <typename Task>
-  void AddTask(TaskId task_id, Result<std::shared_ptr<Task>> task, int64_t priority, int begin);
-  // Calls `handler` with the task's entry, if any, and ends the task if that fails.
-  void UpdateTask(TaskId task_id, const std::function<Status(Entry&)>& handler);
+  void AddTask(TaskId task_id, Result<std::shared_ptr<Task>> task, int64_t priority,
+               TokenRange range);
+  // Calls `handler` with the task, if it exists, and ends the task if that fails.
+  void UpdateTask(TaskId task_id, const std::function<Status(ExecutorTask&)>& handler);
+  void RemoveTask(TaskId task_id);
   void EndTask(TaskId task_id, const Status& status);
+  ExecutorClock::time_point GetEntryWakeTime() const;
   void RunPrefillStage(TaskId task_id, Entry& entry);
-  void StartDecodeStep();
-  void RunDecodeStage(bool delays_prefill);
+
+  // Returns how many threads the next decode stage gets beside a runnable prefill, and sets
+  // decode_yield_time_.
+  int GrantDecodeThreads();
+  void RunDecodeStage(int thread_count);
+  void RunBackgroundDecode(int thread_count);
+  // Waits for the end of the background task's stage.
+  void PauseBackgroundDecode();
 
   Runtime runtime_;
+  std::mutex event_mutex_;
   const Executor::EventCallback emit_event_;
   std::map<TaskId, Entry> entries_;
-  std::unique_ptr<DecodeStep> decode_step_;
-  DecodeThrottle throttle_;
-  // When the running stage is interrupted.
-  ExecutorClock::time_point yield_time_;
-  bool yields_to_chunks_ = false;
+
+  // While the pool has a background task, only that task uses these two.
+  DecodeBatch decode_batch_{runtime_, emit_event_};
+  DecodeThrottle throttle_{runtime_.pool.GetThreadCount()};
+
+  std::atomic<bool> should_pause_decode_ = false;
+  std::atomic<double> max_decode_share_ = 0;
+  // When the running stage is interrupted for a blocked entry, and for decode.
+  std::atomic<ExecutorClock::time_point> entry_yield_time_;
+  std::atomic<ExecutorClock::time_point> decode_yield_time_;
+  std::atomic<bool> yields_to_chunks_ = false;
 };
 
 }  // namespace seqsplit

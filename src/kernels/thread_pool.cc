@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <limits>
 #include <span>
 
 namespace seqsplit {
@@ -22,6 +21,9 @@ constexpr int kPausesPerClockRead = 128;
 constexpr int kNiceIncrement = 2;
 // On Linux a nice value belongs to one thread, so this is read before any thread changes its own.
 const int initial_nice_value = getpriority(PRIO_PROCESS, 0);
+
+thread_local int worker_index = 0;  // 0 for a thread that is not a worker.
+thread_local bool is_in_background_work = false;
 
 void WaitOnFutex(std::atomic<int>& word, int expected_value) {
   syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, expected_value, nullptr);
@@ -61,12 +63,13 @@ void LowerThreadPriority() {
 
 thread_local std::pair<const ThreadPool*, ThreadPool::ThreadState*> ThreadPool::outer_task_context_;
 
-void ThreadPool::Loop::RunUnclaimedTasks() {
+void ThreadPool::Loop::RunUnclaimedTasks(const ThreadPool* pool) {
   int finished_count = 0;
   // A successful claim keeps the loop from ending, so the loop's fields are read only after it.
   for (int remaining = unclaimed_count--; remaining > 0; remaining = unclaimed_count--) {
     function(context, task_count - remaining);
     ++finished_count;
+    if (pool != nullptr && pool->ShouldJoinBackgroundTask()) break;
   }
   if (finished_count > 0 && unfinished_count.fetch_sub(finished_count) == finished_count &&
       is_caller_sleeping) {
@@ -90,16 +93,55 @@ ThreadPool::ThreadPool(int thread_count) : threads_(std::max(1, thread_count)) {
 
 ThreadPool::~ThreadPool() {
   is_stopping_ = true;
-  ++generation_;
-  WakeFutex(generation_, std::numeric_limits<int>::max());
+  WakeWorkers(GetThreadCount());
   for (std::thread& worker : workers_) worker.join();
+}
+
+void ThreadPool::WakeWorkers(int worker_count) {
+  ++generation_;
+  WakeFutex(generation_, worker_count);
+}
+
+void ThreadPool::StartBackgroundTask(std::function<void()> task) {
+  background_task_ = std::move(task);
+  background_task_count_ = 1;
+  if (sleeping_worker_count_ > 0) WakeWorkers(GetThreadCount());
+}
+
+bool ThreadPool::IsBackgroundThread(int thread_index) const {
+  return HasBackgroundTask() && thread_index >= GetThreadCount() - background_thread_count_;
+}
+
+bool ThreadPool::ShouldJoinBackgroundTask() const {
+  return IsBackgroundThread(worker_index) && !is_in_background_work;
+}
+
+void ThreadPool::FinishBackgroundTask() {
+  if (!HasBackgroundTask()) return;
+  SetBackgroundThreadCount(GetThreadCount() - 1);
+  SpinUntil(kSpinDuration, [this] { return !HasBackgroundTask(); });
+  while (HasBackgroundTask()) WaitOnFutex(background_task_count_, 1);
+}
+
+void ThreadPool::RunBackgroundWork(int thread_index) {
+  is_in_background_work = true;
+  if (thread_index + 1 < GetThreadCount()) {
+    background_loop_.RunUnclaimedTasks();
+  } else {
+    outer_task_context_ = {this, &threads_[thread_index]};
+    background_task_();
+    outer_task_context_ = {};
+    background_task_count_ = 0;
+    WakeFutex(background_task_count_, 1);
+  }
+  is_in_background_work = false;
 }
 
 void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction function) {
   const bool is_parallel = task_count > 1 && GetThreadCount() > 1;
   if (is_parallel && outer_task_context_.first == this) {
     ThreadState& thread = *std::exchange(outer_task_context_, {}).second;
-    Loop& loop = thread.nested_loop;
+    Loop& loop = is_in_background_work ? background_loop_ : thread.nested_loop;
     StartLoop(loop, task_count, context, function);
     loop.RunUnclaimedTasks();
     if (!SpinUntil(kSpinDuration, [&] { return loop.IsFinished(); })) {
@@ -108,7 +150,8 @@ void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction funct
     outer_task_context_ = {this, &thread};
     return;
   }
-  if (!is_parallel || is_running_.load(std::memory_order_relaxed) || is_running_.exchange(true)) {
+  if (!is_parallel || is_in_background_work || is_running_.load(std::memory_order_relaxed) ||
+      is_running_.exchange(true)) {
     for (int index = 0; index < task_count; ++index) function(context, index);
     return;
   }
@@ -134,15 +177,14 @@ void ThreadPool::StartLoop(Loop& loop, int task_count, const void* context, Task
   loop.task_count = task_count;
   loop.unfinished_count.store(task_count, std::memory_order_relaxed);
   loop.unclaimed_count = task_count;
-  if (sleeping_worker_count_ > 0) {
-    ++generation_;
-    WakeFutex(generation_, task_count - 1);
-  }
+  if (sleeping_worker_count_ == 0) return;
+  // A futex cannot select the workers that may claim from `loop`.
+  WakeWorkers(HasBackgroundTask() ? GetThreadCount() : task_count - 1);
 }
 
 void ThreadPool::RunOuterTasks(int thread_index) {
   const auto previous = std::exchange(outer_task_context_, {this, &threads_[thread_index]});
-  outer_loop_.RunUnclaimedTasks();
+  outer_loop_.RunUnclaimedTasks(thread_index > 0 ? this : nullptr);
   outer_task_context_ = previous;
 }
 
@@ -158,6 +200,9 @@ ThreadPool::Loop* ThreadPool::FindNestedLoop(int thread_index) {
 }
 
 bool ThreadPool::HasWork(int thread_index) {
+  if (IsBackgroundThread(thread_index)) {
+    return thread_index + 1 == GetThreadCount() || background_loop_.unclaimed_count > 0;
+  }
   return outer_loop_.unclaimed_count > 0 || is_stopping_ || FindNestedLoop(thread_index);
 }
 
@@ -191,14 +236,17 @@ bool ThreadPool::SpinForWork(int thread_index) {
 
 void ThreadPool::RunWorker(int thread_index) {
   LowerThreadPriority();
+  worker_index = thread_index;
   ThreadActivity& activity = threads_[thread_index].activity;
   while (!is_stopping_) {
     if (SpinForWork(thread_index)) {
       activity.MarkBusy();
-      if (outer_loop_.unclaimed_count > 0) {
+      if (IsBackgroundThread(thread_index)) {
+        RunBackgroundWork(thread_index);
+      } else if (outer_loop_.unclaimed_count > 0) {
         RunOuterTasks(thread_index);
       } else if (Loop* loop = FindNestedLoop(thread_index)) {
-        loop->RunUnclaimedTasks();
+        loop->RunUnclaimedTasks(this);
       }
       activity.MarkIdle();
       continue;

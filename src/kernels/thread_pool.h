@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <thread>
 #include <utility>
@@ -18,6 +19,9 @@ namespace seqsplit {
 // A loop inside a task is a nested loop. The thread that starts it runs it, and threads that have
 // no task of the outer loop left claim its indices too, so all threads finish together. A nested
 // task must therefore not rely on the thread-local variables of the thread that started its loop.
+//
+// A background task runs on a worker while the caller runs other loops. Its loops are shared by
+// the background threads, which claim no other index until it ends.
 //
 // Thread safety: ParallelFor may be called from any thread. A call inside a nested loop, or from a
 // thread outside the pool while the pool is busy, runs on the calling thread alone.
@@ -39,6 +43,22 @@ class ThreadPool {
             [](const void* context, int index) { (*static_cast<const Task*>(context))(index); });
   }
 
+  // Returns at once. Requires at least two threads and !HasBackgroundTask().
+  void StartBackgroundTask(std::function<void()> task);
+
+  // `thread_count` is in [1, GetThreadCount()). Threads change over between two indices.
+  void SetBackgroundThreadCount(int thread_count) { background_thread_count_ = thread_count; }
+
+  // After false, the caller sees the task's writes.
+  bool HasBackgroundTask() const { return background_task_count_ > 0; }
+
+  // Returns whether the calling thread became a background thread during its current task, which
+  // should then return soon.
+  bool ShouldJoinBackgroundTask() const;
+
+  // Makes every worker a background thread, and waits until the background task, if any, has ended.
+  void FinishBackgroundTask();
+
  private:
   using TaskFunction = void (*)(const void* context, int index);
 
@@ -52,7 +72,8 @@ class ThreadPool {
     alignas(64) std::atomic<int> unfinished_count = 0;
     std::atomic<bool> is_caller_sleeping = false;
 
-    void RunUnclaimedTasks();
+    // With `pool`, it stops once pool->ShouldJoinBackgroundTask().
+    void RunUnclaimedTasks(const ThreadPool* pool = nullptr);
     bool IsFinished() const { return unfinished_count == 0; }
     void SleepUntilFinished(ThreadActivity& caller);
   };
@@ -73,13 +94,21 @@ class ThreadPool {
   // Returns false if the worker should sleep.
   bool SpinForWork(int thread_index);
   void RunWorker(int thread_index);
+  bool IsBackgroundThread(int thread_index) const;
+  void RunBackgroundWork(int thread_index);
+  void WakeWorkers(int worker_count);
 
   // The calling thread's pool and state while it may start a nested loop, and otherwise null.
   static thread_local std::pair<const ThreadPool*, ThreadState*> outer_task_context_;
 
   Loop outer_loop_;
+  Loop background_loop_;
   std::vector<ThreadState> threads_;  // The caller of the outer loop has index 0.
   std::atomic<bool> is_stopping_ = false;
+  // The last worker runs the background task, and the last workers are the background threads.
+  std::function<void()> background_task_;
+  std::atomic<int> background_task_count_ = 0;  // 0 or 1.
+  std::atomic<int> background_thread_count_ = 1;
   alignas(64) std::atomic<bool> is_running_ = false;
   // Workers sleep on generation_, which changes when they must wake.
   alignas(64) std::atomic<int> generation_ = 0;

@@ -98,6 +98,29 @@ TEST(ThreadPoolTest, ReturnsWithTheCallersAffinityMask) {
   }
 }
 
+TEST(ThreadPoolTest, BackgroundTaskRunsLoopsBesideThoseOfTheCaller) {
+  ThreadPool pool(4);
+  for (int round = 0; round < 100; ++round) {
+    std::atomic<bool> has_caller_finished = false;
+    pool.StartBackgroundTask([&] {
+      for (int loop = 0; loop < 20; ++loop) {
+        pool.SetBackgroundThreadCount(1 + loop % 3);
+        pool.ParallelFor(5, [&](int /*index*/) { ExpectEachIndexRunsOnce(pool, 3); });
+        ExpectEachIndexRunsOnce(pool, 9);
+      }
+      has_caller_finished.wait(false);
+    });
+    for (int loop = 0; loop < 20; ++loop) {
+      pool.ParallelFor(5, [&](int /*index*/) { ExpectEachIndexRunsOnce(pool, 9); });
+    }
+    EXPECT_TRUE(pool.HasBackgroundTask());
+    has_caller_finished = true;
+    has_caller_finished.notify_one();
+    pool.FinishBackgroundTask();
+    ASSERT_FALSE(pool.HasBackgroundTask());
+  }
+}
+
 TEST(ThreadPoolTest, AcceptsConcurrentCallers) {
   ThreadPool pool(3);
   const auto run_loops = [&] {

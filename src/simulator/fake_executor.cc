@@ -128,7 +128,9 @@ void FakeExecutor::StartLayer() {
                          hardware_.operations_per_second / planner_.GetSettings().model.layer_count;
   const Duration time = ScaleTime(Duration(static_cast<int64_t>(seconds * 1e6)));
   is_running_layer_ = true;
-  const double share = is_running_decode_step_ ? 1 - decode_share_ : 1;
+  prefill_row_count_ = next->GetCommand().range.GetLength();
+  const double share =
+      is_running_decode_step_ ? 1 - ComputeDecodeShare(step_seconds_, prefill_row_count_) : 1;
   process_.Schedule(ConvertToDuration(ConvertToSeconds(time) / share),
                     [this, time, task_id = next->GetCommand().task_id] {
                       is_running_layer_ = false;
@@ -152,9 +154,11 @@ void FakeExecutor::StartDecodeStep() {
   const Duration time =
       ScaleTime(planner_.PredictDecodeStepTime(hardware_, session_count, context_token_count));
   is_running_decode_step_ = true;
-  decode_share_ = ComputeDecodeShare(ConvertToSeconds(time));
-  const double share = is_running_layer_ ? decode_share_ : 1;
-  process_.Schedule(ConvertToDuration(ConvertToSeconds(time) / share),
+  step_seconds_ = ConvertToSeconds(time);
+  const double interval_seconds =
+      is_running_layer_ ? ComputeStepIntervalSeconds(step_seconds_, prefill_row_count_)
+                        : step_seconds_;
+  process_.Schedule(ConvertToDuration(interval_seconds),
                     [this, time, session_count, batch = std::move(batch)] {
                       is_running_decode_step_ = false;
                       std::vector<ExecutorEvent> events;

@@ -134,8 +134,9 @@ class Benchmark {
     std::ranges::sort(step_times_ms);
     fmt::print("decode step of {} sessions: {:.1f} ms median, {:.1f} ms minimum\n", session_count,
                step_times_ms[step_count / 2], step_times_ms.front());
-    if (plan_.slices.size() > 1) TimePrefillBesideDecode();
+    if (plan_.slices.size() > 1) TimeFirstSlice("beside them");
     StopTasks(first_task_id);
+    if (plan_.slices.size() > 1) TimeFirstSlice("alone");
   }
 
  private:
@@ -149,13 +150,18 @@ class Benchmark {
     events_.clear();
   }
 
-  void TimePrefillBesideDecode() {
+  void TimeFirstSlice(std::string_view label) {
+    step_gaps_ms_.clear();
     const auto start = Clock::now();
-    const int first_step_count = decode_step_count_;
     WaitForTaskEvent<TaskEnded>(StartRange(plan_.slices.front()));
-    const double time_ms = MeasureMilliseconds(start);
-    fmt::print("first slice beside them: {:.0f} ms, at {:.1f} tokens/s a session\n", time_ms,
-               (decode_step_count_ - first_step_count) * 1e3 / time_ms);
+    fmt::print("first slice {}: {:.0f} ms", label, MeasureMilliseconds(start));
+    if (!step_gaps_ms_.empty()) {
+      fmt::print(
+          ", at {:.1f} steps/s with gaps of up to {:.0f} ms",
+          step_gaps_ms_.size() * 1e3 / std::reduce(step_gaps_ms_.begin(), step_gaps_ms_.end()),
+          std::ranges::max(step_gaps_ms_));
+    }
+    fmt::print("\n");
   }
 
   TaskId StartRange(TokenRange range, std::vector<ContextSpan> outputs = {}) {
@@ -185,7 +191,9 @@ class Benchmark {
       if (const auto* chunk = std::get_if<ChunkProduced>(&event); chunk && stores_chunks_) {
         chunks_.push_back(*chunk);
       }
-      if (std::holds_alternative<DecodeStepCompleted>(event)) ++decode_step_count_;
+      if (std::holds_alternative<DecodeStepCompleted>(event)) {
+        step_gaps_ms_.push_back(MeasureMilliseconds(std::exchange(last_step_time_, Clock::now())));
+      }
       if (const auto* match = std::get_if<Event>(&event)) return *match;
     }
   }
@@ -203,7 +211,8 @@ class Benchmark {
   std::vector<ChunkProduced> chunks_;
   bool stores_chunks_ = false;
   TaskId last_task_id_ = 0;
-  int decode_step_count_ = 0;
+  Clock::time_point last_step_time_;
+  std::vector<double> step_gaps_ms_;
   std::mutex mutex_;
   std::condition_variable has_event_;
   std::deque<ExecutorEvent> events_;

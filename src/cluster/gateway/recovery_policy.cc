@@ -6,6 +6,7 @@
 #include "cluster/node_draw.h"
 #include "cluster/planner/node_capacity.h"
 #include "cluster/scheduler/session_balance.h"
+#include "plan/decode_share.h"
 
 namespace seqsplit {
 namespace {
@@ -148,7 +149,8 @@ Duration ComputeHandoverInterval(const Planner& planner, const Timing& timing,
   const double step_seconds = ConvertToSeconds(planner.PredictDecodeStepTime(
       target, target.generating_session_count + 1, target.generating_context_token_count));
   // A prefill can run on the target meanwhile.
-  const Duration step_interval = ConvertToDuration(step_seconds / ComputeDecodeShare(step_seconds));
+  const Duration step_interval =
+      ConvertToDuration(ComputeStepIntervalSeconds(step_seconds, kLongPrefillRowCount));
   return std::max(timing.progress_interval, step_interval) * kSignificanceDivisor /
          (kSignificanceDivisor - 1);
 }

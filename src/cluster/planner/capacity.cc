@@ -74,9 +74,10 @@ class SimulatedCluster {
     const double step_seconds = ConvertToSeconds(planner_.PredictDecodeStepTime(
         node, session_count, int64_t{session_count} * traffic_.prompt_token_count));
     const Duration busy_end = std::clamp(node.prefill_backlog, begin, end);
-    return (ConvertToSeconds(busy_end - begin) * ComputeDecodeShare(step_seconds) +
-            ConvertToSeconds(end - busy_end)) /
-           step_seconds;
+    const int row_count = traffic_.prompt_token_count / std::ssize(view_.nodes);
+    return ConvertToSeconds(busy_end - begin) /
+               ComputeStepIntervalSeconds(step_seconds, row_count) +
+           ConvertToSeconds(end - busy_end) / step_seconds;
   }
 
   const Planner& planner_;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "plan/decode_share.h"
+
 namespace seqsplit {
 namespace {
 
@@ -20,12 +22,9 @@ constexpr double kSharedLinkBacklogSeconds = 0.5;
 constexpr double kDecodeMemoryEfficiency = 0.8;
 constexpr double kDecodeSecondsPerLayer = 30e-6;
 
-// While a prefill runs, decode gets what this step time takes, up to kMaxDecodeShare, and what
-// kMaxStepIntervalSeconds takes, up to kMaxSlowDecodeShare; see engine/decode_throttle.h.
-constexpr double kTargetStepSeconds = 0.09;
-constexpr double kMaxStepIntervalSeconds = 0.4;
-constexpr double kMaxDecodeShare = 1.0 / 3;
-constexpr double kMaxSlowDecodeShare = 0.8;
+// The thread time of a step on a few threads, relative to all threads, which share the memory
+// bandwidth; see journal/decode-beside-prefill.md.
+constexpr double kFewThreadsTimeFactor = 0.5;
 // A node takes no session that makes its step this many times the target.
 constexpr double kMaxStepFactor = 3;
 // The first-token delay that is equivalent to one second more per step, below and above the target.
@@ -42,8 +41,13 @@ double GetOperationRate(const NodeView& node) {
                       kDefaultOperationsPerThreadSecond * std::max(node.thread_count, 1));
 }
 
+// Returns a step's thread time beside a prefill, divided by the node's thread count.
+double ComputeStepCostSeconds(double step_seconds, int prefill_row_count) {
+  return step_seconds * (prefill_row_count < kLongPrefillRowCount ? kFewThreadsTimeFactor : 1);
+}
+
 NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
-                          int context_token_count) {
+                          int context_token_count, int prefill_row_count) {
   const double current_step_seconds = decode_model.PredictStepSeconds(
       node, node.generating_session_count, node.generating_context_token_count);
   const double lone_step_seconds = decode_model.PredictStepSeconds(node, 1, context_token_count);
@@ -52,7 +56,7 @@ NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
                                       node.generating_context_token_count + context_token_count);
   // A model too large for the target still batches sessions, which share its weight reads.
   const double target_seconds = std::max(kTargetStepSeconds, 1.5 * lone_step_seconds);
-  const double decode_share = ComputeDecodeShare(current_step_seconds);
+  const double decode_share = ComputeDecodeShare(current_step_seconds, prefill_row_count);
   const double round_trip_seconds = ConvertToSeconds(node.round_trip_time);
   const SessionMemory& memory = node.session_memory;
   const double budget_bytes = node.memory_budget_bytes > 0
@@ -119,9 +123,15 @@ double DecodeModel::PredictStepSeconds(const NodeView& node, int session_count,
           static_cast<double>(context_token_count) * bytes_per_context_token_ / bytes_per_second);
 }
 
-double ComputeDecodeShare(double step_seconds) {
-  return std::max(std::min(kMaxDecodeShare, step_seconds / kTargetStepSeconds),
-                  std::min(kMaxSlowDecodeShare, step_seconds / kMaxStepIntervalSeconds));
+double ComputeDecodeShare(double step_seconds, int prefill_row_count) {
+  const double cost_seconds = ComputeStepCostSeconds(step_seconds, prefill_row_count);
+  return std::max(std::min(GetMaxDecodeShare(prefill_row_count), cost_seconds / kTargetStepSeconds),
+                  std::min(kMaxSlowDecodeShare, cost_seconds / kMaxStepIntervalSeconds));
+}
+
+double ComputeStepIntervalSeconds(double step_seconds, int prefill_row_count) {
+  return ComputeStepCostSeconds(step_seconds, prefill_row_count) /
+         ComputeDecodeShare(step_seconds, prefill_row_count);
 }
 
 bool NodeCapacity::HasMemoryForTask(const CostModel& cost_model, const TaskExtent& task,
@@ -151,8 +161,8 @@ std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
   std::vector<NodeCapacity> nodes;
   for (const auto& [id, node] : view.nodes) {
     if (!node.is_reachable) continue;
-    NodeCapacity& capacity =
-        nodes.emplace_back(DescribeNode(node, decode_model, context_token_count));
+    NodeCapacity& capacity = nodes.emplace_back(DescribeNode(
+        node, decode_model, context_token_count, context_token_count / std::ssize(view.nodes)));
     capacity.id = &id;
     capacity.accepts_tasks = node.AcceptsTasks() && !excluded_nodes.contains(id);
   }

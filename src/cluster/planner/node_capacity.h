@@ -30,8 +30,11 @@ class DecodeModel {
   double fixed_seconds_;
 };
 
-// Returns the share of a node's time that decode takes while a prefill runs.
-double ComputeDecodeShare(double step_seconds);
+// Returns the share of a node's threads that decode takes beside a prefill task of that many rows.
+double ComputeDecodeShare(double step_seconds, int prefill_row_count);
+
+// Returns the time between two steps beside that task.
+double ComputeStepIntervalSeconds(double step_seconds, int prefill_row_count);
 
 // Makes every node idle.
 void RemoveReservations(ClusterView& view);

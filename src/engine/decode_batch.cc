@@ -1,0 +1,98 @@
+#include "engine/decode_batch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace seqsplit {
+
+void DecodeBatch::AddTask(std::shared_ptr<SequenceTask> task) {
+  const TaskId task_id = task->GetId();
+  tasks_[task_id] = std::move(task);
+}
+
+SequenceTask* DecodeBatch::WakeTask(TaskId task_id) {
+  const auto found = tasks_.find(task_id);
+  if (found == tasks_.end()) return nullptr;
+  if (step_) step_->is_blocked = false;
+  return found->second.get();
+}
+
+void DecodeBatch::RemoveTask(TaskId task_id) {
+  // A step that includes the task must not wait for its head server.
+  if (SequenceTask* task = WakeTask(task_id)) task->Delegate({});
+  tasks_.erase(task_id);
+}
+
+void DecodeBatch::EndTasks(const Status& status) {
+  step_.reset();
+  while (!tasks_.empty()) {
+    const TaskId task_id = tasks_.extract(tasks_.begin()).key();
+    emit_event_(TaskEnded{task_id, status});
+  }
+}
+
+ExecutorClock::time_point DecodeBatch::GetWakeTime() const {
+  if (step_ ? !step_->is_blocked : !tasks_.empty()) return {};
+  auto wake_time = ExecutorClock::time_point::max();
+  if (!step_) return wake_time;
+  for (const auto& task : step_->tasks) wake_time = std::min(wake_time, task->GetWakeTime());
+  return wake_time;
+}
+
+double DecodeBatch::GetStepProgress() const {
+  // The logits count as a layer.
+  return step_ ? step_->pass->GetCompletedLayerCount() / (runtime_.shape.layer_count + 1.0) : 0;
+}
+
+void DecodeBatch::StartStep() {
+  step_ = std::make_unique<Step>();
+  Step& step = *step_;
+  std::vector<PassSequence> sequences;
+  for (const auto& [task_id, task] : tasks_) {
+    step.tasks.push_back(task);
+    sequences.push_back(task->GetDecodeSequence());
+  }
+  const auto accept_logits = [&step](int index, int position, std::span<const float> logits) {
+    step.tasks[index]->AcceptLogits(position, logits);
+  };
+  step.pass.emplace(runtime_, sequences, PassOptions{.on_logits = accept_logits});
+}
+
+std::optional<ExecutorClock::duration> DecodeBatch::RunStage(int thread_count) {
+  const auto start_time = ExecutorClock::now();
+  if (!step_) StartStep();
+  Step& step = *step_;
+  // It fails only for a memory error, for which the scheduler ends every task.
+  const Result<Progress> progress = step.pass->Resume();
+  step.is_blocked = !progress || progress == Progress::kBlocked;
+  if (progress == Progress::kDone) {
+    for (const auto& task : step.tasks) {
+      if (!tasks_.contains(task->GetId())) continue;
+      task->CompleteDecodeStep();
+      if (task->HasMoreTokens()) continue;
+      tasks_.erase(task->GetId());
+      emit_event_(TaskEnded{task->GetId(), {}});
+    }
+  }
+  const auto stage_time = ExecutorClock::now() - start_time;
+  step.compute_time += stage_time;
+  step.thread_time += stage_time * thread_count;
+  if (progress != Progress::kDone) return std::nullopt;
+  ReportStep(step);
+  return std::exchange(step_, nullptr)->compute_time;
+}
+
+// A step that waits for memory takes less thread time on fewer threads, so that time is only a
+// lower bound of what it would take on all of them. The last exclusive step gives another.
+void DecodeBatch::ReportStep(const Step& step) {
+  const auto mean_thread_time = step.thread_time / runtime_.pool.GetThreadCount();
+  DecodeStepCompleted report = {static_cast<int>(step.tasks.size()),
+                                CountMicroseconds(mean_thread_time)};
+  if (mean_thread_time == step.compute_time) last_exclusive_step_ = report;
+  report.compute_us = std::max(
+      report.compute_us, last_exclusive_step_.compute_us * report.session_count /
+                             std::max(report.session_count, last_exclusive_step_.session_count));
+  emit_event_(report);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/sequence_task.h"
+
+namespace seqsplit {
+
+// The tasks that have their first token, and the step that decodes all of them. Not thread-safe,
+// but it may run beside a prefill. `runtime` and `emit_event` must outlive it.
+class DecodeBatch {
+ public:
+  DecodeBatch(Runtime& runtime, const Executor::EventCallback& emit_event)
+      : runtime_(runtime), emit_event_(emit_event) {}
+
+  bool IsEmpty() const { return tasks_.empty(); }
+
+  // The task joins the next step.
+  void AddTask(std::shared_ptr<SequenceTask> task);
+
+  // Returns the task, or null. A blocked step polls its tasks again.
+  SequenceTask* WakeTask(TaskId task_id);
+
+  // Emits no event.
+  void RemoveTask(TaskId task_id);
+
+  void EndTasks(const Status& status);
+
+  // Returns from when RunStage can continue without a command, or the maximum.
+  ExecutorClock::time_point GetWakeTime() const;
+
+  // Returns the completed fraction of the next step.
+  double GetStepProgress() const;
+
+  // Runs one stage, for which the pool has `thread_count` threads. Returns the time of the step's
+  // stages if this was its last.
+  std::optional<ExecutorClock::duration> RunStage(int thread_count);
+
+ private:
+  struct Step {
+    // A removed task stays here until the step ends.
+    std::vector<std::shared_ptr<SequenceTask>> tasks;
+    std::optional<ForwardPass> pass;
+    ExecutorClock::duration compute_time{};
+    ExecutorClock::duration thread_time{};  // The sum over threads.
+    bool is_blocked = false;
+  };
+
+  void StartStep();
+  void ReportStep(const Step& step);
+
+  Runtime& runtime_;
+  const Executor::EventCallback& emit_event_;
+  std::map<TaskId, std::shared_ptr<SequenceTask>> tasks_;
+  std::unique_ptr<Step> step_;
+  DecodeStepCompleted last_exclusive_step_;  // The last one that had every thread.
+};
+
+}  // namespace seqsplit

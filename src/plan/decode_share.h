@@ -1,0 +1,22 @@
+#pragma once
+
+// The share of a node's threads that decode gets beside a prefill. The executor enforces it and
+// the planner predicts with it. See journal/decode-beside-prefill.md.
+
+namespace seqsplit {
+
+// Decode gets what one step in this time takes, up to GetMaxDecodeShare.
+inline constexpr double kTargetStepSeconds = 0.09;
+
+// It also gets what one step in this time takes, up to kMaxSlowDecodeShare.
+inline constexpr double kMaxStepIntervalSeconds = 0.4;
+inline constexpr double kMaxSlowDecodeShare = 0.8;
+
+// A prefill task of fewer rows ends soon, so it may slow the streams more.
+inline constexpr int kLongPrefillRowCount = 576;
+
+constexpr double GetMaxDecodeShare(int prefill_row_count) {
+  return prefill_row_count < kLongPrefillRowCount ? 1.0 / 8 : 1.0 / 3;
+}
+
+}  // namespace seqsplit

@@ -81,6 +81,16 @@ def build_key_probe(time_s, node_id, status):
     return {"type": "key_probe", "time_s": time_s, "start_time_s": time_s, **fields}
 
 
+def build_query(event_type, time_s, **fields):
+    return {
+        "type": event_type,
+        "start_time_s": time_s - 0.1,
+        "time_s": time_s,
+        "status": 200,
+        **fields,
+    }
+
+
 def build_sample(time_s, resident_mb):
     fields = {"values": {"process_resident_memory_bytes": resident_mb << 20}, "node_id": "node0"}
     return {"type": "sample", "time_s": time_s, "resplit_response_ids": [], **fields}
@@ -126,6 +136,16 @@ def build_correct_events():
         "repeated_request": build_replay(17, None, -1),
         "list": build_list(17, 0, ["resp_0"]),
         "other_list": build_list(17, 1, []),
+        "page_before_deletion": {**build_list(9.95, 1, ["resp_1"]), "is_partial": True},
+        "page_in_partition": {**build_list(11, 0, []), "is_partial": True},
+        "rotated_read": build_query("rotated_read", 12),
+        "unconfirmed_write": build_query("setting_write", 1, value=0.950001, status=0),
+        "setting_write": build_query("setting_write", 3, value=0.950002),
+        "concurrent_setting_read": build_query("setting_read", 3.05, value=0.95),
+        "setting_read": build_query("setting_read", 4, value=0.950002),
+        "late_setting_read": build_query("setting_read", 5, value=0.950001),
+        "concurrent0": build_query("concurrent_request", 18, key="a", response_id="resp_7"),
+        "concurrent1": build_query("concurrent_request", 18, key="a", response_id="resp_7"),
         "budget": {"type": "memory_budget", "time_s": 0, "byte_count": 1000 << 20},
         "first_sample": build_sample(0, 500),
         "last_sample": build_sample(15, 1756),
@@ -188,6 +208,15 @@ def test_correct_history_has_no_violation():
         ("list.response_ids", ["resp_0", "resp_0"], "list"),
         ("other_list.response_ids", ["resp_0"], "isolation"),
         ("other_list.response_ids", ["resp_1"], "deletion"),
+        ("page_before_deletion.start_time_s", 10, "deletion"),
+        ("page_in_partition.response_ids", ["resp_1"], "isolation"),
+        ("request.parameters.accuracy_floor", 0.97, "floor"),
+        ("rotated_read.status", 404, "rotation"),
+        ("setting_read.value", 0.95, "settings"),
+        ("setting_read.value", 0.5, "settings"),
+        ("setting_write.start_time_s", 4.5, "settings"),
+        ("unconfirmed_write.status", 200, "settings"),
+        ("concurrent1.response_id", "resp_8", "idempotency"),
         ("last_sample", build_sample(15, 1757), "memory"),
     ],
 )
@@ -287,6 +316,54 @@ def test_partition_excuses_no_stale_reply_of_an_unreached_node(tmp_path):
     history.faults = read_fault_log(tmp_path / "faults.jsonl", history)
     promises = {violation.promise for violation in find_violations(history)}
     assert promises == {"deletion", "revocation"}
+
+
+@pytest.mark.parametrize(
+    ("start_time_s", "end_time_s", "node_id", "expected_promises"),
+    [
+        (6, 12, "node1", {"majority"}),
+        (7, 12, "node1", set()),
+        (6, 11, "node1", set()),
+        (6, 12, "node2", set()),
+    ],
+)
+def test_minority_answers_only_during_its_lease(
+    start_time_s, end_time_s, node_id, expected_promises
+):
+    """At 11 s, node1 answers a key probe and node2 is unavailable."""
+    history = build_history(build_correct_events().values())
+    history.faults = [
+        {"start_time_s": start_time_s, "time_s": end_time_s, "minority_node_ids": [node_id]}
+    ]
+    assert {violation.promise for violation in find_violations(history)} == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("key_groups", "expected_promises"),
+    [(["tax", "tax"], set()), (["tax", "leases"], {"isolation"}), (["", ""], {"isolation"})],
+)
+def test_only_a_group_shares_cached_tokens_and_never_records(key_groups, expected_promises):
+    events = build_correct_events()
+    events["settings"]["key_groups"] = key_groups
+    events["other_end"]["usage"]["prompt_tokens_details"]["cached_tokens"] = 64
+    assert list_broken_promises(events) == expected_promises
+    events["foreign_read"]["status"] = 200
+    assert list_broken_promises(events) == {"isolation"}
+
+
+@pytest.mark.parametrize(
+    ("event", "expected_promises"),
+    [
+        (build_read(0, 4, status=404), set()),
+        (build_read(0, 83), set()),
+        (build_read(0, 84), {"retention"}),
+        (build_list(2, 0, ["resp_0"]), {"retention"}),
+    ],
+)
+def test_temporary_record_expires_and_is_never_listed(event, expected_promises):
+    events = {**build_correct_events(), "list": event}
+    events["request"]["parameters"]["store"] = False
+    assert list_broken_promises(events) == expected_promises
 
 
 def test_compressed_history_with_a_partial_last_line_is_read(tmp_path):
@@ -394,7 +471,12 @@ def test_gaps_are_summarized_by_kind_of_fault():
 
 @pytest.mark.parametrize(
     ("selection_floor", "kept_end", "expected_promises"),
-    [(0.85, 100, set()), (0.95, 100, {"floor"}), (None, 100, {"floor"}), (0.85, 99, {"record"})],
+    [
+        (0.85, 100, set()),
+        (0.95, 100, {"floor"}),
+        (None, 100, {"floor"}),
+        (0.85, 99, {"record", "selection"}),
+    ],
 )
 def test_selected_passages_must_reach_the_floor_and_fill_the_slices(
     selection_floor, kept_end, expected_promises

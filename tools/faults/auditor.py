@@ -2,20 +2,21 @@
 
 import itertools
 import random
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from seqsplit_client import Client, ClientError
-
+from faults.administrator import CHANGE_INTERVAL_S, Administrator
 from faults.history import Event
-from faults.recorder import FAILOVER_TIMEOUT_S, Call, describe_failure
-from faults.workload import AUDIT_THREAD_COUNT, Workload
+from faults.recorder import Call
+from faults.workload import AUDIT_THREAD_COUNT, Workload, build_messages, build_parameters
 
-CHANGE_INTERVAL_S = 5
 PROBE_INTERVAL_S = 2
 # Short, so that a probe is among the first requests that a returning node answers.
 PROBE_RETRY_INTERVAL_S = 0.2
 PROBES_PER_RECORD_READ = 5
 REPEATED_REQUEST_COUNT = 100
+CONCURRENT_TRIAL_COUNT = 5
+TEMPORARY_TOKEN_COUNT = 100
 # Each record is read at this share of the retention period. The rest covers a fault.
 LAST_READ_RETENTION_SHARE = 0.8
 
@@ -26,10 +27,15 @@ class Auditor:
     def __init__(self, workload: Workload) -> None:
         self._workload = workload
         self._recorder = workload.recorder
-        self._revoked_keys: list[Event] = []
+        self._administrator = Administrator(workload.recorder)
 
     def start_threads(self) -> None:
-        self._workload.start_thread(self._run_changes)
+        self._workload.start_thread(self._administrator.run_key_changes)
+        self._workload.start_thread(
+            self._administrator.run_setting_changes, self._workload.options.seed
+        )
+        self._workload.start_thread(self._run_deletions)
+        self._workload.start_thread(self._run_temporary_calls)
         self._workload.start_thread(self._run_reads_before_expiry)
         for node_id in self._recorder.node_urls:
             self._workload.start_thread(self._run_probes, node_id)
@@ -55,32 +61,31 @@ class Auditor:
                     self._recorder.read_record(call)
                     read_request_ids.add(call.request_id)
 
-    def _run_changes(self) -> None:
-        """Deletes a witness's record and revokes a new key, so that a node misses some of each."""
+    def _run_deletions(self) -> None:
+        """Deletes witnesses' records, so that a node with a fault misses some deletions."""
         generator = random.Random(self._workload.options.seed)
-        admin_client = Client(
-            list(self._recorder.node_urls.values()),
-            self._recorder.admin_key,
-            ca_file=self._recorder.ca_file,
-            failover_timeout_s=FAILOVER_TIMEOUT_S,
-        )
         while not self._recorder.is_stopping.wait(CHANGE_INTERVAL_S):
             if calls := self._list_completed_calls("witness"):
                 call = generator.choice(calls)
                 self._recorder.read_record(call)
                 self._recorder.delete_record(call)
-            key = admin_client.request_json("POST", "/v1/admin/keys", {"name": "faults-revoked"})
-            fields: Event = {"key_id": key["id"], "start_time_s": self._recorder.writer.get_time()}
-            try:
-                reply = admin_client.request_json("DELETE", f"/v1/admin/keys/{key['id']}")
-                fields.update(status=200, reply=reply)
-            except ClientError as error:
-                fields.update(describe_failure(error))
-            self._recorder.writer.append_event("revocation", **fields)
-            self._revoked_keys.append(key)
+
+    def _run_temporary_calls(self) -> None:
+        """Sends one request with `store: false` after another, and then reads an earlier one."""
+        generator = random.Random(f"{self._workload.options.seed}-temporary")
+        calls = []
+        while not self._recorder.is_stopping.wait(PROBE_INTERVAL_S):
+            prompt_name = uuid.uuid4().hex
+            parameters = {**build_parameters(TEMPORARY_TOKEN_COUNT, generator), "store": False}
+            messages = build_messages(prompt_name, "", "What is a lease?")
+            call = Call("temporary", 0, prompt_name, messages, parameters)
+            self._recorder.run_call(call)
+            if call.response_id:
+                calls.append(call)
+                self._recorder.read_record(generator.choice(calls))
 
     def _run_probes(self, node_id: str) -> None:
-        """Asks one node for the latest or a random deleted record and revoked key."""
+        """Asks one node for the setting, a list, a deleted record and a revoked key."""
         generator = random.Random(f"{self._workload.options.seed}-probes-{node_id}")
         has_replied = True
         for index in itertools.count():
@@ -89,8 +94,10 @@ class Auditor:
                 return
             is_read_due = not has_replied or index % PROBES_PER_RECORD_READ == 0
             candidates = slice(-1 if index % 2 or not has_replied else 0, None)
-            if keys := self._revoked_keys[candidates]:
+            if keys := self._administrator.revoked_keys[candidates]:
                 has_replied = self._probe_key(generator.choice(keys), node_id) != 0
+            self._administrator.read_setting(node_id)
+            self._list_first_page(generator.choice([0, index % len(self._recorder.keys)]), node_id)
             if calls := self._recorder.deleted_calls[candidates]:
                 self._recorder.read_record(generator.choice(calls), node_id)
             if is_read_due and (calls := self._list_completed_calls("witness", "new", "reused")):
@@ -101,15 +108,11 @@ class Auditor:
 
     def _probe_key(self, key: Event, node_id: str, is_final: bool = False) -> int:
         """Returns the HTTP status, or 0 if the node is unavailable."""
-        url, ca_file = self._recorder.node_urls[node_id], self._recorder.ca_file
-        client = Client(url, key["api_key"], ca_file=ca_file, failover_timeout_s=0)
-        fields: Event = {"key_id": key["id"], "node_id": node_id, "is_final": is_final}
-        fields.update(start_time_s=self._recorder.writer.get_time(), status=200)
-        try:
+        client = self._recorder.create_client(key["api_key"], node_id)
+        with self._recorder.record_event(
+            "key_probe", key_id=key["id"], node_id=node_id, is_final=is_final
+        ) as fields:
             client.request_json("GET", "/v1/me")
-        except ClientError as error:
-            fields.update(describe_failure(error))
-        self._recorder.writer.append_event("key_probe", **fields)
         return int(fields["status"])
 
     def _replay_stream(self, call: Call, node_id: str, generator: random.Random) -> None:
@@ -124,6 +127,21 @@ class Auditor:
             call.messages, idempotency_key=call.idempotency_key, **call.parameters
         )
         self._recorder.record_replay(call, stream, node_id=None)
+
+    def _send_concurrent_request(self, idempotency_key: str, node_id: str) -> None:
+        messages = build_messages(idempotency_key, "", "What is a lease?")
+        client = self._recorder.get_client(0, node_id)
+        stream = client.stream_chat(messages, idempotency_key=idempotency_key, max_tokens=2)
+        with self._recorder.record_event("concurrent_request", key=idempotency_key) as fields:
+            fields["response_id"] = list(stream)[0].response_id
+
+    def _list_first_page(self, key_index: int, node_id: str) -> None:
+        client = self._recorder.get_client(key_index, node_id)
+        with self._recorder.record_event(
+            "list", key_index=key_index, node_id=node_id, is_partial=True, response_ids=[]
+        ) as fields:
+            page = client.request_json("GET", "/v1/records")
+            fields["response_ids"] = [entry["id"] for entry in page["data"]]
 
     def _list_records(self, key_index: int) -> None:
         client = self._recorder.get_client(key_index)
@@ -143,6 +161,9 @@ class Auditor:
         with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
             list(executor.map(self._list_records, range(len(self._recorder.keys))))
             list(executor.map(self._repeat_request, calls))
-            list(
-                executor.map(self._probe_key, self._revoked_keys, node_ids, itertools.repeat(True))
-            )
+            revoked_keys = self._administrator.revoked_keys
+            list(executor.map(self._probe_key, revoked_keys, node_ids, itertools.repeat(True)))
+            for _ in range(CONCURRENT_TRIAL_COUNT):
+                keys = itertools.repeat(uuid.uuid4().hex)
+                list(executor.map(self._send_concurrent_request, keys, self._recorder.node_urls))
+        self._administrator.undo_changes()

@@ -72,6 +72,9 @@ class Request:
     def get_first_token_time(self) -> float | None:
         return self.tokens[0].time_s - self.sent["time_s"] if self.tokens else None
 
+    def is_temporary(self) -> bool:
+        return self.sent["parameters"].get("store") is False
+
     def get_outcome(self) -> str:
         return self.end["outcome"] if self.end else "unfinished"
 

@@ -1,5 +1,6 @@
 """Calls to the cluster, each written to the history with its result."""
 
+import contextlib
 import hashlib
 import itertools
 import json
@@ -7,7 +8,7 @@ import math
 import threading
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -83,13 +84,17 @@ class Recorder:
         self.admin_clients = dict(zip(node_ids, node_clients, strict=True))
         self.node_urls = dict(zip(node_ids, (url.rstrip("/") for url in urls), strict=True))
         self._node_ids = {url: node_id for node_id, url in self.node_urls.items()}
+        # The second half of the people form groups of two.
+        groups = [f"faults-{i // 2}" if 2 * i >= key_count else "" for i in range(key_count)]
         self.keys: list[Event] = [
-            self.admin_client.request_json("POST", "/v1/admin/keys", {"name": f"faults-{index}"})
-            for index in range(key_count)
+            self.admin_client.request_json(
+                "POST", "/v1/admin/keys", {"name": f"faults-{index}", "group": group}
+            )
+            for index, group in enumerate(groups)
         ]
         self._clients = {
-            (key_index, node_id): self._create_client(key_index, node_id)
-            for key_index in range(key_count)
+            (key_index, node_id): self.create_client(key["api_key"], node_id, key_index)
+            for key_index, key in enumerate(self.keys)
             for node_id in [None, *self.node_urls]
         }
         self._request_ids = itertools.count()
@@ -97,17 +102,18 @@ class Recorder:
         settings["start_unix_s"] = time.time() - writer.get_time()
         settings["retention_s"] = views[0]["retention_days"] * SECONDS_PER_DAY
         settings["selection_floor"] = views[0].get("selection_floor")
+        settings["key_groups"] = groups
         self.accuracy_floor: float = settings["accuracy_floor"]
         self.retention_s: float = settings["retention_s"] or math.inf
         writer.append_event("settings", node_urls=self.node_urls, **settings)
 
-    def _create_client(self, key_index: int, node_id: str | None) -> Client:
+    def create_client(self, api_key: str, node_id: str | None = None, url_index: int = 0) -> Client:
         """With `node_id`, the client makes one attempt, on that node."""
         urls = list(self.node_urls.values())
-        first_index = key_index % len(urls)
+        first_index = url_index % len(urls)
         return Client(
             self.node_urls[node_id] if node_id else urls[first_index:] + urls[:first_index],
-            self.keys[key_index]["api_key"],
+            api_key,
             ca_file=self.ca_file,
             failover_timeout_s=0 if node_id else FAILOVER_TIMEOUT_S,
             busy_timeout_s=0,
@@ -196,16 +202,22 @@ class Recorder:
                 reason=failover.reason,
             )
 
-    def _record_request(
-        self, event_type: str, call: Call, client: Client, method: str, path: str, **fields: Any
-    ) -> None:
-        fields.update(request_id=call.request_id, start_time_s=self.writer.get_time())
+    @contextlib.contextmanager
+    def record_event(self, event_type: str, **fields: Any) -> Iterator[Event]:
+        """Writes the block's times and status, and the yielded fields. Absorbs a ClientError."""
+        fields.update(start_time_s=self.writer.get_time(), status=200)
         try:
-            reply = client.request_json(method, f"/v1/records/{call.response_id}{path}")
-            fields.update({"status": 200, "reply" if method == "DELETE" else "record": reply})
+            yield fields
         except ClientError as error:
             fields.update(describe_failure(error))
         self.writer.append_event(event_type, **fields)
+
+    def _record_request(
+        self, event_type: str, call: Call, client: Client, method: str, path: str, **fields: Any
+    ) -> None:
+        with self.record_event(event_type, request_id=call.request_id, **fields) as event:
+            reply = client.request_json(method, f"/v1/records/{call.response_id}{path}")
+            event["reply" if method == "DELETE" else "record"] = reply
 
     def read_record(
         self,

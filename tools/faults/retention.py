@@ -9,6 +9,8 @@ from faults.targets import measure_longest_gap
 DELIVERY_TIMEOUT_S = 2
 # Cluster time does not advance while every node is off, so a record can outlive its period.
 EXPIRY_TIMEOUT_S = 60
+# The retention period of a record with `store: false`, which its gateway may delete at any time.
+TEMPORARY_RETENTION_S = 20
 
 
 def get_retention_s(history: History) -> float:
@@ -18,6 +20,8 @@ def get_retention_s(history: History) -> float:
 
 def may_have_expired(history: History, request: Request, time_s: float) -> bool:
     """The last token may have been stored before a gap that delayed its delivery."""
+    if request.is_temporary():
+        return True
     retention_s, last_time_s = get_retention_s(history), request.tokens[-1].time_s
     if time_s < request.sent["time_s"] + retention_s:
         return False
@@ -28,4 +32,5 @@ def may_have_expired(history: History, request: Request, time_s: float) -> bool:
 
 
 def must_have_expired(history: History, request: Request, time_s: float) -> bool:
-    return time_s > request.tokens[-1].time_s + get_retention_s(history) + EXPIRY_TIMEOUT_S
+    retention_s = TEMPORARY_RETENTION_S if request.is_temporary() else get_retention_s(history)
+    return time_s > request.tokens[-1].time_s + retention_s + EXPIRY_TIMEOUT_S

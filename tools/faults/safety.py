@@ -64,6 +64,8 @@ def check_outcome(request: Request, is_run_finished: bool) -> Findings:
         yield "order", str(request.end)
     elif outcome == "abandoned" or (outcome == "unfinished" and not is_run_finished):
         return
+    elif request.is_temporary() and request.failovers and (request.end or {}).get("status") == 404:
+        return  # The first gateway deleted the record when its client disconnected.
     elif request.tokens:
         yield "resumption", f"the stream stopped after {token_count} tokens: {request.end}"
     elif not is_refused(request) and not is_witness_without_node:
@@ -81,7 +83,9 @@ def count_read_tokens(record: Event) -> int:
 
 
 def check_header(request: Request, record: Event, settings: Event) -> Findings:
-    accuracy_floor, selection_floor = settings["accuracy_floor"], settings.get("selection_floor")
+    requested_floor = request.sent["parameters"].get("accuracy_floor", 0)
+    accuracy_floor = max(settings["accuracy_floor"], requested_floor)
+    selection_floor = settings.get("selection_floor")
     if record["id"] != request.tokens[0].response_id:
         yield "record", f"the read returned the record {record['id']}"
     if record["plan_id"] != request.tokens[0].plan_id:
@@ -93,6 +97,9 @@ def check_header(request: Request, record: Event, settings: Event) -> Findings:
             yield "floor", "passages were selected, which the settings or the request forbid"
         elif record["selection_score"] < selection_floor:
             yield "floor", f"selection score {record['selection_score']} is below {selection_floor}"
+        ranges = record["plan"]["kept_ranges"]
+        if (ranges[0]["begin"], ranges[-1]["end"]) != (0, len(record["prompt_tokens"])):
+            yield "selection", "the kept ranges lack the start or the end of the prompt"
     slices = record["plan"]["slices"]
     begins = [*(entry["begin"] for entry in slices), count_read_tokens(record)]
     if begins != [0, *(entry["end"] for entry in slices)]:
@@ -182,7 +189,7 @@ def check_read_coverage(request: Request, events: list[Event]) -> Findings:
     last_time_s = request.tokens[-1].time_s
     if not any(event.get("is_final") for event in events):
         yield "harness", "the record was not read after the last fault"
-    elif not any(
+    elif not request.is_temporary() and not any(
         event["type"] == "delete"
         or ("record" in event and event["status"] == 200 and event["start_time_s"] >= last_time_s)
         for event in events
@@ -191,7 +198,12 @@ def check_read_coverage(request: Request, events: list[Event]) -> Findings:
 
 
 def check_cache_isolation(history: History) -> Iterator[Violation]:
-    """A person's first request for a prompt that only others have sent has no cached tokens."""
+    """A request for a prompt that was sent only outside its cache scope has no cached tokens."""
+    groups = dict(enumerate(history.settings.get("key_groups", [])))
+
+    def get_cache_scope(request: Request) -> str:
+        return str(groups.get(request.sent["key_index"]) or request.sent["key_index"])
+
     # A request that was split again, or sent again, may reuse its own slices.
     resplit_ids = {
         response_id
@@ -205,13 +217,13 @@ def check_cache_isolation(history: History) -> Iterator[Violation]:
         usage = (request.end or {}).get("usage")
         if not usage or request.failovers or request.tokens[0].response_id in resplit_ids:
             continue
-        earlier_key_indices = {
-            other.sent["key_index"]
+        earlier_scopes = {
+            get_cache_scope(other)
             for other in requests_by_prompt[request.sent["prompt_name"]]
             if other is not request and other.sent["time_s"] < request.tokens[0].time_s
         }
         cached_count = usage["prompt_tokens_details"]["cached_tokens"]
-        is_foreign = earlier_key_indices and request.sent["key_index"] not in earlier_key_indices
+        is_foreign = earlier_scopes and get_cache_scope(request) not in earlier_scopes
         if cached_count and is_foreign:
             yield Violation("isolation", request_id, f"{cached_count} tokens from another's cache")
 

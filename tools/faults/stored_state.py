@@ -1,9 +1,11 @@
-"""Checks what nodes say about old state: replays, revoked keys and record lists."""
+"""Checks what nodes say about old state: replays, keys, settings and record lists."""
 
 from collections.abc import Iterator
 
 from faults.history import Event, History, Violation
 from faults.retention import may_have_expired, must_have_expired
+
+LEASE_DURATION_S = 4
 
 
 def is_stale(change: Event, query: Event) -> bool:
@@ -20,6 +22,55 @@ def check_revocations(history: History) -> Iterator[Violation]:
         revocation = revocations[probe["key_id"]]
         if probe["status"] not in (0, 200, 401) or is_stale(revocation, probe):
             yield Violation("revocation", None, f"{probe} followed {revocation}")
+
+
+def check_rotations(history: History) -> Iterator[Violation]:
+    """A 401 is possible: a rotation that was repeated on another node can take effect twice."""
+    for read in history.list_events("rotated_read"):
+        if read["status"] not in (200, 401):
+            yield Violation("rotation", None, f"the new key cannot read the record: {read}")
+
+
+def check_settings(history: History) -> Iterator[Violation]:
+    """Each value is written once. An unconfirmed write may take effect at any later time."""
+    initial_value = round(history.settings["accuracy_floor"], 6)
+    initial_write = {"value": initial_value, "status": 200, "start_time_s": 0, "time_s": 0}
+    writes = {w["value"]: w for w in [initial_write, *history.list_events("setting_write")]}
+    for read in history.list_events("setting_read"):
+        if read["status"] == 0:
+            continue
+        write = writes.get(read.get("value"))
+        if not write or write["start_time_s"] > read["time_s"]:
+            yield Violation("settings", None, f"no write explains {read}")
+        elif write["status"] == 200 and any(
+            later["status"] == 200
+            and later["start_time_s"] > write["time_s"]
+            and is_stale(later, read)
+            for later in writes.values()
+        ):
+            yield Violation("settings", None, f"{read} returned an overwritten value")
+
+
+def check_minorities(history: History) -> Iterator[Violation]:
+    """A node in a fault's `minority_node_ids` answers nothing once its lease has expired."""
+    for fault in history.faults:
+        for query in history.other_events:
+            if (
+                query.get("node_id") in fault.get("minority_node_ids", [])
+                and query.get("status")
+                and query.get("start_time_s", 0) > fault["start_time_s"] + LEASE_DURATION_S
+                and query["time_s"] < fault["time_s"]
+            ):
+                message = f"{query['node_id']} answered a {query['type']} at {query['time_s']} s"
+                yield Violation("majority", None, message)
+
+
+def check_concurrent_requests(history: History) -> Iterator[Violation]:
+    response_ids: dict[str, str] = {}
+    for event in history.list_events("concurrent_request"):
+        response_id = event.get("response_id")
+        if not response_id or response_ids.setdefault(event["key"], response_id) != response_id:
+            yield Violation("idempotency", None, f"{event} did not get its key's response")
 
 
 def check_replays(history: History) -> Iterator[Violation]:
@@ -53,7 +104,8 @@ def check_replays(history: History) -> Iterator[Violation]:
 
 
 def check_lists(history: History) -> Iterator[Violation]:
-    deleted_request_ids = {event["request_id"] for event in history.list_events("delete")}
+    """A partial list is a first page during the faults, so it may lack any record."""
+    deletions = {event["request_id"]: event for event in history.list_events("delete")}
     for listing in history.list_events("list"):
         response_ids = set(listing["response_ids"])
         if len(response_ids) != len(listing["response_ids"]):
@@ -63,16 +115,29 @@ def check_lists(history: History) -> Iterator[Violation]:
             if request.sent["key_index"] != listing["key_index"]:
                 if is_listed:
                     yield Violation("isolation", request_id, "another key's list has the record")
-            elif request_id in deleted_request_ids:
+            elif request.is_temporary():
                 if is_listed:
+                    yield Violation("retention", request_id, "the list has a temporary record")
+            elif request_id in deletions:
+                if is_listed and listing["start_time_s"] >= deletions[request_id]["time_s"]:
                     yield Violation("deletion", request_id, "the list has the deleted record")
             elif is_listed:
                 if must_have_expired(history, request, listing["start_time_s"]):
                     yield Violation("retention", request_id, "the list has the expired record")
+            elif listing.get("is_partial"):
+                continue
             elif request.tokens and not may_have_expired(history, request, listing["time_s"]):
                 yield Violation("list", request_id, "the list lacks the record")
 
 
 def check_stored_state(history: History) -> Iterator[Violation]:
-    for check in (check_revocations, check_replays, check_lists):
+    for check in (
+        check_revocations,
+        check_rotations,
+        check_settings,
+        check_minorities,
+        check_concurrent_requests,
+        check_replays,
+        check_lists,
+    ):
         yield from check(history)

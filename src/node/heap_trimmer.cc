@@ -55,7 +55,8 @@ void HeapTrimmer::TrimIfDue(bool is_idle, Clock::time_point now) {
   allocated_bytes_ = ReadAllocatedBytes();
 
   if (!is_above_budget && now - last_busy_time_ < kIdleTimeout) return;
-  if (resident_bytes - allocated_bytes_ < untrimmable_bytes_ + min_trim_bytes_) return;
+  const int64_t min_trim_bytes = is_above_budget ? kMinTrimBytes : min_trim_bytes_;
+  if (resident_bytes - allocated_bytes_ < untrimmable_bytes_ + min_trim_bytes) return;
   TrimHeap();
   measured_resident_bytes_ = ReadResidentBytes();
   untrimmable_bytes_ = measured_resident_bytes_ - allocated_bytes_;

@@ -23,7 +23,7 @@ class HeapTrimmer {
   using Clock = std::chrono::steady_clock;
 
   // The memory that is resident now, such as the weights, does not count against `budget_bytes`.
-  // `reserve_bytes` of free memory, as PrefaultHeap keeps, cause no trim.
+  // `reserve_bytes` of free memory, as PrefaultHeap keeps, cause no trim within the budget.
   explicit HeapTrimmer(int64_t budget_bytes, int64_t reserve_bytes = 0);
 
   // A trim blocks other threads' allocations for about 15 ms for each 100 MB.

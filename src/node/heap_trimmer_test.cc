@@ -41,7 +41,7 @@ class HeapTrimmerTest : public testing::Test {
 };
 
 TEST_F(HeapTrimmerTest, ReleasesFreePagesAboveTheBudget) {
-  HeapTrimmer trimmer(/*budget_bytes=*/0);
+  HeapTrimmer trimmer(/*budget_bytes=*/0, /*reserve_bytes=*/kTotalBytes);
   FragmentHeap();
   trimmer.TrimIfDue(/*is_idle=*/false, start_time_);
   EXPECT_LT(CountAddedBytes(), kTotalBytes / 2);

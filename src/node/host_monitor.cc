@@ -12,6 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kInterval(800);
+// A new cache becomes resident in a fraction of kInterval, beside the free pages of evicted spans.
+constexpr int kTrimChecksPerInterval = 16;
 
 double CountOpenFiles() {
   std::error_code ignored;
@@ -51,13 +53,16 @@ std::jthread StartHostMonitor(const NodeSettings& settings, prometheus::Registry
     std::unique_lock lock(mutex);
     std::condition_variable_any never_notified;
     while (true) {
-      trimmer.TrimIfDue(options.is_idle(), HeapTrimmer::Clock::now());
       resident_bytes.Set(ReadResidentBytes());
       allocated_bytes.Set(trimmer.GetAllocatedBytes());
       open_files.Set(CountOpenFiles());
       data_bytes.Set(CountDirectoryBytes(settings.data_directory));
-      if (never_notified.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); }))
-        return;
+      for (int index = 0; index < kTrimChecksPerInterval; ++index) {
+        trimmer.TrimIfDue(options.is_idle(), HeapTrimmer::Clock::now());
+        if (never_notified.wait_for(lock, stop, kInterval / kTrimChecksPerInterval,
+                                    [&] { return stop.stop_requested(); }))
+          return;
+      }
       cpu_share.Set(meter.MeasureShare());
       options.on_cpu_share(cpu_share.Value());
     }

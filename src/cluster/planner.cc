@@ -25,6 +25,8 @@ constexpr Duration kSessionRetryAfter = milliseconds(5000);
 // What a task on a slow link costs a recovery: simultaneous rebuilds queue on that link, and a
 // session there has no standby until the link has carried its copy.
 constexpr double kSlowLinkPenaltySeconds = 5;
+// A recovery takes the memory of standbys and prefills if that makes it this many times as fast.
+constexpr double kMinReclaimGainFactor = 1.5;
 // The share of a typical session's context that is in its open slice.
 constexpr double kOpenSliceShare = 0.2;
 
@@ -178,13 +180,18 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
   }
   const CostModel cost_model(shape, request.plan.compression);
   std::optional<Placement> placement = SearchPlacements(cost_model, nodes, request, owner);
-  if (!placement) {
-    for (NodeCapacity& node : nodes) {
-      node.free_memory_bytes =
-          node.memory_budget_bytes - static_cast<double>(node.view->session_memory.stream_bytes);
-    }
-    placement = SearchPlacements(cost_model, std::move(nodes), request, owner);
+  for (NodeCapacity& node : nodes) {
+    node.free_memory_bytes =
+        node.memory_budget_bytes - static_cast<double>(node.view->session_memory.stream_bytes);
   }
+  std::optional<Placement> reclaiming =
+      SearchPlacements(cost_model, std::move(nodes), request, owner);
+  const auto get_time = [](const Placement& found) {
+    return found.tasks.back().predicted_finish_time;
+  };
+  if (!placement ||
+      (reclaiming && kMinReclaimGainFactor * get_time(*reclaiming) < get_time(*placement)))
+    placement = std::move(reclaiming);
   if (!placement) {
     return MakeError(ErrorCode::kBusy, "no node has the free memory for a session of {} tokens",
                      request.max_token_count);

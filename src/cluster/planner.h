@@ -101,8 +101,8 @@ class Planner {
 
   // Places the generating task, and tasks for only those spans that it needs and no holding has.
   // A missing slice is shared among several nodes where that is faster. If the free memory is too
-  // small, it counts on that of standbys and prefills. Fails with kUnavailable or, for lack of
-  // memory, kBusy.
+  // small for a fast placement, it counts on that of standbys and prefills. Fails with kUnavailable
+  // or, for lack of memory, kBusy.
   Result<Placement> PlaceResponse(const ClusterView& view, const PlacementRequest& request) const;
 
   // Returns the most tokens of a prompt and its answer that the model and the memory of the idle

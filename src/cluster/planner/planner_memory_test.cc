@@ -68,6 +68,9 @@ TEST_F(PlannerMemoryTest, PlacesARecoveryInTheMemoryOfStandbysButNotOfStreams) {
                                  ListHoldings(proposal.plan, proposal.placement)};
   for (auto& [id, node] : view_.nodes) node.memory_reserved_bytes = kBudgetBytes;
   EXPECT_EQ(planner_.PlaceResponse(view_, request).value().tasks.size(), 1);
+  view_.nodes["n5"].memory_reserved_bytes = 0;
+  EXPECT_NE(planner_.PlaceResponse(view_, request).value().tasks.back().node, "n5");
+  view_.nodes["n5"].memory_reserved_bytes = kBudgetBytes;
   for (auto& [id, node] : view_.nodes) node.session_memory.stream_bytes = kBudgetBytes;
   EXPECT_EQ(planner_.PlaceResponse(view_, request).error().code, ErrorCode::kBusy);
 }

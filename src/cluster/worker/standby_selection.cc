@@ -21,6 +21,9 @@ constexpr double kPreferredFreeShare = 0.15;
 // With more free, a node can own another long session, so it keeps its copies.
 constexpr double kMaxFreeShareForBalancing = 0.35;
 constexpr double kMinBalancingGainShare = 0.05;
+// Takeovers fill their caches one after another, in about 1.5 s for this part of a 16 GB machine's
+// budget.
+constexpr int kTakeoverBudgetDivisor = 3;
 // The owner's unfinished copies to the fastest link. A slower link gets proportionally fewer.
 constexpr double kMaxCopyCountToFastestLink = 2.2;
 // A node's own session delays a takeover by this share of another takeover.
@@ -32,7 +35,7 @@ class StandbySelector {
                   std::span<const OwnedSession> sessions)
       : view_(view), slow_link_nodes_(slow_link_nodes) {
     for (const OwnedSession& session : sessions) {
-      for (const StandbyFeed& feed : session.standbys->GetFeeds()) CountFeed(feed);
+      for (const StandbyFeed& feed : session.standbys->GetFeeds()) CountFeed(session, feed);
     }
   }
 
@@ -43,7 +46,7 @@ class StandbySelector {
     const NodeId node = feeds.empty() ? SelectFirstStandby(session) : SelectSpare(session);
     if (node.empty()) return;
     session.standbys->AddStandby(node);
-    CountFeed(feeds.back());
+    CountFeed(session, feeds.back());
   }
 
   // Moves a copy from a node that is short of memory to the one with the most, whose link is often
@@ -57,12 +60,13 @@ class StandbySelector {
     std::vector<NodeId> nodes = ListCandidates(session);
     std::erase_if(nodes, [&](const NodeId& node) {
       return unfinished_copy_counts_[node] > 0 || IsOnOwnerMachine(node) ||
+             HasTooManyTakeovers(node, session) ||
              GetFreeShare(node, session.memory_bytes) < free_share + kMinBalancingGainShare;
     });
     if (nodes.empty()) return;
     standbys.AddSuccessor(
         std::ranges::max(nodes, {}, [&](const NodeId& node) { return GetFreeShare(node, 0); }));
-    CountFeed(feeds.back());
+    CountFeed(session, feeds.back());
   }
 
  private:
@@ -80,9 +84,16 @@ class StandbySelector {
                 state.memory_budget_bytes);
   }
 
-  void CountFeed(const StandbyFeed& feed) {
+  void CountFeed(const OwnedSession& session, const StandbyFeed& feed) {
+    takeover_bytes_[feed.GetStandby()] += session.cache_bytes;
     ++session_counts_[feed.GetStandby()];
     if (!feed.IsReady()) ++unfinished_copy_counts_[feed.GetStandby()];
+  }
+
+  bool HasTooManyTakeovers(const NodeId& node, const OwnedSession& session) {
+    return takeover_bytes_[node] > 0 &&
+           takeover_bytes_[node] + session.cache_bytes >
+               view_.nodes.at(node).memory_budget_bytes / kTakeoverBudgetDivisor;
   }
 
   double GetLinkRate(const NodeId& node) const {
@@ -105,9 +116,9 @@ class StandbySelector {
     return nodes;
   }
 
-  // Prefers another machine, then a holder, then free memory behind a fast link. A node takes
-  // sessions over one after another, so they are spread, by the square of the link rate: a slower
-  // link also spends longer on prefills, to which copies yield.
+  // Prefers another machine, a holder, a fast link, few takeovers and free memory, in that order. A
+  // node takes sessions over one after another, so they are spread, by the square of the link rate:
+  // a slower link also spends longer on prefills, to which copies yield.
   NodeId SelectFirstStandby(const OwnedSession& session) {
     const std::vector<NodeId> nodes = ListCandidates(session);
     if (nodes.empty()) return {};
@@ -115,9 +126,9 @@ class StandbySelector {
       const double session_count =
           1 + session_counts_[node] -
           (node == session.standbys->GetProposedNode() ? kProposalBonus : 0);
-      const bool is_preferred = !slow_link_nodes_.contains(node) &&
-                                GetFreeShare(node, session.memory_bytes) >= kPreferredFreeShare;
-      return std::tuple(IsOnOwnerMachine(node), !session.standbys->IsHolder(node), !is_preferred,
+      return std::tuple(IsOnOwnerMachine(node), !session.standbys->IsHolder(node),
+                        slow_link_nodes_.contains(node), HasTooManyTakeovers(node, session),
+                        GetFreeShare(node, session.memory_bytes) < kPreferredFreeShare,
                         session_count / std::pow(GetLinkRate(node), 2));
     });
   }
@@ -156,6 +167,7 @@ class StandbySelector {
   const ClusterView& view_;
   const std::set<NodeId>& slow_link_nodes_;
   std::map<NodeId, int> session_counts_;
+  std::map<NodeId, int64_t> takeover_bytes_;
   std::map<NodeId, int> unfinished_copy_counts_;
 };
 

@@ -73,6 +73,7 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
     return;
   }
   grant->second = true;
+  if (report.queue_us() > 0) last_queued_time_ = context_.GetTime();
   const int step_count = progress_.CountSteps();
   progress_.SetReport(sender, report);
   if (progress_.CountSteps() != step_count || (report.has_queue_us() && IsInPrefill()))
@@ -151,13 +152,24 @@ std::optional<JobLateness> GatewayJob::FindLateness() const {
       std::max(context_.timing.GetMinLateness(), finish_time / kSignificanceDivisor))
     return std::nullopt;
 
-  JobLateness lateness{progress_.FindBottleneck(context_.view), progress_.ProjectComputeTime()};
-  if (lateness.bottleneck.is_link) {
-    const auto [earlier_time, earlier_layer_count] = layer_history_.front();
-    lateness.projected_time = (now - earlier_time) * remaining_layer_count /
-                              std::max(1, earlier_layer_count - remaining_layer_count);
-  }
-  return lateness;
+  const Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
+  // A CPU that runs other work first is not slow.
+  const Duration interval =
+      MeasureLayerInterval(bottleneck.is_link ? start_time_ : last_queued_time_);
+  return JobLateness{
+      .bottleneck = bottleneck,
+      .projected_time = std::max(interval * remaining_layer_count, progress_.ProjectComputeTime()),
+      .is_falling_behind = IsSignificantlyShorter(Duration(task.predicted_busy_us()),
+                                                  interval * context_.GetModel().layer_count)};
+}
+
+// This includes what compute times omit: the waits for inputs, and the decode steps in between.
+Duration GatewayJob::MeasureLayerInterval(Instant first_time) const {
+  const auto& [earlier, later] = layer_history_;
+  const Instant later_time = std::max(later.first, first_time);
+  return std::max((later_time - std::max(earlier.first, first_time)) /
+                      std::max(earlier.second - later.second, 1),
+                  context_.GetTime() - later_time - context_.timing.progress_interval);
 }
 
 Duration GatewayJob::ProjectRemainingTime() const {

@@ -33,7 +33,8 @@ struct JobFailure {
 // A job that is well behind its prediction.
 struct JobLateness {
   Bottleneck bottleneck;
-  Duration projected_time{0};  // From now to its first token.
+  Duration projected_time{0};      // From now to its first token.
+  bool is_falling_behind = false;  // Its latest layers were slow too.
 };
 
 // The gateway's end of one placement: assigns its tasks, renews their leases and watches their
@@ -74,6 +75,8 @@ class GatewayJob {
   void SendAssignment(const NodeId& node);
   void SendRenewal(const NodeId& node, std::optional<int> resend_from_token_index = {});
   void SendRelease(const NodeId& node);
+  // Returns the recent time between the generating task's layers, counted from `first_time` on.
+  Duration MeasureLayerInterval(Instant first_time) const;
   std::optional<JobFailure> FindStall() const;
 
   SessionContext& context_;
@@ -85,6 +88,7 @@ class GatewayJob {
   std::optional<JobFailure> failure_;
   Instant start_time_;
   Instant last_progress_time_;
+  Instant last_queued_time_ = start_time_;
   int owner_token_count_ = 0;
   // The last two changes of the generating task's remaining layers, the earlier one first.
   std::array<std::pair<Instant, int>, 2> layer_history_;

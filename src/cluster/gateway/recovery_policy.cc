@@ -30,9 +30,8 @@ std::optional<ReplacementCause> FindHedgeCause(const ClusterView& view, const Ga
     return ReplacementCause{.reason = ReplacementReason::kFailure, .late_node = *node};
   }
   const std::optional<JobLateness> lateness = job.FindLateness();
-  if (!lateness) return std::nullopt;
+  if (!lateness || !lateness->is_falling_behind) return std::nullopt;
   const auto& [is_link, node] = lateness->bottleneck;
-  if (!is_link && !job.GetProgress().HasSlowCpu(node)) return std::nullopt;
   // Only a request with the default deadline has a prediction that covers all work ahead of it. The
   // transfers of other jobs can be late on a healthy link, and a restart would add to its load.
   const wire::JobAssignment& assignment = job.GetAssignment();

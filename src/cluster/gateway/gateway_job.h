@@ -17,6 +17,10 @@ namespace seqsplit {
 // Two predicted times differ significantly if one is shorter by this part of the other.
 inline constexpr int kSignificanceDivisor = 5;
 
+inline bool IsSignificantlyShorter(Duration time, Duration other_time) {
+  return time <= other_time - other_time / kSignificanceDivisor;
+}
+
 // Why a job cannot complete.
 struct JobFailure {
   enum class Kind : uint8_t {

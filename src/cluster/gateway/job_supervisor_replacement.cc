@@ -31,6 +31,11 @@ void JobSupervisor::StartReplacement(const ReplacementCause& cause) {
   } else if (header_ && !job_->IsInPrefill() && target != job_->GetOwner() &&
              context_.view.AcceptsTasks(target) && context_.view.IsReachable(job_->GetOwner()) &&
              !mismatched_nodes_.contains(target)) {
+    const auto& nodes = context_.view.nodes;
+    if (cause.reason == ReplacementReason::kLoad &&
+        !IsLoadMoveRepaid(context_.planner, nodes.at(job_->GetOwner()), nodes.at(target),
+                          tokens_->CountReceived()))
+      return;
     replacement_.emplace(Replacement{
         .reason = cause.reason,
         .move_target = target,
@@ -101,9 +106,12 @@ void JobSupervisor::RequestPlacement() {
     if (mismatched_nodes_.size() > 1 || mismatched_nodes_.contains(node))
       ignored_nodes.insert(node);
   }
+  // An owner that still answers has whatever the target of its move lacks.
+  std::set<NodeId> expected_holders(standbys.begin(), standbys.end());
+  if (!replacement.move_target.empty() && view.IsResponsive(job_->GetOwner()))
+    expected_holders.insert(job_->GetOwner());
   replacement.step.emplace<HoldingsSearch>(context_, *header_, tokens_->GetBlockKeys().GetKeys(),
-                                           std::set(standbys.begin(), standbys.end()),
-                                           std::move(ignored_nodes));
+                                           std::move(expected_holders), std::move(ignored_nodes));
 }
 
 void JobSupervisor::HandlePlanReply(const wire::PlanReply& reply) {
@@ -174,6 +182,8 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
       !IsHedgeWorthwhile(context_.view, *job_, replacement.avoided_nodes, time)) {
     return RetryReplacement();
   }
+  if (replacement.reason == ReplacementReason::kLoad && !IsTakeover(request.plan, *placement))
+    return RetryReplacement();
   wire::Placement encoded = holdings.EncodePlacement(*placement);
   if (is_move) encoded.add_holders(job_->GetOwner());
   replacement.step.emplace<Candidate>(std::make_unique<GatewayJob>(

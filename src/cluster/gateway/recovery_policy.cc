@@ -89,10 +89,6 @@ bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
   return IsSignificantlyShorter(predicted_time, remaining_time);
 }
 
-bool IsSignificantlyShorter(Duration time, Duration other_time) {
-  return time <= other_time - other_time / kSignificanceDivisor;
-}
-
 bool IsTakeover(const Plan& plan, const Placement& placement) {
   return placement.tasks.front().range.begin + kBlockTokenCount >= plan.slices.back().end;
 }

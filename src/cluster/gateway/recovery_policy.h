@@ -34,9 +34,6 @@ std::optional<ReplacementCause> FindReplacementCause(const ClusterView& view, co
 bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
                        const std::set<NodeId>& avoided_nodes, Duration predicted_time);
 
-// True if `time` is significantly shorter than `other_time`.
-bool IsSignificantlyShorter(Duration time, Duration other_time);
-
 // True if `placement` computes no whole block of the prompt. Any other placement is a rebuild.
 bool IsTakeover(const Plan& plan, const Placement& placement);
 

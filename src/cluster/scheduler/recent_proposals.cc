@@ -62,6 +62,10 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
                                          const wire::PlanRequest& request) const {
   const Instant now = context_.GetTime();
   ClusterView view = context_.view;
+  // A request that inherits its admission comes while its first gateway is only suspected.
+  if (request.is_admitted() && !request.has_replaced_plan()) {
+    for (auto& [id, node] : view.nodes) node.is_reachable = view.IsResponsive(id);
+  }
   for (const Entry& entry : entries_) {
     const bool is_unreported = now - entry.time < kReportDelay;
     const bool yields = entry.request.work_class() > wire::WORK_CLASS_DEADLINE;

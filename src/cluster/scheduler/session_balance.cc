@@ -9,6 +9,8 @@ namespace {
 
 // A move goes ahead of the target's admitted prefills only if it shortens each step by this time.
 constexpr Duration kUrgentStepGain = std::chrono::milliseconds(100);
+// Most answers end before this length, so only longer ones move to even out the session counts.
+constexpr int kMinLongAnswerTokenCount = 256;
 // A shorter imbalance is measurement noise.
 constexpr Duration kMinOverloadDuration = std::chrono::milliseconds(750);
 
@@ -52,6 +54,13 @@ bool IsWorthMoving(const Planner& planner, const NodeView& source, const NodeVie
       target.generating_session_count + count <= source.generating_session_count - count;
   return IsSubstantialGain(source_time, target_time) ||
          (evens_counts && source_time > std::max(target_time, kMinBalancedStepTime));
+}
+
+bool IsLoadMoveRepaid(const Planner& planner, const NodeView& source, const NodeView& target,
+                      int token_count) {
+  return token_count >= kMinLongAnswerTokenCount ||
+         IsSubstantialGain(PredictStepTime(planner, source, 0, 0),
+                           PredictStepTime(planner, target, 1, GetMeanTokenCount(source)));
 }
 
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,

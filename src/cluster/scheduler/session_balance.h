@@ -27,6 +27,11 @@ struct SessionMove {
 bool IsWorthMoving(const Planner& planner, const NodeView& source, const NodeView& target,
                    int count);
 
+// False if a session with `token_count` answer tokens so far will probably end before a move has
+// repaid its copy and replay. The answer's limit says little about its length.
+bool IsLoadMoveRepaid(const Planner& planner, const NodeView& source, const NodeView& target,
+                      int token_count);
+
 // Considers the nodes whose decode steps threaten the stream rate. Returns the move that shortens
 // the slowest step substantially, or else the quickest one that evens out the session counts.
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,

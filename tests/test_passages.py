@@ -107,6 +107,20 @@ def test_follow_up_on_another_node_appends_its_passages(cluster):
     cluster.verify_response(second["id"])
 
 
+def test_long_conversation_drops_the_passages_of_earlier_turns(cluster):
+    body = build_question(SUPPLY_AGREEMENT, "Which company is the Supplier?")
+    for section in range(2, 14):
+        question = f"What does Section {section}.1 say?" if section < 13 else LAW_QUESTION
+        body["messages"] += [
+            {"role": "assistant", "content": f"Answer {section}."},
+            {"role": "user", "content": question},
+        ]
+    reply = cluster.nodes[0].request_json(CHAT_PATH, body)
+    text = decode_kept_text(read_record(cluster, reply))
+    assert all(message["content"] in text for message in body["messages"][1:])
+    assert "Minnesota" in text
+
+
 def test_repeated_passages_drop_nothing(cluster):
     body = build_question(LEASE, repeat_passages=True, accuracy_floor=0)
     reply = cluster.nodes[0].request_json(CHAT_PATH, body)

@@ -12,6 +12,9 @@ namespace {
 
 // A shorter prompt is read as it is, without waiting for the encoder.
 constexpr size_t kMinDocumentTokenCount = 1024;
+// If the passages of all earlier turns are too long or no longer cached, those of one of the latest
+// turns can be the first. The scheduler finds which such prompt is cached.
+constexpr int kRestartTurnCount = 3;
 
 }  // namespace
 
@@ -47,10 +50,13 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
     list.selection_obstacle = DescribeSelectability(analysis.GetSelectability());
   }
   for (const SelectionStep& step : steps) {
-    std::vector<TokenRange> ranges =
-        analysis.SelectRanges(CountKeptTokens(step, analysis.GetFirstTurnTokenCount()));
-    if (ranges.empty()) continue;
-    list.variants.push_back({std::move(ranges), analysis.GetGapTokens(), step.name});
+    const int token_budget = CountKeptTokens(step, analysis.GetFirstTurnTokenCount());
+    for (int first_turn = 0; first_turn < analysis.CountTurns(); ++first_turn) {
+      if (first_turn > 0 && first_turn < analysis.CountTurns() - kRestartTurnCount) continue;
+      std::vector<TokenRange> ranges = analysis.SelectRanges(token_budget, first_turn);
+      if (ranges.empty()) continue;
+      list.variants.push_back({std::move(ranges), analysis.GetGapTokens(), step.name});
+    }
   }
   return list;
 }

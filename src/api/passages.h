@@ -18,7 +18,7 @@ struct PassageOptions {
 };
 
 struct PromptVariantList {
-  std::vector<PromptVariant> variants;  // Longest first. The first drops nothing.
+  std::vector<PromptVariant> variants;  // In order of preference. The first drops nothing.
   // A clause that says why no variant is selected, if the selection floor permits one.
   std::string selection_obstacle;
 };

@@ -138,13 +138,15 @@ Selectability PromptAnalysis::GetSelectability() const { return prompt_->selecta
 
 const std::vector<TokenId>& PromptAnalysis::GetGapTokens() const { return prompt_->gap_tokens; }
 
+int PromptAnalysis::CountTurns() const { return std::ssize(prompt_->searches); }
+
 int PromptAnalysis::GetFirstTurnTokenCount() const {
   if (prompt_->searches.empty()) return prompt_->token_count;
   return prompt_->token_count - prompt_->searches.back().end_position +
          prompt_->searches.front().end_position;
 }
 
-std::vector<TokenRange> PromptAnalysis::SelectRanges(int token_budget) const {
+std::vector<TokenRange> PromptAnalysis::SelectRanges(int token_budget, int first_turn) const {
   if (GetSelectability() != Selectability::kSelectable) return {};
   const int required_token_count = CountRequiredTokens(*prompt_);
   if (required_token_count > token_budget / 2) return {};
@@ -156,7 +158,9 @@ std::vector<TokenRange> PromptAnalysis::SelectRanges(int token_budget) const {
     const bool has_new_document = search.relevances.size() > first_new_index;
     SentenceChoice choice(*prompt_, search,
                           std::exchange(first_new_index, search.relevances.size()));
-    choice.AddBestSentences(index == 0         ? token_budget - required_token_count
+    choice.AddBestSentences(index < static_cast<size_t>(first_turn) ? 0
+                            : index == static_cast<size_t>(first_turn)
+                                ? token_budget - required_token_count
                             : has_new_document ? token_budget
                                                : token_budget / 2,
                             is_read);

@@ -48,15 +48,21 @@ class PromptAnalysis {
   // the last. Follow-ups do not change it, so a budget that is a share of it stays the same.
   int GetFirstTurnTokenCount() const;
 
+  // Returns the number of turns from the first document on.
+  int CountTurns() const;
+
   // Returns the ranges to keep. Everything but the documents is kept, and so is each document's
   // opening. With one question, the resulting prompt has at most `token_budget` tokens, gap markers
   // included. Each follow-up extends the result of the turn before it by the new messages and by at
   // most token_budget / 2 tokens of passages, which precede its question. A follow-up that brings a
   // new document gets `token_budget` for passages instead.
   //
+  // Turns before `first_turn` keep their messages and get no passages. That turn gets the whole
+  // budget.
+  //
   // Returns no range if the prompt is not kSelectable, if nothing would be dropped, or if the text
   // that is always kept takes over half of `token_budget`.
-  std::vector<TokenRange> SelectRanges(int token_budget) const;
+  std::vector<TokenRange> SelectRanges(int token_budget, int first_turn = 0) const;
 
   // Returns ranges that cover the whole prompt, and repeat the best passages, about 6% of the
   // documents, before each question about a clause. A follow-up extends the result of the turn

@@ -1,0 +1,49 @@
+# Choosing how much of a contract to read
+
+## Problem
+
+The 8B model reads an eighth of a contract in about 2 s on `office`, a quarter in about 3.3 s and all of it in 12 s.
+Reading more is better for the person who asks, and makes the next person's refusal more likely. The choice needs
+the cluster's load and its caches, which only the scheduler knows. The text is known only to the gateway.
+
+## Where the choice is made
+
+| Option | Result |
+|---|---|
+| The gateway asks the scheduler for a share, then selects | A second round trip, and the scheduler cannot see that one share of a follow-up is cached, since it has no block hashes yet |
+| The gateway tries the longest prompt, and a shorter one after each refusal | Up to three round trips, and it reads the most that fits, which leaves no room |
+| **The gateway offers every prompt with its block hashes** | One round trip. Ranking dominates the cost of selection, and is done once for all of them |
+
+The header's `prompt_tokens` are what the model reads, and the whole prompt is a second field. The other way round
+would match the record's JSON, but every worker, span hash and recovery path would have had to apply the ranges.
+As built, the engine does not know of selection. The one trap was the span's name, which hashed the plan's ID: with
+kept ranges in it, no follow-up could have reused its first turn.
+
+## The rule
+
+Behind work that ends after B seconds, the nth later request, of service time S, is refused if it arrives within
+B + nS - L, where L is the deadline less its margin. For Poisson arrivals that gives the expected refusals in closed
+form. A longer prompt is taken if it adds at most 0.0025 of them over the fastest.
+
+At 300 an hour, a quarter (B = 3.1, S = 1.7, L = 3.5) exposes 1.3 s to any arrival, which is 0.10 refusals, so the
+eighth is read. The quarter wins below about 7 an hour. I had expected "quiet" to mean 50 an hour. A rule of "more
+whenever the cluster is idle" would have cost those 10 points at 300, since the cluster is idle for most arrivals.
+
+The rate is the highest over all windows that end now, each lengthened by a minute. A fixed ten-minute window would
+read a quarter for the first requests of a burst. Its cost: a second question within about eight minutes of the first
+already counts as load.
+
+## Follow-ups
+
+Appending half a budget of passages for each turn keeps the cache, and follow-ups took 1.6 to 1.8 s. But the fourth
+turn reached 3,700 tokens, beyond the lengths at which its compression was calibrated, so it could reuse nothing and
+got a 422. The same would happen after an eviction.
+
+A fixed restart at every third turn is deterministic, but discards a good cache and does not help after an eviction.
+Instead the gateway also offers the prompts whose passages start at each of the last three turns. The API is
+stateless, so it does not know where an earlier request restarted; the block hashes tell the scheduler.
+
+## Not done
+
+A re-split keeps its prompt. It could fall to a shorter one to save the deadline, but then a crash would change how
+well a question is answered. A request that is repeated after its gateway's crash does take the shortest.

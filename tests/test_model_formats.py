@@ -15,6 +15,7 @@ from tiny_checkpoints import (
     FAMILIES,
     LLAMA3_ROPE,
     VOCABULARY_SIZE,
+    YARN_ROPE,
     build_model,
     build_tokenizer,
     read_error,
@@ -85,6 +86,22 @@ def test_family_matches_transformers(family, tmp_path):
     assert compute_mean_regret(model, token_ids) < 0.03
 
 
+def test_model_hash_covers_layer_shapes_and_the_yarn_factor(tmp_path):
+    hashes = []
+    for family, change in [
+        ("smollm3-yarn", {"no_rope_layers": [1, 0]}),
+        ("llama-yarn", {"rope_parameters": YARN_ROPE | {"attention_factor": 1.5}}),
+        ("granitemoe", {"num_experts_per_tok": 3}),
+    ]:
+        config_path = save_checkpoint(build_model(family), tmp_path / family) / "config.json"
+        for patch in [{}, change]:
+            config_path.write_text(json.dumps(json.loads(config_path.read_text()) | patch))
+            hashes.append(
+                read_model_hash(start_seqsplit(tmp_path, "model", "--model", config_path.parent))
+            )
+    assert len(set(hashes)) == len(hashes)
+
+
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
 def test_sharded_half_precision_equals_one_float32_file(dtype, tmp_path):
     model = build_model("granitehybrid").to(dtype)
@@ -112,10 +129,19 @@ def add_gguf_config(writer, config):
     if rope["rope_type"] == "linear":
         writer.add_rope_scaling_type(gguf.RopeScalingType.LINEAR)
         writer.add_rope_scaling_factor(rope["factor"])
+    if rope["rope_type"] == "yarn":
+        writer.add_rope_scaling_type(gguf.RopeScalingType.YARN)
+        writer.add_rope_scaling_factor(rope["factor"])
+        writer.add_rope_scaling_orig_ctx_len(rope["original_max_position_embeddings"])
     if rope["rope_type"] == "llama3":
         wavelengths = 2 * np.pi * rope["rope_theta"] ** (np.arange(0, head_size, 2) / head_size)
         is_divided = wavelengths > rope["original_max_position_embeddings"]
         writer.add_tensor("rope_freqs.weight", np.where(is_divided, 8, 1).astype(np.float32))
+    if writer.arch.endswith("moe"):
+        writer.add_expert_count(config.num_local_experts)
+        writer.add_expert_used_count(config.num_experts_per_tok)
+    if writer.arch == "qwen3moe":
+        writer.add_expert_feed_forward_length(config.moe_intermediate_size)
     if writer.arch.startswith("granite"):
         writer.add_embedding_scale(config.embedding_multiplier)
         writer.add_attention_scale(config.attention_multiplier)
@@ -149,12 +175,25 @@ def encode_matrix(matrix, type_name, generator):
     return blocks.reshape(len(matrix), -1)
 
 
+def add_gguf_expert_tensors(writer, name, parameter):
+    if name.endswith("gate_up_proj"):
+        parts = dict(zip(["gate_exps", "up_exps"], parameter.chunk(2, dim=1), strict=True))
+    else:
+        parts = {"down_exps" if name.endswith("down_proj") else "gate_inp": parameter}
+    for part, tensor in parts.items():
+        writer.add_tensor(
+            f"blk.{name.split('.')[2]}.ffn_{part}.weight", tensor.contiguous().numpy()
+        )
+
+
 def add_gguf_tensors(writer, model, type_name):
     """Adds the tensors in llama.cpp's layout, and sets the model to their decoded values."""
     name_map = gguf.get_tensor_name_map(gguf.MODEL_ARCH.QWEN3, model.config.num_hidden_layers)
     parameters = {}
     for name, parameter in model.named_parameters():
-        if "input_linear" in name:
+        if re.search(r"\.(experts|router|gate)\.", name):
+            add_gguf_expert_tensors(writer, name, parameter)
+        elif "input_linear" in name:
             for part, half in zip(["gate", "up"], parameter.chunk(2), strict=True):
                 parameters[name.replace("shared_mlp.input_linear", f"mlp.{part}_proj")] = half
         else:
@@ -195,14 +234,27 @@ def test_gguf_type_equals_its_dequantized_values(type_name, tmp_path):
     assert run_reference(path) == run_reference(save_checkpoint(model, tmp_path / "model"))
 
 
-@pytest.mark.parametrize("family", ["llama3", "granite", "granitehybrid", "qwen2", "qwen3"])
+@pytest.mark.parametrize(
+    "family",
+    [
+        "llama3",
+        "granite",
+        "granitehybrid",
+        "qwen2",
+        "qwen3",
+        "smollm3",
+        "llama-yarn",
+        "granitemoe",
+        "qwen3moe",
+    ],
+)
 def test_split_gguf_of_each_architecture_equals_safetensors(family, tmp_path):
     # Without interpolated frequencies, the float32 divisors of GGUF are exact.
     rope = {"rope_parameters": LLAMA3_ROPE | {"high_freq_factor": 1.0001}}
     model = build_model(family, **(rope if family == "llama3" else {}))
-    architecture = "llama" if family == "llama3" else family
+    architecture = "llama" if family.startswith("llama") else family
     write_gguf(tmp_path / "model.gguf", model, architecture, split_max_tensors=16)
-    (path,) = tmp_path.glob("model-00001-of-00002.gguf")
+    (path,) = tmp_path.glob("model-00001-of-0000[2-9].gguf")
     assert run_reference(path) == run_reference(save_checkpoint(model, tmp_path / "model"))
 
 
@@ -294,7 +346,11 @@ def test_gguf_metadata_sets_start_token_end_tokens_and_sampling(
         ("llama", lambda writer: writer.add_head_count_kv([2, 0]), "Mamba"),
         ("llama", lambda writer: writer.add_causal_attention(False), "bidirectional"),
         ("llama", lambda writer: writer.add_rope_scaling_attn_factors(1.2), "attn_factor"),
-        ("qwen2", lambda writer: writer.add_rope_scaling_type(gguf.RopeScalingType.YARN), "yarn"),
+        (
+            "qwen2",
+            lambda writer: writer.add_rope_scaling_type(gguf.RopeScalingType.LONGROPE),
+            "longrope",
+        ),
     ],
 )
 def test_unsupported_gguf_names_the_feature(architecture, add_metadata, message, tmp_path):

@@ -24,6 +24,19 @@ LLAMA3_ROPE = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 128,
 }
+QWEN3_MOE = {
+    "model_type": "qwen3_moe",
+    "moe_intermediate_size": 128,
+    "num_experts": 8,
+    "num_experts_per_tok": 4,
+    "norm_topk_prob": True,
+}
+YARN_ROPE = {
+    "rope_type": "yarn",
+    "rope_theta": 500.0,
+    "factor": 16.0,
+    "original_max_position_embeddings": 64,
+}
 # The arguments of AutoConfig.for_model.
 FAMILIES = {
     "llama": {"model_type": "llama", "attention_bias": True},
@@ -43,6 +56,26 @@ FAMILIES = {
         "rope_parameters": {"rope_type": "linear", "rope_theta": 1e6, "factor": 2.0},
     },
     "qwen3": {"model_type": "qwen3", "head_dim": 128},
+    "smollm3": {"model_type": "smollm3", "num_hidden_layers": 5, "pad_token_id": None},
+    # YaRN scales only the layers with RoPE, and a key bias is rotated only there.
+    "smollm3-yarn": {
+        "model_type": "smollm3",
+        "no_rope_layers": [0, 1],
+        "rope_parameters": YARN_ROPE,
+        "attention_bias": True,
+        "pad_token_id": None,
+    },
+    "llama-yarn": {"model_type": "llama", "rope_parameters": YARN_ROPE},
+    "mistral": {"model_type": "mistral", "sliding_window": None, "head_dim": 128},
+    "granitemoe": {
+        "model_type": "granitemoe",
+        "intermediate_size": 128,
+        "num_local_experts": 8,
+        "num_experts_per_tok": 4,
+        **GRANITE_MULTIPLIERS,
+    },
+    "qwen3moe": QWEN3_MOE,
+    "qwen3moe-dense-layer": QWEN3_MOE | {"mlp_only_layers": [0]},
 }
 
 
@@ -71,8 +104,8 @@ def build_model(family, **overrides):
     config = AutoConfig.for_model(**(arguments | FAMILIES[family] | overrides))
     model = AutoModelForCausalLM.from_config(config).eval().requires_grad_(False)
     for name, parameter in model.named_parameters():
-        if parameter.dim() == 2:
-            parameter.normal_(std=1.3 / parameter.shape[1] ** 0.5)
+        if parameter.dim() >= 2:
+            parameter.normal_(std=1.3 / parameter.shape[-1] ** 0.5)
         else:
             parameter.normal_(mean=0 if name.endswith("bias") else 1, std=0.5)
     # With tied embeddings, a positive output norm would make the model repeat its input token.

@@ -96,7 +96,7 @@ Result<Calibrator> Calibrator::Create(Runtime& runtime, WorkLog& log,
 }
 
 Result<std::optional<HeadRanking>> Calibrator::RankHeads(int sample_count, int trial_count) {
-  const std::vector<double> equal_scores(runtime_.shape.layer_count * runtime_.shape.kv_head_count);
+  const std::vector<double> equal_scores(runtime_.shape.GetTotalKvHeadCount());
   const std::array candidates = {
       BuildCompressionSettings(equal_scores, {.retrieval_head_share = 0}),
       BuildCompressionSettings(equal_scores, {.retrieval_head_share = 1,

@@ -21,7 +21,7 @@ bool CanSplit(const ModelShape& shape, const CompressionSettings& compression, i
   const Plan plan =
       BuildPlan(shape, SplitUnevenly(token_count, slice_count), token_count, compression);
   return plan.slices.back().GetLength() >= kMinLastSliceTokenCount &&
-         ValidatePlan(plan, token_count, shape.layer_count * shape.kv_head_count);
+         ValidatePlan(plan, token_count, shape.GetTotalKvHeadCount());
 }
 
 std::vector<TokenRange> SplitIntoValidSlices(const ModelShape& shape,

@@ -30,7 +30,7 @@ SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable
                      .compression_name = "lossless"};
   const int kept_token_count = CountKeptTokens(step, prompt_token_count);
   const auto count_bytes = [&](const CompressionSettings& compression) {
-    return ComputeSpanSize(shape, compression, {ContextKind::kSummary, {0, kept_token_count}})
+    return ComputeSpanSize({shape, compression}, {ContextKind::kSummary, {0, kept_token_count}})
         .GetTotalBytes();
   };
   int64_t min_byte_count = count_bytes({});

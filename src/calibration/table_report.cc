@@ -19,7 +19,7 @@ Json DescribeSliceBytes(const ModelShape& shape, const CompressionSettings& comp
   // A span is whole blocks, so a longer one is scaled to kSliceTokenCount.
   const int length = kBlockTokenCount * 64 + compression.prefix_token_count;
   const auto compute_size = [&](ContextKind kind, int begin, int token_count) {
-    return ComputeSpanSize(shape, compression, {kind, {begin, begin + token_count}});
+    return ComputeSpanSize({shape, compression}, {kind, {begin, begin + token_count}});
   };
   const ChunkSize first = compute_size(ContextKind::kSummary, 0, length);
   const ChunkSize later = compute_size(ContextKind::kSummary, length, length);
@@ -39,7 +39,7 @@ Json DescribeStep(const ModelShape& shape, const CalibratedSettings& step) {
   for (const AccuracyMeasurement& point : step.measurements) {
     measurements.push_back(EncodeAccuracyMeasurement(point));
   }
-  const int head_count = shape.layer_count * shape.kv_head_count;
+  const int head_count = shape.GetTotalKvHeadCount();
   const auto summary_head_count =
       std::ranges::count(step.compression.heads, 0, &HeadCompression::row_bit_count);
   return {{"name", step.name},
@@ -102,8 +102,7 @@ Json DescribeCalibrationTable(const ModelShape& shape, const CalibrationTable& t
   for (const CalibratedSettings& step : table.compression_steps)
     steps.push_back(DescribeStep(shape, step));
   steps.push_back(DescribeStep(shape, {.name = "lossless"}));
-  const int64_t value_count =
-      int64_t{2} * shape.layer_count * shape.kv_head_count * shape.head_size;
+  const int64_t value_count = int64_t{2} * shape.GetTotalKvHeadCount() * shape.head_size;
   Json selection_steps = Json::array();
   for (const SelectionStep& step : table.selection_steps)
     selection_steps.push_back(EncodeSelectionStep(step));

@@ -73,23 +73,31 @@ void CountWork(const Model& model, const BenchOptions& options, BenchReport& rep
   const double token_count = options.prompt_token_count;
   const double query_size = model.config.GetQuerySize();
   const int full_layer_count = shape.layer_count - 1;
-  report.linear.work = 2 * token_count * shape.hidden_size *
-                       (shape.layer_count * model.config.GetQkvSize() +
-                        full_layer_count * (query_size + 3 * shape.feed_forward_size));
+  double output_count = shape.layer_count * model.config.GetQkvSize();
+  for (int layer = 0; layer < full_layer_count; ++layer) {
+    const LayerShape& layer_shape = shape.GetLayer(layer);
+    output_count += query_size + model.weights.layers[layer].router.shape.output_count +
+                    3.0 * layer_shape.active_expert_count * layer_shape.feed_forward_size;
+  }
+  report.linear.work = 2 * token_count * shape.hidden_size * output_count;
   report.attention.work = 2 * token_count * (token_count + 1) * query_size * full_layer_count;
   report.prefill.work = report.linear.work + report.attention.work;
 
   double token_byte_count = model.weights.output_head.shape.GetByteCount();
-  for (const LayerWeights& layer : model.weights.layers) {
-    for (const PackedMatrix& matrix :
-         {layer.qkv, layer.attention_output, layer.gate, layer.up, layer.down}) {
+  for (int index = 0; index < shape.layer_count; ++index) {
+    const LayerWeights& layer = model.weights.layers[index];
+    for (const PackedMatrix& matrix : {layer.qkv, layer.attention_output, layer.router}) {
       token_byte_count += matrix.shape.GetByteCount();
+    }
+    const FeedForwardWeights& expert = layer.experts.front();
+    for (const PackedMatrix& matrix : {expert.gate, expert.up, expert.down}) {
+      token_byte_count += shape.GetLayer(index).active_expert_count * matrix.shape.GetByteCount();
     }
   }
   const double mean_block_count =
       (token_count + options.answer_token_count / 2.0) / kBlockTokenCount;
-  token_byte_count += mean_block_count * shape.layer_count * shape.kv_head_count *
-                      KvBlock::GetByteCount(shape.head_size);
+  token_byte_count +=
+      mean_block_count * shape.GetTotalKvHeadCount() * KvBlock::GetByteCount(shape.head_size);
   report.decode.work = token_byte_count * options.answer_token_count;
 }
 

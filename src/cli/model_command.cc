@@ -15,19 +15,23 @@ Status DescribeModel(const ModelOptions& options) {
         {{"path", file.path.string()}, {"byte_count", file.byte_count}, {"sha256", file.sha256}});
   }
   const ModelShape& shape = model->config.shape;
-  const nlohmann::ordered_json description = {{"name", model->name},
-                                              {"model_hash", shape.model_hash},
-                                              {"layer_count", shape.layer_count},
-                                              {"hidden_size", shape.hidden_size},
-                                              {"feed_forward_size", shape.feed_forward_size},
-                                              {"query_head_count", shape.query_head_count},
-                                              {"kv_head_count", shape.kv_head_count},
-                                              {"head_size", shape.head_size},
-                                              {"vocabulary_size", shape.vocabulary_size},
-                                              {"max_position_count", shape.max_position_count},
-                                              {"weight_bit_count", shape.weight_bit_count},
-                                              {"weight_byte_count", model->weights.memory.size()},
-                                              {"files", std::move(files)}};
+  const LayerShape& last_layer = shape.GetLayer(shape.layer_count - 1);
+  const nlohmann::ordered_json description = {
+      {"name", model->name},
+      {"model_hash", shape.model_hash},
+      {"layer_count", shape.layer_count},
+      {"hidden_size", shape.hidden_size},
+      {"feed_forward_size", last_layer.feed_forward_size},
+      {"expert_count", last_layer.expert_count},
+      {"active_expert_count", last_layer.active_expert_count},
+      {"query_head_count", shape.query_head_count},
+      {"kv_head_count", shape.kv_head_count},
+      {"head_size", shape.head_size},
+      {"vocabulary_size", shape.vocabulary_size},
+      {"max_position_count", shape.max_position_count},
+      {"weight_bit_count", shape.weight_bit_count},
+      {"weight_byte_count", model->weights.memory.size()},
+      {"files", std::move(files)}};
   fmt::print("{}\n", description.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   return {};
 }

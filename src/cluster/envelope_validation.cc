@@ -17,7 +17,7 @@ bool IsValidPlan(const wire::Plan& encoded, const ModelShape& model) {
   const Plan plan = DecodePlan(encoded);
   // During a change of model, peers send plans for another one.
   const int head_count = plan.model_hash == model.model_hash
-                             ? model.layer_count * model.kv_head_count
+                             ? model.GetTotalKvHeadCount()
                              : static_cast<int>(plan.compression.heads.size());
   return !plan.slices.empty() && ValidatePlan(plan, plan.slices.back().end, head_count);
 }

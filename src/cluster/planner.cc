@@ -39,7 +39,7 @@ std::shared_ptr<const PlannerModels> BuildModels(const PlannerSettings& settings
       table.model_hash == shape.model_hash && table.numerics_version == kNumericsVersion;
   for (const CalibratedSettings& step : table.compression_steps) {
     if (!is_calibrated || IsLossless(step.compression) ||
-        std::ssize(step.compression.heads) != shape.layer_count * shape.kv_head_count ||
+        std::ssize(step.compression.heads) != shape.GetTotalKvHeadCount() ||
         std::ranges::none_of(step.measurements, [&](const AccuracyMeasurement& measurement) {
           return measurement.slice_count > 1 &&
                  LookUpAccuracy(step, measurement.slice_count, measurement.prompt_token_count) >=
@@ -155,7 +155,7 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
   const ModelShape& shape = settings_.model;
   const int prompt_token_count = request.plan.slices.empty() ? 0 : request.plan.slices.back().end;
   SEQSPLIT_RETURN_IF_ERROR(
-      ValidatePlan(request.plan, prompt_token_count, shape.layer_count * shape.kv_head_count));
+      ValidatePlan(request.plan, prompt_token_count, shape.GetTotalKvHeadCount()));
   if (request.token_count < prompt_token_count) {
     return MakeError(ErrorCode::kInvalidArgument, "token_count is {}, but the plan has {} tokens",
                      request.token_count, prompt_token_count);
@@ -230,8 +230,18 @@ double Planner::CountOperations(const Plan& plan, TokenRange range) const {
       .CountOperations({range, plan.slices[FindSliceIndex(plan, range.begin)].begin});
 }
 
+OperationShares Planner::ComputeOperationShares(const Plan& plan, TokenRange range) const {
+  const CostModel cost_model(settings_.model, plan.compression);
+  const TaskExtent task{range, plan.slices[FindSliceIndex(plan, range.begin)].begin};
+  std::vector<double> layer_operations(cost_model.GetLayerCount());
+  for (int layer = 0; layer < cost_model.GetLayerCount(); ++layer) {
+    layer_operations[layer] = cost_model.CountLayerOperations(task, layer).GetTotal();
+  }
+  return OperationShares(layer_operations);
+}
+
 int64_t Planner::CountSpanBytes(const Plan& plan, const ContextSpan& span) const {
-  return ComputeSpanSize(settings_.model, plan.compression, span).GetTotalBytes();
+  return ComputeSpanSize({settings_.model, plan.compression}, span).GetTotalBytes();
 }
 
 int64_t Planner::EstimateSessionBytes(int64_t token_count) const {

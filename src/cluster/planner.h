@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cluster/placement.h"
+#include "cluster/planner/operation_shares.h"
 #include "cluster/view.h"
 #include "plan/calibration.h"
 #include "plan/model_shape.h"
@@ -112,6 +113,9 @@ class Planner {
   // Returns the int8 operations, weighted by kernel efficiency, of the prefill of `range`. This is
   // the unit of NodeView::operations_per_second.
   double CountOperations(const Plan& plan, TokenRange range) const;
+
+  // Returns the distribution of CountOperations over the layers, by which progress is measured.
+  OperationShares ComputeOperationShares(const Plan& plan, TokenRange range) const;
 
   // Returns the size of all layers of `span`.
   int64_t CountSpanBytes(const Plan& plan, const ContextSpan& span) const;

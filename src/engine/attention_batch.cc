@@ -44,7 +44,8 @@ std::span<const KvBlock> AttentionBatch::TakeRemainingBlocks(Tile& tile,
                                                              AttentionState& state) const {
   const auto blocks = tile.cache->GetBlocks(layer_, tile.kv_head, tile.first_position);
   if (tile.folded_block_count == 0) {
-    state.Start(tile.queries, runtime_.shape.head_size, runtime_.model.config.attention_multiplier);
+    state.Start(tile.queries, runtime_.shape.head_size,
+                runtime_.model.config.GetScoreMultiplier(layer_));
     state.FoldCausal(blocks.front(), tile.first_position % kBlockTokenCount);
     tile.folded_block_count = 1;
   }

@@ -29,7 +29,8 @@ Status ContextChunks::AddChunk(const ContextSpan& span, int layer, const SharedB
                      range.begin, range.end);
   }
   const auto compute_offset = [&](int position) -> size_t {
-    return ComputeChunkSize(shape_, plan_.compression, {span.kind, {range.begin, position}}, layer)
+    return ComputeChunkSize({shape_, plan_.compression}, {span.kind, {range.begin, position}},
+                            layer)
         .GetTotalBytes();
   };
   if (bytes->size() != compute_offset(range.end)) {

@@ -140,7 +140,8 @@ void ForwardPass::DropRowsWithoutLogits() {
 }
 
 bool ForwardPass::HasLargeWeights() const {
-  return runtime_.model.weights.layers.front().down.shape.GetByteCount() > kMaxCachedWeightBytes;
+  const std::vector<FeedForwardWeights>& experts = runtime_.model.weights.layers.front().experts;
+  return experts.size() * experts.front().down.shape.GetByteCount() > kMaxCachedWeightBytes;
 }
 
 // The keys and values then leave sooner, and the queries fill the wait for the context. With small

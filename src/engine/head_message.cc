@@ -26,7 +26,7 @@ Result<HeadAssignment> BuildHeadAssignment(const ModelShape& shape,
   assignment.layer_kv_heads.resize(shape.layer_count);
   int previous_index = -1;
   for (const int head_index : heads) {
-    if (head_index <= previous_index || head_index >= shape.layer_count * shape.kv_head_count) {
+    if (head_index <= previous_index || head_index >= shape.GetTotalKvHeadCount()) {
       return MakeError(ErrorCode::kInvalidArgument, "head index {} is out of order or of range",
                        head_index);
     }

@@ -60,7 +60,7 @@ bool KvCache::ReserveLayers(int end) {
   size_t block_count = 0;
   for (int layer = 0; layer < shape_.layer_count; ++layer) {
     for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
-      if (!holds_head_[GetHeadIndex(layer, kv_head)]) continue;
+      if (!holds_head_[shape_.GetHeadIndex(layer, kv_head)]) continue;
       block_count +=
           CountContextBlocks(layer, kv_head) + DivideRoundingUp(end - begin_, kBlockTokenCount);
     }
@@ -78,7 +78,7 @@ void KvCache::ExtendRows(int layer, int end) {
   if (new_block_count <= 0) return;
   layer_blocks.allocated_end += new_block_count * kBlockTokenCount;
   for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
-    if (!holds_head_[GetHeadIndex(layer, kv_head)]) continue;
+    if (!holds_head_[shape_.GetHeadIndex(layer, kv_head)]) continue;
     std::vector<KvBlock>& blocks = layer_blocks.heads[kv_head];
     blocks.insert(blocks.begin(), new_block_count, {});
     for (int index = 0; index < new_block_count; ++index) blocks[index] = AllocateBlock();
@@ -100,7 +100,7 @@ std::span<const KvBlock> KvCache::GetBlocks(int layer, int kv_head, int position
 }
 
 int KvCache::CountContextBlocks(int layer, int kv_head) const {
-  return HeadMask(plan_, GetHeadIndex(layer, kv_head), begin_).GetBlockCount();
+  return HeadMask(shape_, plan_, shape_.GetHeadIndex(layer, kv_head), begin_).GetBlockCount();
 }
 
 std::vector<KvBlock> KvCache::AllocateContextBlocks(const HeadMask& mask) {
@@ -117,8 +117,9 @@ Status KvCache::DecodeContext(int layer) {
   destinations.resize(shape_.kv_head_count);
   std::vector<HeadMask> masks;
   for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
-    const HeadMask& mask = masks.emplace_back(plan_, GetHeadIndex(layer, kv_head), begin_);
-    if (holds_head_[GetHeadIndex(layer, kv_head)] && destinations[kv_head].empty()) {
+    const HeadMask& mask =
+        masks.emplace_back(shape_, plan_, shape_.GetHeadIndex(layer, kv_head), begin_);
+    if (holds_head_[shape_.GetHeadIndex(layer, kv_head)] && destinations[kv_head].empty()) {
       destinations[kv_head] = AllocateContextBlocks(mask);
     }
   }
@@ -129,9 +130,9 @@ Status KvCache::DecodeContext(int layer) {
     const EncodedBlock& encoded = encoded_blocks[index];
     const char* input = encoded.chunk->data() + encoded.offset;
     for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
-      const int head_index = GetHeadIndex(layer, kv_head);
+      const int head_index = shape_.GetHeadIndex(layer, kv_head);
       const BlockEncoding encoding =
-          SelectBlockEncoding(plan_.compression, encoded.kind, head_index, encoded.position);
+          layout_.SelectBlockEncoding(encoded.kind, head_index, encoded.position);
       const auto location = masks[kv_head].LocateBlock(encoding, encoded.position);
       const int byte_count = ComputeEncodedBlockSize(encoding, shape_.head_size);
       if (location && holds_head_[head_index]) {
@@ -159,7 +160,7 @@ Status KvCache::DecodeContext(int layer) {
 SharedBytes KvCache::EncodeChunk(const ContextSpan& span, int layer) const {
   const auto compute_offset = [&](int position) {
     const ContextSpan earlier_part = {span.kind, {span.range.begin, position}};
-    return ComputeChunkSize(shape_, plan_.compression, earlier_part, layer).GetTotalBytes();
+    return ComputeChunkSize(layout_, earlier_part, layer).GetTotalBytes();
   };
   std::string bytes;
   const size_t byte_count = compute_offset(span.range.end);
@@ -168,8 +169,8 @@ SharedBytes KvCache::EncodeChunk(const ContextSpan& span, int layer) const {
       const int position = span.range.begin + index * kBlockTokenCount;
       char* output = data + compute_offset(position);
       for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
-        const BlockEncoding encoding = SelectBlockEncoding(plan_.compression, span.kind,
-                                                           GetHeadIndex(layer, kv_head), position);
+        const BlockEncoding encoding =
+            layout_.SelectBlockEncoding(span.kind, shape_.GetHeadIndex(layer, kv_head), position);
         if (encoding.role == BlockEncoding::Role::kAbsent) continue;
         const KvBlock& block = GetBlocks(layer, kv_head, position).front();
         EncodeBlock(block, encoding, shape_.head_size, output);

@@ -12,6 +12,7 @@
 #include "kernels/kv_block.h"
 #include "plan/context.h"
 #include "plan/mask.h"
+#include "plan/sequence_layout.h"
 
 namespace seqsplit {
 
@@ -75,11 +76,11 @@ class KvCache {
 
   KvBlock AllocateBlock();
   std::vector<KvBlock> AllocateContextBlocks(const HeadMask& mask);
-  int GetHeadIndex(int layer, int kv_head) const { return layer * shape_.kv_head_count + kv_head; }
 
   Runtime& runtime_;
   const ModelShape& shape_;
   const Plan plan_;
+  const SequenceLayout layout_{shape_, plan_.compression};
   const int begin_;
   std::vector<bool> holds_head_;
   ContextChunks chunks_;

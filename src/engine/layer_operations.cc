@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "engine/feed_forward.h"
 #include "kernels/checksum.h"
 #include "kernels/linear.h"
 #include "kernels/prefetch.h"
@@ -15,7 +16,6 @@ namespace {
 constexpr int kPrefetchRowDistance = 4;
 
 thread_local QuantizedActivations activations;
-thread_local AlignedBuffer<float> feed_forward_buffer;
 
 void NormalizeHeads(std::span<float> heads, std::span<const float> weights, float epsilon) {
   if (weights.empty()) return;
@@ -34,11 +34,12 @@ void RotateQueries(const Runtime& runtime, int layer, int kv_head, const BatchRo
   const ModelConfig& config = runtime.model.config;
   const int column_count = config.GetQuerySize() / config.shape.kv_head_count;
   const MatrixView<float> queries = rows.qkv.SliceColumns(kv_head * column_count, column_count);
+  const bool has_rope = config.shape.GetLayer(layer).has_rope;
   for (int row = 0; row < rows.GetCount(); ++row) {
     PrefetchLaterRow(queries, row);
     const std::span<float> heads = queries.GetRow(row);
     NormalizeHeads(heads, runtime.model.weights.layers[layer].query_norm, config.norm_epsilon);
-    runtime.rope.RotateHeads(rows.origins[row].position, heads);
+    if (has_rope) runtime.rope.RotateHeads(rows.origins[row].position, heads);
     RotateHadamard(heads);
   }
 }
@@ -52,13 +53,14 @@ void RotateAndCacheRows(const Runtime& runtime, int layer, int kv_head, const Ba
   const MatrixView<float> values =
       rows.qkv.SliceColumns(key_column + config.GetKvSize(), head_size);
   const RowOrigin& origin = rows.origins.front();
+  const bool has_rope = config.shape.GetLayer(layer).has_rope;
   QuantizedKvRows quantized;
   for (int row = 0; row < rows.GetCount(); ++row) {
     PrefetchLaterRow(keys, row);
     PrefetchLaterRow(values, row);
     const std::span<float> key = keys.GetRow(row);
     NormalizeHeads(key, runtime.model.weights.layers[layer].key_norm, config.norm_epsilon);
-    runtime.rope.RotateHeads(origin.position + row, key);
+    if (has_rope) runtime.rope.RotateHeads(origin.position + row, key);
     if (const std::vector<float>& offset = runtime.key_offsets[layer]; !offset.empty()) {
       for (int index = 0; index < head_size; ++index) {
         key[index] -= offset[kv_head * head_size + index];
@@ -137,15 +139,7 @@ void ApplyOutputAndFeedForward(Runtime& runtime, int layer, const BatchRows& row
                                   {.bias = weights.attention_output_bias,
                                    .multiplier = config.residual_multiplier,
                                    .accumulate = true});
-
-  feed_forward_buffer.Reset(static_cast<size_t>(rows.GetCount()) * config.shape.feed_forward_size);
-  const MatrixView<float> gated = {feed_forward_buffer.data(), rows.GetCount(),
-                                   config.shape.feed_forward_size};
-  activations.Quantize(pool, rows.hidden, {weights.feed_forward_norm, config.norm_epsilon});
-  is_intact &= MultiplySwiGlu(pool, activations, weights.gate, weights.up, gated);
-  activations.Quantize(pool, gated);
-  is_intact &= MultiplyLinear(pool, activations, weights.down, rows.hidden,
-                              {.multiplier = config.residual_multiplier, .accumulate = true});
+  is_intact &= AddFeedForward(pool, runtime.model, layer, rows.hidden, activations);
   is_intact &= AreLayerVectorsIntact(runtime.model.weights, layer);
   runtime.integrity.RecordCheck(is_intact, "a layer's weights");
 }

@@ -2,6 +2,7 @@
 
 #include "engine/executor_test_support.h"
 #include "engine/plan_runner.h"
+#include "model/weight_checksums.h"
 
 namespace seqsplit {
 namespace {
@@ -18,8 +19,9 @@ TEST(MemoryIntegrityTest, FlippedWeightEndsEveryTaskBeforeAnyToken) {
   for (const void* address : std::initializer_list<const void*>{
            layer.attention_norm.data(), layer.qkv.data + 999, layer.qkv_bias.data(),
            layer.query_norm.data(), layer.key_norm.data(), layer.attention_output.data,
-           layer.attention_output_bias.data(), layer.feed_forward_norm.data(), layer.gate.data,
-           layer.up.data + 999, layer.down.data + 999, weights.output_norm.data(),
+           layer.attention_output_bias.data(), layer.feed_forward_norm.data(),
+           layer.experts[0].gate.data, layer.experts[0].up.data + 999,
+           layer.experts[0].down.data + 999, weights.output_norm.data(),
            weights.output_head.data + 999}) {
     ExecutorHarness harness(2, *model);
     FlipBit(address);
@@ -34,9 +36,26 @@ TEST(MemoryIntegrityTest, FlippedWeightEndsEveryTaskBeforeAnyToken) {
   }
 }
 
+TEST(MemoryIntegrityTest, FlippedRouterOrExpertWeightGivesNoToken) {
+  const auto model = LoadModel("random:tiny,experts=4,active_experts=2").value();
+  const LayerWeights& layer = model->weights.layers.front();
+  for (const PackedMatrix& matrix :
+       {layer.router, layer.experts[1].gate, layer.experts[2].up, layer.experts[3].down}) {
+    ExecutorHarness harness(2, *model);
+    ThreadPool pool(1);
+    ASSERT_TRUE(AreAllWeightsIntact(pool, model->weights));
+    FlipBit(matrix.data + 999);
+    EXPECT_FALSE(AreAllWeightsIntact(pool, model->weights));
+    harness.StartRange(1, BuildHeader(BuildPlan({70}, {}, *model), 2), {0, 70});
+    EXPECT_FALSE(harness.RunUntilEnded(1));
+    EXPECT_THAT(harness.tokens, testing::IsEmpty());
+    FlipBit(matrix.data + 999);
+  }
+}
+
 TEST(MemoryIntegrityTest, NoChunkComesFromAFlippedWeight) {
   const auto model = LoadModel("random:tiny").value();
-  FlipBit(model->weights.layers[0].down.data + 999);
+  FlipBit(model->weights.layers[0].experts[0].down.data + 999);
   ExecutorHarness harness(2, *model);
   harness.StartRange(1, BuildHeader(BuildPlan({128, 200}, {}, *model), 1), {0, 128});
   EXPECT_FALSE(harness.RunUntilEnded(1));

@@ -38,8 +38,7 @@ Status ValidateSequence(const ModelShape& shape, const Plan& plan,
   }
   const int prompt_token_count =
       plan.slices.empty() ? 0 : std::min<int>(plan.slices.back().end, std::ssize(tokens));
-  SEQSPLIT_RETURN_IF_ERROR(
-      ValidatePlan(plan, prompt_token_count, shape.layer_count * shape.kv_head_count));
+  SEQSPLIT_RETURN_IF_ERROR(ValidatePlan(plan, prompt_token_count, shape.GetTotalKvHeadCount()));
   return ValidateTokens(shape, tokens, 0);
 }
 

@@ -65,6 +65,31 @@ TEST_F(PlanRunnerTest, InstructionSetChangesNoBit) {
   ForceInstructionSet(original);
 }
 
+TEST_F(PlanRunnerTest, ExpertsGiveTheSameBitsInAnyBatchOnAnyProcessor) {
+  const Model& model =
+      GetTestModel("random:tiny,hidden=576,feed_forward=64,experts=10,active_experts=3");
+  const Plan plan = BuildPlan({128, 200}, {}, model);
+  const auto tokens = std::span(tokens_).first(210);
+  const Hashes expected = HashAllPositions(plan, tokens, 1, model);
+  const InstructionSet original = GetInstructionSet();
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    ForceInstructionSet(instruction_set);
+    // Two threads take a tile each, and five share one.
+    for (const int thread_count : {2, 5}) {
+      Runtime runtime(model, thread_count);
+      PlanRunner runner(runtime);
+      Hashes hashes = HashPositions(runner, plan, tokens.first(200), 0);
+      const auto add_hash = [&](int, std::span<const float> logits) {
+        hashes.push_back(HashLogits(logits));
+      };
+      for (const TokenId token : tokens.subspan(200))
+        EXPECT_TRUE(runner.AppendToken(token, add_hash));
+      EXPECT_EQ(hashes, expected) << GetInstructionSetName(instruction_set) << ", " << thread_count;
+    }
+  }
+  ForceInstructionSet(original);
+}
+
 TEST_F(PlanRunnerTest, DecodeEqualsPrefill) {
   Runtime runtime(GetTestModel(), 3);
   PlanRunner runner(runtime);

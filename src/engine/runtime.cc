@@ -11,10 +11,15 @@ std::vector<std::vector<float>> ComputeKeyOffsets(const Model& model, const Rope
   constexpr int kPositionStride = 31;
   const ModelConfig& config = model.config;
   std::vector<std::vector<float>> offsets;
-  for (const LayerWeights& layer : model.weights.layers) {
+  for (int layer_index = 0; layer_index < config.shape.layer_count; ++layer_index) {
+    const LayerWeights& layer = model.weights.layers[layer_index];
     std::vector<float>& offset = offsets.emplace_back();
     if (layer.qkv_bias.empty() || !layer.key_norm.empty()) continue;
     const auto bias = layer.qkv_bias.subspan(config.GetQuerySize(), config.GetKvSize());
+    if (!config.shape.GetLayer(layer_index).has_rope) {
+      offset.assign(bias.begin(), bias.end());
+      continue;
+    }
     offset.resize(bias.size());
     for (int sample = 0; sample < kSampleCount; ++sample) {
       std::vector<float> rotated(bias.begin(), bias.end());

@@ -7,6 +7,7 @@
 // The products return whether the weights passed their checksums after they were used.
 
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "kernels/aligned_buffer.h"
@@ -47,6 +48,24 @@ class QuantizedActivations {
   // Replaces the contents. input.column_count is a multiple of 64.
   void Quantize(ThreadPool& pool, MatrixView<const float> input,
                 const QuantizeOptions& options = {});
+
+  // Replaces the contents with copies of the `rows` of `source`, another object that is not empty.
+  void GatherRows(const QuantizedActivations& source, std::span<const int> rows) {
+    const size_t row_stride = source.codes_view_.row_stride;
+    const auto segment_count =
+        static_cast<int>(source.codes_.size() / source.codes_view_.segment_stride);
+    codes_.Reset(segment_count * rows.size() * row_stride);
+    scales_.Reset(rows.size());
+    codes_view_ = {codes_.data(), static_cast<int>(rows.size()), row_stride,
+                   rows.size() * row_stride};
+    for (int row = 0; row < codes_view_.row_count; ++row) {
+      scales_[row] = source.scales_[rows[row]];
+      for (int segment = 0; segment < segment_count; ++segment) {
+        std::memcpy(codes_view_.GetSegment(row, segment),
+                    source.codes_view_.GetSegment(rows[row], segment), row_stride);
+      }
+    }
+  }
 
   const ActivationCodes& GetCodes() const { return codes_view_; }
   size_t GetByteCount() const { return codes_.size() + scales_.size() * sizeof(float); }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <initializer_list>
 #include <numeric>
 
 #include "base/integer_math.h"
@@ -22,12 +21,12 @@ struct MatrixNorms {
 };
 
 // Measures the rows of all `matrices` as one matrix. A row that is zero or not finite is ignored.
-MatrixNorms MeasureNorms(ThreadPool& pool, std::initializer_list<const Tensor*> matrices) {
+MatrixNorms MeasureNorms(ThreadPool& pool, const std::vector<const Tensor*>& matrices) {
   std::vector<std::pair<const Tensor*, int64_t>> rows;
   for (const Tensor* matrix : matrices) {
     for (int64_t row = 0; row < matrix->shape[0]; ++row) rows.emplace_back(matrix, row);
   }
-  const size_t column_count = (*matrices.begin())->shape[1];
+  const size_t column_count = matrices.front()->shape[1];
   MatrixNorms norms{std::vector<float>(rows.size()), std::vector<int64_t>(column_count)};
   std::vector task_sums(DivideRoundingUp(rows.size(), kTaskRowCount), norms.squared_column_norms);
   pool.ParallelFor(std::ssize(task_sums), [&](int task) {
@@ -84,18 +83,26 @@ std::vector<float> ReadVector(const Tensor& tensor) {
 
 ChannelScales ComputeChannelScales(ThreadPool& pool, const LayerTensors& layer) {
   const MatrixNorms attention = MeasureNorms(pool, {&layer.query, &layer.key, &layer.value});
-  const MatrixNorms feed_forward = MeasureNorms(pool, {&layer.gate, &layer.up});
-  std::vector<float> gated_estimates(layer.gate.shape[0]);
-  for (size_t row = 0; row < gated_estimates.size(); ++row) {
-    gated_estimates[row] =
-        feed_forward.row_norms[row] * feed_forward.row_norms[gated_estimates.size() + row];
+  std::vector<const Tensor*> input_matrices;
+  for (const FeedForwardTensors& expert : layer.experts) {
+    input_matrices.insert(input_matrices.end(), {&expert.gate, &expert.up});
   }
-  return {.attention_input =
-              BalanceChannels(ReadVector(layer.attention_norm), attention.squared_column_norms),
-          .feed_forward_input = BalanceChannels(ReadVector(layer.feed_forward_norm),
-                                                feed_forward.squared_column_norms),
-          .down_input = BalanceChannels(gated_estimates,
-                                        MeasureNorms(pool, {&layer.down}).squared_column_norms)};
+  const MatrixNorms feed_forward = MeasureNorms(pool, input_matrices);
+  ChannelScales scales{.attention_input = BalanceChannels(ReadVector(layer.attention_norm),
+                                                          attention.squared_column_norms),
+                       .feed_forward_input = BalanceChannels(ReadVector(layer.feed_forward_norm),
+                                                             feed_forward.squared_column_norms)};
+  std::span<const float> row_norms = feed_forward.row_norms;
+  for (const FeedForwardTensors& expert : layer.experts) {
+    std::vector<float> gated_estimates(expert.gate.shape[0]);
+    for (size_t row = 0; row < gated_estimates.size(); ++row) {
+      gated_estimates[row] = row_norms[row] * row_norms[gated_estimates.size() + row];
+    }
+    row_norms = row_norms.subspan(2 * gated_estimates.size());
+    scales.down_inputs.push_back(
+        BalanceChannels(gated_estimates, MeasureNorms(pool, {&expert.down}).squared_column_norms));
+  }
+  return scales;
 }
 
 }  // namespace seqsplit

@@ -13,8 +13,8 @@ namespace seqsplit {
 // layer computes is unchanged.
 struct ChannelScales {
   std::vector<float> attention_input;     // Between attention_norm and query, key and value.
-  std::vector<float> feed_forward_input;  // Between feed_forward_norm and gate and up.
-  std::vector<float> down_input;          // Between the rows of up and down.
+  std::vector<float> feed_forward_input;  // Between feed_forward_norm and router, gate and up.
+  std::vector<std::vector<float>> down_inputs;  // Between each expert's rows of up and down.
 };
 
 // Every scale is in [1/16, 16]. It depends on the weights alone, with the same bits on any machine

@@ -15,7 +15,7 @@ class ChannelScalesTest : public testing::Test {
  protected:
   ChannelScalesTest() {
     for (Tensor* matrix :
-         {&layer_.query, &layer_.key, &layer_.value, &layer_.gate, &layer_.up, &layer_.down}) {
+         {&layer_.query, &layer_.key, &layer_.value, &expert_.gate, &expert_.up, &expert_.down}) {
       *matrix = BuildMatrix(0, 1);
     }
     layer_.attention_norm = layer_.feed_forward_norm = {
@@ -32,25 +32,26 @@ class ChannelScalesTest : public testing::Test {
   ThreadPool pool_{3};
   std::deque<std::vector<float>> storage_;
   LayerTensors layer_;
+  FeedForwardTensors& expert_ = layer_.experts.emplace_back();
 };
 
 TEST_F(ChannelScalesTest, ShrinksOnlyTheLargeColumn) {
-  layer_.down = BuildMatrix(7, 16);
+  expert_.down = BuildMatrix(7, 16);
   const ChannelScales scales = ComputeChannelScales(pool_, layer_);
   std::vector<float> expected(kSize, 1);
   EXPECT_EQ(scales.attention_input, expected);
   EXPECT_EQ(scales.feed_forward_input, expected);
   expected[7] = 0.125F;
-  EXPECT_THAT(scales.down_input, testing::Pointwise(testing::FloatNear(1e-5F), expected));
+  EXPECT_THAT(scales.down_inputs[0], testing::Pointwise(testing::FloatNear(1e-5F), expected));
 }
 
 TEST_F(ChannelScalesTest, StaysInRangeForZeroAndNonFiniteWeights) {
   layer_.attention_norm.random_center = 0;
-  layer_.gate = layer_.up = BuildMatrix(3, 0);
-  layer_.down = BuildMatrix(3, NAN);
+  expert_.gate = expert_.up = BuildMatrix(3, 0);
+  expert_.down = BuildMatrix(3, NAN);
   const ChannelScales scales = ComputeChannelScales(pool_, layer_);
   for (const auto& values :
-       {scales.attention_input, scales.feed_forward_input, scales.down_input}) {
+       {scales.attention_input, scales.feed_forward_input, scales.down_inputs[0]}) {
     EXPECT_THAT(values, testing::Each(testing::AllOf(testing::Ge(1.0F / 16), testing::Le(16.0F))));
   }
 }

@@ -5,6 +5,10 @@
 namespace seqsplit {
 namespace {
 
+std::string FormatExpertName(std::string_view format, int expert) {
+  return fmt::format(fmt::runtime(format), expert);
+}
+
 LayerTensors ProvideLayer(const TensorNames& names, const TensorProvider& provide_tensor,
                           const ModelConfig& config, int layer) {
   const auto provide = [&](std::string_view name, const std::vector<int64_t>& shape,
@@ -13,17 +17,29 @@ LayerTensors ProvideLayer(const TensorNames& names, const TensorProvider& provid
                           shape);
   };
   const int64_t hidden_size = config.shape.hidden_size;
-  const int64_t feed_forward_size = config.shape.feed_forward_size;
   LayerTensors tensors{
       .attention_norm = provide(names.attention_norm, {hidden_size}),
       .query = provide(names.query, {config.GetQuerySize(), hidden_size}),
       .key = provide(names.key, {config.GetKvSize(), hidden_size}),
       .value = provide(names.value, {config.GetKvSize(), hidden_size}),
       .attention_output = provide(names.attention_output, {hidden_size, config.GetQuerySize()}),
-      .feed_forward_norm = provide(names.feed_forward_norm, {hidden_size}),
-      .gate = provide(names.gate, {feed_forward_size, hidden_size}),
-      .up = provide(names.up, {feed_forward_size, hidden_size}),
-      .down = provide(names.down, {hidden_size, feed_forward_size})};
+      .feed_forward_norm = provide(names.feed_forward_norm, {hidden_size})};
+  const LayerShape& layer_shape = config.shape.GetLayer(layer);
+  const auto add_expert = [&](std::string_view gate, std::string_view up, std::string_view down) {
+    const int64_t size = layer_shape.feed_forward_size;
+    tensors.experts.push_back({provide(gate, {size, hidden_size}), provide(up, {size, hidden_size}),
+                               provide(down, {hidden_size, size})});
+  };
+  if (layer_shape.HasRouter()) {
+    tensors.router = provide(names.router, {layer_shape.expert_count, hidden_size});
+    for (int expert = 0; expert < layer_shape.expert_count; ++expert) {
+      add_expert(FormatExpertName(names.expert_gate, expert),
+                 FormatExpertName(names.expert_up, expert),
+                 FormatExpertName(names.expert_down, expert));
+    }
+  } else {
+    add_expert(names.gate, names.up, names.down);
+  }
   if (config.has_qkv_bias) {
     tensors.query_bias = provide(names.query, {config.GetQuerySize()}, "bias");
     tensors.key_bias = provide(names.key, {config.GetKvSize()}, "bias");
@@ -77,6 +93,26 @@ Status BindTensors(const TensorNames& names, TensorMap tensors, Checkpoint& chec
                      tensors.begin()->first);
   }
   return status;
+}
+
+void SplitStackedExperts(const std::string& layer_prefix, std::string_view stacked_name,
+                         int expert_count, const std::vector<std::string_view>& part_names,
+                         TensorMap& tensors) {
+  const auto stacked = tensors.find(fmt::format("{}{}.weight", layer_prefix, stacked_name));
+  if (stacked == tensors.end()) return;
+  const std::vector<int64_t>& shape = stacked->second.shape;
+  if (shape.size() != 3 || shape[0] != expert_count || shape[1] % std::ssize(part_names) != 0)
+    return;
+  const int64_t row_count = shape[1] / std::ssize(part_names);
+  int64_t first_row = 0;
+  for (int expert = 0; expert < expert_count; ++expert) {
+    for (const std::string_view name : part_names) {
+      tensors[layer_prefix + FormatExpertName(name, expert) + ".weight"] =
+          stacked->second.SliceRows(first_row, row_count);
+      first_row += row_count;
+    }
+  }
+  tensors.erase(stacked);
 }
 
 Status AddWeightFile(const std::filesystem::path& path,

@@ -13,6 +13,10 @@
 
 namespace seqsplit {
 
+struct FeedForwardTensors {
+  Tensor gate, up, down;
+};
+
 // A tensor that the configuration does not call for has an empty shape.
 struct LayerTensors {
   Tensor attention_norm;
@@ -20,7 +24,8 @@ struct LayerTensors {
   Tensor query_bias, key_bias, value_bias, attention_output_bias;
   Tensor query_norm, key_norm;
   Tensor feed_forward_norm;
-  Tensor gate, up, down;
+  Tensor router;
+  std::vector<FeedForwardTensors> experts;  // A dense layer has one.
 };
 
 // A model in its source precision, independent of the file format. Every tensor has the shape that
@@ -40,11 +45,12 @@ struct Checkpoint {
 };
 
 // A file format's tensor names, without ".weight" or ".bias". A layer's names follow
-// "LAYER_PREFIX.INDEX.".
+// "LAYER_PREFIX.INDEX.". An expert's names are format strings of its index.
 struct TensorNames {
   std::string_view embedding, output_norm, output_head, layer_prefix;
   std::string_view attention_norm, query, key, value, attention_output, query_norm, key_norm;
   std::string_view feed_forward_norm, gate, up, down;
+  std::string_view router, expert_gate, expert_up, expert_down;
 };
 
 inline constexpr TensorNames kHuggingFaceTensorNames = {
@@ -62,7 +68,11 @@ inline constexpr TensorNames kHuggingFaceTensorNames = {
     .feed_forward_norm = "post_attention_layernorm",
     .gate = "mlp.gate_proj",
     .up = "mlp.up_proj",
-    .down = "mlp.down_proj"};
+    .down = "mlp.down_proj",
+    .router = "mlp.gate",
+    .expert_gate = "mlp.experts.{}.gate_proj",
+    .expert_up = "mlp.experts.{}.up_proj",
+    .expert_down = "mlp.experts.{}.down_proj"};
 
 using TensorProvider =
     std::function<Tensor(const std::string& name, const std::vector<int64_t>& shape)>;
@@ -74,6 +84,13 @@ void AssignTensors(const TensorNames& names, const TensorProvider& provide_tenso
 // Assigns the tensors of `tensors`. Fails with kDataCorrupt if one is missing or has another shape,
 // and with kUnsupported if one is unused, because ignoring it could change the output.
 Status BindTensors(const TensorNames& names, TensorMap tensors, Checkpoint& checkpoint);
+
+// Replaces the tensor `layer_prefix` + `stacked_name` + ".weight", of shape [expert][row][column],
+// with one matrix for each expert and each of `part_names`, which divide an expert's rows equally.
+// Does nothing if the tensor is absent or has another shape, which BindTensors then reports.
+void SplitStackedExperts(const std::string& layer_prefix, std::string_view stacked_name,
+                         int expert_count, const std::vector<std::string_view>& part_names,
+                         TensorMap& tensors);
 
 // Maps `path`, appends it to checkpoint.weight_files and adds the result of `parse` to `tensors`.
 // An error message names the file.

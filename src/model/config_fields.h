@@ -2,6 +2,10 @@
 
 // Checks that config.json and GGUF metadata share.
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <initializer_list>
 #include <string>
 #include <string_view>
 
@@ -13,6 +17,19 @@ inline void RejectFeature(const JsonFields& fields, const std::string& key,
                           std::string_view feature) {
   fields.Reject(key, fmt::format("selects {}, which is not supported", feature),
                 ErrorCode::kUnsupported);
+}
+
+// Returns the model family that `key` names, and rejects one that is not in `supported_families`.
+inline std::string GetFamily(const JsonFields& fields, const std::string& key,
+                             std::initializer_list<std::string_view> supported_families) {
+  auto family = fields.Get<std::string>(key);
+  if (std::ranges::count(supported_families, family) == 0) {
+    fields.Reject(key,
+                  fmt::format("{} is not supported; the supported values are {}", family,
+                              fmt::join(supported_families, ", ")),
+                  ErrorCode::kUnsupported);
+  }
+  return family;
 }
 
 // Without `default_value`, the field is required.

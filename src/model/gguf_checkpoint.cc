@@ -7,6 +7,7 @@
 #include "kernels/rope.h"
 #include "model/config_fields.h"
 #include "model/gguf.h"
+#include "model/yarn.h"
 
 namespace seqsplit {
 namespace {
@@ -25,7 +26,11 @@ constexpr TensorNames kGgufTensorNames = {.embedding = "token_embd",
                                           .feed_forward_norm = "ffn_norm",
                                           .gate = "ffn_gate",
                                           .up = "ffn_up",
-                                          .down = "ffn_down"};
+                                          .down = "ffn_down",
+                                          .router = "ffn_gate_inp",
+                                          .expert_gate = "ffn_gate.{}",
+                                          .expert_up = "ffn_up.{}",
+                                          .expert_down = "ffn_down.{}"};
 
 // Reads a dimension that is stored once, or once for each layer.
 int GetLayerDimension(const JsonFields& fields, const std::string& key) {
@@ -40,12 +45,40 @@ int GetLayerDimension(const JsonFields& fields, const std::string& key) {
 }
 
 // `prefix` is the architecture and a dot.
+std::vector<LayerShape> ParseLayerPattern(const JsonFields& fields, const std::string& prefix) {
+  LayerShape layer{.feed_forward_size = GetLayerDimension(
+                       fields, prefix + (prefix == "qwen3moe." ? "expert_feed_forward_length"
+                                                               : "feed_forward_length"))};
+  if (prefix.ends_with("moe.")) {
+    layer.expert_count = fields.Get<int>(prefix + "expert_count");
+    layer.active_expert_count = fields.Get<int>(prefix + "expert_used_count");
+  } else if (fields.Get(prefix + "expert_count", 0) != 0) {
+    RejectFeature(fields, prefix + "expert_count", "a mixture of experts in this architecture");
+  }
+  if (prefix != "smollm3.") return {layer};
+  // No key holds this period: llama.cpp fixes it for the architecture.
+  std::vector pattern(4, layer);
+  pattern.back().has_rope = false;
+  return pattern;
+}
+
+void SplitExperts(const ModelShape& shape, TensorMap& tensors) {
+  const TensorNames& names = kGgufTensorNames;
+  for (int layer = 0; layer < shape.layer_count; ++layer) {
+    const std::string prefix = fmt::format("{}.{}.", names.layer_prefix, layer);
+    const int expert_count = shape.GetLayer(layer).expert_count;
+    SplitStackedExperts(prefix, "ffn_gate_exps", expert_count, {names.expert_gate}, tensors);
+    SplitStackedExperts(prefix, "ffn_up_exps", expert_count, {names.expert_up}, tensors);
+    SplitStackedExperts(prefix, "ffn_down_exps", expert_count, {names.expert_down}, tensors);
+  }
+}
+
 ModelShape ParseShape(const JsonFields& fields, const std::string& prefix,
                       const TensorMap& tensors) {
   ModelShape shape;
   shape.layer_count = fields.Get<int>(prefix + "block_count");
   shape.hidden_size = fields.Get<int>(prefix + "embedding_length");
-  shape.feed_forward_size = GetLayerDimension(fields, prefix + "feed_forward_length");
+  shape.layer_pattern = ParseLayerPattern(fields, prefix);
   shape.query_head_count = GetLayerDimension(fields, prefix + "attention.head_count");
   const std::string kv_head_key = prefix + "attention.head_count_kv";
   shape.kv_head_count = fields.Contains(kv_head_key) ? GetLayerDimension(fields, kv_head_key)
@@ -58,9 +91,6 @@ ModelShape ParseShape(const JsonFields& fields, const std::string& prefix,
   // BindTensors reports a missing or misshapen embedding.
   shape.vocabulary_size = has_rows ? std::min<int64_t>(embedding->second.shape[0], 1 << 30) : 1;
 
-  if (fields.Get(prefix + "expert_count", 0) != 0) {
-    RejectFeature(fields, prefix + "expert_count", "a mixture of experts");
-  }
   if (!fields.Get(prefix + "attention.causal", true)) {
     RejectFeature(fields, prefix + "attention.causal", "bidirectional attention");
   }
@@ -73,13 +103,35 @@ ModelShape ParseShape(const JsonFields& fields, const std::string& prefix,
   return shape;
 }
 
+void ParseYarn(const JsonFields& fields, const std::string& prefix, double theta,
+               ModelConfig& config) {
+  const std::string scaling = prefix + "rope.scaling.";
+  for (const char* name : {"yarn_attn_factor", "yarn_ext_factor", "yarn_log_multiplier"}) {
+    if (fields.Contains(scaling + name)) RejectFeature(fields, scaling + name, "a variant of YaRN");
+  }
+  const double factor = GetPositive(fields, scaling + "factor");
+  ApplyYarnScaling(
+      {.theta = theta,
+       .factor = factor,
+       .original_position_count = GetPositive(fields, scaling + "original_context_length",
+                                              config.shape.max_position_count),
+       .fast_turn_count = GetPositive(fields, scaling + "yarn_beta_fast", 32),
+       .slow_turn_count = GetPositive(fields, scaling + "yarn_beta_slow", 1)},
+      config.rope_frequencies);
+  config.rope_magnitude = static_cast<float>(ComputeYarnMagnitude(factor));
+}
+
 // Removes the tensor of frequency divisors, in which llama.cpp stores Llama 3's scaling.
-std::vector<double> ExtractRopeFrequencies(const JsonFields& fields, const std::string& prefix,
-                                           int head_size, TensorMap& tensors) {
-  std::vector<double> frequencies =
-      ComputeRopeFrequencies(head_size, GetPositive(fields, prefix + "rope.freq_base", 10000));
+void ExtractRope(const JsonFields& fields, const std::string& prefix, TensorMap& tensors,
+                 ModelConfig& config) {
+  const int head_size = config.shape.head_size;
+  const double theta = GetPositive(fields, prefix + "rope.freq_base", 10000);
+  std::vector<double>& frequencies = config.rope_frequencies;
+  frequencies = ComputeRopeFrequencies(head_size, theta);
   const auto type = fields.Get<std::string>(prefix + "rope.scaling.type", "linear");
-  if (type != "linear" && type != "none") {
+  if (type == "yarn") {
+    ParseYarn(fields, prefix, theta, config);
+  } else if (type != "linear" && type != "none") {
     RejectFeature(fields, prefix + "rope.scaling.type", "the RoPE type " + type);
   }
   const float older_factor = GetPositive(fields, prefix + "rope.scale_linear", 1);
@@ -97,29 +149,19 @@ std::vector<double> ExtractRopeFrequencies(const JsonFields& fields, const std::
   for (size_t index = 0; index < frequencies.size(); ++index) {
     frequencies[index] /= factor * divisors[index];
   }
-  return frequencies;
 }
 
 Result<ModelConfig> ExtractConfig(const JsonFields& fields, const std::string& architecture,
                                   TensorMap& tensors) {
-  const bool is_granite = architecture == "granite" || architecture == "granitehybrid";
-  if (!is_granite && architecture != "llama" && architecture != "qwen2" &&
-      architecture != "qwen3") {
-    fields.Reject("general.architecture",
-                  fmt::format("{} is not supported; the supported architectures are granite, "
-                              "granitehybrid, llama, qwen2 and qwen3",
-                              architecture),
-                  ErrorCode::kUnsupported);
-  }
   const std::string prefix = architecture + ".";
   ModelConfig config{.shape = ParseShape(fields, prefix, tensors)};
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
   SEQSPLIT_RETURN_IF_ERROR(ValidateModelShape(config.shape));
 
   config.norm_epsilon = GetPositive(fields, prefix + "attention.layer_norm_rms_epsilon");
-  config.rope_frequencies = ExtractRopeFrequencies(fields, prefix, config.shape.head_size, tensors);
+  ExtractRope(fields, prefix, tensors, config);
   config.attention_multiplier = ComputeDefaultAttentionMultiplier(config.shape.head_size);
-  if (is_granite) {
+  if (architecture.starts_with("granite")) {
     // llama.cpp uses this key as Granite's switch for RoPE.
     if (!fields.Get(prefix + "rope.scaling.finetuned", true)) {
       RejectFeature(fields, prefix + "rope.scaling.finetuned", "attention without RoPE");
@@ -132,7 +174,7 @@ Result<ModelConfig> ExtractConfig(const JsonFields& fields, const std::string& a
   }
   config.has_qkv_bias = tensors.contains("blk.0.attn_q.bias");
   config.has_output_bias = tensors.contains("blk.0.attn_output.bias");
-  config.has_qk_norm = architecture == "qwen3";
+  config.has_qk_norm = architecture.starts_with("qwen3");
   config.has_tied_embeddings = !tensors.contains("output.weight");
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
   SEQSPLIT_RETURN_IF_ERROR(ValidateModelConstants(config));
@@ -243,10 +285,13 @@ Result<Checkpoint> OpenGgufCheckpoint(const std::filesystem::path& path) {
   }
 
   const JsonFields fields(metadata, "GGUF metadata");
-  const auto architecture = fields.Get<std::string>("general.architecture");
+  const std::string architecture = GetFamily(
+      fields, "general.architecture",
+      {"granite", "granitehybrid", "granitemoe", "llama", "qwen2", "qwen3", "qwen3moe", "smollm3"});
   SEQSPLIT_ASSIGN_OR_RETURN(checkpoint.config, ExtractConfig(fields, architecture, tensors));
   // The converter permutes the query and key rows of every supported architecture except Qwen.
   checkpoint.has_interleaved_rope = !architecture.starts_with("qwen");
+  SplitExperts(checkpoint.config.shape, tensors);
   SEQSPLIT_RETURN_IF_ERROR(BindTensors(kGgufTensorNames, std::move(tensors), checkpoint));
   SEQSPLIT_ASSIGN_OR_RETURN(checkpoint.tokenizer_data, ParseTokenizer(fields));
   return checkpoint;

@@ -51,6 +51,22 @@ void SplitSharedFeedForward(int layer_count, TensorMap& tensors) {
   }
 }
 
+// Gives the expert tensors of granitemoe, which stacks them and fuses gate and up, Qwen's names.
+void SplitGraniteExperts(const ModelShape& shape, TensorMap& tensors) {
+  const TensorNames& names = kHuggingFaceTensorNames;
+  for (int layer = 0; layer < shape.layer_count; ++layer) {
+    const std::string prefix = fmt::format("{}.{}.", names.layer_prefix, layer);
+    const int expert_count = shape.GetLayer(layer).expert_count;
+    SplitStackedExperts(prefix, "block_sparse_moe.input_linear", expert_count,
+                        {names.expert_gate, names.expert_up}, tensors);
+    SplitStackedExperts(prefix, "block_sparse_moe.output_linear", expert_count, {names.expert_down},
+                        tensors);
+    if (const auto router = tensors.extract(prefix + "block_sparse_moe.router.layer.weight")) {
+      tensors[fmt::format("{}{}.weight", prefix, names.router)] = router.mapped();
+    }
+  }
+}
+
 }  // namespace
 
 Result<Checkpoint> OpenHuggingFaceCheckpoint(const std::filesystem::path& directory) {
@@ -73,6 +89,7 @@ Result<Checkpoint> OpenHuggingFaceCheckpoint(const std::filesystem::path& direct
   std::erase_if(tensors, [](const auto& entry) { return entry.first.ends_with(".inv_freq"); });
   if (tensors.contains("lm_head.weight")) checkpoint.config.has_tied_embeddings = false;
   SplitSharedFeedForward(checkpoint.config.shape.layer_count, tensors);
+  SplitGraniteExperts(checkpoint.config.shape, tensors);
   SEQSPLIT_RETURN_IF_ERROR(BindTensors(kHuggingFaceTensorNames, std::move(tensors), checkpoint));
 
   SEQSPLIT_ASSIGN_OR_RETURN(checkpoint.tokenizer_data, ReadTokenizerData(directory));

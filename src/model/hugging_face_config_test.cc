@@ -66,7 +66,13 @@ TEST(HuggingFaceConfigTest, NamesWhatIsUnsupported) {
            {R"({"head_dim": 96})", "head size 96"},
            {R"({"num_key_value_heads": 5})", "KV head count 5"},
            {R"({"num_attention_heads": 0})", "query head count 0"},
-           {R"({"rope_scaling": {"type": "yarn", "factor": 4}})", "yarn"},
+           {R"({"rope_scaling": {"type": "longrope", "factor": 4}})", "longrope"},
+           {R"({"model_type": "mistral"})", "sliding-window"},
+           {R"({"model_type": "mistral", "sliding_window": 32768})", "sliding-window"},
+           {R"({"model_type": "smollm3", "use_sliding_window": true})", "sliding-window"},
+           {R"({"model_type": "qwen3_moe"})", "norm_topk_prob"},
+           {R"({"model_type": "granitemoe", "num_local_experts": 4, "num_experts_per_tok": 5})",
+            "active expert count 5"},
            {R"({"rope_parameters": {"partial_rotary_factor": 0.5}})", "partial_rotary_factor"},
            {R"({"quantization_config": {"quant_method": "awq"}})", "quantization_config"},
            {R"({"model_type": "qwen2", "use_sliding_window": true})", "sliding-window"},
@@ -87,6 +93,12 @@ TEST(HuggingFaceConfigTest, NamesAnInvalidField) {
   EXPECT_THAT(ParseWith(R"({"rope_theta": 1e-30})"), FailsWith(kInvalidArgument, "radians"));
   EXPECT_THAT(ParseWith(R"({"model_type": "granite", "logits_scaling": 1e-44})"),
               FailsWith(kInvalidArgument, "logit scale"));
+  EXPECT_THAT(ParseWith(R"({"model_type": "smollm3", "no_rope_layers": [1, 0]})"),
+              FailsWith(kInvalidArgument, "no_rope_layers"));
+  EXPECT_THAT(ParseWith(R"({"model_type": "smollm3", "no_rope_layer_interval": 0})"),
+              FailsWith(kInvalidArgument, "no_rope_layer_interval"));
+  EXPECT_THAT(ParseWith(R"({"rope_scaling": {"type": "yarn", "attention_factor": 0}})"),
+              FailsWith(kInvalidArgument, "attention factor"));
   EXPECT_THAT(ParseHuggingFaceConfig("{"), FailsWith(kInvalidArgument, "config.json"));
 }
 

@@ -16,6 +16,12 @@
 
 namespace seqsplit {
 
+struct FeedForwardWeights {
+  PackedMatrix gate;
+  PackedMatrix up;
+  PackedMatrix down;
+};
+
 // Views of a Model's memory. A bias or head norm that the model lacks is empty.
 struct LayerWeights {
   std::span<const float> attention_norm;
@@ -30,9 +36,8 @@ struct LayerWeights {
   std::span<const float> attention_output_bias;
 
   std::span<const float> feed_forward_norm;
-  PackedMatrix gate;
-  PackedMatrix up;
-  PackedMatrix down;
+  PackedMatrix router;                      // One output for each expert. Empty in a dense layer.
+  std::vector<FeedForwardWeights> experts;  // A dense layer has one.
 };
 
 // No multiplier of ModelConfig is folded into these weights.

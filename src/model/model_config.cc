@@ -1,7 +1,6 @@
 #include "model/model_config.h"
 
 #include <cmath>
-#include <initializer_list>
 #include <numbers>
 #include <string_view>
 
@@ -15,15 +14,21 @@ Status ValidateModelShape(const ModelShape& shape) {
     int multiple = 1;
   };
   // The limits keep every size within its integer type, int32 dot products included.
-  for (const Dimension& dimension :
-       std::initializer_list<Dimension>{{"layer count", shape.layer_count, 1024},
-                                        {"hidden size", shape.hidden_size, 1 << 16, 64},
-                                        {"feed-forward size", shape.feed_forward_size, 1 << 16, 64},
-                                        {"query head count", shape.query_head_count, 512},
-                                        {"KV head count", shape.kv_head_count, 512},
-                                        {"head size", shape.head_size, 128, 64},
-                                        {"vocabulary size", shape.vocabulary_size, 1 << 21},
-                                        {"position count", shape.max_position_count, 1 << 24}}) {
+  std::vector<Dimension> dimensions = {{"layer count", shape.layer_count, kMaxModelLayerCount},
+                                       {"hidden size", shape.hidden_size, 1 << 16, 64},
+
+                                       {"query head count", shape.query_head_count, 512},
+                                       {"KV head count", shape.kv_head_count, 512},
+                                       {"head size", shape.head_size, 128, 64},
+                                       {"vocabulary size", shape.vocabulary_size, 1 << 21},
+                                       {"position count", shape.max_position_count, 1 << 24}};
+  for (const LayerShape& layer : shape.layer_pattern) {
+    dimensions.insert(dimensions.end(),
+                      {{"feed-forward size", layer.feed_forward_size, 1 << 16, 64},
+                       {"expert count", layer.expert_count, 512},
+                       {"active expert count", layer.active_expert_count, layer.expert_count}});
+  }
+  for (const Dimension& dimension : dimensions) {
     if (dimension.value < 1 || dimension.value > dimension.limit) {
       return MakeError(ErrorCode::kUnsupported, "{} {} is not supported: it must be 1 to {}",
                        dimension.name, dimension.value, dimension.limit);
@@ -48,6 +53,12 @@ Status ValidateModelConstants(const ModelConfig& config) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the RoPE settings give {} radians per position; expected at most pi",
                      frequency);
+  }
+  if (!(config.rope_magnitude > 0 && config.rope_magnitude <= 16)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "the RoPE settings give an attention factor of {}; expected above 0 and at most 16",
+        config.rope_magnitude);
   }
   if (std::isfinite(config.logit_multiplier)) return {};
   return MakeError(ErrorCode::kInvalidArgument, "the logit scale has no finite reciprocal");

@@ -108,9 +108,9 @@ std::string ComputeModelHash(const Checkpoint& checkpoint, std::span<const Model
 
   const ModelConfig& config = checkpoint.config;
   const ModelShape& shape = config.shape;
-  hasher.Add(shape.layer_count, shape.hidden_size, shape.feed_forward_size, shape.query_head_count,
-             shape.kv_head_count, shape.head_size, shape.vocabulary_size, shape.max_position_count,
-             shape.weight_bit_count);
+  hasher.Add(shape.layer_count, shape.hidden_size, shape.GetLayer(0).feed_forward_size,
+             shape.query_head_count, shape.kv_head_count, shape.head_size, shape.vocabulary_size,
+             shape.max_position_count, shape.weight_bit_count);
   hasher.Add(config.norm_epsilon, config.embedding_multiplier, config.attention_multiplier,
              config.residual_multiplier, config.logit_multiplier, config.has_qkv_bias,
              config.has_output_bias, config.has_qk_norm, config.has_tied_embeddings);
@@ -121,6 +121,16 @@ std::string ComputeModelHash(const Checkpoint& checkpoint, std::span<const Model
              tokenizer.pre_tokenizer.normalizes_to_nfc, tokenizer.pre_tokenizer.split_patterns,
              tokenizer.pre_tokenizer.ignores_merges, tokenizer.chat_template, tokenizer.bos_token,
              tokenizer.eos_token, tokenizer.end_of_sequence_tokens);
+
+  // These add nothing for a model of equal dense layers with plain RoPE.
+  const LayerShape plain_layer{.feed_forward_size = shape.GetLayer(0).feed_forward_size};
+  for (int index = 0; index < shape.layer_count; ++index) {
+    const LayerShape& layer = shape.GetLayer(index);
+    if (layer == plain_layer) continue;
+    hasher.Add(index, layer.feed_forward_size, layer.expert_count, layer.active_expert_count,
+               layer.has_rope);
+  }
+  if (config.rope_magnitude != 1) hasher.Add(config.rope_magnitude);
   return hasher.Finish();
 }
 

@@ -122,7 +122,7 @@ TEST_F(ModelFileTest, ReplacesACacheFileThatWasWrittenWithAFlippedBit) {
   ThreadPool pool(1);
   for (const void* address : std::initializer_list<const void*>{
            &weights.embedding.bytes.back(), weights.layers[1].feed_forward_norm.data(),
-           weights.layers[0].up.data + 2000, weights.output_norm.data(),
+           weights.layers[0].experts[0].up.data + 2000, weights.output_norm.data(),
            weights.output_head.data}) {
     std::vector<std::byte> bytes(weights.memory.begin(), weights.memory.end());
     bytes[static_cast<const std::byte*>(address) - weights.memory.data()] ^= std::byte{1};
@@ -266,7 +266,7 @@ TEST(RandomModelTest, DependsOnTheSeedButNotTheSpelling) {
 TEST(RandomModelTest, MatricesPreserveVariance) {
   const Checkpoint checkpoint = BuildRandomCheckpoint("llama-3.1-8b", {}).value();
   std::vector<float> row(14336);
-  checkpoint.layers[31].down.ReadRow(4095, row);
+  checkpoint.layers[31].experts[0].down.ReadRow(4095, row);
   double squared_norm = 0;
   for (const float value : row) squared_norm += value * value;
   EXPECT_NEAR(squared_norm, 1, 0.05);
@@ -281,10 +281,9 @@ TEST(RandomModelTest, GranitePresetHasThePublishedConfiguration) {
       "residual_multiplier": 0.22, "logits_scaling": 16.0, "tie_word_embeddings": true})")
                                    .value();
   const auto list_fields = [](const ModelConfig& config) {
-    return std::tuple(config.shape.layer_count, config.shape.hidden_size,
-                      config.shape.feed_forward_size, config.shape.vocabulary_size,
-                      config.GetQuerySize(), config.GetKvSize(), config.norm_epsilon,
-                      config.rope_frequencies, config.embedding_multiplier,
+    return std::tuple(config.shape.layer_count, config.shape.hidden_size, config.shape.GetLayer(39),
+                      config.shape.vocabulary_size, config.GetQuerySize(), config.GetKvSize(),
+                      config.norm_epsilon, config.rope_frequencies, config.embedding_multiplier,
                       config.attention_multiplier, config.residual_multiplier,
                       config.logit_multiplier, config.has_tied_embeddings);
   };

@@ -35,13 +35,18 @@ Specification SpecifyGranite33(const ModelShape& shape, float logits_scaling) {
 }
 
 const std::map<std::string_view, Specification>& GetPresets() {
-  // Layers, hidden, feed-forward, query heads, KV heads, head size, vocabulary and positions.
+  // Layers, hidden, layer pattern, query heads, KV heads, head size, vocabulary and positions.
   static const std::map<std::string_view, Specification> kPresets = {
-      {"tiny", {{{"", 2, 128, 256, 4, 2, 64, 258, 32768}}}},
-      {"granite-3.3-2b", SpecifyGranite33({"", 40, 2048, 8192, 32, 8, 64, 49159, 131072}, 8)},
-      {"granite-3.3-8b", SpecifyGranite33({"", 40, 4096, 12800, 32, 8, 128, 49159, 131072}, 16)},
-      {"granite-4.0-350m", {{{"", 28, 1024, 2048, 16, 4, 64, 100352, 32768}}}},
-      {"llama-3.1-8b", {{{"", 32, 4096, 14336, 32, 8, 128, 128256, 131072}}}}};
+      {"tiny", {{{"", 2, 128, {{256}}, 4, 2, 64, 258, 32768}}}},
+      {"granite-3.3-2b", SpecifyGranite33({"", 40, 2048, {{8192}}, 32, 8, 64, 49159, 131072}, 8)},
+      {"granite-3.3-8b",
+       SpecifyGranite33({"", 40, 4096, {{12800}}, 32, 8, 128, 49159, 131072}, 16)},
+      {"granite-4.0-350m", {{{"", 28, 1024, {{2048}}, 16, 4, 64, 100352, 32768}}}},
+      {"llama-3.1-8b", {{{"", 32, 4096, {{14336}}, 32, 8, 128, 128256, 131072}}}},
+      {"qwen3-30b-a3b",
+       {.config = {{"", 48, 2048, {{768, 128, 8}}, 32, 4, 128, 151936, 40960}},
+        .rope_theta = 1e6,
+        .has_qk_norm = 1}}};
   return kPresets;
 }
 
@@ -51,9 +56,12 @@ Status ApplyOverride(std::string_view key, std::string_view value, Specification
     return {};
   }
   ModelShape& shape = specification.config.shape;
+  LayerShape& layer = shape.layer_pattern.front();
   const std::map<std::string_view, int*> targets = {{"layers", &shape.layer_count},
                                                     {"hidden", &shape.hidden_size},
-                                                    {"feed_forward", &shape.feed_forward_size},
+                                                    {"feed_forward", &layer.feed_forward_size},
+                                                    {"experts", &layer.expert_count},
+                                                    {"active_experts", &layer.active_expert_count},
                                                     {"heads", &shape.query_head_count},
                                                     {"kv_heads", &shape.kv_head_count},
                                                     {"head_size", &shape.head_size},

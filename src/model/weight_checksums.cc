@@ -61,8 +61,11 @@ bool AreAllWeightsIntact(ThreadPool& pool, const ModelWeights& weights) {
   std::atomic<bool> is_intact = std::ranges::equal(checksums, weights.checksums);
   std::vector<PackedMatrix> matrices = {weights.output_head};
   for (const LayerWeights& layer : weights.layers) {
-    matrices.insert(matrices.end(),
-                    {layer.qkv, layer.attention_output, layer.gate, layer.up, layer.down});
+    matrices.insert(matrices.end(), {layer.qkv, layer.attention_output});
+    if (layer.router.data != nullptr) matrices.push_back(layer.router);
+    for (const FeedForwardWeights& expert : layer.experts) {
+      matrices.insert(matrices.end(), {expert.gate, expert.up, expert.down});
+    }
   }
   pool.ParallelFor(std::ssize(matrices), [&](int index) {
     if (!matrices[index].IsIntact()) is_intact = false;

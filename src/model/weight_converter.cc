@@ -52,7 +52,7 @@ WeightConverter::WeightConverter(const Checkpoint& checkpoint, WeightFormat form
   for (size_t index = 0; index < checkpoint.layers.size(); ++index) {
     const LayerTensors& source = checkpoint.layers[index];
     LayerWeights& layer = weights.layers[index];
-    const ChannelScales& scales = channel_scales_[index];
+    ChannelScales& scales = channel_scales_[index];
     AddVector({{&source.attention_norm, 0, &scales.attention_input}}, layer.attention_norm);
     AddMatrix({{&source.query, head_size}, {&source.key, head_size}, {&source.value}}, format,
               layer.qkv, &scales.attention_input);
@@ -65,9 +65,19 @@ WeightConverter::WeightConverter(const Checkpoint& checkpoint, WeightFormat form
     AddVector({{&source.attention_output_bias}}, layer.attention_output_bias);
     AddVector({{&source.feed_forward_norm, 0, &scales.feed_forward_input}},
               layer.feed_forward_norm);
-    AddMatrix({{&source.gate}}, format, layer.gate, &scales.feed_forward_input);
-    AddMatrix({{&source.up, 0, &scales.down_input}}, format, layer.up, &scales.feed_forward_input);
-    AddMatrix({{&source.down}}, format, layer.down, &scales.down_input);
+    if (!source.router.shape.empty()) {
+      AddMatrix({{&source.router}}, WeightFormat::kInt8, layer.router, &scales.feed_forward_input);
+    }
+    layer.experts.resize(source.experts.size());
+    scales.down_inputs.resize(source.experts.size());
+    for (size_t expert = 0; expert < source.experts.size(); ++expert) {
+      const auto& [gate, up, down] = source.experts[expert];
+      const std::vector<float>* down_input = &scales.down_inputs[expert];
+      AddMatrix({{&gate}}, format, layer.experts[expert].gate, &scales.feed_forward_input);
+      AddMatrix({{&up, 0, down_input}}, format, layer.experts[expert].up,
+                &scales.feed_forward_input);
+      AddMatrix({{&down}}, format, layer.experts[expert].down, down_input);
+    }
   }
   AddVector({{&checkpoint.output_norm}}, weights.output_norm);
   AddMatrix({{&checkpoint.output_head}}, WeightFormat::kInt8, weights.output_head);
@@ -94,7 +104,11 @@ Status WeightConverter::Allocate() {
 
 Status WeightConverter::Convert(ThreadPool& pool) {
   for (size_t index = 0; index < channel_scales_.size(); ++index) {
-    channel_scales_[index] = ComputeChannelScales(pool, checkpoint_.layers[index]);
+    ChannelScales scales = ComputeChannelScales(pool, checkpoint_.layers[index]);
+    channel_scales_[index].attention_input = std::move(scales.attention_input);
+    channel_scales_[index].feed_forward_input = std::move(scales.feed_forward_input);
+    // The sections point to the elements.
+    std::ranges::move(scales.down_inputs, channel_scales_[index].down_inputs.begin());
   }
   for (const Section& section : sections_) {
     std::byte* data = &weights_.memory[section.offset];

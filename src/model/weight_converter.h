@@ -16,8 +16,8 @@ namespace seqsplit {
 // Lays out a checkpoint's weights in one buffer, and converts them. Not thread-safe.
 class WeightConverter {
  public:
-  // The layers' matrices get `format`; the output head is always int8. Sets every view of `weights`
-  // in Allocate. Both references must outlive this object.
+  // The layers' matrices get `format`; routers and the output head are always int8. Sets every view
+  // of `weights` in Allocate. Both references must outlive this object.
   WeightConverter(const Checkpoint& checkpoint, WeightFormat format, ModelWeights& weights);
 
   size_t GetByteCount() const { return byte_count_; }

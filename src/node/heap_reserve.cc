@@ -41,9 +41,8 @@ std::vector<uintptr_t> ListNextBlocks(size_t block_count) {
 }  // namespace
 
 int64_t ComputeHeapReserveBytes(const ModelShape& shape, int64_t budget_bytes) {
-  return std::min(
-      kReservedTokenCount * shape.layer_count * shape.kv_head_count * 2 * shape.head_size,
-      budget_bytes / kBudgetDivisor);
+  return std::min(kReservedTokenCount * shape.GetTotalKvHeadCount() * 2 * shape.head_size,
+                  budget_bytes / kBudgetDivisor);
 }
 
 bool PrefaultHeap(int64_t byte_count, const std::function<bool()>& should_stop) {

@@ -48,7 +48,7 @@ CompressionSettings BuildCompressionSettings(std::span<const double> head_scores
 }
 
 CalibrationTable BorrowCalibrationTable(CalibrationTable source, const ModelShape& shape) {
-  const auto resample = [head_count = shape.layer_count * shape.kv_head_count](auto& values) {
+  const auto resample = [head_count = shape.GetTotalKvHeadCount()](auto& values) {
     const auto source_values = values;
     values.resize(source_values.empty() ? 0 : head_count);
     for (size_t head = 0; head < values.size(); ++head) {

@@ -7,25 +7,9 @@
 #include <cstdint>
 
 #include "plan/context.h"
-#include "plan/model_shape.h"
-#include "plan/plan.h"
+#include "plan/sequence_layout.h"
 
 namespace seqsplit {
-
-// What a chunk holds for one KV head of one block.
-struct BlockEncoding {
-  enum class Role : uint8_t { kAbsent, kMeans, kRetrievalRows, kPrefixRows, kHaloRows, kSliceRows };
-
-  Role role = Role::kAbsent;
-  // 0: segment means only. Below kCacheBitCount: the means, and each row's difference from its
-  // mean.
-  int row_bit_count = 0;
-  int segment_token_count = kBlockTokenCount;
-};
-
-// `head_index` is layer * kv_head_count + kv_head. `position` is the block's first position.
-BlockEncoding SelectBlockEncoding(const CompressionSettings& compression, ContextKind kind,
-                                  int head_index, int position);
 
 // Returns the size of the keys and the values of one KV head of one block, with their checksum.
 int ComputeEncodedBlockSize(const BlockEncoding& encoding, int head_size);
@@ -45,11 +29,9 @@ struct ChunkSize {
 
 // Returns the exact size of one layer's chunk of `span`. The time does not depend on the span's
 // length.
-ChunkSize ComputeChunkSize(const ModelShape& shape, const CompressionSettings& compression,
-                           const ContextSpan& span, int layer);
+ChunkSize ComputeChunkSize(const SequenceLayout& layout, const ContextSpan& span, int layer);
 
 // Returns the sum of ComputeChunkSize over all layers.
-ChunkSize ComputeSpanSize(const ModelShape& shape, const CompressionSettings& compression,
-                          const ContextSpan& span);
+ChunkSize ComputeSpanSize(const SequenceLayout& layout, const ContextSpan& span);
 
 }  // namespace seqsplit

@@ -38,13 +38,13 @@ TEST(ChunkLayoutTest, CountsBytesByKindOfRow) {
   constexpr int kCacheBlockBytes = 2 * 64 * 68 + 4;
   constexpr int kMeanBlockBytes = 2 * 4 * 68 + 4;
   constexpr int kFiveBitBlockBytes = kMeanBlockBytes + 2 * 64 * 42;
-  EXPECT_EQ(ComputeSpanSize(kShape, kPlan.compression, {kSummary, {0, 256}}),
+  EXPECT_EQ(ComputeSpanSize({kShape, kPlan.compression}, {kSummary, {0, 256}}),
             (ChunkSize{.mean_bytes = 2 * kMeanBlockBytes,
                        .retrieval_bytes = kCacheBlockBytes + 3 * kFiveBitBlockBytes,
                        .prefix_bytes = 2 * kCacheBlockBytes}));
-  EXPECT_EQ(ComputeSpanSize(kShape, kPlan.compression, {kHalo, {64, 192}}),
+  EXPECT_EQ(ComputeSpanSize({kShape, kPlan.compression}, {kHalo, {64, 192}}),
             ChunkSize{.halo_bytes = kCacheBlockBytes});
-  EXPECT_EQ(ComputeChunkSize(kShape, kPlan.compression, {kRows, {256, 384}}, 0),
+  EXPECT_EQ(ComputeChunkSize({kShape, kPlan.compression}, {kRows, {256, 384}}, 0),
             ChunkSize{.slice_row_bytes = 4 * kCacheBlockBytes});
 }
 

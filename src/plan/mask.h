@@ -2,8 +2,7 @@
 
 #include <optional>
 
-#include "plan/chunk_layout.h"
-#include "plan/plan.h"
+#include "plan/sequence_layout.h"
 
 namespace seqsplit {
 
@@ -19,7 +18,7 @@ struct BlockLocation {
 class HeadMask {
  public:
   // `head_index` is as in CompressionSettings::heads. `begin` is a block boundary.
-  HeadMask(const Plan& plan, int head_index, int begin);
+  HeadMask(const ModelShape& shape, const Plan& plan, int head_index, int begin);
 
   int GetBlockCount() const;
 
@@ -31,12 +30,10 @@ class HeadMask {
   std::optional<BlockLocation> LocateBlock(const BlockEncoding& encoding, int position) const;
 
  private:
-  int GetRecentBlockCount() const { return (begin_ - means_.end) / kBlockTokenCount; }
-  int GetMeanCount() const { return means_.GetLength() / segment_token_count_; }
+  int GetRecentBlockCount() const { return (begin_ - rows_.means.end) / kBlockTokenCount; }
 
   int begin_;
-  TokenRange means_;
-  int segment_token_count_ = 1;
+  HeadRows rows_;
 };
 
 }  // namespace seqsplit

@@ -108,24 +108,26 @@ BlockRows EncodeBlockRows(const Plan& plan, int position, const std::vector<uint
 }  // namespace
 
 const PlannerSettings& GetFakeModel(std::string_view model_hash) {
-  static const PlannerSettings kSmall = BuildFakeModel({.model_hash = std::string(kSmallModelHash),
-                                                        .layer_count = 4,
-                                                        .hidden_size = 512,
-                                                        .feed_forward_size = 2048,
-                                                        .query_head_count = 4,
-                                                        .kv_head_count = 2,
-                                                        .head_size = 32,
-                                                        .vocabulary_size = 1000,
-                                                        .max_position_count = 32768});
-  static const PlannerSettings kLarge = BuildFakeModel({.model_hash = std::string(kLargeModelHash),
-                                                        .layer_count = 40,
-                                                        .hidden_size = 4096,
-                                                        .feed_forward_size = 12800,
-                                                        .query_head_count = 32,
-                                                        .kv_head_count = 8,
-                                                        .head_size = 128,
-                                                        .vocabulary_size = 49159,
-                                                        .max_position_count = 131072});
+  static const PlannerSettings kSmall =
+      BuildFakeModel({.model_hash = std::string(kSmallModelHash),
+                      .layer_count = 4,
+                      .hidden_size = 512,
+                      .layer_pattern = {{.feed_forward_size = 2048}},
+                      .query_head_count = 4,
+                      .kv_head_count = 2,
+                      .head_size = 32,
+                      .vocabulary_size = 1000,
+                      .max_position_count = 32768});
+  static const PlannerSettings kLarge =
+      BuildFakeModel({.model_hash = std::string(kLargeModelHash),
+                      .layer_count = 40,
+                      .hidden_size = 4096,
+                      .layer_pattern = {{.feed_forward_size = 12800}},
+                      .query_head_count = 32,
+                      .kv_head_count = 8,
+                      .head_size = 128,
+                      .vocabulary_size = 49159,
+                      .max_position_count = 131072});
   static const PlannerSettings kCompressedLarge = BuildCompressedModel(kLarge);
   if (model_hash == kCompressedLargeModelHash) return kCompressedLarge;
   return model_hash == kLargeModelHash ? kLarge : kSmall;
@@ -144,7 +146,7 @@ uint64_t ApplyLayer(uint64_t state, uint64_t context_sum) {
 }
 
 int64_t ComputeBlockSize(const Plan& plan, ContextKind kind, int position, int layer) {
-  const int64_t size = ComputeChunkSize(GetFakeModel(plan.model_hash).model, plan.compression,
+  const int64_t size = ComputeChunkSize({GetFakeModel(plan.model_hash).model, plan.compression},
                                         {kind, {position, position + kBlockTokenCount}}, layer)
                            .GetTotalBytes();
   return size == 0 ? 0 : std::max<int64_t>(size / GetChunkScale(plan.model_hash), sizeof(uint64_t));

@@ -18,6 +18,10 @@ constexpr char kGpt2Pattern[] =
 constexpr char kLlama3Pattern[] =
     R"((?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3})"
     R"(| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+)";
+constexpr char kTekkenPattern[] =
+    R"([^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+|)"
+    R"([^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*|)"
+    R"(\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+)";
 constexpr char kQwen2Pattern[] = R"((?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N})"
                                  R"(| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+)";
 constexpr char kDigitPattern[] = R"(\p{N})";
@@ -240,8 +244,12 @@ Result<TokenizerData> ReadTokenizerData(const std::filesystem::path& model_direc
 }
 
 Result<PreTokenizer> GetNamedPreTokenizer(std::string_view name) {
-  if (name == "llama3" || name == "llama-v3" || name == "llama-bpe") {
+  // llama.cpp labels Llama 3's vocabulary "smaug-bpe" in SmolLM3 and in some fine-tuned models.
+  if (name == "llama3" || name == "llama-v3" || name == "llama-bpe" || name == "smaug-bpe") {
     return PreTokenizer{.split_patterns = {kLlama3Pattern}, .ignores_merges = true};
+  }
+  if (name == "tekken") {  // Mistral.
+    return PreTokenizer{.split_patterns = {kTekkenPattern}, .ignores_merges = true};
   }
   if (name == "dbrx") return PreTokenizer{.split_patterns = {kLlama3Pattern}};  // Granite 4.
   if (name == "qwen2" || name == "deepseek-r1-qwen") {

@@ -46,9 +46,9 @@ bool RunRecord(std::string_view input) {
   const Plan plan = DecodePlan(record->header.plan());
   const ModelShape& shape = GetModel().config.shape;
   const int token_count = plan.slices.empty() ? 0 : plan.slices.back().end;
-  if (!ValidatePlan(plan, token_count, shape.layer_count * shape.kv_head_count)) return false;
+  if (!ValidatePlan(plan, token_count, shape.GetTotalKvHeadCount())) return false;
   for (const ContextSpan& span : ListRequiredContext(plan, plan.slices.back().begin)) {
-    CheckInvariant(ComputeSpanSize(shape, plan.compression, span).GetTotalBytes() >= 0);
+    CheckInvariant(ComputeSpanSize({shape, plan.compression}, span).GetTotalBytes() >= 0);
   }
   return true;
 }
@@ -79,7 +79,8 @@ bool RunChunk(std::string_view input) {
   if (input.empty() || !ValidatePlan(plan, plan.slices.back().end, 4)) return false;
   KvCache cache(runtime, plan, 320);
   for (const ContextSpan& span : ListRequiredContext(plan, cache.GetBegin())) {
-    const size_t size = ComputeChunkSize(runtime.shape, plan.compression, span, 0).GetTotalBytes();
+    const size_t size =
+        ComputeChunkSize({runtime.shape, plan.compression}, span, 0).GetTotalBytes();
     CheckInvariant(!cache.ImportChunk(span, 0, ShareBytes(RepeatBytes(input, size + 1))));
     CheckInvariant(cache.ImportChunk(span, 0, ShareBytes(RepeatBytes(input, size))).has_value());
   }

@@ -32,7 +32,7 @@ class SyntheticModel {
     ModelConfig& config = model_.config;
     config.shape = {.layer_count = 2,
                     .hidden_size = kHiddenSize,
-                    .feed_forward_size = kFeedForwardSize,
+                    .layer_pattern = {{.feed_forward_size = kFeedForwardSize}},
                     .query_head_count = 2 * variant.group_size,
                     .kv_head_count = 2,
                     .head_size = variant.head_size,
@@ -57,9 +57,9 @@ class SyntheticModel {
                                 .key_norm = AddVector(head_norm_size),
                                 .attention_output = AddMatrix(kHiddenSize, config.GetQuerySize()),
                                 .feed_forward_norm = AddVector(kHiddenSize),
-                                .gate = AddMatrix(kFeedForwardSize, kHiddenSize),
-                                .up = AddMatrix(kFeedForwardSize, kHiddenSize),
-                                .down = AddMatrix(kHiddenSize, kFeedForwardSize)});
+                                .experts = {{.gate = AddMatrix(kFeedForwardSize, kHiddenSize),
+                                             .up = AddMatrix(kFeedForwardSize, kHiddenSize),
+                                             .down = AddMatrix(kHiddenSize, kFeedForwardSize)}}});
     }
     weights.output_norm = AddVector(kHiddenSize);
     weights.output_head = AddMatrix(kVocabularySize, kHiddenSize);

@@ -18,9 +18,10 @@ constexpr double kAttentionMemoryEfficiency = 0.8;
 // A row's two scales and the sums that the kernels precompute.
 constexpr int kRowOverheadBytes = 20;
 
-int CountAttendedRows(const Plan& plan, int head_index, int position) {
+int CountAttendedRows(const ModelShape& shape, const Plan& plan, int head_index, int position) {
   const int offset = position % kBlockTokenCount;
-  return HeadMask(plan, head_index, position - offset).GetBlockCount() * kBlockTokenCount + offset;
+  return HeadMask(shape, plan, head_index, position - offset).GetBlockCount() * kBlockTokenCount +
+         offset;
 }
 
 int GetRowByteCount(const ModelShape& shape) { return 2 * shape.head_size + kRowOverheadBytes; }
@@ -65,13 +66,14 @@ class LayerTimes {
 
   std::vector<int> ListHeads(int layer) const {
     std::vector<int> heads(shape_.kv_head_count);
-    std::iota(heads.begin(), heads.end(), layer * shape_.kv_head_count);
+    std::iota(heads.begin(), heads.end(), shape_.GetHeadIndex(layer, 0));
     return heads;
   }
 
   // The mean over the queries.
   double CountRows(int head_index) const {
-    return CountAttendedRows(work_.plan, head_index, (work_.range.begin + work_.range.end) / 2);
+    return CountAttendedRows(shape_, work_.plan, head_index,
+                             (work_.range.begin + work_.range.end) / 2);
   }
 
   // Returns the split of one layer in which the server takes `remote_heads`.
@@ -149,7 +151,8 @@ HeadSplit BuildEvenHeadSplit(const Planner& planner, const AttentionWork& work,
 int64_t CountAttendedBytes(const ModelShape& shape, const Plan& plan, const std::vector<int>& heads,
                            int position) {
   int64_t row_count = 0;
-  for (const int head_index : heads) row_count += CountAttendedRows(plan, head_index, position);
+  for (const int head_index : heads)
+    row_count += CountAttendedRows(shape, plan, head_index, position);
   return row_count * GetRowByteCount(shape);
 }
 

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kMaxControlMessageBytes = size_t{64} << 10;
 
 bool IsValidRequest(const ModelShape& model, const wire::HeadLease& request, const Plan& plan) {
-  const int head_count = model.layer_count * model.kv_head_count;
+  const int head_count = model.GetTotalKvHeadCount();
   return plan.model_hash == model.model_hash &&
          ValidatePlan(plan, request.header().prompt_tokens_size(), head_count) &&
          request.begin() >= 0 && request.begin() <= request.end() &&

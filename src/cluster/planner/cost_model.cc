@@ -1,6 +1,7 @@
 #include "cluster/planner/cost_model.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "plan/chunk_layout.h"
@@ -21,14 +22,16 @@ constexpr double kWeightReadTokenCount = 32;
 // The scales, bias and checksum of a row of one head in the engine's cache; see KvBlockHeader.
 constexpr double kCacheRowHeaderBytes = 24;
 
-double CountLayerWeights(const ModelShape& shape) {
-  const double attention_width =
-      2.0 * (shape.query_head_count + shape.kv_head_count) * shape.head_size;
-  return (attention_width + 3.0 * shape.feed_forward_size) * shape.hidden_size;
+double CountProjectionWeights(const ModelShape& shape) {
+  return (shape.query_head_count + 2.0 * shape.kv_head_count) * shape.head_size * shape.hidden_size;
 }
 
-double SumOperations(const LayerOperations& operations) {
-  return operations.before_send + operations.before_receive + operations.after_receive;
+// Returns the weights of the attention output, the router and `expert_count` experts.
+double CountWeightsAfterAttention(const ModelShape& shape, const LayerShape& layer,
+                                  double expert_count) {
+  return (shape.query_head_count * shape.head_size + (layer.HasRouter() ? layer.expert_count : 0) +
+          3 * expert_count * layer.feed_forward_size) *
+         shape.hidden_size;
 }
 
 }  // namespace
@@ -38,6 +41,8 @@ CostModel::LayerProfile& CostModel::LayerProfile::operator+=(const LayerProfile&
   window_share += other.window_share;
   quantized_share += other.quantized_share;
   prefix_extra_bytes += other.prefix_extra_bytes;
+  feed_forward_operations += other.feed_forward_operations;
+  expert_read_operations += other.expert_read_operations;
   for (size_t kind = 0; kind < bytes_per_token.size(); ++kind) {
     bytes_per_token[kind] += other.bytes_per_token[kind];
   }
@@ -49,17 +54,13 @@ CostModel::CostModel(const ModelShape& shape, const CompressionSettings& compres
       halo_token_count_(compression.halo_token_count) {
   for (int layer = 0; layer < shape.layer_count; ++layer) {
     total_without_last_ = total_;
-    total_ += layers_.emplace_back(BuildLayerProfile(shape, compression, layer));
+    total_ += layers_.emplace_back(BuildLayerProfile({shape, compression}, layer));
   }
   const double kv_value_count = 2.0 * shape.kv_head_count * shape.head_size;
   const double projected_value_count = kv_value_count + shape.query_head_count * shape.head_size;
-  const double projection_weight_count = projected_value_count * shape.hidden_size;
   projection_operations_ =
-      2 * projection_weight_count +
+      2 * CountProjectionWeights(shape) +
       kElementwiseOperationsPerValue * (shape.hidden_size + projected_value_count);
-  feed_forward_operations_ =
-      2 * (CountLayerWeights(shape) - projection_weight_count) +
-      kElementwiseOperationsPerValue * (2.0 * shape.hidden_size + shape.feed_forward_size);
   attention_operations_per_row_ =
       shape.query_head_count *
       (4 * kAttentionProductWeight * shape.head_size + kSoftmaxOperationsPerScore);
@@ -74,26 +75,33 @@ CostModel::CostModel(const ModelShape& shape, const CompressionSettings& compres
       shape.layer_count * (kv_value_count + kCacheRowHeaderBytes * shape.kv_head_count);
 }
 
-CostModel::LayerProfile CostModel::BuildLayerProfile(const ModelShape& shape,
-                                                     const CompressionSettings& compression,
-                                                     int layer) {
+CostModel::LayerProfile CostModel::BuildLayerProfile(const SequenceLayout& layout, int layer) {
+  const ModelShape& shape = layout.GetShape();
+  const LayerShape& layer_shape = shape.GetLayer(layer);
+  const double active_count = layer_shape.active_expert_count;
+  const double active_weight_count = CountWeightsAfterAttention(shape, layer_shape, active_count);
   LayerProfile profile;
-  for (int head = 0; head < shape.kv_head_count; ++head) {
-    const HeadCompression settings = compression.heads.empty()
-                                         ? HeadCompression{}
-                                         : compression.heads[layer * shape.kv_head_count + head];
-    const double share = settings.row_bit_count == 0 ? 1.0 / settings.segment_token_count : 1.0;
+  profile.feed_forward_operations =
+      2 * active_weight_count +
+      kElementwiseOperationsPerValue *
+          (shape.hidden_size + active_count * (shape.hidden_size + layer_shape.feed_forward_size));
+  profile.expert_read_operations =
+      2 * kWeightReadTokenCount *
+      (CountWeightsAfterAttention(shape, layer_shape, layer_shape.expert_count) -
+       active_weight_count);
+
+  const int prefix_end = layout.GetPrefixEnd();
+  for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
+    const BlockEncoding encoding = layout.SelectBlockEncoding(
+        ContextKind::kSummary, shape.GetHeadIndex(layer, kv_head), prefix_end);
+    const double share = 1.0 * encoding.GetRowCount() / kBlockTokenCount;
     profile.attended_share += share / shape.kv_head_count;
     profile.window_share += (1 - share) / shape.kv_head_count;
-    if (settings.row_bit_count != 0 && settings.row_bit_count != kCacheBitCount) {
-      profile.quantized_share += 1.0 / shape.kv_head_count;
-    }
+    if (encoding.HasQuantizedRows()) profile.quantized_share += 1.0 / shape.kv_head_count;
   }
   const auto count_bytes = [&](ContextKind kind, TokenRange range) {
-    return static_cast<double>(
-        ComputeChunkSize(shape, compression, {kind, range}, layer).GetTotalBytes());
+    return static_cast<double>(ComputeChunkSize(layout, {kind, range}, layer).GetTotalBytes());
   };
-  const int prefix_end = std::max(compression.prefix_token_count, kBlockTokenCount);
   for (const ContextKind kind : {ContextKind::kSummary, ContextKind::kHalo, ContextKind::kRows}) {
     profile.bytes_per_token[std::to_underlying(kind)] =
         count_bytes(kind, {prefix_end, prefix_end + kBlockTokenCount}) / kBlockTokenCount;
@@ -123,7 +131,8 @@ LayerOperations CostModel::CountWholeLayers(const TaskExtent& task, const LayerP
                          token_count * (profile.attended_share * copy_operations_per_row_ +
                                         quantization_operations),
           .before_receive = token_count * own_row_count * attention_operations_per_row_,
-          .after_receive = linear_token_count * feed_forward_operations_ +
+          .after_receive = (token_count + kWeightReadTokenCount) * profile.feed_forward_operations +
+                           profile.expert_read_operations +
                            input_row_count * (token_count * attention_operations_per_row_ +
                                               copy_operations_per_row_) +
                            task.slice_begin * quantization_operations};
@@ -137,7 +146,7 @@ LayerOperations CostModel::CountLayerOperations(const TaskExtent& task, int laye
 }
 
 double CostModel::CountOperations(const TaskExtent& task) const {
-  return SumOperations(CountWholeLayers(task, total_without_last_, GetLayerCount() - 1)) +
+  return CountWholeLayers(task, total_without_last_, GetLayerCount() - 1).GetTotal() +
          CountWholeLayers(task, layers_.back(), 1).before_send;
 }
 
@@ -198,10 +207,17 @@ int CostModel::GetMinSliceTokenCount() const {
   return std::max({prefix_token_count_, halo_token_count_, kBlockTokenCount});
 }
 
-double CountDecodeWeightBytes(const ModelShape& shape) {
-  return (shape.layer_count * CountLayerWeights(shape) +
-          static_cast<double>(shape.vocabulary_size) * shape.hidden_size) *
-         shape.weight_bit_count / 8;
+double CountDecodeWeightBytes(const ModelShape& shape, int session_count) {
+  double weight_count = static_cast<double>(shape.vocabulary_size) * shape.hidden_size;
+  for (int index = 0; index < shape.layer_count; ++index) {
+    const LayerShape& layer = shape.GetLayer(index);
+    const double unused_share =
+        std::pow(1 - 1.0 * layer.active_expert_count / layer.expert_count, session_count);
+    weight_count +=
+        CountProjectionWeights(shape) +
+        CountWeightsAfterAttention(shape, layer, (1 - unused_share) * layer.expert_count);
+  }
+  return weight_count * shape.weight_bit_count / 8;
 }
 
 }  // namespace seqsplit

@@ -7,6 +7,7 @@
 #include "plan/context.h"
 #include "plan/model_shape.h"
 #include "plan/plan.h"
+#include "plan/sequence_layout.h"
 
 namespace seqsplit {
 
@@ -29,6 +30,8 @@ struct LayerOperations {
   double before_send = 0;     // The projection, and the encoding of the task's chunks.
   double before_receive = 0;  // Attention to the task's own rows.
   double after_receive = 0;   // Attention to its inputs, and the feed-forward network.
+
+  double GetTotal() const { return before_send + before_receive + after_receive; }
 };
 
 // The operations, bytes and memory of tasks under one model and one compression. Operations are
@@ -81,19 +84,20 @@ class CostModel {
   int GetMinSliceTokenCount() const;
 
  private:
-  // Means over the layer's KV heads, or sums of those over layers.
+  // Of one layer, or sums over layers. Shares are means over a layer's KV heads.
   struct LayerProfile {
     double attended_share = 0;
     double quantized_share = 0;               // Of the rows, which are sent below cache precision.
     double window_share = 0;                  // Of the prefix and halo rows, beyond attended_share.
     std::array<double, 3> bytes_per_token{};  // Indexed by ContextKind.
     double prefix_extra_bytes = 0;
+    double feed_forward_operations = 0;  // For one token, with the attention output's projection.
+    double expert_read_operations = 0;   // Of reading the experts that one token does not use.
 
     LayerProfile& operator+=(const LayerProfile& other);
   };
 
-  static LayerProfile BuildLayerProfile(const ModelShape& shape,
-                                        const CompressionSettings& compression, int layer);
+  static LayerProfile BuildLayerProfile(const SequenceLayout& layout, int layer);
   static double EstimateBytes(const LayerProfile& profile, const ContextSpan& span);
   double GetBytesPerToken(ContextKind kind) const;
   double CountInputRows(const TaskExtent& task, const LayerProfile& profile, int layer_count) const;
@@ -108,7 +112,6 @@ class CostModel {
   int halo_token_count_;
   // For one token in one layer.
   double projection_operations_;
-  double feed_forward_operations_;
   double attention_operations_per_row_;
   double copy_operations_per_row_;
   double quantization_operations_per_row_;
@@ -117,7 +120,8 @@ class CostModel {
   double cache_bytes_per_token_;  // Of all layers.
 };
 
-// Returns the bytes of weights that one decode step reads.
-double CountDecodeWeightBytes(const ModelShape& shape);
+// Returns the bytes of weights that one decode step reads, if each of its sessions selects experts
+// uniformly at random.
+double CountDecodeWeightBytes(const ModelShape& shape, int session_count = 1);
 
 }  // namespace seqsplit

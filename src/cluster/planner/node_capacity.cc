@@ -101,11 +101,22 @@ double PredictLinkShare(std::span<const NodeCapacity> nodes) {
   return std::lerp(1.0, kLoadedLinkShare, std::min(load, 1.0));
 }
 
+// More sessions select more experts, until they read nearly all of them.
+std::vector<double> ListDecodeWeightBytes(const ModelShape& shape) {
+  constexpr double kMinGrowthFactor = 1.001;
+  std::vector<double> byte_counts = {CountDecodeWeightBytes(shape)};
+  for (int session_count = 2;; ++session_count) {
+    const double byte_count = CountDecodeWeightBytes(shape, session_count);
+    if (byte_count <= kMinGrowthFactor * byte_counts.back()) return byte_counts;
+    byte_counts.push_back(byte_count);
+  }
+}
+
 }  // namespace
 
 DecodeModel::DecodeModel(const ModelShape& shape, double attended_share)
-    : weight_bytes_(CountDecodeWeightBytes(shape)),
-      operations_per_session_(2 * weight_bytes_ * 8 / shape.weight_bit_count),
+    : weight_bytes_(ListDecodeWeightBytes(shape)),
+      operations_per_session_(2 * weight_bytes_.front() * 8 / shape.weight_bit_count),
       bytes_per_context_token_(CostModel(shape, {}).GetRowBytesPerToken() * attended_share),
       fixed_seconds_(kDecodeSecondsPerLayer * shape.layer_count) {}
 
@@ -115,8 +126,10 @@ double DecodeModel::PredictStepSeconds(const NodeView& node, int session_count,
   const double bytes_per_second =
       kDecodeMemoryEfficiency *
       GetOrDefault(node.memory_bytes_per_second, kDefaultMemoryBytesPerSecond);
+  const double weight_bytes =
+      weight_bytes_[std::min<size_t>(session_count, weight_bytes_.size()) - 1];
   const double linear_seconds =
-      std::max(weight_bytes_ / bytes_per_second,
+      std::max(weight_bytes / bytes_per_second,
                session_count * operations_per_session_ / GetOperationRate(node));
   return node.decode_time_factor *
          (fixed_seconds_ + linear_seconds +

@@ -24,7 +24,8 @@ class DecodeModel {
   double GetBytesPerContextToken() const { return bytes_per_context_token_; }
 
  private:
-  double weight_bytes_;
+  std::vector<double>
+      weight_bytes_;  // Of a step with 1, 2, ... sessions. The last is for any more.
   double operations_per_session_;
   double bytes_per_context_token_;
   double fixed_seconds_;

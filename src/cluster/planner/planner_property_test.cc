@@ -50,8 +50,8 @@ class PlannerPropertyTest : public ::testing::Test {
     if (!proposal) return std::nullopt;
     const PlannerSettings& settings = planner.GetSettings();
     const Plan& plan = proposal->plan;
-    const Status status = ValidatePlan(plan, request.prompt_token_count,
-                                       settings.model.layer_count * settings.model.kv_head_count);
+    const Status status =
+        ValidatePlan(plan, request.prompt_token_count, settings.model.GetTotalKvHeadCount());
     EXPECT_TRUE(status) << status.error().message;
     std::optional<double> accuracy;
     if (IsLossless(plan.compression)) accuracy = 1;

@@ -69,8 +69,42 @@ TEST(CostModelTest, TotalsEqualTheSumOfLayersAndTheChunkLayout) {
                                  {ContextKind::kHalo, {1792, 2048}},
                                  {ContextKind::kRows, {0, 640}}}) {
     EXPECT_NEAR(model.EstimateSpanBytes(span),
-                ComputeSpanSize(settings.model, compression, span).GetTotalBytes(), 1);
+                ComputeSpanSize({settings.model, compression}, span).GetTotalBytes(), 1);
   }
+}
+
+TEST(CostModelTest, ComputesTheActiveExpertsAndReadsTheSelectedOnes) {
+  const ModelShape dense_shape = MakeSmallShape();
+  ModelShape shape = dense_shape;
+  shape.layer_pattern = {{.feed_forward_size = 256, .expert_count = 64, .active_expert_count = 8}};
+  const auto compute_ratio = [&](int token_count) {
+    const TaskExtent task{{0, token_count}};
+    return CostModel(shape, {}).CountOperations(task) /
+           CostModel(dense_shape, {}).CountOperations(task);
+  };
+  EXPECT_NEAR(compute_ratio(4096), 1, 0.1);
+  EXPECT_GT(compute_ratio(64), 2);
+  const double dense_bytes = CountDecodeWeightBytes(dense_shape);
+  EXPECT_EQ(CountDecodeWeightBytes(dense_shape, 100), dense_bytes);
+  constexpr double kRouterBytes = 28 * 64 * 1024;
+  constexpr double kExpertBytes = 28 * 3 * 256 * 1024;
+  EXPECT_EQ(CountDecodeWeightBytes(shape), dense_bytes + kRouterBytes);
+  // On average, one of a second session's eight experts is also the first session's.
+  EXPECT_EQ(CountDecodeWeightBytes(shape, 2), dense_bytes + kRouterBytes + 7 * kExpertBytes);
+}
+
+TEST(CostModelTest, OperationSharesFollowTheLayerShapes) {
+  ModelShape shape = MakeSmallShape();
+  shape.layer_count = 3;
+  shape.layer_pattern = {{.feed_forward_size = 1024}, {.feed_forward_size = 16384}};
+  const OperationShares shares =
+      Planner({.model = shape}).ComputeOperationShares({.slices = {{0, 256}}}, {0, 256});
+  EXPECT_GT(shares.GetLayerShare(1), 5 * shares.GetLayerShare(0));
+  // The last layer computes only its projection.
+  EXPECT_LT(shares.GetLayerShare(2), shares.GetLayerShare(0) / 2);
+  EXPECT_EQ(shares.GetCompletedShare(0), 0);
+  EXPECT_EQ(shares.GetCompletedShare(3), 1);
+  EXPECT_EQ(shares.GetCompletedShare(1000), 1);
 }
 
 TEST_F(PlannerTest, SlowLinksTakeEarlySlicesAndSendOnce) {

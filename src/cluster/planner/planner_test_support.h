@@ -12,15 +12,19 @@
 
 namespace seqsplit::planner_test {
 
-inline ModelShape MakeSmallShape() { return {"small", 28, 1024, 2048, 16, 4, 64, 100352, 32768}; }
-inline ModelShape MakeLargeShape() { return {"large", 32, 4096, 14336, 32, 8, 128, 128256, 32768}; }
+inline ModelShape MakeSmallShape() {
+  return {"small", 28, 1024, {{2048}}, 16, 4, 64, 100352, 32768};
+}
+inline ModelShape MakeLargeShape() {
+  return {"large", 32, 4096, {{14336}}, 32, 8, 128, 128256, 32768};
+}
 
 // Returns three compression steps. Accuracy falls by 0.1 points a slice, up to `max_slice_count`.
 inline PlannerSettings MakeSettings(const ModelShape& shape, int max_slice_count = 24) {
   PlannerSettings settings{.model = shape, .calibration = {.model_hash = shape.model_hash}};
   settings.accuracy_floor = 0.95;
   std::vector<double>& scores = settings.calibration.head_scores;
-  for (int head = 0; head < shape.layer_count * shape.kv_head_count; ++head) {
+  for (int head = 0; head < shape.GetTotalKvHeadCount(); ++head) {
     scores.push_back(std::sin(head * head));
   }
   for (const auto& [share, accuracy] : {std::pair{0.15, 0.92}, {0.35, 0.9625}, {0.5, 0.98}}) {

@@ -21,7 +21,7 @@ class SlowLinkTest : public testing::Test {
 
   Proposal Propose() const { return planner_.ProposePlan(view_, MakeRequest(10500, 60)).value(); }
 
-  Planner planner_{{.model = {"tiny", 4, 256, 4096, 4, 2, 64, 258, 32768}}};
+  Planner planner_{{.model = {"tiny", 4, 256, {{4096}}, 4, 2, 64, 258, 32768}}};
   ClusterView view_;
 };
 

@@ -1,0 +1,29 @@
+#include "plan/sequence_layout.h"
+
+#include <algorithm>
+
+namespace seqsplit {
+
+int BlockEncoding::GetRowCount() const {
+  if (role == Role::kAbsent) return 0;
+  return role == Role::kMeans ? kBlockTokenCount / segment_token_count : kBlockTokenCount;
+}
+
+int HeadRows::FindRowIndex(int position) const {
+  const int averaged_count = std::clamp(position, means.begin, means.end) - means.begin;
+  return position - averaged_count + averaged_count / segment_token_count;
+}
+
+int SequenceLayout::GetPrefixEnd() const {
+  return std::max(compression_.prefix_token_count, kBlockTokenCount);
+}
+
+HeadRows SequenceLayout::GetAttendedRows(int head_index, int slice_begin) const {
+  const HeadCompression head = GetHeadCompression(head_index);
+  if (head.row_bit_count != 0) return {};
+  const int begin = std::min(compression_.prefix_token_count, slice_begin);
+  return {{begin, std::max(begin, slice_begin - compression_.halo_token_count)},
+          head.segment_token_count};
+}
+
+}  // namespace seqsplit

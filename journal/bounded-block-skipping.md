@@ -43,3 +43,6 @@ share of the remaining budget that one block may use.
 - The chosen rule lowers the 350M model's error and keeps two points more of its blocks. A query that attends
   evenly skips nothing before 16,384 tokens. The worst layer errs by less than the 3% that the kernel's
   tests allow for rounding.
+
+With the same blocks kept, the bound and the block's checksum together slow prefill attention by 4% at head size
+64 and by 1% at 128 (one AVX-512 thread, 256 queries, paired runs).

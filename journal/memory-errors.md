@@ -27,7 +27,9 @@ of them. A row of ones would not find a processor's error in the other rows eith
 
 A first version summed each chunk in a loop of its own. That cost 2% of a prefill and 3% to 6% of a decode
 step, because no prefetch was issued meanwhile. The last, partial tile of rows has free registers, and now adds
-the weights that it loads anyway. AVX2, 4-bit weights and attention keep the separate loop.
+the weights that it loads anyway. AVX2, 4-bit weights and attention keep the separate loop. In the attention of a
+decode step it first cost 15%; with a portion of the next block prefetched before it, 0% at head size 128 and 4%
+to 8% at 64. Those figures include the bound of [bounded-block-skipping.md](bounded-block-skipping.md).
 
 ## Details that mattered
 

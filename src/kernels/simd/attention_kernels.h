@@ -36,7 +36,8 @@ class BlockPrefetcher {
  public:
   BlockPrefetcher(int head_size, int batch_count)
       : byte_count_(KvBlock::GetByteCount(head_size)),
-        portion_line_count_(byte_count_ / kCacheLineByteCount / (kStageCount * batch_count) + 1) {}
+        portion_line_count_(byte_count_ / kCacheLineByteCount / (kStageCount * batch_count + 1) +
+                            1) {}
 
   // Does nothing if `index` is past the end.
   void StartBlock(std::span<const KvBlock> blocks, size_t index) {
@@ -53,7 +54,7 @@ class BlockPrefetcher {
   }
 
  private:
-  static constexpr int kStageCount = 4;
+  static constexpr int kStageCount = 4;  // For each batch. The checksum is one more.
 
   size_t byte_count_;
   size_t portion_line_count_;
@@ -199,6 +200,12 @@ inline void ClearReductions(BatchScratch& scratch) {
 }
 
 template <int kHeadSize>
+SEQSPLIT_INLINE bool IsBlockIntact(const KvBlockLayout& block, BlockPrefetcher& prefetcher) {
+  prefetcher.PrefetchPortion();
+  return ComputeWordSum(block.header, KvBlock::GetByteCount(kHeadSize)) == 0;
+}
+
+template <int kHeadSize>
 bool FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
                       int first_token_row, const SoftmaxArrays& softmax) {
   BatchScratch scratch;
@@ -213,7 +220,7 @@ bool FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> block
       QueryBatch<kHeadSize>(queries, batch * kBatchQueryCount, scratch, prefetcher)
           .Fold(block, first_token_row, softmax);
     }
-    is_intact &= ComputeWordSum(block.header, KvBlock::GetByteCount(kHeadSize)) == 0;
+    is_intact &= IsBlockIntact<kHeadSize>(block, prefetcher);
   }
   return is_intact;
 }
@@ -239,7 +246,7 @@ bool ComputePartialsOfSize(const QueryArrays& queries, std::span<const KvBlock> 
       Store(batch.GetSums(query), partial + kPartialSumOffset + query);
       Store(Load(scratch.sum_bounds + query), partial + kPartialBoundOffset + query);
     }
-    is_intact &= ComputeWordSum(block.header, KvBlock::GetByteCount(kHeadSize)) == 0;
+    is_intact &= IsBlockIntact<kHeadSize>(block, prefetcher);
   }
   return is_intact;
 }

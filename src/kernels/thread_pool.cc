@@ -15,6 +15,8 @@ namespace {
 
 // Longer than the serial work between two loops of a decode step, so that workers stay awake in it.
 constexpr std::chrono::microseconds kSpinDuration(200);
+// The same while a loop is unfinished. Longer than the last tasks of a large model's product.
+constexpr std::chrono::microseconds kBarrierSpinDuration(2000);
 // A busy thread whose CPU time does not advance for this long counts as preempted.
 constexpr std::chrono::microseconds kPreemptionCheckInterval(40);
 constexpr int kPausesPerClockRead = 128;
@@ -161,7 +163,8 @@ void ThreadPool::RunLoop(int task_count, const void* context, TaskFunction funct
   RunOuterTasks(0);
   const auto can_proceed = [this] { return outer_loop_.IsFinished() || FindNestedLoop(0); };
   while (!outer_loop_.IsFinished()) {
-    if (!SpinUntil(kSpinDuration, can_proceed)) {
+    if (!SpinUntil(kSpinDuration, can_proceed) &&
+        (SharesProcessor(0) || !SpinUntil(kBarrierSpinDuration, can_proceed))) {
       outer_loop_.SleepUntilFinished(activity);
     }
     if (Loop* loop = FindNestedLoop(0)) loop->RunUnclaimedTasks();
@@ -215,7 +218,8 @@ bool ThreadPool::SharesProcessor(int thread_index) const {
 
 bool ThreadPool::SpinForWork(int thread_index) {
   const auto has_work = [&] { return HasWork(thread_index); };
-  const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
+  const auto start_time = std::chrono::steady_clock::now();
+  auto deadline = start_time + kSpinDuration;
   std::vector<std::optional<int64_t>> cpu_times_ns;
   while (!SpinUntil(kPreemptionCheckInterval, has_work)) {
     // A yield to another program would cost a whole time slice, so only the pool's threads get one.
@@ -229,7 +233,10 @@ bool ThreadPool::SpinForWork(int thread_index) {
         return has_work();
       }
     }
-    if (std::chrono::steady_clock::now() >= deadline) return false;
+    const auto now = std::chrono::steady_clock::now();
+    if (!outer_loop_.IsFinished())
+      deadline = std::min(now + kSpinDuration, start_time + kBarrierSpinDuration);
+    if (now >= deadline) return false;
   }
   return true;
 }

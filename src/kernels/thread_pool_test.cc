@@ -36,7 +36,7 @@ TEST(ThreadPoolTest, WakesSleepingWorkersAndTheSleepingCaller) {
       barrier.arrive_and_wait();
       if (gettid() == getpid()) return;
       EXPECT_GE(getpriority(PRIO_PROCESS, gettid()), std::min(caller_nice + 1, 19));
-      std::this_thread::sleep_for(std::chrono::microseconds(20 * loop));
+      std::this_thread::sleep_for(std::chrono::microseconds(80 * loop));
       ++worker_count;
     });
     ASSERT_EQ(worker_count, 3);

@@ -13,9 +13,12 @@ namespace {
 
 // A session's newest blocks keep a ready copy current. Summaries are next, because a byte of them
 // saves more recomputation than a byte of rows. Spare copies are last, one session after another,
-// and those of the sessions with the fewest copies first.
-SendOrder GetCopyOrder(bool is_initial, int rank, const wire::SpanIdentity& span) {
+// and those of the sessions with the fewest copies first. A copy that moves counts as a first
+// spare.
+SendOrder GetCopyOrder(bool is_initial, const wire::StandbyUpdate& update,
+                       const wire::SpanIdentity& span) {
   if (!is_initial) return {.priority = 0};
+  const int rank = update.replaces_standby() ? 1 : update.rank();
   if (rank > 0) return {.priority = int64_t{2} + rank};
   return {.priority = DecodeSpan(span).kind == ContextKind::kRows ? 2 : 1};
 }
@@ -101,7 +104,7 @@ bool StandbyCopies::StartFetches(const NodeId& owner, const wire::StandbyUpdate&
         exchange_.StartFetch({.span = span,
                               .source = *source,
                               .is_background = true,
-                              .order = GetCopyOrder(is_initial, update.rank(), span->identity)});
+                              .order = GetCopyOrder(is_initial, update, span->identity)});
   }
   return true;
 }

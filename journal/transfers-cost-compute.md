@@ -32,3 +32,22 @@ will be somewhat long. Measuring it on each node is the better design, and is no
 
 As a constant inside the cost model it failed five planner tests, which describe machines without that cost, as
 the simulator does. So it is a setting of the planner, which real nodes and `capacity` set.
+
+## The second of two requests
+
+At 300 an hour, nearly every refusal is a request that arrives within a second of another. Pairs 0.3 s apart, with a
+deadline long enough to admit both; five pairs a row, and the second request's medians:
+
+| Planner | Predicted | Measured |
+|---|---|---|
+| Half of each link once requests queue | 3.77 s | 3.76 s |
+| The whole link | 3.56 s | 3.58 s |
+| The whole link, and no preference for accuracy | 3.47 s | 3.42 s |
+| 80% of the link, no preference, and less slack for the slow link's transfers | 3.35 s | 3.41 s |
+
+Halving the links had stood in for the cost that is now modelled, and it dropped a node from the second plan. It is
+80% now. The preference for accuracy stays: it costs the 4% that it is allowed to.
+
+The margin of 1.14 refused everything above 3.5 s, although no second request was more than 0.2 s later than predicted.
+It is 1.08 now, and still widens with recent errors and under overload. The first request of a pair is the one that is
+late, by about 0.3 s, because the second one's sentence encoder takes its gateway's cores.

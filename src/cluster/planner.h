@@ -71,7 +71,7 @@ struct Refusal {
 
 // A request that waits behind others must meet its deadline even if it takes this many times its
 // prediction; see journal/admission-margin.md.
-inline constexpr double kMinMarginFactor = 1.14;
+inline constexpr double kMinMarginFactor = 1.08;
 
 // Returns a deadline in whole seconds that also leaves time to wait behind a similar request.
 Duration SuggestDeadline(Duration idle_first_token_time);

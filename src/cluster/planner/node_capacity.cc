@@ -16,7 +16,7 @@ constexpr double kDefaultBitsPerSecond = 1e8;
 
 // The share of a link that a request gets once the nodes' mean backlog reaches this time; see
 // journal/links-under-load.md.
-constexpr double kLoadedLinkShare = 0.5;
+constexpr double kLoadedLinkShare = 0.8;
 constexpr double kSharedLinkBacklogSeconds = 0.5;
 
 constexpr double kDecodeMemoryEfficiency = 0.8;

@@ -257,3 +257,17 @@ def test_cluster_that_cannot_meet_its_deadline_says_so(start_cluster):
     assert "deadline" in warning
     assert warning in cluster.run_command("status").stdout
     assert warning in cluster.log_path.read_text()
+
+
+def test_cluster_forms_if_the_only_seed_of_a_node_is_its_own_host_name(start_cluster):
+    cluster = start_cluster(node_count=2)
+    for node in cluster.nodes:
+        node.stop()
+    for path in Path(cluster.nodes[1].data_dir).glob("records.db*"):
+        path.unlink()
+    seed = cluster.nodes[0].get_option("--peer-listen").replace("127.0.0.1", "localhost")
+    for node in cluster.nodes:
+        node.command[node.command.index("--seed") + 1] = seed
+        cluster.start_node(node, wait_until_ready=False)
+    for node in cluster.nodes:
+        wait_until(node.is_ready, 120)

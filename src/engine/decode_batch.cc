@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace seqsplit {
+namespace {
+
+// Beside a prefill, a proposed token's arithmetic is a larger part of the step's thread time.
+constexpr double kSharedProposalCostFactor = 3;
+
+}  // namespace
 
 void DecodeBatch::AddTask(std::shared_ptr<SequenceTask> task) {
   const TaskId task_id = task->GetId();
@@ -47,10 +53,19 @@ double DecodeBatch::GetStepProgress() const {
 void DecodeBatch::StartStep() {
   step_ = std::make_unique<Step>();
   Step& step = *step_;
-  std::vector<PassSequence> sequences;
+  std::vector<std::vector<ProposedToken>> proposals;
   for (const auto& [task_id, task] : tasks_) {
     step.tasks.push_back(task);
-    sequences.push_back(task->GetDecodeSequence());
+    proposals.push_back(task->ProposeTokens(max_proposed_count_));
+  }
+  const double cost = proposal_cost_.EstimateRelativeCost(std::ssize(tasks_)) *
+                      (was_last_step_exclusive_ ? 1 : kSharedProposalCostFactor);
+  std::vector<PassSequence> sequences;
+  for (const int length : SelectProposalLengths(proposals, cost)) {
+    const size_t index = sequences.size();
+    sequences.push_back(
+        step.tasks[index]->StartDecodeStep(std::span(proposals[index]).first(length)));
+    step.proposed_count += length;
   }
   const auto accept_logits = [&step](int index, int position, std::span<const float> logits) {
     step.tasks[index]->AcceptLogits(position, logits);
@@ -86,9 +101,16 @@ std::optional<ExecutorClock::duration> DecodeBatch::RunStage(int thread_count) {
 // lower bound of what it would take on all of them. The last exclusive step gives another.
 void DecodeBatch::ReportStep(const Step& step) {
   const auto mean_thread_time = step.thread_time / runtime_.pool.GetThreadCount();
-  DecodeStepCompleted report = {static_cast<int>(step.tasks.size()),
-                                CountMicroseconds(mean_thread_time)};
-  if (mean_thread_time == step.compute_time) last_exclusive_step_ = report;
+  const int session_count = std::ssize(step.tasks);
+  const double seconds = std::chrono::duration<double>(mean_thread_time).count();
+  was_last_step_exclusive_ = mean_thread_time == step.compute_time;
+  if (was_last_step_exclusive_)
+    proposal_cost_.RecordStep({session_count, step.proposed_count, seconds});
+  const double proposal_factor =
+      1 + step.proposed_count * proposal_cost_.EstimateRelativeCost(session_count);
+  DecodeStepCompleted report = {session_count,
+                                static_cast<int64_t>(1e6 * seconds / proposal_factor)};
+  if (was_last_step_exclusive_) last_exclusive_step_ = report;
   report.compute_us = std::max(
       report.compute_us, last_exclusive_step_.compute_us * report.session_count /
                              std::max(report.session_count, last_exclusive_step_.session_count));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/sequence_task.h"
+#include "engine/speculation_policy.h"
 
 namespace seqsplit {
 
@@ -13,8 +14,8 @@ namespace seqsplit {
 // but it may run beside a prefill. `runtime` and `emit_event` must outlive it.
 class DecodeBatch {
  public:
-  DecodeBatch(Runtime& runtime, const Executor::EventCallback& emit_event)
-      : runtime_(runtime), emit_event_(emit_event) {}
+  DecodeBatch(Runtime& runtime, const Executor::EventCallback& emit_event, int max_proposed_count)
+      : runtime_(runtime), emit_event_(emit_event), max_proposed_count_(max_proposed_count) {}
 
   bool IsEmpty() const { return tasks_.empty(); }
 
@@ -46,6 +47,7 @@ class DecodeBatch {
     std::optional<ForwardPass> pass;
     ExecutorClock::duration compute_time{};
     ExecutorClock::duration thread_time{};  // The sum over threads.
+    int proposed_count = 0;
     bool is_blocked = false;
   };
 
@@ -54,9 +56,12 @@ class DecodeBatch {
 
   Runtime& runtime_;
   const Executor::EventCallback& emit_event_;
+  const int max_proposed_count_;  // For each task and step.
   std::map<TaskId, std::shared_ptr<SequenceTask>> tasks_;
   std::unique_ptr<Step> step_;
   DecodeStepCompleted last_exclusive_step_;  // The last one that had every thread.
+  bool was_last_step_exclusive_ = true;
+  ProposalCost proposal_cost_;
 };
 
 }  // namespace seqsplit

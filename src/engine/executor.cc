@@ -15,10 +15,11 @@ namespace seqsplit {
 class Executor::Loop {
  public:
   Loop(const Model& model, int thread_count, EventCallback on_event,
-       std::optional<int64_t> reserved_bytes)
-      : scheduler_(model, thread_count, std::move(on_event), [this](bool includes_chunks) {
-          return (includes_chunks ? has_commands_ : has_urgent_commands_).load();
-        }) {
+       std::optional<int64_t> reserved_bytes, int max_proposed_count)
+      : scheduler_(model, thread_count, max_proposed_count, std::move(on_event),
+                   [this](bool includes_chunks) {
+                     return (includes_chunks ? has_commands_ : has_urgent_commands_).load();
+                   }) {
     if (reserved_bytes) scheduler_.ReserveMemory(*reserved_bytes);
     thread_ = std::thread([this] { Run(); });
   }
@@ -79,8 +80,9 @@ class Executor::Loop {
 };
 
 Executor::Executor(const Model& model, int thread_count, EventCallback on_event,
-                   std::optional<int64_t> reserved_bytes)
-    : loop_(std::make_unique<Loop>(model, thread_count, std::move(on_event), reserved_bytes)) {}
+                   std::optional<int64_t> reserved_bytes, int max_proposed_count)
+    : loop_(std::make_unique<Loop>(model, thread_count, std::move(on_event), reserved_bytes,
+                                   max_proposed_count)) {}
 
 Executor::~Executor() = default;
 

@@ -17,10 +17,15 @@ class Executor {
   // Runs on one of those threads at a time, in event order. It must not block; it may call Submit.
   using EventCallback = std::function<void(ExecutorEvent)>;
 
+  static constexpr int kMaxProposedTokenCount = 11;
+
   // `model` must outlive the executor. With `reserved_bytes` (see ComputeEngineReserveBytes), it
-  // makes that much memory resident now, and keeps no more than that between tasks.
+  // makes that much memory resident now, and keeps no more than that between tasks. A decode step
+  // verifies up to `max_proposed_count` tokens of each task from prompt lookup, which changes no
+  // bit.
   Executor(const Model& model, int thread_count, EventCallback on_event,
-           std::optional<int64_t> reserved_bytes = std::nullopt);
+           std::optional<int64_t> reserved_bytes = std::nullopt,
+           int max_proposed_count = kMaxProposedTokenCount);
 
   // Abandons the running tasks and joins the threads. No callback runs afterwards.
   ~Executor();

@@ -22,6 +22,7 @@ void HeadDelegation::Configure(const wire::ResponseHeader& header, const Delegat
   }
   assignment_ = *std::move(assignment);
   timeout_ = std::chrono::microseconds(std::clamp<int64_t>(command.timeout_us, 0, kMaxTimeoutUs));
+  server_begin_ = command.begin;
   sent_ends_.assign(shape_.layer_count, command.begin);
 }
 
@@ -36,7 +37,9 @@ ExecutorClock::time_point HeadDelegation::GetDeadline() const {
 std::vector<int> HeadDelegation::SendQueries(int layer, int first_position,
                                              MatrixView<const float> queries) {
   if (!assignment_ || assignment_->layer_kv_heads[layer].empty()) return {};
-  const HeadMessageHeader header = {assignment_->hash, layer, sent_ends_[layer], first_position,
+  // The rows of rejected proposed tokens are replaced.
+  const int row_begin = std::clamp(first_position, server_begin_, sent_ends_[layer]);
+  const HeadMessageHeader header = {assignment_->hash, layer, row_begin, first_position,
                                     first_position + queries.row_count};
   const bool has_rows = header.row_begin >= cache_.GetBegin() || cache_.IsContextDecoded(layer);
   if (header.row_begin > first_position || !has_rows) return {};

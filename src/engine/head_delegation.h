@@ -46,6 +46,7 @@ class HeadDelegation : public RemoteAttention {
   const Executor::EventCallback& emit_event_;
   std::optional<HeadAssignment> assignment_;
   std::chrono::microseconds timeout_{};
+  int server_begin_ = 0;
   std::vector<int> sent_ends_;  // For each layer, the end of the rows that the server has.
   std::optional<PendingQuery> pending_;
 };

@@ -69,9 +69,9 @@ Status HeadServer::AcceptHeadMessage(const SharedBytes& bytes) {
   const ModelShape& shape = runtime_.shape;
   const auto header = ReadHeadMessageHeader(*bytes);
   if (query_ || !header || header->assignment_hash != assignment_.hash || header->layer < 0 ||
-      header->layer >= shape.layer_count || header->row_begin != row_ends_[header->layer] ||
-      header->query_begin < header->row_begin || header->end <= header->query_begin ||
-      header->end > shape.max_position_count) {
+      header->layer >= shape.layer_count || header->row_begin < cache_.GetBegin() ||
+      header->row_begin > row_ends_[header->layer] || header->query_begin < header->row_begin ||
+      header->end <= header->query_begin || header->end > shape.max_position_count) {
     return MakeError(ErrorCode::kDataCorrupt, "a head query is out of order or for another task");
   }
   const std::vector<int>& kv_heads = assignment_.layer_kv_heads[header->layer];

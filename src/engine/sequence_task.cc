@@ -54,7 +54,8 @@ SequenceTask::SequenceTask(Runtime& runtime, StartTask command, std::vector<Toke
       emit_event_(emit_event),
       tokens_(std::move(tokens)),
       cache_(runtime, DecodePlan(command_.header->plan()), command_.range.begin),
-      delegation_(command_.task_id, runtime.shape, cache_, emit_event) {
+      delegation_(command_.task_id, runtime.shape, cache_, emit_event),
+      lookup_(std::span(tokens_).first(command_.generates ? tokens_.size() : 0)) {
   if (command_.generates)
     generator_.emplace(runtime.model, *command_.header, command_.known_tokens);
 }
@@ -111,7 +112,7 @@ Resumable SequenceTask::RunPrefill() {
                         "the recomputed logits of token {} differ from its stored logits_hash",
                         mismatched_token_index_.load());
   }
-  EmitToken();
+  for (wire::Token& token : new_tokens_) EmitToken(std::move(token));
   pass.reset();
   // No task waits for a generating task's rows, so they do not delay its first token.
   // It does not yield here, because a preempting prefill would then stall the stream.
@@ -119,9 +120,18 @@ Resumable SequenceTask::RunPrefill() {
   co_return Status();
 }
 
-PassSequence SequenceTask::GetDecodeSequence() {
+std::vector<ProposedToken> SequenceTask::ProposeTokens(int max_count) const {
+  return lookup_.ProposeTokens(std::min(max_count, generator_->CountRemainingTokens() - 1));
+}
+
+PassSequence SequenceTask::StartDecodeStep(std::span<const ProposedToken> proposal) {
+  new_tokens_.clear();
+  step_tokens_ = {tokens_.back()};
+  for (const ProposedToken& proposed : proposal) step_tokens_.push_back(proposed.token_id);
+  proposal_logits_.resize(proposal.size());
+  pending_logits_count_ = std::ssize(step_tokens_);
   const int position = std::ssize(tokens_) - 1;
-  return {&cache_, position, std::span(tokens_).last(1), position, &delegation_};
+  return {&cache_, position, step_tokens_, position, &delegation_};
 }
 
 void SequenceTask::AcceptLogits(int position, std::span<const float> logits) {
@@ -130,17 +140,31 @@ void SequenceTask::AcceptLogits(int position, std::span<const float> logits) {
     if (HashLogits(logits) != command_.known_tokens[token_index].logits_hash()) {
       mismatched_token_index_ = token_index;
     }
+  } else if (position >= std::ssize(tokens_)) {
+    proposal_logits_[position - tokens_.size()].assign(logits.begin(), logits.end());
   } else if (HasMoreTokens()) {
-    next_token_ = generator_->GenerateToken(logits);
+    new_tokens_.push_back(generator_->GenerateToken(logits));
+  }
+  if (!proposal_logits_.empty() && --pending_logits_count_ == 0) VerifyProposal();
+}
+
+// The cache rows of rejected tokens stay until a later step overwrites them. No query attends to a
+// later position than its own, and only blocks of accepted rows are emitted.
+void SequenceTask::VerifyProposal() {
+  for (size_t index = 0; index < proposal_logits_.size(); ++index) {
+    if (!HasMoreTokens() || new_tokens_.back().token_id() != step_tokens_[index + 1]) return;
+    new_tokens_.push_back(generator_->GenerateToken(proposal_logits_[index]));
   }
 }
 
 void SequenceTask::CompleteDecodeStep() {
-  const int row_end = std::ssize(tokens_);
-  EmitToken();
-  if (row_end % kBlockTokenCount != 0) return;
-  for (int layer = 0; layer < runtime_.shape.layer_count; ++layer) {
-    EmitChunk({ContextKind::kRows, {row_end - kBlockTokenCount, row_end}}, layer);
+  for (wire::Token& token : new_tokens_) {
+    const int row_end = std::ssize(tokens_);
+    EmitToken(std::move(token));
+    if (row_end % kBlockTokenCount != 0) continue;
+    for (int layer = 0; layer < runtime_.shape.layer_count; ++layer) {
+      EmitChunk({ContextKind::kRows, {row_end - kBlockTokenCount, row_end}}, layer);
+    }
   }
 }
 
@@ -152,10 +176,10 @@ void SequenceTask::EmitOutputs(int layer) {
   for (const ContextSpan& span : command_.outputs) EmitChunk(span, layer);
 }
 
-void SequenceTask::EmitToken() {
-  if (!next_token_) return;
-  tokens_.push_back(next_token_->token_id());
-  emit_event_(TokenProduced{GetId(), *std::exchange(next_token_, std::nullopt)});
+void SequenceTask::EmitToken(wire::Token token) {
+  tokens_.push_back(token.token_id());
+  emit_event_(TokenProduced{GetId(), std::move(token)});
+  lookup_.AppendToken(tokens_.back());
 }
 
 }  // namespace seqsplit

@@ -8,6 +8,7 @@
 #include "engine/forward_pass.h"
 #include "engine/head_delegation.h"
 #include "engine/kv_cache.h"
+#include "engine/prompt_lookup.h"
 #include "engine/token_generator.h"
 
 namespace seqsplit {
@@ -36,8 +37,12 @@ class SequenceTask : public ExecutorTask {
   TaskId GetId() const { return command_.task_id; }
   bool HasMoreTokens() const { return generator_ && !generator_->IsFinished(); }
 
+  // Returns at most `max_count` predictions of the next tokens. Requires HasMoreTokens().
+  std::vector<ProposedToken> ProposeTokens(int max_count) const;
+
   // A decode step: run this sequence, pass its logits to AcceptLogits, and call CompleteDecodeStep.
-  PassSequence GetDecodeSequence();
+  // It generates one token, and one more for each leading token of `proposal` that it generates.
+  PassSequence StartDecodeStep(std::span<const ProposedToken> proposal);
   // May run on any pool thread, for different positions at once.
   void AcceptLogits(int position, std::span<const float> logits);
   void CompleteDecodeStep();
@@ -46,7 +51,8 @@ class SequenceTask : public ExecutorTask {
   Resumable RunPrefill();
   void EmitChunk(const ContextSpan& span, int layer);
   void EmitOutputs(int layer);
-  void EmitToken();
+  void VerifyProposal();
+  void EmitToken(wire::Token token);
 
   Runtime& runtime_;
   const StartTask command_;
@@ -55,8 +61,13 @@ class SequenceTask : public ExecutorTask {
   KvCache cache_;
   HeadDelegation delegation_;
   std::optional<TokenGenerator> generator_;
-  std::optional<wire::Token> next_token_;
+  std::vector<wire::Token> new_tokens_;  // Generated, but not emitted.
   std::atomic<int> mismatched_token_index_ = -1;
+
+  PromptLookup lookup_;
+  std::vector<TokenId> step_tokens_;                 // The last token, then the proposed ones.
+  std::vector<std::vector<float>> proposal_logits_;  // At each proposed token's position.
+  std::atomic<int> pending_logits_count_ = 0;
 
   int completed_layer_count_ = 0;
   int reported_layer_count_ = 0;

@@ -122,10 +122,10 @@ struct TaskEnded {
   Status status;
 };
 
-// One batched decode step.
+// One batched decode step, with at least one token for each session.
 struct DecodeStepCompleted {
   int session_count = 0;
-  int64_t compute_us = 0;
+  int64_t compute_us = 0;  // Estimated for every thread and no proposed token.
 };
 
 // A head server has all its context, so it can answer without waiting for chunks.

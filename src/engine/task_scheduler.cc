@@ -10,7 +10,7 @@
 
 namespace seqsplit {
 
-TaskScheduler::TaskScheduler(const Model& model, int thread_count,
+TaskScheduler::TaskScheduler(const Model& model, int thread_count, int max_proposed_count,
                              Executor::EventCallback emit_event, CommandCheck has_commands)
     : runtime_(model, thread_count),
       emit_event_([this, emit_event = std::move(emit_event)](ExecutorEvent event) {
@@ -22,7 +22,8 @@ TaskScheduler::TaskScheduler(const Model& model, int thread_count,
         }
         const std::lock_guard lock(event_mutex_);
         emit_event(std::move(event));
-      }) {
+      }),
+      decode_batch_(runtime_, emit_event_, max_proposed_count) {
   runtime_.should_yield = [this, has_commands = std::move(has_commands)] {
     return has_commands(yields_to_chunks_) || runtime_.pool.ShouldJoinBackgroundTask() ||
            ExecutorClock::now() >= std::min(entry_yield_time_.load(), decode_yield_time_.load());

@@ -20,8 +20,8 @@ class TaskScheduler {
   // Whether commands are waiting. Called from every pool thread.
   using CommandCheck = std::function<bool(bool includes_chunks)>;
 
-  TaskScheduler(const Model& model, int thread_count, Executor::EventCallback emit_event,
-                CommandCheck has_commands);
+  TaskScheduler(const Model& model, int thread_count, int max_proposed_count,
+                Executor::EventCallback emit_event, CommandCheck has_commands);
   ~TaskScheduler() { PauseBackgroundDecode(); }
 
   void ReserveMemory(int64_t byte_count) { runtime_.memory.Reserve(runtime_.pool, byte_count); }
@@ -72,7 +72,7 @@ class TaskScheduler {
   std::map<TaskId, Entry> entries_;
 
   // While the pool has a background task, only that task uses these two.
-  DecodeBatch decode_batch_{runtime_, emit_event_};
+  DecodeBatch decode_batch_;
   DecodeThrottle throttle_{runtime_.pool.GetThreadCount()};
 
   std::atomic<bool> should_pause_decode_ = false;

@@ -61,6 +61,7 @@ TokenGenerator::TokenGenerator(const Model& model, const wire::ResponseHeader& h
       header_(header),
       text_(model.tokenizer, GetLimitedStopConditions(model.config.shape, header)),
       penalties_(GetPenaltySettings(header.sampling()), GetPromptTokens(header)),
+      max_token_count_(GetLimitedStopConditions(model.config.shape, header).max_tokens),
       token_count_(std::ssize(known_tokens)) {
   for (const wire::Token& token : known_tokens) {
     finish_reason_ = text_.AppendToken(token.token_id()).finish_reason;

@@ -28,6 +28,9 @@ class TokenGenerator {
 
   bool IsFinished() const { return finish_reason_ != FinishReason::kNone; }
 
+  // Returns how many more tokens the limits of the header and the model allow.
+  int CountRemainingTokens() const { return max_token_count_ - token_count_; }
+
   // Requires !IsFinished().
   wire::Token GenerateToken(std::span<const float> logits);
 
@@ -36,6 +39,7 @@ class TokenGenerator {
   const wire::ResponseHeader& header_;
   ResponseText text_;
   TokenPenalties penalties_;
+  int max_token_count_;
   int token_count_ = 0;
   FinishReason finish_reason_ = FinishReason::kNone;
 };

@@ -67,7 +67,7 @@ def add_workload_options(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=int, help="of arrivals, documents and questions")
     add("--max-tokens", type=parse_positive_integer, default=128, help="of each answer")
     add("--min-tokens", type=int, default=0, help="of each answer")
-    add("--temperature", type=float, default=0, help="0 is greedy")
+    add("--temperature", type=float, help="default: 0, which is greedy, or 1 for a random: model")
     add(
         "--deadline-ms",
         type=parse_positive_integer,
@@ -147,6 +147,8 @@ def run_load(arguments: argparse.Namespace) -> dict[str, Any]:
     with enter_client_host(testbed):
         setup_client = Client(urls, api_keys[0], **options)
         model = setup_client.request_json("GET", "/v1/models")["data"][0]["id"]
+        # Greedy answers of random weights are loops, which prompt lookup would decode too fast.
+        parameters.setdefault("temperature", 1 if model.startswith("random:") else 0)
         if arguments.tokens:
             documents = resize_documents(
                 documents,

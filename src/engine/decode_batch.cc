@@ -92,6 +92,8 @@ std::optional<ExecutorClock::duration> DecodeBatch::RunStage(int thread_count) {
   const auto stage_time = ExecutorClock::now() - start_time;
   step.compute_time += stage_time;
   step.thread_time += stage_time * thread_count;
+  runtime_.decode_time_ns +=
+      std::chrono::nanoseconds(stage_time).count() * thread_count / runtime_.pool.GetThreadCount();
   if (progress != Progress::kDone) return std::nullopt;
   ReportStep(step);
   return std::exchange(step_, nullptr)->compute_time;

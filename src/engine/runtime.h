@@ -43,6 +43,8 @@ struct Runtime {
   std::vector<uint32_t> key_offset_checksums;
   MemoryPools memory;
   MemoryIntegrity integrity;
+  // The thread time of all decode stages so far, divided by the pool's thread count.
+  std::atomic<int64_t> decode_time_ns = 0;
   // Returns whether the running pass should return to its caller. Called from every pool thread.
   std::function<bool()> should_yield = [] { return false; };
 };

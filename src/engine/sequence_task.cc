@@ -67,9 +67,14 @@ Status SequenceTask::AcceptHeadMessage(const SharedBytes& bytes) {
 
 Result<Progress> SequenceTask::Resume() {
   const auto start_time = ExecutorClock::now();
+  const int64_t initial_decode_time_ns = runtime_.decode_time_ns;
   Result<Progress> progress = prefill_.Resume();
   const auto end_time = ExecutorClock::now();
-  unreported_compute_time_ += end_time - start_time;
+  // The planner subtracts decode's share from the measured rate, so that rate must not include it.
+  const std::chrono::nanoseconds decode_time(runtime_.decode_time_ns - initial_decode_time_ns);
+  const auto stage_time = end_time - start_time;
+  unreported_compute_time_ +=
+      std::max(stage_time - decode_time, stage_time / runtime_.pool.GetThreadCount());
   while (reported_layer_count_ < completed_layer_count_) {
     const auto compute_time = std::exchange(unreported_compute_time_, {});
     const auto elapsed_time = end_time - std::exchange(report_time_, end_time);

@@ -44,6 +44,8 @@ HeapTrimmer::HeapTrimmer(int64_t budget_bytes, int64_t reserve_bytes)
 
 void HeapTrimmer::TrimIfDue(bool is_idle, Clock::time_point now) {
   if (!is_idle) last_busy_time_ = now;
+  // Unlike a trim of the heap, this blocks no allocation, and it often suffices.
+  if (ReadResidentBytes() > resident_limit_bytes_) UnmapFreeSlabMemory();
   const int64_t resident_bytes = ReadResidentBytes();
   const bool is_above_budget = resident_bytes > resident_limit_bytes_;
   if (!is_above_budget && !is_idle) return;

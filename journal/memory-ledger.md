@@ -68,9 +68,13 @@ start, which includes the engine's reserve and the prefaulted heap.
 |---|---|---|
 | `random:granite-3.3-8b,layers=4`, `--memory-budget-mb 455` | 398 | 466, 474, 481 |
 | `random:tiny,layers=40,heads=8,kv_heads=8,head_size=128`, which has the 8B model's keys and values, with 4550 | 4,217 | 4,169, 4,278, 4,811 |
-| The same after the two changes below | 4,217 | PEAKS |
+| The same after the two changes below | 4,217 | 3,588, 4,027, 4,058 |
 
 The first model hides the fault: its activations are as large as the 8B model's, and its caches a tenth. With
 the second, evicted spans left free heap pages while a new cache mapped 1 GB of slabs. The trimmer looked every
 800 ms, and tolerated 0.5 GB of free pages even above the budget, because of the heap reserve. It now looks every 50 ms, and
 tolerates 64 MB there.
+
+The last run shared its cores with other work, and completed half as many requests; one with five clients that
+completed as many peaked at 4,068. In the last run a node was silent for 0.9 s, at about the time of a trim.
+Freed slabs are therefore released first, which takes no heap lock. That change was not measured.

@@ -124,11 +124,14 @@ void FakeExecutor::StartLayer() {
     if (task.CanCompleteLayer() && (!next || get_rank(task) < get_rank(*next))) next = &task;
   }
   if (next == nullptr) return;
-  const double seconds = planner_.CountOperations(next->GetPlan(), next->GetCommand().range) /
-                         hardware_.operations_per_second / planner_.GetSettings().model.layer_count;
+  const TokenRange range = next->GetCommand().range;
+  const double seconds =
+      planner_.CountOperations(next->GetPlan(), range) *
+      planner_.ComputeOperationShares(next->GetPlan(), range).GetLayerShare(next->GetLayer()) /
+      hardware_.operations_per_second;
   const Duration time = ScaleTime(Duration(static_cast<int64_t>(seconds * 1e6)));
   is_running_layer_ = true;
-  prefill_row_count_ = next->GetCommand().range.GetLength();
+  prefill_row_count_ = range.GetLength();
   const double share =
       is_running_decode_step_ ? 1 - ComputeDecodeShare(step_seconds_, prefill_row_count_) : 1;
   process_.Schedule(ConvertToDuration(ConvertToSeconds(time) / share),

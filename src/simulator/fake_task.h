@@ -53,6 +53,7 @@ class FakeTask {
 
   bool CanCompleteLayer() const { return !IsDecoding() && context_.IsComplete(layer_); }
   bool IsDecoding() const;
+  int GetLayer() const { return layer_; }
   bool HasEnded() const { return has_ended_; }
   const StartTask& GetCommand() const { return command_; }
   const Plan& GetPlan() const { return plan_; }

@@ -2,17 +2,20 @@
 
 #include <algorithm>
 
+#include "cluster/planner/node_capacity.h"
+#include "plan/record.h"
+
 namespace seqsplit {
 
 GatewayJob::GatewayJob(SessionContext& context, wire::JobAssignment assignment,
                        wire::Placement placement)
     : context_(context),
       assignment_(std::move(assignment)),
-      progress_(std::move(placement), context.GetModel().layer_count),
+      progress_(std::move(placement), context.planner, DecodePlan(assignment_.header().plan())),
       lease_(context),
       start_time_(context.GetTime()),
       last_progress_time_(start_time_) {
-  layer_history_.fill({start_time_, context.GetModel().layer_count});
+  share_history_.fill({start_time_, 1});
   assignment_.set_job_id(context_.CreateId());
   assignment_.set_proposed_standby(progress_.GetPlacement().proposed_standby());
   *assignment_.mutable_holders() = progress_.GetPlacement().holders();
@@ -80,9 +83,9 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
     last_progress_time_ = context_.GetTime();
   if (sender != GetOwner()) return;
 
-  const int remaining_layer_count = progress_.CountRemainingLayers(progress_.GetGeneratingTask());
-  if (remaining_layer_count != layer_history_.back().second) {
-    layer_history_ = {layer_history_.back(), {context_.GetTime(), remaining_layer_count}};
+  const double remaining_share = progress_.GetRemainingShare(progress_.GetGeneratingTask());
+  if (remaining_share != share_history_.back().second) {
+    share_history_ = {share_history_.back(), {context_.GetTime(), remaining_share}};
   }
   if (std::exchange(owner_token_count_, report.token_count()) != report.token_count()) {
     last_progress_time_ = context_.GetTime();
@@ -131,8 +134,10 @@ std::optional<JobFailure> GatewayJob::FindStall() const {
     if (idle_time < context_.timing.outage_timeout) return std::nullopt;
     return JobFailure{JobFailure::Kind::kStalled, {GetOwner()}, "the owner produces no tokens"};
   }
-  const Duration layer_time(progress_.GetGeneratingTask().predicted_busy_us() /
-                            context_.GetModel().layer_count);
+  const wire::PlacedTask& task = progress_.GetGeneratingTask();
+  const int layer = progress_.GetTaskProgress(task).completed_layer_count();
+  const Duration layer_time = ScaleDuration(
+      Duration(task.predicted_busy_us()), progress_.GetOperationShares(task).GetLayerShare(layer));
   if (idle_time < context_.timing.lease_duration + 2 * layer_time) return std::nullopt;
   const Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
   if (!bottleneck.is_link) return std::nullopt;
@@ -143,33 +148,45 @@ std::optional<JobLateness> GatewayJob::FindLateness() const {
   if (!IsInPrefill()) return std::nullopt;
   const Instant now = context_.GetTime();
   const wire::PlacedTask& task = progress_.GetGeneratingTask();
-  const int remaining_layer_count = progress_.CountRemainingLayers(task);
+  const int layer = progress_.GetTaskProgress(task).completed_layer_count();
+  const double later_share = 1 - progress_.GetOperationShares(task).GetCompletedShare(layer + 1);
   const Duration finish_time(task.predicted_finish_us());
-  const Duration layer_time(task.predicted_compute_us() / context_.GetModel().layer_count);
   const Instant next_layer_time =
-      start_time_ + finish_time - (remaining_layer_count - 1) * layer_time;
+      start_time_ + finish_time - ScaleDuration(Duration(task.predicted_compute_us()), later_share);
   if (now - next_layer_time <
       std::max(context_.timing.GetMinLateness(), finish_time / kSignificanceDivisor))
     return std::nullopt;
 
   const Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
   // A CPU that runs other work first is not slow.
-  const Duration interval =
-      MeasureLayerInterval(bottleneck.is_link ? start_time_ : last_queued_time_);
-  return JobLateness{
-      .bottleneck = bottleneck,
-      .projected_time = std::max(interval * remaining_layer_count, progress_.ProjectComputeTime()),
-      .is_falling_behind = IsSignificantlyShorter(Duration(task.predicted_busy_us()),
-                                                  interval * context_.GetModel().layer_count)};
+  const WallTime wall_time = ProjectWallTime(bottleneck.is_link ? start_time_ : last_queued_time_);
+  return JobLateness{.bottleneck = bottleneck,
+                     .projected_time = std::max(
+                         ScaleDuration(wall_time.estimate, progress_.GetRemainingShare(task)),
+                         progress_.ProjectComputeTime()),
+                     .is_falling_behind = IsSignificantlyShorter(Duration(task.predicted_busy_us()),
+                                                                 wall_time.lower_bound)};
 }
 
 // This includes what compute times omit: the waits for inputs, and the decode steps in between.
-Duration GatewayJob::MeasureLayerInterval(Instant first_time) const {
-  const auto& [earlier, later] = layer_history_;
+GatewayJob::WallTime GatewayJob::ProjectWallTime(Instant first_time) const {
+  const auto& [earlier, later] = share_history_;
   const Instant later_time = std::max(later.first, first_time);
-  return std::max((later_time - std::max(earlier.first, first_time)) /
-                      std::max(earlier.second - later.second, 1),
-                  context_.GetTime() - later_time - context_.timing.progress_interval);
+  const wire::PlacedTask& task = progress_.GetGeneratingTask();
+  const OperationShares& shares = progress_.GetOperationShares(task);
+  const int layer = progress_.GetTaskProgress(task).completed_layer_count();
+  // The last layer has few operations, but waits for as many bytes as the one before it.
+  const double layer_share = std::max(shares.GetLayerShare(layer), shares.GetLayerShare(layer - 1));
+  const Duration report_interval = context_.timing.progress_interval;
+  const Duration time_by_current_layer =
+      ScaleDuration(context_.GetTime() - later_time - report_interval, 1 / layer_share);
+  const Duration interval = later_time - std::max(earlier.first, first_time);
+  const double share = earlier.second > later.second ? earlier.second - later.second : layer_share;
+  // A report follows the end of a layer by up to `report_interval`, and by less than one layer.
+  return {.estimate = std::max(time_by_current_layer, ScaleDuration(interval, 1 / share)),
+          .lower_bound =
+              std::max({time_by_current_layer, ScaleDuration(interval - report_interval, 1 / share),
+                        ScaleDuration(interval, 1 / (share + layer_share))})};
 }
 
 Duration GatewayJob::ProjectRemainingTime() const {

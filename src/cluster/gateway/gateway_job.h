@@ -76,11 +76,17 @@ class GatewayJob {
   bool IsInPrefill() const;
 
  private:
+  // The time of the whole generating task at its recent rate.
+  struct WallTime {
+    Duration estimate;
+    Duration lower_bound;
+  };
+
   void SendAssignment(const NodeId& node);
   void SendRenewal(const NodeId& node, std::optional<int> resend_from_token_index = {});
   void SendRelease(const NodeId& node);
-  // Returns the recent time between the generating task's layers, counted from `first_time` on.
-  Duration MeasureLayerInterval(Instant first_time) const;
+  // Measures the generating task's recent rate from `first_time` on.
+  WallTime ProjectWallTime(Instant first_time) const;
   std::optional<JobFailure> FindStall() const;
 
   SessionContext& context_;
@@ -94,8 +100,8 @@ class GatewayJob {
   Instant last_progress_time_;
   Instant last_queued_time_ = start_time_;
   int owner_token_count_ = 0;
-  // The last two changes of the generating task's remaining layers, the earlier one first.
-  std::array<std::pair<Instant, int>, 2> layer_history_;
+  // The last two changes of the generating task's remaining share, the earlier one first.
+  std::array<std::pair<Instant, double>, 2> share_history_;
 };
 
 }  // namespace seqsplit

@@ -4,12 +4,24 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/planner/node_capacity.h"
 #include "plan/record.h"
 
 namespace seqsplit {
 
-JobProgress::JobProgress(wire::Placement placement, int layer_count)
-    : placement_(std::move(placement)), layer_count_(layer_count) {}
+JobProgress::JobProgress(wire::Placement placement, const Planner& planner, Plan plan)
+    : placement_(std::move(placement)), layer_count_(planner.GetSettings().model.layer_count) {
+  // During a change of model, a scheduler can propose a plan of another shape, which workers
+  // reject.
+  if (plan.slices.empty() || !ValidatePlan(plan, plan.slices.back().end,
+                                           planner.GetSettings().model.GetTotalKvHeadCount())) {
+    plan = {.slices = {TokenRange{}}};
+  }
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    operation_shares_.emplace(task.range().begin(),
+                              planner.ComputeOperationShares(plan, DecodeRange(task.range())));
+  }
+}
 
 const wire::JobReport& JobProgress::GetOwnerReport() const {
   const auto found = reports_.find(GetGeneratingTask().node());
@@ -29,12 +41,15 @@ int JobProgress::CountRemainingLayers(const wire::PlacedTask& task) const {
   return layer_count_ - GetTaskProgress(task).completed_layer_count();
 }
 
+double JobProgress::GetRemainingShare(const wire::PlacedTask& task) const {
+  return 1 -
+         GetOperationShares(task).GetCompletedShare(GetTaskProgress(task).completed_layer_count());
+}
+
 double JobProgress::GetCompletedShare() const {
-  double completed_layer_count = 0;
-  for (const wire::PlacedTask& task : placement_.tasks()) {
-    completed_layer_count += GetTaskProgress(task).completed_layer_count();
-  }
-  return completed_layer_count / (layer_count_ * placement_.tasks_size());
+  double share_sum = 0;
+  for (const wire::PlacedTask& task : placement_.tasks()) share_sum += 1 - GetRemainingShare(task);
+  return share_sum / placement_.tasks_size();
 }
 
 int JobProgress::CountSteps() const {
@@ -158,17 +173,16 @@ Bottleneck JobProgress::FindBottleneck(const ClusterView& view) const {
   return {false, node};
 }
 
-Duration JobProgress::ProjectLayerTime(const wire::PlacedTask& task) const {
+Duration JobProgress::ProjectTaskTime(const wire::PlacedTask& task) const {
   const wire::TaskProgress& progress = GetTaskProgress(task);
-  return Duration(progress.completed_layer_count() > 0
-                      ? progress.compute_us() / progress.completed_layer_count()
-                      : task.predicted_compute_us() / layer_count_);
+  if (progress.completed_layer_count() == 0) return Duration(task.predicted_compute_us());
+  return ScaleDuration(Duration(progress.compute_us()), 1 / (1 - GetRemainingShare(task)));
 }
 
 bool JobProgress::HasSlowCpu(const NodeId& node) const {
   return std::ranges::any_of(placement_.tasks(), [&](const wire::PlacedTask& task) {
     return task.node() == node &&
-           ProjectLayerTime(task) * layer_count_ > Duration(task.predicted_compute_us()) * 3 / 2;
+           ProjectTaskTime(task) > Duration(task.predicted_compute_us()) * 3 / 2;
   });
 }
 
@@ -177,7 +191,7 @@ double JobProgress::MeasureSlowdown(const std::set<NodeId>& ignored_nodes) const
   Duration predicted_time{1};
   for (const wire::PlacedTask& task : placement_.tasks()) {
     if (ignored_nodes.contains(task.node())) continue;
-    measured_time += ProjectLayerTime(task) * layer_count_;
+    measured_time += ProjectTaskTime(task);
     predicted_time += Duration(task.predicted_compute_us());
   }
   return std::max(1.0, 1.0 * measured_time / predicted_time);
@@ -189,8 +203,8 @@ Duration JobProgress::ProjectComputeTime() const {
     const auto report = reports_.find(task.node());
     const Duration queue_time(
         report != reports_.end() && CountRemainingLayers(task) > 0 ? report->second.queue_us() : 0);
-    longest_time =
-        std::max(longest_time, queue_time + ProjectLayerTime(task) * CountRemainingLayers(task));
+    longest_time = std::max(
+        longest_time, queue_time + ScaleDuration(ProjectTaskTime(task), GetRemainingShare(task)));
   }
   return longest_time;
 }

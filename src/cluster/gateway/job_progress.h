@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/planner.h"
 #include "cluster/session.pb.h"
 #include "cluster/view.h"
 
@@ -18,7 +19,7 @@ struct Bottleneck {
 // The latest reports of a placement's nodes.
 class JobProgress {
  public:
-  JobProgress(wire::Placement placement, int layer_count);
+  JobProgress(wire::Placement placement, const Planner& planner, Plan plan);
 
   void SetReport(const NodeId& node, const wire::JobReport& report) { reports_[node] = report; }
 
@@ -31,7 +32,15 @@ class JobProgress {
   const wire::TaskProgress& GetTaskProgress(const wire::PlacedTask& task) const;
   int CountRemainingLayers(const wire::PlacedTask& task) const;
 
-  // Returns the completed share of all tasks' layers, from 0 to 1.
+  // `task` is one of the placement's.
+  const OperationShares& GetOperationShares(const wire::PlacedTask& task) const {
+    return operation_shares_.at(task.range().begin());
+  }
+
+  // Returns the share of the task's predicted operations that it has not completed.
+  double GetRemainingShare(const wire::PlacedTask& task) const;
+
+  // Returns the mean of the tasks' completed shares of their predicted operations, from 0 to 1.
   double GetCompletedShare() const;
 
   // Returns the sum of all reported layer counts, which grows whenever any work completes.
@@ -61,7 +70,8 @@ class JobProgress {
  private:
   const wire::SpanProgress* FindSpanProgress(const NodeId& node, int kind,
                                              const wire::TokenRange& range) const;
-  Duration ProjectLayerTime(const wire::PlacedTask& task) const;
+  // Returns the compute time of the whole task, at the rate that it has had so far.
+  Duration ProjectTaskTime(const wire::PlacedTask& task) const;
   bool IsTransferLate(const wire::SpanProgress& input) const;
   NodeId SelectSlowEnd(const ClusterView& view, const NodeId& source, const NodeId& consumer) const;
   bool AwaitsInput(const wire::PlacedTask& task, const wire::TaskInput& input) const;
@@ -69,6 +79,7 @@ class JobProgress {
 
   wire::Placement placement_;
   int layer_count_;
+  std::map<int, OperationShares> operation_shares_;  // By each task's first position.
   std::map<NodeId, wire::JobReport> reports_;
 };
 

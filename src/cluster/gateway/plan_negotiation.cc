@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/crypto.h"
+#include "cluster/planner/node_capacity.h"
 #include "cluster/spans/span_identity.h"
 
 namespace seqsplit {
@@ -67,8 +68,9 @@ void PlanNegotiation::DescribeReplacedJob(const GatewayJob& job,
     if (kept_nodes.contains(task.node()) || !progress.GetReports().contains(task.node())) continue;
     wire::PlacedTask& replaced = *request_.add_replaced_tasks();
     replaced.set_node(task.node());
-    replaced.set_predicted_busy_us(task.predicted_busy_us() * progress.CountRemainingLayers(task) /
-                                   context_.GetModel().layer_count);
+    replaced.set_predicted_busy_us(
+        ScaleDuration(Duration(task.predicted_busy_us()), progress.GetRemainingShare(task))
+            .count());
   }
 }
 

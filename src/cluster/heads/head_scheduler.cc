@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/heads/head_service.h"
+#include "cluster/planner/node_capacity.h"
 #include "cluster/scheduler/session_balance.h"
 
 namespace seqsplit {
@@ -83,15 +84,15 @@ std::optional<HeadSplit> HeadScheduler::EvaluateMove(const HeadCandidate& candid
     return split;
   }
 
-  if (candidate.measured_layer_time <= candidate.predicted_layer_time * kMinPrefillSlowdown) {
+  if (candidate.projected_compute_time <= candidate.predicted_compute_time * kMinPrefillSlowdown) {
     return std::nullopt;
   }
-  const int layer_count = context_.GetModel().layer_count;
-  home.operations_per_second =
-      context_.planner.CountOperations(work.plan, work.range) * 1e6 /
-      static_cast<double>(candidate.measured_layer_time.count() * layer_count);
+  home.operations_per_second = context_.planner.CountOperations(work.plan, work.range) * 1e6 /
+                               static_cast<double>(candidate.projected_compute_time.count());
   HeadSplit split = FindBestHeadSplit(context_.planner, work, home, server);
-  const Duration remaining_time = candidate.measured_layer_time * (layer_count - work.first_layer);
+  const OperationShares shares = context_.planner.ComputeOperationShares(work.plan, work.range);
+  const Duration remaining_time = ScaleDuration(candidate.projected_compute_time,
+                                                1 - shares.GetCompletedShare(work.first_layer));
   if (split.saved_time < kMinPrefillGain || split.saved_time < remaining_time * kMinGainShare) {
     return std::nullopt;
   }

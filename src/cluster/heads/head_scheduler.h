@@ -23,9 +23,10 @@ struct HeadCandidate {
   SharedHeader header;
   AttentionWork work;
   int remaining_token_count = 0;  // Of a decode.
-  // Of a prefill: its mean compute time per layer so far, and the placement's prediction of that.
-  Duration measured_layer_time{0};
-  Duration predicted_layer_time{0};
+  // Of a prefill: its whole compute time at the rate so far, and the placement's prediction of
+  // that.
+  Duration projected_compute_time{0};
+  Duration predicted_compute_time{0};
   std::vector<NodeId> ready_standbys;
   // `spans` cover what the positions from `context_end` on attend to.
   int context_end = 0;

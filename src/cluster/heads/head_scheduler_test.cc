@@ -35,8 +35,8 @@ class HeadSchedulerTest : public SessionTest {
 
   void SetPrefill(Duration measured_layer_time) {
     candidate_.work = {candidate_.work.plan, {0, 32000}, 3, false};
-    candidate_.predicted_layer_time = milliseconds(1000);
-    candidate_.measured_layer_time = measured_layer_time;
+    candidate_.predicted_compute_time = context_.GetModel().layer_count * milliseconds(1000);
+    candidate_.projected_compute_time = context_.GetModel().layer_count * measured_layer_time;
   }
 
   // Runs one decision, and returns whether it asks for a new lease.

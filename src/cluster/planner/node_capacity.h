@@ -91,4 +91,8 @@ inline Duration ConvertToDuration(double seconds) {
   return std::chrono::ceil<Duration>(std::chrono::duration<double>(bounded_seconds));
 }
 
+inline Duration ScaleDuration(Duration duration, double factor) {
+  return ConvertToDuration(ConvertToSeconds(duration) * factor);
+}
+
 }  // namespace seqsplit

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "cluster/planner/node_capacity.h"
+
 namespace seqsplit {
 namespace {
 
@@ -222,10 +224,14 @@ std::optional<double> WorkerJob::HandleLayer(const LayerCompleted& event) {
   progress.set_completed_layer_count(event.layer + 1);
   progress.set_compute_us(progress.compute_us() + event.compute_us);
   progress.set_wait_us(progress.wait_us() + event.wait_us);
+  const TokenRange range = DecodeRange(task.placed.range());
+  const double completed_share =
+      context_.planner.ComputeOperationShares(plan_, range).GetCompletedShare(event.layer + 1);
+  task.remaining_share = 1 - completed_share;
+  task.projected_compute_time = ScaleDuration(Duration(progress.compute_us()), 1 / completed_share);
   if (!HasPassedAllLayers(task)) return std::nullopt;
   progress.set_finish_us((context_.GetTime() - start_time_).count());
   SendReport();
-  const TokenRange range = DecodeRange(task.placed.range());
   if (range.GetLength() < kMinRateSampleTokenCount || progress.compute_us() <= 0) return {};
   return context_.planner.CountOperations(plan_, range) * 1e6 /
          static_cast<double>(progress.compute_us());

@@ -93,6 +93,8 @@ class WorkerJob {
     wire::PlacedTask placed;
     std::vector<SpanInput> inputs;
     wire::TaskProgress progress;
+    double remaining_share = 1;          // Of its predicted operations.
+    Duration projected_compute_time{0};  // Of all layers, at the rate of the completed ones.
     std::vector<ContextSpan> outputs;
     bool has_started = false;
     bool has_ended = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/planner/node_capacity.h"
 #include "cluster/worker/worker_job.h"
 
 namespace seqsplit {
@@ -41,15 +42,12 @@ void WorkerJob::SendReport() {
 }
 
 Duration WorkerJob::ProjectBacklog() const {
-  const int layer_count = context_.GetModel().layer_count;
   Duration backlog{0};
   for (const auto& [task_id, task] : tasks_) {
     if (task.has_ended) continue;
-    const int completed_count = task.progress.completed_layer_count();
-    const Duration measured_time(task.progress.compute_us() * layer_count /
-                                 std::max(completed_count, 1));
-    backlog += std::max(Duration(task.placed.predicted_busy_us()), measured_time) *
-               (layer_count - completed_count) / layer_count;
+    backlog += ScaleDuration(
+        std::max(Duration(task.placed.predicted_busy_us()), task.projected_compute_time),
+        task.remaining_share);
   }
   return backlog;
 }
@@ -72,16 +70,15 @@ void WorkerJob::AddHeadCandidates(std::vector<HeadCandidate>& candidates) const 
     const int layer_count = task.progress.completed_layer_count();
     if (task.has_ended || layer_count == 0) continue;
     const TokenRange range = DecodeRange(task.placed.range());
-    HeadCandidate& candidate = candidates.emplace_back(HeadCandidate{
-        .task_id = task_id,
-        .header = header_,
-        .work = {.plan = plan_, .range = range, .first_layer = layer_count + 1},
-        .measured_layer_time = Duration(task.progress.compute_us() / layer_count),
-        .predicted_layer_time =
-            Duration(task.placed.predicted_compute_us() / context_.GetModel().layer_count),
-        .ready_standbys = standbys_.ListReadyStandbys(),
-        .context_end = range.begin,
-        .block_keys = block_keys_.GetKeys()});
+    HeadCandidate& candidate = candidates.emplace_back(
+        HeadCandidate{.task_id = task_id,
+                      .header = header_,
+                      .work = {.plan = plan_, .range = range, .first_layer = layer_count + 1},
+                      .projected_compute_time = task.projected_compute_time,
+                      .predicted_compute_time = Duration(task.placed.predicted_compute_us()),
+                      .ready_standbys = standbys_.ListReadyStandbys(),
+                      .context_end = range.begin,
+                      .block_keys = block_keys_.GetKeys()});
     for (const SpanInput& input : task.inputs) candidate.spans.push_back(input.fetch->span);
     if (!task.placed.generates() || !HasPassedAllLayers(task)) continue;
 

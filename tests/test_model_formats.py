@@ -289,6 +289,23 @@ def test_gguf_tokenizer_equals_tokenizer_json(tmp_path):
     assert outputs == [outputs[0]] * 3
 
 
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [("smaug-bpe", ["CamelCase", "12"]), ("tekken", ["Camel", "Case", "1", "2"])],
+)
+def test_named_gguf_pre_tokenizer_splits_words_and_numbers(name, expected, tmp_path):
+    tokenizer_json = json.loads(build_tokenizer().backend_tokenizer.to_str())
+    vocabulary = tokenizer_json["model"]["vocab"]
+    vocabulary |= {"Camel": 256, "Case": 257, "CamelCase": 258, "12": 259}
+    add_metadata = partial(
+        add_gguf_tokenizer, tokenizer_json=tokenizer_json, pre_tokenizer_name=name
+    )
+    path = write_gguf(tmp_path / "model.gguf", build_model("llama"), "llama", "F16", add_metadata)
+    (tmp_path / "text").write_text("CamelCase12")
+    output = read_output(start_seqsplit(tmp_path, "tokenize", "--model", path, tmp_path / "text"))
+    assert json.loads(output) == [vocabulary[text] for text in expected]
+
+
 def test_gguf_without_a_pre_tokenizer_loads_only_with_llama_3s_vocabulary(tmp_path):
     (tmp_path / "text").write_text("1234")
 

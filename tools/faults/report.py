@@ -75,6 +75,7 @@ def print_traffic(history: History) -> None:
         f"{len(history.list_events('read'))} reads, "
         f"{len(history.list_events('delete'))} deletions, "
         f"{len(history.list_events('revocation'))} revocations, "
+        f"{len(history.list_events('setting_write'))} setting changes, "
         f"{len(history.list_events('replay'))} replays, "
         f"longest gap {max(gaps_s, default=0):.1f} s"
     )

@@ -17,7 +17,7 @@ from loadgen.workload import Workload as Arrivals
 from faults.recorder import Call, Recorder
 
 RETRY_PAUSE_S = 0.5
-SESSION_RETRY_DEADLINE_MS = 60_000
+SESSION_START_TIMEOUT_S = 60
 WHOLE_SESSION_DEADLINE_MS = 240_000
 WITNESS_PROMPT_CHARACTER_COUNT = 1000
 WITNESS_TOKEN_COUNT = 300
@@ -29,6 +29,8 @@ class WorkloadOptions:
     duration_s: float = 3600  # Of the arrivals.
     session_count: int = 25
     session_token_count: int = 3000
+    # After a refusal. With a selection floor, a longer deadline makes a session read more.
+    session_retry_deadline_ms: float = 60_000
     # These sessions forbid selection and wait for their first token, as a large model needs.
     whole_session_count: int = 0
     whole_token_count: int = 12000  # The length of their contracts.
@@ -86,7 +88,7 @@ class Workload:
         """Starts the long sessions one after the other, then a witness on each node."""
         for index in range(self.options.session_count):
             self.start_thread(self._run_session, index)
-            deadline_s = time.monotonic() + SESSION_RETRY_DEADLINE_MS / 1000
+            deadline_s = time.monotonic() + SESSION_START_TIMEOUT_S
             while time.monotonic() < deadline_s and not (
                 index in self.session_calls and self.session_calls[index].texts
             ):
@@ -109,7 +111,7 @@ class Workload:
                 parameters["deadline_ms"] = WHOLE_SESSION_DEADLINE_MS
                 parameters["accuracy_floor"] = self.recorder.accuracy_floor
             elif was_refused:
-                parameters["deadline_ms"] = SESSION_RETRY_DEADLINE_MS
+                parameters["deadline_ms"] = round(self.options.session_retry_deadline_ms)
             question = generator.choice(document.questions)
             messages = build_messages(prompt_name, document.text, question)
             call = Call(

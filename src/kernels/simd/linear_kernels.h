@@ -40,7 +40,7 @@ struct ChunkProduct : ChunkOperands {
     if (writer != nullptr) writer->PrefetchRows(first_row, first_row + kRowCount);
     // A partial tile is the last one, and has the registers to sum the weights' words on the way.
     constexpr bool kSumsWords = kRowCount < kTileRowCount;
-    Words word_sums = {};
+    Words weight_words = {};
     const int8_t* next_rows = segments + (first_row + kRowCount) * kSegmentCodeCount;
     for (int column = 0; column < kPanelWidth; column += kTileWidth) {
       Tile<kRowCount> tile;
@@ -54,7 +54,7 @@ struct ChunkProduct : ChunkOperands {
           tile.template AddStep<LeftCodes::kSigned>(left + offset * kStepDepth, kSegmentCodeCount,
                                                     weights);
           SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
-            if constexpr (kSumsWords) word_sums += Load<Words>(weights + vector * sizeof(Words));
+            if constexpr (kSumsWords) weight_words += Load<Words>(weights + vector * sizeof(Words));
           }
         }
         SEQSPLIT_UNROLL for (int offset = 0; offset < kPrefetchCount; ++offset) {
@@ -71,12 +71,12 @@ struct ChunkProduct : ChunkOperands {
       prefetch = line;
       tile.StoreSums(sums + first_row * kPanelWidth + column, kPanelWidth);
     }
-    if constexpr (kSumsWords) last_word_sums = word_sums;
+    has_word_sums = kSumsWords;
+    word_sums = weight_words;
     if (writer != nullptr) writer->WriteRows(first_row, first_row + kRowCount);
   }
 
   const OutputWriter* writer;  // Set for the last chunk.
-  Words last_word_sums = {};   // Of `steps`, after a partial tile.
 };
 
 // No product of a nibble and a multiplier exceeds 255, so a 16-bit product expands two codes.
@@ -147,8 +147,8 @@ uint32_t MultiplyPanel(const ActivationCodes& input, const PackedMatrix& matrix,
       product.steps = scratch.expanded_steps[0];
     }
     product.MultiplyRows(input.row_count);
-    if (!kSumsIn16Bits && !is_int4 && input.row_count % kTileRowCount != 0) {
-      word_sum.AddLanes(product.last_word_sums);
+    if (product.has_word_sums && !is_int4) {
+      word_sum.AddLanes(product.word_sums);
     } else {
       word_sum.AddWords(chunk, step_count * stored_step_size);
     }

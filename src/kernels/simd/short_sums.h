@@ -134,6 +134,7 @@ struct ShortSums<true> {
       StartSums(chunk, segments[row], chunk.initial_sums + (first_row + row) * chunk.initial_stride,
                 sums + row * kPanelWidth);
     }
+    if (row_count == 1) return AddSingleRow(chunk, segments.front(), sums);
     const int8_t* weights = chunk.steps;
     const std::byte* line = chunk.prefetch;
     const ptrdiff_t prefetch_stride = chunk.prefetch_stride;
@@ -196,6 +197,39 @@ struct ShortSums<true> {
     SEQSPLIT_UNROLL for (int vector = 0; vector < kRunVectorCount; ++vector) {
       StoreBytes(totals[vector], sums + vector * kLaneCount);
     }
+  }
+
+  // With one row, its codes stay in registers and the weights pass in order.
+  SEQSPLIT_INLINE static void AddSingleRow(ChunkOperands& chunk, const ShortSumSegment& segment,
+                                           int32_t* sums) {
+    const int8_t* weights = chunk.steps;
+    const std::byte* line = chunk.prefetch;
+    const size_t end_step = chunk.first_step + chunk.step_count;
+    Words word_sums = {};
+    for (size_t first_step = chunk.first_step; first_step < end_step;
+         first_step += kShortSumStepCount) {
+      const Ints initial = LoadBroadcast(&segment.initial_sums[first_step / kShortSumStepCount]);
+      Ints left[kShortSumStepCount];
+      SEQSPLIT_UNROLL for (int step = 0; step < kShortSumStepCount; ++step) {
+        left[step] = LoadBroadcast(segment.codes + (first_step + step) * kStepDepth);
+      }
+      SEQSPLIT_UNROLL for (int column = 0; column < kPanelWidth; column += kLaneCount) {
+        auto partial_sums = reinterpret_cast<WrappingShorts>(initial);
+        SEQSPLIT_UNROLL for (int step = 0; step < kShortSumStepCount; ++step) {
+          const int8_t* codes = weights + GetPanelOffset(column, step * kStepDepth);
+          partial_sums += reinterpret_cast<WrappingShorts>(
+              MultiplyPairs(LoadUnsignedWeights(codes), left[step]));
+          word_sums += Load<Words>(codes);
+          asm("" : "+x"(partial_sums), "+x"(word_sums));
+          if (step % 2 == 0) PrefetchLine(std::exchange(line, line + kCacheLineByteCount));
+        }
+        StoreBytes(Load<Ints>(sums + column) + AddLanePairs(reinterpret_cast<Shorts>(partial_sums)),
+                   sums + column);
+      }
+      weights += kShortSumStepCount * kStepByteCount;
+    }
+    chunk.has_word_sums = true;
+    chunk.word_sums = word_sums;
   }
 
   SEQSPLIT_INLINE static void AddStepGroup(std::span<const ShortSumSegment> segments,

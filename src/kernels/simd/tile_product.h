@@ -86,6 +86,9 @@ struct ChunkOperands {
   // steps.
   const std::byte* prefetch;
   ptrdiff_t prefetch_stride;
+  // Set by a product that sums the words of `steps` on the way.
+  bool has_word_sums = false;
+  Words word_sums = {};
 };
 
 // Defined in short_sums.h, for kSumsIn16Bits.

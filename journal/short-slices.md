@@ -25,7 +25,7 @@ each panel reads all of them again, in six short streams at a time. Share of the
 | The same; 128, two panels for each tile of rows | 93%, 93% | 91%, 91% | 89%, 89% |
 
 Without the software prefetch, the new order gained nothing. Unrolling by 2 or 4 gained nothing either. Whole
-layers gained only 3% to 7% at 192 to 256 rows and 9% at 96, checksums included, and reach 78% to 87% of the
+layers gained only 1% to 7% at 192 to 256 rows and 9% at 96, checksums included, and reach 78% to 87% of the
 peak. Their profile is now flat across the loop's instructions.
 
 ## Tasks and slow threads
@@ -41,7 +41,8 @@ code at 96 rows, beside two processes that run in bursts, two runs each:
 
 An eighth was chosen. One panel of the down projection takes 0.65 ms, so idle threads went to sleep at many
 barriers, and a sleeping thread cannot give its processor to a preempted one. Beside a second engine on the same
-cores, the longer spin gained 7% to 15%. Threads now spin longer only while a loop is unfinished.
+cores, the longer spin gained 7% to 15%. Threads now spin longer only while a loop is unfinished. That
+version gained 5% to 20% beside a second engine, and nothing beside a busy loop on each core.
 
 ## AVX2
 
@@ -64,8 +65,27 @@ peak. The only way up is fewer of the second, which widens to 32 bits. The other
 | `vbroadcastss` in place of `vpbroadcastd` | The same |
 
 The estimate was 1.44. It counted multiplications, but the loop has 27 instructions where it had 32, and on these
-hosts, whose cores run two hardware threads, time follows the instruction count. A single row is slower: by 4% on
-the 8B shape with 4 threads, and by 13% on one thread of the 350M shape.
+hosts, whose cores run two hardware threads, time follows the instruction count. A single row was 7% to 13% slower, so
+it has a loop of its own, which is 1% to 6% slower than before with its checksum. Two to four rows stay 9% slower.
+
+## All changes together
+
+`executor_benchmark` with six slices, alternated with 331a16c. Times are the sum of the slices, in seconds. The new
+build also has the checksums and the bounded skipping. The AVX2 host has AMD EPYC cores without VNNI, and ran
+e8901c9, which is before the fused checksum, the shorter overflows and the longer spin.
+
+| Host, threads | Work | Before | After |
+|---|---|---|---|
+| Zen 5, 4 | 8B shape, 4 layers, 1,536 tokens | 0.94, 1.06, 0.99, 0.97 | 0.94, 0.99, 0.99, 1.00 |
+| Zen 5, 4 | The same, 12,000 tokens | 8.6, 7.9, 7.2 | 7.6, 7.5, 7.2 |
+| Zen 5, 4 | 1,536 tokens, limited to AVX2 | 4.2, 4.2, 4.0, 4.6 | 3.5, 3.9, 3.8, 3.3 |
+| Zen 5, 4 | granite-4.0-350m, 12,000 tokens | 5.8, 6.1, 6.7, 6.1 | 5.9, 6.0, 6.9, 6.6 |
+| AVX2, 8 | 8B shape, 8 layers, 1,536 tokens | 3.9, 3.5, 3.5 | 3.1, 3.3, 3.5 |
+| AVX2, 8 | 4 layers, 12,000 tokens | 12.3, 12.4, 12.1 | 11.7, 11.5, 11.9 |
+| AVX2, 8 | granite-4.0-350m, 12,000 tokens | 8.2, 8.4, 8.2 | 9.5, 8.4, 9.0 |
+
+On AVX-512 with undisturbed cores, the gains pay for the checks and little more. The 350M model's rows already
+fit in the cache, so it gains nothing to pay for its attention's new bound, and is about 2% slower on Zen 5.
 
 ## Not built
 

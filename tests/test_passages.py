@@ -82,6 +82,22 @@ def test_prompt_that_may_not_be_selected_is_never_cut(cluster, fields):
     assert reply["error"]["code"] == "context_length_exceeded"
 
 
+def test_verify_fails_if_dropped_text_or_sampling_is_changed(cluster, tmp_path):
+    reply = cluster.nodes[0].request_json(CHAT_PATH, build_question(SUPPLY_AGREEMENT))
+    record = read_record(cluster, reply)
+
+    def verify_record():
+        (tmp_path / "record.json").write_text(json.dumps(record))
+        return run_seqsplit(
+            "verify", "--model", MODEL, tmp_path / "record.json", check=False
+        ).stdout
+
+    record["prompt_tokens"][record["plan"]["kept_ranges"][0]["end"]] += 1
+    assert "is not the hash of its header" in verify_record()
+    record["sampling"]["typical_p"] = 0.5
+    assert "sampling.typical_p is unknown" in verify_record()
+
+
 def test_document_that_meets_the_deadline_is_read_whole(cluster):
     reply = cluster.nodes[0].request_json(CHAT_PATH, build_question(LEASE, deadline_ms=3_600_000))
     assert "read_share" not in reply["seqsplit"]

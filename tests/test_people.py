@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, create_key
-from local_cluster import wait_until
+from local_cluster import LocalCluster, wait_until
 
 KEYS_PATH = "/v1/admin/keys"
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:3000]
@@ -78,6 +78,15 @@ def test_last_admin_can_be_rotated_but_not_purged(start_cluster):
     new_key = node.request_json(f"{KEYS_PATH}/{key_id}/rotate", method="POST")["api_key"]
     node.request_json(KEYS_PATH, expected_status=401)
     assert len(node.request_json(KEYS_PATH, api_key=new_key)["data"]) == 1
+
+
+def test_up_restarts_after_the_first_admin_key_is_rotated(tmp_path):
+    with LocalCluster(tmp_path / "cluster", node_count=2) as cluster:
+        [key] = cluster.nodes[0].request_json("/v1/admin/keys")["data"]
+        rotated = cluster.nodes[0].request_json(f"/v1/admin/keys/{key['id']}/rotate", {})
+    with LocalCluster(tmp_path / "cluster", node_count=2) as cluster:
+        assert "admin.key is revoked" in cluster.log_path.read_text()
+        cluster.nodes[1].request_json("/v1/me", api_key=rotated["api_key"])
 
 
 def test_two_admins_cannot_revoke_each_other(cluster):

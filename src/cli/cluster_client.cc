@@ -127,6 +127,7 @@ Result<json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& r
                                               body.contains(message) && body[message].is_string()
                                                   ? body[message].get<std::string>()
                                                   : "the reply is not from seqsplit");
+      if (reply->status == 401) return MakeError(ErrorCode::kUnauthenticated, "{}", failure);
       if (reply->status != 503) return MakeError(ErrorCode::kInvalidArgument, "{}", failure);
       failures += "\n  " + failure;
     } else {

@@ -42,6 +42,16 @@ Status VerifyText(const Tokenizer& tokenizer, const Record& record, const nlohma
   return {};
 }
 
+// No token depends on the text that selection dropped, so only the response's ID covers it.
+Status VerifyDroppedText(wire::ResponseHeader header) {
+  if (ComputeReadShare(header) == 1 || header.response_id().empty()) return {};
+  const RecordMetadata metadata = DecodeRecordMetadata(header.api_metadata());
+  header.set_is_background(metadata.is_background);
+  header.set_is_temporary(!metadata.is_stored);
+  if (header.response_id() == ComputeResponseId(header)) return {};
+  return MakeError(ErrorCode::kDataCorrupt, "the record's \"id\" is not the hash of its header");
+}
+
 // Returns the number of tokens.
 Result<size_t> VerifyRecordFile(const Model& model, PlanRunner& runner, const std::string& path) {
   SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json json, ReadJsonFile(path));
@@ -57,6 +67,7 @@ Result<size_t> VerifyRecordFile(const Model& model, PlanRunner& runner, const st
       json.contains("state") && json["state"] == GetStateName(RecordState::kCompleted);
   SEQSPLIT_RETURN_IF_ERROR(VerifyRecord(model, runner, record, is_complete));
   SEQSPLIT_RETURN_IF_ERROR(VerifyText(model.tokenizer, record, json));
+  SEQSPLIT_RETURN_IF_ERROR(VerifyDroppedText(record.header));
   return record.tokens.size();
 }
 

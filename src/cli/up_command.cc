@@ -121,8 +121,9 @@ bool IsNodeReady(const LocalNode& node, const std::string& api_key, int node_cou
   constexpr std::chrono::seconds kTimeout(2);
   if (!RequestJson(endpoints, {.path = "/health", .timeout = kTimeout})) return false;
   const Result<json> status = RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kTimeout});
-  return status &&
-         std::ranges::count_if(status->value("nodes", json::array()), [](const json& peer) {
+  // The first admin key can have been rotated or revoked.
+  if (!status) return status.error().code == ErrorCode::kUnauthenticated;
+  return std::ranges::count_if(status->value("nodes", json::array()), [](const json& peer) {
            return peer.value("is_reachable", false);
          }) >= node_count;
 }
@@ -246,7 +247,13 @@ Status RunCluster(UpOptions options) {
     SEQSPLIT_ASSIGN_OR_RETURN(node.process_id, StartProcess(node.command));
   }
   Status status = SuperviseNodes(nodes, signals, api_key, [&]() -> Status {
-    SEQSPLIT_RETURN_IF_ERROR(ApplyChangedSettings(options, {{nodes.front().url}, api_key}));
+    const ClusterEndpoints endpoints{{nodes.front().url}, api_key};
+    if (const Result<json> holder = RequestJson(endpoints, {.path = "/v1/me"});
+        !holder && holder.error().code == ErrorCode::kUnauthenticated) {
+      fmt::print(stderr, "The key in {} is revoked. Put a current admin key there, and restart.\n",
+                 (options.data_directory / "admin.key").string());
+    }
+    SEQSPLIT_RETURN_IF_ERROR(ApplyChangedSettings(options, endpoints));
     return WriteClusterFile(cluster_file, api_key, nodes);
   });
   StopNodes(nodes);

@@ -192,7 +192,7 @@ void RejectUnknownFields(const JsonFields& record, const std::string& path, cons
     const std::string field_path = fmt::format("{}.{}", path, key);
     if (formatted.contains(key)) {
       RejectUnknownFields(record, field_path, value, formatted[key]);
-    } else {
+    } else if (value != 0) {  // As in the stored form, a field of 0 is the same as none.
       record.Reject(field_path, "is unknown to this release");
     }
   }
@@ -253,6 +253,8 @@ Result<Record> ParseRecordJson(const json& json) {
   RejectUnknownFields(fields, "plan", fields.GetJson("plan"), FormatPlan(header));
   header.set_selection_score(fields.Get("selection_score", 0.0));
   *header.mutable_sampling() = ParseSampling(fields.GetObject("sampling"));
+  RejectUnknownFields(fields, "sampling", fields.GetJson("sampling"),
+                      FormatSampling(header.sampling()));
   header.set_calibrated_accuracy(fields.Get("calibrated_accuracy", 0.0));
   header.set_cached_token_count(fields.Get("cached_token_count", 0));
   header.set_created_unix_ms(fields.Get<int64_t>("created_unix_ms", 0));

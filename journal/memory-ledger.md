@@ -58,6 +58,11 @@ five minutes, with answers of 2,600 tokens, on six seeds.
 | Sessions can be spread by count | Two whole contracts and a passage on one standby: 2.9 s | By cache size too: 1.6 s |
 | A moving copy is as urgent as a first one | A first copy of 0.08 GB waited for over 35 s | It is sent as a spare. Interleaved: 25 sessions, 24 or 25 standbys, pauses up to 2.1 s |
 
+On real machines, a partition took the standbys of two sessions whose owner had released its spans. That owner
+never tried another copy, so a later clean stop moved neither, and one paused for 70 s. It now tries the caches
+every 3 s, and a leaving owner without a standby has its context rebuilt while it decodes. Only the second change
+has a scenario, `drain_without_standby`, in which no pause exceeds 1 s.
+
 ## Resident memory
 
 Three loopback nodes of three threads, and eight clients with prompts of 1,500 to 26,000 tokens for 100 to 150 s, which

@@ -88,7 +88,9 @@ void JobSupervisor::RequestPlacement() {
     standbys = job_->ListReadyStandbys();
     const bool is_failing =
         view.IsSuspected(job_->GetOwner()) || !view.AcceptsTasks(job_->GetOwner());
-    if (std::ranges::count(standbys, replacement.move_target) == 0) {
+    // A leaving owner that can make no copy decodes on while its context is rebuilt elsewhere.
+    const bool needs_rebuild = !view.AcceptsTasks(job_->GetOwner()) && job_->GetStandby().empty();
+    if (!needs_rebuild && std::ranges::count(standbys, replacement.move_target) == 0) {
       // An unfinished copy must not delay the move to a ready standby.
       if (is_failing && !standbys.empty()) CancelReplacement();
       return;
@@ -153,6 +155,7 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
       .holdings = holdings.ListHoldings(),
       .excluded_nodes = replacement.avoided_nodes,
       .required_owner = is_move ? replacement.move_target : search.GetOrphanedOwner()};
+  if (is_move && replacement.ready_standbys.empty()) request.required_owner.reset();
   request.excluded_nodes.merge(std::exchange(excluded_nodes_, {}));
   request.excluded_nodes.insert(mismatched_nodes_.begin(), mismatched_nodes_.end());
   // The node with most of the spans usually gives the next token soonest. The planner alone weighs

@@ -64,6 +64,9 @@ std::optional<ReplacementCause> FindReplacementCause(const ClusterView& view, co
   if (!is_leaving && !view.IsSuspected(job.GetOwner())) return std::nullopt;
   std::vector<NodeId> targets = job.ListReadyStandbys();
   if (is_leaving) targets.push_back(job.GetStandby());
+  if (is_leaving && job.GetStandby().empty())
+    targets.push_back(
+        DrawOwner(view, job.GetAssignment().header().response_id()).value_or(NodeId()));
   for (const NodeId& target : targets) {
     if (!view.AcceptsTasks(target) || mismatched_nodes.contains(target)) continue;
     return ReplacementCause{

@@ -19,7 +19,7 @@ StandbyFeed::StandbyFeed(SessionContext& context, NodeId standby, bool replaces_
       lease_(context) {}
 
 void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& session, int rank,
-                             const NodeId& ready_standby) {
+                             const NodeId& ready_standby, const NodeId& former_standby) {
   const std::vector<SessionSpans::Span>& spans = session.spans;
   if (!lease_.RenewIfDue(/*reports_progress=*/!IsReady() && !is_in_prefill_) &&
       sent_span_count_ == std::ssize(spans) && is_in_prefill_ == session.is_in_prefill) {
@@ -43,9 +43,11 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& sessi
   const auto get_send_rate = [&](const NodeId& node) {
     return view.IsReachable(node) ? view.nodes.at(node).send_bits_per_second : 0;
   };
+  const NodeId& holder = ready_standby.empty() ? former_standby : ready_standby;
   for (int index = complete_span_count_; index < sent_span_count_; ++index) {
     const SessionSpans::Span& span = spans[index];
-    const NodeId& source = ready_standby.empty() ? span.other_holder : ready_standby;
+    const NodeId& source =
+        view.IsReachable(holder) && holder != standby_ ? holder : span.other_holder;
     if (!span.pin || get_send_rate(source) > kMinSourceRateFactor * get_send_rate(view.self))
       (*update.mutable_span_sources())[index] = source;
   }

@@ -11,9 +11,9 @@ class StandbyFeed {
   StandbyFeed(SessionContext& context, NodeId standby, bool replaces_standby = false);
 
   // Sends an update if one is due. `rank` is as in StandbyUpdate. `ready_standby` provides the
-  // spans that the owner has released, and may be empty.
+  // spans that the owner has released. If it is empty, `former_standby` may have them in its cache.
   void SendUpdate(const SpanOrigin& origin, const SessionSpans& session, int rank,
-                  const NodeId& ready_standby);
+                  const NodeId& ready_standby, const NodeId& former_standby = {});
 
   void SendEnd();
 

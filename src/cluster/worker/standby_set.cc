@@ -50,10 +50,9 @@ int StandbySet::CountCopiedSpans() const {
 }
 
 bool StandbySet::CanCopySession(const SessionSpans& session) const {
-  return std::ranges::all_of(
-      session.spans | std::views::drop(CountCopiedSpans()), [&](const SessionSpans::Span& span) {
-        return span.pin || (!span.is_reserved && context_.view.IsReachable(span.other_holder));
-      });
+  return CountCopiedSpans() > 0 || !session.HasReleasedSpans() ||
+         std::ranges::none_of(std::views::keys(refusal_times_),
+                              [&](const NodeId& node) { return HasRefused(node); });
 }
 
 void StandbySet::AddSuccessor(const NodeId& node) {
@@ -123,11 +122,12 @@ NodeId StandbySet::SelectSource(const StandbyFeed& feed) const {
 
 void StandbySet::SendUpdates(const SpanOrigin& origin, const SessionSpans& session) {
   const NodeId ready_standby = CountCopiedSpans() > 0 ? GetFirstStandby() : NodeId();
+  if (!ready_standby.empty()) last_ready_standby_ = ready_standby;
   for (int index = 0; index < std::ssize(feeds_); ++index) {
     StandbyFeed& feed = feeds_[index];
     if (!feed.IsReady()) feed.SetSource(SelectSource(feed));
     const bool is_reserved = feed.GetStandby() == move_target_ || feed.GetStandby() == successor_;
-    feed.SendUpdate(origin, session, is_reserved ? 0 : index, ready_standby);
+    feed.SendUpdate(origin, session, is_reserved ? 0 : index, ready_standby, last_ready_standby_);
   }
 }
 

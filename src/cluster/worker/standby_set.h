@@ -46,7 +46,8 @@ class StandbySet {
   bool HasRefused(const NodeId& node) const;
   // Returns how many of the session's first spans the first standby has confirmed, if it is ready.
   int CountCopiedSpans() const;
-  // True if a new standby has a source for each span.
+  // False for a while after a refusal, if only caches can still have the spans that the owner has
+  // released.
   bool CanCopySession(const SessionSpans& session) const;
 
  private:
@@ -59,6 +60,7 @@ class StandbySet {
   NodeId proposed_node_;
   NodeId move_target_;
   NodeId successor_;
+  NodeId last_ready_standby_;
   std::map<NodeId, Instant> refusal_times_;
   std::map<NodeId, uint64_t> holder_incarnations_;
 };

@@ -110,7 +110,7 @@ class WorkerJob {
   int64_t EstimateCacheBytes(const Task& task, int added_token_count) const;
   void UpdateSession();
   MemoryRole GetPrefillRole() const;
-  MemoryRole GetSessionSpanRole(int span_index, bool can_be_copied) const;
+  MemoryRole GetSessionSpanRole(int span_index) const;
   std::vector<SpanPin> ListPinnedSpans(const Task& task) const;
   void AppendToken(const wire::Token& token);
   void SendTokens(int first_index);

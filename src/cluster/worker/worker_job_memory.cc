@@ -38,12 +38,11 @@ MemoryRole WorkerJob::GetPrefillRole() const {
   return is_recovery_ ? MemoryRole::kStream : MemoryRole::kPrefill;
 }
 
-MemoryRole WorkerJob::GetSessionSpanRole(int span_index, bool can_be_copied) const {
+MemoryRole WorkerJob::GetSessionSpanRole(int span_index) const {
   const SessionSpans::Span& span = session_.spans[span_index];
   if (!cache_.IsComplete(*span.pin))
     return session_.is_in_prefill ? GetPrefillRole() : MemoryRole::kStream;
-  const bool is_awaited =
-      can_be_copied && span_index >= standbys_.CountCopiedSpans() && span.is_reserved;
+  const bool is_awaited = span_index >= standbys_.CountCopiedSpans() && span.is_reserved;
   return is_awaited ? MemoryRole::kStandby : MemoryRole::kDuplicate;
 }
 
@@ -59,10 +58,9 @@ void WorkerJob::AddToLedger(MemoryLedger& ledger) const {
     const MemoryRole role = HasGenerated() ? MemoryRole::kDuplicate : GetPrefillRole();
     for (const SpanPin& span : ListPinnedSpans(task)) ledger.AddSpan(role, span);
   }
-  const bool can_be_copied = standbys_.CanCopySession(session_);
   for (int index = 0; index < std::ssize(session_.spans); ++index) {
     if (const SpanPin& span = session_.spans[index].pin)
-      ledger.AddSpan(GetSessionSpanRole(index, can_be_copied), span);
+      ledger.AddSpan(GetSessionSpanRole(index), span);
   }
   const Task* task = FindSessionTask();
   if (task == nullptr) return;
@@ -86,10 +84,9 @@ std::vector<SpanPin> WorkerJob::ListPinnedSpans(const Task& task) const {
 bool WorkerJob::ReleaseSpans(MemoryRole role) {
   std::set<SpanPin> kept_spans;
   bool has_released = false;
-  const bool can_be_copied = standbys_.CanCopySession(session_);
   for (int index = 0; index < std::ssize(session_.spans); ++index) {
     SpanPin& span = session_.spans[index].pin;
-    if (span && GetSessionSpanRole(index, can_be_copied) == role) {
+    if (span && GetSessionSpanRole(index) == role) {
       span = nullptr;
       has_released = true;
     }

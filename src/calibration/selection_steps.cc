@@ -10,7 +10,7 @@
 namespace seqsplit {
 namespace {
 
-auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, auto list_ranges) {
+auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, const auto& list_ranges) {
   return [&selector, &tokenizer, list_ranges](const TokenSequence& prompt) -> TokenSequence {
     const PromptAnalysis analysis = selector.AnalyzePrompt(tokenizer, prompt, /*cache_scope=*/"");
     const std::vector<TokenRange> ranges = list_ranges(analysis);

@@ -21,11 +21,23 @@ constexpr std::array kModelPresets = {
     std::pair{"ibm-granite/granite-3.3-2b-instruct", "random:granite-3.3-2b"},
     std::pair{"ibm-granite/granite-4.0-350m", "random:granite-4.0-350m"}};
 
+double ComputeMeanScore(const SelectionStep& step) {
+  double score_sum = 0;
+  int question_count = 0;
+  for (const TaskScore& task : step.tasks) {
+    score_sum += task.score * task.question_count;
+    question_count += task.question_count;
+  }
+  return score_sum / question_count;
+}
+
 void AppendChoice(const ClusterView& view, Traffic traffic, PlannerSettings settings,
                   const std::optional<SelectionStep>& step, std::vector<ModelChoice>& choices) {
-  ModelChoice choice{.model_name = settings.calibration.model_name,
-                     .selection_step = step,
-                     .score = settings.calibration.whole_document_score * (step ? step->score : 1)};
+  ModelChoice choice{
+      .model_name = settings.calibration.model_name,
+      .selection_step = step,
+      .score = step ? ComputeMeanScore(*step) : settings.calibration.whole_document_score,
+      .whole_document_score = settings.calibration.whole_document_score};
   settings.selection_floor = choice.GetSelectionFloor();
   traffic = ApplySelectionFloor(settings, traffic);
   // The floor of this step also permits a smaller one, or the prompt is too short to select from.
@@ -73,7 +85,10 @@ std::vector<ModelChoice> ListModelChoices(const ClusterView& view, const Traffic
       AppendChoice(view, traffic, settings, step, choices);
     }
   }
-  std::ranges::stable_sort(choices, std::greater(), &ModelChoice::score);
+  // Passages serve only questions about clauses, so they never rank above the whole contract.
+  std::ranges::stable_sort(choices, std::greater(), [](const ModelChoice& choice) {
+    return std::min(choice.score, choice.whole_document_score);
+  });
   const auto recommended = std::ranges::find_if(choices, [&](const ModelChoice& choice) {
     return choice.memory_bytes <= memory_limit_bytes &&
            choice.on_time_share >= kMinRecommendedOnTimeShare;

@@ -18,14 +18,15 @@ struct ModelChoice {
   int64_t memory_bytes = 0;                     // Of the weights and one request, on one machine.
   Duration idle_first_token_time{0};
   double on_time_share = 0;
-  double score = 0;  // The share of correct answers. A gain from passages is not counted.
+  double score = 0;  // The share of correct answers.
+  double whole_document_score = 0;
   bool is_recommended = false;
 
   // Returns the highest floor in hundredths that permits the step.
   std::optional<double> GetSelectionFloor() const;
 };
 
-// Returns the choices of `model_name`, or of all models, in descending order of score. It
+// Returns the choices of `model_name`, or of all models, best first. It
 // recommends the first that fits `memory_limit_bytes` and meets the deadline for most of `traffic`,
 // if any does.
 std::vector<ModelChoice> ListModelChoices(const ClusterView& view, const Traffic& traffic,

@@ -36,3 +36,24 @@ them and slows down. The gap was the lag times the target's step: 23 tokens at 4
 `std::exchange(standby_, standby)` was called with a reference to `standby_` itself. It moved from its
 own argument and cleared the standby, so a drain never moved a session. Every token stayed correct,
 because the exit was then handled as a crash. A test of the drain's reason in `/v1/cluster` covers it.
+
+## Queued rebuilds, and nodes that return
+
+With the 8B shape on six machines, sessions of 1,500 tokens waited 80 to 120 s behind whole contracts
+after a power loss, because rebuilds for a resume ran in arrival order. `power_loss.scenario` (simulated,
+seed 0) gives these longest pauses:
+
+| Option | 1,500 tokens | 7,000 | 12,000 |
+|---|---|---|---|
+| Arrival order | 27 s or more | 27 s | 13 s |
+| Rebuilds longer than the default deadline run last in their class, the shortest first. A hedge keeps that class, and its prediction includes the queue | 8.6 s | 25 s | 44 s |
+| The same, and a recovery is hedged for a CPU only if that node's compute time is high or the job is idle (chosen) | 7.0 s | 19 s | 36 s |
+
+The guess that the queue in the prediction would end the needless hedges was wrong: seven remained. They
+started just after a queue had emptied, while the generating task waited for earlier tasks to catch up.
+The third option has none. Running resumes in the recovery class was not tried, since it would delay
+admitted requests.
+
+A gateway in a partition kept a 56 s rebuild on two nodes after the partition healed. It now searches again
+whenever a node is available that its last search did not cover. In `healed_partition.scenario` the stream
+continues 0.6 s after the heal.

@@ -120,6 +120,10 @@ bool GatewayJob::IsInPrefill() const {
   return progress_.CountRemainingLayers(progress_.GetGeneratingTask()) > 0;
 }
 
+bool GatewayJob::IsIdle() const {
+  return context_.GetTime() - last_progress_time_ >= context_.timing.lease_duration;
+}
+
 std::optional<JobFailure> GatewayJob::FindFailure() const {
   if (failure_) return failure_;
   std::set<NodeId> lost_nodes = progress_.ListRequiredNodes();
@@ -158,8 +162,9 @@ std::optional<JobLateness> GatewayJob::FindLateness() const {
     return std::nullopt;
 
   const Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
-  // A CPU that runs other work first is not slow.
-  const WallTime wall_time = ProjectWallTime(bottleneck.is_link ? start_time_ : last_queued_time_);
+  // A CPU that runs other work first is not slow. A recovery's transfers wait for that work too.
+  const bool omits_queue = !bottleneck.is_link || !assignment_.known_tokens().empty();
+  const WallTime wall_time = ProjectWallTime(omits_queue ? last_queued_time_ : start_time_);
   return JobLateness{.bottleneck = bottleneck,
                      .projected_time = std::max(
                          ScaleDuration(wall_time.estimate, progress_.GetRemainingShare(task)),

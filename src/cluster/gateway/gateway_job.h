@@ -74,6 +74,8 @@ class GatewayJob {
   const JobProgress& GetProgress() const { return progress_; }
   bool IsGranted() const;
   bool IsInPrefill() const;
+  // True if no task or transfer has advanced or been queued for a lease duration.
+  bool IsIdle() const;
 
  private:
   // The time of the whole generating task at its recent rate.

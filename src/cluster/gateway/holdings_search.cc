@@ -23,6 +23,7 @@ HoldingsSearch::HoldingsSearch(SessionContext& context, const wire::ResponseHead
   context_.BroadcastMessage(message);
   for (const auto& [node, state] : context_.view.nodes) {
     if (state.is_reachable) pending_nodes_.insert(node);
+    if (state.AcceptsTasks()) compute_nodes_.insert(node);
   }
 }
 
@@ -34,6 +35,12 @@ void HoldingsSearch::HandleReply(const NodeId& sender, const wire::HoldingsReply
   if (reply.has_orphaned_job() && context_.view.AcceptsTasks(sender)) orphaned_owner_ = sender;
   const bool is_expected = !reply.spans().empty() && expected_holders_.erase(sender) > 0;
   if (orphaned_owner_ || (is_expected && expected_holders_.empty())) pending_nodes_.clear();
+}
+
+std::set<NodeId> HoldingsSearch::ListCoveredNodes() const {
+  std::set<NodeId> nodes = compute_nodes_;
+  for (const NodeId& node : pending_nodes_) nodes.erase(node);
+  return nodes;
 }
 
 bool HoldingsSearch::IsComplete() const {

@@ -31,6 +31,9 @@ class HoldingsSearch {
   // True if another node is generating the response for a client of its own.
   bool HasOtherGateway() const { return has_other_gateway_; }
 
+  // Returns the nodes that accepted tasks at the start, without those whose reply is still awaited.
+  std::set<NodeId> ListCoveredNodes() const;
+
  private:
   SessionContext& context_;
   uint64_t query_id_;
@@ -38,6 +41,7 @@ class HoldingsSearch {
   std::set<NodeId> expected_holders_;  // Those that have not reported spans.
   std::set<NodeId> ignored_nodes_;
   std::set<NodeId> pending_nodes_;
+  std::set<NodeId> compute_nodes_;
   HoldingSet holdings_;
   std::optional<NodeId> orphaned_owner_;
   bool has_other_gateway_ = false;

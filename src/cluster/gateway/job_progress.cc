@@ -197,14 +197,27 @@ double JobProgress::MeasureSlowdown(const std::set<NodeId>& ignored_nodes) const
   return std::max(1.0, 1.0 * measured_time / predicted_time);
 }
 
+Duration JobProgress::GetQueueTime(const wire::PlacedTask& task) const {
+  const auto report = reports_.find(task.node());
+  return Duration(
+      report != reports_.end() && CountRemainingLayers(task) > 0 ? report->second.queue_us() : 0);
+}
+
+Duration JobProgress::GetLongestQueueTime(const std::set<NodeId>& ignored_nodes) const {
+  Duration longest_time{0};
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    if (!ignored_nodes.contains(task.node()))
+      longest_time = std::max(longest_time, GetQueueTime(task));
+  }
+  return longest_time;
+}
+
 Duration JobProgress::ProjectComputeTime() const {
   Duration longest_time{0};
   for (const wire::PlacedTask& task : placement_.tasks()) {
-    const auto report = reports_.find(task.node());
-    const Duration queue_time(
-        report != reports_.end() && CountRemainingLayers(task) > 0 ? report->second.queue_us() : 0);
-    longest_time = std::max(
-        longest_time, queue_time + ScaleDuration(ProjectTaskTime(task), GetRemainingShare(task)));
+    longest_time =
+        std::max(longest_time, GetQueueTime(task) +
+                                   ScaleDuration(ProjectTaskTime(task), GetRemainingShare(task)));
   }
   return longest_time;
 }

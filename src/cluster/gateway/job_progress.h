@@ -67,7 +67,11 @@ class JobProgress {
   // that it has had so far.
   Duration ProjectComputeTime() const;
 
+  // Returns the longest time of the work ahead of an unfinished task outside `ignored_nodes`.
+  Duration GetLongestQueueTime(const std::set<NodeId>& ignored_nodes) const;
+
  private:
+  Duration GetQueueTime(const wire::PlacedTask& task) const;
   const wire::SpanProgress* FindSpanProgress(const NodeId& node, int kind,
                                              const wire::TokenRange& range) const;
   // Returns the compute time of the whole task, at the rate that it has had so far.

@@ -37,7 +37,8 @@ JobSupervisor::JobSupervisor(SessionContext& context, RequestStatus& status, Sha
     : context_(context),
       status_(status),
       replacement_(Replacement{ReplacementReason::kResume}),
-      header_(std::move(header)) {
+      header_(std::move(header)),
+      is_resuming_(true) {
   tokens_.emplace(*header_, std::move(tokens), context.GetTime());
   if (const Status result = CheckContinuation(*header_, context.GetModel());
       !result && !tokens_->IsFinished()) {
@@ -92,6 +93,7 @@ void JobSupervisor::HandleTokens(const GatewayJob& job, const wire::TokenDeliver
     if (&job != job_.get()) PromoteCandidate();
     FixPlan();
   }
+  is_resuming_ = false;
   for (const wire::Token& token : delivery.tokens()) {
     if (token.index() < 0 || token.index() > tokens_->CountReceived()) continue;
     if (!tokens_->AddToken(token)) {
@@ -127,6 +129,8 @@ void JobSupervisor::HandleTick() {
   if (job_ && !replacement_ && !job_->FindFailure()) {
     if (const auto cause = FindReplacementCause(context_.view, *job_, mismatched_nodes_))
       StartReplacement(*cause);
+    if (!replacement_ && IsRebuildOutdated())
+      replacement_.emplace(Replacement{ReplacementReason::kNewNode});
   }
   AdvanceState();
 }

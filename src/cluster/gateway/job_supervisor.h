@@ -59,6 +59,7 @@ class JobSupervisor {
     std::set<NodeId> avoided_nodes;  // They get no task and are no source.
     NodeId move_target;
     std::vector<NodeId> ready_standbys;  // The owner's first choice comes first.
+    bool is_rebuild = false;             // Set with the candidate.
     Instant timeout_time = Instant::max();
     std::variant<Pending, AwaitsPlan, HoldingsSearch, Candidate> step;
   };
@@ -80,11 +81,12 @@ class JobSupervisor {
 
   // In job_supervisor_replacement.cc: the candidate.
   void StartReplacement(const ReplacementCause& cause);
+  bool IsRebuildOutdated() const;
   void AdvanceReplacement();
   void RequestPlacement();
   void HandlePlanReply(const wire::PlanReply& reply);
   void FinishSearch(const HoldingsSearch& search);
-  wire::JobAssignment BuildRecoveryAssignment(const Plan& plan, const Placement& placement);
+  wire::JobAssignment BuildRecoveryAssignment(const Placement& placement);
   void RetryReplacement();
   void CancelReplacement();
   void PromoteCandidate();
@@ -112,6 +114,9 @@ class JobSupervisor {
   std::vector<NodeId> first_owner_and_standby_;
   std::set<NodeId> mismatched_nodes_;  // A task failed on them; never used for this response again.
   std::string mismatch_cause_;
+  std::set<NodeId> searched_nodes_;  // Those that the last search covered.
+  bool is_rebuilding_ = false;       // The current job started as a rebuild.
+  bool is_resuming_ = false;         // A stored response has had only unfinished rebuilds.
   bool has_other_gateway_ = false;
   bool awaits_memory_ = false;
 };

@@ -15,6 +15,8 @@ namespace seqsplit {
 namespace {
 
 constexpr int kMaxHedgeCount = 2;
+// Above every value of the admission clock, and within the 48 bits that a worker compares.
+constexpr int64_t kLongRebuildBaseOrder = int64_t{1} << 47;
 
 }  // namespace
 
@@ -42,6 +44,14 @@ void JobSupervisor::StartReplacement(const ReplacementCause& cause) {
         .timeout_time = now + ComputeMoveTimeout(context_.view, context_.timing, *job_, target)});
     job_->SetMoveTarget(target);
   }
+}
+
+// A node that returns can hold the spans that are being recomputed, or take a share of the work.
+bool JobSupervisor::IsRebuildOutdated() const {
+  return is_rebuilding_ && job_->IsInPrefill() &&
+         std::ranges::any_of(context_.view.nodes, [&](const auto& entry) {
+           return entry.second.AcceptsTasks() && !searched_nodes_.contains(entry.first);
+         });
 }
 
 void JobSupervisor::AdvanceReplacement() {
@@ -144,6 +154,7 @@ void JobSupervisor::HandlePlanReply(const wire::PlanReply& reply) {
 
 void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
   has_other_gateway_ = search.HasOtherGateway();
+  searched_nodes_ = search.ListCoveredNodes();
   Replacement& replacement = *replacement_;
   const HoldingSet& holdings = search.GetHoldings();
   const bool is_move = !replacement.move_target.empty();
@@ -178,9 +189,12 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
     awaits_memory_ = !job_ && context_.planner.PlaceResponse(idle_view, request);
     return RetryReplacement();
   }
-  // The prediction omits the candidate's wait behind other recoveries.
-  const Duration time =
-      placement->tasks.back().predicted_finish_time + context_.timing.GetMinLateness();
+  replacement.is_rebuild = !IsTakeover(request.plan, *placement);
+  // The prediction omits the candidate's wait behind other recoveries. Another rebuild would wait
+  // for the same work as the current job.
+  Duration time = placement->tasks.back().predicted_finish_time + context_.timing.GetMinLateness();
+  if (job_ && replacement.is_rebuild)
+    time += job_->GetProgress().GetLongestQueueTime(replacement.avoided_nodes);
   if (job_ && !is_move &&
       !IsHedgeWorthwhile(context_.view, *job_, replacement.avoided_nodes, time)) {
     return RetryReplacement();
@@ -190,19 +204,23 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
   wire::Placement encoded = holdings.EncodePlacement(*placement);
   if (is_move) encoded.add_holders(job_->GetOwner());
   replacement.step.emplace<Candidate>(std::make_unique<GatewayJob>(
-      context_, BuildRecoveryAssignment(request.plan, *placement), std::move(encoded)));
+      context_, BuildRecoveryAssignment(*placement), std::move(encoded)));
 }
 
 // Recoveries run ahead of all other work, the shortest first. Only the rebuild for a resume, whose
-// client may have left long ago, waits for the requests that are already admitted.
-wire::JobAssignment JobSupervisor::BuildRecoveryAssignment(const Plan& plan,
-                                                           const Placement& placement) {
+// client may have left long ago, waits for the requests that are already admitted. If it takes
+// longer than the default deadline, it runs at the end of their class, again the shortest first.
+// Admission counts it as backlog, which limits the new requests that can pass it.
+wire::JobAssignment JobSupervisor::BuildRecoveryAssignment(const Placement& placement) {
   wire::JobAssignment assignment;
-  if (replacement_->reason == ReplacementReason::kResume && !IsTakeover(plan, placement)) {
+  const Duration time = placement.tasks.back().predicted_finish_time;
+  if (is_resuming_ && replacement_->is_rebuild) {
     assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
-    assignment.set_admission_order(context_.CreateAdmissionOrder());
+    assignment.set_admission_order(time > context_.default_deadline
+                                       ? kLongRebuildBaseOrder + time.count()
+                                       : context_.CreateAdmissionOrder());
   } else {
-    assignment.set_admission_order(placement.tasks.back().predicted_finish_time.count());
+    assignment.set_admission_order(time.count());
   }
   assignment.set_is_balancing(replacement_->reason == ReplacementReason::kLoad);
   *assignment.mutable_header() = *header_;
@@ -228,7 +246,10 @@ void JobSupervisor::CancelReplacement() {
 void JobSupervisor::PromoteCandidate() {
   Replacement replacement = *std::move(replacement_);
   replacement_.reset();
-  if (job_ && replacement.move_target.empty()) {
+  is_rebuilding_ = replacement.is_rebuild;
+  is_resuming_ &= is_rebuilding_;
+  if (job_ && replacement.move_target.empty() &&
+      replacement.reason != ReplacementReason::kNewNode) {
     ++hedge_count_;
     has_lost_node_ |= replacement.reason == ReplacementReason::kFailure;
     context_.AddLogEntry(LogEntry::Level::kInfo, "response {} is re-split without late node {}",
@@ -244,7 +265,8 @@ void JobSupervisor::PromoteCandidate() {
     excluded_nodes_ = std::move(replacement.avoided_nodes);
     return status_.RecordPlan(*job_, *negotiation_);
   }
-  constexpr std::array kReasonNames{"admission", "resume", "failure", "failure", "drain", "load"};
+  constexpr std::array kReasonNames{"admission", "resume", "failure", "failure",
+                                    "drain",     "load",   "failure"};
   const char* reason_name = kReasonNames[std::to_underlying(replacement.reason)];
   status_.RecordReplacement(*job_, reason_name, tokens_->CountReleased());
   context_.AddLogEntry(LogEntry::Level::kInfo,

@@ -39,6 +39,11 @@ std::optional<ReplacementCause> FindHedgeCause(const ClusterView& view, const Ga
       assignment.work_class() == wire::WORK_CLASS_DEADLINE && assignment.known_tokens().empty();
   if (is_link && !has_reserved_links && !view.ListSlowLinkNodes().contains(node))
     return std::nullopt;
+  // A recovery's prediction omits all queues, and its generating task also waits while earlier
+  // tasks catch up after theirs. So only a node's own compute time shows that its CPU is slow.
+  if (!is_link && !assignment.known_tokens().empty() && !job.GetProgress().HasSlowCpu(node) &&
+      !job.IsIdle())
+    return std::nullopt;
   return ReplacementCause{.reason = ReplacementReason::kLateness, .late_node = node};
 }
 

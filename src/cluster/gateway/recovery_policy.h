@@ -17,6 +17,7 @@ enum class ReplacementReason : uint8_t {
   kLateness,   // Its prefill is behind its prediction.
   kDrain,      // Its owner is leaving.
   kLoad,       // Another node would decode faster.
+  kNewNode,    // Its rebuild was placed without a node that is now available.
 };
 
 // A replacement for a job that still runs.

@@ -161,6 +161,13 @@ class ScenarioRunner {
     } else if (command.verb == "drain") {
       cluster_.PostInput(index, MembershipInput(DrainRequested{}));
       ExitWhenIdle(index);
+    } else if (command.verb == "isolate" || command.verb == "reconnect") {
+      const auto change_link = command.verb == "isolate" ? &Network::Block : &Network::Unblock;
+      for (int peer = 0; peer < cluster_.CountNodes(); ++peer) {
+        if (peer == index) continue;
+        (cluster_.GetNetwork().*change_link)(index, peer);
+        (cluster_.GetNetwork().*change_link)(peer, index);
+      }
     } else if (command.verb == "cpu") {
       const double share = command.GetNumber("share", 1);
       cluster_.GetNode(index).executor->SetCpuShare(share);

@@ -17,6 +17,7 @@
 //   await NAME event=token|standby|end [timeout_s=60]
 //   alias ALIAS client=NAME role=owner|standby|TASK_INDEX
 //   crash NODE, start NODE, drain NODE        A drained node exits once it is idle.
+//   isolate NODE, reconnect NODE              Blocks or unblocks all its links in both directions.
 //   cpu NODE share=, link NODE mbit=          The node measures the change a second later,
 //                                             unless is_measured=0.
 //   corrupt NODE                              Its tokens get wrong logits hashes.

@@ -56,8 +56,7 @@ Status VerifyDroppedText(wire::ResponseHeader header) {
 Result<size_t> VerifyRecordFile(const Model& model, PlanRunner& runner, const std::string& path) {
   SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json json, ReadJsonFile(path));
   SEQSPLIT_ASSIGN_OR_RETURN(const Record record, ParseRecordJson(json));
-  if (const int version = record.header.plan().numerics_version();
-      version == 1 && version != kNumericsVersion) {
+  if (record.header.plan().numerics_version() == 1) {
     return MakeError(ErrorCode::kUnsupported,
                      "the record has numerics version 1, and this release computes version {}; the "
                      "earlier release, seqsplit 0.1.0, verifies it",

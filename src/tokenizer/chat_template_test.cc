@@ -54,10 +54,10 @@ TEST(ChatTemplateTest, BoundsDepthAndWork) {
            "{{ " + std::string(100000, '(') + " }}", long_sum + " }}", "{{ range(2000000000) }}",
            "{{ 'a' * 2000000000 }}", "{{ [1] | tojson(indent=2000000000) }}",
            "{% macro f() %}{{ f() }}{% endmacro %}{{ f() }}",
-           "{% set n = namespace(a=[]) %}{% for i in range(90) %}{% set n.a = [n.a, n.a] %}{% "
-           "endfor %}{% for i in range(90) %}{% set n.a = [n.a] %}{% endfor %}{{ n.a == n.a }}",
-           "{% set n = namespace(s='ab') %}{% for i in range(99) %}{% set n.s = n.s + n.s %}{% "
-           "endfor %}"}) {
+           ("{% set n = namespace(a=[]) %}{% for i in range(90) %}{% set n.a = [n.a, n.a] %}{% "
+            "endfor %}{% for i in range(90) %}{% set n.a = [n.a] %}{% endfor %}{{ n.a == n.a }}"),
+           ("{% set n = namespace(s='ab') %}{% for i in range(99) %}{% set n.s = n.s + n.s %}{% "
+            "endfor %}")}) {
     EXPECT_EQ(RenderTemplate(source).error().code, ErrorCode::kUnsupported);
   }
 }

@@ -73,7 +73,7 @@ bool SpanExchange::StoreChunk(const std::string& name, int layer, SharedBytes by
 }
 
 bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk,
-                               SharedBytes bytes) {
+                               const SharedBytes& bytes) {
   if (!bytes || ComputeChecksum(*bytes) != chunk.checksum()) {
     context_.AddLogEntry(LogEntry::Level::kWarning,
                          "a chunk of layer {} from node {} has a wrong checksum", chunk.layer(),

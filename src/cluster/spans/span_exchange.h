@@ -36,7 +36,7 @@ class SpanExchange {
   bool AddChunk(const std::string& name, int layer, SharedBytes bytes);
 
   // Returns false unless the chunk has the right checksum and is the next one of a span.
-  bool HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk, SharedBytes bytes);
+  bool HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk, const SharedBytes& bytes);
   void HandleSubscription(const NodeId& sender, const wire::SpanSubscription& subscription);
   void HandleUnsubscription(const NodeId& sender, const wire::SpanUnsubscription& unsubscription);
   void HandleAbsence(const NodeId& sender, const wire::SpanAbsence& absence);

@@ -7,6 +7,7 @@
 #include "cluster/membership.h"
 #include "cluster/outbox.h"
 #include "cluster/planner.h"
+#include "cluster/timing.h"
 
 namespace seqsplit {
 
@@ -48,6 +49,7 @@ struct CoreSettings {
   Balancing balancing = Balancing::kAuto;
   // See ReplicationSettings. Its settings also apply until the registry has its own.
   RegistryEntries initial_registry_entries;
+  Timing timing;
 };
 
 // One node's state machines: membership, replication, scheduler, gateway and worker. It has no I/O,

@@ -32,6 +32,11 @@ ClusterProfile DrawClusterProfile(Environment& environment) {
       nodes[2].hardware.machine_id != nodes[1].hardware.machine_id) {
     profile.founder_index = environment.DrawInteger(0, 2);
   }
+  if (environment.DrawPercent(30)) {
+    profile.timing = {.progress_interval = environment.DrawDuration(100ms, 250ms),
+                      .renewal_interval = environment.DrawDuration(250ms, 600ms),
+                      .lease_duration = environment.DrawDuration(2100ms, 5s)};
+  }
   return profile;
 }
 

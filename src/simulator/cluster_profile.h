@@ -17,6 +17,7 @@ struct ClusterProfile {
   std::vector<Node> nodes;
   int founder_index = 0;
   Balancing balancing = Balancing::kAuto;
+  Timing timing;
 };
 
 // Draws two to six machines, and one more, for the small model.

@@ -24,6 +24,11 @@ PlannerSettings BuildFakeModel(const ModelShape& shape) {
   for (int head = 0; head < shape.layer_count * shape.kv_head_count; ++head) {
     table.head_scores.push_back(kHeadScores[head % kHeadScores.size()]);
   }
+  table.selection_steps = {{.name = std::string(kFakeSelectionStep),
+                            .share = 0.25,
+                            .compression_name = "lossless",
+                            .score = 0.9}};
+  settings.selection_floor = 0.85;
   settings.accuracy_floor = 0.95;
   for (const auto& [share, accuracy] : {std::pair{0.15, 0.92}, {0.35, 0.9535}, {0.6, 0.98}}) {
     CalibratedSettings& step = table.compression_steps.emplace_back();

@@ -96,7 +96,7 @@ void HistoryChecker::CheckOpening(CallHistory& call, const SharedHeader& header)
 
 void HistoryChecker::CheckNewHeader(const wire::ResponseHeader& request,
                                     const wire::ResponseHeader& header) {
-  if (!std::ranges::equal(request.prompt_tokens(), header.prompt_tokens()) ||
+  if (!std::ranges::equal(request.prompt_tokens(), GetWholePromptTokens(header)) ||
       request.sampling().SerializeAsString() != header.sampling().SerializeAsString()) {
     environment_.ReportViolation("reference", "{} is not for the request", header.response_id());
   }
@@ -107,6 +107,7 @@ void HistoryChecker::CheckNewHeader(const wire::ResponseHeader& request,
   }
   if (request.nonce() != header.nonce()) environment_.Count("client: idempotency key matched");
   if (header.cached_token_count() > 0) environment_.Count("plan: reuses cached context");
+  if (!plan.kept_ranges.empty()) environment_.Count("plan: reads passages");
   if (accuracy < 1) environment_.Count("plan: has compressed summaries");
 }
 

@@ -38,6 +38,7 @@ CoreSettings SimulatedCluster::BuildSettings(int index) {
   CoreSettings settings{.planner = GetFakeModel(profile_.model_hash),
                         .random_seed = environment_.DrawBits()};
   settings.balancing = profile_.balancing;
+  settings.timing = profile_.timing;
   MembershipSettings& membership = settings.membership;
   membership.node_id = GetNodeId(index);
   membership.machine_id = node.hardware.machine_id;

@@ -32,6 +32,7 @@ constexpr std::array kRequiredCounters = {
     "fault: stale nodes",
     "fault: task failure",
     "plan: has compressed summaries",
+    "plan: reads passages",
     "plan: reuses cached context",
     "replication: catalog entries pulled",
     "replication: copy repaired",

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulator/fake_model.h"
+
 namespace seqsplit::simulator {
 namespace {
 
@@ -205,6 +207,11 @@ GenerateCall Workload::DrawGenerateCall() {
       environment_.DrawElement(std::array{1, 20, 70, 70, 140, 200}));
   if (environment_.DrawPercent(30)) {
     header.set_idempotency_key(fmt::format("{:x}", environment_.DrawBits()));
+  }
+  if (const int length = header.prompt_tokens_size();
+      length > 600 && environment_.DrawPercent(20)) {
+    call.prompt_variants = {
+        {}, {{{0, 200}, {length - 200, length}}, {7}, std::string(kFakeSelectionStep)}};
   }
   call.is_background = environment_.DrawPercent(12);
   if (environment_.DrawPercent(10)) call.deadline = environment_.DrawDuration(300ms, 12s);

@@ -83,7 +83,7 @@ struct Replication::Components {
 };
 
 Replication::Replication(CoreContext& context, const ClusterView& view,
-                         ReplicationSettings settings, StoreSnapshot snapshot)
+                         const ReplicationSettings& settings, StoreSnapshot snapshot)
     : components_(std::make_unique<Components>(context, view, settings, std::move(snapshot))) {}
 
 Replication::~Replication() = default;

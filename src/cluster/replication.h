@@ -28,7 +28,7 @@ struct ReplicationSettings {
 // `view` must have an entry for this node. Not thread-safe.
 class Replication : public RecordService {
  public:
-  Replication(CoreContext& context, const ClusterView& view, ReplicationSettings settings,
+  Replication(CoreContext& context, const ClusterView& view, const ReplicationSettings& settings,
               StoreSnapshot snapshot);
   ~Replication() override;
 

@@ -37,6 +37,7 @@ TEST(SentenceEncoderTest, SimilaritiesDoNotDependOnBatchThreadsOrInstructionSet)
     const TokenSimilarities similarities =
         MatchTokens(queries[0], EmbedPassages(threads, encoder, texts));
     std::vector<float> cosines;
+    cosines.reserve(similarities.states.size());
     for (const auto& token_cosines : similarities.states) cosines.push_back(token_cosines.back());
     return cosines;
   };

@@ -45,7 +45,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
     case wire::SessionMessage::kSpanAbsence:
       return exchange_.HandleAbsence(sender, message.span_absence());
     case wire::SessionMessage::kSpanChunk:
-      if (exchange_.HandleChunk(sender, message.span_chunk(), std::move(attachment))) {
+      if (exchange_.HandleChunk(sender, message.span_chunk(), attachment)) {
         ImportChunks();
       }
       return;

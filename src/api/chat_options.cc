@@ -27,7 +27,7 @@ std::optional<std::string> GetEffort(RequestFields& fields, std::string_view nam
 }
 
 ApiResult<std::optional<std::string>> ParseReasoningEffort(RequestFields& fields) {
-  const std::optional<std::string> effort = GetEffort(fields, "reasoning_effort");
+  std::optional<std::string> effort = GetEffort(fields, "reasoning_effort");
   const json* value = fields.GetJson("reasoning");
   if (value == nullptr) return effort;
   RequestFields reasoning(*value, "reasoning");

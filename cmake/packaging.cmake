@@ -23,6 +23,8 @@ install(TARGETS ${installed_programs} RUNTIME_DEPENDENCY_SET libraries
         RUNTIME DESTINATION bin COMPONENT program)
 install(FILES packaging/seqsplit.service DESTINATION lib/systemd/system COMPONENT program)
 install(FILES CHANGELOG.md packaging/copyright DESTINATION share/doc/seqsplit COMPONENT program)
+install(FILES /usr/share/doc/libjs-marked/copyright DESTINATION share/doc/seqsplit
+        RENAME marked-copyright COMPONENT program)
 install(FILES LICENSE DESTINATION share/doc/seqsplit COMPONENT libraries EXCLUDE_FROM_ALL)
 seqsplit_install_compressed(changelog share/doc/seqsplit)
 foreach(program IN LISTS installed_programs)

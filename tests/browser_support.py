@@ -76,7 +76,14 @@ class Page:
 
     def wait_for_answers(self, answer_count):
         wait_until(lambda: len(self.get_texts(".turn:not(.pending)")) == answer_count, 90)
-        return self.get_texts(".answer")
+        script = "return [...document.querySelectorAll('.answer')].map((e) => e.dataset.markdown)"
+        return self.browser.execute_script(script)
 
     def wait_for_first_text(self):
         wait_until(lambda: any(self.get_texts(".pending .answer")))
+
+
+def read_responses(node, api_key):
+    """Returns the key's stored responses, oldest first."""
+    records = node.request_json("/v1/records", api_key=api_key)["data"]
+    return [node.request_json(f"/v1/responses/{r['id']}", api_key=api_key) for r in records[::-1]]

@@ -3,6 +3,8 @@
 import contextlib
 
 import pytest
+from api_support import create_key
+from browser_support import Page, start_browser
 from local_cluster import LocalCluster
 from machine import Machine
 
@@ -32,3 +34,29 @@ def create_machine(tmp_path):
     for process in processes:
         process.kill()
         process.wait()
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with start_browser() as driver:
+        permissions = ["clipboardReadWrite", "clipboardSanitizedWrite"]
+        driver.execute_cdp_cmd("Browser.grantPermissions", {"permissions": permissions})
+        yield driver
+
+
+@pytest.fixture
+def page(browser):
+    """A new tab. A script error or a policy violation in it fails the test."""
+    yield Page(browser)
+    entries = [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
+    browser.close()
+    browser.switch_to.window(browser.window_handles[0])
+    assert [entry for entry in entries if entry["level"] == "SEVERE"] == []
+
+
+@pytest.fixture
+def staff_key(cluster, page):
+    """The key of a new person, who is signed in."""
+    api_key = create_key(cluster, "Ada")["api_key"]
+    page.sign_in(cluster.nodes[0].url, api_key)
+    return api_key

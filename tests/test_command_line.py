@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from api_support import SAMPLES_DIRECTORY
+from api_support import SAMPLES_DIRECTORY, SLOW_MODEL
 from fault_support import MODEL
 from local_cluster import BINARY_PATH, reserve_port, run_seqsplit
 
@@ -71,3 +71,12 @@ def test_ask_through_an_unlisted_url_uses_no_listed_plain_http_url(start_cluster
     )
     assert exit_status != 0
     assert b"retrying" in notices
+
+
+def test_ask_takes_the_suggested_deadline_unless_one_is_given(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, deadline_ms=100, model=SLOW_MODEL)
+    path = tmp_path / "long.txt"
+    path.write_text("a" * 15000)
+    ask = ("ask", path, "Summarize it.", "--max-tokens", 1)
+    assert "--deadline-ms" in cluster.run_command(*ask, "--deadline-ms", 100, check=False).stderr
+    assert "waiting up to" in cluster.run_command(*ask).stderr

@@ -180,3 +180,37 @@ def test_selected_answer_survives_a_crash_and_the_floor_applies_live(tmp_path):
         cluster.run_command("settings", "selection_floor=0.96")
         body = build_question(SUPPLY_AGREEMENT)
         cluster.nodes[1].request_json(CHAT_PATH, body, expected_status=400)
+
+
+def test_page_shows_what_a_selected_answer_read_and_offers_the_whole_text(page, staff_key):
+    page.drop_file("supply.txt", SUPPLY_AGREEMENT.encode())
+    page.wait_for_text(".length-notices", "You can ask about single clauses")
+    wait_until(lambda: page.get_texts(".document-status") == [""])
+    page.ask_question(LAW_QUESTION)
+    page.wait_for_answers(1)
+    page.ask_question("Which company is the Supplier?")
+    answers = page.wait_for_answers(2)
+    page.browser.refresh()
+    wait_until(lambda: len(page.get_texts(".checked .scope .notice")) == 2)
+    assert "12% of the text" in page.get_texts(".scope")[0]
+    page.find(".show-read").click()
+    read_text = "".join(page.get_texts(".document-text .read"))
+    assert "governed by" in " ".join(read_text.split())
+    assert 0.08 < len(read_text) / len(SUPPLY_AGREEMENT) < 0.12
+    page.find(".turn:last-child .ask-whole").click()
+    page.wait_for_text(".notices", "too long for this request")
+    assert page.wait_for_answers(2) == answers
+
+
+def test_ask_prints_the_read_share_and_the_sources_of_each_file(cluster, tmp_path):
+    paths = [tmp_path / "cover.txt", tmp_path / "supply.txt"]
+    paths[0].write_text("Cover\n\fletter")
+    paths[1].write_text(SUPPLY_AGREEMENT.replace("\n\n", "\n\f", 2))
+    ask = ("ask", *paths, LAW_QUESTION, "--max-tokens", 4)
+    notices = cluster.run_command(*ask, "--show-read").stderr
+    summary, passages = notices.split("The model read:\n")
+    read_text, sources = passages.split("Sources:\n")
+    assert "read 12% of the text" in summary
+    assert "governed by" in read_text
+    assert sources.startswith("- supply.txt, page 3: ")
+    assert "context limit" in cluster.run_command(*ask, "--whole-document", check=False).stderr

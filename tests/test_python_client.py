@@ -3,90 +3,19 @@
 import json
 import ssl
 import subprocess
-import threading
-import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from mock_node import COMMENT, DONE, TEXTS, format_error, format_tokens, run_mock_nodes
 from seqsplit_client import ApiError, BusyError, Client, ProtocolError, UnavailableError
 from seqsplit_client.failover import NodePool
 
 MESSAGES = [{"role": "user", "content": "Which law governs?"}]
-TEXTS = ["Min", "", "ne歪", "sota"]
-DONE = b'data: {"id":"resp_1","choices":[],"usage":{"completion_tokens":4}}\n\ndata: [DONE]\n\n'
-COMMENT = b": keep-alive\n"
-
-
-def format_tokens(begin, end):
-    events = ""
-    for index in range(begin, end):
-        choice = {
-            "delta": {"content": TEXTS[index]},
-            "finish_reason": "stop" if index == len(TEXTS) - 1 else None,
-        }
-        fields = {"plan_id": "p", "index": index, "token_id": 100 + index, "logits_hash": "00"}
-        chunk = {"id": "resp_1", "choices": [choice], "seqsplit": fields}
-        events += f"id: resp_1:{index}\ndata: {json.dumps(chunk, ensure_ascii=False)}\n\n"
-    return events.encode()
-
-
-def format_error(code):
-    return json.dumps({"error": {"code": code, "message": "text"}}).encode()
-
-
-class MockHandler(BaseHTTPRequestHandler):
-    """Runs the server's next script. Its steps are a status, bytes, a delay or "freeze"."""
-
-    def do_GET(self):
-        server = self.server
-        if self.path == "/health":
-            server.probe_count += 1
-            delay_s = server.first_probe_delay_s * (server.probe_count == 1)
-            steps = ["freeze"] if server.is_frozen else [delay_s, server.health_status]
-        else:
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            server.requests.append((self.command, self.path, self.headers, body))
-            steps = server.scripts.pop(0)
-        for step in steps:
-            if step == "freeze":
-                server.is_frozen = True
-                server.is_stopped.wait()
-            elif isinstance(step, int):
-                self.send_response(step)
-                self.send_header("Retry-After", "1")
-                self.end_headers()
-            elif isinstance(step, float):
-                time.sleep(step)
-            else:
-                self.wfile.write(step)
-
-    do_POST = do_GET
-
-    def log_message(self, *arguments):
-        pass
 
 
 @pytest.fixture
 def start_node():
-    servers = []
-
-    def start_server(*scripts, tls_context=None):
-        server = ThreadingHTTPServer(("127.0.0.1", 0), MockHandler)
-        server.scripts, server.requests = list(scripts), []
-        server.probe_count, server.first_probe_delay_s, server.health_status = 0, 0.0, 200
-        server.is_frozen, server.is_stopped = False, threading.Event()
-        server.url = f"http{'s' if tls_context else ''}://127.0.0.1:{server.server_port}"
-        if tls_context:
-            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-        servers.append(server)
-        return server
-
-    yield start_server
-    for server in servers:
-        server.is_stopped.set()
-        server.shutdown()
-        server.server_close()
+    with run_mock_nodes() as start_server:
+        yield start_server
 
 
 def test_stream_returns_tokens_and_usage(start_node):
@@ -195,8 +124,11 @@ def test_other_refusals_are_not_retried(start_node):
 @pytest.mark.parametrize("event", [format_tokens(0, 1), format_tokens(2, 3), b"data: {\n\n"])
 def test_duplicate_gap_or_malformed_event_is_an_error(start_node, event):
     node = start_node([200, format_tokens(0, 1), event])
-    with pytest.raises(ProtocolError):
-        list(Client(node.url, "key").stream_chat(MESSAGES))
+    stream = Client(node.url, "key", failover_timeout_s=0).stream_chat(MESSAGES)
+    with pytest.raises(UnavailableError) as raised:
+        list(stream)
+    assert isinstance(raised.value.__cause__, ProtocolError)
+    assert stream.last_index == 0
 
 
 def test_failover_timeout_ends_the_call(start_node):

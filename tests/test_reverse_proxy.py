@@ -7,6 +7,7 @@ import time
 
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
+from browser_support import Page
 from local_cluster import open_url, reserve_port, wait_until
 
 IDLE_TIMEOUT_S = 2
@@ -24,6 +25,9 @@ http {{
   uwsgi_temp_path temporary;
   server {{
     listen 127.0.0.1:{port};
+    location /contracts/ {{
+      proxy_pass {node_url}/;
+    }}
     location / {{
       proxy_pass {node_url};
       proxy_read_timeout {idle_timeout_s}s;
@@ -72,3 +76,17 @@ def test_stream_survives_a_pause_of_three_idle_timeouts(cluster, proxy_url):
 def test_proxy_does_close_a_silent_connection(cluster, proxy_url):
     body = build_chat_body(token_count=30000)
     assert open_url(proxy_url + CHAT_PATH, cluster.api_key, body).status == 504
+
+
+def test_page_works_under_a_path_prefix(cluster, proxy_url, browser):
+    # No node advertises the proxy's URL, so the browser logs refused cross-origin probes.
+    page = Page(browser)
+    page.sign_in(proxy_url + "/contracts/", cluster.api_key)
+    page.ask_question("Rent?")
+    page.wait_for_answers(1)
+    script = "return performance.getEntriesByType('resource').map((entry) => entry.name)"
+    urls = [url for url in page.browser.execute_script(script) if not url.endswith("/health")]
+    assert urls
+    assert all(url.startswith(proxy_url + "/contracts/") for url in urls)
+    page.find("#new-conversation").click()
+    assert page.browser.current_url == proxy_url + "/contracts/"

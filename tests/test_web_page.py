@@ -15,45 +15,13 @@ from api_support import (
     build_pdf,
     create_key,
 )
-from browser_support import Page, start_browser
+from browser_support import read_responses
 from local_cluster import wait_until
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:2000]
 MARKUP = "<img src=x onerror=alert(1)>"
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with start_browser() as driver:
-        permissions = ["clipboardReadWrite", "clipboardSanitizedWrite"]
-        driver.execute_cdp_cmd("Browser.grantPermissions", {"permissions": permissions})
-        yield driver
-
-
-@pytest.fixture
-def page(browser):
-    """A new tab. A script error or a policy violation in it fails the test."""
-    yield Page(browser)
-    entries = [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
-    browser.close()
-    browser.switch_to.window(browser.window_handles[0])
-    assert [entry for entry in entries if entry["level"] == "SEVERE"] == []
-
-
-@pytest.fixture
-def staff_key(cluster, page):
-    """The key of a new person, who is signed in."""
-    api_key = create_key(cluster, "Ada")["api_key"]
-    page.sign_in(cluster.nodes[0].url, api_key)
-    return api_key
-
-
-def read_responses(node, api_key):
-    """Returns the key's stored responses, oldest first."""
-    records = node.request_json("/v1/records", api_key=api_key)["data"]
-    return [node.request_json(f"/v1/responses/{r['id']}", api_key=api_key) for r in records[::-1]]
 
 
 def get_output_text(response):
@@ -211,7 +179,14 @@ def test_typing_in_a_reopened_conversation_caches_its_document(start_cluster, pa
     wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
     page.browser.refresh()
     page.wait_for_answers(1)
-    page.ask_question("Term?")
+    page.find("textarea").send_keys("And ")
+    wait_until(
+        lambda: any(
+            request["kind"] == "prefill" and not request["is_active"]
+            for request in cluster.nodes[0].request_json("/v1/cluster")["requests"]
+        )
+    )
+    page.ask_question("the term?")
     page.wait_for_answers(2)
     usage = read_responses(cluster.nodes[0], cluster.api_key)[1]["usage"]
     assert usage["input_tokens_details"]["cached_tokens"] > len(LEASE) / 2
@@ -219,13 +194,14 @@ def test_typing_in_a_reopened_conversation_caches_its_document(start_cluster, pa
 
 def test_refused_files_name_their_cause(page, staff_key):
     for name, file_bytes, cause in [
-        ("scan.pdf", build_pdf([""]), "scan.pdf: The PDF is a scan"),
-        ("long.txt", b"a" * 40000, "limit is 32768 tokens"),
+        ("scan.pdf", build_pdf([""]), "The PDF is a scan"),
+        ("long.txt", b"a" * 40000, "at most 32,768 tokens"),
         ("ansi.txt", "§ 1".encode("windows-1252"), "not valid UTF-8"),
     ]:
         page.drop_file(name, file_bytes)
-        page.wait_for_text(".document-notices", cause)
-    page.find(".document-notices button").click()
+        page.wait_for_text(".attachments, .length-notices", cause)
+    assert "Ready" not in page.get_texts(".document-status")
+    page.find(".attachments .notice button").click()
     page.wait_for_text(".document-text", "§ 1")
 
 
@@ -254,6 +230,8 @@ def test_dashboard_follows_the_cluster_and_keys_can_be_issued(start_cluster, pag
     page.find(".timeline .compute")
     cluster.nodes[2].stop()
     page.wait_for_text("#nodes", "Down")
+    page.wait_for_text("#dashboard-notices", "1 of 3 voting machines missing: node2")
+    assert "accuracy" not in page.find("#dashboard-view").text
     assert not {"undefined", "NaN"} & set(page.find("#dashboard-view").text.split())
 
     page.find("a[href='#keys']").click()

@@ -50,7 +50,9 @@ def test_plain_address_is_redirected_and_the_answer_survives_its_node(machines):
         machines[0].processes[0].kill()
         assert page.get_texts(".turn.pending")
         answers = page.wait_for_answers(1)
-        assert page.get_texts(".status, .notice") == ["The answer reached its length limit."]
+        assert page.get_texts(".notice.warning, .notice.error") == [
+            "The answer reached its length limit."
+        ]
         page.sign_in(machines[2].url, machines[2].api_key)
         page.find("#conversations a").click()
         assert page.wait_for_answers(1) == answers

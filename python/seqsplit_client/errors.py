@@ -14,6 +14,7 @@ class ApiError(ClientError):
         self.code = code
         self.message = message
         self.retry_after_s = retry_after_s
+        self.suggested_deadline_ms: int | None = None  # For the code "deadline_unreachable".
 
 
 class BusyError(ApiError):

@@ -10,10 +10,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
-from seqsplit_client.errors import ApiError, BusyError, UnavailableError
+from seqsplit_client.errors import ApiError, BusyError, ProtocolError, UnavailableError
 from seqsplit_client.probes import Health, ProbeFunction, select_node
 
-NODE_FAILURES = (OSError, http.client.HTTPException, ApiError)
+NODE_FAILURES = (OSError, http.client.HTTPException, ApiError, ProtocolError)
 
 # New calls avoid a node for this long after it has failed.
 _AVOIDANCE_TIME_S = 10.0
@@ -25,6 +25,14 @@ _DELAY_JITTER_SHARE = 0.2
 
 def _add_jitter(delay_s: float) -> float:
     return delay_s * random.uniform(1, 1 + _DELAY_JITTER_SHARE)
+
+
+def _is_final(error: Exception) -> bool:
+    if not isinstance(error, ApiError):
+        return isinstance(error, ssl.SSLCertVerificationError)
+    if error.code == "http_error":
+        return error.status < http.client.INTERNAL_SERVER_ERROR
+    return error.code not in ("unavailable", "too_many_connections")
 
 
 @dataclass(frozen=True)
@@ -112,11 +120,7 @@ class RetryState:
             self.record_progress()
             time.sleep(wait_s)
             return
-        if isinstance(error, ssl.SSLCertVerificationError) or (
-            isinstance(error, ApiError)
-            and error.code != "unavailable"
-            and error.status not in (502, 503, 504)
-        ):
+        if _is_final(error):
             raise error
         failures = self._failures_since_progress
         failure = self._record_failover(f"{type(error).__name__}: {error}")
@@ -129,8 +133,9 @@ class RetryState:
             ) from error
         if len(failures) > 1:
             time.sleep(_add_jitter(_RETRY_DELAY_S))
-        url, _ = self._select_other_node()
-        self._urls.rotate(-self._urls.index(url))
+        url, health = self._select_other_node()
+        if health != Health.SILENT:
+            self._urls.rotate(-self._urls.index(url))
 
     def _record_failover(self, reason: str) -> Failover:
         failover = Failover(self.get_url(), time.monotonic(), reason)

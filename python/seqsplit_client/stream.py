@@ -131,10 +131,10 @@ class Stream:
         if "error" in chunk:
             raise build_api_error(200, chunk["error"])
         choice = chunk["choices"][0] if chunk["choices"] else {}
-        self.finish_reason = choice.get("finish_reason") or self.finish_reason
-        self.is_cancelled = self.is_cancelled or chunk.get("cancelled", False)
-        self.usage = chunk.get("usage") or self.usage
         if "seqsplit" not in chunk:
+            self.finish_reason = choice.get("finish_reason") or self.finish_reason
+            self.is_cancelled = self.is_cancelled or chunk.get("cancelled", False)
+            self.usage = chunk.get("usage") or self.usage
             return None
         fields = chunk["seqsplit"]
         if fields["index"] != self.last_index + 1 or self.response_id not in (None, chunk["id"]):
@@ -142,12 +142,7 @@ class Stream:
                 f"{url} sent token {fields['index']} of {chunk['id']}; "
                 f"expected token {self.last_index + 1} of {self.response_id}"
             )
-        self.response_id = chunk["id"]
-        self.last_index += 1
-        if "predicted_first_token_ms" in fields:
-            self.predicted_first_token_ms = fields["predicted_first_token_ms"]
-        self.read_share = fields.get("read_share", self.read_share)
-        return TokenEvent(
+        token = TokenEvent(
             response_id=chunk["id"],
             index=fields["index"],
             token_id=fields["token_id"],
@@ -159,3 +154,9 @@ class Stream:
             node_url=url,
             arrival_time_s=time.monotonic(),
         )
+        self.response_id, self.last_index = token.response_id, token.index
+        self.finish_reason = token.finish_reason
+        if "predicted_first_token_ms" in fields:
+            self.predicted_first_token_ms = fields["predicted_first_token_ms"]
+        self.read_share = fields.get("read_share", self.read_share)
+        return token

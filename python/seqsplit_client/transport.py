@@ -27,10 +27,12 @@ class Request:
 
 def build_api_error(status: int, error: Mapping[str, Any], retry_after: str = "") -> ApiError:
     """Returns the exception for the `error` object of a reply or of a stream event."""
-    code = str(error.get("code"))
+    code = str(error.get("code", "http_error"))
     error_type = BusyError if code == "busy" or status == 429 else ApiError
     retry_after_s = float(retry_after) if retry_after.isdecimal() else _DEFAULT_RETRY_AFTER_S
-    return error_type(status, code, str(error.get("message")), retry_after_s)
+    api_error = error_type(status, code, str(error.get("message")), retry_after_s)
+    api_error.suggested_deadline_ms = error.get("suggested_deadline_ms")
+    return api_error
 
 
 def _read_api_error(response: http.client.HTTPResponse) -> ApiError:

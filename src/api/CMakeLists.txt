@@ -7,6 +7,8 @@ seqsplit_add_module(api DEPENDS seqsplit_base seqsplit_cluster seqsplit_document
 target_compile_options(seqsplit_api PUBLIC $<$<CXX_COMPILER_ID:GNU>:-Wno-mismatched-new-delete>)
 
 file(GLOB asset_paths CONFIGURE_DEPENDS web/*)
+find_file(MARKED_SCRIPT marked.umd.js PATHS /usr/share/javascript/marked REQUIRED)
+list(APPEND asset_paths ${MARKED_SCRIPT})
 foreach(asset_path IN LISTS asset_paths)
   cmake_path(GET asset_path FILENAME asset_name)
   string(MAKE_C_IDENTIFIER "GetWebAsset_${asset_name}" asset_function)

@@ -10,10 +10,10 @@ namespace {
 
 using nlohmann::json;
 
-// Browsers send the host in lower case and omit the scheme's default port.
+// Browsers send the host in lower case and omit the path and the scheme's default port.
 std::string NormalizeOrigin(std::string origin) {
   boost::to_lower(origin);
-  if (origin.ends_with('/')) origin.pop_back();
+  origin = origin.substr(0, origin.find('/', origin.find("//") + 2));
   const std::string_view default_port = origin.starts_with("https:") ? ":443" : ":80";
   if (origin.ends_with(default_port)) origin.resize(origin.size() - default_port.size());
   return boost::replace_first_copy(origin, "//localhost:", "//127.0.0.1:");

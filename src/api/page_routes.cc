@@ -36,7 +36,9 @@ std::string BuildContentSecurityPolicy(std::string_view cluster_json) {
   };
   for (const nlohmann::json& node : ExtractNodeUrls(cluster_json)) {
     const std::string url = node["url"];
-    if (std::ranges::all_of(url, is_url_character)) policy += " " + url;
+    // Only a path that ends with a slash is a prefix.
+    if (std::ranges::all_of(url, is_url_character))
+      policy += " " + url + (url.ends_with('/') ? "" : "/");
   }
   return policy;
 }

@@ -77,10 +77,12 @@ RouteResult ListRecords(RequestContext& context) {
                                  (co_await context.RunCall<RecordsListed, ListRecordsCall>(call)));
     for (const RecordListEntry& entry : listed.records) {
       const RecordMetadata metadata = DecodeRecordMetadata(entry.api_metadata);
-      items.push_back({{"id", entry.response_id},
-                       {"created_unix_ms", entry.created_unix_ms},
-                       {"model", metadata.model_name},
-                       {"metadata", metadata.user_metadata}});
+      items.push_back(
+          {{"id", entry.response_id},
+           {"created_unix_ms", entry.created_unix_ms},
+           {"expires_unix_ms", entry.expires_unix_ms ? json(*entry.expires_unix_ms) : json()},
+           {"model", metadata.model_name},
+           {"metadata", metadata.user_metadata}});
     }
     const ApiResult<json> page = BuildListPage(context.GetRequest(), items, 100);
     if (page && ((*page)["has_more"] == true || !listed.is_truncated))

@@ -1,7 +1,13 @@
-// The route that lists the passages behind an answer.
+// The route that lists the passages behind an answer, and checks the answer's citations.
 
-#include "api/record_metadata.h"
+#include <algorithm>
+#include <iterator>
+
+#include "api/answer.h"
 #include "api/route.h"
+#include "selection/citation_check.h"
+#include "selection/message_parts.h"
+#include "selection/prompt_layout.h"
 #include "selection/selection_service.h"
 
 namespace seqsplit {
@@ -11,48 +17,127 @@ using nlohmann::json;
 
 constexpr int kDefaultSourceCount = 5;
 constexpr int kMaxSourceCount = 50;
+constexpr std::string_view kWhiteSpace = " \t\r\n\f";
 
-json FormatSources(const std::vector<SourcePassage>& sources, const Tokenizer& decoder,
-                   const wire::ResponseHeader& header) {
-  json body = {{"object", "list"}, {"data", json::array()}};
-  for (const SourcePassage& source : sources) {
-    body["data"].push_back({{"begin", source.range.begin},
-                            {"end", source.range.end},
-                            {"text", source.text},
-                            {"page", source.page}});
+// Returns the common part of two views of one string, without surrounding white space.
+std::string_view IntersectViews(std::string_view left, std::string_view right) {
+  const char* begin = std::max(left.begin(), right.begin());
+  std::string_view common(begin, std::max(begin, std::min(left.end(), right.end())));
+  common.remove_prefix(std::min(common.find_first_not_of(kWhiteSpace), common.size()));
+  return common.substr(0, common.find_last_not_of(kWhiteSpace) + 1);
+}
+
+// Returns `message` without its question, which may name a section that does not exist. Before the
+// label, a document of any length counts.
+std::vector<std::string_view> ListDocuments(std::string_view message) {
+  const MessageParts parts = SplitMessage(message);
+  const size_t label_offset = message.rfind("\n\nQuestion:");
+  if (label_offset == std::string_view::npos ||
+      (!parts.documents.empty() && !parts.has_trailing_label)) {
+    return parts.documents;
   }
-  if (ComputeReadShare(header) == 1) return body;
+  return SplitAtDocumentLabels(message.substr(0, label_offset));
+}
+
+// The messages and documents of a prompt, as views of `prompt_text`.
+class PromptMessages {
+ public:
+  PromptMessages(std::string_view prompt_text, std::span<const MessageLocation> locations) {
+    for (const MessageLocation& location : locations) {
+      messages_.push_back(
+          prompt_text.substr(std::min(location.offset, prompt_text.size()), location.byte_count));
+      if (location.role == "assistant") continue;
+      std::ranges::copy(ListDocuments(messages_.back()), std::back_inserter(documents_));
+    }
+  }
+
+  std::span<const std::string_view> GetDocuments() const { return documents_; }
+
+  // `passage` is a view of the prompt's text. Returns an empty object if no message has it.
+  json LocatePassage(std::string_view passage) const {
+    for (size_t index = 0; index < messages_.size(); ++index) {
+      const std::string_view text = IntersectViews(messages_[index], passage);
+      if (text.empty()) continue;
+      return {{"message_index", index},
+              {"line_index", std::count(messages_[index].begin(), text.begin(), '\n')},
+              {"text", text}};
+    }
+    return json::object();
+  }
+
+ private:
+  std::vector<std::string_view> messages_;
+  std::vector<std::string_view> documents_;
+};
+
+json FormatCitations(std::string_view answer_text, const PromptMessages& messages) {
+  json citations = json::array();
+  if (messages.GetDocuments().empty()) return citations;
+  for (const auto& [kind, text, match] : CheckCitations(answer_text, messages.GetDocuments())) {
+    citations.push_back({{"type", kind == CitationKind::kSection ? "section" : "quotation"},
+                         {"text", text},
+                         {"answer_offset", text.begin() - answer_text.begin()},
+                         {"match", match.empty() ? json() : messages.LocatePassage(match)}});
+  }
+  return citations;
+}
+
+json FormatKeptRanges(const wire::ResponseHeader& header, const DecodedPrompt& prompt,
+                      const PromptMessages& messages) {
+  json fields = json::object();
+  if (ComputeReadShare(header) == 1) return fields;
   for (const wire::TokenRange& range : header.plan().kept_ranges()) {
-    const auto tokens =
-        GetWholePromptTokens(header).subspan(range.begin(), range.end() - range.begin());
-    body["kept_ranges"].push_back(
-        {{"begin", range.begin()}, {"end", range.end()}, {"text", decoder.DecodeTokens(tokens)}});
+    const std::string_view text = prompt.GetText({range.begin(), range.end()});
+    fields["kept_ranges"].push_back(
+        {{"begin", range.begin()}, {"end", range.end()}, {"text", text}});
+    for (const std::string_view document : messages.GetDocuments()) {
+      const std::string_view passage = IntersectViews(text, document);
+      if (!passage.empty()) fields["read_passages"].push_back(messages.LocatePassage(passage));
+    }
   }
-  return body;
+  return fields;
 }
 
 ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
-                                             const wire::ResponseHeader& header) {
+                                             const RecordRead& record) {
+  const wire::ResponseHeader& header = *record.header;
   const std::string limit = context.GetRequest().GetQueryValue("limit");
   SEQSPLIT_ASSIGN_OR_RETURN(
       const int source_count,
       limit.empty() ? kDefaultSourceCount : ParseInteger("limit", limit, 1, kMaxSourceCount));
+  VocabularyArchive& vocabularies = context.services.vocabularies;
+  SEQSPLIT_ASSIGN_OR_RETURN(const Answer answer, Answer::Create(vocabularies, record));
   SEQSPLIT_ASSIGN_OR_RETURN(const Tokenizer decoder,
-                            context.services.vocabularies.FindDecoder(
-                                DecodeRecordMetadata(header.api_metadata()).vocabulary_id));
+                            vocabularies.FindDecoder(answer.GetMetadata().vocabulary_id));
+  const DecodedPrompt prompt(decoder, GetWholePromptTokens(header));
+  const PromptMessages messages(prompt.GetText({0, prompt.GetTokenCount()}),
+                                answer.GetMetadata().messages);
+  json body = {{"object", "list"},
+               {"data", json::array()},
+               {"citations", FormatCitations(answer.GetText(), messages)}};
+  body.update(FormatKeptRanges(header, prompt, messages));
+
   SelectionService& selection = *context.services.settings.selection;
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto selector, selection.GetSelector());
+  const auto selector = selection.GetSelector();
+  if (!selector) {
+    body["encoder_failure"] = selector.error().message;
+    return BuildJsonResponse(body);
+  }
   const std::string cache_scope = context.principal.GetCacheScope();
   selection.AddResponse(header.response_id(), cache_scope);
   const PromptAnalysis analysis =
-      selector->AnalyzePrompt(decoder, GetWholePromptTokens(header), cache_scope);
-  return BuildJsonResponse(FormatSources(analysis.ListSources(source_count), decoder, header));
+      (*selector)->AnalyzePrompt(decoder, GetWholePromptTokens(header), cache_scope);
+  for (const auto& [range, text, page] : analysis.ListSources(source_count)) {
+    json source = messages.LocatePassage(prompt.GetText(range));
+    source.update({{"begin", range.begin}, {"end", range.end}, {"text", text}, {"page", page}});
+    body["data"].push_back(std::move(source));
+  }
+  return BuildJsonResponse(body);
 }
 
 RouteResult ListSources(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  co_return co_await context.RunOnWorker(
-      [&] { return BuildSourcesResponse(context, *record.header); });
+  co_return co_await context.RunOnWorker([&] { return BuildSourcesResponse(context, record); });
 }
 
 }  // namespace

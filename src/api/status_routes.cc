@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "api/node_urls.h"
+#include "api/passages.h"
 #include "api/route.h"
 
 namespace seqsplit {
@@ -11,11 +12,13 @@ namespace {
 
 using nlohmann::json;
 
-json FormatModel(const HttpServerSettings& settings, const StatusRead& status) {
+json FormatModel(const ApiServices& services, const StatusRead& status) {
+  const HttpServerSettings& settings = services.settings;
   return {{"id", settings.model_name},
           {"object", "model"},
           {"created", 0},
           {"owned_by", "seqsplit"},
+          {"selects_passages", !ListPermittedSteps(*services.cluster.GetSettings()).empty()},
           {"max_model_len", status.context_token_limit > 0 ? status.context_token_limit
                                                            : settings.context_token_limit}};
 }
@@ -46,14 +49,13 @@ RouteResult GetMetrics(RequestContext& context) {
 RouteResult ListModels(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead status, co_await context.ReadStatus());
   co_return BuildJsonResponse(
-      {{"object", "list"},
-       {"data", json::array({FormatModel(context.services.settings, status)})}});
+      {{"object", "list"}, {"data", json::array({FormatModel(context.services, status)})}});
 }
 
 // Every name selects the cluster's model, as it does in a request for an answer.
 RouteResult GetModel(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead status, co_await context.ReadStatus());
-  co_return BuildJsonResponse(FormatModel(context.services.settings, status));
+  co_return BuildJsonResponse(FormatModel(context.services, status));
 }
 
 // Without the admin role, the reply has only what failover needs, and no other person's requests.

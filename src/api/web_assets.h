@@ -5,7 +5,8 @@
 
 namespace seqsplit {
 
-// Returns the contents of each file in src/api/web, by file name. CMakeLists.txt generates it.
+// Returns the contents of each file in src/api/web and of the Markdown parser, by file name.
+// CMakeLists.txt generates it.
 std::map<std::string_view, std::string_view> ListWebAssets();
 
 }  // namespace seqsplit

@@ -4,19 +4,21 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 #include <optional>
-#include <set>
+#include <span>
 
-#include "api/failover_client.h"
 #include "base/file.h"
+#include "cli/answer_printer.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
+#include "cli/failover_client.h"
 #include "documents/document.h"
 
 namespace seqsplit {
 namespace {
 
 using nlohmann::json;
-using Clock = std::chrono::steady_clock;
+
+constexpr int kSourceCount = 3;
 
 struct AskOptions {
   std::vector<std::filesystem::path> document_paths{1};
@@ -29,8 +31,9 @@ struct AskOptions {
   std::optional<int64_t> seed;
   std::optional<double> temperature;
   int retry_timeout_s = 60;
-  bool prints_json = false;
-  bool is_quiet = false;
+  bool reads_whole_document = false;
+  bool repeats_passages = true;
+  PrintOptions print;
 };
 
 // The document precedes the question, so that a second question reuses the document's context.
@@ -39,6 +42,9 @@ json BuildRequestBody(const AskOptions& options, const std::string& document_tex
                         {"content", fmt::format("{}\n\nQuestion: {}", document_text,
                                                 fmt::join(options.question_words, " "))}};
   json body = {{"messages", json::array({message})}, {"stream_options", {{"include_usage", true}}}};
+  body["include_progress"] = true;
+  body["repeat_passages"] = options.repeats_passages;
+  if (options.reads_whole_document) body["accuracy_floor"] = 0;
   if (options.min_tokens) body["min_tokens"] = *options.min_tokens;
   if (options.max_tokens) body["max_completion_tokens"] = *options.max_tokens;
   if (options.deadline_ms) body["deadline_ms"] = *options.deadline_ms;
@@ -46,64 +52,6 @@ json BuildRequestBody(const AskOptions& options, const std::string& document_tex
   if (options.seed) body["seed"] = *options.seed;
   return body;
 }
-
-// Prints the answer to standard output, and notices to standard error.
-class AnswerPrinter {
- public:
-  explicit AnswerPrinter(const AskOptions& options) : options_(options) {}
-
-  void PrintChunk(const json& chunk) {
-    if (!first_token_time_) first_token_time_ = Clock::now();
-    is_looping_ |= chunk.value("/seqsplit/finish_reason"_json_pointer, "") == "repetition";
-    for (const json& choice : chunk.at("choices")) {
-      is_truncated_ |= choice.at("finish_reason") == "length";
-      std::string text = choice.at("delta").value("content", "");
-      // A control character from the model could otherwise drive the terminal.
-      std::erase_if(text,
-                    [](unsigned char byte) { return byte < ' ' && byte != '\n' && byte != '\t'; });
-      if (!options_.prints_json) fmt::print("{}", text);
-    }
-    if (options_.prints_json) fmt::print("{}\n", chunk.dump());
-    std::fflush(stdout);
-    last_chunk_ = chunk;
-  }
-
-  void PrintRetry(const std::string& cause) {
-    if (!options_.is_quiet && printed_causes_.insert(cause).second) {
-      fmt::print(stderr, "{}seqsplit: retrying: {}\n", first_token_time_ ? "\n" : "", cause);
-    }
-  }
-
-  void PrintEnd() const {
-    if (!first_token_time_) return;
-    if (!options_.prints_json) fmt::print("\n");
-    std::fflush(stdout);
-    if (is_truncated_) {
-      fmt::print(stderr, "seqsplit: the answer {}\n",
-                 is_looping_ ? "was ended because it repeated itself"
-                             : "was cancelled or reached --max-tokens");
-    }
-    const json usage = last_chunk_.value("usage", json());
-    if (options_.is_quiet || usage.is_null()) return;
-    using Seconds = std::chrono::duration<double>;
-    fmt::print(
-        stderr,
-        "\n{} prompt tokens ({} cached), first token in {:.2f} s, {} tokens in {:.2f} s, {}\n",
-        usage.value("prompt_tokens", 0),
-        usage.value("/prompt_tokens_details/cached_tokens"_json_pointer, 0),
-        Seconds(*first_token_time_ - start_time_).count(), usage.value("completion_tokens", 0),
-        Seconds(Clock::now() - start_time_).count(), last_chunk_.value("id", ""));
-  }
-
- private:
-  const AskOptions& options_;
-  const Clock::time_point start_time_ = Clock::now();
-  std::optional<Clock::time_point> first_token_time_;
-  json last_chunk_;
-  bool is_truncated_ = false;
-  bool is_looping_ = false;
-  std::set<std::string> printed_causes_;
-};
 
 // Moves the further files, as in `ask lease.pdf amendment.pdf QUESTION`, out of the question.
 Status SeparateFilesFromQuestion(AskOptions& options) {
@@ -139,36 +87,56 @@ Result<std::string> ReadDocument(const std::filesystem::path& path, ConversionOp
   return std::move(document->text);
 }
 
-// Returns the text of the only document, or each document's text under its file name.
-Result<std::string> ReadDocuments(const AskOptions& options) {
-  std::vector<std::string> sections;
-  for (const std::filesystem::path& path : options.document_paths) {
-    SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadDocument(path, options.conversion));
-    if (options.document_paths.size() == 1) return text;
-    sections.push_back(fmt::format("Document: {}\n\n{}", path.filename().string(), text));
+// Sets each `first_line_index`, and returns the text of the only document, or each document's text
+// under its name.
+std::string JoinDocuments(std::span<PromptDocument> documents) {
+  std::string text;
+  for (PromptDocument& document : documents) {
+    if (!text.empty()) text += "\n\n";
+    if (documents.size() > 1) text += fmt::format("Document: {}\n\n", document.name);
+    document.first_line_index = static_cast<int>(std::ranges::count(text, '\n'));
+    text += document.text;
   }
-  return fmt::to_string(fmt::join(sections, "\n\n"));
+  return text;
 }
 
 Status AskQuestion(AskOptions options) {
   SEQSPLIT_RETURN_IF_ERROR(SeparateFilesFromQuestion(options));
-  SEQSPLIT_ASSIGN_OR_RETURN(const ClusterEndpoints endpoints, options.client.ResolveEndpoints());
+  SEQSPLIT_ASSIGN_OR_RETURN(ClusterEndpoints endpoints, options.client.ResolveEndpoints());
   const FailoverOptions failover{.node_urls = ListFailoverUrls(endpoints),
                                  .api_key = endpoints.api_key,
                                  .ca_file = endpoints.ca_file,
                                  .retry_timeout = std::chrono::seconds(options.retry_timeout_s)};
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string document_text, ReadDocuments(options));
-  AnswerPrinter printer(options);
-  const Status status =
-      StreamChatCompletion(failover, BuildRequestBody(options, document_text),
-                           {.on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
-                            .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer)});
-  printer.PrintEnd();
-  if (!status && status.error().code == ErrorCode::kDeadlineUnreachable) {
-    return MakeError(status.error().code, "{} with the option --deadline-ms",
-                     status.error().message);
+  std::vector<PromptDocument> documents;
+  for (const std::filesystem::path& path : options.document_paths) {
+    SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadDocument(path, options.conversion));
+    documents.push_back({.name = path.filename(), .text = std::move(text)});
   }
-  return status;
+  AnswerPrinter printer(options.print);
+  const Result<std::string> node_url = StreamChatCompletion(
+      failover, BuildRequestBody(options, JoinDocuments(documents)),
+      {.on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
+       .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer),
+       .on_longer_deadline = std::bind_front(&AnswerPrinter::PrintLongerDeadline, &printer),
+       .on_progress = std::bind_front(&AnswerPrinter::PrintProgress, &printer)});
+  printer.PrintEnd();
+  if (!node_url && node_url.error().code == ErrorCode::kDeadlineUnreachable) {
+    return MakeError(node_url.error().code, "{} with the option --deadline-ms",
+                     node_url.error().message);
+  }
+  if (!node_url) return std::unexpected(node_url.error());
+
+  endpoints.urls.insert(endpoints.urls.begin(), *node_url);
+  const Result<json> sources =
+      RequestJson(endpoints, {.path = fmt::format("/v1/records/{}/sources?limit={}",
+                                                  printer.GetResponseId(), kSourceCount)});
+  if (sources) {
+    printer.PrintSources(*sources, documents);
+  } else {
+    fmt::print(stderr, "seqsplit: quotations and section numbers were not checked: {}\n",
+               sources.error().message);
+  }
+  return {};
 }
 
 CommandAction DefineAskCommand(CLI::App& parser) {
@@ -183,7 +151,8 @@ CommandAction DefineAskCommand(CLI::App& parser) {
       ->capture_default_str();
   parser.add_option("--min-tokens", options->min_tokens, "The shortest answer, even if it loops");
   parser.add_option("--max-tokens", options->max_tokens, "The longest answer, in tokens");
-  parser.add_option("--deadline-ms", options->deadline_ms, "The longest wait for the first token");
+  parser.add_option("--deadline-ms", options->deadline_ms,
+                    "The longest wait for the first token; default: as long as the request needs");
   parser.add_option("--temperature", options->temperature,
                     "0 selects the likeliest token; default: the model's");
   parser.add_option("--seed", options->seed, "The seed for a temperature above 0");
@@ -191,8 +160,14 @@ CommandAction DefineAskCommand(CLI::App& parser) {
       .add_option("--retry-timeout-s", options->retry_timeout_s,
                   "How long to retry while the cluster is busy or unreachable")
       ->capture_default_str();
-  parser.add_flag("--json", options->prints_json, "Print each chunk as one line of JSON");
-  parser.add_flag("--quiet", options->is_quiet, "Print no retries and no timing");
+  parser.add_flag("--whole-document", options->reads_whole_document,
+                  "Never answer from selected passages");
+  parser.add_flag("!--no-repeat-passages", options->repeats_passages,
+                  "Do not repeat the best passages before the question");
+  parser.add_flag("--show-read", options->print.prints_read_passages,
+                  "Print the passages that a selected answer read");
+  parser.add_flag("--json", options->print.prints_json, "Print each chunk as one line of JSON");
+  parser.add_flag("--quiet", options->print.is_quiet, "Print only the answer and warnings");
   return [options] { return AskQuestion(*options); };
 }
 

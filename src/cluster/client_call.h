@@ -173,6 +173,7 @@ struct RecordListEntry {
   std::string response_id;
   int64_t created_unix_ms = 0;
   std::string api_metadata;
+  std::optional<int64_t> expires_unix_ms;  // The end of its retention period, if that is limited.
 };
 
 struct RecordsListed {

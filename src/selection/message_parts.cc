@@ -71,7 +71,9 @@ size_t MeasureLabelledRequest(std::string_view message) {
   return label ? message.end() - label->front().begin() : 0;
 }
 
-std::vector<std::string_view> SplitDocuments(std::string_view text) {
+}  // namespace
+
+std::vector<std::string_view> SplitAtDocumentLabels(std::string_view text) {
   static const TextPattern kDocumentLabel(
       R"((?<=\n)(?:(?:Document|File)(?: \d+)?: \S|<document\b))");
   std::vector<std::string_view> documents;
@@ -82,8 +84,6 @@ std::vector<std::string_view> SplitDocuments(std::string_view text) {
   documents.emplace_back(begin, text.end());
   return documents;
 }
-
-}  // namespace
 
 MessageParts SplitMessage(std::string_view message) {
   if (message.size() <= kMaxRequestBlockByteCount) return {.requests = {message}};
@@ -98,7 +98,7 @@ MessageParts SplitMessage(std::string_view message) {
   MessageParts parts{.requests = {leading, trailing},
                      .has_trailing_label = labelled_byte_count > 0};
   std::erase(parts.requests, "");
-  if (rest.size() >= kMinDocumentByteCount) parts.documents = SplitDocuments(rest);
+  if (rest.size() >= kMinDocumentByteCount) parts.documents = SplitAtDocumentLabels(rest);
   return parts;
 }
 

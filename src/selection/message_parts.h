@@ -13,6 +13,9 @@ struct MessageParts {
   bool has_trailing_label = false;  // Such as "Question:".
 };
 
+// Splits `text` before each line such as "Document: NAME".
+std::vector<std::string_view> SplitAtDocumentLabels(std::string_view text);
+
 // Separates the questions and instructions at either end of `message` from the documents between
 // them. A line "Document: NAME" starts a further document. A short message has no document.
 MessageParts SplitMessage(std::string_view message);

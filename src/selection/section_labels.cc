@@ -31,6 +31,16 @@ std::string FormatLabel(std::string_view attachment_word, std::string_view numbe
   return label + (is_roman ? std::to_string(ParseRomanNumeral(number)) : std::string(number));
 }
 
+// The first group of `pattern` is a section's number.
+std::vector<SectionReference> ListMatchedNumbers(const TextPattern& pattern,
+                                                 std::string_view text) {
+  std::vector<SectionReference> references;
+  for (const TextPattern::Match& match : pattern.FindAllMatches(text)) {
+    references.push_back({FormatLabel("", match[1]), match[1]});
+  }
+  return references;
+}
+
 }  // namespace
 
 std::optional<std::string> ParseHeading(std::string_view text) {
@@ -61,6 +71,38 @@ std::set<std::string> ListCitedLabels(std::string_view text) {
     labels.insert(FormatLabel(match[1], match[2]));
   }
   return labels;
+}
+
+std::vector<SectionReference> ListSectionReferences(std::string_view text) {
+  static const std::string kNumber = R"((\d+(?:\.\d+)*|(?!I [a-z])(?:[IVX]+|[A-Z])\b))";
+  static const TextPattern kFirst(std::string("(?<![A-Za-z])(?:(?:§)?(") + kSectionWord + ")|(" +
+                                  kAttachmentWord + R"()(s)?)(?:(?<=§)|\b)(?: |\xC2\xA0)*)" +
+                                  kNumber);
+  static const TextPattern kNext(R"(^(?:,? (and|or|to|through|&) |, ))" + kNumber);
+  std::vector<SectionReference> references;
+  for (const auto& [whole, section_word, attachment_word, plural, number] :
+       kFirst.FindAllMatches(text)) {
+    references.push_back({FormatLabel(attachment_word, number), whole});
+    bool is_list = section_word.ends_with('s') || !plural.empty() || whole.starts_with("§§");
+    while (is_list) {
+      const auto next = kNext.FindFirstMatch({references.back().text.end(), text.end()});
+      if (!next) break;
+      references.push_back({FormatLabel(attachment_word, (*next)[2]), (*next)[2]});
+      is_list = (*next)[1].empty();
+    }
+  }
+  return references;
+}
+
+std::vector<SectionReference> ListLineNumbers(std::string_view text) {
+  static const TextPattern kLineNumber(
+      R"((?m)^[ \t\f|(]*(\d+(?:\.\d+)++|\d+(?=[.)]|[ \t|]+[A-Z])|(?:[IVX]+|[A-Z])(?=[.)])))");
+  return ListMatchedNumbers(kLineNumber, text);
+}
+
+std::vector<SectionReference> ListBareSectionNumbers(std::string_view text) {
+  static const TextPattern kNextNumber(R"(\G(?:\(\w+\)|and|[-*,;& ])*+(\d+(?:\.\d+)*))");
+  return ListMatchedNumbers(kNextNumber, text);
 }
 
 bool IsAttachmentLabel(std::string_view label) { return label.contains(' '); }

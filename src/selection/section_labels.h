@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace seqsplit {
 
@@ -17,6 +18,20 @@ std::optional<std::string> ParseHeading(std::string_view text);
 bool ContinuesCitation(std::string_view word);
 
 std::set<std::string> ListCitedLabels(std::string_view text);
+
+struct SectionReference {
+  std::string label;
+  std::string_view text;
+};
+
+// Unlike ListCitedLabels, returns numbers of any length, and each number of "Sections 4 and 5".
+std::vector<SectionReference> ListSectionReferences(std::string_view text);
+
+// Returns the numbers that `text` starts with, as in "4.2(a), 7 and 9.1".
+std::vector<SectionReference> ListBareSectionNumbers(std::string_view text);
+
+// Returns the numbers that start a line or a table row, whether or not a heading follows.
+std::vector<SectionReference> ListLineNumbers(std::string_view text);
 
 bool IsAttachmentLabel(std::string_view label);
 

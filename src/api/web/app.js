@@ -5,8 +5,9 @@ import { Conversation } from "./conversation.js";
 import { runDashboard } from "./dashboard.js";
 import { createNotice, createUnreachedNotices, getElement } from "./dom.js";
 import { warnIfFailoverIsBlocked } from "./failover_notice.js";
-import { createHistoryItem, deleteConversation, listConversations } from "./history.js";
+import { HistoryList, deleteRecords, listRecords } from "./history.js";
 import { showKeys } from "./keys.js";
+import { showProgramRecords } from "./program_records.js";
 
 const KEY_STORAGE_NAME = "seqsplit_api_key";
 const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
@@ -14,6 +15,7 @@ const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
 let client = null;
 let isAdmin = false;
 let conversation = null;
+let historyList = null;
 let storedConversations = [];
 let viewController = new AbortController();
 
@@ -28,7 +30,7 @@ function signOut() {
   conversation?.close();
   viewController.abort();
   getElement("app").remove();
-  history.replaceState(null, "", "/");
+  history.replaceState(null, "", location.pathname);
   location.reload();
 }
 
@@ -38,6 +40,7 @@ async function signIn(apiKey, storage) {
     client = new ClusterClient(apiKey, forgetKey);
     const person = await client.requestJson("GET", "/v1/me");
     const { nodes } = await client.readCluster();
+    await client.readModel();
     warnIfFailoverIsBlocked(client, nodes);
     client.onUnauthenticated = ({ message }) => {
       sessionStorage.setItem(SIGN_OUT_REASON_STORAGE_NAME, message);
@@ -54,6 +57,7 @@ async function signIn(apiKey, storage) {
   getElement("sign-in").remove();
   getElement("admin-links").hidden = !isAdmin;
   getElement("app").hidden = false;
+  historyList = new HistoryList(client, confirmDeletion);
   window.onhashchange = showView;
   await showView();
 }
@@ -67,62 +71,60 @@ function openNewConversation() {
 }
 
 function showNewConversation() {
-  history.pushState(null, "", "/");
+  history.pushState(null, "", location.pathname);
   return showView();
 }
 
 async function showView() {
   const [name, id] = location.hash.slice(1).split("/");
-  const view = isAdmin && ["dashboard", "keys"].includes(name) ? name : "chat";
-  for (const other of ["chat", "dashboard", "keys"]) {
+  const views = isAdmin ? ["records", "dashboard", "keys"] : ["records"];
+  const view = views.includes(name) ? name : "chat";
+  for (const other of ["chat", "records", "dashboard", "keys"]) {
     getElement(`${other}-view`).hidden = other !== view;
   }
-  for (const link of getElement("admin-links").children) {
+  for (const link of getElement("view-links").querySelectorAll("a")) {
     link.classList.toggle("current", link.hash === `#${view}`);
   }
   viewController.abort();
   const { signal } = (viewController = new AbortController());
   if (view === "dashboard") runDashboard(client, signal);
   if (view === "keys") showKeys(client);
+  if (view === "records") showProgramRecords(client);
   const opensConversation = view === "chat" && (!id || id !== conversation?.id);
   if (opensConversation || !conversation) openNewConversation();
-  conversation.input.disabled = opensConversation && Boolean(id);
+  // No question can be asked until the stored documents are loaded.
+  if (opensConversation) conversation.input.disabled = Boolean(id);
   conversation.input.focus();
   const isListed = await refreshHistory();
   if (!opensConversation || !id || signal.aborted) return;
-  conversation.input.disabled = false;
   const stored = storedConversations.find((candidate) => candidate.id === id);
   if (stored) conversation.restore(stored);
   else if (isListed) conversation.showNotices(createNotice("info", "That conversation is gone."));
-  renderHistory();
 }
 
 /** Returns whether the list is current. */
 async function refreshHistory() {
   try {
-    storedConversations = await listConversations(client);
+    const { conversations, programRecords } = await listRecords(client);
+    storedConversations = conversations;
+    getElement("records-link").hidden = programRecords.length === 0;
   } catch (error) {
     conversation.showNotices(createNotice("error", error.message));
     return false;
   }
-  renderHistory();
+  historyList.showConversations(storedConversations);
+  const stored = storedConversations.find(({ id }) => id === conversation.id);
+  if (stored) conversation.showRecordDetails(stored.lastRecord);
   return true;
 }
 
-function renderHistory() {
-  const items = storedConversations.map((stored) =>
-    createHistoryItem(stored, location.hash === `#conversation/${stored.id}`, () =>
-      confirmDeletion(stored),
-    ),
-  );
-  getElement("conversations").replaceChildren(...items);
-}
-
-async function confirmDeletion({ id, title }) {
-  if (!confirm(`Delete “${title}” and its document from every machine?`)) return;
+async function confirmDeletion(id, title) {
+  if (!confirm(`Delete “${title}” and its documents from every machine?`)) return;
   if (id === conversation.id) showNewConversation();
   try {
-    conversation.showNotices(...createUnreachedNotices(await deleteConversation(client, id)));
+    const { conversations } = await listRecords(client);
+    const records = conversations.find((stored) => stored.id === id)?.records ?? [];
+    conversation.showNotices(...createUnreachedNotices(await deleteRecords(client, records)));
   } catch (error) {
     alert(`The conversation was not deleted. ${error.message}`);
   }
@@ -144,9 +146,8 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     event.preventDefault();
     document.body.classList.toggle("dragging", type === "dragover");
     if (type !== "drop" || !conversation) return;
-    const acceptsFile = !conversation.documentPanel.isLocked && !getElement("chat-view").hidden;
-    if (!acceptsFile) showNewConversation();
-    conversation.documentPanel.attachFiles([...event.dataTransfer.files]);
+    if (getElement("chat-view").hidden) showNewConversation();
+    for (const file of event.dataTransfer.files) conversation.attachments.attachFile(file);
     conversation.input.focus();
   });
 }

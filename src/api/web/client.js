@@ -7,15 +7,24 @@ const RETRY_DELAY_MS = 250; // Follows each failure but the first since the last
 const DELAY_JITTER_SHARE = 0.2;
 const DRAIN_COMMENT = ": draining";
 const RETRY_TIMEOUT_MS = 15000;
+const PROGRESS_COMMENT = /^: progress (\S+) (\d+)/;
 const RETRYABLE_CODES = ["unavailable", "too_many_connections"];
+
+const trimUrl = (url) => url.replace(/\/$/, "");
+const PAGE_URL = trimUrl(new URL(".", location.href).href); // It has a proxy's path prefix.
 
 /** A refusal from a node, or the code "unavailable" if none could be reached. */
 export class ApiError extends Error {
-  constructor({ message, code }, retryAfterSeconds = 1) {
+  /** `response` is absent for an error event. */
+  constructor({ message, code, suggested_deadline_ms: suggestedDeadlineMs }, response) {
     super(message);
-    Object.assign(this, { code, retryAfterSeconds });
+    Object.assign(this, { code, suggestedDeadlineMs });
+    this.isBusy = code === "busy" || response?.status === 429;
+    this.retryAfterMs = 1000 * (Number(response?.headers.get("Retry-After")) || 1);
   }
 }
+
+const addJitter = (delayMs) => delayMs * (1 + DELAY_JITTER_SHARE * Math.random());
 
 export function generateId() {
   const words = crypto.getRandomValues(new Uint32Array(4));
@@ -59,25 +68,33 @@ class Attempt {
       signal: this.signal,
     });
     if (response.ok) return response;
-    throw new ApiError((await response.json()).error, Number(response.headers.get("Retry-After")));
+    const reply = await response.json().catch(() => null);
+    if (reply?.error?.code) throw new ApiError(reply.error, response);
+    const code = response.status >= 500 ? "unavailable" : "http_error";
+    const message = `A proxy replied with HTTP status ${response.status}.`;
+    throw new ApiError({ code, message }, response);
   }
 
   /**
-   * Yields the data of each event, which the server puts on one line. Ends early if the node drains
-   * and `prepareHandover` resolves to true.
+   * Yields the data of each event, which the server puts on one line. Throws at an error event, at
+   * the end of the stream, and once `handleComment` has set `successorUrl`.
    */
-  async *readEvents(response, prepareHandover) {
+  async *readEvents(response, handleComment) {
     this.#stopMonitor();
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let partialLine = ""; ; ) {
       const silenceTimer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
       const { value, done } = await reader.read().finally(() => clearTimeout(silenceTimer));
-      if (done) return;
+      if (done) throw new Error("The stream ended early.");
       const lines = (partialLine + value).split("\n");
       partialLine = lines.pop();
       for (const line of lines) {
-        if (line.startsWith("data: ")) yield JSON.parse(line.slice(6));
-        if (line === DRAIN_COMMENT && (await prepareHandover())) return;
+        if (line.startsWith(":")) await handleComment?.(line);
+        if (this.successorUrl) throw new Error("The node is draining.");
+        if (!line.startsWith("data: ")) continue;
+        const event = JSON.parse(line.slice(6));
+        if (event.error) throw new ApiError(event.error);
+        yield event;
       }
     }
   }
@@ -89,8 +106,8 @@ class Attempt {
 }
 
 export class ClusterClient {
-  #nodeUrls = [location.origin];
-  #currentUrl = location.origin;
+  #nodeUrls = [PAGE_URL];
+  #currentUrl = PAGE_URL;
 
   /** `onUnauthenticated` runs when a node rejects the key. */
   constructor(apiKey, onUnauthenticated) {
@@ -101,7 +118,7 @@ export class ClusterClient {
   async readCluster() {
     const cluster = await this.requestJson("GET", "/v1/cluster");
     const urls = cluster.nodes.map((node) => node.url).filter(Boolean);
-    this.#nodeUrls = [...new Set([location.origin, ...urls])];
+    this.#nodeUrls = [...new Set([PAGE_URL, ...urls.map(trimUrl)])];
     return cluster;
   }
 
@@ -123,77 +140,113 @@ export class ClusterClient {
     return this.#runWithFailover(run, { signal, shouldRetry: createRetryTimeout() });
   }
 
+  /** Sets `model` to the body of GET /v1/models/ID. */
+  async readModel() {
+    this.model = await this.requestJson("GET", "/v1/models/default");
+  }
+
   /** Caches the context of `messages`. `onProgress` receives the completed share, from 0 to 1. */
   streamPrefill({ messages, signal, onProgress }) {
-    const run = async (attempt) => {
-      const response = await attempt.send("POST", "/v1/prefill", { messages, stream: true });
-      for await (const event of attempt.readEvents(response)) {
-        if (event.error) throw new ApiError(event.error);
-        if (event.progress === undefined) return;
-        onProgress(event.progress);
-      }
-      throw new Error("The stream ended early.");
-    };
-    return this.#runWithFailover(run, { signal, shouldRetry: createRetryTimeout() });
+    const onEvent = (event) => onProgress(event.progress);
+    const body = { messages, stream: true };
+    return this.#streamUntilResult("/v1/prefill", body, "prompt_tokens", onEvent, { signal });
+  }
+
+  /** Returns the result of POST /v1/documents. `onProgress` receives the events of OCR. */
+  convertDocument({ bytes, encoding, signal, onProgress }) {
+    const path = `/v1/documents?stream=true&encoding=${encoding}`;
+    return this.#streamUntilResult(path, bytes, "text", onProgress, { signal, onBusy() {} });
   }
 
   /**
    * Streams a new response for `body`, or the stored one with `responseId`, and returns the final
-   * response object. `onEvent` receives each event once. Once the response has an ID, retries
-   * continue until `signal` aborts.
+   * response object. `onEvent` receives each event once. A busy cluster is awaited, and a request
+   * that cannot meet the cluster's deadline is sent again with the suggested one. Once the response
+   * has an ID, retries continue until `signal` aborts.
    */
-  streamResponse({ body, responseId, signal, onEvent, onRetry }) {
+  async streamResponse(options) {
+    const { body, signal, onEvent, onRetry, onBusy, onLongerDeadline, onProgress } = options;
     const headers = { "Idempotency-Key": generateId() };
-    const isWithinTimeout = createRetryTimeout();
+    let { responseId } = options;
+    let isWithinTimeout = createRetryTimeout();
     let sequenceNumber = -1;
     const run = async (attempt) => {
       const resumePath = `/v1/responses/${responseId}?stream=true&starting_after=${sequenceNumber}`;
       const response = await (responseId
         ? attempt.send("GET", resumePath)
         : attempt.send("POST", "/v1/responses", { ...body, stream: true }, headers));
-      const prepareHandover = async () => {
+      const handleComment = async (line) => {
+        const progress = line.match(PROGRESS_COMMENT);
+        if (progress) {
+          isWithinTimeout = createRetryTimeout();
+          onProgress(Number(progress[1]), Number(progress[2]));
+        }
+        if (line !== DRAIN_COMMENT) return;
         const { url, isReady } = await this.#selectOtherNode(attempt.nodeUrl);
         if (isReady) this.#currentUrl = attempt.successorUrl = url;
-        return isReady;
       };
-      for await (const event of attempt.readEvents(response, prepareHandover)) {
-        if (event.type === "error") throw new ApiError(event);
-        responseId ??= event.response.id;
-        sequenceNumber = event.sequence_number;
+      for await (const event of attempt.readEvents(response, handleComment)) {
+        const eventResponseId = event.response?.id ?? responseId;
+        const isExpected = eventResponseId && eventResponseId === (responseId ?? eventResponseId);
+        if (!isExpected || event.sequence_number !== sequenceNumber + 1) {
+          throw new Error(`The node did not send event ${sequenceNumber + 1} next.`);
+        }
+        responseId = eventResponseId;
+        sequenceNumber++;
         attempt.hasProgressed = true;
         onEvent(event);
         if (event.response && event.response.status !== "in_progress") return event.response;
       }
-      throw new Error("The stream ended early.");
     };
     const shouldRetry = () => {
       onRetry();
       return responseId || isWithinTimeout();
     };
-    return this.#runWithFailover(run, { signal, shouldRetry });
+    try {
+      return await this.#runWithFailover(run, { signal, shouldRetry, onBusy });
+    } catch (error) {
+      const deadlineMs = error.suggestedDeadlineMs;
+      if (!deadlineMs || responseId || body.deadline_ms) throw error;
+      onLongerDeadline(deadlineMs);
+      return this.streamResponse({ ...options, body: { ...body, deadline_ms: deadlineMs } });
+    }
   }
 
-  async #runWithFailover(run, { signal, shouldRetry }) {
+  /** Returns the first event that has `resultKey`, and passes the earlier ones to `onEvent`. */
+  #streamUntilResult(path, body, resultKey, onEvent, options) {
+    const run = async (attempt) => {
+      for await (const event of attempt.readEvents(await attempt.send("POST", path, body))) {
+        if (resultKey in event) return event;
+        onEvent(event);
+      }
+    };
+    return this.#runWithFailover(run, { ...options, shouldRetry: createRetryTimeout() });
+  }
+
+  /** Without `onBusy`, which receives each wait in milliseconds, a busy refusal is thrown. */
+  async #runWithFailover(run, { signal, shouldRetry, onBusy }) {
     for (let hasFailed = false; ; ) {
       const attempt = new Attempt(this.#currentUrl, this.apiKey, signal);
       try {
-        return await run(attempt);
+        return await run(attempt).finally(() => attempt.close());
       } catch (error) {
         signal?.throwIfAborted();
         if (attempt.successorUrl) continue;
+        if (error.isBusy && onBusy) {
+          onBusy(error.retryAfterMs);
+          await waitForDelay(addJitter(error.retryAfterMs), signal);
+          continue;
+        }
         if (error.code === "invalid_api_key") this.onUnauthenticated(error);
         if (error instanceof ApiError && !RETRYABLE_CODES.includes(error.code)) throw error;
         if (!shouldRetry()) {
           const message = "None of the office's machines can be reached.";
           throw error instanceof ApiError ? error : new ApiError({ message, code: "unavailable" });
         }
-      } finally {
-        attempt.close();
       }
-      const delayMs = RETRY_DELAY_MS * (1 + DELAY_JITTER_SHARE * Math.random());
-      if (hasFailed && !attempt.hasProgressed) await waitForDelay(delayMs, signal);
+      if (hasFailed && !attempt.hasProgressed) await waitForDelay(addJitter(RETRY_DELAY_MS), signal);
       hasFailed = true;
-      this.#currentUrl = (await this.#selectOtherNode(attempt.nodeUrl)).url;
+      this.#currentUrl = (await this.#selectOtherNode(attempt.nodeUrl)).url ?? attempt.nodeUrl;
     }
   }
 
@@ -203,7 +256,7 @@ export class ClusterClient {
     for (const url of this.#nodeUrls.filter((url) => url !== nodeUrl)) {
       urls.splice(Math.floor(Math.random() * (urls.length + 1)), 0, url);
     }
-    return urls.length > 0 ? selectNode(urls) : { url: nodeUrl, isReady: false };
+    return urls.length > 0 ? selectNode(urls) : { isReady: false };
   }
 }
 

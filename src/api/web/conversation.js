@@ -1,163 +1,230 @@
 // One open conversation. Each turn is a stored response whose metadata names the conversation.
 
-import { generateId, waitForDelay } from "./client.js";
-import { DocumentPanel, isLengthError } from "./document_panel.js";
-import { createNotice, getElement } from "./dom.js";
+import { Attachments, LENGTH_ERROR_CODES } from "./attachments.js";
+import { generateId } from "./client.js";
+import { buildMessage, encodeMetadata, readTurns } from "./conversation_format.js";
+import { DocumentViewer } from "./document_viewer.js";
+import { createElement, createNotice, getElement } from "./dom.js";
+import { exportConversation } from "./export.js";
+import { formatDate, formatWait } from "./format.js";
 import { Turn } from "./turn.js";
+import { TurnEvidence } from "./turn_evidence.js";
 
-const LONG_DEADLINE_MS = 600000;
-const MAX_TITLE_CHARACTERS = 100;
-const WAITING_STATUS = "Waiting for the answer…";
-const END_STATUSES = { cancelled: "Stopped.", incomplete: "The answer reached its length limit." };
+const SOURCE_COUNT = 3;
 
-function describeEnd(response) {
-  const isLooping = response.seqsplit?.finish_reason === "repetition";
-  return isLooping ? "The answer began to repeat itself." : END_STATUSES[response.status];
+const listDocuments = (turns) => turns.flatMap((turn) => turn.documents);
+
+/** Returns the fields of a request that continues `earlierTurns` with `turn`. */
+function buildInput(earlierTurns, turn) {
+  const previousId = earlierTurns.at(-1)?.responseId;
+  // Without its record, which may have expired, an earlier turn is sent again.
+  const messages = (previousId ? [turn] : [...earlierTurns, turn]).flatMap((sentTurn) => [
+    { role: "user", content: buildMessage(sentTurn.documents, sentTurn.question) },
+    { role: "assistant", content: sentTurn.answer },
+  ]);
+  return { input: messages.slice(0, -1), previous_response_id: previousId };
 }
 
 export class Conversation {
   id = generateId();
-  #metadata = {}; // The title and the document, which every turn repeats.
-  #turnCount = 0;
-  #lastResponseId = null;
-  #active = null; // The running turn: {controller, responseId}.
-  #isClosed = false;
+  #turns = [];
+  #revision = 0;
+  #active = null; // The running request: {controller, turn}.
+  #needsPrefill = false;
+  #closeController = new AbortController();
 
   /** Replaces the contents of `root`. `onTurnStored` runs when a new turn has an ID. */
   constructor(root, client, onTurnStored) {
     Object.assign(this, { client, onTurnStored });
-    const content = document.createElement("div");
-    content.append(getElement("chat-template").content.cloneNode(true));
+    const content = createElement("div", {}, getElement("chat-template").content.cloneNode(true));
     root.replaceChildren(content);
     this.find = (selector) => content.querySelector(selector);
-    this.documentPanel = new DocumentPanel(content, client);
-    this.input = this.find("textarea");
+    this.viewer = new DocumentViewer(content);
+    this.attachments = new Attachments(content, client, () => {
+      const documents = this.#showDocuments();
+      if (this.#turns.length === 0 && !this.#active) this.attachments.prefillDocuments(documents);
+    });
+    this.input = this.find(".composer textarea");
     this.input.onkeydown = (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
       event.preventDefault();
       this.#submitQuestion();
     };
-    this.input.oninput = () => this.documentPanel.prefillRestoredDocument();
+    this.input.oninput = () => {
+      // A reopened conversation's documents may have been evicted from the cache.
+      if (this.#needsPrefill) this.attachments.prefillDocuments(this.#turns[0].documents);
+      this.#needsPrefill = false;
+    };
     this.find(".composer").onsubmit = (event) => {
       event.preventDefault();
       this.#submitQuestion();
     };
     this.find(".stop").onclick = () => this.#stopAnswer();
+    this.find(".export").onclick = () =>
+      exportConversation(this.#turns, this.find(".footnote span").textContent);
+    this.showRecordDetails({ model: client.model.id });
   }
 
   /** Shows a stored conversation, and continues its last answer if that is unfinished. */
-  restore({ id, turnCount, lastRecord }) {
+  restore({ id, lastRecord }) {
     this.id = id;
-    this.#metadata = lastRecord.metadata;
-    this.#turnCount = turnCount;
-    this.#lastResponseId = lastRecord.id;
-    this.documentPanel.setLocked(true);
+    this.showRecordDetails(lastRecord);
+    this.#revision = Number(lastRecord.metadata.revision ?? 0);
     return this.#runExclusively(async (signal) => {
-      const path = `/v1/responses/${lastRecord.id}/input_items?order=asc&limit=10000`;
-      const items = await this.client.requestJson("GET", path, undefined, signal);
-      const texts = items.data.map((item) => item.content[0].text);
-      texts[0] = this.documentPanel.restoreFirstMessage(texts[0], lastRecord.metadata);
-      for (let index = 0; index + 1 < texts.length; index += 2) {
-        const turn = this.#appendTurn(texts[index]);
-        turn.appendText(texts[index + 1]);
-        turn.finish();
+      const storedTurns = await readTurns(this.client, lastRecord, signal);
+      for (const { documents, question, answer } of storedTurns) {
+        const turn = this.#createTurn(question);
+        turn.setDocuments(documents);
+        this.#setTurns([...this.#turns, turn]);
+        turn.appendText(answer ?? "");
+        if (answer !== undefined) turn.finish();
       }
-      await this.#streamAnswer(this.#appendTurn(texts.at(-1)), { responseId: lastRecord.id });
+      this.#needsPrefill = true;
+      this.input.disabled = false;
+      this.#turns.at(-1).responseId = lastRecord.id;
+      this.#restoreEarlierTurns(this.#turns.slice(0, -1), lastRecord.id);
+      await this.#streamAnswer(this.#turns.at(-1));
     });
   }
 
   /** Stops this page's requests. A stored answer continues when it is opened again. */
   close() {
-    this.#isClosed = true;
+    this.#closeController.abort();
     this.#active?.controller.abort();
-    this.documentPanel.close();
+    this.attachments.close();
   }
 
   showNotices(...notices) {
     this.find(".notices").replaceChildren(...notices);
   }
 
-  #submitQuestion() {
-    const question = this.input.value.trim().toWellFormed();
+  /** The argument is an item of GET /v1/records. */
+  showRecordDetails({ model, expires_unix_ms: expiryTime }) {
+    const expiry = expiryTime ? ` Deleted after ${formatDate(expiryTime)}.` : "";
+    this.find(".record-details").textContent = `Model: ${model}.${expiry}`;
+  }
+
+  async #submitQuestion() {
+    const question = this.input.value.trim();
     if (!question || this.#active) return;
     this.input.value = "";
-    this.documentPanel.setLocked(true);
-    this.#runExclusively(async (signal) => {
-      const turn = this.#appendTurn(question);
-      try {
-        await this.#askQuestion(turn, question, signal);
-      } finally {
-        if (!this.#active.responseId) {
-          // Nothing is stored, so the question returns to the input.
-          turn.element.remove();
-          this.input.value = [question, this.input.value].filter(Boolean).join("\n");
-          this.documentPanel.setLocked(this.#turnCount > 0);
-        }
-      }
+    if (await this.#askQuestion(this.#turns, question, {})) return;
+    this.input.value = [question, this.input.value].filter(Boolean).join("\n");
+  }
+
+  /**
+   * Asks `question` after `earlierTurns`, in place of any later turn, whose documents it keeps.
+   * `fields` are added to the request. Returns whether a response was stored.
+   */
+  async #askQuestion(earlierTurns, question, fields) {
+    if (!question.trim() || this.#active) return false;
+    const originalTurns = this.#turns;
+    const turnIndex = earlierTurns.length;
+    const turn = this.#createTurn(question.trim().toWellFormed());
+    // A replaced turn keeps its own copies, with their line indices, in case it is shown again.
+    const addDocuments = (documents) =>
+      turn.setDocuments([...turn.documents, ...documents.map((entry) => ({ ...entry, turnIndex }))]);
+    let returnDocuments;
+    await this.#runExclusively(async (signal) => {
+      addDocuments(listDocuments(originalTurns.slice(turnIndex)));
+      turn.setStatus("Opening the document…");
+      this.#setTurns([...earlierTurns, turn]);
+      const attachedDocuments = await this.attachments.waitForDocuments(signal);
+      returnDocuments = this.attachments.takeDocuments(attachedDocuments);
+      addDocuments(attachedDocuments);
+      this.#setTurns(this.#turns);
+      const documents = listDocuments(this.#turns);
+      await this.#streamAnswer(turn, {
+        ...buildInput(earlierTurns, turn),
+        metadata: encodeMetadata({ id: this.id, turnIndex, revision: ++this.#revision, documents }),
+        repeat_passages: true,
+        include_progress: true,
+        ...fields,
+      });
     });
+    if (turn.responseId) return true;
+    returnDocuments?.();
+    this.#setTurns(originalTurns);
+    return false;
   }
 
-  async #askQuestion(turn, question, signal) {
-    turn.setStatus("Reading the document…");
-    if (!(await this.documentPanel.waitForPrefill(signal))) return;
-    const isFirst = this.#turnCount === 0;
-    if (isFirst) {
-      const title = [...question].slice(0, MAX_TITLE_CHARACTERS).join("");
-      this.#metadata = { conversation: this.id, title, ...this.documentPanel.buildMetadata() };
-    }
-    const body = {
-      input: isFirst ? this.documentPanel.buildFirstMessage(question) : question,
-      previous_response_id: this.#lastResponseId,
-      metadata: { ...this.#metadata, turn_index: String(this.#turnCount) },
-    };
-    for (;;) {
-      try {
-        return await this.#streamAnswer(turn, { body });
-      } catch (error) {
-        if (error.code === "deadline_unreachable" && !body.deadline_ms) {
-          body.deadline_ms = LONG_DEADLINE_MS;
-          continue;
-        }
-        if (error.code !== "busy" || this.#active.responseId) throw error;
-        for (let seconds = error.retryAfterSeconds; seconds > 0; seconds--) {
-          turn.setStatus(`The office's machines are busy. Trying again in ${seconds} s.`);
-          await waitForDelay(1000, signal);
-        }
-      }
-    }
-  }
-
-  async #streamAnswer(turn, source) {
-    const isLong = Boolean(source.body?.deadline_ms);
-    turn.setStatus(isLong ? "The text is long, so this takes more time…" : WAITING_STATUS);
+  /** Without `body`, resumes the stored response of `turn`. */
+  async #streamAnswer(turn, body) {
+    this.#active.turn = turn;
+    turn.setStatus("Waiting for the answer…");
     const onEvent = (event) => {
-      this.#active.responseId ??= event.response.id;
-      if (event.type === "response.created" && source.body) {
-        this.#lastResponseId = event.response.id;
-        this.#turnCount++;
-        this.documentPanel.cancelPrefill();
+      if (!turn.responseId) {
+        turn.responseId = event.response.id;
+        this.attachments.cancelPrefill();
         this.onTurnStored(this);
       }
-      turn.setStatus(event.type === "response.reasoning_text.delta" ? "Thinking…" : "");
+      turn.showReadShare(event.seqsplit?.read_share);
+      const isThinking = event.type === "response.reasoning_text.delta";
+      turn.setStatus(isThinking ? "Thinking…" : "");
+      if (isThinking) turn.appendThinking(event.delta);
       if (event.type === "response.output_text.delta") turn.appendText(event.delta);
     };
-    const onRetry = () => turn.setStatus("Continuing on another machine…");
-    const { signal } = this.#active.controller;
     try {
-      const response = await this.client.streamResponse({ ...source, signal, onEvent, onRetry });
-      turn.finish(describeEnd(response));
+      const response = await this.client.streamResponse({
+        body,
+        responseId: turn.responseId,
+        signal: this.#active.controller.signal,
+        onEvent,
+        onRetry: () => turn.setStatus("Continuing on another machine…"),
+        onBusy: (waitMs) =>
+          turn.setStatus(`The office's machines are busy. Trying again in ${formatWait(waitMs)}.`),
+        onLongerDeadline: (deadlineMs) =>
+          turn.setStatus(`Reading this text takes longer: up to ${formatWait(deadlineMs)}.`, 0),
+        onProgress: (share, predictedMs) =>
+          turn.setStatus(`Reading takes about ${formatWait(predictedMs)}.`, share),
+      });
+      turn.finish(response);
+      this.#loadEvidence(turn);
     } catch (error) {
-      if (this.#active.responseId) turn.finish("The answer is incomplete.");
+      turn.finish({ error: { message: "The answer is incomplete." } });
       throw error;
+    }
+  }
+
+  #readJson(path) {
+    return this.client.requestJson("GET", path, undefined, this.#closeController.signal);
+  }
+
+  async #loadEvidence(turn) {
+    if (!this.#hasDocuments(turn)) return;
+    try {
+      const path = `/v1/records/${turn.responseId}/sources?limit=${SOURCE_COUNT}`;
+      turn.showEvidence(new TurnEvidence(await this.#readJson(path), this.viewer));
+      if (turn === this.#turns.at(-1)) turn.evidence.highlightPassages();
+    } catch (error) {
+      turn.showEvidenceFailure(error);
+    }
+  }
+
+  // The last record has every turn's text. Their own records have their read shares and endings.
+  async #restoreEarlierTurns(turns, lastResponseId) {
+    try {
+      for (let response; turns.length > 0; turns.pop()) {
+        response ??= await this.#readJson(`/v1/responses/${lastResponseId}`);
+        if (!response.previous_response_id) throw new Error("This answer's record is gone.");
+        response = await this.#readJson(`/v1/responses/${response.previous_response_id}`);
+        turns.at(-1).responseId = response.id;
+        turns.at(-1).finish(response);
+        await this.#loadEvidence(turns.at(-1));
+      }
+    } catch (error) {
+      for (const turn of turns.filter((turn) => this.#hasDocuments(turn))) {
+        turn.showEvidenceFailure(error);
+      }
     }
   }
 
   // A cancelled stream ends by itself after its last stored token, so the page equals the record.
   async #stopAnswer() {
-    const { controller, responseId } = this.#active;
-    if (!responseId) return controller.abort();
+    const { controller, turn } = this.#active;
+    if (!turn?.responseId) return controller.abort();
     try {
-      await this.client.requestJson("POST", `/v1/responses/${responseId}/cancel`);
+      await this.client.requestJson("POST", `/v1/responses/${turn.responseId}/cancel`);
     } catch (error) {
       controller.abort();
       this.#showError(error);
@@ -178,21 +245,45 @@ export class Conversation {
 
   #setActive(active) {
     this.#active = active;
-    this.find(".send").hidden = active !== null;
-    this.find(".stop").hidden = active === null;
-    if (!this.#isClosed) this.input.focus();
+    this.find(".chat").classList.toggle("active", active !== null);
+    if (!this.#closeController.signal.aborted) this.input.focus();
   }
 
   #showError(error) {
-    const isFull = isLengthError(error) && this.#turnCount > 0;
-    const remedy = isFull ? " Start a new conversation." : "";
-    this.showNotices(createNotice("error", error.message, remedy));
+    const isFull = LENGTH_ERROR_CODES.includes(error.code);
+    const cause = isFull ? "The documents and messages are too long for this request. " : "";
+    this.showNotices(createNotice("error", cause, error.message));
   }
 
-  #appendTurn(question) {
-    const turn = new Turn(question);
-    this.find(".turns").append(turn.element);
-    turn.element.scrollIntoView({ block: "end" });
-    return turn;
+  #hasDocuments(turn) {
+    return listDocuments(this.#turns.slice(0, this.#turns.indexOf(turn) + 1)).length > 0;
+  }
+
+  #createTurn(question) {
+    return new Turn(question, {
+      hasDocuments: (turn) => this.#hasDocuments(turn),
+      // Later turns depend on an earlier answer, so only the last one is replaced.
+      askAgain: (turn, ...request) => {
+        const isLast = turn === this.#turns.at(-1);
+        this.#askQuestion(isLast ? this.#turns.slice(0, -1) : this.#turns, ...request);
+      },
+    });
+  }
+
+  #setTurns(turns) {
+    this.#turns = turns;
+    this.find(".turns").replaceChildren(...turns.map((turn) => turn.element));
+    this.find(".drop-zone").hidden = turns.length > 0;
+    this.find(".export").hidden = turns.length === 0;
+    this.#showDocuments();
+    turns.at(-1)?.element.scrollIntoView({ block: "end" });
+  }
+
+  /** Returns the documents of the turns and of the next question. */
+  #showDocuments() {
+    const documents = [...listDocuments(this.#turns), ...this.attachments.listDocuments()];
+    this.viewer.setDocuments(documents);
+    this.attachments.checkLength(documents);
+    return documents;
   }
 }

@@ -63,25 +63,56 @@ export async function runDashboard(client, signal) {
 
 function renderCluster(cluster) {
   getElement("cluster-summary").textContent =
-    `As ${cluster.self} sees the cluster, since it started · deadline ` +
+    `As ${cluster.self} sees the cluster, since it started · ${cluster.model} · deadline ` +
     `${formatDuration(cluster.deadline_ms)} · ` +
-    `accuracy floor ${formatPercent(cluster.accuracy_floor)}`;
-  const warnings = listWarnings(cluster).map((warning) => createNotice("warning", warning));
-  getElement("dashboard-notices").replaceChildren(...warnings);
+    `token agreement floor ${formatPercent(cluster.accuracy_floor)}`;
+  getElement("dashboard-notices").replaceChildren(...createAttentionNotices(cluster));
   getElement("tiles").replaceChildren(...createTiles(cluster));
   const nodeRows = cluster.nodes.map((node) => createNodeRow(cluster, node));
   getElement("nodes").replaceChildren(createTable(NODE_HEADINGS, nodeRows));
   renderRequests(cluster.requests);
 }
 
-function listWarnings({ is_ready: isReady, deadline_warning: deadlineWarning, self, storage }) {
-  const count = storage.under_replicated_record_count;
-  return [
-    !isReady && `${self} cannot admit requests.`,
+function describeNodeProblem({ id, ...node }) {
+  if (!node.is_reachable) return `${id} is down. Switch it on, or remove it if it is gone for good.`;
+  if (node.is_draining) return `${id} is drained, and takes no new work.`;
+  if (!node.can_compute) return `${id} does not compute: its model differs or is damaged.`;
+}
+
+// A majority is over half of the voters, or exactly half with the founder.
+function describeMissingVoters({ nodes, storage: { voters, founder } }) {
+  const isUp = (voter) => nodes.some((node) => node.id === voter && node.is_reachable);
+  const missing = voters.filter((voter) => !isUp(voter));
+  if (missing.length === 0) return;
+  const hasReserve = 2 * (voters.length - missing.length - 1) > voters.length;
+  return (
+    `${missing.length} of ${voters.length} voting machines missing: ${missing.join(", ")}. ` +
+    `Answers need over half, or half with ${founder}.` +
+    (hasReserve ? "" : " One more failure can stop all answers.")
+  );
+}
+
+function createAttentionNotices(cluster) {
+  const { self, storage, model_change: modelChange } = cluster;
+  const recordCount = storage.under_replicated_record_count;
+  const errors = [
+    !cluster.is_ready && `${self} cannot admit requests.`,
     storage.storage_failure && `${self} stores no records: ${storage.storage_failure}`,
-    count > 0 && `${count} records have too few copies.`,
-    deadlineWarning,
-  ].filter(Boolean);
+    cluster.model_error,
+    modelChange?.error && `The change to ${modelChange.model} failed: ${modelChange.error}`,
+  ];
+  const warnings = [
+    describeMissingVoters(cluster),
+    ...cluster.nodes.map(describeNodeProblem),
+    recordCount > 0 && `${recordCount} records have too few copies.`,
+    cluster.encoder_failure && `${self} selects no passages: ${cluster.encoder_failure}`,
+    cluster.deadline_warning,
+  ];
+  const notices = [
+    ...errors.filter(Boolean).map((text) => createNotice("error", text)),
+    ...warnings.filter(Boolean).map((text) => createNotice("warning", text)),
+  ];
+  return notices.length > 0 ? notices : [createNotice("success", "Nothing needs attention.")];
 }
 
 function createTiles({ nodes, requests, totals }) {

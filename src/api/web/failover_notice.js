@@ -11,8 +11,8 @@ export async function warnIfFailoverIsBlocked(client, nodes) {
   let remedy = ["Ask your administrator why this browser cannot reach the others."];
   if (!isAdvertisedOrigin) {
     remedy = ["Use ", createLink(urls[0], urls[0]), " instead."];
-  } else if ((await fetch("/ca.crt", { method: "HEAD" })).ok) {
-    const link = createLink("/ca.crt", "the office's certificate");
+  } else if ((await fetch("ca.crt", { method: "HEAD" })).ok) {
+    const link = createLink("ca.crt", "the office's certificate");
     remedy = ["Ask your administrator to install ", link, " in this browser."];
   }
   const notice = createNotice("warning", "Answers will stop if this machine fails. ", ...remedy);

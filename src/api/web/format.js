@@ -1,4 +1,4 @@
-// Numbers for the dashboard. A time or rate of 0 means that nothing was measured.
+// Numbers and dates. A time or rate of 0 means that nothing was measured.
 
 export const formatCount = (count) => count.toLocaleString();
 
@@ -15,3 +15,11 @@ export function formatRate(rate, unitSize, unit) {
 }
 
 export const formatGibibytes = (byteCount) => (byteCount / 2 ** 30).toFixed(1);
+
+export const formatDate = (unixMs) =>
+  new Date(unixMs).toLocaleDateString(undefined, { dateStyle: "medium" });
+
+export function formatWait(milliseconds) {
+  const seconds = Math.ceil(milliseconds / 1000);
+  return seconds < 120 ? `${seconds} s` : `${Math.ceil(seconds / 60)} minutes`;
+}

@@ -17,6 +17,7 @@ async function probeNode(url) {
 /**
  * Probes all `urls` at once and resolves to `{ url, isReady }` for the first of those with the best
  * health. Waits PREFERENCE_TIMEOUT_MS for an earlier URL, and SILENCE_TIMEOUT_MS for any reply.
+ * Without a reply, `url` is undefined.
  */
 export function selectNode(urls) {
   return new Promise((resolve) => {
@@ -26,7 +27,8 @@ export function selectNode(urls) {
     const resolveIfDecided = () => {
       const best = Math.max(...healths);
       if (pendingCount === 0 || healths[0] === READY || (acceptsAnyReply && best !== SILENT)) {
-        resolve({ url: urls[healths.indexOf(best)], isReady: best === READY });
+        const url = best === SILENT ? undefined : urls[healths.indexOf(best)];
+        resolve({ url, isReady: best === READY });
       }
     };
     setTimeout(() => {

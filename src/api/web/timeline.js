@@ -69,7 +69,7 @@ function describeRequest(request) {
   const standby = request.standby + (request.is_standby_ready ? "" : " (copying)");
   const facts = [
     request.response_id,
-    request.plan_id && `accuracy ${formatPercent(request.calibrated_accuracy)}`,
+    request.plan_id && `token agreement ${formatPercent(request.calibrated_accuracy)}`,
     `gateway ${request.gateway}`,
     request.standby && `standby ${standby}`,
     request.resplit_count && `re-split ${request.resplit_count} times`,

@@ -1,46 +1,122 @@
 // One question and its answer on the page.
 
-import { createCopyButton, createElement } from "./dom.js";
+import { createDocumentCard } from "./attachments.js";
+import { createButton, createCopyButton, createElement, createNotice } from "./dom.js";
+import { renderMarkdown } from "./markdown.js";
+
+const END_NOTICES = {
+  cancelled: "The answer was stopped.",
+  incomplete: "The answer reached its length limit.",
+  repetition: "The answer was ended because it began to repeat itself. Try a narrower question.",
+};
+// Greedy decoding would give the same answer again.
+const REGENERATION_FIELDS = { temperature: 0.3 };
 
 export class Turn {
-  #answer = document.createTextNode("");
-  #pendingText = ""; // Rendered once a frame, because a stored answer arrives all at once.
-  #status = createElement("span", { className: "status muted", role: "status" });
-  #footer = createElement("div", { className: "turn-footer small" }, this.#status);
+  documents = []; // Those that this turn's message carries.
+  answer = "";
+  responseId;
+  evidence;
+  #isRenderPending = false; // Text is rendered once a frame, because a stored answer arrives at once.
 
-  constructor(question) {
-    this.element = createElement(
-      "section",
-      { className: "turn pending" },
-      createElement("div", { className: "question" }, question),
-      createElement("div", { className: "answer" }, this.#answer),
-      this.#footer,
-    );
+  /** `actions` has the functions `askAgain(turn, question, fields)` and `hasDocuments(turn)`. */
+  constructor(question, actions) {
+    Object.assign(this, { question, actions });
+    this.element = document.getElementById("turn-template").content.firstElementChild.cloneNode(true);
+    this.find = (selector) => this.element.querySelector(selector);
+    this.find(".question").textContent = question;
+    this.find(".turn-actions").prepend(createCopyButton(() => this.answer));
+    this.find(".regenerate").onclick = () => actions.askAgain(this, question, REGENERATION_FIELDS);
+    const editor = this.find(".editor");
+    this.find(".edit").onclick = () => {
+      editor.elements.question.value = question;
+      this.element.classList.add("editing");
+      editor.elements.question.focus();
+    };
+    editor.onreset = () => this.element.classList.remove("editing");
+    editor.onsubmit = (event) => {
+      event.preventDefault();
+      actions.askAgain(this, editor.elements.question.value, {});
+    };
+  }
+
+  setDocuments(documents) {
+    this.documents = documents;
+    this.find(".documents").replaceChildren(...documents.map((entry) => createDocumentCard(entry)));
   }
 
   appendText(text) {
-    if (!this.#pendingText) requestAnimationFrame(() => this.#renderPendingText());
-    this.#pendingText += text;
+    this.answer += text;
+    if (!this.#isRenderPending) requestAnimationFrame(() => this.#renderAnswer());
+    this.#isRenderPending = true;
   }
 
-  setStatus(text) {
-    this.#status.textContent = text;
+  appendThinking(text) {
+    this.find(".thinking").hidden = false;
+    this.find(".thinking div").append(text);
   }
 
-  finish(statusText = "") {
-    this.#renderPendingText();
-    this.setStatus(statusText);
-    this.element.classList.remove("pending");
-    this.#footer.prepend(createCopyButton(() => this.#answer.data));
+  /** `completedShare` shows a progress bar. */
+  setStatus(text, completedShare) {
+    this.find(".status").textContent = text;
+    const properties = { hidden: completedShare === undefined, value: completedShare ?? 0 };
+    Object.assign(this.find("progress"), properties);
   }
 
-  // The view follows new text, unless the person has scrolled up.
-  #renderPendingText() {
+  /** `readShare` is undefined if the model read everything. */
+  showReadShare(readShare) {
+    if (readShare === undefined) return;
+    const percent = Math.min(Math.max(Math.round(100 * readShare), 1), 99);
+    const askForWhole = () => this.actions.askAgain(this, this.question, { accuracy_floor: 0 });
+    const notice = createNotice(
+      "info",
+      `Answered from selected passages: ${percent}% of the text.`,
+      createButton("Show them", () => this.evidence?.highlightPassages(), "link show-read"),
+      createButton("Answer from the whole text", askForWhole, "link ask-whole"),
+    );
+    this.find(".scope").replaceChildren(notice);
+  }
+
+  /** `response` is the ended response object, if it is known. */
+  finish(response = {}) {
+    this.#updateAndFollow(() => {
+      this.#renderAnswer();
+      this.setStatus("");
+      this.element.classList.remove("pending");
+      this.find(".no-document").hidden = this.actions.hasDocuments(this);
+      this.showReadShare(response.seqsplit?.read_share);
+      const thinking = response.output?.find(({ type }) => type === "reasoning");
+      if (thinking && this.find(".thinking").hidden) this.appendThinking(thinking.content[0].text);
+      const text =
+        response.error?.message ?? END_NOTICES[response.seqsplit?.finish_reason ?? response.status];
+      this.find(".ending").replaceChildren(text ? createNotice("warning", text) : "");
+    });
+  }
+
+  showEvidence(evidence) {
+    this.evidence = evidence;
+    this.element.classList.add("checked");
+    this.#renderAnswer();
+    this.#updateAndFollow(() => this.find(".evidence").replaceChildren(...evidence.createElements()));
+  }
+
+  showEvidenceFailure({ message }) {
+    const notice = createNotice("warning", `Quotations and sections were not checked. ${message}`);
+    this.find(".evidence").replaceChildren(notice);
+  }
+
+  #renderAnswer() {
+    this.#isRenderPending = false;
+    const nodes = renderMarkdown(this.answer, this.evidence?.listCitationRanges(this.answer));
+    this.#updateAndFollow(() => this.find(".answer").replaceChildren(...nodes));
+    this.find(".answer").dataset.markdown = this.answer;
+  }
+
+  // The view follows new content, unless the person has scrolled up.
+  #updateAndFollow(update) {
     const area = this.element.closest(".scroll-area");
-    if (!area) return;
-    const wasAtEnd = area.scrollHeight - area.scrollTop - area.clientHeight < 64;
-    this.#answer.appendData(this.#pendingText);
-    this.#pendingText = "";
+    const wasAtEnd = area && area.scrollHeight - area.scrollTop - area.clientHeight < 96;
+    update();
     if (wasAtEnd) area.scrollTop = area.scrollHeight;
   }
 }

@@ -34,6 +34,9 @@ class ClusterClock {
   // lifetime of its markers, so a deleted record expires first, also where the deletion is unknown.
   bool IsExpired(const wire::RecordMetadata& record) const;
 
+  // Returns kNoExpiryTimeMs for an unlimited period.
+  int64_t ComputeRetentionMs(const wire::RecordMetadata& record) const;
+
   // Returns by how much a copy's activity time may lag before a write has to renew it.
   int64_t GetRenewalIntervalMs(const wire::RecordMetadata& record) const;
 
@@ -46,8 +49,7 @@ class ClusterClock {
   int64_t GetOriginalRetentionMs(const auto& item) const {
     return item.has_retention_ms() ? item.retention_ms() : upgrade_retention_ms_;
   }
-  // Both return kNoExpiryTimeMs for an unlimited period.
-  int64_t ComputeRetentionMs(const wire::RecordMetadata& record) const;
+  // Returns kNoExpiryTimeMs for an unlimited period.
   int64_t ComputeMarkerLifetimeMs(int64_t original_retention_ms) const;
   int64_t GetMonotonicMs() const;
   bool HasElapsed(int64_t period_ms, int64_t start_cluster_time_ms, int64_t start_unix_ms) const;

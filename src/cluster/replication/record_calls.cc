@@ -196,6 +196,10 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, const ListRecor
     const wire::RecordMetadata& metadata = summary.metadata();
     listed.records.push_back(
         {metadata.response_id(), metadata.created_unix_ms(), metadata.api_metadata()});
+    const int64_t retention_ms = context_.clock.ComputeRetentionMs(metadata);
+    if (retention_ms != kNoExpiryTimeMs) {
+      listed.records.back().expires_unix_ms = metadata.created_unix_ms() + retention_ms;
+    }
   }
   return listed;
 }

@@ -1,4 +1,4 @@
-#include "api/node_probes.h"
+#include "cli/node_probes.h"
 
 #include <algorithm>
 #include <condition_variable>

@@ -1,9 +1,9 @@
-#include "api/failover_client.h"
+#include "cli/failover_client.h"
 
 #include <future>
 
-#include "api/node_probes.h"
 #include "api/server_test_support.h"
+#include "cli/node_probes.h"
 
 namespace seqsplit {
 namespace {
@@ -35,7 +35,7 @@ class FailoverClientTest : public testing::Test {
   TestNode second_;
   std::string text_;
   std::atomic<int> chunk_count_ = 0;
-  std::future<Status> result_;
+  std::future<Result<std::string>> result_;
 };
 
 TEST_F(FailoverClientTest, ResumesOnTheNextNodeAfterTheLastToken) {

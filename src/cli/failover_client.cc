@@ -1,16 +1,17 @@
-#include "api/failover_client.h"
+#include "cli/failover_client.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <random>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "api/api_error.h"
-#include "api/node_probes.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "cli/node_probes.h"
 #include "http_client/http_client.h"
 
 namespace seqsplit {
@@ -30,6 +31,7 @@ struct AttemptFailure {
   bool is_retryable = true;
   milliseconds retry_after{0};  // Not 0 if the cluster is busy and the node has not failed.
   ErrorCode permanent_code = ErrorCode::kInvalidArgument;  // Applies unless `is_retryable`.
+  milliseconds suggested_deadline{0};
 };
 
 // `error` is the value of "error" in a reply or an event.
@@ -41,21 +43,26 @@ AttemptFailure ParseFailure(const json& error, milliseconds retry_after) {
           .is_retryable = must_wait || code == "unavailable" || code == "too_many_connections",
           .retry_after = must_wait ? std::max(retry_after, kRetryDelay) : milliseconds(0),
           .permanent_code = code == "deadline_unreachable" ? ErrorCode::kDeadlineUnreachable
-                                                           : ErrorCode::kInvalidArgument};
+                                                           : ErrorCode::kInvalidArgument,
+          .suggested_deadline = milliseconds(error.value("suggested_deadline_ms", 0))};
 }
 
 AttemptFailure ParseRefusal(const std::string& url, const HttpClientReply& reply) {
   try {
     return ParseFailure(json::parse(reply.body).at("error"), reply.retry_after);
   } catch (const json::exception&) {  // The reply is from a proxy or another server.
-    return {fmt::format("{}: HTTP status {}", url, reply.status), reply.status >= 500};
+    const bool must_wait = reply.status == 429;
+    return {.message = fmt::format("{}: HTTP status {}", url, reply.status),
+            .is_retryable = must_wait || reply.status >= 500,
+            .retry_after = must_wait ? std::max<milliseconds>(reply.retry_after, kRetryDelay)
+                                     : milliseconds(0)};
   }
 }
 
 class FailoverStream {
  public:
-  FailoverStream(const FailoverOptions& options, const json& body, const StreamObserver& observer)
-      : options_(options), body_(SerializeJson(body)), observer_(observer) {
+  FailoverStream(const FailoverOptions& options, json body, const StreamObserver& observer)
+      : options_(options), body_(std::move(body)), observer_(observer) {
     for (std::string& url : urls_) {
       if (url.ends_with('/')) url.pop_back();
       if (url.ends_with("/v1")) url.resize(url.size() - 3);
@@ -64,10 +71,16 @@ class FailoverStream {
     std::shuffle(urls_.begin() + 1, urls_.end(), random_);
   }
 
-  Status Run() {
+  Result<std::string> Run() {
     while (true) {
       const AttemptFailure failure = RunAttempt(urls_.front());
-      if (is_done_) return {};
+      if (is_done_) return urls_.front();
+      if (failure.suggested_deadline.count() > 0 && observer_.on_longer_deadline &&
+          !body_.contains("deadline_ms")) {
+        body_["deadline_ms"] = failure.suggested_deadline.count();
+        observer_.on_longer_deadline(failure.suggested_deadline);
+        continue;
+      }
       if (handover_index_) {
         SwitchNode(*std::exchange(handover_index_, std::nullopt));
         continue;
@@ -106,7 +119,7 @@ class FailoverStream {
       request.method = "POST";
       request.url = node_url + "/v1/chat/completions";
       request.headers = {"Idempotency-Key: " + idempotency_key_};
-      request.body = body_;
+      request.body = SerializeJson(body_);
     } else {
       request.url = fmt::format("{}/v1/streams/{}?starting_after={}", node_url, response_id_,
                                 next_token_index_ - 1);
@@ -140,10 +153,12 @@ class FailoverStream {
   // The server puts each event's data on one line.
   void HandleLine(std::string_view line) try {
     constexpr std::string_view kDataPrefix = "data: ";
+    constexpr std::string_view kProgressPrefix = ": progress ";
     if (line == ": draining") {
       const NodeSelection selection = SelectOtherNode();
       if (selection.health == NodeHealth::kReady) handover_index_ = selection.index;
     }
+    if (line.starts_with(kProgressPrefix)) HandleProgress(line.substr(kProgressPrefix.size()));
     if (stream_failure_ || !line.starts_with(kDataPrefix)) return;
     line.remove_prefix(kDataPrefix.size());
     if (line == "[DONE]") {
@@ -162,8 +177,18 @@ class FailoverStream {
     stream_failure_ = {"a node sent a malformed event"};
   }
 
+  void HandleProgress(std::string_view fields) {
+    std::istringstream stream{std::string(fields)};
+    double completed_share = 0;
+    int64_t predicted_ms = 0;
+    if (!(stream >> completed_share >> predicted_ms)) return;
+    progress_time_ = Clock::now();
+    if (observer_.on_progress) observer_.on_progress(completed_share, milliseconds(predicted_ms));
+  }
+
   void HandleTokenChunk(const json& chunk) {
-    if (chunk["seqsplit"].at("index") != next_token_index_) {
+    if (chunk["seqsplit"].at("index") != next_token_index_ ||
+        (!response_id_.empty() && chunk.at("id") != response_id_)) {
       stream_failure_ = {fmt::format("a node did not send token {} next", next_token_index_)};
       return;
     }
@@ -175,7 +200,7 @@ class FailoverStream {
   }
 
   const FailoverOptions& options_;
-  const std::string body_;
+  json body_;
   const StreamObserver& observer_;
   const std::string idempotency_key_ = EncodeHex(GenerateRandomBytes(16));
   std::minstd_rand random_{std::random_device()()};
@@ -192,10 +217,10 @@ class FailoverStream {
 
 }  // namespace
 
-Status StreamChatCompletion(const FailoverOptions& options, json request_body,
-                            const StreamObserver& observer) {
+Result<std::string> StreamChatCompletion(const FailoverOptions& options, json request_body,
+                                         const StreamObserver& observer) {
   request_body["stream"] = true;
-  return FailoverStream(options, request_body, observer).Run();
+  return FailoverStream(options, std::move(request_body), observer).Run();
 }
 
 }  // namespace seqsplit

@@ -1,0 +1,71 @@
+// How a conversation is stored. Documents and questions are only in its messages. Each record's
+// metadata locates all documents so far, so the last record suffices when earlier ones expire.
+//
+// A document is {name, text, warnings, tokenCount, turnIndex, firstLineIndex}. It is located by
+// lines, because a tokenizer's Unicode normalisation changes lengths.
+
+// The documents precede the question, as in `seqsplit ask`, so that their context is reusable.
+const QUESTION_LABEL = "Question:";
+const MAX_METADATA_VALUE_BYTES = 2048;
+const DOCUMENT_KEYS = Array.from({ length: 13 }, (_, index) => `documents_${index}`);
+
+const countLines = (text) => text.split("\n").length;
+
+const formatDocument = ({ name, text }) => `Document: ${name}\n\n${text}`;
+
+/** Returns the start of a message, up to where repeated passages or the question follow. */
+export const buildMessagePrefix = (documents) => documents.map(formatDocument).join("\n\n");
+
+/** Also sets each document's `firstLineIndex`. */
+export function buildMessage(documents, question) {
+  if (documents.length === 0) return question;
+  documents.forEach((entry, index) => {
+    const endIndex = countLines(buildMessagePrefix(documents.slice(0, index + 1)));
+    entry.firstLineIndex = endIndex - countLines(entry.text);
+  });
+  return `${buildMessagePrefix(documents)}\n\n${QUESTION_LABEL} ${question}`;
+}
+
+/** `revision` orders the records of one turn. Throws if `documents` exceed the metadata's limit. */
+export function encodeMetadata({ id, turnIndex, revision, documents }) {
+  const metadata = { conversation: id, turn_index: String(turnIndex), revision: String(revision) };
+  const entries = documents.map(({ text, ...entry }) => ({ ...entry, lineCount: countLines(text) }));
+  let rest = JSON.stringify(entries);
+  for (const key of DOCUMENT_KEYS) {
+    const { read } = new TextEncoder().encodeInto(rest, new Uint8Array(MAX_METADATA_VALUE_BYTES));
+    metadata[key] = rest.slice(0, read);
+    rest = rest.slice(read);
+    if (!rest) return metadata;
+  }
+  throw new Error("These files have too many warnings for one conversation. Remove a file.");
+}
+
+/** Returns the documents in `metadata`, without their text. */
+export function listDocumentEntries(metadata) {
+  // Release 0.1.0 stored one unlabelled document, by its length.
+  const length = Number(metadata.document_length);
+  const { document_name: name } = metadata;
+  if (length) return [{ name, length, warnings: [], tokenCount: 0, turnIndex: 0, firstLineIndex: 0 }];
+  return JSON.parse(DOCUMENT_KEYS.map((key) => metadata[key]).join("") || "[]");
+}
+
+/** Returns {documents, question, answer} for each turn of `record`. The last has no answer. */
+export async function readTurns(client, record, signal) {
+  const path = `/v1/responses/${record.id}/input_items?order=asc&limit=10000`;
+  const items = await client.requestJson("GET", path, undefined, signal);
+  const texts = items.data.map((item) => item.content[0].text);
+  const turns = [];
+  for (let index = 0; index < texts.length; index += 2) {
+    turns.push({ documents: [], question: texts[index], answer: texts[index + 1] });
+  }
+  for (const { length, lineCount, ...entry } of listDocumentEntries(record.metadata)) {
+    const message = texts[2 * entry.turnIndex];
+    const lines = message.split("\n");
+    const endIndex = entry.firstLineIndex + (lineCount ?? countLines(message.slice(0, length)));
+    const turn = turns[entry.turnIndex];
+    turn.documents.push({ ...entry, text: lines.slice(entry.firstLineIndex, endIndex).join("\n") });
+    const labelledQuestion = lines.slice(endIndex + 1).join("\n");
+    turn.question = labelledQuestion.slice(QUESTION_LABEL.length + 1);
+  }
+  return turns;
+}

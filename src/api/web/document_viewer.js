@@ -1,0 +1,85 @@
+// The documents beside the conversation, with an answer's passages highlighted.
+
+import { createButton, createElement } from "./dom.js";
+
+/** Returns the elements of `text` from `begin` to `end`, with the classes of the ranges over each. */
+function renderRanges(text, begin, end, ranges) {
+  const bounds = ranges.flatMap((range) => [range.begin, range.end]);
+  const cuts = [...new Set([begin, ...bounds.filter((cut) => begin < cut && cut < end), end])];
+  cuts.sort((left, right) => left - right);
+  return cuts.slice(1).map((cut, index) => {
+    const covering = ranges.filter((range) => range.begin < cut && cut <= range.end);
+    const className = covering.map((range) => range.className).join(" ");
+    return createElement("span", { className }, text.slice(cuts[index], cut));
+  });
+}
+
+export class DocumentViewer {
+  #documents = [];
+  #shownDocument;
+  #ranges = []; // Results of locatePassage, each with a `className`.
+
+  constructor(root) {
+    this.element = root.querySelector(".viewer");
+    this.find = (selector) => this.element.querySelector(selector);
+  }
+
+  setDocuments(documents) {
+    const addedDocument = documents.find((entry) => !this.#documents.includes(entry));
+    const keptDocument = documents.find((entry) => entry === this.#shownDocument);
+    this.#documents = documents;
+    this.element.hidden = documents.length === 0;
+    this.#ranges = [];
+    this.#showDocument(addedDocument ?? keptDocument ?? documents[0]);
+  }
+
+  /**
+   * Converts a passage of GET /v1/records/ID/sources to {document, begin, end, label}. Returns
+   * undefined for text that the person typed.
+   */
+  locatePassage({ message_index: messageIndex, line_index: lineIndex, text: passageText }) {
+    for (const entry of this.#documents.filter(({ turnIndex }) => 2 * turnIndex === messageIndex)) {
+      const text = entry.text.normalize();
+      const lines = text.split("\n");
+      const index = lineIndex - entry.firstLineIndex;
+      if (index >= lines.length) continue;
+      // A passage can start in the label above the document.
+      const passage = passageText.normalize().split("\n").slice(Math.max(-index, 0)).join("\n");
+      const lineOffset = lines.slice(0, Math.max(index, 0)).join("\n").length;
+      const begin = Math.max(text.indexOf(passage, lineOffset), lineOffset);
+      const page = text.includes("\f") && `page ${text.slice(0, begin).split("\f").length}`;
+      const label = [this.#documents.length > 1 && entry.name, page].filter(Boolean).join(", ");
+      return { document: entry, begin, end: begin + passage.length, label, text: passage };
+    }
+  }
+
+  /** Shows `ranges`, and scrolls to `focusedRange`. */
+  highlightRanges(ranges, focusedRange) {
+    this.#ranges = focusedRange ? [...ranges, { ...focusedRange, className: "focused" }] : ranges;
+    this.#showDocument(focusedRange?.document ?? this.#shownDocument);
+    this.find(".focused")?.scrollIntoView({ block: "center" });
+  }
+
+  #showDocument(shownDocument) {
+    const area = this.find(".document-text");
+    if (shownDocument !== this.#shownDocument) area.scrollTop = 0;
+    this.#shownDocument = shownDocument;
+    const tabs = this.#documents.map((entry) => {
+      const className = entry === shownDocument ? "tab current" : "tab";
+      return createButton(entry.name, () => this.#showDocument(entry), className);
+    });
+    this.find(".tabs").replaceChildren(...tabs);
+    const isSelected = this.#ranges.some(({ className }) => className === "read");
+    this.element.classList.toggle("selected", isSelected);
+    const text = shownDocument?.text.normalize() ?? "";
+    const ranges = this.#ranges.filter((range) => range.document === shownDocument);
+    let end = -1;
+    const pages = text.split("\f").map((pageText, index) => {
+      const begin = end + 1;
+      end = begin + pageText.length;
+      const parts = renderRanges(text, begin, end, ranges);
+      return createElement("section", { ariaLabel: `Page ${index + 1}` }, ...parts);
+    });
+    area.replaceChildren(...pages);
+  }
+}

@@ -1,0 +1,77 @@
+// The stored answers that programs requested with the person's key.
+
+import {
+  createButton,
+  createElement,
+  createNotice,
+  createRow,
+  createTable,
+  createUnreachedNotices,
+  getElement,
+} from "./dom.js";
+import { formatDate } from "./format.js";
+import { deleteRecords, listRecords } from "./history.js";
+
+const HEADINGS = ["Time", "Model", "Deleted after", "", ""];
+const MAX_ROW_COUNT = 500;
+
+async function reportFailure(run) {
+  try {
+    await run();
+  } catch (error) {
+    getElement("record-notices").replaceChildren(createNotice("error", error.message));
+  }
+}
+
+async function createDetailsRow(client, { id }) {
+  const response = await client.requestJson("GET", `/v1/records/${id}`);
+  const path = `/v1/responses/${id}/input_items?order=asc&limit=10000`;
+  const items = await client.requestJson("GET", path);
+  const messages = items.data.map(({ role, content }) => [role, content?.[0].text]);
+  const elements = [...messages, ["answer", response.text]].flatMap(([role, text]) => [
+    createElement("strong", {}, role ?? "tool"),
+    createElement("div", { className: "message" }, text ?? ""),
+  ]);
+  const properties = { colSpan: HEADINGS.length, className: "details small" };
+  return createElement("tr", {}, createElement("td", properties, ...elements));
+}
+
+function createRecordRow(client, record) {
+  let detailsRow;
+  const toggleDetails = async () => {
+    detailsRow ??= await createDetailsRow(client, record);
+    if (detailsRow.isConnected) detailsRow.remove();
+    else row.after(detailsRow);
+  };
+  const row = createRow([
+    new Date(record.created_unix_ms).toLocaleString(),
+    record.model,
+    record.expires_unix_ms ? formatDate(record.expires_unix_ms) : "Never",
+    createButton("Read", () => reportFailure(toggleDetails), "link read"),
+    createButton("Delete", () => confirmDeletion(client, [record]), "link delete"),
+  ]);
+  return row;
+}
+
+async function confirmDeletion(client, records) {
+  const subject = records.length > 1 ? `these ${records.length} answers` : "this answer";
+  if (!confirm(`Delete ${subject} from every machine?`)) return;
+  await reportFailure(async () => {
+    const notices = createUnreachedNotices(await deleteRecords(client, records));
+    getElement("record-notices").replaceChildren(...notices);
+  });
+  await showProgramRecords(client);
+}
+
+export function showProgramRecords(client) {
+  return reportFailure(async () => {
+    const { programRecords: records } = await listRecords(client);
+    const rows = records.slice(0, MAX_ROW_COUNT).map((record) => createRecordRow(client, record));
+    const summary = createElement("p", { className: "muted empty" }, "None are stored.");
+    getElement("records").replaceChildren(summary);
+    if (rows.length === 0) return;
+    const button = createButton("Delete all", () => confirmDeletion(client, records));
+    summary.replaceChildren(`The newest ${rows.length} of ${records.length}. `, button);
+    summary.after(createTable(HEADINGS, rows));
+  });
+}

@@ -1,0 +1,136 @@
+#include "cli/answer_printer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/trim_all.hpp>
+#include <cmath>
+#include <cstdio>
+#include <utility>
+
+#include "documents/document.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using Seconds = std::chrono::duration<double>;
+
+constexpr std::chrono::seconds kProgressInterval(2);
+
+// A control character from the model or a document could otherwise drive the terminal.
+std::string RemoveControlCharacters(std::string text) {
+  std::erase_if(text,
+                [](unsigned char byte) { return byte < ' ' && byte != '\n' && byte != '\t'; });
+  return text;
+}
+
+std::string FormatTextOnOneLine(const json& object) {
+  return boost::algorithm::trim_fill_copy(RemoveControlCharacters(object.at("text")), " ");
+}
+
+std::string FormatPassage(const json& passage, std::span<const PromptDocument> documents) {
+  const int line_index = passage.at("line_index");
+  while (documents.size() > 1 && documents[1].first_line_index - kLabelLineCount <= line_index) {
+    documents = documents.subspan(1);
+  }
+  const auto& [name, text, first_line_index] = documents.front();
+  if (!text.contains(kPageBreak)) return fmt::format("{}: {}", name, FormatTextOnOneLine(passage));
+  size_t offset = 0;
+  for (int index = first_line_index; index < line_index && offset < text.size(); ++offset) {
+    index += text[offset] == '\n';
+  }
+  const size_t match_offset = text.find(passage.at("text").get<std::string>(), offset);
+  const std::string_view prefix(text.data(),
+                                match_offset == std::string::npos ? offset : match_offset);
+  return fmt::format("{}, page {}: {}", name, 1 + std::ranges::count(prefix, kPageBreak),
+                     FormatTextOnOneLine(passage));
+}
+
+}  // namespace
+
+void AnswerPrinter::PrintChunk(const json& chunk) {
+  if (!first_token_time_) first_token_time_ = Clock::now();
+  is_looping_ |= chunk.value("/seqsplit/finish_reason"_json_pointer, "") == "repetition";
+  read_share_ = chunk.value("/seqsplit/read_share"_json_pointer, read_share_);
+  for (const json& choice : chunk.at("choices")) {
+    is_truncated_ |= choice.at("finish_reason") == "length";
+    if (options_.prints_json) continue;
+    const std::string thinking = choice.at("delta").value("reasoning_content", "");
+    const std::string text = choice.at("delta").value("content", "");
+    if (!thinking.empty() && !options_.is_quiet) {
+      fmt::print(stderr, "{}{}", std::exchange(is_thinking_, true) ? "" : "Thinking: ",
+                 RemoveControlCharacters(thinking));
+    }
+    if (!text.empty() && std::exchange(is_thinking_, false)) fmt::print(stderr, "\n\n");
+    fmt::print("{}", RemoveControlCharacters(text));
+  }
+  if (options_.prints_json) fmt::print("{}\n", chunk.dump());
+  std::fflush(stdout);
+  last_chunk_ = chunk;
+}
+
+void AnswerPrinter::PrintRetry(const std::string& cause) {
+  if (!options_.is_quiet && printed_causes_.insert(cause).second) {
+    fmt::print(stderr, "{}seqsplit: retrying: {}\n", first_token_time_ ? "\n" : "", cause);
+  }
+}
+
+void AnswerPrinter::PrintLongerDeadline(std::chrono::milliseconds deadline) const {
+  if (options_.is_quiet) return;
+  fmt::print(stderr, "seqsplit: this request exceeds the usual deadline; waiting up to {:.0f} s\n",
+             std::ceil(Seconds(deadline).count()));
+}
+
+void AnswerPrinter::PrintProgress(double completed_share,
+                                  std::chrono::milliseconds predicted_time) {
+  if (options_.is_quiet || first_token_time_ || Clock::now() < next_progress_time_) return;
+  next_progress_time_ = Clock::now() + kProgressInterval;
+  fmt::print(stderr, "seqsplit: reading: {:.0f}% of about {:.0f} s\n", 100 * completed_share,
+             std::ceil(Seconds(predicted_time).count()));
+}
+
+void AnswerPrinter::PrintEnd() const {
+  if (!first_token_time_) return;
+  if (!options_.prints_json) fmt::print("\n");
+  std::fflush(stdout);
+  if (is_truncated_) {
+    fmt::print(stderr, "seqsplit: the answer {}\n",
+               is_looping_ ? "was ended because it repeated itself"
+                           : "was cancelled or reached --max-tokens");
+  }
+  if (read_share_ < 1) {
+    fmt::print(stderr,
+               "seqsplit: the model read {:.0f}% of the text. --show-read prints those passages, "
+               "and --whole-document answers from all of it\n",
+               std::clamp(100 * read_share_, 1.0, 99.0));
+  }
+  const json usage = last_chunk_.value("usage", json());
+  if (options_.is_quiet || usage.is_null()) return;
+  fmt::print(stderr,
+             "\n{} prompt tokens ({} cached), first token in {:.2f} s, {} tokens in {:.2f} s, {}\n",
+             usage.value("prompt_tokens", 0),
+             usage.value("/prompt_tokens_details/cached_tokens"_json_pointer, 0),
+             Seconds(*first_token_time_ - start_time_).count(), usage.value("completion_tokens", 0),
+             Seconds(Clock::now() - start_time_).count(), GetResponseId());
+}
+
+void AnswerPrinter::PrintSources(const json& sources,
+                                 std::span<const PromptDocument> documents) const {
+  const auto print_passages = [&](const char* heading, const char* key) {
+    const json passages = sources.value(key, json::array());
+    if (!passages.empty()) fmt::print(stderr, "\n{}:\n", heading);
+    for (const json& passage : passages) {
+      fmt::print(stderr, "- {}\n", FormatPassage(passage, documents));
+    }
+  };
+  if (options_.prints_read_passages) print_passages("The model read", "read_passages");
+  if (!options_.is_quiet) print_passages("Sources", "data");
+  for (const json& citation : sources.value("citations", json::array())) {
+    if (!citation.at("match").is_null()) continue;
+    fmt::print(stderr, "seqsplit: this {} is not in the document: {}\n", citation.value("type", ""),
+               FormatTextOnOneLine(citation));
+  }
+}
+
+}  // namespace seqsplit

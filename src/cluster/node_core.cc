@@ -122,19 +122,6 @@ struct NodeCore::Components {
   void HandleInput(StoreEvent event) { replication.HandleStoreEvent(std::move(event)); }
   void HandleInput(MembershipInput input) { membership.HandleInput(std::move(input)); }
 
-  // A client that polls a background response restarts it if its gateway has died.
-  void ResumePolledResponses() {
-    std::vector<std::string> response_ids;
-    for (const auto& [call_id, event] : core.outbox.client_events) {
-      const auto* record = std::get_if<RecordRead>(&event);
-      if (record != nullptr && record->state == RecordState::kInProgress &&
-          record->header->is_background()) {
-        response_ids.push_back(record->header->response_id());
-      }
-    }
-    for (const std::string& response_id : response_ids) gateway.ResumeInBackground(response_id);
-  }
-
   // Passes replication's events on until handling them causes no more.
   void DispatchRecordEvents() {
     gateway.FinishInput();
@@ -235,7 +222,6 @@ Outbox NodeCore::HandleInput(CoreInput input, Instant now, int64_t unix_ms) {
   components_->core.unix_ms = unix_ms;
   std::visit([&](auto& value) { components_->HandleInput(std::move(value)); }, input);
   components_->ApplyRegistry();
-  components_->ResumePolledResponses();
   components_->DispatchRecordEvents();
   components_->replication.StampOutgoingMessages();
   return std::exchange(components_->core.outbox, {});

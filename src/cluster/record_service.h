@@ -47,6 +47,11 @@ struct RecordDeleted {
   std::string response_id;
 };
 
+// A client read an unfinished background response, whose gateway may have died.
+struct BackgroundRecordPolled {
+  std::string response_id;
+};
+
 // The outcome of FindIdempotentResponse.
 struct IdempotentResponseFound {
   CallId call_id = 0;
@@ -54,7 +59,7 @@ struct IdempotentResponseFound {
 };
 
 using RecordEvent = std::variant<RecordOpened, RecordCommitted, RecordCancelled, RecordFailed,
-                                 RecordDeleted, IdempotentResponseFound>;
+                                 RecordDeleted, BackgroundRecordPolled, IdempotentResponseFound>;
 
 // Replicated records as a gateway sees them. The gateway writes the tokens that the owner sends it.
 // Several gateways can have one record open, because they all append the same tokens. Writes are

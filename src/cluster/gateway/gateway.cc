@@ -51,8 +51,6 @@ void Gateway::HandleResumeCall(CallId call_id, const ResumeCall& call) {
   OpenStream(call.response_id).AddClient(call_id, call.principal, /*knows_id=*/true);
 }
 
-void Gateway::ResumeInBackground(const std::string& response_id) { OpenStream(response_id); }
-
 ResponseStream& Gateway::OpenStream(const std::string& response_id) {
   FinishInput();
   const auto found = std::ranges::find(streams_, response_id, &ResponseStream::GetResponseId);
@@ -71,13 +69,16 @@ void Gateway::HandleMessage(const NodeId& sender, const wire::SessionMessage& me
 }
 
 void Gateway::HandleRecordEvent(RecordEvent event) {
-  std::visit(Overloaded{[&](const IdempotentResponseFound& outcome) { FinishLookup(outcome); },
-                        [&](const auto& record_event) {
-                          const auto stream = std::ranges::find(streams_, record_event.response_id,
-                                                                &ResponseStream::GetResponseId);
-                          if (stream != streams_.end()) stream->HandleRecordEvent(record_event);
-                        }},
-             event);
+  std::visit(
+      Overloaded{[&](const IdempotentResponseFound& outcome) { FinishLookup(outcome); },
+                 // The stream ends at once if a reachable gateway is generating the response.
+                 [&](const BackgroundRecordPolled& polled) { OpenStream(polled.response_id); },
+                 [&](const auto& record_event) {
+                   const auto stream = std::ranges::find(streams_, record_event.response_id,
+                                                         &ResponseStream::GetResponseId);
+                   if (stream != streams_.end()) stream->HandleRecordEvent(record_event);
+                 }},
+      event);
 }
 
 void Gateway::FinishLookup(const IdempotentResponseFound& outcome) {

@@ -17,9 +17,6 @@ class Gateway {
   void HandlePrefillCall(CallId call_id, const PrefillCall& call);
   void CloseCall(CallId call_id);
 
-  // Continues an unfinished background response, unless a reachable gateway is generating it.
-  void ResumeInBackground(const std::string& response_id);
-
   // Ignores the messages that are for a worker or the scheduler.
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
   void HandleRecordEvent(RecordEvent event);

@@ -30,6 +30,7 @@ class OpenRecords {
 
   void ReportDeletion(const std::string& response_id);
   void Poll();
+  void AddEvent(RecordEvent event) { events_.push_back(std::move(event)); }
   std::vector<RecordEvent> TakeEvents() { return std::exchange(events_, {}); }
   bool IsIdle() const { return records_.empty() && closed_sessions_.empty(); }
 

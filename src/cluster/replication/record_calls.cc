@@ -161,6 +161,9 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
   }
   if (!session.GetWriter()->IsFullyCommitted()) return std::nullopt;
   RecordRead read{session.GetHeader(), session.CopyTokens(), session.GetState()};
+  if (read.state == RecordState::kInProgress && read.header->is_background()) {
+    open_records_.AddEvent(BackgroundRecordPolled{read.header->response_id()});
+  }
   open_records_.FinishInBackground(std::move(pending.session));
   return read;
 }

@@ -202,6 +202,25 @@ def test_cluster_is_rebuilt_from_the_backup_of_one_node(start_cluster):
     assert emptied.request_json(path) == record
 
 
+def test_unstored_stream_resumes_after_a_disconnect_or_else_expires(start_cluster):
+    cluster = start_cluster()
+    body = {"model": "any", "messages": [{"role": "user", "content": "Hello"}], "stream": True}
+    body |= {"store": False, "min_tokens": 8000, "max_tokens": 8000, "temperature": 1}
+
+    def start_and_disconnect():
+        with cluster.nodes[0].open_url("/v1/chat/completions", body) as response:
+            return json.loads(next(line for line in response if line.startswith(b"data:"))[5:])[
+                "id"
+            ]
+
+    start_and_disconnect()
+    response_id = start_and_disconnect()
+    time.sleep(1)  # The gateway notices the disconnect within 250 ms.
+    with cluster.nodes[1].open_url(f"/v1/streams/{response_id}") as response:
+        assert sum(b'"token_id"' in line for line in response) == 8000
+    wait_until(lambda: not any(get_storage_status(node)["record_count"] for node in cluster.nodes))
+
+
 def test_replicas_expire_an_unstored_record_whose_gateway_is_killed(start_cluster):
     cluster = start_cluster(node_count=4)
     gateway, *others = cluster.nodes

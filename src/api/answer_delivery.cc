@@ -47,6 +47,8 @@ class Delivery {
 
   ~Delivery() {
     if (!answer_ || answer_->GetMetadata().is_stored) return;
+    // The client can have resumed on another node. If it has not, the replicas expire the record.
+    if (is_streamed_ && !IsFinished()) return;
     const wire::ResponseHeader& header = answer_->GetHeader();
     context_.services.cluster.StartCall(DeleteCall{header.response_id(), header.principal()},
                                         [](const ClientEvent&) {});
@@ -151,12 +153,10 @@ class Delivery {
     if (is_streamed_) output_ += format_.FormatTokenEvent(*answer_);
   }
 
-  // A client learns the response's ID from the first token. An unstored record would be deleted
-  // when the client disconnects.
+  // A client learns the response's ID from the first token.
   void AnnounceDrain() {
     if (!is_streamed_ || Clock::now() < drain_comment_time_ || !answer_ || IsFinished() ||
-        answer_->GetTokenCount() == 0 || !answer_->GetMetadata().is_stored ||
-        !context_.services.cluster.IsHandoverDue()) {
+        answer_->GetTokenCount() == 0 || !context_.services.cluster.IsHandoverDue()) {
       return;
     }
     drain_comment_time_ = Clock::now() + kDrainCommentInterval;

@@ -203,7 +203,7 @@ TEST(AnswerDeliveryTest, KeepsAPipelinedRequestThatArrivesDuringAStream) {
                                          EndsWith(R"({"status":"ok"})")));
 }
 
-TEST(AnswerDeliveryTest, DeletesAnUnstoredRecordAfterADisconnectAndAfterAResume) {
+TEST(AnswerDeliveryTest, DeletesAnUnstoredRecordOnlyOnceItsStreamHasEnded) {
   TestNode node;
   auto client = node.Open(kChat, BuildChatBody({{"store", false}}));
   const auto call = node.cluster.WaitForCall();
@@ -211,10 +211,11 @@ TEST(AnswerDeliveryTest, DeletesAnUnstoredRecordAfterADisconnectAndAfterAResume)
   call.emit(BuildTokens("a"));
   client->ReadUntil("}\n\n");
   client.reset();
-  EXPECT_EQ(std::get<DeleteCall>(node.cluster.WaitForCall().call).response_id, kTestResponseId);
 
   client = node.Open("GET /v1/streams/resp_1");
-  EmitAnswer(node.cluster.WaitForCall(), BuildOpenedEvent(call.call), "ab");
+  const auto resume = node.cluster.WaitForCall();
+  ASSERT_TRUE(std::holds_alternative<ResumeCall>(resume.call));
+  EmitAnswer(resume, BuildOpenedEvent(call.call), "ab");
   EXPECT_EQ(std::get<DeleteCall>(node.cluster.WaitForCall().call).response_id, kTestResponseId);
 }
 

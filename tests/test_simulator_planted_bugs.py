@@ -157,15 +157,33 @@ def link_simulator(object_path):
     return executable_path
 
 
+def generate_violations(executable_path, fault_name):
+    """Yields the first violation of each failing seed below MAX_SEED_COUNT.
+
+    One bug can violate several invariants, and the seed determines which checker reports it first.
+    """
+    seed = 0
+    while seed < MAX_SEED_COUNT:
+        seed_flags = ["--seed", str(seed), "--count", str(MAX_SEED_COUNT - seed)]
+        result = subprocess.run(
+            [executable_path, *seed_flags, "--fail-fast", "--fault", fault_name],
+            capture_output=True,
+            text=True,
+        )
+        matches = list(re.finditer(r"^seed (\d+): \[.*", result.stdout, re.M))
+        assert matches, result.stdout
+        yield from (match.group() for match in matches)
+        seed = int(matches[-1].group(1)) + 1
+
+
 @pytest.mark.parametrize("bug_name", PLANTED_BUGS)
 def test_simulator_reports_planted_bug(bug_name, tmp_path):
     bug = PLANTED_BUGS[bug_name]
     executable_path = link_simulator(compile_patched_copy(bug, tmp_path))
-    result = subprocess.run(
-        [executable_path, "--count", str(MAX_SEED_COUNT), "--fail-fast", "--fault", bug.fault_name],
-        capture_output=True,
-        text=True,
-    )
-    violation = re.search(rf"^seed \d+: \[({bug.expected_checker})\].*", result.stdout, re.M)
-    assert violation, result.stdout
-    print(violation.group())
+    violations = []
+    for violation in generate_violations(executable_path, bug.fault_name):
+        if re.match(rf"seed \d+: \[({bug.expected_checker})\]", violation):
+            print(violation)
+            return
+        violations.append(violation)
+    pytest.fail(f"no [{bug.expected_checker}] violation in {MAX_SEED_COUNT} seeds: {violations}")

@@ -22,6 +22,10 @@ constexpr int kRefinementFlowCount = 2200;
 // A more accurate compression is taken if it costs at most this many times as much.
 constexpr double kMaxAccuracyCostFactor = 1.05;
 
+// Recomputing a cached prompt must improve the score by this much. It duplicates work and memory,
+// and a smaller gain may come only from an outdated load report of the node that holds the context.
+constexpr double kReuseBonusSeconds = 0.5;
+
 // The reused part of a plan, and the work that remains.
 struct Strategy {
   const CompressionOption* option = nullptr;
@@ -186,7 +190,10 @@ class PlanSearch {
   }
 
   void UpdateScore(Candidate& candidate) const {
-    candidate.score = ScoreLayout(candidate.layout, nodes_, load_weight_);
+    const double reused_share = static_cast<double>(candidate.layout.front().extent.range.begin) /
+                                request_.prompt_token_count;
+    candidate.score =
+        ScoreLayout(candidate.layout, nodes_, load_weight_) - kReuseBonusSeconds * reused_share;
   }
 
   // Tries larger task counts until several in a row bring no improvement.

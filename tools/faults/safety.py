@@ -64,8 +64,6 @@ def check_outcome(request: Request, is_run_finished: bool) -> Findings:
         yield "order", str(request.end)
     elif outcome == "abandoned" or (outcome == "unfinished" and not is_run_finished):
         return
-    elif request.is_temporary() and request.failovers and (request.end or {}).get("status") == 404:
-        return  # The first gateway deleted the record when its client disconnected.
     elif request.tokens:
         yield "resumption", f"the stream stopped after {token_count} tokens: {request.end}"
     elif not is_refused(request) and not is_witness_without_node:

@@ -44,6 +44,8 @@ class PlacementGraph {
   // Returns true if the owner has the memory for the inputs that it must keep, and another node has
   // it for a standby. No standby is required where no other node could hold one even if idle.
   bool HasMemoryForSession() const;
+  // Returns true if every node has the memory for its tasks, given that the owner keeps no input.
+  bool HasMemoryForTasks() const;
 
   Placement BuildPlacement() const;
 

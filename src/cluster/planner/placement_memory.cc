@@ -109,8 +109,21 @@ std::optional<int> PlacementGraph::SelectStandby(bool ignores_reservations) cons
   return std::nullopt;
 }
 
+bool PlacementGraph::HasMemoryForTasks() const {
+  std::vector<double> byte_counts(nodes_.size());
+  for (size_t task_index = 0; task_index < layout_.size(); ++task_index) {
+    const LayoutTask& task = layout_[task_index];
+    byte_counts[task.node_index] += cost_model_->EstimateMemoryBytes(
+        task.extent, task_index + 1 == layout_.size() ? answer_token_count_ : 0,
+        ExportsRows(layout_, task_index));
+    if (byte_counts[task.node_index] > nodes_[task.node_index].free_memory_bytes) return false;
+  }
+  return true;
+}
+
 bool PlacementGraph::HasMemoryForSession() const {
-  return SumTaskBytes(layout_.back().node_index) <=
+  return HasMemoryForTasks() &&
+         SumTaskBytes(layout_.back().node_index) <=
              nodes_[layout_.back().node_index].free_memory_bytes &&
          (SelectStandby(/*ignores_reservations=*/false) ||
           !SelectStandby(/*ignores_reservations=*/true));

@@ -127,7 +127,7 @@ class PlacementSearch {
       PlacementGraph graph(request_.plan, cost_model_, nodes_, held_spans_, std::move(layout),
                            answer_token_count_);
       const double score = ScoreLayout(graph.GetLayout(), nodes_, 0);
-      if (score < best_score_) {
+      if (score < best_score_ && graph.HasMemoryForTasks()) {
         best_score_ = score;
         best_graph_ = std::move(graph);
       }

@@ -47,7 +47,10 @@ TEST(TokenizerTest, AppliesFamilyPreTokenizer) {
   EXPECT_THAT(SplitIntoTokens(BuildData("llama-bpe", merges), "1234"), ElementsAre("12", "3", "4"));
   EXPECT_THAT(SplitIntoTokens(BuildData("smollm", merges), "12"), ElementsAre("1", "2"));
   EXPECT_THAT(SplitIntoTokens(BuildData("qwen2", merges), "e\u0301"), ElementsAre("\xC3", "\xA9"));
-  EXPECT_THAT(GetNamedPreTokenizer("tekken").error().message, HasSubstr("tekken"));
+  EXPECT_THAT(SplitIntoTokens(BuildData("tekken", merges), "12"), ElementsAre("1", "2"));
+  const Result<PreTokenizer> unsupported = GetNamedPreTokenizer("unknown-family");
+  ASSERT_FALSE(unsupported);
+  EXPECT_THAT(unsupported.error().message, HasSubstr("unknown-family"));
 }
 
 TEST(TokenizerTest, IgnoreMergesUsesWholePieceButNeverControlToken) {

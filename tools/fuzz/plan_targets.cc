@@ -1,11 +1,13 @@
 // Fuzzes records with their plans, calibration tables, context chunks and head queries.
 
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "engine/block_codec.h"
 #include "engine/head_server.h"
 #include "engine/kv_cache.h"
 #include "fuzz/fuzz_target.h"
+#include "kernels/checksum.h"
 #include "plan/calibration.h"
 #include "plan/chunk_layout.h"
 #include "plan/record.h"
@@ -66,6 +68,23 @@ bool RunCalibration(std::string_view input) {
   return true;
 }
 
+// Overwrites the last word of each encoded block in `chunk`, of layer 0, with its checksum.
+void WriteChecksums(const SequenceLayout& layout, const ContextSpan& span, std::string& chunk) {
+  const ModelShape& shape = layout.GetShape();
+  char* block = chunk.data();
+  for (int position = span.range.begin; position < span.range.end; position += kBlockTokenCount) {
+    for (int head_index = 0; head_index < shape.kv_head_count; ++head_index) {
+      const int block_size = ComputeEncodedBlockSize(
+          layout.SelectBlockEncoding(span.kind, head_index, position), shape.head_size);
+      if (block_size == 0) continue;
+      const size_t payload_size = block_size - sizeof(uint32_t);
+      const uint32_t checksum = -SumWords(block, payload_size);
+      std::memcpy(block + payload_size, &checksum, sizeof(checksum));
+      block += block_size;
+    }
+  }
+}
+
 // Seven bytes select the compression. The other bytes are repeated to fill each chunk.
 bool RunChunk(std::string_view input) {
   Runtime& runtime = GetRuntime();
@@ -82,7 +101,9 @@ bool RunChunk(std::string_view input) {
     const size_t size =
         ComputeChunkSize({runtime.shape, plan.compression}, span, 0).GetTotalBytes();
     CheckInvariant(!cache.ImportChunk(span, 0, ShareBytes(RepeatBytes(input, size + 1))));
-    CheckInvariant(cache.ImportChunk(span, 0, ShareBytes(RepeatBytes(input, size))).has_value());
+    std::string chunk = RepeatBytes(input, size);
+    WriteChecksums({runtime.shape, plan.compression}, span, chunk);
+    CheckInvariant(cache.ImportChunk(span, 0, ShareBytes(std::move(chunk))).has_value());
   }
   CheckInvariant(cache.HasContext(0));
   return cache.DecodeContext(0).has_value();

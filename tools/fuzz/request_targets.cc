@@ -24,9 +24,12 @@ ApiStatus CheckCall(decltype(&ParseChatRequest) parse, const nlohmann::json& bod
   CheckInvariant(sampling.max_tokens() >= std::max(sampling.min_tokens(), 1));
   CheckInvariant(sampling.max_tokens() <= kContextTokenLimit - tokens.size());
   CheckInvariant(wire::ResponseHeader().ParseFromString(call.header.SerializeAsString()));
-  const std::vector<ChatMessage> restored =
-      RestoreMessages(DecodeRecordMetadata(call.header.api_metadata()).messages,
-                      kTokenizer.DecodeTokens(std::span(tokens.data(), tokens.size())));
+  RecordMetadata metadata = DecodeRecordMetadata(call.header.api_metadata());
+  if (metadata.instructions_location) {
+    metadata.messages.insert(metadata.messages.begin(), *metadata.instructions_location);
+  }
+  const std::vector<ChatMessage> restored = RestoreMessages(
+      metadata.messages, kTokenizer.DecodeTokens(std::span(tokens.data(), tokens.size())));
   CheckInvariant(std::ranges::equal(restored, request->messages, {}, &ChatMessage::content,
                                     &ChatMessage::content));
   return {};

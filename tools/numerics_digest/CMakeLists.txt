@@ -14,8 +14,8 @@ foreach(stem
         engine/attention_batch engine/block_codec engine/context_chunks engine/forward_pass
         engine/gaussian_quantizer engine/kv_cache engine/layer_operations engine/memory_pools
         engine/plan_runner engine/runtime engine/sampling engine/slab_memory model/tensor
-        model/weight_checksums
-        plan/chunk_layout plan/context plan/mask plan/plan)
+        engine/feed_forward model/weight_checksums
+        plan/chunk_layout plan/context plan/mask plan/plan plan/sequence_layout)
   list(APPEND sources ${source_root}/${stem}.cc)
 endforeach()
 list(APPEND sources ${CMAKE_CURRENT_SOURCE_DIR}/main.cc ${CMAKE_CURRENT_SOURCE_DIR}/empty_tokenizer.cc)

@@ -203,6 +203,9 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
     return RetryReplacement();
   wire::Placement encoded = holdings.EncodePlacement(*placement);
   if (is_move) encoded.add_holders(job_->GetOwner());
+  // A move's timeout is derived from the time of a copy, which a rebuild can exceed.
+  if (replacement.is_rebuild)
+    replacement.timeout_time = std::max(replacement.timeout_time, context_.GetTime() + 2 * time);
   replacement.step.emplace<Candidate>(std::make_unique<GatewayJob>(
       context_, BuildRecoveryAssignment(*placement), std::move(encoded)));
 }

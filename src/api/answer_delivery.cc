@@ -153,10 +153,12 @@ class Delivery {
     if (is_streamed_) output_ += format_.FormatTokenEvent(*answer_);
   }
 
-  // A client learns the response's ID from the first token.
+  // A client learns the response's ID from the first token. An unstored record expires too soon
+  // for a handover that is not needed.
   void AnnounceDrain() {
     if (!is_streamed_ || Clock::now() < drain_comment_time_ || !answer_ || IsFinished() ||
-        answer_->GetTokenCount() == 0 || !context_.services.cluster.IsHandoverDue()) {
+        answer_->GetTokenCount() == 0 || !answer_->GetMetadata().is_stored ||
+        !context_.services.cluster.IsHandoverDue()) {
       return;
     }
     drain_comment_time_ = Clock::now() + kDrainCommentInterval;

@@ -83,3 +83,13 @@ tolerates 64 MB there.
 The last run shared its cores with other work, and completed half as many requests; one with five clients that
 completed as many peaked at 4,068. In the last run a node was silent for 0.9 s, at about the time of a trim.
 Freed slabs are therefore released first, which takes no heap lock. That change was not measured.
+
+## An owner that is also a source
+
+A rebuild stalled for 9 s with "no chunk arrives". Its new owner was the only holder of a span that three earlier tasks
+needed. It lacked the memory for that span beside its cache, so it released the span as a duplicate before their
+subscriptions arrived. My first guess, a move's timeout shorter than a rebuild, was a real but separate fault.
+
+Pinning such inputs in the worker until its prefill ends made three scenarios worse: the worker then refused jobs that
+the planner had found to fit. So the placement search now ranks such an owner last. It does not exclude it, because
+a stall ends in a new placement, while no placement at all would leave the stream waiting.

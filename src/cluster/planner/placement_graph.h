@@ -47,6 +47,10 @@ class PlacementGraph {
   // Returns true if every node has the memory for its tasks, given that the owner keeps no input.
   bool HasMemoryForTasks() const;
 
+  // Returns false if the owner is the source of an input for an earlier task, and lacks the memory
+  // to keep that span beside its own cache. That task would wait until its job stalls.
+  bool CanOwnerServeInputs() const;
+
   Placement BuildPlacement() const;
 
  private:

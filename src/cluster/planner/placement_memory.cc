@@ -121,6 +121,14 @@ bool PlacementGraph::HasMemoryForTasks() const {
   return true;
 }
 
+bool PlacementGraph::CanOwnerServeInputs() const {
+  const int owner_index = layout_.back().node_index;
+  const bool is_source = std::ranges::any_of(task_inputs_.back(), [&](int span_index) {
+    return FindCopy(spans_[span_index].copies, owner_index)->consumer_count > 0;
+  });
+  return !is_source || SumTaskBytes(owner_index) <= nodes_[owner_index].free_memory_bytes;
+}
+
 bool PlacementGraph::HasMemoryForSession() const {
   return HasMemoryForTasks() &&
          SumTaskBytes(layout_.back().node_index) <=

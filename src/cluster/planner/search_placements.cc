@@ -126,7 +126,10 @@ class PlacementSearch {
       layout.insert(layout.end(), round.begin(), round.end());
       PlacementGraph graph(request_.plan, cost_model_, nodes_, held_spans_, std::move(layout),
                            answer_token_count_);
-      const double score = ScoreLayout(graph.GetLayout(), nodes_, 0);
+      // A placement that can stall is the last resort, once no owner is required.
+      const bool can_stall = !graph.CanOwnerServeInputs();
+      if (can_stall && required_owner_) continue;
+      const std::pair score(can_stall, ScoreLayout(graph.GetLayout(), nodes_, 0));
       if (score < best_score_ && graph.HasMemoryForTasks()) {
         best_score_ = score;
         best_graph_ = std::move(graph);
@@ -142,7 +145,7 @@ class PlacementSearch {
   std::vector<TaskExtent> extents_;
   int answer_token_count_;
   std::optional<PlacementGraph> best_graph_;
-  double best_score_ = std::numeric_limits<double>::infinity();
+  std::pair<bool, double> best_score_{true, std::numeric_limits<double>::infinity()};
 };
 
 }  // namespace

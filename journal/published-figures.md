@@ -113,3 +113,14 @@ These are from other machines, at MTU 9,000.
 | 543da4a | 8B shape, 4 bits, 28 wired | 4.44 s |
 | d5a6d63 | 8B shape, 8 bits, 32 wired | 4.19 s |
 | 3d5aa01 | One `office` machine, the peer and seqsplit | 17.9 s and 3.8 s; 8B shape, 163 s and 56 s |
+
+## Release 0.2.0
+
+The run at 300 an hour with seed 2 is from b8291fc. The follow-ups are from 39b5ea2, the breakdown of an idle request from
+450e539, and the loaded 350M rows from 5649d04. All others are from 5736c20.
+
+At 900 an hour, the same 43 arrivals gave 74% on time at first. They gave 88% once decode took an eighth of the threads and
+the margin was 1.08, on another set of machines; the two changes were not separated. The published run, with 115 other arrivals, gave 83%.
+
+A whole contract became slower than the figures of 0.1.0, most on many machines. Those borrowed the 350M model's compression. The 8B model's own
+step sends 27 KB a token to pass the stricter floor, and bounded skipping keeps more blocks. A step that is tuned for long prompts is the obvious next measurement.

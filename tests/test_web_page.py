@@ -117,15 +117,14 @@ def test_answer_is_handed_over_when_the_pages_node_leaves(start_cluster, page):
 def test_busy_refusal_shows_the_wait_and_retries(start_cluster, page):
     cluster = start_cluster("--memory-budget-mb", 256, node_count=2, model=SLOW_MODEL)
     page.sign_in(cluster.nodes[0].url, create_key(cluster, "Ada")["api_key"])
-    body = build_chat_body(token_count=20000, stream=True)
+    body = build_chat_body(token_count=32000, stream=True)
     with contextlib.ExitStack() as streams:
-        # Open sessions fill the memory budget until the cluster refuses another like the page's.
-        statuses = (
-            streams.enter_context(cluster.nodes[0].open_url(CHAT_PATH, body)).status
-            for _ in range(64)
-        )
-        assert 503 in statuses
-        page.ask_question("Go on.", 20000)
+        # A node's memory budget holds one session of this length.
+        for node in cluster.nodes:
+            wait_until(
+                lambda n=node: streams.enter_context(n.open_url(CHAT_PATH, body)).status == 200
+            )
+        page.ask_question("Go on.", 32000)
         page.wait_for_text(".turn .status", "busy. Trying again in")
     page.wait_for_first_text()
 

@@ -127,3 +127,6 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Converting documents](document-conversion.md)
 - [Reading a PDF from its drawing](pdf-layout.md)
 - [OCR and other formats inside the sandbox](ocr-and-office-formats.md)
+
+## Bugs
+

@@ -130,3 +130,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 ## Bugs
 
+- [The tests failed on a new machine](unpinned-test-dependencies.md)

@@ -24,6 +24,9 @@ using boost::system::error_code;
 using boost::system::system_error;
 
 constexpr uint32_t kMaxHeaderBytes = 16 * 1024;
+// A parsed field takes about 200 bytes, although its text can be four.
+constexpr int kMaxFieldCount = 256;
+// Beast's header and body limits cover neither a chunk header nor a trailer, so this bounds both.
 constexpr size_t kReadBufferBytes = 64 * 1024;
 constexpr int kKeepAliveIntervalSeconds = 10;
 constexpr auto kLingerTimeout = std::chrono::seconds(5);
@@ -35,7 +38,7 @@ struct Connection {
   beast::tcp_stream tcp;
   HttpLimits limits;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls;
-  beast::flat_buffer buffer;
+  beast::flat_buffer buffer{kReadBufferBytes};
 
   // Returns `start(stream)` for the TLS stream if there is one, and else for the TCP stream.
   auto StartOperation(auto start) { return tls ? start(*tls) : start(tcp); }
@@ -58,11 +61,14 @@ class BeastExchange final : public HttpExchange {
   // Serves the next request. Returns whether the connection can carry another.
   Awaitable<bool> Serve(const ExchangeHandler& handler) {
     connection_.tcp.expires_after(connection_.limits.read_timeout);
-    const auto [error, byte_count] = co_await connection_.StartOperation([this](auto& stream) {
+    auto [error, byte_count] = co_await connection_.StartOperation([this](auto& stream) {
       return http::async_read_header(stream, connection_.buffer, parser_, kUseTuple);
     });
+    if (HasTooManyFields()) error = http::error::header_limit;
     if (IsParseError(error)) {
-      co_await SendResponse(BuildErrorResponse(DescribeParseError(error)));
+      HttpResponse response = BuildErrorResponse(DescribeParseError(error));
+      response.closes_connection = true;
+      co_await SendResponse(std::move(response));
       co_return false;
     }
     if (error) throw system_error(error);
@@ -92,6 +98,7 @@ class BeastExchange final : public HttpExchange {
       error = std::get<0>(co_await connection_.StartOperation([this](auto& stream) {
         return http::async_read(stream, connection_.buffer, parser_, kUseTuple);
       }));
+      if (HasTooManyFields()) error = http::error::header_limit;
     }
     if (error == http::error::body_limit) {
       co_return MakeApiError(
@@ -145,10 +152,21 @@ class BeastExchange final : public HttpExchange {
   }
 
  private:
+  // Counts the fields of the trailer too.
+  bool HasTooManyFields() const {
+    return std::distance(parser_.get().begin(), parser_.get().end()) > kMaxFieldCount;
+  }
+
   static ApiError DescribeParseError(error_code error) {
     if (error == http::error::header_limit) {
       return {431, "header_too_large",
-              fmt::format("The request header exceeds the limit of {} bytes.", kMaxHeaderBytes)};
+              fmt::format("The request header exceeds the limit of {} bytes or {} fields.",
+                          kMaxHeaderBytes, kMaxFieldCount)};
+    }
+    if (error == http::error::buffer_overflow) {
+      return {431, "header_too_large",
+              fmt::format("A chunk header or the trailer exceeds the limit of {} bytes.",
+                          kReadBufferBytes)};
     }
     return {400, "invalid_http",
             fmt::format("The HTTP request is malformed: {}.", error.message())};
@@ -192,6 +210,7 @@ Awaitable<void> CloseGracefully(Connection& connection) {
   connection.tcp.expires_after(kLingerTimeout);
   if (connection.tls) co_await connection.tls->async_shutdown(kUseTuple);
   connection.tcp.socket().shutdown(asio::socket_base::shutdown_send);
+  connection.buffer.clear();
   const auto discarded = connection.buffer.prepare(kReadBufferBytes);
   while (true) {
     const auto [error, byte_count] = co_await connection.tcp.async_read_some(discarded, kUseTuple);

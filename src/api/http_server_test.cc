@@ -103,6 +103,40 @@ TEST(HttpServerTest, RefusesMalformedHttp) {
   EXPECT_EQ(GetErrorCode(node.Send("GET", "/v1/streams/a?starting_after=1x")), "400 invalid_value");
 }
 
+TEST(HttpServerTest, RefusesAnUnterminatedChunkHeaderOrTrailer) {
+  const TestNode node;
+  const std::string header = "GET /health HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  for (const std::string prefix : {"0", "0;name=", "0\r\nName: "}) {
+    const RawConnection client(node.server->GetPort(), header + prefix + std::string(70'000, '0'));
+    EXPECT_THAT(client.ReadUntil(), AllOf(StartsWith("HTTP/1.1 431"), HasSubstr("65536 bytes")))
+        << prefix;
+  }
+}
+
+TEST(HttpServerTest, RefusesTooManyHeaderOrTrailerFields) {
+  const TestNode node;
+  std::string fields;
+  for (int index = 0; index < 257; ++index) fields += "A:\r\n";
+  for (const std::string prefix : {"", "Transfer-Encoding: chunked\r\n\r\n0\r\n"}) {
+    const RawConnection client(
+        node.server->GetPort(),
+        fmt::format("GET /health HTTP/1.1\r\nConnection: close\r\n{}{}\r\n", prefix, fields));
+    EXPECT_THAT(client.ReadUntil(), AllOf(StartsWith("HTTP/1.1 431"), HasSubstr("256 fields")));
+  }
+}
+
+TEST(HttpServerTest, ReadsAChunkThatIsLargerThanTheReadBuffer) {
+  const TestNode node;
+  const std::string body = json{{"text", "a"}}.dump() + std::string(300'000, ' ');
+  const RawConnection client(
+      node.server->GetPort(),
+      fmt::format("POST /v1/tokenize HTTP/1.1\r\nAuthorization: Bearer sk-test\r\n"
+                  "Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+                  "{:x};name=value\r\n{}\r\n0\r\nName: value\r\n\r\n",
+                  body.size(), body));
+  EXPECT_THAT(client.ReadUntil(), StartsWith("HTTP/1.1 200"));
+}
+
 TEST(HttpServerTest, ClosesASilentConnection) {
   const TestNode node({.read_timeout = std::chrono::milliseconds(500)});
   const RawConnection client(node.server->GetPort(), "GET /hea");

@@ -131,3 +131,6 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 ## Bugs
 
 - [The tests failed on a new machine](unpinned-test-dependencies.md)
+- [A client without a key exhausted a node's memory](unbounded-read-buffer.md)
+- [An Idempotency-Key returned the answer to another request](idempotency-fingerprint.md)
+- [`previous_response_id` changed earlier messages](restored-messages.md)

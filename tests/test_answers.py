@@ -197,18 +197,19 @@ def test_logprobs_lack_every_part_of_a_stop_string(stop, expected, node):
         assert [entry["token"] for entry in entries] == expected
 
 
-def test_names_reach_the_model_and_no_message_reaches_the_metadata(node):
+def test_names_reach_the_model_and_no_printed_text_reaches_the_metadata(node):
     file = {"filename": "secret\nlease.txt", "file_data": base64.b64encode(b"Rent").decode()}
     messages = [
         {"role": "user", "content": "\u00a0secret contract"},
-        {"role": "assistant", "content": "<think>secret thought</think> secret answer"},
+        {"role": "assistant", "content": "<think>Hm.</think> secret answer"},
         {"role": "user", "name": "Ann", "content": [{"type": "file", "file": file}]},
     ]
     reply = complete_chat(node, messages)
-    expected = ["secret contract", "secret answer", "Ann: Document: secret lease.txt\n\nRent"]
+    file_text = "Ann: Document: secret lease.txt\n\nRent"
+    expected = [messages[0]["content"], messages[1]["content"], file_text + "\n"]
     assert read_input_texts(node, reply) == expected
     record = read_record(node, reply)
-    assert expected[2] in build_tokenizer().decode(record["prompt_tokens"])
+    assert file_text in build_tokenizer().decode(record["prompt_tokens"])
     assert "secret" not in record["api_metadata"]
 
 

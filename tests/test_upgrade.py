@@ -93,6 +93,28 @@ def test_idempotency_key_finds_the_stored_response(upgraded):
     assert reply["id"] == expected["ids"]["sampled"]
 
 
+@pytest.mark.parametrize("fields", [{"seed": 2}, {"store": False}, {"metadata": {"a": "b"}}])
+def test_idempotency_key_of_a_stored_response_refuses_other_parameters(upgraded, fields):
+    cluster, expected = upgraded
+    body, headers = expected["bodies"]["sampled"] | fields, {"Idempotency-Key": "sampled"}
+    cluster.nodes[2].request_json(CHAT_PATH, body, 422, headers=headers)
+
+
+def test_stored_response_can_be_continued(upgraded):
+    cluster, expected = upgraded
+    node, response_id = cluster.nodes[0], expected["ids"]["greedy"]
+    body = {"input": "Why?", "previous_response_id": response_id, "max_output_tokens": 1}
+    record = node.request_json(f"/v1/records/{node.request_json('/v1/responses', body)['id']}")
+    node.request_json(f"/v1/records/{record['id']}", method="DELETE")
+    messages = [
+        *expected["bodies"]["greedy"]["messages"],
+        {"role": "assistant", "content": expected["replies"][f"/v1/records/{response_id}"]["text"]},
+        {"role": "user", "content": "Why?"},
+    ]
+    tokens = node.request_json("/v1/tokenize", {"messages": messages})["tokens"]
+    assert record["prompt_tokens"] == tokens
+
+
 def test_highest_floor_and_longest_retention_apply(upgraded):
     cluster, _ = upgraded
 

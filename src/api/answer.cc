@@ -128,6 +128,14 @@ std::vector<ChatMessage> Answer::RestorePromptMessages() const {
   return RestoreMessages(metadata_.messages, DecodePrompt());
 }
 
+bool Answer::ContinuesLastMessage() const {
+  if (metadata_.messages.empty()) return false;
+  if (metadata_.continues_last_message) return *metadata_.continues_last_message;
+  // Release 0.2.0 cut the prompt at the end of a message that is continued.
+  const MessageLocation& last = metadata_.messages.back();
+  return last.role == "assistant" && last.offset + last.byte_count == DecodePrompt().size();
+}
+
 std::optional<std::string> Answer::RestoreInstructions() const {
   if (!metadata_.instructions_location) return std::nullopt;
   return RestoreMessages({&*metadata_.instructions_location, 1}, DecodePrompt())[0].content;

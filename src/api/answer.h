@@ -64,6 +64,9 @@ class Answer {
   // Returns the messages of the prompt, without its instructions.
   std::vector<ChatMessage> RestorePromptMessages() const;
 
+  // Returns whether the answer extends the last message of the prompt.
+  bool ContinuesLastMessage() const;
+
   std::optional<std::string> RestoreInstructions() const;
 
   // Returns the "seqsplit" object of a token's event. That of token 0 also describes the plan.

@@ -35,29 +35,6 @@ void DeleteUnstoredRecord(const boost::asio::any_io_executor& strand, ClusterSer
       [timer, start_deletion](const boost::system::error_code&) { start_deletion(); });
 }
 
-// A retry can draw another seed. After midnight, its prompt can have another date, and so leave
-// another number of tokens to the context limit.
-bool IsSameRequest(const wire::ResponseHeader& retry, const wire::ResponseHeader& original) {
-  if (original.is_temporary() && !retry.is_temporary()) return false;
-  const std::span<const TokenId> retry_prompt = GetWholePromptTokens(retry);
-  const std::span<const TokenId> original_prompt = GetWholePromptTokens(original);
-  wire::SamplingSettings sampling = retry.sampling();
-  sampling.set_seed(original.sampling().seed());
-  const int max_tokens = original.sampling().max_tokens();
-  if (retry_prompt.size() + sampling.max_tokens() == original_prompt.size() + max_tokens) {
-    sampling.set_max_tokens(max_tokens);
-  }
-  // Another release filled in other sampling defaults.
-  if (original.plan().numerics_version() == kNumericsVersion &&
-      sampling.SerializeAsString() != original.sampling().SerializeAsString()) {
-    return false;
-  }
-  if (std::ranges::equal(retry_prompt, original_prompt)) return true;
-  const auto retry_time = DecodeRecordMetadata(retry.api_metadata()).prompt_time;
-  const auto original_time = DecodeRecordMetadata(original.api_metadata()).prompt_time;
-  return retry_time && original_time && retry_time->prompt_key == original_time->prompt_key;
-}
-
 class Delivery {
  public:
   Delivery(boost::asio::any_io_executor strand, RequestContext& context, AnswerFormat& format,
@@ -128,7 +105,8 @@ class Delivery {
 
   // False if the idempotency key has opened the response of another request.
   bool IsOwnResponse(const StreamOpened& opened) const {
-    return !idempotent_header_ || IsSameRequest(*idempotent_header_, *opened.header);
+    return !idempotent_header_ ||
+           IsSameRequest(context_.request_identity, *idempotent_header_, *opened.header);
   }
 
   bool IsFinished() const {

@@ -182,7 +182,8 @@ TEST(AnswerDeliveryTest, EndsACancelledAnswerWithAFinishReason) {
 
 TEST(AnswerDeliveryTest, RejectsAnIdempotencyKeyThatFindsAnotherRequest) {
   TestNode node;
-  const auto first = node.Open(kChat, BuildChatBody(), "Idempotency-Key: k\r\n");
+  const auto first =
+      node.Open(kChat, BuildChatBody({{"temperature", 0}}), "Idempotency-Key: k\r\n");
   const auto first_call = node.cluster.WaitForCall();
   EXPECT_EQ(std::get<GenerateCall>(first_call.call).header.idempotency_key(), "k");
   for (const auto& [temperature, status] : {std::pair{0, "200"}, {1, "422"}}) {

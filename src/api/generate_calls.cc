@@ -42,14 +42,11 @@ Result<std::vector<TokenId>> ApplyChatTemplate(GenerationRequest& request,
                             tokenizer.BuildChatPrompt(request.messages, request.chat_options));
   request.metadata.thinking_markers = prompt.thinking_markers;
   std::vector<MessageLocation>& locations = request.metadata.messages;
-  for (const auto [begin, end] : prompt.message_ranges) {
-    const ChatMessage& message = request.messages[locations.size()];
-    locations.push_back({.role = message.role,
-                         .offset = begin,
-                         .byte_count = end - begin,
-                         .tool_calls = message.tool_calls,
-                         .tool_call_id = message.tool_call_id});
+  const std::string prompt_text = tokenizer.DecodeTokens(prompt.token_ids);
+  for (const ByteRange range : prompt.message_ranges) {
+    locations.push_back(LocateMessage(request.messages[locations.size()], range, prompt_text));
   }
+  request.metadata.continues_last_message = request.chat_options.continues_last_message;
   if (request.has_instructions) {
     request.metadata.instructions_location = std::move(locations.front());
     locations.erase(locations.begin());
@@ -71,7 +68,8 @@ ApiStatus CheckMetadataSize(size_t byte_count, size_t prompt_token_count) {
       kBaseMetadataBytes + kMetadataBytesPerPromptToken * prompt_token_count;
   if (byte_count <= max_byte_count) return {};
   return MakeApiError(413, "limit_exceeded",
-                      fmt::format("The request's tool calls, tools and metadata take {} bytes; the "
+                      fmt::format("The request's tool calls, tools, metadata and the text that the "
+                                  "chat template omits or rewrites take {} bytes; the "
                                   "limit for a prompt of {} tokens is {}.",
                                   byte_count, prompt_token_count, max_byte_count));
 }

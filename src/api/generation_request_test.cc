@@ -93,17 +93,18 @@ TEST(GenerationRequestTest, NamesBothSizesOneTokenPastTheContextLimit) {
                                    HasSubstr(fmt::format("{} for the prompt", prompt_count))));
 }
 
-TEST(RecordMetadataTest, RestoresRewrittenMessagesWithoutASecondCopyOfThem) {
+TEST(RecordMetadataTest, RestoresMessagesExactlyAndCopiesOnlyWhatThePromptLacks) {
   TokenizerData data = BuildByteTokenizerData();
   data.pre_tokenizer.normalizes_to_nfc = true;
   data.chat_template =
       "{% for m in messages if m.role != 'system' %}<|im_start|>"
       "{{ m.content.split('</think>')[-1].replace('/x', '-') | trim }}{% endfor %}";
   const Tokenizer tokenizer = Tokenizer::Create(data).value();
-  const GenerationRequest request{.messages = {{"system", "dropped secret"},
-                                               {"user", "\u00a0cafe\u0301 secret\n"},
-                                               {"assistant", "<think>secret</think> secret answer"},
-                                               {"user", "secret /x question"}}};
+  const GenerationRequest request{.messages = {{"system", "dropped"},
+                                               {"user", "\u00a0cafe\u0301 normalized\n"},
+                                               {"assistant", "<think>Hm.</think> secret answer"},
+                                               {"user", " trimmed secret\n"},
+                                               {"user", "replaced /x question"}}};
   const wire::ResponseHeader header =
       BuildGenerateCalls(request, tokenizer, kContextTokenLimit)->front().header;
   EXPECT_THAT(header.api_metadata(), Not(HasSubstr("secret")));
@@ -113,8 +114,9 @@ TEST(RecordMetadataTest, RestoresRewrittenMessagesWithoutASecondCopyOfThem) {
            DecodeRecordMetadata(header.api_metadata()).messages, tokenizer.DecodeTokens(tokens))) {
     contents.push_back(message.content);
   }
-  EXPECT_THAT(contents,
-              testing::ElementsAre("", "caf\u00e9 secret", "secret answer", "secret - question"));
+  EXPECT_THAT(contents, testing::ElementsAre("dropped", "\u00a0cafe\u0301 normalized\n",
+                                             "<think>Hm.</think> secret answer",
+                                             " trimmed secret\n", "replaced /x question"));
 }
 
 TEST(RecordMetadataTest, RestoresALiteralMessageOfTheFirstRelease) {

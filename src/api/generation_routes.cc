@@ -26,6 +26,12 @@ Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
   const auto parse_request = [&]() -> ApiResult<GenerationRequest> {
     SEQSPLIT_RETURN_IF_ERROR(context.CheckSchemas(body));
+    if (!context.GetRequest().GetHeader("idempotency-key").empty()) {
+      // `body` has the text of each file in place of its bytes.
+      SEQSPLIT_ASSIGN_OR_RETURN(json sent_body, context.ParseBody());
+      context.request_identity =
+          ComputeRequestIdentity(context.GetRequest().path, std::move(sent_body), context.body);
+    }
     return parse(body, context.body, context.services.tokenizer);
   };
   co_return co_await context.RunOnWorker(parse_request);
@@ -64,6 +70,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     flex_permit = *std::move(permit);
   }
   const bool is_streamed = request.is_streamed;
+  request.metadata.request_fingerprint = context.request_identity.fingerprint;
   request.metadata.model_name = services.settings.model_name;
   request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
   if (request.raw_prompts.empty()) {
@@ -145,6 +152,25 @@ ApiResult<ResumePosition> ParseResumePosition(const RequestContext& context) {
   return ResumePosition{.number = index, .is_token_index = true};
 }
 
+bool HasOnlyToolCalls(const ChatMessage& message) {
+  return message.content.empty() && !message.tool_calls.empty();
+}
+
+// Returns the messages that ParseMessages gives for the input and the output of `answer`.
+std::vector<ChatMessage> RestoreConversation(const Answer& answer) {
+  std::vector<ChatMessage> messages = answer.RestorePromptMessages();
+  ChatMessage output{
+      .role = "assistant", .content = answer.GetText(), .tool_calls = answer.GetToolCalls()};
+  std::erase_if(output.tool_calls, std::not_fn(HasValidArguments));
+  if (answer.ContinuesLastMessage()) {
+    messages.back().content += output.content;
+  } else if (!HasOnlyToolCalls(output)) {
+    messages.push_back({.role = "assistant", .content = output.content});
+  }
+  AppendToolCalls(messages, output.tool_calls);
+  return messages;
+}
+
 // Inserts the messages and the answer of an earlier response into `request`, and keeps its date.
 Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::string response_id,
                                           GenerationRequest& request) {
@@ -161,12 +187,23 @@ Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::st
   }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
                                Answer::Create(context.services.vocabularies, *record));
-  std::vector<ChatMessage> messages = answer.RestorePromptMessages();
-  messages.push_back(
-      {.role = "assistant", .content = answer.GetText(), .tool_calls = answer.GetToolCalls()});
-  std::erase_if(messages.back().tool_calls, std::not_fn(HasValidArguments));
-  request.messages.insert(request.messages.begin() + request.has_instructions, messages.begin(),
-                          messages.end());
+  if (answer.GetMetadata().messages.empty() && !answer.GetMetadata().instructions_location) {
+    co_return MakeApiError(400, "invalid_value",
+                           "The previous response is a text completion, which has no messages.",
+                           "previous_response_id");
+  }
+  std::vector<ChatMessage> messages = RestoreConversation(answer);
+  const auto input_begin = request.messages.begin() + request.has_instructions;
+  for (ChatMessage& message : std::span(input_begin, request.messages.end())) {
+    const bool is_first_input = &message == &*input_begin;
+    if (is_first_input && HasOnlyToolCalls(message)) {
+      AppendToolCalls(messages, message.tool_calls);
+    } else {
+      messages.push_back(std::move(message));
+    }
+  }
+  request.messages.resize(request.has_instructions);
+  std::ranges::move(messages, std::back_inserter(request.messages));
   if (const auto& time = answer.GetMetadata().prompt_time) {
     request.chat_options.unix_time_s = time->local_time_s;
   }

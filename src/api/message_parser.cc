@@ -1,7 +1,5 @@
 #include "api/message_parser.h"
 
-#include <span>
-
 #include "api/request_fields.h"
 
 namespace seqsplit {
@@ -142,16 +140,22 @@ ApiResult<std::vector<ChatMessage>> ParseMessages(const json* messages, const st
     fields.IgnoreFields({"id", "status"});
     const std::optional<std::string> type = fields.GetString("type");
     if (type == "function_call") {
-      SEQSPLIT_ASSIGN_OR_RETURN(ToolCall call,
+      SEQSPLIT_ASSIGN_OR_RETURN(const ToolCall call,
                                 ParseFunctionCall(fields, GetRequiredString(fields, "call_id")));
-      if (parsed.empty() || parsed.back().role != "assistant") parsed.push_back({"assistant"});
-      parsed.back().tool_calls.push_back(std::move(call));
+      AppendToolCalls(parsed, {&call, 1});
     } else if (type != "reasoning") {
       SEQSPLIT_ASSIGN_OR_RETURN(parsed.emplace_back(), ParseMessage(fields));
     }
   }
   SEQSPLIT_RETURN_IF_ERROR(CheckArgumentValueCount(parsed));
   return parsed;
+}
+
+void AppendToolCalls(std::vector<ChatMessage>& messages, std::span<const ToolCall> calls) {
+  for (const ToolCall& call : calls) {
+    if (messages.empty() || messages.back().role != "assistant") messages.push_back({"assistant"});
+    messages.back().tool_calls.push_back(call);
+  }
 }
 
 bool HasValidArguments(const ToolCall& call) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ namespace seqsplit {
 // Fails with status 400.
 ApiResult<std::vector<ChatMessage>> ParseMessages(const nlohmann::json* messages,
                                                   const std::string& path);
+
+// Adds `calls` to the last message if that is an assistant's, and else to a new one.
+void AppendToolCalls(std::vector<ChatMessage>& messages, std::span<const ToolCall> calls);
 
 // Returns whether the arguments are a complete JSON object that a chat template can print.
 bool HasValidArguments(const ToolCall& call);

@@ -1,5 +1,6 @@
 #include "api/record_metadata.h"
 
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "tokenizer/utf8.h"
@@ -12,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ToolCall, id, name, arguments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ToolCallSyntax, marker, name_begin, name_end, separator, end,
                                    notation, is_marker_optional, can_follow_text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MessageLocation, role, offset, byte_count, literal,
-                                                tool_calls, tool_call_id)
+                                                tool_calls, tool_call_id, suffix, is_rewritten)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromptTime, prompt_key, local_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ThinkingMarkers, thinking_begin, thinking_end, answer_begin,
                                    answer_end)
@@ -29,6 +30,11 @@ void WriteOptional(json& object, const char* key, const std::optional<Value>& va
 template <typename Value>
 void ReadOptional(const json& object, const char* key, std::optional<Value>& value) {
   if (object.contains(key)) object[key].get_to(value.emplace());
+}
+
+std::string GetPrintedText(const MessageLocation& location, std::string_view prompt_text) {
+  return ReplaceInvalidUtf8(
+      prompt_text.substr(std::min(location.offset, prompt_text.size()), location.byte_count));
 }
 
 }  // namespace
@@ -50,6 +56,10 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
   WriteOptional(encoded, "call_syntax", metadata.call_syntax);
   if (!metadata.echoed_parameters.empty())
     encoded["echoed_parameters"] = metadata.echoed_parameters;
+  if (!metadata.request_fingerprint.empty()) {
+    encoded["request_fingerprint"] = metadata.request_fingerprint;
+  }
+  WriteOptional(encoded, "continues_last_message", metadata.continues_last_message);
   return encoded.dump();
 }
 
@@ -71,20 +81,41 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     ReadOptional(encoded, "prompt_time", metadata.prompt_time);
     ReadOptional(encoded, "call_syntax", metadata.call_syntax);
     metadata.echoed_parameters = encoded.value("echoed_parameters", "");
+    metadata.request_fingerprint = encoded.value("request_fingerprint", "");
+    ReadOptional(encoded, "continues_last_message", metadata.continues_last_message);
     return metadata;
   } catch (const json::exception&) {
     return {};
   }
 }
 
+MessageLocation LocateMessage(const ChatMessage& message, ByteRange range,
+                              std::string_view prompt_text) {
+  MessageLocation location{.role = message.role,
+                           .offset = range.begin,
+                           .byte_count = range.end - range.begin,
+                           .tool_calls = message.tool_calls,
+                           .tool_call_id = message.tool_call_id};
+  const std::string& content = message.content;
+  const std::string printed_text = GetPrintedText(location, prompt_text);
+  // Unlike std::string::find, memmem takes linear time.
+  const auto* match = static_cast<const char*>(
+      memmem(content.data(), content.size(), printed_text.data(), printed_text.size()));
+  location.is_rewritten = match == nullptr;
+  location.literal = location.is_rewritten ? content : std::string(content.data(), match);
+  if (!location.is_rewritten) {
+    location.suffix = content.substr(location.literal.size() + printed_text.size());
+  }
+  return location;
+}
+
 std::vector<ChatMessage> RestoreMessages(std::span<const MessageLocation> locations,
                                          std::string_view prompt_text) {
   std::vector<ChatMessage> messages;
   for (const MessageLocation& location : locations) {
-    const std::string_view range =
-        prompt_text.substr(std::min(location.offset, prompt_text.size()), location.byte_count);
+    const std::string range = location.is_rewritten ? "" : GetPrintedText(location, prompt_text);
     messages.push_back({.role = location.role,
-                        .content = location.literal + ReplaceInvalidUtf8(range),
+                        .content = location.literal + range + location.suffix,
                         .tool_calls = location.tool_calls,
                         .tool_call_id = location.tool_call_id});
   }

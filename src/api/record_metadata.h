@@ -14,16 +14,18 @@
 
 namespace seqsplit {
 
-// A message of the prompt, as a range of the decoded prompt tokens. This keeps a second copy of the
-// document out of the record and out of record lists.
+// A message of the request. Its content is `literal`, then a range of the decoded prompt tokens,
+// then `suffix`. The range keeps a second copy of the document out of the record.
 struct MessageLocation {
   std::string role;
   size_t offset = 0;
   size_t byte_count = 0;
-  // Only read: release 0.1.0 stored the content here if the chat template rewrote it.
   std::string literal;
   std::vector<ToolCall> tool_calls;
   std::string tool_call_id;
+  std::string suffix;
+  // The chat template or the tokenizer changed the text, so the range is no part of the content.
+  bool is_rewritten = false;
 };
 
 // The time that the chat template printed. See api/conversation_times.h.
@@ -48,6 +50,9 @@ struct RecordMetadata {
   std::optional<ToolCallSyntax> call_syntax;  // Set if the answer can have tool calls.
   // A JSON object of the request's parameters that the Responses API returns as given, or empty.
   std::string echoed_parameters;
+  std::string request_fingerprint;  // See RequestIdentity. Empty without an idempotency key.
+  // The answer extends the last message. Unset in records of releases 0.1.0 and 0.2.0.
+  std::optional<bool> continues_last_message;
 };
 
 std::string EncodeRecordMetadata(const RecordMetadata& metadata);
@@ -55,7 +60,13 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata);
 // Returns default values if `text` is not a result of EncodeRecordMetadata.
 RecordMetadata DecodeRecordMetadata(std::string_view text);
 
-// Returns what the chat template kept of each message. `prompt_text` is the decoded prompt.
+// Returns the location from which RestoreMessages returns exactly `message`. `range` is what the
+// chat template printed of it in `prompt_text`, the decoded prompt.
+MessageLocation LocateMessage(const ChatMessage& message, ByteRange range,
+                              std::string_view prompt_text);
+
+// `prompt_text` is the decoded prompt. A record of release 0.2.0 has only what the chat template
+// printed of each message.
 std::vector<ChatMessage> RestoreMessages(std::span<const MessageLocation> locations,
                                          std::string_view prompt_text);
 

@@ -12,6 +12,7 @@
 #include "api/conversation_times.h"
 #include "api/http_exchange.h"
 #include "api/http_server.h"
+#include "api/idempotency.h"
 #include "api/pending_call.h"
 #include "api/rate_limiter.h"
 #include "api/request_fields.h"
@@ -48,6 +49,7 @@ struct RequestContext {
   std::chrono::steady_clock::time_point last_byte_time;
   SharedQuota::Permit body_permit;
   std::string warnings;
+  RequestIdentity request_identity;  // Set if the request generates and has an Idempotency-Key.
 
   const HttpRequest& GetRequest() const { return exchange.GetRequest(); }
 

@@ -1,0 +1,79 @@
+#include "api/idempotency.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "api/record_metadata.h"
+#include "api/request_fields.h"
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "plan/record.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+// These change neither the answer nor its record. A client adds `deadline_ms` after a refusal.
+constexpr std::string_view kDeliveryParameters[] = {"deadline_ms", "include_progress", "stream"};
+// The order of their keys changes the prompt and the grammar.
+constexpr std::string_view kOrderedParameters[] = {"chat_template_kwargs", "response_format",
+                                                   "text", "tools"};
+
+bool HasSameSampling(const RequestIdentity& identity, const wire::ResponseHeader& retry,
+                     const wire::ResponseHeader& original) {
+  if (identity.has_seed && retry.sampling().seed() != original.sampling().seed()) return false;
+  // A release with other numerics filled in other sampling defaults.
+  if (original.plan().numerics_version() != kNumericsVersion) return true;
+  wire::SamplingSettings sampling = retry.sampling();
+  sampling.set_seed(original.sampling().seed());
+  // The prompt states the schema, and its grammar differs between releases.
+  if (sampling.has_grammar() && original.sampling().has_grammar()) {
+    *sampling.mutable_grammar() = original.sampling().grammar();
+  }
+  return sampling.SerializeAsString() == original.sampling().SerializeAsString();
+}
+
+// Compares everything that a record without a fingerprint holds of its request.
+bool MatchesStoredParameters(const RequestIdentity& identity, const wire::ResponseHeader& retry,
+                             const wire::ResponseHeader& original) {
+  const auto get_options = [](const wire::ResponseHeader& header) {
+    const RecordMetadata metadata = DecodeRecordMetadata(header.api_metadata());
+    return std::tuple(metadata.is_stored, metadata.is_background, metadata.includes_usage,
+                      metadata.user_metadata, metadata.previous_response_id,
+                      metadata.call_syntax.has_value(), metadata.echoed_parameters);
+  };
+  const bool meets_floor =
+      !identity.accuracy_floor || (original.calibrated_accuracy() >= *identity.accuracy_floor &&
+                                   ComputeReadShare(original) == 1);
+  return meets_floor && get_options(retry) == get_options(original) &&
+         HasSameSampling(identity, retry, original) &&
+         std::ranges::equal(GetWholePromptTokens(retry), GetWholePromptTokens(original));
+}
+
+}  // namespace
+
+RequestIdentity ComputeRequestIdentity(std::string_view path, json body,
+                                       std::string_view body_text) {
+  Sha256 hash;
+  hash.Update(path);
+  for (const auto& [name, value] : body.items()) {
+    if (value.is_null() || std::ranges::count(kDeliveryParameters, name) > 0) continue;
+    const bool is_ordered = std::ranges::count(kOrderedParameters, name) > 0;
+    hash.Update(json(name).dump());
+    hash.Update(is_ordered ? ParseParameterInOrder(body_text, name).dump() : value.dump());
+  }
+  RequestIdentity identity{.fingerprint = EncodeHex(hash.Finish()),
+                           .has_seed = !body["seed"].is_null()};
+  if (body["accuracy_floor"].is_number()) identity.accuracy_floor = body["accuracy_floor"];
+  return identity;
+}
+
+bool IsSameRequest(const RequestIdentity& identity, const wire::ResponseHeader& retry,
+                   const wire::ResponseHeader& original) {
+  const std::string fingerprint = DecodeRecordMetadata(original.api_metadata()).request_fingerprint;
+  return fingerprint.empty() ? MatchesStoredParameters(identity, retry, original)
+                             : fingerprint == identity.fingerprint;
+}
+
+}  // namespace seqsplit

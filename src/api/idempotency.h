@@ -1,0 +1,31 @@
+#pragma once
+
+// Decides whether a request repeats the one whose response its Idempotency-Key has found.
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "plan/record.pb.h"
+
+namespace seqsplit {
+
+struct RequestIdentity {
+  // A hash of the path and of every parameter, except those that only control the delivery.
+  std::string fingerprint;
+  // These two are compared with a record of release 0.1.0 or 0.2.0, which has no fingerprint.
+  bool has_seed = false;
+  std::optional<double> accuracy_floor;
+};
+
+// `body` is the parsed `body_text`. White space, null parameters and the order of keys do not
+// change the fingerprint, except in the parameters whose order reaches the prompt.
+RequestIdentity ComputeRequestIdentity(std::string_view path, nlohmann::json body,
+                                       std::string_view body_text);
+
+// `retry` is the header that the request with `identity` would create.
+bool IsSameRequest(const RequestIdentity& identity, const wire::ResponseHeader& retry,
+                   const wire::ResponseHeader& original);
+
+}  // namespace seqsplit

@@ -1,0 +1,46 @@
+"""An Idempotency-Key returns its response only to the request that created it."""
+
+import pytest
+from api_support import CHAT_PATH, build_chat_body, read_events
+
+
+def build_format(*property_names):
+    schema = {"type": "object", "properties": {name: {"const": 1} for name in property_names}}
+    return {"type": "json_schema", "json_schema": {"name": "answer", "schema": schema}}
+
+
+CHANGED_FIELDS = {
+    "seed": ({}, {"seed": 2}),
+    "omitted_seed": ({}, {"seed": None}),
+    "accuracy_floor": ({}, {"accuracy_floor": 1}),
+    "zero_accuracy_floor": ({}, {"accuracy_floor": 0}),
+    "store": ({}, {"store": False}),
+    "n": ({}, {"n": 2}),
+    "metadata": ({}, {"metadata": {"title": "Lease"}}),
+    "repeat_passages": ({}, {"repeat_passages": True}),
+    "include_usage": ({}, {"stream_options": {"include_usage": True}}),
+    "property_order": (
+        {"response_format": build_format("a", "b"), "min_tokens": 0},
+        {"response_format": build_format("b", "a"), "min_tokens": 0},
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CHANGED_FIELDS)
+def test_changed_parameter_is_refused(cluster, name):
+    first_fields, second_fields = CHANGED_FIELDS[name]
+    headers = {"Idempotency-Key": name}
+    cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(**first_fields), headers=headers)
+    body = build_chat_body(**second_fields)
+    reply = cluster.nodes[1].request_json(CHAT_PATH, body, 422, headers=headers)
+    assert reply["error"]["code"] == "idempotency_key_reused"
+
+
+def test_retry_may_change_its_serialization_and_delivery(cluster):
+    headers = {"Idempotency-Key": "delivery"}
+    body = build_chat_body()
+    expected_id = cluster.nodes[0].request_json(CHAT_PATH, body, headers=headers)["id"]
+    retry = dict(reversed(body.items())) | {"messages": [{"content": "Hi", "role": "user"}]}
+    retry |= {"stop": None, "deadline_ms": 90_000, "stream": True, "include_progress": True}
+    with cluster.nodes[1].open_url(CHAT_PATH, retry, headers=headers) as stream:
+        assert {event["id"] for event in read_events(stream)} == {expected_id}

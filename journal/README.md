@@ -134,3 +134,5 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A client without a key exhausted a node's memory](unbounded-read-buffer.md)
 - [An Idempotency-Key returned the answer to another request](idempotency-fingerprint.md)
 - [`previous_response_id` changed earlier messages](restored-messages.md)
+- [A restarted scheduler planned below a confirmed floor](stale-scheduler-floor.md)
+- [A follow-up extended a compressed plan past its measured lengths](follow-up-past-measured-lengths.md)

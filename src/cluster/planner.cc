@@ -172,6 +172,28 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
                      seconds, limit_seconds);
 }
 
+std::optional<PlanAccuracy> Planner::LookUpPlanAccuracy(const Plan& plan,
+                                                        const NewRequest& request) const {
+  const SelectionStep* step = FindSelectionStep(settings_, request);
+  if (!request.selection_step.empty() && step == nullptr) return std::nullopt;
+  const double selection_score = step != nullptr ? step->score : 0;
+  const int slice_count = static_cast<int>(plan.slices.size());
+  if (slice_count <= 1 || IsLossless(plan.compression)) return PlanAccuracy{1, selection_score};
+
+  std::optional<double> accuracy;
+  for (const CompressionOption& option : models_->options) {
+    if (plan.model_hash != settings_.model.model_hash ||
+        option.settings.compression != plan.compression ||
+        !IsScoredWithSelection(settings_, option, step))
+      continue;
+    accuracy = std::max(accuracy,
+                        LookUpAccuracy(option.settings, slice_count, request.prompt_token_count));
+  }
+  if (!accuracy || *accuracy < std::max(settings_.accuracy_floor, request.accuracy_floor))
+    return std::nullopt;
+  return PlanAccuracy{*accuracy, selection_score};
+}
+
 Result<Placement> Planner::PlaceResponse(const ClusterView& view,
                                          const PlacementRequest& request) const {
   const ModelShape& shape = settings_.model;

@@ -62,6 +62,12 @@ struct Proposal {
   Duration predicted_first_token_time{0};
 };
 
+// What a calibration table states for a plan and its prompt.
+struct PlanAccuracy {
+  double calibrated_accuracy = 1;
+  double selection_score = 0;  // 0 if the prompt is not selected from a longer one.
+};
+
 struct Refusal {
   // kBusy, kDeadlineUnreachable (the message has the predicted time), kUnavailable, or
   // kLimitExceeded if the request exceeds the memory budgets of the idle cluster.
@@ -100,6 +106,10 @@ class Planner {
   // the reservations in `view`. New work queues behind them, so it makes no admitted request late.
   std::expected<Proposal, Refusal> ProposePlan(const ClusterView& view,
                                                const NewRequest& request) const;
+
+  // Returns nothing unless this planner's table and floors permit `plan` for `request`, of which it
+  // reads prompt_token_count, accuracy_floor and selection_step.
+  std::optional<PlanAccuracy> LookUpPlanAccuracy(const Plan& plan, const NewRequest& request) const;
 
   // Places the generating task, and tasks for only those spans that it needs and no holding has.
   // A missing slice is shared among several nodes where that is faster. If the free memory is too

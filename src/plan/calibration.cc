@@ -93,14 +93,6 @@ std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int sli
   return std::min(*shorter_accuracy, *longer_accuracy);
 }
 
-std::optional<double> LookUpExtendedAccuracy(const CalibratedSettings& settings, int slice_count,
-                                             int prompt_token_count, int open_slice_begin) {
-  if (const auto accuracy = LookUpAccuracy(settings, slice_count, prompt_token_count))
-    return accuracy;
-  const int shortest_count = open_slice_begin + open_slice_begin / (2 * slice_count - 1);
-  return LookUpAccuracy(settings, slice_count, std::min(shortest_count, prompt_token_count));
-}
-
 int CountKeptTokens(const SelectionStep& step, int prompt_token_count) {
   return std::lround(step.share * std::max(prompt_token_count, step.prompt_token_count));
 }

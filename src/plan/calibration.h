@@ -106,12 +106,6 @@ bool IsLossless(const CompressionSettings& compression);
 std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
                                      int prompt_token_count);
 
-// As LookUpAccuracy, but also for a plan whose last slice, from `open_slice_begin` on, has grown
-// past the measured lengths. That adds only exact rows, so the plan counts as if the slice had half
-// of the mean length.
-std::optional<double> LookUpExtendedAccuracy(const CalibratedSettings& settings, int slice_count,
-                                             int prompt_token_count, int open_slice_begin);
-
 // Returns step.share * max(prompt_token_count, step.prompt_token_count), so that a short prompt
 // keeps as many tokens as were scored. The result can exceed `prompt_token_count`.
 int CountKeptTokens(const SelectionStep& step, int prompt_token_count);

@@ -13,12 +13,7 @@ double LookUpPlanAccuracy(const Plan& plan, const wire::ResponseHeader& header) 
   for (const CalibratedSettings& step :
        GetFakeModel(plan.model_hash).calibration.compression_steps) {
     if (step.compression != plan.compression) continue;
-    const int slice_count = static_cast<int>(plan.slices.size());
-    // Only a plan that extends a cached one may exceed the measured lengths.
-    if (header.cached_token_count() == 0)
-      return LookUpAccuracy(step, slice_count, header.prompt_tokens_size()).value_or(0);
-    return LookUpExtendedAccuracy(step, slice_count, header.prompt_tokens_size(),
-                                  plan.slices.back().begin)
+    return LookUpAccuracy(step, static_cast<int>(plan.slices.size()), header.prompt_tokens_size())
         .value_or(0);
   }
   return 0;
@@ -107,8 +102,10 @@ void HistoryChecker::CheckNewHeader(const wire::ResponseHeader& request,
   }
   const Plan plan = DecodePlan(header.plan());
   const double accuracy = LookUpPlanAccuracy(plan, header);
-  if (accuracy < GetFakeModel(plan.model_hash).accuracy_floor) {
-    environment_.ReportViolation("admission", "{} has accuracy {}", header.response_id(), accuracy);
+  if (accuracy < GetFakeModel(plan.model_hash).accuracy_floor ||
+      accuracy != header.calibrated_accuracy()) {
+    environment_.ReportViolation("admission", "{} has accuracy {} and states {}",
+                                 header.response_id(), accuracy, header.calibrated_accuracy());
   }
   if (request.nonce() != header.nonce()) environment_.Count("client: idempotency key matched");
   if (header.cached_token_count() > 0) environment_.Count("plan: reuses cached context");

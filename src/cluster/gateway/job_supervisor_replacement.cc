@@ -128,8 +128,9 @@ void JobSupervisor::RequestPlacement() {
 
 void JobSupervisor::HandlePlanReply(const wire::PlanReply& reply) {
   const wire::PlanRequest& request = negotiation_->GetRequest();
-  const wire::PlanReply::Proposal& proposal = reply.proposal();
+  wire::PlanReply::Proposal proposal = reply.proposal();
   const bool has_proposal = !proposal.placement().tasks().empty();
+  if (has_proposal && !negotiation_->CheckProposal(proposal)) return RequestPlacement();
   const Duration predicted_time(proposal.predicted_first_token_us());
   if (job_ && !(has_proposal && IsHedgeWorthwhile(context_.view, *job_, replacement_->avoided_nodes,
                                                   predicted_time))) {

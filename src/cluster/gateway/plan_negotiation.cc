@@ -89,7 +89,9 @@ void PlanNegotiation::RequestPlan(const std::set<NodeId>& excluded_nodes) {
 const NodeId& PlanNegotiation::SelectScheduler() const {
   const ClusterView& view = context_.view;
   const bool is_unseen_resplit = proposal_id_ != 0 && header_.cached_token_count() == 0;
-  return is_unseen_resplit && view.IsSuspected(view.scheduler) ? view.self : view.scheduler;
+  return has_rejected_proposal_ || (is_unseen_resplit && view.IsSuspected(view.scheduler))
+             ? view.self
+             : view.scheduler;
 }
 
 void PlanNegotiation::SendRequest() {
@@ -107,6 +109,31 @@ bool PlanNegotiation::ResendIfDue() {
     SendRequest();
   return now - request_time_ <=
          (request_.is_admitted() ? timing.outage_timeout : timing.scheduler_timeout);
+}
+
+// The scheduler needs no lease, so its floors and its table can predate a confirmed change.
+bool PlanNegotiation::CheckProposal(wire::PlanReply::Proposal& proposal) {
+  NewRequest request{.prompt_token_count = request_.prompt_token_count(),
+                     .accuracy_floor = request_.accuracy_floor(),
+                     .selection_step = request_.selection_step()};
+  const int index = std::min(proposal.prompt_index(), request_.shorter_prompts_size());
+  if (index > 0) {
+    request.prompt_token_count = request_.shorter_prompts(index - 1).prompt_token_count();
+    request.selection_step = request_.shorter_prompts(index - 1).selection_step();
+  }
+  const std::optional<PlanAccuracy> accuracy =
+      context_.planner.LookUpPlanAccuracy(DecodePlan(proposal.plan()), request);
+  if (!accuracy) {
+    context_.AddLogEntry(LogEntry::Level::kWarning,
+                         "the plan of scheduler {} is below this node's floors; this node plans "
+                         "the request itself",
+                         asked_scheduler_);
+    has_rejected_proposal_ = true;
+    return false;
+  }
+  proposal.set_calibrated_accuracy(accuracy->calibrated_accuracy);
+  proposal.set_selection_score(accuracy->selection_score);
+  return true;
 }
 
 wire::JobAssignment PlanNegotiation::AcceptProposal(const wire::PlanReply::Proposal& proposal) {

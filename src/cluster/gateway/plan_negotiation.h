@@ -21,6 +21,9 @@ class PlanNegotiation {
   // Call it while the reply is awaited. Returns false once that has timed out.
   [[nodiscard]] bool ResendIfDue();
 
+  // Sets the accuracy and the selection score of `proposal` from this node's calibration table.
+  // Returns false if this node's floors forbid it. Later requests then go to this node's scheduler.
+  [[nodiscard]] bool CheckProposal(wire::PlanReply::Proposal& proposal);
   // Returns the assignment that the nodes of the proposal share.
   wire::JobAssignment AcceptProposal(const wire::PlanReply::Proposal& proposal);
   CallFailed DecodeRefusal(const wire::PlanReply::Refusal& refusal) const;
@@ -60,6 +63,7 @@ class PlanNegotiation {
   int64_t admission_order_ = 0;
   Duration predicted_time_{0};
   int resplit_count_ = 0;
+  bool has_rejected_proposal_ = false;
 };
 
 CallFailed MakeBusyRefusal(const std::string& cause);

@@ -57,10 +57,7 @@ class PlannerPropertyTest : public ::testing::Test {
     if (IsLossless(plan.compression)) accuracy = 1;
     for (const CalibratedSettings& step : settings.calibration.compression_steps) {
       if (step.compression != plan.compression) continue;
-      accuracy = proposal->cached_token_count > 0
-                     ? LookUpExtendedAccuracy(step, std::ssize(plan.slices),
-                                              request.prompt_token_count, plan.slices.back().begin)
-                     : LookUpAccuracy(step, std::ssize(plan.slices), request.prompt_token_count);
+      accuracy = LookUpAccuracy(step, std::ssize(plan.slices), request.prompt_token_count);
     }
     EXPECT_EQ(proposal->calibrated_accuracy, accuracy);
     EXPECT_GE(proposal->calibrated_accuracy, settings.accuracy_floor);

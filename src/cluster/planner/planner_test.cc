@@ -149,18 +149,21 @@ TEST(CoarseSummaryTest, OnlyTheOwnerReceivesSummariesAndManyMachinesFinishSooner
   EXPECT_LT(proposal.predicted_first_token_time, 0.85 * without.predicted_first_token_time);
 }
 
-TEST(FollowUpTest, ExtendsACachedPlanPastTheLongestMeasuredLength) {
+TEST(FollowUpTest, ExtendsACachedPlanOnlyWithinTheMeasuredLengths) {
   ModelShape shape = MakeSmallShape();
   shape.max_position_count = 65536;
   const Planner planner(MakeSettings(shape));
-  const Proposal first = planner.ProposePlan(MakeOffice(), MakeRequest(31900, 600)).value();
-  NewRequest request = MakeRequest(32300, 600);
-  EXPECT_TRUE(IsLossless(planner.ProposePlan(MakeOffice(), request).value().plan.compression));
-  request.reusable = {{first.plan, ListHoldings(first.plan, first.placement)}};
-  const Proposal follow_up = planner.ProposePlan(MakeOffice(), request).value();
-  EXPECT_GT(follow_up.cached_token_count, 31800);
-  EXPECT_EQ(follow_up.plan.slices.size(), first.plan.slices.size());
-  EXPECT_EQ(follow_up.calibrated_accuracy, first.calibrated_accuracy);
+  const Proposal first = planner.ProposePlan(MakeOffice(), MakeRequest(31700, 600)).value();
+  ASSERT_FALSE(IsLossless(first.plan.compression));
+  const auto propose_follow_up = [&](int token_count) {
+    NewRequest request = MakeRequest(token_count, 600);
+    request.reusable = {{first.plan, ListHoldings(first.plan, first.placement)}};
+    return planner.ProposePlan(MakeOffice(), request).value();
+  };
+  EXPECT_GT(propose_follow_up(32000).cached_token_count, 31600);
+  const Proposal unmeasured = propose_follow_up(32300);
+  EXPECT_TRUE(unmeasured.plan.slices.size() == 1 || IsLossless(unmeasured.plan.compression));
+  EXPECT_EQ(unmeasured.calibrated_accuracy, 1);
 }
 
 TEST_F(PlannerTest, SlowNodeDoesNotDelayTheFirstToken) {

@@ -27,6 +27,11 @@ struct PlannerModels {
 // Returns the step that `request` names, or null if it names none that the selection floor permits.
 const SelectionStep* FindSelectionStep(const PlannerSettings& settings, const NewRequest& request);
 
+// A selection step's score holds only with as many bytes as its answers were scored with. Returns
+// true if `option` has those, or if `selection_step` is null.
+bool IsScoredWithSelection(const PlannerSettings& settings, const CompressionOption& option,
+                           const SelectionStep* selection_step);
+
 // Returns the best plan among those predicted to take at most `time_limit`, or else the fastest.
 // Returns nothing if the nodes lack the memory or the decode capacity for every plan.
 std::optional<Proposal> SearchPlans(const PlannerSettings& settings, const PlannerModels& models,

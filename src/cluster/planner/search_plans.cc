@@ -79,24 +79,6 @@ class PlanSearch {
         .value_or(-1);
   }
 
-  double GetExtendedAccuracy(const CompressionOption& option, size_t slice_count,
-                             int open_slice_begin) const {
-    return LookUpExtendedAccuracy(option.settings, static_cast<int>(slice_count),
-                                  request_.prompt_token_count, open_slice_begin)
-        .value_or(-1);
-  }
-
-  // A selection step's score holds only with as many bytes as its answers were scored with.
-  bool IsScoredWithSelection(const CompressionOption& option) const {
-    if (selection_step_ == nullptr || IsLossless(option.settings.compression)) return true;
-    const auto& steps = settings_.calibration.compression_steps;
-    const auto scored =
-        std::ranges::find(steps, selection_step_->compression_name, &CalibratedSettings::name);
-    return scored != steps.end() &&
-           option.cost_model.GetSummaryBytesPerToken() >=
-               CostModel(settings_.model, scored->compression).GetSummaryBytesPerToken();
-  }
-
   double GetAccuracyFloor() const {
     return std::max(settings_.accuracy_floor, request_.accuracy_floor);
   }
@@ -104,7 +86,7 @@ class PlanSearch {
   // Returns how many slices can follow `closed_slice_count` others, with every count up to that at
   // or above the floor.
   int CountAllowedSlices(const CompressionOption& option, size_t closed_slice_count) const {
-    if (!IsScoredWithSelection(option)) return 0;
+    if (!IsScoredWithSelection(settings_, option, selection_step_)) return 0;
     int count = 0;
     while (count < kMaxParallelTaskCount &&
            GetAccuracy(option, closed_slice_count + count + 1) >= GetAccuracyFloor()) {
@@ -179,11 +161,8 @@ class PlanSearch {
           FindHeldEnd(held_spans, ContextKind::kHalo, halo_begin) < slice_begin) {
         continue;
       }
-      if (!IsScoredWithSelection(*option) ||
-          GetExtendedAccuracy(*option, closed_count + 1, slice_begin) < GetAccuracyFloor()) {
-        continue;
-      }
-      const int allowed_slice_count = std::max(CountAllowedSlices(*option, closed_count), 1);
+      const int allowed_slice_count = CountAllowedSlices(*option, closed_count);
+      if (allowed_slice_count == 0) continue;
       const auto closed_slices = std::span(plan.slices).first(closed_count);
       const bool was_open = closed_count + 1 == plan.slices.size();
       // Rows that saw coarse summaries cannot become the open slice's.
@@ -318,8 +297,7 @@ class PlanSearch {
   }
 
   double GetAccuracy(const Candidate& candidate) const {
-    return GetExtendedAccuracy(*candidate.strategy->option, CountSlices(candidate),
-                               candidate.layout.back().extent.slice_begin);
+    return GetAccuracy(*candidate.strategy->option, CountSlices(candidate));
   }
 
   // Tries each more accurate option on the nodes of `best`. A reused context fixes the option.
@@ -375,6 +353,17 @@ const SelectionStep* FindSelectionStep(const PlannerSettings& settings, const Ne
     }
   }
   return nullptr;
+}
+
+bool IsScoredWithSelection(const PlannerSettings& settings, const CompressionOption& option,
+                           const SelectionStep* selection_step) {
+  if (selection_step == nullptr || IsLossless(option.settings.compression)) return true;
+  const auto& steps = settings.calibration.compression_steps;
+  const auto scored =
+      std::ranges::find(steps, selection_step->compression_name, &CalibratedSettings::name);
+  return scored != steps.end() &&
+         option.cost_model.GetSummaryBytesPerToken() >=
+             CostModel(settings.model, scored->compression).GetSummaryBytesPerToken();
 }
 
 std::optional<Proposal> SearchPlans(const PlannerSettings& settings, const PlannerModels& models,

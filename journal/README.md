@@ -130,6 +130,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 ## Bugs
 
+- [A store that failed to load was still written](failed-store-was-written.md)
 - [The tests failed on a new machine](unpinned-test-dependencies.md)
 - [A client without a key exhausted a node's memory](unbounded-read-buffer.md)
 - [An Idempotency-Key returned the answer to another request](idempotency-fingerprint.md)

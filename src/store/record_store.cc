@@ -146,7 +146,10 @@ Result<std::unique_ptr<RecordStore>> RecordStore::CopyToMemory() {
 StoreSnapshot RecordStore::LoadSnapshot() {
   if (state_->permanent_failure) return {.failure = state_->permanent_failure};
   Result<StoreSnapshot> snapshot = state_->tables.LoadSnapshot();
-  return snapshot ? *std::move(snapshot) : StoreSnapshot{.failure = snapshot.error()};
+  if (snapshot) return *std::move(snapshot);
+  // The caller starts from an empty snapshot, so its writes would replace newer rows.
+  state_->permanent_failure = snapshot.error();
+  return {.failure = snapshot.error()};
 }
 
 std::vector<StoreEvent> RecordStore::ExecuteBatch(std::span<const StoreCommand> commands) {

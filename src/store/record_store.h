@@ -27,7 +27,7 @@ class RecordStore {
   // Returns a backup that writes no file.
   Result<std::unique_ptr<RecordStore>> CopyToMemory();
 
-  // Returns everything except the headers and tokens.
+  // Returns everything except the headers and tokens. After a failure, every command fails.
   StoreSnapshot LoadSnapshot();
 
   // Runs `commands` as one synced transaction and returns one event for each, in order. If the

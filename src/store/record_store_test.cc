@@ -259,6 +259,24 @@ TEST_F(RecordStoreTest, ChangedByteFailsItsChecksum) {
   EXPECT_FALSE(event.copy);
 }
 
+TEST_F(RecordStoreTest, StoreThatFailedToLoadIsNeverWritten) {
+  wire::CatalogEntry entry;
+  entry.set_key("key/revoked");
+  entry.set_value(std::string(kSecretText));
+  Execute(SaveCatalogEntries{{entry}});
+  store_.reset();
+  std::string bytes = ReadFile(GetPath()).value();
+  bytes.at(bytes.find(kSecretText)) ^= 1;
+  ASSERT_TRUE(WriteFileAtomically(GetPath(), bytes));
+  Reopen();
+  ASSERT_TRUE(store_->LoadSnapshot().failure);
+  entry.set_value("a stale peer's value");
+  EXPECT_FALSE(Execute(SaveCatalogEntries{{entry}}).status);
+  EXPECT_FALSE(Execute(ProbeStore{}).status);
+  Reopen();
+  EXPECT_TRUE(store_->LoadSnapshot().failure);
+}
+
 TEST_F(RecordStoreTest, CorruptFileIsReportedAndLeftUntouched) {
   store_.reset();
   const std::string garbage(8192, 'z');

@@ -81,13 +81,6 @@ void PosixFile::DropCachedPages() const {
   if (descriptor_ >= 0) posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
 }
 
-Status PosixFile::Lock() const {
-  while (flock(descriptor_, LOCK_EX) != 0) {
-    if (errno != EINTR) return MakeSystemError("lock", path_);
-  }
-  return {};
-}
-
 bool PosixFile::TryLock() const { return flock(descriptor_, LOCK_EX | LOCK_NB) == 0; }
 
 Result<MappedFile> MappedFile::Open(const std::filesystem::path& path) {

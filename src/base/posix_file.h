@@ -39,8 +39,7 @@ class PosixFile {
   Status SyncRange(uint64_t offset, uint64_t byte_count) const;
   void DropCachedPages() const;
 
-  // Take an exclusive advisory lock, which ends when this object is destroyed or the process dies.
-  Status Lock() const;
+  // Takes an exclusive advisory lock, which ends when this object is destroyed or the process dies.
   bool TryLock() const;
 
  private:

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <chrono>
+#include <condition_variable>
 #include <cstdlib>
-#include <thread>
+#include <mutex>
 
 #include "base/file.h"
 #include "http_client/http_client.h"
@@ -99,6 +100,14 @@ HubSettings ReadHubSettings() {
   return settings;
 }
 
+Status WaitUnlessStopped(const HubSettings& settings, std::chrono::milliseconds delay) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, settings.stop, delay, [] { return false; });
+  if (!settings.stop.stop_requested()) return {};
+  return MakeError(ErrorCode::kCancelled, "the download was stopped");
+}
+
 Result<std::string> GetHubResource(const HubSettings& settings, const std::string& path,
                                    uint64_t first_byte, const BodyConsumer& consume_body) {
   uint64_t highest_offset = first_byte;
@@ -125,7 +134,7 @@ Result<std::string> GetHubResource(const HubSettings& settings, const std::strin
     std::chrono::milliseconds delay = kRetryDelay * failure_count;
     if (reply) delay += std::clamp(GetRetryAfter(*reply), {}, kMaxRetryAfter);
     spdlog::warn("{}; retrying in {} ms", error.message, delay.count());
-    std::this_thread::sleep_for(delay);
+    SEQSPLIT_RETURN_IF_ERROR(WaitUnlessStopped(settings, delay));
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <stop_token>
@@ -20,6 +21,9 @@ struct HubSettings {
 
 // Returns the defaults, overridden by the variables and the token file of huggingface_hub.
 HubSettings ReadHubSettings();
+
+// Blocks for `delay`. Fails with kCancelled as soon as `settings.stop` is requested.
+Status WaitUnlessStopped(const HubSettings& settings, std::chrono::milliseconds delay);
 
 // Receives each piece of a body with its offset in the resource. The first offset is 0 if the
 // server ignores the requested range. An error stops the transfer.

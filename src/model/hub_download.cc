@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/file.h"
+#include "base/free_space.h"
 #include "base/json_fields.h"
 #include "base/posix_file.h"
 #include "model/gguf_checkpoint.h"
@@ -24,6 +25,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kManifestName = "seqsplit-download.sha256";
 constexpr size_t kMaxListingByteCount = 16 << 20;
 constexpr int kMaxListingPageCount = 100;
+constexpr std::chrono::milliseconds kLockPollInterval(100);
 
 struct RemoteFile {
   std::string name;
@@ -60,6 +62,11 @@ class ModelDownload {
     ProgressBar progress("Downloading " + repository_, total_byte_count);
     SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory));
     RemoveOtherFiles(directory, files);
+    uint64_t missing_byte_count = 0;
+    for (const RemoteFile& file : files) {
+      missing_byte_count += CountMissingBytes(directory / file.name, file.byte_count);
+    }
+    SEQSPLIT_RETURN_IF_ERROR(CheckFreeSpace(directory, missing_byte_count));
 
     std::vector<ModelFile> verified_files;
     for (const RemoteFile& file : files) {
@@ -159,6 +166,7 @@ class ModelDownload {
                          remote.name, remote.byte_count);
       }
       progress.Update(finished_byte_count_ + offset + bytes.size());
+      SEQSPLIT_RETURN_IF_ERROR(CheckFreeSpace(file.GetPath().parent_path(), bytes.size()));
       return file.WriteAt(offset, bytes);
     };
     SEQSPLIT_RETURN_IF_ERROR(GetHubResource(
@@ -226,12 +234,18 @@ Result<fs::path> FetchHubModel(const std::string& name, const fs::path& models_d
                             PosixFile::Open(directory.string() + "@lock", O_RDWR | O_CREAT));
   if (!lock.TryLock()) {
     spdlog::info("Waiting for another process to download {}", name);
-    SEQSPLIT_RETURN_IF_ERROR(lock.Lock());
+    while (!lock.TryLock()) {
+      SEQSPLIT_RETURN_IF_ERROR(WaitUnlessStopped(settings, kLockPollInterval));
+    }
   }
   if (PathExists(directory)) return model_path;
 
   const Status status =
       ModelDownload(repository, gguf_name, settings).Run(partial_directory, validate_config);
+  if (!status && status.error().code == ErrorCode::kIoFailure) {
+    std::error_code ignored;  // After any other failure, a later attempt continues the files.
+    fs::remove_all(partial_directory, ignored);
+  }
   if (!status && status.error().code == ErrorCode::kPermissionDenied) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "{}; check the name, or set HF_TOKEN for a gated or private model",
@@ -261,6 +275,7 @@ Result<fs::path> ResolveModelPath(const std::string& name_or_path, const LoadOpt
   }
   HubSettings settings = ReadHubSettings();
   settings.allows_download &= options.allows_download;
+  settings.stop = options.stop;
   return FetchHubModel(name_or_path, GetCacheDirectory(options) / "models", settings,
                        validate_config);
 }
@@ -277,21 +292,45 @@ Status WriteManifest(std::span<const ModelFile> files) {
   return WriteFileAtomically(files.front().path.parent_path() / kManifestName, manifest);
 }
 
+Result<std::vector<ModelFile>> ReadManifest(const fs::path& directory) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string manifest, ReadFile(directory / kManifestName));
+  constexpr size_t kHashSize = 64;
+  constexpr size_t kNameOffset = kHashSize + 2;
+  std::vector<ModelFile> files;
+  for (std::string_view lines = manifest; lines.size() > kNameOffset;) {
+    const std::string_view line = lines.substr(0, lines.find('\n'));
+    lines.remove_prefix(std::min(line.size() + 1, lines.size()));
+    const fs::path name = line.substr(std::min(kNameOffset, line.size()));
+    files.push_back(
+        {.path = directory / name.filename(), .sha256 = std::string(line.substr(0, kHashSize))});
+  }
+  return files;
+}
+
+void DeleteManifestFiles(const fs::path& directory) {
+  const Result<std::vector<ModelFile>> files = ReadManifest(directory);
+  if (!files) return;
+  std::error_code ignored;
+  for (const ModelFile& file : *files) fs::remove(file.path, ignored);
+  fs::remove(directory / kManifestName, ignored);
+  fs::remove(directory, ignored);
+}
+
+uint64_t CountMissingBytes(const fs::path& path, uint64_t byte_count) {
+  std::error_code error;
+  const uint64_t stored_byte_count = fs::file_size(path, error);
+  return error ? byte_count : byte_count - std::min(stored_byte_count, byte_count);
+}
+
 Status CheckDownloadedFiles(std::span<const ModelFile> files) {
   if (files.empty()) return {};
   const fs::path directory = files.front().path.parent_path();
-  const Result<std::string> manifest = ReadFile(directory / kManifestName);
-  if (!manifest) return {};
-  constexpr size_t kNameOffset = 66;
-  for (std::string_view lines = *manifest; lines.size() > kNameOffset;) {
-    const std::string_view line = lines.substr(0, lines.find('\n'));
-    lines.remove_prefix(std::min(line.size() + 1, lines.size()));
-    const std::string_view name = line.substr(std::min(kNameOffset, line.size()));
-    const auto file = std::ranges::find(files, directory / name, &ModelFile::path);
-    if (file == files.end() ? !PathExists(directory / name) : !line.starts_with(file->sha256)) {
+  for (const ModelFile& expected : ReadManifest(directory).value_or(std::vector<ModelFile>())) {
+    const auto file = std::ranges::find(files, expected.path, &ModelFile::path);
+    if (file == files.end() ? !PathExists(expected.path) : file->sha256 != expected.sha256) {
       return MakeError(ErrorCode::kDataCorrupt,
                        "{} has changed since it was downloaded; remove {} to download it again",
-                       name, directory.string());
+                       expected.path.filename().string(), directory.string());
     }
   }
   return {};

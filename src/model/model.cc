@@ -69,6 +69,11 @@ class ModelLoader {
     return checkpoint_.config.shape;
   }
 
+  Result<std::vector<ModelFile>> ListFiles() {
+    SEQSPLIT_RETURN_IF_ERROR(ReadShape());
+    return hashed_.files;
+  }
+
   Result<std::shared_ptr<const Model>> Load() {
     SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape, ReadShape());
     SEQSPLIT_ASSIGN_OR_RETURN(Tokenizer tokenizer, Tokenizer::Create(checkpoint_.tokenizer_data));
@@ -162,6 +167,11 @@ Result<std::shared_ptr<const Model>> LoadModel(const std::string& name_or_path,
 
 Result<ModelShape> ReadModelShape(const std::string& name_or_path, const LoadOptions& options) {
   return AddModelName(name_or_path, ModelLoader(name_or_path, options).ReadShape());
+}
+
+Result<std::vector<ModelFile>> ListModelFiles(const std::string& name_or_path,
+                                              const LoadOptions& options) {
+  return AddModelName(name_or_path, ModelLoader(name_or_path, options).ListFiles());
 }
 
 Result<int64_t> CountWeightBytes(const std::string& name_or_path, const LoadOptions& options) {

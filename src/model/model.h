@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -118,6 +119,7 @@ struct LoadOptions {
   // Holds downloads and converted weights. Empty selects GetDefaultCacheDirectory().
   std::filesystem::path cache_directory;
   bool allows_download = true;  // If false, a name that is not in the cache fails with kNotFound.
+  std::stop_token stop;         // A request to stop makes a download fail.
 };
 
 // Loads one of:
@@ -133,6 +135,10 @@ Result<std::shared_ptr<const Model>> LoadModel(const std::string& name_or_path,
 // Returns the config.shape that LoadModel would, without converting or holding the weights. It
 // downloads the model as LoadModel does.
 Result<ModelShape> ReadModelShape(const std::string& name_or_path, const LoadOptions& options = {});
+
+// Returns the Model::files that LoadModel would, without converting or holding the weights.
+Result<std::vector<ModelFile>> ListModelFiles(const std::string& name_or_path,
+                                              const LoadOptions& options = {});
 
 // Returns the size of the weights in memory, without reading them. It downloads the model too.
 Result<int64_t> CountWeightBytes(const std::string& name_or_path, const LoadOptions& options = {});

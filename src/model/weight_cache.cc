@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/free_space.h"
 #include "base/integer_math.h"
 #include "base/posix_file.h"
 
@@ -83,10 +84,7 @@ Status WriteWeightCache(ThreadPool& pool, const fs::path& path,
   // The partial file of a killed process must not count against the free space.
   const fs::path partial_path = path.string() + ".partial";
   fs::remove(partial_path, ignored);
-  if (fs::space(directory, ignored).available < weights.size() + kReservedByteCount) {
-    return MakeError(ErrorCode::kIoFailure, "{} has too little free space for {:.1f} GB",
-                     directory.string(), weights.size() / 1e9);
-  }
+  SEQSPLIT_RETURN_IF_ERROR(CheckFreeSpace(directory, weights.size(), kReservedByteCount));
 
   SEQSPLIT_ASSIGN_OR_RETURN(const PosixFile file,
                             PosixFile::Open(partial_path, O_WRONLY | O_CREAT | O_TRUNC));

@@ -11,6 +11,7 @@
 
 #include "base/crypto.h"
 #include "base/file.h"
+#include "base/free_space.h"
 #include "cluster/spans/span_cache.h"
 #include "cluster/spans/span_identity.h"
 #include "store/uncached_file.h"
@@ -22,7 +23,6 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kFormatId = 0x316e'6170'7371'6573;  // "seqspan1"
 constexpr size_t kBurstByteCount = size_t{1} << 20;
-constexpr int64_t kMinFreeByteCount = int64_t{1} << 30;
 
 // The last bytes of a file. A serialized wire::SpanFileTrailer precedes it.
 struct Footer {
@@ -138,11 +138,7 @@ std::vector<wire::SpanFileMetadata> SpanStore::ListSpans() const {
 Status SpanStore::WriteSpan(const WriteSpanFile& command) const {
   std::error_code ignored_error;  // Creating the file reports the cause.
   fs::create_directory(directory_, ignored_error);
-  const uintmax_t free_byte_count = fs::space(directory_, ignored_error).available;
-  if (std::cmp_less(free_byte_count, kMinFreeByteCount + command.metadata.byte_count())) {
-    return MakeError(ErrorCode::kIoFailure, "{} has {} MB free, and {} MB are left for records",
-                     directory_.string(), free_byte_count >> 20, kMinFreeByteCount >> 20);
-  }
+  SEQSPLIT_RETURN_IF_ERROR(CheckFreeSpace(directory_, command.metadata.byte_count()));
   const fs::path path = GetPath(command.name);
   SEQSPLIT_ASSIGN_OR_RETURN(const UncachedFile file,
                             UncachedFile::Open(path, O_WRONLY | O_CREAT | O_EXCL));

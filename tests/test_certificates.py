@@ -58,3 +58,15 @@ def test_certificate_from_a_clock_that_was_ahead_is_reissued(create_machine, tmp
     wait_until(lambda: "not yet valid" in run_seqsplit(*status, check=False).stderr)
     offset_file.write_text("+0")
     wait_until_trusted(machine, machine.directory / "data/ca.crt")
+
+
+def test_only_the_latest_authority_signs(create_machine):
+    first, second = create_machine("first"), create_machine("second")
+    output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
+    first.start_node()
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    run_seqsplit("create-ca", *second.config, "--replace")
+    (first.directory / "data/https.crt").unlink()
+    second.start_node()
+    wait_until_trusted(first, second.directory / "data/ca.crt")
+    assert not (first.directory / "data/ca.key").exists()

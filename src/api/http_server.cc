@@ -86,6 +86,7 @@ class AsioHttpServer final : public HttpServer {
   }
 
   uint16_t GetPort() const override { return port_; }
+  bool HasOpenRequest() const override { return services_.open_request_token.use_count() > 1; }
 
  private:
   Awaitable<void> AcceptConnections(tcp::acceptor acceptor) {

@@ -87,6 +87,9 @@ class HttpServer {
   virtual ~HttpServer() = default;
 
   virtual uint16_t GetPort() const = 0;
+
+  // True while a user's POST request, such as a file conversion, is being read or handled.
+  virtual bool HasOpenRequest() const = 0;
 };
 
 }  // namespace seqsplit

@@ -31,6 +31,8 @@ struct ApiServices {
   ApiMetrics metrics;
   VocabularyArchive vocabularies{settings.vocabulary_directory, tokenizer};
   std::atomic<bool> is_initial_key_registered = false;
+  // Each request that a drain waits for holds a copy.
+  const std::shared_ptr<int> open_request_token = std::make_shared<int>();
   ConversationTimes conversation_times;
   SchemaTrials schema_trials{settings.schema_trial_command};
   SharedQuota body_quota{"bytes of large request bodies", size_t{256} << 20, size_t{64} << 20};

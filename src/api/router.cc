@@ -181,6 +181,8 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context) {
     max_body_bytes = route.max_body_bytes != 0 ? route.max_body_bytes
                                                : services_.settings.limits.max_json_body_bytes;
   }
+  const bool delays_drain = route.access == Access::kUser && route.method == "POST";
+  const auto open_request_token = delays_drain ? services_.open_request_token : nullptr;
   const ApiStatus body_status = co_await ReadBody(context, max_body_bytes);
   if (!body_status) co_return std::unexpected(body_status.error());
   if (!context.body.empty()) {

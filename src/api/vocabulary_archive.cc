@@ -1,10 +1,9 @@
 #include "api/vocabulary_archive.h"
 
-#include "base/bytes.h"
-#include "base/crypto.h"
 #include "base/file.h"
 #include "base/json_fields.h"
 #include "tokenizer/byte_alphabet.h"
+#include "tokenizer/vocabulary_id.h"
 
 namespace seqsplit {
 namespace {
@@ -12,7 +11,6 @@ namespace {
 using nlohmann::json;
 
 constexpr int kFileVersion = 1;
-constexpr size_t kIdBytes = 16;
 
 std::string SerializeVocabulary(const Tokenizer& tokenizer) {
   json tokens = json::array();
@@ -26,10 +24,6 @@ std::string SerializeVocabulary(const Tokenizer& tokenizer) {
               {"control_ids", std::move(control_ids)},
               {"end_of_sequence_ids", tokenizer.GetEndOfSequenceTokens()}}
       .dump();
-}
-
-std::string ComputeVocabularyId(std::string_view file) {
-  return EncodeHex(ComputeSha256(file).substr(0, kIdBytes));
 }
 
 }  // namespace
@@ -57,7 +51,7 @@ ApiResult<Tokenizer> VocabularyArchive::FindDecoder(const std::string& vocabular
   if (!decoder) {
     return MakeApiError(409, "vocabulary_missing",
                         "The response is from an earlier model, whose vocabulary this node lacks. "
-                        "Read it through a node that served that model.");
+                        "It copies it from any running node that has it.");
   }
   return decoders_.emplace(vocabulary_id, *decoder).first->second;
 }

@@ -10,8 +10,9 @@
 
 namespace seqsplit {
 
-// The vocabulary of each model that this node has served. A record holds token IDs, so it needs its
-// own model's vocabulary to stay readable after the model is changed. Thread-safe.
+// The vocabulary of each model that the cluster has served. A record holds token IDs, so it needs
+// its own model's vocabulary to stay readable after the model is changed. VocabularyExchange copies
+// the files between the nodes. Thread-safe.
 class VocabularyArchive {
  public:
   // With an empty `directory`, the archive has only the vocabulary of `tokenizer`.

@@ -54,7 +54,7 @@ Result<HttpServerSettings> BuildHttpSettings(const NodeOptions& options) {
   const HostPort address = *ParseHostPort(options.http_listen_address);
   http.listen_address = address.host;
   http.port = address.port;
-  http.vocabulary_directory = options.settings.data_directory / "vocabularies";
+  http.vocabulary_directory = options.settings.GetVocabularyDirectory();
   http.schema_trial_command = {std::string("/proc/self/exe"), kSchemaTrialName};
   if (options.UsesHttps()) {
     const CertificateFiles files(options.settings.data_directory);
@@ -94,7 +94,7 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
       const std::unique_ptr<HttpServer> server,
       HttpServer::Start(http, node->GetService(), node->GetModel().tokenizer));
   spdlog::info("serving at {}", options.GetUrl());
-  return node->Run();
+  return node->Run([&] { return server->HasOpenRequest(); });
 }
 
 void ConfigureProcess(const NodeOptions& options) {

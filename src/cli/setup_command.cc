@@ -282,8 +282,8 @@ CommandAction DefineCreateAuthority(CLI::App& parser) {
     SEQSPLIT_ASSIGN_OR_RETURN(NodeSettings settings, options.BuildSettings());
     std::ranges::copy(*names, std::back_inserter(settings.authority_names));
     SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(settings));
-    fmt::print("Created {}. Import it into the browsers, and delete {} on each other node.\n",
-               files.authority_certificate.string(), files.server_certificate.string());
+    fmt::print("Created {}. Import it into the browsers: every node changes to it.\n",
+               files.authority_certificate.string());
     return TransferToServiceUser(options);
   };
 }

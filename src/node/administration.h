@@ -14,6 +14,7 @@ namespace seqsplit {
 
 inline constexpr std::string_view kDrainKeyPrefix = "drained/";
 inline constexpr std::string_view kModelChangeKey = "cluster/model";
+inline constexpr std::string_view kAcceptedModelKey = "cluster/accepted_model";
 inline constexpr std::string_view kModelDryRunKey = "cluster/dry_run_model";
 
 // Returns 256 random bits in hexadecimal.

@@ -6,9 +6,11 @@
 #include <thread>
 
 #include "base/file.h"
+#include "model/hub_download.h"
 #include "net/certificate.h"
 #include "node/https_certificate.h"
 #include "node/model_check.h"
+#include "node/model_copies.h"
 #include "node/model_updater.h"
 
 namespace seqsplit {
@@ -93,15 +95,15 @@ bool LoadTrialModel(const NodeSettings& settings, StateFile& state_file, NodeAss
                             "node {} crashed or was stopped while it loaded {}; check its memory",
                             settings.node_id, trial.identity().name());
   if (!trial.is_started()) {
-    state_file.UpdateState(
+    status = state_file.CommitState(
         [](wire::NodeState& state) { state.mutable_model_trial()->set_is_started(true); });
     spdlog::info("loading the new model {}", trial.identity().name());
-    status = LoadChosenModel(settings, {trial.identity(), trial.location()}, assets);
+    if (status) status = LoadChosenModel(settings, {trial.identity(), trial.location()}, assets);
     if (status) status = AnswerSampleConversation(*assets.model, settings.thread_count);
     if (status) return true;
   }
   assets.model.reset();
-  SaveModelFailure(state_file, trial.identity().change_id(), status.error());
+  SaveModelFailure(state_file, trial, status.error());
   return false;
 }
 
@@ -123,6 +125,16 @@ Status LoadConfiguredModel(const NodeSettings& settings, StateFile& state_file,
   return {};
 }
 
+// A copy of release 0.2.0 or earlier has no manifest.
+void AddMissingManifest(const NodeSettings& settings, const NodeAssets& assets) {
+  const LocatedModel& model = assets.located_model;
+  const auto directory = GetModelCopyDirectory(settings, model.identity.model_hash());
+  if (model.location != model.identity.name() && model.location.starts_with(directory.string()) &&
+      !ReadManifest(directory)) {
+    std::ignore = WriteManifest(assets.model->files);  // The next start tries again.
+  }
+}
+
 Status PrepareModel(const NodeSettings& settings, StateFile& state_file, NodeAssets& assets) {
   const wire::NodeState state = state_file.GetState();
   // The cluster's choice outlasts the configured model, until the configuration is edited.
@@ -130,6 +142,7 @@ Status PrepareModel(const NodeSettings& settings, StateFile& state_file, NodeAss
                                (settings.model.empty() || !state.model().change_id().empty());
   if (follows_cluster) {
     Status status = LoadChosenModel(settings, {state.model(), state.model_location()}, assets);
+    if (status) AddMissingManifest(settings, assets);
     if (status || !HasPeers(settings, state)) return status;
     spdlog::error("the model is copied from the peers again: {}", status.error().message);
   } else if (!settings.model.empty() || !HasPeers(settings, state)) {
@@ -139,11 +152,11 @@ Status PrepareModel(const NodeSettings& settings, StateFile& state_file, NodeAss
   LocatedModel model;
   SEQSPLIT_RETURN_IF_ERROR(
       RunWithPeers(settings, state, assets.private_key, [&](PeerClient& client) -> Status {
-        SEQSPLIT_ASSIGN_OR_RETURN(model, CopyModelFromPeers(client, settings, "", {}));
+        SEQSPLIT_ASSIGN_OR_RETURN(model, CopyModelFromPeers(client, settings, std::nullopt, {}));
         SaveModelChoice(state_file, settings, model);
         return {};
       }));
-  DeleteOtherModelCopies(settings, model.identity.model_hash());
+  DeleteUnusedModelCopies(settings, std::array{model.location, settings.model});
   return LoadChosenModel(settings, model, assets);
 }
 
@@ -163,11 +176,14 @@ Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& st
   return assets;
 }
 
-void CommitModelTrial(const NodeSettings& settings, StateFile& state_file) {
+Status CommitModelTrial(const NodeSettings& settings, StateFile& state_file) {
   const wire::ModelTrial trial = state_file.GetState().model_trial();
-  if (!trial.is_started() || !trial.failure().empty()) return;
-  SaveModelChoice(state_file, settings, {trial.identity(), trial.location()});
-  DeleteOtherModelCopies(settings, trial.identity().model_hash());
+  if (!trial.is_started() || !trial.failure().empty()) return {};
+  SEQSPLIT_RETURN_IF_ERROR(state_file.CommitState([&](wire::NodeState& state) {
+    SetModelChoice(state, settings, {trial.identity(), trial.location()});
+  }));
+  DeleteUnusedModelCopies(settings, std::array{trial.location(), settings.model});
+  return {};
 }
 
 Result<wire::MemberList> QuerySeed(const NodeSettings& settings) {

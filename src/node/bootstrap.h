@@ -22,8 +22,9 @@ struct NodeAssets {
 Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& state_file);
 
 // Makes the model of a pending change the one that this node loads from now on. If the process ends
-// between PrepareNodeAssets and this call, the next start returns to the previous model.
-void CommitModelTrial(const NodeSettings& settings, StateFile& state_file);
+// between PrepareNodeAssets and this call, or the call fails, the next start returns to the
+// previous model.
+Status CommitModelTrial(const NodeSettings& settings, StateFile& state_file);
 
 // Returns the members that a seed knows. Fails with kUnauthenticated unless a seed and this node
 // accept each other, and with kUnavailable if no seed answers within a few seconds.

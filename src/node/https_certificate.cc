@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <sstream>
+
 #include "base/crypto.h"
 #include "base/file.h"
 #include "net/certificate.h"
@@ -25,11 +27,49 @@ Result<wire::CertificateRequest> BuildRequest(const NodeSettings& settings) {
   return request;
 }
 
+std::string HashAuthority(const std::string& certificate) {
+  return EncodeHex(ComputeSha256(certificate)) + "\n";
+}
+
+bool IsReplaced(const CertificateFiles& files, const std::string& authority_certificate) {
+  return ReadFile(files.replaced_authorities)
+      .value_or("")
+      .contains(HashAuthority(authority_certificate));
+}
+
+// Adds `hashes` to the file of replaced CAs. Returns whether one of them was new.
+Result<bool> AddReplacedAuthorities(const CertificateFiles& files, const std::string& hashes) {
+  const std::string stored = ReadFile(files.replaced_authorities).value_or("");
+  std::string merged = stored;
+  std::istringstream lines(hashes);
+  for (std::string hash; std::getline(lines, hash);) {
+    if (!merged.contains(hash + "\n")) merged += hash + "\n";
+  }
+  if (merged == stored) return false;
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.replaced_authorities, merged));
+  return true;
+}
+
+void SendReplacedAuthorities(PeerNetwork& network, const CertificateFiles& files,
+                             const NodeId& peer) {
+  const Result<std::string> hashes = ReadFile(files.replaced_authorities);
+  if (!hashes) return;
+  wire::PeerMessage message;
+  message.mutable_replaced_authorities()->set_hashes(*hashes);
+  network.Send(peer, Channel::kControl, message);
+}
+
+// Deletes the CA's key if that CA has been replaced.
 Result<wire::CertificateReply> AnswerRequest(const CertificateFiles& files,
                                              const wire::CertificateRequest& request) {
   KeyedCertificate authority;
   SEQSPLIT_ASSIGN_OR_RETURN(authority.private_key, ReadFile(files.authority_key));
   SEQSPLIT_ASSIGN_OR_RETURN(authority.certificate, ReadFile(files.authority_certificate));
+  if (IsReplaced(files, authority.certificate)) {
+    std::error_code ignored;
+    std::filesystem::remove(files.authority_key, ignored);
+    return MakeError(ErrorCode::kNotFound, "another node's CA has replaced this node's");
+  }
   wire::CertificateReply reply;
   reply.set_authority_certificate(authority.certificate);
   SEQSPLIT_ASSIGN_OR_RETURN(
@@ -43,18 +83,23 @@ bool IsUsableHere(const NodeSettings& settings, const std::string& certificate,
                   const std::string& authority_certificate) {
   std::vector<std::string> hosts = settings.certificate_hosts;
   std::erase_if(hosts, std::not_fn(std::bind_front(IsHostPermitted, authority_certificate)));
-  const Result<std::string> key = ReadFile(CertificateFiles(settings.data_directory).server_key);
-  return IsIssuedBy(certificate, authority_certificate) &&
+  const CertificateFiles files(settings.data_directory);
+  const Result<std::string> key = ReadFile(files.server_key);
+  return !IsReplaced(files, authority_certificate) &&
+         IsIssuedBy(certificate, authority_certificate) &&
          IsCertificateUsable({certificate, key.value_or("")}, hosts, kRenewalPeriod);
 }
 
 Status StoreReply(const NodeSettings& settings, const wire::CertificateReply& reply) {
+  const CertificateFiles files(settings.data_directory);
+  if (IsReplaced(files, reply.authority_certificate())) {
+    return MakeError(ErrorCode::kConflict, "the new HTTPS certificate is from a replaced CA");
+  }
   if (!IsUsableHere(settings, reply.certificate(), reply.authority_certificate())) {
     return MakeError(ErrorCode::kConflict,
                      "the new HTTPS certificate is not valid now: correct the clock of this "
                      "machine or of the one with ca.key");
   }
-  const CertificateFiles files(settings.data_directory);
   SEQSPLIT_RETURN_IF_ERROR(
       WriteFileAtomically(files.authority_certificate, reply.authority_certificate()));
   return WriteFileAtomically(files.server_certificate, reply.certificate());
@@ -65,6 +110,7 @@ Status StoreReply(const NodeSettings& settings, const wire::CertificateReply& re
 CertificateFiles::CertificateFiles(const std::filesystem::path& data_directory)
     : authority_certificate(data_directory / "ca.crt"),
       authority_key(data_directory / "ca.key"),
+      replaced_authorities(data_directory / "ca.replaced"),
       server_certificate(data_directory / "https.crt"),
       server_key(data_directory / "https.key") {}
 
@@ -77,8 +123,13 @@ Status CreateAuthority(const NodeSettings& settings) {
       const std::string certificate,
       CreateAuthorityCertificate(key, "seqsplit cluster " + EncodeHex(GenerateRandomBytes(4)),
                                  names));
+  const Result<std::string> replaced_certificate = ReadFile(files.authority_certificate);
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_certificate, certificate));
-  return WriteFileAtomically(files.authority_key, key);
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_key, key));
+  if (replaced_certificate) {
+    SEQSPLIT_RETURN_IF_ERROR(AddReplacedAuthorities(files, HashAuthority(*replaced_certificate)));
+  }
+  return {};
 }
 
 bool IsCertificateDue(const NodeSettings& settings) {
@@ -135,14 +186,10 @@ std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings&
   const auto report_outcome = [on_renewal](const Status& status) {
     status ? on_renewal() : spdlog::error("{}", status.error().message);
   };
-  network.SubscribeToMessages([&settings, report_outcome](const NodeId&,
-                                                          const wire::PeerMessage& message,
-                                                          const SharedBytes&) {
-    if (message.has_certificate_reply()) {
-      report_outcome(StoreReply(settings, message.certificate_reply()));
-    }
-  });
-  return [&network, &settings, report_outcome] {
+  const CertificateFiles files(settings.data_directory);
+  const auto renew_certificate = [&network, &settings, files, report_outcome] {
+    const std::vector<NodeId> peers = network.GetTransport().ListConnectedPeers();
+    for (const NodeId& peer : peers) SendReplacedAuthorities(network, files, peer);
     if (!IsCertificateDue(settings)) return;
     const Status status = IssueOwnCertificate(settings);
     if (status || status.error().code != ErrorCode::kNotFound) return report_outcome(status);
@@ -150,10 +197,24 @@ std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings&
     if (!request) return report_outcome(std::unexpected(request.error()));
     wire::PeerMessage message;
     *message.mutable_certificate_request() = *request;
-    for (const NodeId& peer : network.GetTransport().ListConnectedPeers()) {
-      network.Send(peer, Channel::kControl, message);
-    }
+    for (const NodeId& peer : peers) network.Send(peer, Channel::kControl, message);
   };
+  network.SubscribeToEvents([&network, files](const NodeId& peer, PeerEvent event) {
+    if (event == PeerEvent::kConnected) SendReplacedAuthorities(network, files, peer);
+  });
+  network.SubscribeToMessages(
+      [&settings, files, report_outcome, renew_certificate](
+          const NodeId&, const wire::PeerMessage& message, const SharedBytes&) {
+        if (message.has_certificate_reply()) {
+          report_outcome(StoreReply(settings, message.certificate_reply()));
+        }
+        if (!message.has_replaced_authorities()) return;
+        const Result<bool> is_new =
+            AddReplacedAuthorities(files, message.replaced_authorities().hashes());
+        if (!is_new) return report_outcome(std::unexpected(is_new.error()));
+        if (*is_new) renew_certificate();
+      });
+  return renew_certificate;
 }
 
 void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory) {

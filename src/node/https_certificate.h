@@ -15,6 +15,7 @@ struct CertificateFiles {
 
   std::filesystem::path authority_certificate;
   std::filesystem::path authority_key;
+  std::filesystem::path replaced_authorities;  // See wire::ReplacedAuthorities.
   std::filesystem::path server_certificate;
   std::filesystem::path server_key;
 };
@@ -23,8 +24,8 @@ struct CertificateFiles {
 // this node's URL and `settings.authority_names`.
 Status CreateAuthority(const NodeSettings& settings);
 
-// True if the node needs a certificate, and its own is absent, lacks a host, is not yet valid or
-// expires soon.
+// True if the node needs a certificate, and its own is absent, lacks a host, is not yet valid,
+// expires soon or is from a replaced CA.
 bool IsCertificateDue(const NodeSettings& settings);
 
 // Fails with kInvalidArgument, and the remedies, if the cluster CA cannot sign for this node's URL.
@@ -39,7 +40,8 @@ Status IssueOwnCertificate(const NodeSettings& settings);
 Status RequestCertificate(PeerClient& client, const NodeSettings& settings);
 
 // Returns a task for the event loop, which replaces this node's certificate if it is due, without
-// blocking. `on_renewal` runs once a new one is stored. `settings` must outlive the network.
+// blocking, and tells the peers which CAs were replaced. `on_renewal` runs once a new one is
+// stored. `settings` must outlive the network.
 std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings& settings,
                                        const std::function<void()>& on_renewal);
 

@@ -7,10 +7,11 @@
 #include <map>
 
 #include "base/crypto.h"
+#include "base/free_space.h"
 #include "model/hub_download.h"
 #include "model/progress_bar.h"
+#include "node/model_copies.h"
 #include "node/model_server.h"
-#include "node/state_file.h"
 
 namespace seqsplit {
 namespace {
@@ -24,10 +25,6 @@ constexpr std::chrono::seconds kWarningInterval(30);
 constexpr int kEagerQueryCount = 30;
 constexpr uint64_t kLargeFileBytes = 20'000'000;
 constexpr uint64_t kWindowBytes = 8 * kModelBlockBytes;
-
-fs::path GetModelsDirectory(const NodeSettings& settings) {
-  return settings.data_directory / "models";
-}
 
 // Discards the replies that arrive meanwhile.
 void WaitBeforeRetry(PeerClient& client, std::chrono::seconds delay, const std::stop_token& stop) {
@@ -77,6 +74,7 @@ Status AppendBlocks(PeerClient& client, const NodeId& peer, const wire::ModelFil
     if (!reply->attachment) {
       return MakeError(ErrorCode::kUnavailable, "node {} cannot read {}", peer, file.name());
     }
+    SEQSPLIT_RETURN_IF_ERROR(CheckFreeSpace(path.parent_path(), reply->attachment->size()));
     output << *reply->attachment;
     hash.Update(*reply->attachment);
     offset += reply->attachment->size();
@@ -113,59 +111,64 @@ Status CopyFile(PeerClient& client, const NodeId& peer, const wire::ModelFileDes
   return MakeError(ErrorCode::kDataCorrupt, "node {} sent a corrupt {}", peer, file.name());
 }
 
-Status CheckModelHash(const NodeSettings& settings, const LocatedModel& model) {
-  LoadOptions options = BuildLoadOptions(settings, model.identity.weight_bit_count());
+using FileDescriptions = google::protobuf::RepeatedPtrField<wire::ModelFileDescription>;
+
+// A copy that cannot be written is deleted. One that is interrupted stays, to be continued.
+Status CopyFiles(PeerClient& client, const NodeId& peer, const FileDescriptions& descriptions,
+                 const fs::path& directory, const std::stop_token& stop) {
+  if (descriptions.empty() ||
+      !std::ranges::all_of(descriptions, IsPlainFileName, &wire::ModelFileDescription::name)) {
+    return MakeError(ErrorCode::kDataCorrupt, "node {} offers an invalid list of files", peer);
+  }
+  std::vector<ModelFile> files;
+  for (const wire::ModelFileDescription& file : descriptions) {
+    files.push_back({directory / file.name(), file.byte_count(), file.sha256()});
+  }
+  Status status = PrepareCopyDirectory(files);
+  for (int index = 0; index < descriptions.size() && status; ++index) {
+    status = CopyFile(client, peer, descriptions[index], files[index].path, stop);
+  }
+  if (!status && status.error().code == ErrorCode::kIoFailure) DeleteManifestFiles(directory);
+  return status;
+}
+
+// The model hash omits the sampling defaults, so the files are compared too.
+Status CheckOfferedModel(const NodeSettings& settings, const std::string& location,
+                         const wire::ModelOffer& offer) {
+  LoadOptions options = BuildLoadOptions(settings, offer.identity().weight_bit_count());
   options.allows_download = false;
-  SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape, ReadModelShape(model.location, options));
-  if (shape.model_hash == model.identity.model_hash()) return {};
-  return MakeError(ErrorCode::kDataCorrupt, "{} has the model hash {}, but {} was expected",
-                   model.location, shape.model_hash, model.identity.model_hash());
+  SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape, ReadModelShape(location, options));
+  if (shape.model_hash != offer.identity().model_hash()) {
+    return MakeError(ErrorCode::kDataCorrupt, "{} has the model hash {}, but {} was expected",
+                     location, shape.model_hash, offer.identity().model_hash());
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<ModelFile> files, ListModelFiles(location, options));
+  if (std::ranges::equal(files, offer.files(), {}, &ModelFile::sha256,
+                         &wire::ModelFileDescription::sha256)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kDataCorrupt, "{} has other files than the offered model", location);
 }
 
 Result<LocatedModel> CopyOfferedModel(PeerClient& client, const NodeSettings& settings,
                                       const NodeId& peer, const wire::ModelOffer& offer,
                                       const std::stop_token& stop) {
   LocatedModel model{offer.identity(), offer.identity().name()};
-  if (CheckModelHash(settings, model)) return model;
-  if (!IsPlainFileName(offer.identity().model_hash()) ||
-      !std::ranges::all_of(offer.files(), IsPlainFileName, &wire::ModelFileDescription::name)) {
-    return MakeError(ErrorCode::kDataCorrupt, "node {} offers an invalid file name", peer);
+  if (CheckOfferedModel(settings, model.location, offer)) return model;
+  if (!IsModelHash(offer.identity().model_hash())) {
+    return MakeError(ErrorCode::kDataCorrupt, "node {} offers an invalid model hash", peer);
   }
-  const fs::path directory = GetModelsDirectory(settings) / offer.identity().model_hash();
-  SEQSPLIT_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-  for (const wire::ModelFileDescription& file : offer.files()) {
-    SEQSPLIT_RETURN_IF_ERROR(CopyFile(client, peer, file, directory / file.name(), stop));
-  }
-  const bool is_gguf = offer.files_size() > 0 && offer.files(0).name().ends_with(".gguf");
+  const fs::path directory = GetModelCopyDirectory(settings, offer.identity().model_hash());
+  SEQSPLIT_RETURN_IF_ERROR(CopyFiles(client, peer, offer.files(), directory, stop));
+  // A GGUF file can have any name.
+  const bool is_gguf =
+      std::ranges::count(offer.files(), "config.json", &wire::ModelFileDescription::name) == 0;
   model.location = is_gguf ? directory / offer.files(0).name() : directory;
-  SEQSPLIT_RETURN_IF_ERROR(CheckModelHash(settings, model));
+  SEQSPLIT_RETURN_IF_ERROR(CheckOfferedModel(settings, model.location, offer));
   return model;
 }
 
-Status CopyOfferedEncoder(PeerClient& client, const NodeId& peer, const wire::EncoderOffer& offer,
-                          const fs::path& directory, const std::stop_token& stop) {
-  SEQSPLIT_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-  std::vector<ModelFile> files;
-  for (const wire::ModelFileDescription& file : offer.files()) {
-    files.push_back(
-        {directory / fs::path(file.name()).filename(), file.byte_count(), file.sha256()});
-  }
-  // The hashes come first, so that an incomplete copy never loads.
-  SEQSPLIT_RETURN_IF_ERROR(WriteManifest(files));
-  for (int index = 0; index < offer.files_size(); ++index) {
-    SEQSPLIT_RETURN_IF_ERROR(CopyFile(client, peer, offer.files(index), files[index].path, stop));
-  }
-  return {};
-}
-
 }  // namespace
-
-void DeleteOtherModelCopies(const NodeSettings& settings, const std::string& model_hash) {
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(GetModelsDirectory(settings), ignored)) {
-    if (entry.path().filename() != model_hash) fs::remove_all(entry.path(), ignored);
-  }
-}
 
 LoadOptions BuildLoadOptions(const NodeSettings& settings, int weight_bit_count) {
   return {.weight_bit_count = weight_bit_count,
@@ -189,7 +192,8 @@ std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std:
 }
 
 Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& settings,
-                                        const std::string& change_id, const std::stop_token& stop) {
+                                        const std::optional<std::string>& change_id,
+                                        const std::stop_token& stop) {
   std::map<NodeId, int> failure_counts;
   int empty_query_count = 0;
   auto warning_time = steady_clock::now();
@@ -197,7 +201,7 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
     std::vector<PeerClient::Reply> replies = CollectModelOffers(client, stop);
     SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
     std::erase_if(replies, [&](const auto& reply) {
-      return !change_id.empty() && reply.message.model_offer().identity().change_id() != change_id;
+      return change_id && reply.message.model_offer().identity().change_id() != *change_id;
     });
     if (replies.empty()) {
       if (steady_clock::now() - warning_time > kWarningInterval) {
@@ -233,8 +237,8 @@ Status CopyEncoderFromPeers(PeerClient& client, const fs::path& directory,
     for (const PeerClient::Reply& reply : client.QueryPeers(request, kOfferPeriod, stop)) {
       if (reply.message.encoder_offer().files().empty()) continue;
       status =
-          CopyOfferedEncoder(client, reply.sender, reply.message.encoder_offer(), directory, stop);
-      if (status) return status;
+          CopyFiles(client, reply.sender, reply.message.encoder_offer().files(), directory, stop);
+      if (status || status.error().code == ErrorCode::kIoFailure) return status;
     }
   }
   return status;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <stop_token>
 #include <string>
 
@@ -22,16 +23,14 @@ LoadOptions BuildLoadOptions(const NodeSettings& settings, int weight_bit_count)
 // Unconfirmed offers count only if there is no other, as when all nodes start for the first time.
 std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std::stop_token& stop);
 
-// Blocks until this node has the files of a model that a peer offers: any model if `change_id` is
-// empty, and else that of this ModelChange. Files that are already on this machine are used. The
-// others are copied into the data directory and checked against their hashes, and an interrupted
-// copy is continued. Fails with kCancelled, with kUnauthenticated if the peers reject this node, or
-// with kIoFailure if the files cannot be written.
+// Blocks until this node has the files of a model that a peer offers: that of the ModelChange
+// `change_id`, or else any. Files that are already on this machine are used. The others are copied
+// into the data directory and checked against their hashes, and an interrupted copy is continued.
+// Fails with kCancelled, with kUnauthenticated if the peers reject this node, or with kIoFailure if
+// the files cannot be written or would use the disk's reserve for records.
 Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& settings,
-                                        const std::string& change_id, const std::stop_token& stop);
-
-// Deletes the files that CopyModelFromPeers copied for models with another hash.
-void DeleteOtherModelCopies(const NodeSettings& settings, const std::string& model_hash);
+                                        const std::optional<std::string>& change_id,
+                                        const std::stop_token& stop);
 
 // Copies the sentence encoder of any peer into `directory`, continuing an interrupted copy, and
 // stores its hashes there. Fails with kNotFound if no peer offers one within two seconds.

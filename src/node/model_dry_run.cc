@@ -41,10 +41,13 @@ Result<json> CompareModels(const std::string& name, const LoadOptions& options,
 
 }  // namespace
 
-void ModelDryRun::RequestCheck(const wire::ModelChange& change, const LoadOptions& options,
+void ModelDryRun::RequestCheck(const wire::ModelChange& change, LoadOptions options,
                                const MemoryLimits& memory_limits, const NodeCore& core) {
   requested_change_ = change;
-  if (change.change_id() == started_change_id_ || IsRunning()) return;
+  if (change.change_id() == started_change_id_) return;
+  std::exchange(stop_source_, {}).request_stop();
+  if (IsRunning()) return;
+  options.stop = stop_source_.get_token();
   started_change_id_ = change.change_id();
   result_ = std::async(std::launch::async, CompareModels, change.name(), options, memory_limits,
                        core.GetPlanner(), core.GetMembership().GetView());

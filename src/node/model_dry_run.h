@@ -10,11 +10,14 @@
 namespace seqsplit {
 
 // Finds out, on a thread of its own, whether a change of the model would pass CheckModelFiles and
-// what it would mean for clients. Not thread-safe. The destructor waits for a download in progress.
+// what it would mean for clients. Not thread-safe.
 class ModelDryRun {
  public:
-  // Starts to check `change`, unless that has been done or another check still runs.
-  void RequestCheck(const wire::ModelChange& change, const LoadOptions& options,
+  ~ModelDryRun() { stop_source_.request_stop(); }
+
+  // Starts to check `change`, unless that has been done. While an earlier check still runs, it
+  // only stops that one, and has to be called again.
+  void RequestCheck(const wire::ModelChange& change, LoadOptions options,
                     const MemoryLimits& memory_limits, const NodeCore& core);
 
   // Returns null, or {"model", "state"}. The state "failed" adds "error". "completed" adds
@@ -27,6 +30,7 @@ class ModelDryRun {
 
   wire::ModelChange requested_change_;
   std::string started_change_id_;
+  std::stop_source stop_source_;
   std::shared_future<Result<nlohmann::json>> result_;
 };
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "node/administration.h"
+#include "node/model_copies.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -14,24 +15,43 @@ namespace {
 // A peer that is silent for this long during its turn is taken to be off, not loading.
 constexpr std::chrono::minutes kRestartTimeout(3);
 
+// Returns a call that writes `entry`, unless `change` has been replaced or accepted.
+ChangeRegistryCall BuildConditionalWrite(const wire::ModelChange& change,
+                                         const WriteRegistryCall& entry) {
+  return {.build_change = [=](const RegistryReader& read_registry) {
+    const auto read_change = [&](std::string_view key) {
+      wire::ModelChange stored;
+      for (const auto& [_, value] : read_registry(std::string(key))) stored.ParseFromString(value);
+      return stored;
+    };
+    RegistryChange registry_change{.is_ordered = true};
+    if (read_change(kModelChangeKey).change_id() == change.change_id() &&
+        read_change(kAcceptedModelKey).change_id() != change.change_id()) {
+      registry_change.writes.push_back(entry);
+    }
+    return registry_change;
+  }};
+}
+
 }  // namespace
+
+void SetModelChoice(wire::NodeState& state, const NodeSettings& settings,
+                    const LocatedModel& model) {
+  *state.mutable_model() = model.identity;
+  state.set_model_location(model.location);
+  state.set_configured_model(settings.model);
+  if (state.model_trial().failure().empty()) state.clear_model_trial();
+}
 
 void SaveModelChoice(StateFile& state_file, const NodeSettings& settings,
                      const LocatedModel& model) {
-  state_file.UpdateState([&](wire::NodeState& state) {
-    *state.mutable_model() = model.identity;
-    state.set_model_location(model.location);
-    state.set_configured_model(settings.model);
-    if (state.model_trial().failure().empty()) state.clear_model_trial();
-  });
+  state_file.UpdateState([&](wire::NodeState& state) { SetModelChoice(state, settings, model); });
 }
 
-void SaveModelFailure(StateFile& state_file, const std::string& change_id, const Error& error) {
+void SaveModelFailure(StateFile& state_file, wire::ModelTrial trial, const Error& error) {
   spdlog::error("this node keeps its model, because the change failed: {}", error.message);
-  state_file.UpdateState([&](wire::NodeState& state) {
-    state.mutable_model_trial()->mutable_identity()->set_change_id(change_id);
-    state.mutable_model_trial()->set_failure(ReplaceInvalidUtf8(error.message));
-  });
+  trial.set_failure(ReplaceInvalidUtf8(error.message));
+  state_file.UpdateState([&](wire::NodeState& state) { *state.mutable_model_trial() = trial; });
 }
 
 ModelUpdater::ModelUpdater(PeerClient& client, const NodeSettings& settings, StateFile& state_file,
@@ -45,10 +65,18 @@ ModelUpdater::ModelUpdater(PeerClient& client, const NodeSettings& settings, Sta
       thread_([this](const std::stop_token& stop) { RunUpdates(stop); }) {}
 
 void ModelUpdater::RequestChange(const wire::ModelChange& change,
+                                 const wire::ModelChange& accepted_change,
                                  const MemoryLimits& memory_limits) {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(change_, change).change_id() == change.change_id()) return;
-  memory_limits_ = memory_limits;
+  const auto describe_work = [this] {
+    return std::tuple(change_.change_id(), change_.name(), IsFirstAttempt());
+  };
+  const auto previous_work = describe_work();
+  change_ = change;
+  accepted_change_ = accepted_change;
+  if (describe_work() == previous_work) return;
+  pending_attempt_ = {change, IsAccepted() ? accepted_change.model_hash() : "", IsFirstAttempt(),
+                      memory_limits};
   std::exchange(change_stop_, {}).request_stop();
   has_change_.notify_one();
 }
@@ -58,8 +86,7 @@ wire::ModelOffer ModelUpdater::DescribeModel() const {
   wire::ModelOffer offer;
   *offer.mutable_identity() = loaded_.identity;
   offer.set_is_confirmed(is_confirmed_);
-  const wire::ModelTrial trial = state_file_.GetState().model_trial();
-  if (!trial.failure().empty()) offer.set_failed_change_id(trial.identity().change_id());
+  if (!FindFailure().empty()) offer.set_failed_change_id(change_.change_id());
   return offer;
 }
 
@@ -69,10 +96,10 @@ nlohmann::json ModelUpdater::DescribeChange() const {
     return {{"model", change_.failed_name()}, {"state", "failed"}, {"error", change_.failure()}};
   }
   if (change_.change_id().empty()) return nullptr;
-  if (const std::string failure = FindFailure(change_.change_id()); !failure.empty()) {
+  if (const std::string failure = FindFailure(); !failure.empty()) {
     return {{"model", change_.name()}, {"state", "failed"}, {"error", failure}};
   }
-  const bool is_completed = change_.change_id() == loaded_.identity.change_id();
+  const bool is_completed = IsAccepted() && IsLoaded();
   return {{"model", change_.name()}, {"state", is_completed ? "completed" : "preparing"}};
 }
 
@@ -80,68 +107,91 @@ void ModelUpdater::RunUpdates(const std::stop_token& stop) {
   const Status confirmation = ConfirmModel(stop);
   callbacks_.on_confirmation(confirmation);
   if (!confirmation) return;
-  std::string attempted_change_id;
   std::unique_lock lock(mutex_);
-  while (has_change_.wait(lock, stop, [&] { return change_.change_id() != attempted_change_id; }) &&
+  while (has_change_.wait(lock, stop, [&] { return pending_attempt_.has_value(); }) &&
          !stop.stop_requested()) {
-    attempted_change_id = change_.change_id();
-    if (change_.change_id().empty() || change_.change_id() == loaded_.identity.change_id() ||
-        !FindFailure(change_.change_id()).empty()) {
-      continue;
-    }
-    const MemoryLimits memory_limits = memory_limits_;
-    const wire::ModelChange change = change_;
+    const Attempt attempt = *std::exchange(pending_attempt_, std::nullopt);
+    const bool is_needed = !IsLoaded() && FindFailure().empty();
     std::stop_source change_stop = change_stop_;
     lock.unlock();
-    const std::stop_callback forward_stop(stop, [&] { change_stop.request_stop(); });
-    const Result<LocatedModel> model =
-        PrepareChange(change, memory_limits, change_stop.get_token());
+    if (is_needed) {
+      const std::stop_callback forward_stop(stop, [&] { change_stop.request_stop(); });
+      if (FollowChange(attempt, change_stop.get_token())) return callbacks_.on_new_model();
+    }
+    // A copy that a stop interrupted is continued after the next start.
     if (!change_stop.stop_requested()) {
-      if (model) {
-        wire::ModelTrial trial;
-        *trial.mutable_identity() = model->identity;
-        trial.set_location(model->location);
-        state_file_.UpdateState(
-            [&](wire::NodeState& state) { *state.mutable_model_trial() = trial; });
-        return callbacks_.on_new_model();
-      }
-      SaveModelFailure(state_file_, change.change_id(), model.error());
+      DeleteUnusedModelCopies(settings_, std::array{loaded_.location, settings_.model});
     }
     lock.lock();
   }
 }
 
-std::string ModelUpdater::FindFailure(const std::string& change_id) const {
-  const wire::ModelTrial trial = state_file_.GetState().model_trial();
-  return trial.identity().change_id() == change_id ? trial.failure() : "";
+// Succeeds once the state file has the ModelTrial.
+Status ModelUpdater::FollowChange(const Attempt& attempt, const std::stop_token& stop) {
+  const Result<LocatedModel> model = PrepareChange(attempt, stop);
+  if (stop.stop_requested()) return MakeError(ErrorCode::kCancelled, "the change was stopped");
+  wire::ModelTrial trial;
+  trial.mutable_identity()->set_change_id(attempt.change.change_id());
+  trial.set_is_first_attempt(attempt.is_first_attempt);
+  Status status;
+  if (model) {
+    *trial.mutable_identity() = model->identity;
+    trial.set_location(model->location);
+    status = state_file_.CommitState(
+        [&](wire::NodeState& state) { *state.mutable_model_trial() = trial; });
+  } else {
+    status = std::unexpected(model.error());
+  }
+  if (!status) SaveModelFailure(state_file_, trial, status.error());
+  return status;
 }
 
-std::optional<ChangeRegistryCall> ModelUpdater::BuildWithdrawal() const {
+bool ModelUpdater::IsAccepted() const {
+  return !change_.change_id().empty() && accepted_change_.change_id() == change_.change_id();
+}
+
+bool ModelUpdater::IsLoaded() const {
+  return loaded_.identity.change_id() == change_.change_id() &&
+         (!IsAccepted() || loaded_.identity.model_hash() == accepted_change_.model_hash());
+}
+
+bool ModelUpdater::IsFirstAttempt() const {
+  return change_.source_node() == settings_.node_id && change_.failure().empty() && !IsAccepted();
+}
+
+std::string ModelUpdater::FindFailure() const {
+  const wire::ModelTrial trial = state_file_.GetState().model_trial();
+  const bool applies = trial.identity().change_id() == change_.change_id() &&
+                       !(trial.is_first_attempt() && IsAccepted());
+  return applies ? trial.failure() : "";
+}
+
+std::optional<ChangeRegistryCall> ModelUpdater::BuildOutcomeReport() const {
   const std::lock_guard lock(mutex_);
-  if (change_.source_node() != settings_.node_id) return std::nullopt;
-  wire::ModelChange current;
-  current.set_failure(FindFailure(change_.change_id()));
-  if (current.failure().empty()) return std::nullopt;
-  current.set_change_id(loaded_.identity.change_id());
-  current.set_name(loaded_.identity.name());
-  current.set_weight_bit_count(loaded_.identity.weight_bit_count());
-  current.set_failed_name(change_.name());
-  return ChangeRegistryCall{.build_change = [current, failed_value = change_.SerializeAsString()](
-                                                const RegistryReader& read_registry) {
-    const std::string key(kModelChangeKey);
-    RegistryChange change{.is_ordered = true};
-    // A later change stays in force.
-    if (read_registry(key) == RegistryEntries{{key, failed_value}}) {
-      change.writes.push_back({key, current.SerializeAsString()});
-    }
-    return change;
-  }};
+  if (change_.change_id().empty() || IsAccepted()) return std::nullopt;
+  wire::ModelChange own;
+  own.set_change_id(loaded_.identity.change_id());
+  own.set_name(loaded_.identity.name());
+  own.set_weight_bit_count(loaded_.identity.weight_bit_count());
+  if (own.change_id() == change_.change_id()) {
+    own.set_source_node(change_.source_node());
+    own.set_model_hash(loaded_.identity.model_hash());
+    return BuildConditionalWrite(change_,
+                                 {std::string(kAcceptedModelKey), own.SerializeAsString()});
+  }
+  if (!IsFirstAttempt() || FindFailure().empty()) return std::nullopt;
+  wire::ModelChange withdrawal = accepted_change_.change_id().empty() ? own : accepted_change_;
+  withdrawal.set_failed_name(change_.name());
+  withdrawal.set_failure(FindFailure());
+  return BuildConditionalWrite(change_,
+                               {std::string(kModelChangeKey), withdrawal.SerializeAsString()});
 }
 
 // The order is the source, and then the node IDs. So one node at a time is out of service.
 void ModelUpdater::WaitForTurn(const wire::ModelChange& change, const MemoryLimits& peers,
                                const std::stop_token& stop) {
   using std::chrono::steady_clock;
+  if (change.source_node() == settings_.node_id) return;
   std::map<NodeId, steady_clock::time_point> last_reply_times;
   for (const auto& [node, limit_bytes] : peers) {
     if (node < settings_.node_id || node == change.source_node())
@@ -191,27 +241,32 @@ Status ModelUpdater::ConfirmModel(const std::stop_token& stop) {
   return {};
 }
 
-Result<LocatedModel> ModelUpdater::PrepareChange(const wire::ModelChange& change,
-                                                 const MemoryLimits& memory_limits,
+Result<LocatedModel> ModelUpdater::PrepareChange(const Attempt& attempt,
                                                  const std::stop_token& stop) {
+  const wire::ModelChange& change = attempt.change;
   spdlog::info("preparing the change to the model {}", change.name());
-  const LoadOptions options = BuildLoadOptions(settings_, change.weight_bit_count());
-  if (change.source_node() != settings_.node_id) {
-    SEQSPLIT_ASSIGN_OR_RETURN(LocatedModel copy,
-                              CopyModelFromPeers(client_, settings_, change.change_id(), stop));
-    SEQSPLIT_RETURN_IF_ERROR(
-        CheckModelFiles(copy.location, options, {*memory_limits.find(settings_.node_id)}));
-    WaitForTurn(change, memory_limits, stop);
-    return copy;
+  LoadOptions options = BuildLoadOptions(settings_, change.weight_bit_count());
+  options.stop = stop;
+  const MemoryLimits own_limit = {*attempt.memory_limits.find(settings_.node_id)};
+  // A source that repeats an accepted change, as after a restore, can lack the files by now.
+  if (change.source_node() == settings_.node_id) {
+    const Result<ModelShape> shape = CheckModelFiles(
+        change.name(), options, attempt.is_first_attempt ? attempt.memory_limits : own_limit);
+    if (attempt.is_first_attempt && !shape) return std::unexpected(shape.error());
+    if (attempt.is_first_attempt || (shape && shape->model_hash == attempt.accepted_model_hash)) {
+      LocatedModel located{.location = change.name()};
+      located.identity.set_name(change.name());
+      located.identity.set_weight_bit_count(change.weight_bit_count());
+      located.identity.set_model_hash(shape->model_hash);
+      located.identity.set_change_id(change.change_id());
+      return located;
+    }
   }
-  SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape,
-                            CheckModelFiles(change.name(), options, memory_limits));
-  LocatedModel located{.location = change.name()};
-  located.identity.set_name(change.name());
-  located.identity.set_weight_bit_count(change.weight_bit_count());
-  located.identity.set_model_hash(shape.model_hash);
-  located.identity.set_change_id(change.change_id());
-  return located;
+  SEQSPLIT_ASSIGN_OR_RETURN(LocatedModel copy,
+                            CopyModelFromPeers(client_, settings_, change.change_id(), stop));
+  SEQSPLIT_RETURN_IF_ERROR(CheckModelFiles(copy.location, options, own_limit));
+  WaitForTurn(change, attempt.memory_limits, stop);
+  return copy;
 }
 
 }  // namespace seqsplit

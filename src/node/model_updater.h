@@ -4,6 +4,7 @@
 #include <functional>
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <thread>
 
 #include "cluster/client_call.h"
@@ -26,16 +27,19 @@ class ModelUpdater {
     std::function<void()> on_new_model;
   };
 
-  // The references must outlive the updater. The destructor waits for a download in progress.
+  // The references must outlive the updater.
   ModelUpdater(PeerClient& client, const NodeSettings& settings, StateFile& state_file,
                LocatedModel loaded, bool is_confirmed, Callbacks callbacks);
 
-  // Reports the registry's latest ModelChange. `memory_limits` has the reachable nodes.
-  void RequestChange(const wire::ModelChange& change, const MemoryLimits& memory_limits);
+  // Reports the registry's latest ModelChange, and the latest one that a node has started with.
+  // `memory_limits` has the reachable nodes.
+  void RequestChange(const wire::ModelChange& change, const wire::ModelChange& accepted_change,
+                     const MemoryLimits& memory_limits);
 
-  // Returns the call that replaces the latest ModelChange in the registry, if this node is its
-  // source and has failed to load it.
-  std::optional<ChangeRegistryCall> BuildWithdrawal() const;
+  // Returns the call that reports this node's outcome of the latest ModelChange, unless a node has
+  // accepted it: the acceptance if this node has started with the model, or the withdrawal if it is
+  // the source and has failed to load it.
+  std::optional<ChangeRegistryCall> BuildOutcomeReport() const;
 
   // Returns the identity of the loaded model, whether it is confirmed, and a failed change.
   wire::ModelOffer DescribeModel() const;
@@ -45,15 +49,26 @@ class ModelUpdater {
   nlohmann::json DescribeChange() const;
 
  private:
+  struct Attempt {
+    wire::ModelChange change;
+    std::string accepted_model_hash;  // Empty if no node has accepted the change.
+    bool is_first_attempt = false;
+    MemoryLimits memory_limits;
+  };
+
   void RunUpdates(const std::stop_token& stop);
   Status ConfirmModel(const std::stop_token& stop);
+  // These need mutex_.
+  bool IsAccepted() const;
+  bool IsLoaded() const;
+  bool IsFirstAttempt() const;  // This node is the source, and no node has accepted the change.
   // Returns why this node could not follow the change, or an empty string.
-  std::string FindFailure(const std::string& change_id) const;
+  std::string FindFailure() const;
+
+  Status FollowChange(const Attempt& attempt, const std::stop_token& stop);
   void WaitForTurn(const wire::ModelChange& change, const MemoryLimits& peers,
                    const std::stop_token& stop);
-  Result<LocatedModel> PrepareChange(const wire::ModelChange& change,
-                                     const MemoryLimits& memory_limits,
-                                     const std::stop_token& stop);
+  Result<LocatedModel> PrepareChange(const Attempt& attempt, const std::stop_token& stop);
 
   PeerClient& client_;
   const NodeSettings& settings_;
@@ -64,17 +79,22 @@ class ModelUpdater {
   LocatedModel loaded_;
   bool is_confirmed_;
   wire::ModelChange change_;
-  MemoryLimits memory_limits_;  // When change_ arrived.
+  wire::ModelChange accepted_change_;
+  std::optional<Attempt> pending_attempt_;
 
   std::stop_source change_stop_;  // Ends the work on a superseded change.
   std::jthread thread_;
 };
 
-// Records `model` as the one that the node loads from now on.
+// Records `model` in `state` as the one that the node loads from now on.
+void SetModelChoice(wire::NodeState& state, const NodeSettings& settings,
+                    const LocatedModel& model);
+
+// The same for a choice that the node would make again after a restart.
 void SaveModelChoice(StateFile& state_file, const NodeSettings& settings,
                      const LocatedModel& model);
 
 // Logs and records that this node cannot follow a change, so that it does not try it again.
-void SaveModelFailure(StateFile& state_file, const std::string& change_id, const Error& error);
+void SaveModelFailure(StateFile& state_file, wire::ModelTrial trial, const Error& error);
 
 }  // namespace seqsplit

@@ -28,6 +28,7 @@
 #include "node/selector_loader.h"
 #include "node/self_calibration.h"
 #include "node/stall_monitor.h"
+#include "node/vocabulary_exchange.h"
 #include "node/weight_monitor.h"
 #include "plan/weight_agreement.h"
 
@@ -41,6 +42,8 @@ constexpr milliseconds kHousekeepingInterval(200);
 
 constexpr std::chrono::seconds kAddressCheckInterval(2);
 constexpr std::chrono::seconds kMemoryLimitCheckInterval(2);
+constexpr std::chrono::seconds kStateRetryInterval(5);
+constexpr std::chrono::seconds kVocabularyCheckInterval(5);
 constexpr std::chrono::seconds kCertificateCheckInterval(10);
 // In this idle time the peers learn of the drain, work that they already assigned arrives, and the
 // last replies are sent.
@@ -94,7 +97,9 @@ class RunningNode final : public Node {
     ServeCertificates(*network_, settings_.data_directory);
     ServeMemberList(*network_, *state_file_);
     memory_limits_ = std::make_unique<MemoryLimitExchange>(*network_);
-    CommitModelTrial(settings_, *state_file_);
+    vocabularies_ = std::make_unique<VocabularyExchange>(event_loop_, *network_,
+                                                         settings_.GetVocabularyDirectory());
+    SEQSPLIT_RETURN_IF_ERROR(CommitModelTrial(settings_, *state_file_));
     StartModelServices();
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
     self_calibration_ = std::make_unique<SelfCalibration>(
@@ -102,7 +107,8 @@ class RunningNode final : public Node {
     return {};
   }
 
-  Result<NodeExit> Run() override {
+  Result<NodeExit> Run(std::function<bool()> has_open_request) override {
+    has_open_request_ = std::move(has_open_request);
     asio::signal_set signals(event_loop_, SIGINT, SIGTERM);
     SpawnCoroutine(event_loop_.get_executor(), HandleSignals(signals));
     StartPeriodicTask(kTickInterval, [this] {
@@ -151,6 +157,9 @@ class RunningNode final : public Node {
                         StartDrain(NodeExit::kRestartNeeded);
                       }));
     StartPeriodicTask(kMemoryLimitCheckInterval, [this] { memory_limits_->UpdateOwnLimit(); });
+    StartPeriodicTask(kStateRetryInterval, [this] { state_file_->RetryFailedWrite(); });
+    vocabularies_->AnnounceFiles();
+    StartPeriodicTask(kVocabularyCheckInterval, [this] { vocabularies_->AnnounceFiles(); });
     if (settings_.is_peer_address_detected) {
       StartPeriodicTask(kAddressCheckInterval, [this] { CheckAddress(); });
     }
@@ -264,7 +273,8 @@ class RunningNode final : public Node {
       if (elapsed > (has_sessions ? kMaxHandoverDelay : kMinDrainTime)) {
         driver_->GetCallTable().StartHandover();
       }
-      const bool is_idle = driver_->GetCore().IsIdle() && !driver_->GetCallTable().HasOpenStream();
+      const bool is_idle = driver_->GetCore().IsIdle() &&
+                           !driver_->GetCallTable().HasOpenStream() && !has_open_request_();
       if (!is_idle) last_busy_time = steady_clock::now();
       if (elapsed > kMaxDrainTime || steady_clock::now() - last_busy_time > kMinDrainTime) {
         event_loop_.stop();
@@ -282,10 +292,12 @@ class RunningNode final : public Node {
     if (addresses.empty() || outcome_) return;
     const std::string& host = settings_.peer_address.host;
     const bool is_in_use = std::ranges::count(addresses, host, &LocalAddress::host) > 0;
-    state_file_->UpdateState([&](wire::NodeState& state) {
+    const Status status = state_file_->CommitState([&](wire::NodeState& state) {
       state.set_source_host(is_in_use ? host : addresses.front().host);
     });
     if (is_in_use) return;
+    // A restart would select the same address again.
+    if (!status) return spdlog::error("this node keeps its address: {}", status.error().message);
     spdlog::warn("this node now reaches its peers from {}, not from {}", addresses.front().host,
                  host);
     StartDrain(NodeExit::kRestartNeeded);
@@ -330,13 +342,17 @@ class RunningNode final : public Node {
 
   void ApplyModelChange() {
     wire::ModelChange change;
-    if (change.ParseFromString(ReadRegistryValue(std::string(kModelChangeKey)))) {
-      model_updater_->RequestChange(change, memory_limits_->ListLimits(driver_->GetView()));
+    wire::ModelChange accepted_change;
+    if (change.ParseFromString(ReadRegistryValue(std::string(kModelChangeKey))) &&
+        accepted_change.ParseFromString(ReadRegistryValue(std::string(kAcceptedModelKey)))) {
+      model_updater_->RequestChange(change, accepted_change,
+                                    memory_limits_->ListLimits(driver_->GetView()));
     }
-    if (auto withdrawal = model_updater_->BuildWithdrawal(); withdrawal && !is_withdrawing_) {
-      is_withdrawing_ = true;
-      GetService().StartCall(*std::move(withdrawal),
-                             [this](const ClientEvent&) { is_withdrawing_ = false; });
+    if (auto report = model_updater_->BuildOutcomeReport();
+        report && !is_reporting_outcome_ && driver_->GetCore().CanCommit()) {
+      is_reporting_outcome_ = true;
+      GetService().StartCall(*std::move(report),
+                             [this](const ClientEvent&) { is_reporting_outcome_ = false; });
     }
     ApplyModelDryRun();
   }
@@ -376,7 +392,9 @@ class RunningNode final : public Node {
   std::string finished_dry_run_value_;
   std::string model_error_;
   std::unique_ptr<MemoryLimitExchange> memory_limits_;
-  bool is_withdrawing_ = false;
+  std::unique_ptr<VocabularyExchange> vocabularies_;
+  std::function<bool()> has_open_request_;
+  bool is_reporting_outcome_ = false;
   bool is_draining_ = false;
   bool has_logged_settings_ = false;
   std::atomic<bool> is_idle_ = true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -32,8 +33,9 @@ class Node {
 
   // Serves on the calling thread, and releases every call's handler before it returns. SIGTERM
   // drains the node first; SIGINT or a second SIGTERM does not. Fails with kConflict if the cluster
-  // runs another model. It is called once.
-  virtual Result<NodeExit> Run() = 0;
+  // runs another model. A drain also waits while `has_open_request` returns true. It is called
+  // once.
+  virtual Result<NodeExit> Run(std::function<bool()> has_open_request) = 0;
 
   virtual ClusterService& GetService() = 0;
   virtual const Model& GetModel() const = 0;

@@ -38,6 +38,8 @@ struct NodeSettings {
 
   // The argument of EncodeSettings, as JSON text. The registry's settings take precedence.
   std::string initial_settings_json = "{}";
+
+  std::filesystem::path GetVocabularyDirectory() const { return data_directory / "vocabularies"; }
 };
 
 }  // namespace seqsplit

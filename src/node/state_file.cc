@@ -10,6 +10,8 @@
 namespace seqsplit {
 namespace {
 
+using google::protobuf::util::MessageDifferencer;
+
 constexpr uint32_t kFormatVersion = 1;
 constexpr const char* kFileName = "state";
 
@@ -81,14 +83,30 @@ wire::NodeState StateFile::GetState() const {
   return state_;
 }
 
+Status StateFile::CommitState(const std::function<void(wire::NodeState&)>& change) {
+  const std::lock_guard lock(mutex_);
+  wire::NodeState changed = state_;
+  change(changed);
+  if (!is_unsaved_ && MessageDifferencer::Equals(changed, state_)) return {};
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path_, changed.SerializeAsString()));
+  state_ = std::move(changed);
+  is_unsaved_ = false;
+  return {};
+}
+
 void StateFile::UpdateState(const std::function<void(wire::NodeState&)>& change) {
   const std::lock_guard lock(mutex_);
   const wire::NodeState previous = state_;
   change(state_);
-  if (google::protobuf::util::MessageDifferencer::Equals(previous, state_)) return;
-  if (const Status status = WriteFileAtomically(path_, state_.SerializeAsString()); !status) {
-    spdlog::error("{}", status.error().message);
-  }
+  if (MessageDifferencer::Equals(previous, state_)) return;
+  const Status status = WriteFileAtomically(path_, state_.SerializeAsString());
+  is_unsaved_ = !status;
+  if (!status) spdlog::error("{}; the write is retried", status.error().message);
+}
+
+void StateFile::RetryFailedWrite() {
+  const std::lock_guard lock(mutex_);
+  if (is_unsaved_) is_unsaved_ = !WriteFileAtomically(path_, state_.SerializeAsString());
 }
 
 }  // namespace seqsplit

@@ -38,14 +38,20 @@ class StateFile {
 
   wire::NodeState GetState() const;
 
-  // Applies `change` and syncs the file. A failed write is logged, and the change stays in memory.
+  // Applies `change` and syncs the file. If that fails, the state is unchanged.
+  Status CommitState(const std::function<void(wire::NodeState&)>& change);
+
+  // For what must take effect at once and is learned again after a restart. It applies `change`
+  // even if the write fails, which is then logged and left to RetryFailedWrite.
   void UpdateState(const std::function<void(wire::NodeState&)>& change);
+  void RetryFailedWrite();
 
  private:
   std::filesystem::path path_;
   DirectoryLock lock_;
   mutable std::mutex mutex_;
   wire::NodeState state_;
+  bool is_unsaved_ = false;
 };
 
 }  // namespace seqsplit

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "base/posix_file.h"
 
 namespace seqsplit {
 namespace {
@@ -20,11 +21,21 @@ std::string FormatScalar(const toml::node& value) {
   return text.str();
 }
 
+// These options take a Hugging Face name too, so a value is a path only if that exists.
+bool NamesModel(const CLI::Option& option) {
+  return option.get_name() == "--model" || option.get_name() == "--encoder";
+}
+
+bool IsPath(const CLI::Option& option, const fs::path& directory, const std::string& text) {
+  return option.get_type_name().starts_with(kPathTypeName) ||
+         (NamesModel(option) && !text.empty() && PathExists(directory / text));
+}
+
 // Throws CLI::Error if the value is invalid.
 void ApplyValue(CLI::Option& option, const toml::node& value, const fs::path& directory) {
   if (const toml::array* values = value.as_array()) {
     for (const toml::node& element : *values) option.add_result(FormatScalar(element));
-  } else if (option.get_type_name().starts_with(kPathTypeName)) {
+  } else if (IsPath(option, directory, FormatScalar(value))) {
     option.add_result((directory / FormatScalar(value)).string());
   } else {
     option.add_result(FormatScalar(value));
@@ -34,14 +45,15 @@ void ApplyValue(CLI::Option& option, const toml::node& value, const fs::path& di
 
 std::string FormatTomlValue(const CLI::Option& option, const std::string& text) {
   const std::string type = option.get_type_name();
-  if (option.get_expected_max() == 0) return text.empty() ? "false" : "true";
+  if (option.get_expected_max() == 0) {
+    return option.count() > 0 && option.as<bool>() ? "true" : "false";
+  }
   // An option also takes text that is no TOML number, such as "none" and ".5".
   if ((type.contains("INT") || type.starts_with("FLOAT")) &&
       nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false).is_number()) {
     return text;
   }
-  const bool names_model = option.get_name() == "--model" || option.get_name() == "--encoder";
-  const bool is_path = type.starts_with(kPathTypeName) || (names_model && fs::exists(text));
+  const bool is_path = IsPath(option, {}, text);
   // Every JSON string is a TOML string.
   return nlohmann::json(is_path && !text.empty() ? fs::absolute(text).string() : text).dump();
 }

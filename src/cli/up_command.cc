@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <map>
 #include <ranges>
 
 #include "api/api_key.h"
@@ -62,7 +63,25 @@ Result<std::string> ReserveAddress() {
   return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
 }
 
+std::string FormatNodeId(int index) { return fmt::format("node{}", index); }
+
+// By node ID. The state of a node that has never started is empty.
+Result<std::map<std::string, wire::NodeState>> ReadNodeStates(const UpOptions& options) {
+  std::map<std::string, wire::NodeState> states;
+  for (int index = 0; index < options.node_count; ++index) {
+    const std::string id = FormatNodeId(index);
+    SEQSPLIT_ASSIGN_OR_RETURN(states[id], ReadNodeState(options.data_directory / id));
+  }
+  return states;
+}
+
+// Leaves out the nodes that were removed from the cluster.
 Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto states, ReadNodeStates(options));
+  const bool has_changed_model =
+      std::ranges::any_of(std::views::values(states), [&](const wire::NodeState& state) {
+        return state.configured_model() == options.model.name && !state.model().change_id().empty();
+      });
   std::vector<std::string> http_addresses(options.node_count);
   std::vector<std::string> peer_addresses(options.node_count);
   for (int index = 0; index < options.node_count; ++index) {
@@ -73,7 +92,13 @@ Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
   }
   std::vector<LocalNode> nodes;
   for (int index = 0; index < options.node_count; ++index) {
-    const std::string id = fmt::format("node{}", index);
+    const std::string id = FormatNodeId(index);
+    if (std::ranges::any_of(std::views::values(states), [&](const wire::NodeState& state) {
+          return state.removals().contains(id);
+        })) {
+      fmt::print(stderr, "{} was removed from the cluster, and is not started.\n", id);
+      continue;
+    }
     LocalNode node{id, "http://" + http_addresses[index], options.data_directory / id};
     node.command = {fs::read_symlink("/proc/self/exe"), "serve"};
     const auto add_option = [&](const char* name, const auto& value) {
@@ -89,7 +114,10 @@ Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
     }
     add_option("--secret-file", (options.data_directory / "secret").string());
     add_option("--initial-api-key-file", (options.data_directory / "admin.key").string());
-    add_option("--model", options.model.name);
+    // A node that is added after `set-model` copies the cluster's model.
+    if (!has_changed_model || states.at(id).configured_model() == options.model.name) {
+      add_option("--model", options.model.name);
+    }
     add_option("--weight-bits", options.model.weight_bit_count);
     add_option("--threads", options.model.thread_count);
     add_option("--memory-budget-mb", options.memory_budget_mb / options.node_count);
@@ -119,11 +147,17 @@ Result<pid_t> StartProcess(std::vector<std::string> command) {
 bool IsNodeReady(const LocalNode& node, const std::string& api_key, int node_count) {
   const ClusterEndpoints endpoints{{node.url}, api_key};
   constexpr std::chrono::seconds kTimeout(2);
-  if (!RequestJson(endpoints, {.path = "/health", .timeout = kTimeout})) return false;
+  const bool is_healthy =
+      RequestJson(endpoints, {.path = "/health", .timeout = kTimeout}).has_value();
   const Result<json> status = RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kTimeout});
   // The first admin key can have been rotated or revoked.
-  if (!status) return status.error().code == ErrorCode::kUnauthenticated;
-  return std::ranges::count_if(status->value("nodes", json::array()), [](const json& peer) {
+  if (!status) return is_healthy && status.error().code == ErrorCode::kUnauthenticated;
+  const json peers = status->value("nodes", json::array());
+  const bool is_drained = std::ranges::any_of(peers, [&](const json& peer) {
+    return peer.value("id", "") == node.id && peer.value("is_draining", false);
+  });
+  if (!is_healthy && !is_drained) return false;
+  return std::ranges::count_if(peers, [](const json& peer) {
            return peer.value("is_reachable", false);
          }) >= node_count;
 }

@@ -1,0 +1,76 @@
+"""Stops, restarts and repeated set-up commands keep what the operator has configured."""
+
+import json
+import signal
+import threading
+import time
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
+import pytest
+from local_cluster import LocalCluster, run_seqsplit, wait_until
+from machine import parse_join_arguments
+from test_model_change import save_chat_model
+
+
+def test_drain_waits_for_an_open_conversion(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[0]
+    connection = HTTPConnection(urlsplit(node.url).netloc, timeout=30)
+    stopper = threading.Thread(target=node.stop, args=(signal.SIGTERM,))
+
+    def send_parts():
+        yield b"The tenant "
+        time.sleep(1)
+        stopper.start()
+        wait_until(lambda: "draining before a stop" in cluster.log_path.read_text())
+        time.sleep(3)
+        yield b"is Ada."
+
+    connection.request(
+        "POST", "/v1/documents", send_parts(), {"Authorization": f"Bearer {node.api_key}"}
+    )
+    assert "The tenant is Ada." in json.load(connection.getresponse())["text"]
+    stopper.join()
+
+
+@pytest.mark.parametrize("command", ["drain", "remove"])
+def test_up_starts_after_a_node_was_taken_out(tmp_path, command):
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        cluster.run_command(command, "node2")
+    restarted = LocalCluster(tmp_path / "cluster")
+    restarted.command = ["timeout", "--foreground", 60, *restarted.command]
+    with restarted:
+        assert len(restarted.nodes) == (3 if command == "drain" else 2)
+        restarted.nodes[0].complete_chat()
+
+
+def test_up_adds_a_node_after_a_change_of_the_model(tmp_path):
+    with LocalCluster(tmp_path / "cluster", node_count=2) as cluster:
+        cluster.run_command("set-model", "random:tiny,seed=2")
+    for _ in range(2):
+        with LocalCluster(tmp_path / "cluster", node_count=3) as cluster:
+            assert cluster.nodes[2].complete_chat()["model"] == "random:tiny,seed=2"
+
+
+def test_relative_model_path_starts_at_the_configuration_file(create_machine, monkeypatch):
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    machine = create_machine("first")
+    model = save_chat_model(machine.directory / "models" / "local")
+    run_seqsplit("init", *machine.flags, "--model", model)
+    config_path = machine.config[1]
+    config_path.write_text(config_path.read_text().replace(str(model), "models/local"))
+    machine.start_node(cwd="/")
+    wait_until(lambda: str(model) in run_seqsplit("status", *machine.config, check=False).stdout)
+
+
+def test_repeated_join_keeps_flags_that_are_false(create_machine):
+    first, second = create_machine("first"), create_machine("second")
+    output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
+    first.start_node()
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    config_path = second.config[1]
+    lines = ["\nplain_http = false", "\nlend_only = false"]
+    config_path.write_text(config_path.read_text() + "".join(lines))
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    assert all(line in config_path.read_text() for line in lines)

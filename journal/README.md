@@ -137,3 +137,16 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`previous_response_id` changed earlier messages](restored-messages.md)
 - [A restarted scheduler planned below a confirmed floor](stale-scheduler-floor.md)
 - [A follow-up extended a compressed plan past its measured lengths](follow-up-past-measured-lengths.md)
+- [`set-model` deleted the operator's models](model-change-deleted-operator-files.md)
+- [Answers of an earlier model became unreadable](earlier-vocabulary-lost.md)
+- [Restoring one node undid `set-model`](restore-undid-model-change.md)
+- [A withdrawn model change left the nodes on different models](withdrawal-left-mixed-models.md)
+- [A model that did not fit filled every disk](model-copy-filled-disks.md)
+- [A node with a full disk restarted without end](failed-state-write-restart-loop.md)
+- [A corrupt copy of the sampling defaults changed one node's answers](unchecked-sampling-defaults.md)
+- [A GGUF file without its suffix could not be copied](gguf-without-suffix.md)
+- [A stop waited for a download, and cut off a conversion](stop-during-download-or-conversion.md)
+- [`up` did not start after `drain`, `remove` or `set-model`](up-after-administration.md)
+- [A relative model path was sent to the hub](relative-model-path.md)
+- [A repeated `join` switched TLS off](join-inverted-false-flags.md)
+- [A replaced CA kept signing](replaced-authority-kept-signing.md)

@@ -150,3 +150,6 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A relative model path was sent to the hub](relative-model-path.md)
 - [A repeated `join` switched TLS off](join-inverted-false-flags.md)
 - [A replaced CA kept signing](replaced-authority-kept-signing.md)
+- [Span files of a request without a record outlasted a purge](span-files-outlast-purge.md)
+- [Cached contexts and embeddings outlasted a deletion or a purge](contexts-outlast-deletion.md)
+- [A deletion erased every document with the same system prompt](deletion-erases-other-documents.md)

@@ -147,10 +147,6 @@ class Delivery {
       return MakeApiError(422, "idempotency_key_reused",
                           "The Idempotency-Key belongs to a request with other parameters.");
     }
-    if (is_new_request_) {
-      context_.services.settings.selection->AddResponse(opened.header->response_id(),
-                                                        context_.principal.GetEmbeddingScope());
-    }
     SEQSPLIT_ASSIGN_OR_RETURN(answer_, Answer::Create(context_.services.vocabularies, opened));
     // A retry can open a response with an earlier time than the one that it selected.
     if (const auto& time = answer_->GetMetadata().prompt_time) {

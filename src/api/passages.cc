@@ -50,6 +50,8 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   const auto flex_pause = options.is_flex ? nullptr : PauseFlexTasks(services.cluster);
   const PromptAnalysis analysis =
       (*selector)->AnalyzePrompt(services.tokenizer, prompt, context.principal.GetEmbeddingScope());
+  services.settings.selection->NoteScopeUse(context.principal.id,
+                                            context.principal.GetEmbeddingScope());
   if (options.repeats_passages) {
     list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
   }
@@ -73,6 +75,8 @@ void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prom
   if (const auto selector = context.services.settings.selection->GetLoadedSelector()) {
     selector->EmbedDocuments(context.services.tokenizer, prompt_prefix,
                              context.principal.GetEmbeddingScope());
+    context.services.settings.selection->NoteScopeUse(context.principal.id,
+                                                      context.principal.GetEmbeddingScope());
   }
 }
 

@@ -1,5 +1,6 @@
 // The routes that process a prompt without generating an answer.
 
+#include "api/authentication.h"
 #include "api/chat_options.h"
 #include "api/file_parts.h"
 #include "api/generate_calls.h"
@@ -113,9 +114,16 @@ RouteResult PrefillPrompt(RequestContext& context) {
   const auto strand = co_await boost::asio::this_coro::executor;
   PendingCall pending(strand, context.services.cluster,
                       PrefillCall{tokens, context.principal.id, context.principal.GetCacheScope()});
+  RevocationMonitor revocation_monitor(context.services.cluster,
+                                       context.GetRequest().GetHeader("authorization"));
+  Clock::time_point comment_time = Clock::now() + kKeepAliveInterval;
   while (true) {
-    const std::optional<ClientEvent> event = co_await pending.WaitForEvent(
-        request.is_streamed ? Clock::now() + kKeepAliveInterval : Clock::time_point::max());
+    std::optional<ClientEvent> event =
+        co_await pending.WaitForEvent(revocation_monitor.GetNextCheckTime());
+    if (const ApiStatus status = co_await revocation_monitor.CheckKey(); !status)
+      event = CallFailed{{ErrorCode::kUnauthenticated, status.error().message}};
+    if (!event && Clock::now() < comment_time) continue;
+    comment_time = Clock::now() + kKeepAliveInterval;
     const bool is_final = event && IsFinalEvent(*event);
     json data;
     if (event) {

@@ -126,9 +126,9 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
     return BuildJsonResponse(body);
   }
   const std::string cache_scope = context.principal.GetEmbeddingScope();
-  selection.AddResponse(header.response_id(), cache_scope);
   const PromptAnalysis analysis =
       (*selector)->AnalyzePrompt(decoder, GetWholePromptTokens(header), cache_scope);
+  selection.NoteScopeUse(context.principal.id, cache_scope);
   for (const auto& [range, text, page] : analysis.ListSources(source_count)) {
     json source = messages.LocatePassage(prompt.GetText(range));
     source.update({{"begin", range.begin}, {"end", range.end}, {"text", text}, {"page", page}});

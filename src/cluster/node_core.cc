@@ -44,6 +44,9 @@ struct NodeCore::Components {
             .selection_floor = planner.GetSettings().selection_floor,
             .retention_days = 1.0 * settings.retention_period / std::chrono::days(1),
             .calibration = planner.GetSettings().calibration})) {
+    session.is_deleted = [this](const std::string& response_id, const std::string& principal) {
+      return replication.IsDeleted(response_id) || replication.IsPurged(principal);
+    };
     ApplySettings(std::move(settings.initial_registry_entries));
     ApplyRegistry();
   }
@@ -128,29 +131,32 @@ struct NodeCore::Components {
 
   void HandleInput(const SpanFileEvent& event) {
     worker.HandleSpanFileEvent(event);
-    const auto* found = std::get_if<SpanFilesFound>(&event);
-    if (found == nullptr) return;
-    // The previous process can have stopped between a deletion and the erasure of its files.
-    std::set<std::string> response_ids;
-    for (const auto& file : found->files) response_ids.insert(file.last_use().response_id());
-    for (const std::string& response_id : response_ids) {
-      if (replication.IsDeleted(response_id)) worker.HandleRecordDeletion(response_id);
-    }
+    if (std::holds_alternative<SpanFilesFound>(event))
+      worker.EraseStaleFiles(replication.ListErasures());
+  }
+
+  void ApplyErasures(bool has_new_deletion) {
+    const std::vector<wire::ContextErasure> erasures = replication.TakeNewErasures();
+    core.outbox.purged_principals = replication.TakeNewPurges();
+    for (const wire::ContextErasure& erasure : erasures)
+      core.outbox.erased_scopes.push_back({erasure.principal(), erasure.cache_scope()});
+    if (has_new_deletion || !erasures.empty() || !core.outbox.purged_principals.empty())
+      worker.ApplyErasures(erasures);
   }
 
   // Passes replication's events on until handling them causes no more.
   void DispatchRecordEvents() {
+    bool has_new_deletion = false;
     gateway.FinishInput();
     for (auto events = replication.TakeEvents(); !events.empty();
          events = replication.TakeEvents()) {
       for (RecordEvent& event : events) {
-        if (const auto* deleted = std::get_if<RecordDeleted>(&event)) {
-          worker.HandleRecordDeletion(deleted->response_id);
-        }
+        has_new_deletion |= std::holds_alternative<RecordDeleted>(event);
         gateway.HandleRecordEvent(std::move(event));
       }
       gateway.FinishInput();
     }
+    ApplyErasures(has_new_deletion);
   }
 
   void ApplySettings(RegistryEntries entries) {

@@ -32,6 +32,12 @@ struct LogEntry {
   std::string text;  // Never document text.
 };
 
+// As in the ResponseHeader of a record whose context is erased.
+struct ErasedScope {
+  std::string principal;
+  std::string cache_scope;
+};
+
 // The actions that the core asks of its shell. Each list is carried out in order.
 struct Outbox {
   std::vector<OutgoingMessage> messages;
@@ -40,7 +46,9 @@ struct Outbox {
   std::vector<StoreCommand> store_commands;
   std::vector<SpanFileCommand> span_file_commands;
   std::vector<std::pair<CallId, ClientEvent>> client_events;
-  std::vector<std::string> deleted_response_ids;  // What the shell derived from them is erased.
+  // The shell erases the embeddings of these two.
+  std::vector<ErasedScope> erased_scopes;
+  std::vector<std::string> purged_principals;
   std::vector<LogEntry> log_entries;
 };
 

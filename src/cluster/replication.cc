@@ -43,8 +43,10 @@ struct Replication::Components {
   }
 
   void ApplyDeletions() {
-    for (const std::string& principal : context.catalog.TakeNewPurges())
+    for (const std::string& principal : context.catalog.TakeNewPurges()) {
       replica.PurgeRecords(principal);
+      new_purges.push_back(principal);
+    }
     for (const std::string& response_id : context.catalog.TakeNewDeletions()) {
       replica.Erase(response_id);
       open_records.ReportDeletion(response_id);
@@ -78,6 +80,7 @@ struct Replication::Components {
   IdentityCheck identity_check;
   OpenRecords open_records;
   RecordCalls calls;
+  std::vector<std::string> new_purges;
   uint64_t evaluated_sequence =
       0;  // Of the status, and so the configuration, that the lease assumes.
 };
@@ -183,6 +186,22 @@ uint64_t Replication::GetRegistryRevision() const {
 
 bool Replication::IsDeleted(const std::string& response_id) const {
   return components_->context.catalog.IsDeleted(response_id);
+}
+
+bool Replication::IsPurged(const std::string& principal) const {
+  return components_->context.catalog.IsPurged(principal);
+}
+
+std::vector<std::string> Replication::TakeNewPurges() {
+  return std::exchange(components_->new_purges, {});
+}
+
+std::vector<wire::ContextErasure> Replication::TakeNewErasures() {
+  return components_->context.catalog.TakeNewErasures();
+}
+
+std::vector<wire::ContextErasure> Replication::ListErasures() const {
+  return components_->context.catalog.ListErasures();
 }
 
 bool Replication::HasLease() const { return components_->lease.IsHeld(); }

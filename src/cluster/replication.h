@@ -57,6 +57,11 @@ class Replication : public RecordService {
   uint64_t GetRegistryRevision() const;
 
   bool IsDeleted(const std::string& response_id) const;
+  bool IsPurged(const std::string& principal) const;
+  // These two return and clear what this node has learned since their last call.
+  std::vector<std::string> TakeNewPurges();
+  std::vector<wire::ContextErasure> TakeNewErasures();
+  std::vector<wire::ContextErasure> ListErasures() const;
 
   // True if no record that was written here is still being copied to its replicas, and no change
   // awaits its confirmation.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <utility>
 
 #include "cluster/outbox.h"
@@ -30,6 +31,9 @@ struct SessionContext {
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;
   int64_t last_admission_order = 0;  // A Lamport clock, which request leases carry.
+  // True if this node's catalog has the deletion of the record or the purge of the principal.
+  std::function<bool(const std::string& response_id, const std::string& principal)> is_deleted =
+      [](const std::string&, const std::string&) { return false; };
 
   Instant GetTime() const { return core.now; }
   const ModelShape& GetModel() const { return planner.GetSettings().model; }

@@ -82,9 +82,10 @@ void CoreDriver::ApplyInput(CoreInput input) {
   for (const uint64_t transfer_id : outbox.cancelled_transfers) {
     dependencies_.network.GetTransport().CancelTransfer(transfer_id);
   }
-  for (const std::string& response_id : outbox.deleted_response_ids) {
-    dependencies_.selection.HandleRecordDeletion(response_id);
-  }
+  for (const auto& [principal, cache_scope] : outbox.erased_scopes)
+    dependencies_.selection.EraseEmbeddings(principal, cache_scope);
+  for (const std::string& principal : outbox.purged_principals)
+    dependencies_.selection.HandlePurge(principal);
   calls_.PublishSettings(core_.GetSettings());
   for (auto& [call_id, event] : outbox.client_events) {
     if (auto* status = std::get_if<StatusRead>(&event)) {

@@ -68,24 +68,36 @@ std::shared_ptr<Selector> SelectionService::GetLoadedSelector() {
   return selector_.value_or(nullptr);
 }
 
-void SelectionService::AddResponse(const std::string& response_id, const std::string& cache_scope) {
-  const std::scoped_lock lock(mutex_);
-  if (selector_.value_or(nullptr)) responses_[response_id] = {cache_scope, Clock::now()};
+void SelectionService::NoteScopeUse(const std::string& principal,
+                                    const std::string& embedding_scope) {
+  std::unique_lock lock(mutex_);
+  scopes_by_principal_[principal].insert(embedding_scope);
+  if (!purged_principals_.contains(principal)) return;
+  lock.unlock();
+  EraseEmbeddings(principal, embedding_scope);
 }
 
-void SelectionService::HandleRecordDeletion(const std::string& response_id) {
+void SelectionService::EraseEmbeddings(const std::string& principal,
+                                       const std::string& cache_scope) {
   const std::scoped_lock lock(mutex_);
-  if (const auto response = responses_.extract(response_id)) {
-    (*selector_)->EraseScope(response.mapped().cache_scope);
+  const std::shared_ptr<Selector> selector = selector_.value_or(nullptr);
+  if (!selector) return;
+  const auto used = scopes_by_principal_.extract(principal);
+  std::set<std::string> scopes = used ? std::move(used.mapped()) : std::set<std::string>();
+  scopes.insert(cache_scope.empty() ? principal : cache_scope);
+  for (const std::string& scope : scopes) selector->EraseScope(scope);
+}
+
+void SelectionService::HandlePurge(const std::string& principal) {
+  {
+    const std::scoped_lock lock(mutex_);
+    purged_principals_.insert(principal);
   }
+  EraseEmbeddings(principal, /*cache_scope=*/"");
 }
 
 void SelectionService::EraseIdleEmbeddings(Clock::duration max_idle_time) {
-  const std::scoped_lock lock(mutex_);
-  if (!selector_.value_or(nullptr)) return;
-  const Clock::time_point oldest_time = Clock::now() - max_idle_time;
-  (*selector_)->EraseIdleEmbeddings(max_idle_time);
-  std::erase_if(responses_, [&](const auto& entry) { return entry.second.time < oldest_time; });
+  if (const auto selector = GetLoadedSelector()) selector->EraseIdleEmbeddings(max_idle_time);
 }
 
 }  // namespace seqsplit

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <stop_token>
 #include <string>
 
@@ -13,8 +14,8 @@
 
 namespace seqsplit {
 
-// A node's Selector, which is loaded when it is first needed, and the responses whose deletion
-// erases its embeddings. Thread-safe. The destructor waits for a load in progress.
+// A node's Selector, which is loaded when it is first needed, and the scopes in which each
+// principal has embeddings. Thread-safe. The destructor waits for a load in progress.
 class SelectionService {
  public:
   using Clock = std::chrono::steady_clock;
@@ -40,24 +41,24 @@ class SelectionService {
   // Returns null unless a load has succeeded.
   std::shared_ptr<Selector> GetLoadedSelector();
 
-  // Records that the prompt of `response_id` has embeddings in `cache_scope`.
-  void AddResponse(const std::string& response_id, const std::string& cache_scope);
-  void HandleRecordDeletion(const std::string& response_id);
+  // Call it after each call of the Selector that embeds a text of `principal` in `embedding_scope`.
+  // It erases the scope if the principal was purged meanwhile.
+  void NoteScopeUse(const std::string& principal, const std::string& embedding_scope);
+  // Erases the scope of a record with these fields, and every other scope that `principal` has
+  // used.
+  void EraseEmbeddings(const std::string& principal, const std::string& cache_scope);
+  void HandlePurge(const std::string& principal);
   void EraseIdleEmbeddings(Clock::duration max_idle_time);
 
  private:
-  struct Response {
-    std::string cache_scope;
-    Clock::time_point time;
-  };
-
   void LaunchLoadIfDue();
 
   const Loader load_selector_;
   std::stop_source stop_source_;
   std::mutex mutex_;
   Result<std::shared_ptr<Selector>> selector_;  // Null until the first load has ended.
-  std::map<std::string, Response> responses_;
+  std::map<std::string, std::set<std::string>> scopes_by_principal_;
+  std::set<std::string> purged_principals_;
   Clock::time_point retry_time_;
   std::shared_future<void> load_;
 };

@@ -21,7 +21,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kFormatId = 0x316e'6170'7371'6573;  // "seqspan1"
+// A file of another format is erased. Those of "seqspan1" name no owner.
+constexpr uint64_t kFormatId = 0x326e'6170'7371'6573;  // "seqspan2"
 constexpr size_t kBurstByteCount = size_t{1} << 20;
 
 // The last bytes of a file. A serialized wire::SpanFileTrailer precedes it.

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdlib>
+#include <fstream>
 #include <thread>
 
 #include "base/file.h"
@@ -53,6 +54,12 @@ TEST_F(SpanStoreTest, ReadsTheChunksAndTheLatestUse) {
   const auto get_bytes = [](const SharedBytes& chunk) { return *chunk; };
   EXPECT_TRUE(
       std::ranges::equal(store_.ReadSpan({write_.name}).value(), expected_chunks_, {}, get_bytes));
+}
+
+TEST_F(SpanStoreTest, ErasesAFileOfTheFormatWithoutOwners) {
+  std::fstream(path_).seekp(-8, std::ios::end) << "seqspan1";
+  EXPECT_TRUE(store_.ListSpans().empty());
+  EXPECT_FALSE(fs::exists(path_));
 }
 
 TEST_F(SpanStoreTest, ReadsARangeOfLayers) {

@@ -40,6 +40,8 @@ void Catalog::Merge(const Entries& entries) {
     if (!Insert(entry)) continue;
     save.entries.push_back(entry);
     if (is_new_deletion) new_deletions_.push_back(entry.key());
+    if (entry.kind() == wire::CatalogEntry::CONTEXT_ERASURE)
+      new_erasures_.emplace_back().ParseFromString(entry.value());
   }
   if (!save.entries.empty()) store_.Submit(std::move(save));
 }
@@ -65,6 +67,25 @@ wire::CatalogEntry Catalog::BuildMarker(wire::CatalogEntry::Kind kind,
   marker.set_version(std::max(marker.version(), record.created_cluster_time_ms()));
   if (record.has_retention_ms()) marker.set_retention_ms(record.retention_ms());
   return marker;
+}
+
+wire::CatalogEntry Catalog::BuildErasureEntry(wire::ContextErasure erasure, int64_t unix_ms) const {
+  erasure.set_unix_ms(unix_ms);
+  wire::CatalogEntry entry = BuildEntry(wire::CatalogEntry::CONTEXT_ERASURE, erasure.response_id(),
+                                        erasure.SerializeAsString());
+  entry.set_retention_ms(clock_.GetRetentionMs());
+  return entry;
+}
+
+std::vector<wire::ContextErasure> Catalog::ListErasures() const {
+  std::vector<wire::ContextErasure> erasures;
+  for (const Bucket& bucket : buckets_) {
+    for (const auto& [key, entry] : bucket.entries) {
+      if (entry.kind() == wire::CatalogEntry::CONTEXT_ERASURE)
+        erasures.emplace_back().ParseFromString(entry.value());
+    }
+  }
+  return erasures;
 }
 
 const wire::CatalogEntry* Catalog::Find(wire::CatalogEntry::Kind kind,

@@ -38,6 +38,8 @@ class Catalog {
   wire::CatalogEntry BuildMarker(wire::CatalogEntry::Kind kind, const wire::RecordMetadata& record,
                                  const std::optional<std::string>& value) const;
 
+  wire::CatalogEntry BuildErasureEntry(wire::ContextErasure erasure, int64_t unix_ms) const;
+
   // Returns null if there is no entry. The pointer is valid until the next change.
   const wire::CatalogEntry* Find(wire::CatalogEntry::Kind kind, const std::string& key) const;
   bool IsDeleted(const std::string& response_id) const;
@@ -60,6 +62,9 @@ class Catalog {
   std::vector<std::string> TakeNewDeletions() { return std::exchange(new_deletions_, {}); }
   // The same for purged principals.
   std::vector<std::string> TakeNewPurges() { return std::exchange(new_purges_, {}); }
+  // The same for context erasures.
+  std::vector<wire::ContextErasure> TakeNewErasures() { return std::exchange(new_erasures_, {}); }
+  std::vector<wire::ContextErasure> ListErasures() const;
 
   uint64_t GetDigest() const { return digest_; }
   uint64_t GetBucketDigest(int bucket) const { return buckets_[bucket].digest; }
@@ -91,6 +96,7 @@ class Catalog {
   std::set<NodeId> removed_nodes_;
   std::vector<std::string> new_deletions_;
   std::vector<std::string> new_purges_;
+  std::vector<wire::ContextErasure> new_erasures_;
   int64_t next_expiry_time_ms_ = 0;   // No marker expires earlier.
   int64_t upgrade_retention_ms_ = 0;  // The one that `next_expiry_time_ms_` assumes.
 };

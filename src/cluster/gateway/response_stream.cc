@@ -78,6 +78,11 @@ void ResponseStream::HandleRecordEvent(RecordEvent event) {
 
 void ResponseStream::HandleTick() {
   if (std::holds_alternative<Ended>(state_)) return;
+  // A request without a record gets no RecordFailed, and can outlive its client.
+  if (std::holds_alternative<Admitting>(state_) &&
+      context_.is_deleted(response_id_, negotiation_->GetPrincipal())) {
+    return EndStream(CallFailed{{ErrorCode::kUnauthenticated, "The API key's person was purged."}});
+  }
   if (negotiation_ && header_ && !has_opened_client_ &&
       negotiation_->GetRemainingTime() < -context_.timing.outage_timeout && !records_.CanCommit()) {
     return EndStream(CallFailed{

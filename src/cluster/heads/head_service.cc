@@ -50,23 +50,25 @@ void HeadService::HandleLease(const NodeId& delegator, const wire::HeadLease& le
 void HeadService::StartLease(const NodeId& delegator, const wire::HeadLease& request,
                              int64_t available_bytes) {
   const Plan plan = DecodePlan(request.header().plan());
-  if (!IsValidRequest(context_.GetModel(), request, plan)) return;
+  if (!IsValidRequest(context_.GetModel(), request, plan) ||
+      context_.is_deleted(request.header().response_id(), request.header().principal()))
+    return;
   const std::vector<int> heads(request.heads().begin(), request.heads().end());
   ServedTask served = {
       .delegator = delegator,
       .id = request.lease_id(),
       .response_id = request.header().response_id(),
+      .principal = request.header().principal(),
       .task_id = context_.CreateId(),
       .cache_bytes = CountAttendedBytes(context_.GetModel(), plan, heads, request.end()),
       .lease = Lease(context_)};
-  const SpanOrigin origin = {served.response_id, request.block_keys().substr(0, kKeyByteCount),
-                             request.header().plan()};
+  const SpanOrigin origin = BuildSpanOrigin(request.header(), request.block_keys());
   int64_t required_bytes = served.cache_bytes;
   for (const wire::SpanIdentity& identity : request.spans()) {
     const ContextSpan span = DecodeSpan(identity);
     const int usable_end = FindUsableEnd(identity, plan, request.block_keys());
     if (usable_end == span.range.begin) return;
-    SpanPin pin = cache_.PinSpan(identity, origin);
+    SpanPin pin = cache_.PinSpan(identity, origin, usable_end);
     // The cache and `pin` are the only holders of a span that the ledger does not count yet.
     if (pin.use_count() == 2) required_bytes += pin->complete_byte_count;
     served.inputs.push_back({exchange_.StartFetch({std::move(pin), delegator}), usable_end});
@@ -115,8 +117,8 @@ void HeadService::HandleTick() {
   if (served_ && served_->lease.HasExpired()) EndLease();
 }
 
-void HeadService::RemoveResponse(const std::string& response_id) {
-  if (served_ && served_->response_id == response_id) EndLease();
+void HeadService::RemoveDeletedResponse() {
+  if (served_ && context_.is_deleted(served_->response_id, served_->principal)) EndLease();
 }
 
 void HeadService::AddToLedger(MemoryLedger& ledger) const {

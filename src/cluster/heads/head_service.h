@@ -29,7 +29,7 @@ class HeadService {
   void HandleExecutorEvent(const ExecutorEvent& event);
   void ImportChunks();
   void HandleTick();
-  void RemoveResponse(const std::string& response_id);
+  void RemoveDeletedResponse();
 
   void AddToLedger(MemoryLedger& ledger) const;
   // Requires a lease. The delegating task then computes the heads itself.
@@ -41,6 +41,7 @@ class HeadService {
     NodeId delegator;
     uint64_t id = 0;
     std::string response_id;
+    std::string principal;
     TaskId task_id = 0;
     std::vector<SpanInput> inputs;
     int64_t cache_bytes = 0;

@@ -12,6 +12,7 @@ using std::chrono::milliseconds;
 constexpr int64_t kMaxIdleTimeoutMs = 3'600'000;
 // Long enough for a client to resume through another node after its gateway is lost.
 constexpr int64_t kTemporaryRetentionMs = 20'000;
+constexpr int64_t kMaxErasureLifetimeMs = 7'200'000;
 
 }  // namespace
 
@@ -56,6 +57,14 @@ int64_t ClusterClock::GetRenewalIntervalMs(const wire::RecordMetadata& record) c
 }
 
 int64_t ClusterClock::ComputeExpiryTimeMs(const wire::CatalogEntry& entry) const {
+  if (entry.kind() == wire::CatalogEntry::CONTEXT_ERASURE) {
+    // The cache of a node that was away for longer has expired; see ComputeCacheLifetime.
+    const int64_t lifetime_ms = entry.retention_ms() > 0
+                                    ? std::min(2 * entry.retention_ms(), kMaxErasureLifetimeMs)
+                                    : kMaxErasureLifetimeMs;
+    const int64_t step_ms = lifetime_ms / 32 + 1;
+    return (entry.version() + lifetime_ms) / step_ms * step_ms;
+  }
   const bool is_marker = entry.kind() == wire::CatalogEntry::DELETION ||
                          entry.kind() == wire::CatalogEntry::CANCELLATION;
   const int64_t lifetime_ms = ComputeMarkerLifetimeMs(GetOriginalRetentionMs(entry));

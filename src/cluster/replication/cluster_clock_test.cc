@@ -140,7 +140,11 @@ TEST(RetentionTest, StoresLevelOffUnderSteadyLoadWithRestartsAndDeletions) {
     cluster.Call(gateway, CancelCall{cancelled_id, "ann"});
     cluster.RunFor(1s);
     ASSERT_LE(cluster.CountSummaries(), 2 * 11 * 4);
-    ASSERT_LE(count_catalog_entries(), 2 * 32);
+    const int64_t erasure_count =
+        std::ranges::count(cluster.GetNode(0).store->LoadSnapshot().catalog,
+                           wire::CatalogEntry::CONTEXT_ERASURE, &wire::CatalogEntry::kind);
+    ASSERT_LE(erasure_count, 21);
+    ASSERT_LE(count_catalog_entries() - erasure_count, 2 * 32);
   }
   cluster.RunFor(32s);
   EXPECT_EQ(cluster.CountSummaries(), 0);

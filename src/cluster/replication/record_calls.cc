@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "cluster/cluster_settings.h"
 #include "cluster/replication/replica.h"
+#include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -181,9 +182,13 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
   if ((*found)->longest_copy.metadata().principal() != call.principal) {
     return MakeFailure(MakeNotFoundError(call.response_id));
   }
+  wire::ResponseHeader header;
+  header.ParseFromString((*found)->longest_copy.header());
   return StartChange(
-      pending, call.authorizing_key, [this, record = (*found)->longest_copy.metadata()] {
+      pending, call.authorizing_key,
+      [this, record = (*found)->longest_copy.metadata(), erasure = BuildContextErasure(header)] {
         PreparedChange change;
+        *change.entries.Add() = context_.catalog.BuildErasureEntry(erasure, context_.core.unix_ms);
         *change.entries.Add() =
             context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
         return change;

@@ -207,7 +207,7 @@ TEST(RecordCallsTest, DeletedRecordStaysDeletedAfterItsMarkerExpires) {
                               &wire::CatalogEntry::key);
   };
   cluster.RunFor(35s);
-  EXPECT_EQ(count_markers(), 1);
+  EXPECT_EQ(count_markers(), 2);  // The deletion and its context erasure.
   cluster.RunFor(10s);
   EXPECT_EQ(count_markers(), 0);
   cluster.Start(0);

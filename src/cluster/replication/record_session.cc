@@ -1,5 +1,7 @@
 #include "cluster/replication/record_session.h"
 
+#include "cluster/spans/document_keys.h"
+
 namespace seqsplit {
 
 RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
@@ -18,6 +20,7 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
   metadata.set_api_metadata(header_->api_metadata());
   metadata.set_is_temporary(header_->is_temporary());
+  if (header_->is_temporary()) *metadata.mutable_context_erasure() = BuildContextErasure(*header_);
   metadata.set_retention_ms(context.clock.GetRetentionMs());
   writer_.emplace(context, std::move(record), purpose_, std::move(compute_nodes));
 }

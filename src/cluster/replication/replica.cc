@@ -32,6 +32,19 @@ std::vector<std::string> FindExpiredIds(const std::map<std::string, wire::Record
   return expired_ids;
 }
 
+// An earlier entry can be from a stale copy that expired while the response continued.
+void EraseExpiredContext(ReplicationContext& context, const wire::RecordMetadata& record) {
+  if (!record.has_context_erasure()) return;
+  const wire::CatalogEntry* entry =
+      context.catalog.Find(wire::CatalogEntry::CONTEXT_ERASURE, record.response_id());
+  const int64_t expiry_time_ms =
+      std::max(record.created_cluster_time_ms(), record.activity().cluster_time_ms()) +
+      context.clock.ComputeRetentionMs(record);
+  if (entry != nullptr && entry->version() >= expiry_time_ms) return;
+  context.catalog.MergeEntry(
+      context.catalog.BuildErasureEntry(record.context_erasure(), context.core.unix_ms));
+}
+
 }  // namespace
 
 bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations,
@@ -146,7 +159,6 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
 void Replica::PurgeRecords(const std::string& principal) {
   const auto owned = records_by_principal_.find({principal, ""});
   if (owned == records_by_principal_.end()) return;
-  // The markers make the other nodes erase the context that they have cached for these records.
   Catalog::Entries markers;
   for (const auto& [created_unix_ms, response_id] : owned->second) {
     if (context_.catalog.IsDeleted(response_id)) continue;
@@ -186,7 +198,11 @@ void Replica::EraseExpiredRecords() {
   std::vector<std::string> expired_ids = FindExpiredIds(records_, context_.clock, expiry_cursor_);
   std::ranges::move(FindExpiredIds(released_summaries_, context_.clock, released_expiry_cursor_),
                     std::back_inserter(expired_ids));
-  for (const std::string& response_id : expired_ids) Erase(response_id);
+  for (const std::string& response_id : expired_ids) {
+    if (const auto found = records_.find(response_id); found != records_.end())
+      EraseExpiredContext(context_, found->second.metadata());
+    Erase(response_id);
+  }
 }
 
 void Replica::IndexRecord(wire::RecordSummary summary) {

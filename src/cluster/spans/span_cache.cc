@@ -6,10 +6,14 @@
 #include <utility>
 
 #include "cluster/cluster_settings.h"
+#include "cluster/spans/document_keys.h"
 #include "cluster/spans/span_identity.h"
 
 namespace seqsplit {
 namespace {
+
+// Forgetting an owner can only make a span's erasure earlier.
+constexpr size_t kMaxOwnerCount = 8;
 
 // Plans with equal keys are the same to the scheduler. A layout key covers the compression.
 using PlanKey = std::pair<std::string, std::vector<int>>;
@@ -22,6 +26,25 @@ PlanKey BuildPlanKey(const wire::SpanIdentity& identity, const wire::Plan& plan)
 
 }  // namespace
 
+wire::SpanOwner SpanOrigin::BuildOwner() const {
+  wire::SpanOwner owner;
+  owner.set_response_id(response_id);
+  owner.set_principal(principal);
+  owner.set_document_key(document_key);
+  return owner;
+}
+
+SpanOrigin BuildSpanOrigin(const wire::ResponseHeader& header, const std::string& block_keys) {
+  return {header.response_id(), block_keys.substr(0, kKeyByteCount), header.plan(),
+          header.principal(), ComputeDocumentKey(header)};
+}
+
+SpanOrigin BuildSpanOrigin(const wire::SpanFileMetadata& file) {
+  const wire::SpanFileUse& use = file.last_use();
+  return {use.response_id(), file.first_block_key(), file.plan(), use.principal(),
+          use.document_key()};
+}
+
 uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 std::shared_ptr<CachedSpan> SpanCache::CreateDetachedSpan(const wire::SpanIdentity& identity,
@@ -33,13 +56,30 @@ std::shared_ptr<CachedSpan> SpanCache::CreateDetachedSpan(const wire::SpanIdenti
           context_.planner.CountSpanBytes(DecodePlan(origin.plan), DecodeSpan(identity))});
 }
 
-SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin) {
+SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin,
+                           int usable_end) {
   std::shared_ptr<CachedSpan>& span = spans_[ComputeSpanName(identity)];
   if (!span) span = CreateDetachedSpan(identity, origin);
   span->origin = origin;
   span->response_ids.insert(origin.response_id);
   span->last_use_time = context_.GetTime();
+  if (usable_end >= identity.range().end()) AddOwner(*span, origin.BuildOwner());
   return span;
+}
+
+void SpanCache::AdoptOwner(const std::string& name, const wire::SpanOwner& owner) {
+  const auto found = spans_.find(name);
+  if (found != spans_.end() && found->second->owners.empty()) AddOwner(*found->second, owner);
+}
+
+void SpanCache::AddOwner(CachedSpan& span, wire::SpanOwner owner) const {
+  if (context_.is_deleted(owner.response_id(), owner.principal())) return;
+  std::erase_if(span.owners, [&](const wire::SpanOwner& earlier) {
+    return earlier.principal() == owner.principal() &&
+           earlier.document_key() == owner.document_key();
+  });
+  if (span.owners.size() == kMaxOwnerCount) span.owners.erase(span.owners.begin());
+  span.owners.push_back(std::move(owner));
 }
 
 SpanPin SpanCache::FindSpan(const std::string& name) const {
@@ -59,7 +99,10 @@ bool SpanCache::AppendChunk(const std::string& name, int layer, SharedBytes byte
   if (IsComplete(span) || layer != std::ssize(span.chunks)) return false;
   span.checksums.push_back(checksum);
   span.chunks.push_back(std::move(bytes));
-  if (IsComplete(span)) changed_names_.insert(name);
+  if (IsComplete(span)) {
+    span.is_erased |= span.owners.empty();
+    changed_names_.insert(name);
+  }
   return true;
 }
 
@@ -78,19 +121,18 @@ std::vector<wire::SpanIdentity> SpanCache::OfferUsableSpans(const std::string& r
   return identities;
 }
 
-std::set<std::string> SpanCache::FindDocumentKeys(const std::string& response_id) const {
-  std::set<std::string> keys;
-  for (const auto& [name, span] : spans_) {
-    if (span->response_ids.contains(response_id)) keys.insert(span->origin.document_key);
+void SpanCache::EraseOwners(const SpanOwnerPredicate& is_erased) {
+  for (auto& [name, span] : spans_) {
+    if (std::erase_if(span->owners, is_erased) == 0 || !span->owners.empty()) continue;
+    span->is_erased = true;
+    changed_names_.insert(name);
   }
-  return keys;
 }
 
-void SpanCache::EraseDocument(const std::string& document_key, bool may_be_corrupt) {
+void SpanCache::EraseCorruptSpans(const std::string& first_block_key) {
   for (auto& [name, span] : spans_) {
-    if (span->origin.document_key != document_key) continue;
-    span->is_erased = true;
-    span->may_be_corrupt |= may_be_corrupt;
+    if (span->origin.first_block_key != first_block_key) continue;
+    span->is_erased = span->may_be_corrupt = true;
     changed_names_.insert(name);
   }
 }

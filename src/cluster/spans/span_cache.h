@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 #include <set>
@@ -16,23 +18,35 @@ namespace seqsplit {
 // The response for which a span is cached.
 struct SpanOrigin {
   std::string response_id;
-  std::string document_key;
+  std::string first_block_key;
   wire::Plan plan;
+  std::string principal;
+  std::string document_key;
+
+  wire::SpanOwner BuildOwner() const;
 };
+
+SpanOrigin BuildSpanOrigin(const wire::ResponseHeader& header, const std::string& block_keys);
+// Returns the request that last used `file`.
+SpanOrigin BuildSpanOrigin(const wire::SpanFileMetadata& file);
+
+using SpanOwnerPredicate = std::function<bool(const wire::SpanOwner&)>;
 
 struct CachedSpan {
   std::string name;
   wire::SpanIdentity identity;
   SpanOrigin origin;                   // Of the latest pin.
   std::set<std::string> response_ids;  // Of every pin.
-  std::vector<SharedBytes> chunks;     // The first layers.
-  std::vector<uint64_t> checksums;     // Of each chunk, when it was stored.
-  int64_t complete_byte_count = 0;     // Of all layers.
+  // The latest requests that have all of its tokens. A complete span without any is erased.
+  std::vector<wire::SpanOwner> owners;
+  std::vector<SharedBytes> chunks;  // The first layers.
+  std::vector<uint64_t> checksums;  // Of each chunk, when it was stored.
+  int64_t complete_byte_count = 0;  // Of all layers.
   Instant last_use_time;
   // This node has had the whole context with it, from which it answers a follow-up without a
   // transfer.
   bool is_in_whole_context = false;
-  bool is_erased = false;       // Its document was deleted, so it is dropped with its last pin.
+  bool is_erased = false;       // It is dropped with its last pin.
   bool may_be_corrupt = false;  // Implies `is_erased`.
 };
 
@@ -46,8 +60,12 @@ class SpanCache {
  public:
   explicit SpanCache(SessionContext& context) : context_(context) {}
 
-  // Returns the span, and adds it without chunks if it is absent.
-  SpanPin PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin);
+  // Returns the span, and adds it without chunks if it is absent. `origin` becomes an owner unless
+  // the span continues after `usable_end`, with the tokens of another request.
+  SpanPin PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin,
+                  int usable_end = std::numeric_limits<int>::max());
+  // Gives the span `owner` if it is present and has none.
+  void AdoptOwner(const std::string& name, const wire::SpanOwner& owner);
 
   // Returns a span without chunks that is outside the cache, so that its chunks can be discarded.
   std::shared_ptr<CachedSpan> CreateDetachedSpan(const wire::SpanIdentity& identity,
@@ -71,11 +89,9 @@ class SpanCache {
   std::vector<wire::SpanIdentity> OfferUsableSpans(const std::string& response_id, const Plan& plan,
                                                    const std::string& block_keys);
 
-  // Returns the keys of the documents that have spans cached for `response_id`.
-  std::set<std::string> FindDocumentKeys(const std::string& response_id) const;
-
-  void EraseDocument(const std::string& document_key, bool may_be_corrupt = false);
-
+  // Removes these owners from every span, and erases the spans that lose their last one.
+  void EraseOwners(const SpanOwnerPredicate& is_erased);
+  void EraseCorruptSpans(const std::string& first_block_key);
   // Drops the unpinned spans that are incomplete, erased or expired, and then others until all
   // spans take at most `limit_bytes` when they are complete: parts of contexts before whole ones,
   // and the least recently used first.
@@ -97,6 +113,7 @@ class SpanCache {
   int64_t GetCachedContextBytes() const { return cached_context_bytes_; }
 
  private:
+  void AddOwner(CachedSpan& span, wire::SpanOwner owner) const;
   void RemoveSpan(const std::string& name);
 
   SessionContext& context_;

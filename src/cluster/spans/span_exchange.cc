@@ -41,6 +41,8 @@ void SpanExchange::AddSubscription(const FetchHandle& fetch) {
 
 void SpanExchange::HandleFileRead(const SpanFileRead& read) {
   if (read.transfer_id != 0) return HandlePartRead(read);
+  if (const wire::SpanFileMetadata* file = files_.FindFile(read.name))
+    cache_.AdoptOwner(read.name, BuildSpanOrigin(*file).BuildOwner());
   for (const FetchHandle& fetch : reader_.HandleRead(read)) {
     if (fetch->detached_span) {
       fetch->detached_span->chunks = *read.chunks;
@@ -116,6 +118,7 @@ bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chun
     RestartSubscriptions(sender);
     return false;
   }
+  if (chunk.has_owner()) cache_.AdoptOwner(chunk.name(), chunk.owner());
   bool is_stored = StoreChunk(chunk.name(), chunk.layer(), bytes, chunk.checksum());
   for (const Subscription& subscription : subscriptions_) {
     const FetchHandle fetch = subscription.fetch.lock();
@@ -139,7 +142,7 @@ void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {
           LogEntry::Level::kError,
           "a cached chunk of layer {} has changed in memory; its document's spans are erased",
           subscriber.next_layer);
-      return cache_.EraseDocument(span->origin.document_key, /*may_be_corrupt=*/true);
+      return cache_.EraseCorruptSpans(span->origin.first_block_key);
     }
     SendNextChunk(peer, subscriber, span->chunks[subscriber.next_layer], checksum);
   }
@@ -157,6 +160,13 @@ void SpanExchange::SendNextChunk(const NodeId& peer, Subscriber& subscriber, Sha
   chunk.set_name(subscriber.name);
   chunk.set_layer(subscriber.next_layer++);
   chunk.set_checksum(checksum);
+  if (chunk.layer() == 0) {
+    if (subscriber.span && !subscriber.span->owners.empty()) {
+      *chunk.mutable_owner() = subscriber.span->owners.back();
+    } else if (const wire::SpanFileMetadata* file = files_.FindFile(subscriber.name)) {
+      *chunk.mutable_owner() = BuildSpanOrigin(*file).BuildOwner();
+    }
+  }
   context_.core.outbox.messages.push_back(std::move(message));
 }
 

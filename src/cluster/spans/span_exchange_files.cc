@@ -35,11 +35,11 @@ void SpanExchange::StartFileRead(const NodeId& peer, Subscriber& subscriber,
   const bool fits_budget = span ? ledger.FitsBudget(role) : file.byte_count() <= free_bytes;
   // The other half is for further subscribers and for growing answers.
   if (!fits_budget) return StartPartRead(subscriber, file, free_bytes / 2);
-  const SpanOrigin origin{file.last_use().response_id(), file.document_key(), file.plan()};
-  subscriber.file_fetch = StartFetch({.span = cache_.PinSpan(file.identity(), origin),
-                                      .source = context_.view.self,
-                                      .is_background = is_background,
-                                      .order = subscriber.order});
+  subscriber.file_fetch =
+      StartFetch({.span = cache_.PinSpan(file.identity(), BuildSpanOrigin(file)),
+                  .source = context_.view.self,
+                  .is_background = is_background,
+                  .order = subscriber.order});
   SendChunks(peer, subscriber);
 }
 

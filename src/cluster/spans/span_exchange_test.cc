@@ -111,7 +111,7 @@ TEST_F(SpanExchangeTest, DropsAnErasedDocumentWithItsLastPinAndTellsTheScheduler
   SpanPin span = cache_.FindSpan(AddCompleteSpan("alice"));
   cache_.PublishChanges();
   EXPECT_EQ(TakeMessage(wire::SessionMessage::kCacheUpdate).cache_update().added_spans_size(), 1);
-  cache_.EraseDocument("alice");
+  cache_.EraseOwners([](const auto& owner) { return owner.response_id() == "resp_alice"; });
   cache_.PublishChanges();
   EXPECT_EQ(TakeMessage(wire::SessionMessage::kCacheUpdate).cache_update().removed_names_size(), 1);
   span.reset();

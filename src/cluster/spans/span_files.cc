@@ -53,24 +53,20 @@ std::vector<wire::SpanIdentity> SpanFiles::OfferUsableSpans(const std::string& r
   return identities;
 }
 
-std::set<std::string> SpanFiles::EraseResponse(const std::string& response_id) {
-  std::set<std::string> document_keys;
-  for (auto next = files_.begin(); next != files_.end();) {
-    const auto& [name, file] = *next++;
-    if (file.metadata.last_use().response_id() != response_id) continue;
-    document_keys.insert(file.metadata.document_key());
-    EraseFile(name);
-  }
-  return document_keys;
-}
-
-void SpanFiles::EraseDocument(const std::string& document_key, bool may_be_corrupt) {
+void SpanFiles::EraseUses(const std::function<bool(const wire::SpanFileUse&)>& is_erased) {
   for (auto next = files_.begin(); next != files_.end();) {
     auto& [name, file] = *next++;
-    if (file.metadata.document_key() != document_key) continue;
+    if (!is_erased(file.metadata.last_use())) continue;
     file.is_erased = true;
     cache_.UnlistFile(name);
-    if (may_be_corrupt || !FindHandle(name)) EraseFile(name);
+    if (!FindHandle(name)) EraseFile(name);
+  }
+}
+
+void SpanFiles::EraseCorruptFiles(const std::string& first_block_key) {
+  for (auto next = files_.begin(); next != files_.end();) {
+    const auto& [name, file] = *next++;
+    if (file.metadata.first_block_key() == first_block_key) EraseFile(name);
   }
 }
 
@@ -102,8 +98,7 @@ void SpanFiles::HandleWriteResult(const SpanFileWritten& written) {
   write_source_.reset();
   if (!written.status) {
     if (written.status.error().code == ErrorCode::kDataCorrupt && files_.contains(written.name))
-      cache_.EraseDocument(files_.at(written.name).metadata.document_key(),
-                           /*may_be_corrupt=*/true);
+      cache_.EraseCorruptSpans(files_.at(written.name).metadata.first_block_key());
     EraseFile(written.name);
     const size_t file_count = files_.size();
     EvictFiles(byte_count_ / 4 * 3);
@@ -127,6 +122,8 @@ void SpanFiles::HandleTick() {
 wire::SpanFileUse SpanFiles::BuildUse(const SpanOrigin& origin) const {
   wire::SpanFileUse use;
   use.set_response_id(origin.response_id);
+  use.set_principal(origin.principal);
+  use.set_document_key(origin.document_key);
   use.set_unix_ms(context_.core.unix_ms);
   return use;
 }
@@ -200,7 +197,7 @@ WriteSpanFile SpanFiles::BuildWrite(const Request& request, const CachedSpan& so
   wire::SpanFileMetadata& metadata = write.metadata;
   *metadata.mutable_identity() = request.identity;
   *metadata.mutable_plan() = request.origin.plan;
-  metadata.set_document_key(source.origin.document_key);
+  metadata.set_first_block_key(source.origin.first_block_key);
   *metadata.mutable_last_use() = BuildUse(request.origin);
   const Plan plan = DecodePlan(request.origin.plan);
   const SequenceLayout layout(context_.GetModel(), plan.compression);

@@ -45,10 +45,10 @@ class SpanFiles {
   std::vector<wire::SpanIdentity> OfferUsableSpans(const std::string& response_id, const Plan& plan,
                                                    const std::string& block_keys);
 
-  // Erases the files that the response used last, and returns the keys of their documents.
-  std::set<std::string> EraseResponse(const std::string& response_id);
-  // A file that a handle keeps is erased with its last handle, unless it may be corrupt.
-  void EraseDocument(const std::string& document_key, bool may_be_corrupt = false);
+  // Erases the files whose last use `is_erased` accepts. One that a handle keeps is erased with its
+  // last handle.
+  void EraseUses(const std::function<bool(const wire::SpanFileUse&)>& is_erased);
+  void EraseCorruptFiles(const std::string& first_block_key);
   void EraseFile(const std::string& name);
 
   void HandleFoundFiles(const SpanFilesFound& found);

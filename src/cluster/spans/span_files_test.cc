@@ -99,8 +99,7 @@ TEST_F(SpanFilesTest, KeepsAFileOfADeletedDocumentUntilItsLastHandle) {
   SpanFiles::Handle follow_up = files_.KeepSpan(alice_->identity, 64, {"resp_follow_up"});
   AdvanceTime(1s);
   EXPECT_THAT(TakeNames<RenewSpanFile>(), ElementsAre(alice_->name));
-  files_.EraseResponse("resp_alice");
-  files_.EraseDocument("alice");
+  files_.EraseUses([](const wire::SpanFileUse&) { return true; });
   AdvanceTime(2h);
   EXPECT_TRUE(files_.Contains(alice_->name));
   follow_up.reset();

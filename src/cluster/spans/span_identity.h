@@ -26,8 +26,8 @@ class BlockKeyChain {
   // Returns the concatenated keys.
   const std::string& GetKeys() const { return keys_; }
 
-  // Returns a key that all questions on one document share: that of the first block.
-  std::string GetDocumentKey() const { return keys_.substr(0, kKeyByteCount); }
+  // Every span that is computed from these tokens depends on the block with this key.
+  std::string GetFirstBlockKey() const { return keys_.substr(0, kKeyByteCount); }
 
  private:
   std::string previous_key_;

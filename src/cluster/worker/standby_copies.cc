@@ -55,9 +55,11 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
   copy.cache_bytes = update.cache_bytes();
   copy.growth_bytes = update.growth_bytes();
   if (update.has_plan()) {
-    copy.origin = {update.response_id(), update.document_key(), update.plan()};
+    copy.origin = {update.response_id(), update.first_block_key(), update.plan(),
+                   update.principal(), update.document_key()};
     copy.initial_span_count = update.spans_size();
   }
+  if (context_.is_deleted(copy.origin.response_id, copy.origin.principal)) return RefuseCopy(key);
   const bool is_new = copy.spans.empty();
   // A copy that moves takes memory on two nodes, so it waits until it has the link to itself.
   if (is_new && update.replaces_standby() && std::ranges::any_of(copies_, [&](const auto& entry) {
@@ -117,7 +119,7 @@ bool StandbyCopies::PinSpans(Copy& copy, const std::function<MemoryLedger()>& bu
     CopiedSpan& span = copy.spans[index];
     if (span.has_file) continue;
     if (!span.fetch) {
-      SpanPin pin = cache_.PinSpan(span.identity, copy.origin);
+      SpanPin pin = cache_.PinSpan(span.identity, copy.origin, span.usable_end);
       if (index < copy.initial_span_count && IsWrittenToDisk(copy)) {
         if (!free_bytes) free_bytes = build_ledger().CountFreeBytes();
         if (pin->complete_byte_count > *free_bytes && !cache_.IsComplete(*pin)) {
@@ -203,9 +205,10 @@ void StandbyCopies::HandleTick() {
   std::erase_if(copies_, [](const auto& entry) { return entry.second.lease.HasExpired(); });
 }
 
-void StandbyCopies::RemoveResponse(const std::string& response_id) {
-  std::erase_if(copies_,
-                [&](const auto& entry) { return entry.second.origin.response_id == response_id; });
+void StandbyCopies::RemoveDeletedResponses() {
+  std::erase_if(copies_, [&](const auto& entry) {
+    return context_.is_deleted(entry.second.origin.response_id, entry.second.origin.principal);
+  });
 }
 
 void StandbyCopies::MarkAsTakenOver(const std::string& response_id) {

@@ -23,7 +23,7 @@ class StandbyCopies {
   void HandleUpdate(const NodeId& owner, const wire::StandbyUpdate& update,
                     const std::function<MemoryLedger()>& build_ledger);
   void HandleTick();
-  void RemoveResponse(const std::string& response_id);
+  void RemoveDeletedResponses();
   // Makes the copies of a response that this node now owns spares, so that they reserve nothing.
   void MarkAsTakenOver(const std::string& response_id);
 

@@ -31,7 +31,7 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& sessi
   wire::StandbyUpdate& update = *context_->AddMessage(standby_).mutable_standby_update();
   update.set_copy_id(copy_id_);
   update.set_response_id(origin.response_id);
-  update.set_document_key(origin.document_key);
+  update.set_first_block_key(origin.first_block_key);
   update.set_source(source_);
   update.set_rank(rank);
   update.set_replaces_standby(replaces_standby_ && !ready_standby.empty());
@@ -54,7 +54,11 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& sessi
         get_send_rate(source) > kMinSourceRateFactor * get_send_rate(view.self))
       (*update.mutable_span_sources())[index] = source;
   }
-  if (known_span_count_ == 0) *update.mutable_plan() = origin.plan;
+  if (known_span_count_ == 0) {
+    *update.mutable_plan() = origin.plan;
+    update.set_principal(origin.principal);
+    update.set_document_key(origin.document_key);
+  }
   update.set_first_span_index(known_span_count_);
   for (int index = known_span_count_; index < sent_span_count_; ++index) {
     *update.add_spans() = spans[index].identity;

@@ -77,9 +77,6 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
     case wire::SessionMessage::kHeadMessage:
       head_service_.HandleQuery(sender, message.head_message(), attachment);
       return head_scheduler_.HandleReply(sender, message.head_message(), std::move(attachment));
-    case wire::SessionMessage::kDocumentErasure:
-      EraseDocument(message.document_erasure().document_key());
-      return ReclaimMemory();
     default:
       return;
   }
@@ -341,27 +338,6 @@ void Worker::HandleTick() {
   if (context_.GetTime() >= next_reclaim_time_ || !BuildLedger().FitsBudget(MemoryRole::kSpare))
     ReclaimMemory();
   cache_.PublishChanges();
-}
-
-void Worker::HandleRecordDeletion(const std::string& response_id) {
-  context_.core.outbox.deleted_response_ids.push_back(response_id);
-  RemoveJobs([&](const WorkerJob& job) { return job.GetResponseId() == response_id; });
-  standby_copies_.RemoveResponse(response_id);
-  head_service_.RemoveResponse(response_id);
-  // Other nodes can hold the document's spans for a speculative prefill or a replaced plan.
-  std::set<std::string> document_keys = cache_.FindDocumentKeys(response_id);
-  document_keys.merge(files_.EraseResponse(response_id));
-  for (const std::string& document_key : document_keys) {
-    EraseDocument(document_key);
-    wire::SessionMessage message;
-    message.mutable_document_erasure()->set_document_key(document_key);
-    context_.BroadcastMessage(message);
-  }
-}
-
-void Worker::EraseDocument(const std::string& document_key) {
-  cache_.EraseDocument(document_key);
-  files_.EraseDocument(document_key);
 }
 
 }  // namespace seqsplit

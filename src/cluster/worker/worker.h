@@ -4,10 +4,12 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 
 #include "cluster/heads/head_service.h"
+#include "cluster/replication.pb.h"
 #include "cluster/worker/standby_copies.h"
 #include "cluster/worker/worker_job.h"
 
@@ -28,8 +30,12 @@ class Worker {
   void HandlePauseFlexCall(CallId call_id);
   void CloseCall(CallId call_id) { pause_call_ids_.erase(call_id); }
 
-  // Stops the response's jobs and erases its document's spans on every reachable node.
-  void HandleRecordDeletion(const std::string& response_id);
+  // Stops the jobs of deleted records and purged principals. Erases their spans, and those of the
+  // documents of `new_erasures`, unless another document has all their tokens.
+  void ApplyErasures(std::span<const wire::ContextErasure> new_erasures);
+  // Erases the files that the previous process left although its catalog had their deletion, their
+  // purge or one of `stored_erasures`.
+  void EraseStaleFiles(std::span<const wire::ContextErasure> stored_erasures);
 
   // The backlog counts work of `last_class` and earlier classes. It counts long rebuilds too once
   // new requests have used up their share of those rebuilds' time.
@@ -56,7 +62,6 @@ class Worker {
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
   Status CheckLocalInputs(const WorkerJob& job) const;
   void AdvanceFileReads();
-  void EraseDocument(const std::string& document_key);
   void MaintainStandbys();
   Status CheckDeadline(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);

@@ -46,8 +46,9 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
       start_time_(context.GetTime()),
       lease_(context) {
   for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
-  origin_ = {header_->response_id(), block_keys_.GetDocumentKey(), header_->plan()};
-  session_.is_temporary = header_->is_temporary() || work_class_ == wire::WORK_CLASS_FLEX;
+  origin_ = BuildSpanOrigin(*header_, block_keys_.GetKeys());
+  session_.is_temporary = header_->is_temporary() || work_class_ == wire::WORK_CLASS_FLEX ||
+                          work_class_ == wire::WORK_CLASS_SPECULATIVE;
 }
 
 void WorkerJob::StopTasks() {
@@ -58,6 +59,7 @@ void WorkerJob::StopTasks() {
 }
 
 Status WorkerJob::OpenTasks(const wire::JobAssignment& assignment) {
+  if (IsDeleted()) return MakeError(ErrorCode::kNotFound, "the response is deleted");
   const ModelShape& model = context_.GetModel();
   if (plan_.model_hash != model.model_hash || plan_.numerics_version != kNumericsVersion) {
     return MakeError(ErrorCode::kUnsupported,
@@ -172,7 +174,7 @@ Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendO
   const bool is_detached = generates && (is_read || lacks_room);
   SpanExchange::Fetch fetch{.source = input.source(), .order = order};
   if (is_detached) fetch.detached_span = cache_.CreateDetachedSpan(identity, origin_);
-  fetch.span = is_detached ? fetch.detached_span : cache_.PinSpan(identity, origin_);
+  fetch.span = is_detached ? fetch.detached_span : cache_.PinSpan(identity, origin_, usable_end);
   return SpanInput{.fetch = exchange_.StartFetch(std::move(fetch)), .usable_end = usable_end};
 }
 
@@ -188,7 +190,7 @@ void WorkerJob::ImportChunks() {
 
 void WorkerJob::HandleChunk(ChunkProduced event) {
   if (!outputs_.contains(event.span)) {
-    origin_.document_key = block_keys_.GetDocumentKey();
+    origin_.first_block_key = block_keys_.GetFirstBlockKey();
     // A span that was complete before this task produced it can have been released.
     const auto is_same_span = [&](const SessionSpans::Span& span) {
       return DecodeSpan(span.identity) == event.span;
@@ -240,8 +242,8 @@ void WorkerJob::HandleTaskEnd(const TaskEnded& event) {
   if (event.status) return;
   error_ = event.status.error();
   // The inputs may be the cause, so no later placement may use them from this node.
-  cache_.EraseDocument(origin_.document_key, /*may_be_corrupt=*/true);
-  files_.EraseDocument(origin_.document_key, /*may_be_corrupt=*/true);
+  cache_.EraseCorruptSpans(origin_.first_block_key);
+  files_.EraseCorruptFiles(origin_.first_block_key);
   SendReport();
 }
 

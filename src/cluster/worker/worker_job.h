@@ -84,6 +84,7 @@ class WorkerJob {
   void RecordHeadMove(const wire::HeadMove& move);
 
   bool HasLeaseExpired() const;
+  bool IsDeleted() const { return context_.is_deleted(origin_.response_id, origin_.principal); }
   bool HasGenerated() const;
   bool IsDecoding() const;
   wire::WorkClass GetWorkClass() const { return work_class_; }

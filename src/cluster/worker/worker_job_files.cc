@@ -69,10 +69,11 @@ void WorkerJob::RestoreMissingSpan() {
     if (cache_.IsComplete(*restoring_fetch_->span))
       missing->pin = std::exchange(restoring_fetch_, nullptr)->span;
   } else if (ComputeFreeMemoryShare(context_.GetSelf(), missing->byte_count) > 0) {
-    restoring_fetch_ = exchange_.StartFetch({.span = cache_.PinSpan(missing->identity, origin_),
-                                             .source = standby,
-                                             .is_background = true,
-                                             .order = {.priority = kRestorationPriority}});
+    restoring_fetch_ = exchange_.StartFetch(
+        {.span = cache_.PinSpan(missing->identity, origin_, missing->usable_end),
+         .source = standby,
+         .is_background = true,
+         .order = {.priority = kRestorationPriority}});
   }
 }
 

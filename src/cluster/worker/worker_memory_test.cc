@@ -354,11 +354,25 @@ TEST_F(WorkerMemoryTest, KeepsNoChunkOfAnInputThatTheStandbyFetchesElsewhere) {
             "n3");
 }
 
+TEST_F(WorkerMemoryTest, WritesNoFileForADocumentWithoutAQuestionWhileMemoryIsShort) {
+  AddDisk();
+  SetBudget(10);
+  view_.nodes["n0"].memory_reserved_bytes = view_.nodes["n0"].memory_budget_bytes;
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1", wire::WORK_CLASS_SPECULATIVE)));
+  DeliverSpan("alice");
+  core_.now += context_.timing.progress_interval;
+  worker_.HandleTick();
+  EXPECT_TRUE(core_.outbox.span_file_commands.empty());
+  ASSERT_TRUE(AssignJob(MakeAssignment("bob", "n1")));
+  DeliverSpan("bob");
+  CompleteFileWrite("bob");
+}
+
 TEST_F(WorkerMemoryTest, OffersAnErasedStandbyCopyOnlyToItsOwnResponse) {
   ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
-  wire::SessionMessage message;
-  message.mutable_document_erasure();
-  worker_.HandleMessage("n2", message, nullptr);
+  wire::ContextErasure erasure;
+  erasure.add_document_keys("");
+  worker_.ApplyErasures({&erasure, 1});
   const auto count_offered_spans = [&](const std::string& response_id) {
     wire::HoldingsQuery query;
     query.set_response_id(response_id);

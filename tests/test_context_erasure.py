@@ -1,0 +1,114 @@
+"""Deletions, expiries and purges erase cached contexts and embeddings on every node."""
+
+import signal
+
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, SLOW_MODEL, build_chat_body, read_events
+from local_cluster import wait_until
+
+PREFILL_PATH = "/v1/prefill"
+
+
+def build_document(title, clause_count=60):
+    return "".join(f"{title}, clause {index}: the tenant pays. " for index in range(clause_count))
+
+
+def create_colleague(cluster, name):
+    return cluster.nodes[0].request_json("/v1/admin/keys", {"name": name, "group": "legal"})
+
+
+def purge_person(node, person):
+    node.request_json(f"/v1/admin/people/{person['person_id']}", method="DELETE")
+
+
+def sum_status_field(nodes, name):
+    return sum(node.request_json("/v1/cluster").get(name, 0) for node in nodes)
+
+
+def wait_until_zero(nodes, name, timeout_s=30):
+    wait_until(lambda: all(node.is_ready() for node in nodes))
+    wait_until(lambda: sum_status_field(nodes, name) == 0, timeout_s)
+
+
+def pause_node(cluster, paused_node):
+    """Returns another node, once that finds `paused_node` unreachable."""
+    paused_node.send_signal(signal.SIGSTOP)
+    node = next(node for node in cluster.nodes if node is not paused_node)
+    wait_until(lambda: not node.get_members().get(paused_node.id, {}).get("is_reachable", True))
+    return node
+
+
+def test_deletion_erases_only_its_own_document(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[0]
+    ada, ben = (create_colleague(cluster, name)["api_key"] for name in ("Ada", "Ben"))
+
+    def ask_question(api_key, content):
+        body = build_chat_body(content, 1)
+        body["messages"].insert(0, {"role": "system", "content": build_document("Policy", 20)})
+        reply = node.request_json(CHAT_PATH, body, api_key=api_key)
+        return reply["id"], reply["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+    def delete_record(api_key, response_id):
+        node.request_json(f"/v1/records/{response_id}", method="DELETE", api_key=api_key)
+
+    lease = build_document("Lease")
+    ask_question(ada, lease + "Who pays?")
+    for content in (build_document("Supply") + "Who pays?", "Suggest a title."):
+        delete_record(ben, ask_question(ben, content)[0])
+    response_id, cached_token_count = ask_question(ada, lease + "How much?")
+    assert cached_token_count > len(lease)
+    delete_record(ada, response_id)
+    wait_until_zero(cluster.nodes, "cache_bytes")
+
+
+def test_purge_erases_a_prefill_on_a_node_that_was_away(start_cluster):
+    cluster = start_cluster()
+    person = create_colleague(cluster, "Ada")
+    body = {"messages": [{"role": "user", "content": build_document("Lease")}]}
+    cluster.nodes[0].request_json(PREFILL_PATH, body, api_key=person["api_key"])
+    holder = next(node for node in cluster.nodes if sum_status_field([node], "cache_bytes"))
+    purge_person(pause_node(cluster, holder), person)
+    holder.send_signal(signal.SIGCONT)
+    wait_until_zero(cluster.nodes, "cache_bytes")
+
+
+def test_deletion_erases_the_prefill_and_embeddings_of_a_node_that_was_away(
+    start_cluster, monkeypatch
+):
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    cluster = start_cluster("--encoder", "random:tiny", "--selection-floor", 0.85)
+    away_node = cluster.nodes[2]
+    wait_until(lambda: "embedding_cache_bytes" in away_node.request_json("/v1/cluster"))
+    prefix = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:8000] + "\n\nQuestion: "
+    away_node.request_json(PREFILL_PATH, {"messages": [{"role": "user", "content": prefix}]})
+    assert sum_status_field([away_node], "embedding_cache_bytes") > 0
+    node = pause_node(cluster, away_node)
+    response_id = node.complete_chat(prefix + "What is the rent?")["id"]
+    node.request_json(f"/v1/records/{response_id}", method="DELETE")
+    away_node.send_signal(signal.SIGCONT)
+    wait_until_zero(cluster.nodes, "embedding_cache_bytes")
+    wait_until_zero(cluster.nodes, "cache_bytes")
+
+
+def test_purge_ends_a_running_prefill(start_cluster):
+    cluster = start_cluster("--memory-budget-mb", 3072, model=SLOW_MODEL)
+    node = cluster.nodes[0]
+    person = create_colleague(cluster, "Ada")
+    body = {"messages": [{"role": "user", "content": build_document("Lease", 600)}], "stream": True}
+    with node.open_url(PREFILL_PATH, body, api_key=person["api_key"]) as response:
+        events = read_events(response)
+        next(events)
+        purge_person(node, person)
+        assert list(events)[-1]["error"]["code"] == "invalid_api_key"
+    wait_until_zero(cluster.nodes, "cache_bytes")
+
+
+def test_expiry_of_an_unstored_stream_erases_its_context_without_its_gateway(start_cluster):
+    cluster = start_cluster(node_count=4)
+    gateway, *other_nodes = cluster.nodes
+    body = build_chat_body(build_document("Lease"), 20_000, stream=True, store=False)
+    with gateway.open_url(CHAT_PATH, body) as response:
+        next(read_events(response))
+        wait_until(lambda: sum_status_field(other_nodes, "cache_bytes"))
+        gateway.stop()
+    wait_until_zero(other_nodes, "cache_bytes", 60)

@@ -131,6 +131,9 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 ## Bugs
 
 - [A store that failed to load was still written](failed-store-was-written.md)
+- [A stopping node erased its copies, so backups lacked them](stopping-node-erases-copies.md)
+- [A drained node stored no new records, and could stop repair](drained-node-stores-nothing.md)
+- [Removing healthy nodes in a row lost records](removals-lose-records.md)
 - [The tests failed on a new machine](unpinned-test-dependencies.md)
 - [A client without a key exhausted a node's memory](unbounded-read-buffer.md)
 - [An Idempotency-Key returned the answer to another request](idempotency-fingerprint.md)

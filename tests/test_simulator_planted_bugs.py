@@ -120,6 +120,13 @@ PLANTED_BUGS = {
         "generation != 0",
         "release",
     ),
+    "removal without a check": PlantedBug(
+        "cluster/catalog/catalog_change.cc",
+        "return removal_check_->Poll();",
+        "return Status();",
+        "survival",
+        "procedure: removals",
+    ),
     "returning store keeps its copy": PlantedBug(
         "cluster/replication/location_announcer.cc",
         "if (IsListed(locations, node)) continue;",

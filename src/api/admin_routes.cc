@@ -166,13 +166,14 @@ ApiResult<AdminChange> ParseSettingsChange(const RequestContext& context) {
 }
 
 ApiResult<AdminChange> ParseNodeChange(const AdminRoute& route, const RequestContext& context) {
-  return AdminChange{[build_call = route.build_call, id = context.id,
-                      body = context.body](const RegistryReader&) -> Result<RegistryChange> {
-                       SEQSPLIT_ASSIGN_OR_RETURN(const WriteRegistryCall write,
-                                                 build_call(id, body));
-                       return RegistryChange{.writes = {write}};
-                     },
-                     [](const ChangeApplied&) { return json::object(); }};
+  const bool accepts_record_loss = context.GetRequest().GetQueryValue("accept_loss") == "true";
+  return AdminChange{
+      [build_call = route.build_call, id = context.id, body = context.body,
+       accepts_record_loss](const RegistryReader&) -> Result<RegistryChange> {
+        SEQSPLIT_ASSIGN_OR_RETURN(const WriteRegistryCall write, build_call(id, body));
+        return RegistryChange{.writes = {write}, .accepts_record_loss = accepts_record_loss};
+      },
+      [](const ChangeApplied&) { return json::object(); }};
 }
 
 }  // namespace

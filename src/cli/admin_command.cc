@@ -8,6 +8,7 @@
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/setting_options.h"
+#include "cluster/client_call.h"
 #include "http_client/http_client.h"
 
 namespace seqsplit {
@@ -17,6 +18,7 @@ using nlohmann::json;
 
 constexpr std::chrono::milliseconds kPollInterval(200);
 constexpr std::chrono::seconds kDrainTimeout(120);
+constexpr std::chrono::seconds kRemovalProgressTimeout(90);
 
 // Returns the node's entry in /v1/cluster.
 Result<json> FindMember(const json& status, const std::string& node_id) {
@@ -62,7 +64,25 @@ CommandAction DefineDrain(CLI::App& parser) {
   });
 }
 
-Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool is_forced) {
+// Repeats the request for as long as the node's handover makes progress.
+Status RequestRemoval(const ClusterEndpoints& endpoints, const JsonRequest& request) {
+  std::string last_message;
+  auto progress_time = std::chrono::steady_clock::now();
+  while (true) {
+    const Result<json> reply = ApplyChange(endpoints, request);
+    if (reply) return {};
+    const std::string& message = reply.error().message;
+    const size_t offset = message.find(kRemovalPendingMessage);
+    const auto now = std::chrono::steady_clock::now();
+    if (std::exchange(last_message, message) != message) progress_time = now;
+    if (offset == std::string::npos || now >= progress_time + kRemovalProgressTimeout)
+      return std::unexpected(reply.error());
+    fmt::print(stderr, "{}\n", message.substr(offset, message.find(" Repeat", offset) - offset));
+  }
+}
+
+Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool is_forced,
+                  bool accepts_loss) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json status, ReadClusterStatus(endpoints));
   SEQSPLIT_RETURN_IF_ERROR(FindMember(status, node_id));
   // The node that handles the request generates the new secret, so it is never the removed one.
@@ -80,7 +100,10 @@ Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool i
                      node_id, storage_machines.size());
   }
   SEQSPLIT_RETURN_IF_ERROR(
-      ApplyChange(endpoints, {"DELETE", "/v1/admin/nodes/" + EscapePathSegment(node_id)}));
+      RequestRemoval(endpoints, {.method = "DELETE",
+                                 .path = fmt::format("/v1/admin/nodes/{}?accept_loss={}",
+                                                     EscapePathSegment(node_id), accepts_loss),
+                                 .timeout = std::chrono::seconds(30)}));
   fmt::print(
       "{} is removed and can never rejoin. Its disk still holds records: erase its data "
       "directory.\n"
@@ -93,8 +116,12 @@ CommandAction DefineRemove(CLI::App& parser) {
   const auto* node = parser.add_option("node", "Node ID")->required();
   const auto* force =
       parser.add_flag("--force")->description("Even if fewer than two storage machines remain");
+  const auto* accept_loss =
+      parser.add_flag("--accept-loss")
+          ->description("At once, even if the node holds the last copy of a record");
   return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) {
-    return RemoveNode(endpoints, node->as<std::string>(), force->count() > 0);
+    return RemoveNode(endpoints, node->as<std::string>(), force->count() > 0,
+                      accept_loss->count() > 0);
   });
 }
 

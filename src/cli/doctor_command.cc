@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "base/file.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/node_options.h"
+#include "cluster/replication/store_directory.h"
 #include "kernels/instruction_set.h"
 #include "net/certificate.h"
 #include "net/socket_options.h"
@@ -18,6 +20,8 @@ using nlohmann::json;
 
 constexpr uintmax_t kMinFreeDiskBytes = 1'000'000'000;
 constexpr double kSlowLinkBitsPerSecond = 50e6;
+constexpr std::chrono::seconds kAuditTimeout(10);
+constexpr std::chrono::milliseconds kAuditPollInterval(100);
 
 // Prints one line a check.
 class Report {
@@ -120,6 +124,18 @@ void CheckModel(Report& report, const std::string& node_subject, const json& own
   }
 }
 
+// Returns a node's own status, after its search for lost records if that is running.
+Result<json> ReadAuditedStatus(const ClusterEndpoints& endpoints) {
+  const auto deadline = std::chrono::steady_clock::now() + kAuditTimeout;
+  while (true) {
+    SEQSPLIT_ASSIGN_OR_RETURN(json status, ReadClusterStatus(endpoints));
+    if (!status["storage"].value("is_auditing", false) ||
+        std::chrono::steady_clock::now() >= deadline)
+      return status;
+    std::this_thread::sleep_for(kAuditPollInterval);
+  }
+}
+
 void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& status,
                  const json& node) {
   const std::string subject = "node " + node.value("id", "");
@@ -130,7 +146,7 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
         "`seqsplit remove` if it is gone for good");
   }
   const Result<json> own_status =
-      ReadClusterStatus({{node["url"]}, endpoints.api_key, endpoints.ca_file});
+      ReadAuditedStatus({{node["url"]}, endpoints.api_key, endpoints.ca_file});
   report.RequireCheck(own_status.has_value(), subject + " answers clients",
                       GetErrorMessage(own_status));
   if (!own_status) return;
@@ -161,6 +177,14 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   warn_if(
       status["nodes"].size() > 1 && node["stores_records"] && !storage.value("is_restored", true),
       "its records are still being restored; replace no other disk until this warning ends");
+  warn_if(storage.value("is_auditing", false), "it is still searching for lost records");
+  if (const int lost_count = storage.value("lost_record_count", 0); lost_count > 0) {
+    report.RequireCheck(
+        false, subject + " records",
+        fmt::format("{} records that it once held have no copy on any node. Restore a backup that "
+                    "has them, or they are reported until they expire",
+                    lost_count));
+  }
   const json failure = storage.value("storage_failure", json());
   if (failure.is_string() && !failure.get<std::string>().empty()) {
     report.RequireCheck(false, subject + " storage", failure.get<std::string>());
@@ -191,9 +215,17 @@ void CheckCluster(Report& report, const ClientOptions& options,
         "data directory and configuration file and join again");
   }
   std::set<std::string> storage_machines;
+  std::set<std::string> absent_machines;
   for (const json& node : status->at("nodes")) {
     CheckMember(report, *endpoints, *status, node);
-    if (node["is_reachable"] && node["stores_records"]) storage_machines.insert(node["machine_id"]);
+    if (node["stores_records"])
+      (node["is_reachable"] ? storage_machines : absent_machines).insert(node["machine_id"]);
+  }
+  if (absent_machines.size() >= kReplicaCount) {
+    report.RequireCheck(false, "record copies",
+                        fmt::format("{} storage machines are down, and a record is on only {}, so "
+                                    "some can have no reachable copy; start them",
+                                    absent_machines.size(), kReplicaCount));
   }
   Report::RecommendCheck(!status->contains("deadline_warning"), "deadline",
                          status->value("deadline_warning", ""));

@@ -108,7 +108,12 @@ struct RegistryChange {
   // that has all earlier ones. Required for admin keys and roles, and for any other rule that two
   // concurrent changes could break together. A write under kRemovalKeyPrefix is always ordered.
   bool is_ordered = false;
+  // Removes a storage node at once, even if it can hold the last copy of a record.
+  bool accepts_record_loss = false;
 };
+
+// Begins the kUnavailable message of a removal that succeeds if it is repeated for long enough.
+inline constexpr std::string_view kRemovalPendingMessage = "The removal waits for record copies";
 
 // Syncs the catalog with a majority, checks `authorizing_key`, and applies the result of
 // `build_change`. Event: ChangeApplied, once every node that holds a lease has the change. After
@@ -139,9 +144,14 @@ struct ReadStatusCall {
 // no events.
 struct PauseFlexCall {};
 
+// Keeps a record with `store: false` from expiring until the call is closed. It has no events.
+struct RetainRecordCall {
+  std::string response_id;
+};
+
 using ClientCall = std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall,
                                 DeleteCall, ListRecordsCall, WriteRegistryCall, ChangeRegistryCall,
-                                ReadRegistryCall, ReadStatusCall, PauseFlexCall>;
+                                ReadRegistryCall, ReadStatusCall, PauseFlexCall, RetainRecordCall>;
 
 enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 

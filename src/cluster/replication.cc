@@ -7,7 +7,9 @@
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
 #include "cluster/replication/location_announcer.h"
+#include "cluster/replication/record_audit.h"
 #include "cluster/replication/record_calls.h"
+#include "cluster/replication/record_handover.h"
 #include "cluster/replication/record_repair.h"
 
 namespace seqsplit {
@@ -18,6 +20,8 @@ struct Replication::Components {
       : context(core, view, settings, snapshot),
         replica(context, std::move(snapshot.records)),
         repair(context, replica),
+        handover(context, repair),
+        audit(context, replica),
         announcer(context, replica),
         sync(context, [this](Instant time) { return repair.IsRepairedUpTo(time); }),
         lease(context, sync),
@@ -72,6 +76,8 @@ struct Replication::Components {
   ReplicationContext context;
   Replica replica;
   RecordRepair repair;
+  RecordHandover handover;
+  RecordAudit audit;
   LocationAnnouncer announcer;
   CatalogSync sync;
   CatalogLease lease;
@@ -104,7 +110,9 @@ void Replication::HandleTick() {
   parts.UpdateLease();
   parts.sync.HandleTick();
   parts.reconfiguration.HandleTick();
+  parts.handover.HandleTick();
   parts.repair.UpdatePendingRepairs();
+  parts.audit.HandleTick();
   parts.announcer.HandleTick();
   parts.Poll();
 }
@@ -128,6 +136,12 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
       break;
     case wire::ReplicationMessage::kListRequest:
       parts.replica.HandleList(address, message.list_request());
+      break;
+    case wire::ReplicationMessage::kHandoverRequest:
+      parts.handover.HandleRequest(address, message.handover_request());
+      break;
+    case wire::ReplicationMessage::kAuditRequest:
+      parts.audit.HandleRequest(address, message.audit_request());
       break;
     case wire::ReplicationMessage::kQuorumRequest:
       parts.responder.HandleRequest(address, message.quorum_request());
@@ -235,6 +249,8 @@ nlohmann::json Replication::DescribeStatus() const {
           {"voters", voters},
           {"missing_nodes", components_->lease.ListMissingNodes()},
           {"record_count", components_->replica.GetRecords().size()},
+          {"lost_record_count", components_->audit.CountLostRecords()},
+          {"is_auditing", components_->audit.IsRunning()},
           {"under_replicated_record_count", components_->repair.CountUnderReplicatedRecords()}};
 }
 

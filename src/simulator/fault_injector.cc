@@ -324,14 +324,20 @@ void FaultInjector::StopRemovedNode(int node) {
   if (cluster_.GetNode(node).process) cluster_.Crash(node, environment_.DrawPercent(50));
 }
 
-void FaultInjector::WriteRemoval(int node) {
-  environment_.Schedule(environment_.DrawDuration(1ms, 500ms), [this, node] {
-    if (!cluster_.GetNode(0).process) return WriteRemoval(node);
-    cluster_.StartCall(0, WriteRegistryCall{"removed/" + GetNodeId(node), "1"},
-                       [this, node](const std::optional<ClientEvent>& event) {
-                         if (!event || !std::holds_alternative<ChangeApplied>(*event))
-                           WriteRemoval(node);
-                       });
+// The operator accepts a loss that the cluster cannot rule out. CanLoseDisk has ruled it out.
+void FaultInjector::WriteRemoval(int node, bool accepts_record_loss) {
+  environment_.Schedule(environment_.DrawDuration(1ms, 500ms), [=, this] {
+    if (!cluster_.GetNode(0).process) return WriteRemoval(node, accepts_record_loss);
+    const RegistryChange change{.writes = {{"removed/" + GetNodeId(node), "1"}},
+                                .accepts_record_loss = accepts_record_loss};
+    cluster_.StartCall(
+        0, ChangeRegistryCall{.build_change = [change](const RegistryReader&) { return change; }},
+        [=, this](const std::optional<ClientEvent>& event) {
+          const CallFailed* failure = event ? std::get_if<CallFailed>(&*event) : nullptr;
+          if (event && failure == nullptr) return;
+          WriteRemoval(node, accepts_record_loss || (failure != nullptr &&
+                                                     failure->error.code == ErrorCode::kConflict));
+        });
   });
 }
 

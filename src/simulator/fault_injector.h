@@ -29,7 +29,7 @@ class FaultInjector {
   bool CanLoseDisk(int node) const;
   bool IsRollbackDetectable(int node, const wire::StoreState& backup) const;
   void StopRemovedNode(int node);
-  void WriteRemoval(int node);
+  void WriteRemoval(int node, bool accepts_record_loss = false);
   void BlockLinks(const std::vector<std::pair<int, int>>& directions);
 
   bool CrashNode(int node);

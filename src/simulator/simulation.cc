@@ -5,6 +5,7 @@
 
 #include "simulator/fault_injector.h"
 #include "simulator/final_state_checker.h"
+#include "simulator/operator_procedures.h"
 #include "simulator/recovery_checker.h"
 #include "simulator/workload.h"
 
@@ -37,12 +38,19 @@ void RunSimulation(Environment& environment, std::string_view fault_name) {
   HistoryChecker checker(environment, cluster);
   RecoveryChecker recovery_checker(environment, cluster);
   Workload workload(environment, cluster, checker);
-  FaultInjector faults(environment, cluster, fault_name);
+  const bool is_procedure = fault_name.starts_with(kProcedurePrefix);
+  FaultInjector faults(environment, cluster, is_procedure ? "" : fault_name);
 
   environment.RunFor(kStartUpTime);
   workload.Run(kStartUpTime + kFaultPhaseTime);
-  faults.Run(kStartUpTime + kFaultPhaseTime);
-  environment.RunFor(kFaultPhaseTime + kCheckInterval);
+  if (is_procedure) {
+    environment.RunFor(kFaultPhaseTime / 2);
+    RunProcedure(fault_name, environment, cluster, checker);
+    environment.RunFor(kFaultPhaseTime / 2 + kCheckInterval);
+  } else {
+    faults.Run(kStartUpTime + kFaultPhaseTime);
+    environment.RunFor(kFaultPhaseTime + kCheckInterval);
+  }
   environment.Log("all faults have ended");
   if (environment.GetViolation()) return;
 

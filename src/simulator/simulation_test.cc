@@ -65,6 +65,16 @@ TEST(SimulationTest, KeepsEveryPromiseAndReachesRareBranches) {
   for (const char* name : kRequiredCounters) EXPECT_TRUE(results.counters.contains(name)) << name;
 }
 
+TEST(SimulationTest, OperatorProceduresLoseNoRecord) {
+  for (const char* name : {"procedure: rolling backup", "procedure: removals"}) {
+    const SimulationResults results =
+        RunSimulations({.seed_count = 20, .thread_count = 2, .fault_name = name});
+    for (const auto& [seed, violation] : results.violations)
+      ADD_FAILURE() << name << ", seed " << seed << ": " << violation;
+    EXPECT_TRUE(results.counters.contains("procedure: record checked")) << name;
+  }
+}
+
 TEST(SimulationTest, ResultsDependOnlyOnTheSeeds) {
   EXPECT_EQ(RunSimulations({.seed_count = 4, .thread_count = 1}).counters,
             RunSimulations({.seed_count = 4, .thread_count = 2}).counters);

@@ -93,6 +93,9 @@ Status CatalogChange::PollOrder() {
         return MakeError(ErrorCode::kUnavailable, "Concurrent changes delayed this one for {} s.",
                          kOrderingTimeout / std::chrono::seconds(1));
       }
+      const std::optional<Status> check_status = PollRemovalCheck();
+      if (!check_status) return {};
+      SEQSPLIT_RETURN_IF_ERROR(*check_status);
       proposer_.emplace(services_, removed_nodes_, [this] { return BuildDecision(); });
     }
     const std::optional<Status> status = proposer_->Poll();
@@ -105,6 +108,27 @@ Status CatalogChange::PollOrder() {
       return {};
     }
   }
+}
+
+std::optional<Status> CatalogChange::PollRemovalCheck() {
+  if (change_.accepts_record_loss || context_.storage_set.IsJoint()) return Status();
+  const wire::Configuration& current = context_.storage_set.GetConfiguration();
+  std::vector<NodeId> departing_nodes;
+  for (const NodeId& node : removed_nodes_) {
+    if (FindStorageNode(current.nodes(), node) != nullptr) departing_nodes.push_back(node);
+  }
+  if (departing_nodes.empty()) return Status();
+  if (departing_nodes.size() > 1) {
+    return MakeError(ErrorCode::kInvalidArgument, "A change removes 1 storage node, not {}.",
+                     departing_nodes.size());
+  }
+  if (!removal_check_) {
+    // No handover starts for a removal that the remaining nodes cannot decide.
+    SEQSPLIT_RETURN_IF_ERROR(BuildJointConfiguration(
+        current, SubtractNodes(current.nodes(), removed_nodes_), context_.view));
+    removal_check_.emplace(context_, departing_nodes.front());
+  }
+  return removal_check_->Poll();
 }
 
 Result<wire::Decision> CatalogChange::BuildDecision() {

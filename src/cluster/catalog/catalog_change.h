@@ -5,19 +5,23 @@
 #include <set>
 
 #include "cluster/catalog/paxos_proposer.h"
+#include "cluster/catalog/removal_check.h"
 
 namespace seqsplit {
 
 struct PreparedChange {
   Catalog::Entries entries;
-  bool is_ordered = false;  // See RegistryChange.
+  // See RegistryChange.
+  bool is_ordered = false;
+  bool accepts_record_loss = false;
 };
 
 // One client's change of the catalog: syncs with a quorum, builds the change, applies it directly
 // or through a PaxosProposer, and confirms it.
 //
 // A storage node is removed in three slots. Two take it out of the configuration, and it may vote
-// on those. The third has the entry with the new cluster secret, which it never sees.
+// on those. The third has the entry with the new cluster secret, which it never sees. The first
+// is proposed only after a RemovalCheck.
 class CatalogChange {
  public:
   // Checks the preconditions. It can run several times, always under the lease.
@@ -36,6 +40,8 @@ class CatalogChange {
 
   Status PollSync();
   Status PollOrder();
+  // Returns nothing while it waits.
+  std::optional<Status> PollRemovalCheck();
   Status PollConfirmation();
   Status PrepareChange();
   Result<wire::Decision> BuildDecision();
@@ -50,6 +56,7 @@ class CatalogChange {
   Phase phase_ = Phase::kSync;
   std::unique_ptr<QuorumRound> round_;
   std::optional<PaxosProposer> proposer_;
+  std::optional<RemovalCheck> removal_check_;
   PreparedChange change_;
   std::set<NodeId> removed_nodes_;
   bool was_proposed_ = false;

@@ -140,6 +140,11 @@ void LocalStore::RecordPeerPosition(const NodeId& node, const wire::StoreState& 
   has_unsaved_position_ = true;
 }
 
+void LocalStore::SetLeaving(bool is_leaving) {
+  status_.set_is_leaving(is_leaving);
+  status_.set_sequence(status_.sequence() + 1);
+}
+
 void LocalStore::MarkVerified() {
   status_.set_is_verified(true);
   status_.set_sequence(status_.sequence() + 1);

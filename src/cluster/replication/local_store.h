@@ -43,6 +43,7 @@ class LocalStore {
   void DetectRollback(const wire::DiskPosition& position, uint64_t new_disk_id);
   void RecordPeerPosition(const NodeId& node, const wire::StoreState& state);
 
+  void SetLeaving(bool is_leaving);
   void MarkVerified();
   void MarkCaughtUp();
   void MarkRestored();

@@ -21,7 +21,8 @@ CallFailed MakeFailure(Error error) {
 }
 
 Result<PreparedChange> PrepareRegistryChange(const Catalog& catalog, const RegistryChange& change) {
-  PreparedChange prepared{.is_ordered = change.is_ordered};
+  PreparedChange prepared{.is_ordered = change.is_ordered,
+                          .accepts_record_loss = change.accepts_record_loss};
   for (const auto& [key, value] : change.writes) {
     const size_t value_size = value ? value->size() : 0;
     if (key.size() > kMaxRegistryKeySize || value_size > kMaxRegistryValueSize) {

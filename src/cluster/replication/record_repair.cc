@@ -45,7 +45,8 @@ void RecordRepair::StartRepair(const std::string& response_id) {
 
 void RecordRepair::StartSurplusRepair() {
   const auto next = surplus_ids_.upper_bound(surplus_cursor_);
-  if (next == surplus_ids_.end() || !context_.directory.IsWritable(context_.view.self)) {
+  if (next == surplus_ids_.end() || !context_.directory.IsWritable(context_.view.self) ||
+      !context_.directory.CanReleaseCopies()) {
     surplus_cursor_.clear();
     next_surplus_time_ = context_.core.now + kRetryDelay;
     return;
@@ -85,6 +86,11 @@ bool RecordRepair::IsRepairedUpTo(Instant time) {
   return !scan_cursor_ && std::ranges::none_of(pending_, [&](const auto& entry) {
     return entry.second.detection_time <= time;
   });
+}
+
+int RecordRepair::CountRepairsUpTo(Instant time) const {
+  return static_cast<int>(std::ranges::count_if(
+      pending_, [&](const auto& entry) { return entry.second.detection_time <= time; }));
 }
 
 int RecordRepair::CountUnderReplicatedRecords() const {

@@ -30,6 +30,8 @@ class RecordRepair {
   // True if what this node held at `time` has had its replicas since. A record that is still open
   // has no locations to tell by, so this call schedules its repair.
   bool IsRepairedUpTo(Instant time);
+  // Returns the number of repairs for which IsRepairedUpTo waits, as far as they are known.
+  int CountRepairsUpTo(Instant time) const;
 
   int CountUnderReplicatedRecords() const;
 

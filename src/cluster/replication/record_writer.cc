@@ -140,7 +140,7 @@ void RecordWriter::AddMissingReplicas() {
       const NodeView& member = context_.view.nodes.at(node);
       busy_count += replica.pending_writes.empty() && replica.synced_count ? 0 : 1;
       if (!IsLate(replica, kHedgeTimeout)) responsive_machines.insert(member.machine_id);
-      if (!member.is_draining && !IsLate(replica, kSubstitutionTimeout)) {
+      if (context_.directory.IsLongTermReplica(node) && !IsLate(replica, kSubstitutionTimeout)) {
         long_term_machines.insert(member.machine_id);
       }
     }
@@ -159,10 +159,10 @@ uint64_t RecordWriter::HashNode(const NodeId& node) const {
                               XXH3_64bits(response_id.data(), response_id.size()));
 }
 
-std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_draining) const {
+std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_leaving) const {
   const auto compute_rank = [&](const NodeId& node, const NodeView& member) {
-    return std::tuple(member.is_draining, retry_times_.contains(node), !holders_.contains(node),
-                      node != context_.view.self,
+    return std::tuple(!context_.directory.IsLongTermReplica(node), retry_times_.contains(node),
+                      !holders_.contains(node), member.is_draining, node != context_.view.self,
                       member.receive_bits_per_second < kSlowLinkBitsPerSecond,
                       std::ranges::count(compute_nodes_, node) > 0,
                       member.round_trip_time >= kWirelessRoundTripTime, HashNode(node), node);
@@ -170,7 +170,7 @@ std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_draining) const 
   std::optional<decltype(compute_rank({}, {}))> best_rank;
   for (const auto& [node, member] : context_.view.nodes) {
     if (replicas_.contains(node) || !context_.directory.IsWritable(node)) continue;
-    if (member.is_draining && !allows_draining) continue;
+    if (!allows_leaving && !context_.directory.IsLongTermReplica(node)) continue;
     const auto retry = retry_times_.find(node);
     if (retry != retry_times_.end() && context_.core.now < retry->second) continue;
     const bool shares_machine = std::ranges::any_of(replicas_, [&, &member = member](auto& entry) {

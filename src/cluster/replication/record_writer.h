@@ -62,7 +62,7 @@ class RecordWriter {
   void HandleReply(ReplicaState& replica, const wire::WriteReply& reply);
   void DropInvalidReplicas();
   void AddMissingReplicas();
-  std::optional<NodeId> SelectCandidate(bool allows_draining) const;
+  std::optional<NodeId> SelectCandidate(bool allows_leaving) const;
   bool NeedsWrite(const ReplicaState& replica) const;
   void SendWrites(const NodeId& node, ReplicaState& replica);
   void UpdateCommittedCount();

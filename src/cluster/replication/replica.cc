@@ -143,7 +143,7 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   }
   if (!is_newer && HasSameLocations(summary, update)) return;
   const bool can_write = !context_.store.GetFailure() && !context_.store.IsOverloaded();
-  if (is_newer && update.releases_copies() && can_write &&
+  if (is_newer && update.releases_copies() && can_write && context_.directory.CanReleaseCopies() &&
       !IsListed(update.locations(), context_.view.self)) {
     context_.store.Submit(ReleaseStoredRecord{update}, [this](StoreEvent event) {
       if (event.summary) IndexRecord(*std::move(event.summary));

@@ -38,6 +38,9 @@ class Replica {
   void EraseExpiredRecords();
 
   const std::map<std::string, wire::RecordSummary>& GetRecords() const { return records_; }
+  const std::map<std::string, wire::RecordSummary>& GetReleasedSummaries() const {
+    return released_summaries_;
+  }
 
   // Returns and clears the IDs of the records whose summary changed or was erased.
   std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }

@@ -38,7 +38,11 @@ bool StoreDirectory::IsWritable(const NodeId& node) const {
 }
 
 bool StoreDirectory::IsLongTermReplica(const NodeId& node) const {
-  return IsWritable(node) && !view_.nodes.at(node).is_draining;
+  return IsWritable(node) && !GetStatus(node).is_leaving();
+}
+
+bool StoreDirectory::CanReleaseCopies() const {
+  return !view_.nodes.at(view_.self).is_draining && !local_store_.GetStatus().is_leaving();
 }
 
 int StoreDirectory::CountWritableMachines() const {

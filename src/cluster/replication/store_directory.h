@@ -39,8 +39,12 @@ class StoreDirectory {
   // True if `node` is reachable, admitted and accepts writes.
   bool IsWritable(const NodeId& node) const;
 
-  // True if `node` is writable and not draining, so that its copies count as replicas.
+  // True if `node` is writable and not about to be removed, so that its copies count as replicas.
+  // A drain concerns only computation, and does not change this.
   bool IsLongTermReplica(const NodeId& node) const;
+
+  // False while this node drains or leaves, because its data directory may be copied next.
+  bool CanReleaseCopies() const;
 
   // Both counts stop at kReplicaCount.
   int CountWritableMachines() const;

@@ -32,6 +32,7 @@ struct TestNode {
   bool is_disk_stalled = false;
   bool is_store_unreadable = false;  // At its next start.
   bool is_late_member = false;
+  bool is_draining = false;
   uint64_t incarnation = 0;
   RegistryEntries initial_registry_entries;
   std::unique_ptr<RecordStore> store = RecordStore::OpenInMemory();
@@ -143,7 +144,8 @@ class TestCluster {
           continue;
         nodes_[index].view.nodes[GetName(peer)] = {.machine_id = nodes_[peer].machine_id,
                                                    .incarnation = nodes_[peer].incarnation,
-                                                   .is_reachable = IsConnected(index, peer)};
+                                                   .is_reachable = IsConnected(index, peer),
+                                                   .is_draining = nodes_[peer].is_draining};
       }
     }
   }

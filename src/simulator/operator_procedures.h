@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string_view>
+
+#include "simulator/history_checker.h"
+
+namespace seqsplit::simulator {
+
+// Fault names with this prefix select a procedure, which replaces the random faults.
+inline constexpr std::string_view kProcedurePrefix = "procedure: ";
+
+// Runs a documented procedure to its end, without the waits that a careful operator would add.
+//
+// "rolling backup" drains, stops, copies and starts every node in turn, and checks that the copies
+// have every token that was delivered before the first. "removals" removes all but the first two
+// nodes, erases each disk at once, and checks that the running nodes have every delivered token.
+void RunProcedure(std::string_view fault_name, Environment& environment, SimulatedCluster& cluster,
+                  const HistoryChecker& checker);
+
+}  // namespace seqsplit::simulator

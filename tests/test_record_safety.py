@@ -1,0 +1,80 @@
+"""Backups, drains and removals of real nodes lose no record."""
+
+import shutil
+import signal
+
+from local_cluster import run_seqsplit, wait_until
+
+
+def get_storage_status(node):
+    return node.request_json("/v1/cluster")["storage"]
+
+
+def create_records(nodes, request_count):
+    """Returns the IDs of 16 records for each request."""
+    body = {"model": "any", "max_tokens": 1, "n": 16}
+    body["messages"] = [{"role": "user", "content": "Hello"}]
+    replies = [
+        nodes[index % len(nodes)].request_json("/v1/chat/completions", body)
+        for index in range(request_count)
+    ]
+    return {choice["seqsplit"]["id"] for reply in replies for choice in reply["choices"]}
+
+
+def wait_until_restored(nodes):
+    for node in nodes:
+        wait_until(lambda node=node: node.is_ready() and get_storage_status(node)["is_restored"])
+
+
+def test_drained_node_keeps_and_receives_records(start_cluster):
+    cluster = start_cluster()
+    drained, *others = cluster.nodes
+    create_records(others, 1)
+    cluster.run_command("drain", drained.id)
+    create_records(others, 1)
+    wait_until(lambda: get_storage_status(drained)["record_count"] == 32)
+
+
+def test_removed_node_has_handed_its_records_over(start_cluster):
+    cluster = start_cluster(node_count=4)
+    *others, removed = cluster.nodes
+    record_count = len(create_records(cluster.nodes, 8))
+    cluster.run_command("remove", removed.id)
+    assert [get_storage_status(node)["record_count"] for node in others] == [record_count] * 3
+
+
+def test_removal_that_can_lose_a_record_needs_accept_loss(start_cluster):
+    cluster = start_cluster(node_count=5)
+    wait_until_restored(cluster.nodes)
+    for node in cluster.nodes[3:]:
+        node.stop()
+    wait_until(lambda: len(get_storage_status(cluster.nodes[0])["missing_nodes"]) == 2)
+    cluster.run_command("remove", "node4")
+    assert "--accept-loss" in cluster.run_command("remove", "node3", "--force", check=False).stderr
+    cluster.nodes[0].request_json("/v1/admin/nodes/node3", method="DELETE", expected_status=409)
+    cluster.run_command("remove", "node3", "--accept-loss")
+
+
+def test_doctor_fails_if_a_record_has_no_copy(start_cluster):
+    cluster = start_cluster(node_count=4)
+    witness, *others = cluster.nodes
+    create_records([witness], 4)
+    witness.stop(signal.SIGTERM)
+    wait_until(lambda: all(get_storage_status(node)["record_count"] == 64 for node in others))
+    cluster.start_node(witness)
+    wait_until(
+        lambda: sum(get_storage_status(node)["record_count"] for node in cluster.nodes) == 3 * 64
+    )
+    released_count = 64 - get_storage_status(witness)["record_count"]
+    cluster.run_command("doctor")
+    for node in cluster.nodes:
+        node.stop()
+    run_seqsplit("restore", "--data-dir", witness.data_dir)
+    for node in others:
+        shutil.rmtree(node.data_dir)
+    for node in cluster.nodes:
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until_restored(cluster.nodes)
+    result = cluster.run_command("doctor", check=False)
+    assert result.returncode == 1
+    assert f"{released_count} records that it once held have no copy" in result.stdout

@@ -175,8 +175,6 @@ def test_restored_source_copies_the_model_from_its_peers(start_cluster, tmp_path
     source = cluster.nodes[0]
     cluster.run_command("set-model", "random:tiny,seed=2")
     model = save_chat_model(tmp_path / "hidden" / "model")
-    for node in cluster.nodes[1:]:
-        restart_with_prefix(cluster, node, build_mount_command(model.parent))
     source.stop()
     shutil.copytree(source.data_dir, tmp_path / "backup")
     cluster.start_node(source)

@@ -38,10 +38,11 @@ def test_drain_waits_for_an_open_conversion(start_cluster):
 def test_up_starts_after_a_node_was_taken_out(tmp_path, command):
     with LocalCluster(tmp_path / "cluster") as cluster:
         cluster.run_command(command, "node2")
-    restarted = LocalCluster(tmp_path / "cluster")
+    # The new node's join takes longer than the restarted node2 takes to learn of its drain.
+    restarted = LocalCluster(tmp_path / "cluster", node_count=4 if command == "drain" else 3)
     restarted.command = ["timeout", "--foreground", 60, *restarted.command]
     with restarted:
-        assert len(restarted.nodes) == (3 if command == "drain" else 2)
+        assert len(restarted.nodes) == (4 if command == "drain" else 2)
         restarted.nodes[0].complete_chat()
 
 

@@ -8,6 +8,7 @@
 
 #include "base/crypto.h"
 #include "base/free_space.h"
+#include "base/posix_file.h"
 #include "model/hub_download.h"
 #include "model/progress_bar.h"
 #include "node/model_copies.h"
@@ -152,9 +153,11 @@ Status CheckOfferedModel(const NodeSettings& settings, const std::string& locati
 
 Result<LocatedModel> CopyOfferedModel(PeerClient& client, const NodeSettings& settings,
                                       const NodeId& peer, const wire::ModelOffer& offer,
-                                      const std::stop_token& stop) {
+                                      bool is_change, const std::stop_token& stop) {
   LocatedModel model{offer.identity(), offer.identity().name()};
-  if (CheckOfferedModel(settings, model.location, offer)) return model;
+  // The path that `set-model` names is the source's, and can vanish with it even if it is shared.
+  const bool names_source_path = is_change && PathExists(model.location);
+  if (!names_source_path && CheckOfferedModel(settings, model.location, offer)) return model;
   if (!IsModelHash(offer.identity().model_hash())) {
     return MakeError(ErrorCode::kDataCorrupt, "node {} offers an invalid model hash", peer);
   }
@@ -215,8 +218,8 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
     }
     const PeerClient::Reply& source = *std::ranges::min_element(
         replies, {}, [&](const auto& reply) { return failure_counts[reply.sender]; });
-    Result<LocatedModel> model =
-        CopyOfferedModel(client, settings, source.sender, source.message.model_offer(), stop);
+    Result<LocatedModel> model = CopyOfferedModel(
+        client, settings, source.sender, source.message.model_offer(), change_id.has_value(), stop);
     if (model || model.error().code == ErrorCode::kIoFailure) return model;
     spdlog::warn("the model copy is retried: {}", model.error().message);
     // A source that sends corrupt files must not keep the network busy.

@@ -24,10 +24,11 @@ LoadOptions BuildLoadOptions(const NodeSettings& settings, int weight_bit_count)
 std::vector<PeerClient::Reply> CollectModelOffers(PeerClient& client, const std::stop_token& stop);
 
 // Blocks until this node has the files of a model that a peer offers: that of the ModelChange
-// `change_id`, or else any. Files that are already on this machine are used. The others are copied
-// into the data directory and checked against their hashes, and an interrupted copy is continued.
-// Fails with kCancelled, with kUnauthenticated if the peers reject this node, or with kIoFailure if
-// the files cannot be written or would use the disk's reserve for records.
+// `change_id`, or else any. Files that are already on this machine are used, except at a path that
+// a change names. The others are copied into the data directory and checked against their hashes,
+// and an interrupted copy is continued. Fails with kCancelled, with kUnauthenticated if the peers
+// reject this node, or with kIoFailure if the files cannot be written or would use the disk's
+// reserve for records.
 Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& settings,
                                         const std::optional<std::string>& change_id,
                                         const std::stop_token& stop);

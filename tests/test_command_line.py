@@ -3,7 +3,8 @@
 import json
 import subprocess
 
-from api_support import SAMPLES_DIRECTORY, SLOW_MODEL
+import pytest
+from api_support import SAMPLES_DIRECTORY, SLOW_MODEL, read_prompt
 from fault_support import MODEL
 from local_cluster import BINARY_PATH, reserve_port, run_seqsplit
 
@@ -87,3 +88,59 @@ def test_url_needs_a_scheme_and_may_end_with_the_api_prefix(cluster):
     run_seqsplit("status", "--url", url + "/v1/", *key_options)
     result = run_seqsplit("status", "--url", url.removeprefix("http://"), *key_options, check=False)
     assert "must start with https://" in result.stderr
+
+
+def read_ask_prompt(cluster, directory, *words):
+    output = cluster.run_command("ask", *words, "--max-tokens", 1, "--json", cwd=directory).stdout
+    return read_prompt(cluster, json.loads(output.split("\n")[0])["id"])
+
+
+@pytest.fixture
+def contracts(tmp_path):
+    for name in ("lease.txt", "Amendment", "side letter.txt"):
+        (tmp_path / name).write_text(f"The text of {name}")
+    return tmp_path
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ["Amendment", "side letter.txt", "What is the rent?"],
+        ["./Amendment", "side letter.txt", "What", "is", "the", "rent?"],
+        ["Amendment", "What is the rent?", "side letter.txt"],
+    ],
+)
+def test_ask_reads_a_file_of_any_name(cluster, contracts, words):
+    prompt = read_ask_prompt(cluster, contracts, "lease.txt", *words)
+    assert prompt.count("The text of") == 3 and "Question: What is the rent?" in prompt
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ["amendmnt.txt", "What is the rent?"],
+        ["Amendmnt", "What is the rent?"],
+        ["side lettr.txt", "What is the rent?"],
+        ["amendmnt.txt", "Rent?"],
+        ["Amendment", "Rent?"],
+        ["--max-tokns", "4", "Rent?"],
+    ],
+)
+def test_ask_takes_no_file_or_option_for_a_part_of_the_question(cluster, contracts, words):
+    result = cluster.run_command("ask", "lease.txt", *words, cwd=contracts, check=False)
+    assert result.returncode != 0 and words[0] in result.stderr
+
+
+def test_ask_sends_a_bracketed_question_unchanged(cluster, contracts):
+    question = "[Tenant] owes $1,250,000? [yes/no]"
+    assert question in read_ask_prompt(cluster, contracts, "lease.txt", question)
+
+
+@pytest.mark.parametrize(
+    "arguments", [["ask", LEASE_PATH, "Rent?", "--max-tokens", "4"], ["status"]]
+)
+def test_command_fails_if_its_output_cannot_be_written(cluster, arguments):
+    with open("/dev/full", "w") as output:
+        command = [BINARY_PATH, *arguments, "--cluster", cluster.cluster_file]
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1 and "standard output" in result.stderr

@@ -1,4 +1,4 @@
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "cli/answer_printer.h"
+#include "cli/ask_arguments.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/failover_client.h"
@@ -21,8 +22,7 @@ using nlohmann::json;
 constexpr int kSourceCount = 3;
 
 struct AskOptions {
-  std::vector<std::filesystem::path> document_paths{1};
-  std::vector<std::string> question_words;
+  AskArguments arguments;
   ClientOptions client;
   ConversionOptions conversion;
   std::optional<int> min_tokens;
@@ -38,9 +38,9 @@ struct AskOptions {
 
 // The document precedes the question, so that a second question reuses the document's context.
 json BuildRequestBody(const AskOptions& options, const std::string& document_text) {
-  const json message = {{"role", "user"},
-                        {"content", fmt::format("{}\n\nQuestion: {}", document_text,
-                                                fmt::join(options.question_words, " "))}};
+  const json message = {
+      {"role", "user"},
+      {"content", fmt::format("{}\n\nQuestion: {}", document_text, options.arguments.question)}};
   json body = {{"messages", json::array({message})}, {"stream_options", {{"include_usage", true}}}};
   body["include_progress"] = true;
   body["repeat_passages"] = options.repeats_passages;
@@ -51,22 +51,6 @@ json BuildRequestBody(const AskOptions& options, const std::string& document_tex
   if (options.temperature) body["temperature"] = *options.temperature;
   if (options.seed) body["seed"] = *options.seed;
   return body;
-}
-
-// Moves the further files, as in `ask lease.pdf amendment.pdf QUESTION`, out of the question.
-Status SeparateFilesFromQuestion(AskOptions& options) {
-  std::vector<std::string>& words = options.question_words;
-  std::error_code ignored;
-  while (!words.empty() && std::filesystem::path(words.front()).has_extension() &&
-         std::filesystem::is_regular_file(words.front(), ignored)) {
-    options.document_paths.emplace_back(words.front());
-    words.erase(words.begin());
-  }
-  if (std::ranges::all_of(words, &std::string::empty)) {
-    return MakeError(ErrorCode::kInvalidArgument, "no question follows the file {}",
-                     options.document_paths.back().string());
-  }
-  return {};
 }
 
 Result<std::string> ReadDocument(const std::filesystem::path& path, ConversionOptions conversion) {
@@ -100,15 +84,14 @@ std::string JoinDocuments(std::span<PromptDocument> documents) {
   return text;
 }
 
-Status AskQuestion(AskOptions options) {
-  SEQSPLIT_RETURN_IF_ERROR(SeparateFilesFromQuestion(options));
+Status AskQuestion(const AskOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(ClusterEndpoints endpoints, options.client.ResolveEndpoints());
   const FailoverOptions failover{.node_urls = ListFailoverUrls(endpoints),
                                  .api_key = endpoints.api_key,
                                  .ca_file = endpoints.ca_file,
                                  .retry_timeout = std::chrono::seconds(options.retry_timeout_s)};
   std::vector<PromptDocument> documents;
-  for (const std::filesystem::path& path : options.document_paths) {
+  for (const std::filesystem::path& path : options.arguments.document_paths) {
     SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadDocument(path, options.conversion));
     documents.push_back({.name = path.filename(), .text = std::move(text)});
   }
@@ -141,11 +124,14 @@ Status AskQuestion(AskOptions options) {
 
 CommandAction DefineAskCommand(CLI::App& parser) {
   const auto options = std::make_shared<AskOptions>();
-  parser
-      .add_option("FILE", options->document_paths.front(),
-                  "A PDF, scan, Word, ODT, RTF, HTML, mail or text file; more can follow")
-      ->required();
-  parser.add_option("QUESTION", options->question_words, "The question about the file")->required();
+  const auto* first_file =
+      parser
+          .add_option("FILE",
+                      "A PDF, scan, Word, ODT, RTF, HTML, mail or text file; more can follow")
+          ->required();
+  const auto* first_word = parser.add_option("QUESTION", "The question about the file")->required();
+  // An option with several values would read a question such as "[a], or [b]" as a list.
+  parser.allow_extras();
   options->client.AddOptions(parser);
   parser.add_option("--encoding", options->conversion.text_encoding, "The encoding of a text file")
       ->capture_default_str();
@@ -168,7 +154,12 @@ CommandAction DefineAskCommand(CLI::App& parser) {
                   "Print the passages that a selected answer read");
   parser.add_flag("--json", options->print.prints_json, "Print each chunk as one line of JSON");
   parser.add_flag("--quiet", options->print.is_quiet, "Print only the answer and warnings");
-  return [options] { return AskQuestion(*options); };
+  return [=, &parser]() -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(options->arguments,
+                              ParseAskArguments(first_file->results().front(),
+                                                first_word->results().front(), parser.remaining()));
+    return AskQuestion(*options);
+  };
 }
 
 const CommandRegistration kAskCommand({"ask",

@@ -4,8 +4,26 @@
 #include <algorithm>
 #include <cstdio>
 #include <map>
+#include <system_error>
 
 #include "cli/command.h"
+
+namespace {
+
+// Also fails if a part of the action's standard output was not written.
+seqsplit::Status RunAction(const seqsplit::CommandAction& action) {
+  seqsplit::Status status;
+  try {
+    status = action();
+  } catch (const std::system_error&) {  // fmt::print throws this for a failed write.
+    if (std::ferror(stdout) == 0) throw;
+  }
+  if (!status || (std::fflush(stdout) == 0 && std::ferror(stdout) == 0)) return status;
+  return seqsplit::MakeError(seqsplit::ErrorCode::kIoFailure,
+                             "cannot write to standard output, so the result is incomplete");
+}
+
+}  // namespace
 
 int main(int argument_count, char** arguments) {
   // Standard output carries only the results of a subcommand.
@@ -36,7 +54,7 @@ int main(int argument_count, char** arguments) {
   }
   CLI11_PARSE(parser, argument_count, arguments);
 
-  const seqsplit::Status status = actions.at(parser.get_subcommands().front())();
+  const seqsplit::Status status = RunAction(actions.at(parser.get_subcommands().front()));
   if (!status) fmt::print(stderr, "seqsplit: {}\n", status.error().message);
   return status ? 0 : 1;
 }

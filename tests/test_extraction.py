@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, build_pdf, create_openai_client
 from document_support import build_docx, build_paragraph
-from local_cluster import BINARY_PATH, LocalCluster, wait_until
+from local_cluster import BINARY_PATH, LocalCluster, run_seqsplit, wait_until
+from mock_node import DONE, run_mock_nodes
 
 # Random weights can give only this value, so its page is known.
 SCHEMA = {
@@ -161,3 +162,47 @@ def test_flex_queue_is_bounded_for_each_person(start_cluster):
             connection.request("POST", CHAT_PATH, json.dumps(body), headers)
         wait_until(lambda: node.get_metric("seqsplit_http_errors_total", code="flex_queue_full"))
         node.complete_chat()
+
+
+def test_changed_output_is_never_replaced(cluster, documents):
+    (documents / "lease.txt").write_text("Lease")
+    extract_fields(cluster, documents)
+    output_path = documents.parent / "extracted.csv"
+    output_path.write_text("reviewed")
+    assert "was changed" in extract_fields(cluster, documents, check=False).stderr
+    assert output_path.read_text() == "reviewed"
+
+
+def test_linked_directory_is_read_once_despite_a_cycle(cluster, documents):
+    archive = documents.parent / "archive"
+    archive.mkdir()
+    (archive / "old.txt").write_text("Lease")
+    (archive / "current").symlink_to(documents)
+    (documents / "archive").symlink_to(archive)
+    (documents / "new.txt").write_text("Lease")
+    extract_fields(cluster, documents)
+    assert set(read_csv_rows(documents.parent / "extracted.csv")) == {"archive/old.txt", "new.txt"}
+
+
+def test_other_weights_under_the_same_name_are_another_model(start_cluster, documents):
+    cluster = start_cluster("--weight-bits", 4, node_count=2)
+    (documents / "lease.txt").write_text("Lease")
+    extract_fields(cluster, documents)
+    cluster.run_command("set-model", cluster.model, "--weight-bits", 8)
+    wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
+    assert count_answers(cluster) == 0
+    extract_fields(cluster, documents)
+    assert count_answers(cluster) > 0
+
+
+def test_answer_of_another_model_than_the_runs_is_not_stored(documents):
+    (documents / "lease.txt").write_text("Lease")
+    answer = {"landlord": {"value": None, "verbatim_quote": ""}}
+    chunk = {"id": "resp_1", "choices": [{"delta": {"content": json.dumps(answer)}}]}
+    chunk["seqsplit"] = {"index": 0, "model_hash": "new"}
+    with run_mock_nodes() as start_node:
+        node = start_node([200, f"data: {json.dumps(chunk)}\n\n".encode(), DONE])
+        node.files = {"/v1/models/default": b'{"model_hash": "old"}', "/v1/cluster": b"{}"}
+        arguments = ["extract", documents, "--fields", "landlord", "--url", node.url]
+        result = run_seqsplit(*arguments, "--api-key", "key", cwd=documents.parent, check=False)
+    assert result.returncode == 1 and "model has changed" in result.stderr

@@ -145,7 +145,10 @@ json Answer::FormatTokenExtension(int index) const {
   json extension = FormatTokenJson(plan_id_, tokens_[index]);
   if (tokens_[index].finish_reason() == wire::FINISH_REASON_REPETITION)
     extension["finish_reason"] = "repetition";
-  if (index == 0) extension.update(FormatPlanSummary());
+  if (index == 0) {
+    extension.update(FormatPlanSummary());
+    extension["model_hash"] = header_->plan().model_hash();
+  }
   return extension;
 }
 

@@ -18,6 +18,7 @@ json FormatModel(const ApiServices& services, const StatusRead& status) {
           {"object", "model"},
           {"created", 0},
           {"owned_by", "seqsplit"},
+          {"model_hash", settings.model_shape.model_hash},
           {"selects_passages", !ListPermittedSteps(*services.cluster.GetSettings()).empty()},
           {"max_model_len", status.context_token_limit > 0 ? status.context_token_limit
                                                            : settings.context_token_limit}};

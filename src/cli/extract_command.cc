@@ -29,33 +29,39 @@ Result<FieldSchema> ReadSchema(const ExtractOptions& options) {
   return FieldSchema::ParseJsonSchema(text);
 }
 
-Result<std::string> StreamAnswerText(const FailoverOptions& failover, const json& request) {
+Result<std::string> StreamAnswerText(const FailoverOptions& failover, const std::string& model_hash,
+                                     const json& request) {
   std::string text;
+  std::string answer_model_hash = model_hash;
   const auto append_content = [&](const json& chunk) {
+    answer_model_hash = chunk.value("/seqsplit/model_hash"_json_pointer, answer_model_hash);
     const json::json_pointer content("/choices/0/delta/content");
     if (chunk.contains(content) && chunk[content].is_string())
       text += chunk[content].get<std::string>();
   };
   SEQSPLIT_RETURN_IF_ERROR(StreamChatCompletion(
       failover, request, {.on_chunk = append_content, .on_retry = [](const std::string&) {}}));
-  return text;
+  if (answer_model_hash == model_hash) return text;
+  return MakeError(ErrorCode::kConflict,
+                   "the cluster's model has changed during this run; repeat the command once "
+                   "every node runs the new one");
 }
 
-// After an outage, an unstored answer has expired, and a queued request has passed its retry
-// timeout.
-Result<std::string> GenerateAnswer(const FailoverOptions& failover, const json& request) {
-  Result<std::string> text = StreamAnswerText(failover, request);
+// After an outage, an unstored answer has expired, or the request has passed its retry timeout.
+Result<std::string> GenerateAnswer(const FailoverOptions& failover, const std::string& model_hash,
+                                   const json& request) {
+  Result<std::string> text = StreamAnswerText(failover, model_hash, request);
   if (text ||
       (text.error().code != ErrorCode::kNotFound && text.error().code != ErrorCode::kUnavailable))
     return text;
-  return StreamAnswerText(failover, request);
+  return StreamAnswerText(failover, model_hash, request);
 }
 
 Status RunExtraction(ExtractOptions options, const ClusterEndpoints& endpoints) {
   SEQSPLIT_ASSIGN_OR_RETURN(const FieldSchema schema, ReadSchema(options));
   SEQSPLIT_ASSIGN_OR_RETURN(const json model,
                             RequestJson(endpoints, {.path = "/v1/models/default"}));
-  options.directory.model_name = model.value("id", "");
+  options.directory.model_hash = model.value("model_hash", "");
   const FailoverOptions failover{.node_urls = ListFailoverUrls(endpoints),
                                  .api_key = endpoints.api_key,
                                  .ca_file = endpoints.ca_file};
@@ -63,7 +69,8 @@ Status RunExtraction(ExtractOptions options, const ClusterEndpoints& endpoints) 
       std::min(kJobCountPerNode * static_cast<int>(failover.node_urls.size()), kMaxJobCount));
   SEQSPLIT_ASSIGN_OR_RETURN(
       const std::vector<ResultRow> rows,
-      ExtractDirectory(schema, options.directory, std::bind_front(GenerateAnswer, failover)));
+      ExtractDirectory(schema, options.directory,
+                       std::bind_front(GenerateAnswer, failover, options.directory.model_hash)));
   int failure_count = 0;
   for (const ResultRow& row : rows) {
     for (const std::string& warning : row.warnings)

@@ -24,6 +24,24 @@ constexpr std::string_view kProgressSuffix = ".progress";
 
 fs::path GetProgressPath(fs::path output_path) { return output_path += kProgressSuffix; }
 
+fs::path GetOutputHashesPath(const fs::path& output_path) {
+  return GetProgressPath(output_path) / "output.sha256";
+}
+
+// Returns the hash of the output file, or an empty string if there is none. Fails unless a run
+// wrote exactly its contents.
+Result<std::string> CheckOutputIsOwn(const fs::path& output_path) {
+  const Result<std::string> contents = ReadFile(output_path);
+  if (!contents && contents.error().code == ErrorCode::kNotFound) return "";
+  if (!contents) return std::unexpected(contents.error());
+  std::string hash = EncodeHex(ComputeSha256(*contents));
+  if (ReadFile(GetOutputHashesPath(output_path)).value_or("").contains(hash)) return hash;
+  return MakeError(ErrorCode::kConflict,
+                   "{} exists and is not from an earlier run, or was changed since; move it or "
+                   "name another output",
+                   output_path.string());
+}
+
 // These are hidden files, those that Word and Windows leave, and the outputs of earlier runs.
 bool IsIgnored(const fs::path& path) {
   const std::string name = path.filename();
@@ -31,6 +49,13 @@ bool IsIgnored(const fs::path& path) {
   return name.starts_with('.') || name.starts_with("~$") || name == "Thumbs.db" ||
          name == "desktop.ini" || name.ends_with(kProgressSuffix) ||
          fs::exists(GetProgressPath(path), ignored_error);
+}
+
+// Returns whether `path` is `directory / prefix` or above it in the walk, as a link can be.
+bool IsAncestor(const fs::path& path, const fs::path& directory, const fs::path& prefix) {
+  std::error_code ignored_error;
+  return fs::equivalent(path, directory / prefix, ignored_error) ||
+         (!prefix.empty() && IsAncestor(path, directory, prefix.parent_path()));
 }
 
 // Appends a row for each file under `directory`, and for each subdirectory that cannot be listed.
@@ -43,7 +68,7 @@ void AppendRows(const fs::path& directory, const fs::path& prefix, std::vector<R
     std::error_code ignored_error;
     if (!entry->is_directory(ignored_error)) {
       rows.push_back({.file_name = name, .error = "not read yet"});
-    } else if (!entry->is_symlink(ignored_error)) {
+    } else if (!IsAncestor(entry->path(), directory, prefix)) {
       AppendRows(directory, name, rows);
     }
   }
@@ -91,7 +116,7 @@ class DirectoryRun {
     return EncodeHex(Sha256()
                          .Update(schema_.BuildRequest("").dump())
                          .Update(options_.conversion.text_encoding)
-                         .Update(options_.model_name)
+                         .Update(options_.model_hash)
                          .Update(bytes)
                          .Finish());
   }
@@ -151,7 +176,13 @@ class DirectoryRun {
     next_output_time_ = Clock::now() + kOutputInterval;
     const auto format_rows =
         options_.output_path.extension() == ".csv" ? FormatCsv : FormatJsonLines;
-    return WriteFileAtomically(options_.output_path, format_rows(schema_.GetNames(), rows_));
+    const std::string contents = format_rows(schema_.GetNames(), rows_);
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string old_hash, CheckOutputIsOwn(options_.output_path));
+    // A run that is killed between the two writes leaves the old contents.
+    SEQSPLIT_RETURN_IF_ERROR(
+        WriteFileAtomically(GetOutputHashesPath(options_.output_path),
+                            fmt::format("{}\n{}\n", EncodeHex(ComputeSha256(contents)), old_hash)));
+    return WriteFileAtomically(options_.output_path, contents);
   }
 
   const FieldSchema& schema_;
@@ -179,12 +210,7 @@ Result<std::vector<ResultRow>> ExtractDirectory(const FieldSchema& schema,
     return MakeError(ErrorCode::kInvalidArgument, "the output {} must end in .csv or .jsonl",
                      output_path.string());
   }
-  if (fs::exists(output_path, ignored_error) &&
-      !fs::exists(GetProgressPath(output_path), ignored_error)) {
-    return MakeError(ErrorCode::kConflict,
-                     "{} exists and is not from an earlier run; remove it or name another output",
-                     output_path.string());
-  }
+  SEQSPLIT_RETURN_IF_ERROR(CheckOutputIsOwn(output_path));
   std::vector<ResultRow> rows;
   if (fs::is_directory(options.directory, ignored_error)) AppendRows(options.directory, "", rows);
   if (rows.empty())

@@ -12,7 +12,7 @@ namespace seqsplit {
 struct DirectoryOptions {
   std::filesystem::path directory;
   std::filesystem::path output_path = "extracted.csv";  // Ends in .csv or .jsonl.
-  std::string model_name;  // The stored results of another model are not reused.
+  std::string model_hash;  // The stored results of another model are not reused.
   int job_count = 1;       // Of concurrent documents.
   ConversionOptions conversion;
 };

@@ -60,6 +60,15 @@ TEST(FieldExtractionTest, GivesAPageOnlyForTextThatTheDocumentHas) {
   EXPECT_EQ(fields["deposit"]["page"], nullptr);
 }
 
+TEST(FieldExtractionTest, OneWordValueHasOnlyThePageOfItsQuote) {
+  const auto generate_answer = [](const json&) {
+    return R"({"fee": {"verbatim_quote": "invented", "value": "5%"}})";
+  };
+  const json fields =
+      ExtractFields(MakeSchema({"fee"}), "Interest is 5%.", generate_answer).value();
+  EXPECT_EQ(fields["fee"]["page"], nullptr);
+}
+
 TEST(FieldExtractionTest, ReadsALongDocumentInParts) {
   std::string document;
   for (int page = 1; page < 100; ++page) document += "Nothing of interest is on this page.\n\f";

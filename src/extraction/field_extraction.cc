@@ -37,7 +37,9 @@ std::string_view FindSource(std::string_view part, std::string_view quote, const
     if (const size_t offset = FindSplitOffset(text); offset >= kMinDistinctByteCount)
       candidates.insert(candidates.end(), {text.substr(0, offset), text.substr(offset)});
   }
-  candidates.insert(candidates.end(), {value_text, quote});
+  // One word, such as "5%", can occur anywhere.
+  if (value_text.contains(' ')) candidates.push_back(value_text);
+  candidates.push_back(quote);
   return FindFirstQuotation(part, candidates);
 }
 

@@ -156,3 +156,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Span files of a request without a record outlasted a purge](span-files-outlast-purge.md)
 - [Cached contexts and embeddings outlasted a deletion or a purge](contexts-outlast-deletion.md)
 - [A deletion erased every document with the same system prompt](deletion-erases-other-documents.md)
+- [`ask` answered without a file that it was given](ask-dropped-files.md)
+- [A command exited with 0 although its output was lost](unwritten-output-exit-status.md)
+- [`extract` replaced a reviewed table, skipped files and kept stale values](extract-lost-or-kept-wrong-rows.md)
+- [The clients waited without limit, and gave up in a queue](client-timeouts.md)
+- [The Python client dropped choices and tool calls](python-client-dropped-output.md)

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from local_cluster import run_seqsplit
 from mock_node import COMMENT, DONE, TEXTS, format_error, format_tokens, run_mock_nodes
-from seqsplit_client import ApiError, Client
+from seqsplit_client import ApiError, Client, UnavailableError
 
 WEB_DIRECTORY = Path(__file__).parents[1] / "src/api/web"
 REFUSED = "refused"
@@ -118,3 +118,37 @@ def test_client_follows_the_scenario(request, run_client, scenario):
     assert all(
         path.endswith("starting_after=1") for method, path, *_ in requests if method == "GET"
     )
+
+
+def ask_with_timeout(nodes):
+    options = [option for node in nodes for option in ("--url", node.url)]
+    options += ["--api-key", "key", "--retry-timeout-s", 1]
+    result = run_seqsplit("ask", __file__, "Law?", *options, check=False)
+    return result.stderr if result.returncode else result.stdout.strip()
+
+
+def stream_with_timeout(nodes):
+    client = Client([node.url for node in nodes], "key", failover_timeout_s=1)
+    try:
+        return client.stream_chat([]).read_text()
+    except UnavailableError as error:
+        return str(error)
+
+
+@pytest.mark.parametrize("run_client", [ask_with_timeout, stream_with_timeout])
+def test_timeout_ends_a_stream_that_stays_paused(run_client):
+    pause = [b": draining\n", *[0.2, COMMENT] * 25]
+    with run_mock_nodes() as start_node:
+        nodes = [start_node([200, format_tokens(0, 2), *pause, format_tokens(2, 4), DONE])]
+        nodes.append(start_node())
+        nodes[1].health_status = 503
+        assert "progress for 1 s" in run_client(nodes)
+
+
+@pytest.mark.parametrize("run_client", [ask_with_timeout, stream_with_timeout])
+def test_wait_in_a_queue_does_not_count_as_a_failure(run_client):
+    queued = [200, *[0.2, COMMENT] * 7]
+    with run_mock_nodes() as start_node:
+        nodes = [start_node(queued, [200, format_tokens(0, 4), DONE]), start_node(queued)]
+        nodes[0].files = {"/v1/records/resp_1/sources?limit=3": b"{}"}
+        assert run_client(nodes) == ANSWER

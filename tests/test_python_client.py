@@ -196,3 +196,23 @@ def test_calls_of_one_node_fail_over_to_different_nodes():
     pool = NodePool(urls)
     orders = [pool.list_urls() for _ in range(800)]
     assert {order[1] for order in orders if order[0] == urls[0]} == set(urls[1:])
+
+
+def test_further_choices_are_refused():
+    with pytest.raises(ValueError, match="n is 2"):
+        Client("http://127.0.0.1:1", "key").stream_chat(MESSAGES, n=2)
+
+
+def test_stream_returns_reasoning_and_tool_calls(start_node):
+    call = {"index": 0, "id": "call_1", "function": {"name": "find", "arguments": '{"a"'}}
+    rest = {"index": 0, "function": {"arguments": ": 1}"}}
+    events = b""
+    for index, delta in enumerate(
+        [{"reasoning_content": "Hm"}, {"tool_calls": [call]}, {"tool_calls": [rest]}]
+    ):
+        chunk = json.loads(format_tokens(index, index + 1).partition(b"data: ")[2])
+        chunk["choices"][0]["delta"] = delta
+        events += f"data: {json.dumps(chunk)}\n\n".encode()
+    stream = Client(start_node([200, events, DONE]).url, "key").stream_chat(MESSAGES)
+    assert [token.reasoning_text for token in stream] == ["Hm", "", ""]
+    assert stream.tool_calls == [call | {"function": {"name": "find", "arguments": '{"a": 1}'}}]

@@ -7,7 +7,7 @@ from typing import Any
 from urllib.parse import quote
 
 from seqsplit_client.errors import ProtocolError
-from seqsplit_client.failover import NODE_FAILURES, NodePool, RetryState
+from seqsplit_client.failover import DEFAULT_FAILOVER_TIMEOUT_S, NODE_FAILURES, NodePool, RetryState
 from seqsplit_client.stream import Stream, build_resume_request
 from seqsplit_client.transport import Request, Transport
 
@@ -24,7 +24,8 @@ class Client:
         api_key: The bearer token.
         ca_file: A PEM file of the certificate authority to trust in place of the system's.
         silence_timeout_s: A node has failed if it sends nothing for this long.
-        failover_timeout_s: How long to keep trying without progress. 0 tries each node once.
+        failover_timeout_s: How long to keep trying without progress. 0 tries each node once,
+            and waits for a paused answer for the default time.
         busy_timeout_s: The total time to wait after busy refusals. 0 raises the first one.
     """
 
@@ -35,7 +36,7 @@ class Client:
         *,
         ca_file: str | None = None,
         silence_timeout_s: float = 1.0,
-        failover_timeout_s: float = 120.0,
+        failover_timeout_s: float = DEFAULT_FAILOVER_TIMEOUT_S,
         busy_timeout_s: float = 60.0,
     ) -> None:
         self._pool = NodePool([urls] if isinstance(urls, str) else urls)
@@ -51,6 +52,8 @@ class Client:
         **parameters: Any,
     ) -> Stream:
         """Streams a chat completion. `parameters` are further fields of the request body."""
+        if parameters.get("n") not in (None, 1):
+            raise ValueError(f"a stream has one choice, but n is {parameters['n']!r}")
         body = {
             "model": "default",
             "messages": list(messages),

@@ -15,6 +15,8 @@ from seqsplit_client.probes import Health, ProbeFunction, select_node
 
 NODE_FAILURES = (OSError, http.client.HTTPException, ApiError, ProtocolError)
 
+DEFAULT_FAILOVER_TIMEOUT_S = 120.0
+
 # New calls avoid a node for this long after it has failed.
 _AVOIDANCE_TIME_S = 10.0
 # Follows each failure but the first since the last token.
@@ -95,12 +97,24 @@ class RetryState:
         self._failover_timeout_s = failover_timeout_s
         self._remaining_busy_time_s = busy_timeout_s
         self._failures_since_progress: list[Failover] = []
+        self._pause_time_s: float | None = None
 
     def get_url(self) -> str:
         return self._urls[0]
 
     def record_progress(self) -> None:
         self._failures_since_progress.clear()
+        self._pause_time_s = None
+
+    def record_pause(self) -> None:
+        """Notes that a node is alive but sends no token. Raises once that has lasted too long."""
+        if self._pause_time_s is None:
+            self._pause_time_s = time.monotonic()
+        timeout_s = self._failover_timeout_s or DEFAULT_FAILOVER_TIMEOUT_S
+        if time.monotonic() - self._pause_time_s >= timeout_s:
+            raise UnavailableError(
+                f"no node made progress for {timeout_s} s; the answer is paused on {self.get_url()}"
+            )
 
     def prepare_handover(self) -> bool:
         """Selects the successor of a draining node. Returns False if no other node is ready."""

@@ -7,11 +7,12 @@ from dataclasses import dataclass
 from typing import Any, Self
 from urllib.parse import quote
 
-from seqsplit_client.errors import BusyError, ProtocolError
+from seqsplit_client.errors import ApiError, BusyError, ProtocolError
 from seqsplit_client.failover import NODE_FAILURES, Failover, RetryState
 from seqsplit_client.transport import Request, Transport, build_api_error
 
 _DRAIN_COMMENT = b": draining"
+_KEEP_ALIVE_COMMENT = b": keep-alive"
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,7 @@ class TokenEvent:
     logprobs: dict[str, Any] | None
     node_url: str
     arrival_time_s: float
+    reasoning_text: str = ""
 
 
 def build_resume_request(response_id: str, starting_after: int) -> Request:
@@ -36,7 +38,7 @@ def build_resume_request(response_id: str, starting_after: int) -> Request:
 
 
 def _read_event_data(lines: Iterable[bytes]) -> Iterator[bytes]:
-    """Yields _DRAIN_COMMENT, and the data of each terminated server-sent event."""
+    """Yields the two comments above, and the data of each terminated server-sent event."""
     data_lines: list[bytes] = []
     for line in lines:
         if line.startswith(b"data:"):
@@ -44,8 +46,8 @@ def _read_event_data(lines: Iterable[bytes]) -> Iterator[bytes]:
         elif line in (b"\n", b"\r\n") and data_lines:
             yield b"\n".join(data_lines)
             data_lines.clear()
-        elif line.strip() == _DRAIN_COMMENT:
-            yield _DRAIN_COMMENT
+        elif line.strip() in (_DRAIN_COMMENT, _KEEP_ALIVE_COMMENT):
+            yield line.strip()
 
 
 class Stream:
@@ -67,11 +69,13 @@ class Stream:
         self.last_index = last_index
         self.finish_reason: str | None = None
         self.is_cancelled = False
+        self.tool_calls: list[dict[str, Any]] = []  # As in a message, with the arguments so far.
         self.usage: dict[str, Any] | None = None
         self.predicted_first_token_ms: float | None = None
         self.read_share = 1.0  # Of the prompt. Below 1 if passages were selected.
         self.start_time_s: float | None = None
         self.failovers: list[Failover] = retry_state.failovers
+        self._is_queued = False  # A node has kept the request waiting for its first token.
         self._transport = transport
         self._retry_state = retry_state
         self._tokens = self._generate_tokens(request)
@@ -102,6 +106,9 @@ class Stream:
                 if (yield from self._read_tokens(self._retry_state.get_url(), request)):
                     return
             except NODE_FAILURES as error:
+                if self._is_queued and not isinstance(error, ApiError):
+                    self._retry_state.record_progress()
+                self._is_queued = False
                 # An admitted response is never given up for `busy_timeout_s`.
                 is_paused = isinstance(error, BusyError) and self.response_id is not None
                 self._retry_state.prepare_retry(ConnectionError(error) if is_paused else error)
@@ -114,6 +121,12 @@ class Stream:
             for data in _read_event_data(response):
                 if data == b"[DONE]":
                     return True
+                if data == _KEEP_ALIVE_COMMENT:
+                    # Before the first token, the request's deadline limits the wait.
+                    self._is_queued = self.response_id is None
+                    if not self._is_queued:
+                        self._retry_state.record_pause()
+                    continue
                 if data == _DRAIN_COMMENT:
                     if self._retry_state.prepare_handover():
                         return False
@@ -123,6 +136,7 @@ class Stream:
                 except (ValueError, LookupError, TypeError) as error:
                     raise ProtocolError(f"{url} sent a malformed event: {error!r}") from error
                 if token is not None:
+                    self._is_queued = False
                     self._retry_state.record_progress()
                     yield token
         raise ConnectionError("the stream ended before [DONE]")
@@ -153,10 +167,20 @@ class Stream:
             logprobs=choice.get("logprobs"),
             node_url=url,
             arrival_time_s=time.monotonic(),
+            reasoning_text=choice["delta"].get("reasoning_content") or "",
         )
+        for delta in choice["delta"].get("tool_calls") or []:
+            self._apply_call_delta(delta)
         self.response_id, self.last_index = token.response_id, token.index
         self.finish_reason = token.finish_reason
         if "predicted_first_token_ms" in fields:
             self.predicted_first_token_ms = fields["predicted_first_token_ms"]
         self.read_share = fields.get("read_share", self.read_share)
         return token
+
+    def _apply_call_delta(self, delta: dict[str, Any]) -> None:
+        call = next((call for call in self.tool_calls if call["index"] == delta["index"]), None)
+        if call is None:
+            self.tool_calls.append(delta)
+        else:
+            call["function"]["arguments"] += delta["function"]["arguments"]

@@ -25,6 +25,9 @@ using Clock = std::chrono::steady_clock;
 constexpr milliseconds kRetryDelay{250};
 // A delay is extended by up to this share, so that clients do not return together.
 constexpr double kDelayJitterShare = 0.2;
+// See FailoverOptions::retry_timeout.
+constexpr int kRebuildTimeoutFactor = 10;
+constexpr milliseconds kMinPauseTimeout{1000};
 
 struct AttemptFailure {
   std::string message;
@@ -134,6 +137,7 @@ class FailoverStream {
     bool has_stream_started = false;
     std::string partial_line;
     stream_failure_.reset();
+    is_node_draining_ = false;
     request.on_body = [&](int /*status*/, std::string_view bytes) {
       has_stream_started = true;
       partial_line += bytes;
@@ -146,12 +150,14 @@ class FailoverStream {
     // A node sends nothing before the first token, so a second connection tests that it is alive.
     NodeMonitor monitor(node_url, options_.ca_file);
     request.should_continue = [&](milliseconds silence) {
-      if (is_done_ || handover_index_) return false;
+      if (is_done_ || handover_index_ || stream_failure_) return false;
       return has_stream_started ? silence < kClientSilenceTimeout : monitor.PollNode();
     };
 
     const Result<HttpClientReply> reply = SendHttpRequest(request);
     if (stream_failure_) return *stream_failure_;
+    // The node had kept the request waiting within its deadline, as in the flex tier's queue.
+    if (has_stream_started && response_id_.empty()) progress_time_ = Clock::now();
     if (!reply) return {reply.error().message, reply.error().code == ErrorCode::kUnavailable};
     if (reply->status != 200) return ParseRefusal(request.url, *reply);
     return {fmt::format("{}: the stream ended early", request.url)};
@@ -161,7 +167,9 @@ class FailoverStream {
   void HandleLine(std::string_view line) try {
     constexpr std::string_view kDataPrefix = "data: ";
     constexpr std::string_view kProgressPrefix = ": progress ";
+    if (line == ": keep-alive") CheckPause();
     if (line == ": draining") {
+      is_node_draining_ = true;
       const NodeSelection selection = SelectOtherNode();
       if (selection.health == NodeHealth::kReady) handover_index_ = selection.index;
     }
@@ -184,6 +192,14 @@ class FailoverStream {
     stream_failure_ = {"a node sent a malformed event"};
   }
 
+  void CheckPause() {
+    const milliseconds timeout = std::max(options_.retry_timeout, kMinPauseTimeout) *
+                                 (is_node_draining_ ? 1 : kRebuildTimeoutFactor);
+    if (response_id_.empty() || Clock::now() < progress_time_ + timeout) return;
+    stream_failure_ = {fmt::format("the answer {} has made no progress for {} s", response_id_,
+                                   timeout / std::chrono::seconds(1))};
+  }
+
   void HandleProgress(std::string_view fields) {
     std::istringstream stream{std::string(fields)};
     double completed_share = 0;
@@ -201,9 +217,9 @@ class FailoverStream {
     }
     response_id_ = chunk.at("id");
     ++next_token_index_;
-    progress_time_ = Clock::now();
     has_failed_since_progress_ = false;
     observer_.on_chunk(chunk);
+    progress_time_ = Clock::now();
   }
 
   const FailoverOptions& options_;
@@ -217,6 +233,7 @@ class FailoverStream {
   int next_token_index_ = 0;
   std::set<json> end_chunks_;  // The chunks after the last token, which a resume repeats.
   bool is_done_ = false;
+  bool is_node_draining_ = false;
   std::optional<AttemptFailure> stream_failure_;
   Clock::time_point progress_time_ = Clock::now();
   bool has_failed_since_progress_ = false;

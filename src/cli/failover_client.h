@@ -16,6 +16,8 @@ struct FailoverOptions {
   std::string api_key;
   std::filesystem::path ca_file;
   // Retries end once this long has passed since the start, the last token or the last progress.
+  // A paused stream ends then too if its node is cut off, and else after ten times as long, because
+  // a context can take minutes to rebuild.
   std::chrono::milliseconds retry_timeout = std::chrono::seconds(60);
 };
 

@@ -161,3 +161,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`extract` replaced a reviewed table, skipped files and kept stale values](extract-lost-or-kept-wrong-rows.md)
 - [The clients waited without limit, and gave up in a queue](client-timeouts.md)
 - [The Python client dropped choices and tool calls](python-client-dropped-output.md)
+- [An answer near the memory limit could never be rebuilt](rebuild-never-placed.md)

@@ -56,6 +56,10 @@ struct Placement {
   int64_t final_cache_bytes = 0;
   // While a node has a task of an urgent placement, decode gets a smaller share of its threads.
   bool is_urgent = false;
+  // Both are true except for a stage of a rebuild; see Planner::PlaceRebuildStage.
+  bool last_task_generates = true;
+  bool last_task_exports_rows = true;
+  bool can_stall = false;  // See PlacementGraph::CanOwnerServeInputs.
 };
 
 }  // namespace seqsplit

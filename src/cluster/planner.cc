@@ -244,6 +244,25 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
   return *std::move(placement);
 }
 
+Result<Placement> Planner::PlaceRebuildStage(const ClusterView& view,
+                                             const PlacementRequest& request) const {
+  std::vector<NodeCapacity> nodes =
+      ListNodeCapacities(view, request.excluded_nodes, models_->decode_model, request.token_count,
+                         /*is_urgent=*/false);
+  SEQSPLIT_RETURN_IF_ERROR(CheckComputeNodes(nodes));
+  const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
+  for (NodeCapacity& node : nodes) {
+    node.free_memory_bytes =
+        node.memory_budget_bytes - static_cast<double>(node.view->session_memory.stream_bytes);
+    if (slow_nodes.contains(*node.id)) node.task_penalty_seconds += kSlowLinkPenaltySeconds;
+  }
+  std::optional<Placement> stage = SearchRebuildStage(
+      CostModel(settings_.model, request.plan.compression), std::move(nodes), request);
+  if (stage) return *std::move(stage);
+  return MakeError(ErrorCode::kBusy, "no node has the memory to rebuild a session of {} tokens",
+                   request.token_count);
+}
+
 int Planner::FindContextLimit(ClusterView view) const {
   // Every node must name the same limit, so only the budgets count. The rates change the layouts
   // that a search tries, for which the rest of each budget leaves room.

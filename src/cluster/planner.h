@@ -117,6 +117,12 @@ class Planner {
   // or, for lack of memory, kBusy.
   Result<Placement> PlaceResponse(const ClusterView& view, const PlacementRequest& request) const;
 
+  // For a valid request that PlaceResponse cannot place: returns one task that computes the first
+  // missing spans and does not generate. Its buffers are free again before the next placement,
+  // which finds those spans in the cache. Fails as PlaceResponse does.
+  Result<Placement> PlaceRebuildStage(const ClusterView& view,
+                                      const PlacementRequest& request) const;
+
   // Returns the most tokens of a prompt and its answer that the model and the memory of the idle
   // cluster hold without compression. It runs up to a dozen searches.
   int FindContextLimit(ClusterView view) const;

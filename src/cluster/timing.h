@@ -21,6 +21,8 @@ struct Timing {
   Duration scheduler_timeout = std::chrono::seconds(2);
   // For admitted work: its new plan, its first commit, or its next token from a reachable owner.
   Duration outage_timeout = std::chrono::seconds(15);
+  // For a response that no reachable node can take, which waits for machines to restart.
+  Duration placement_timeout = std::chrono::seconds(60);
 
   constexpr Duration GetSearchTimeout() const { return renewal_interval + progress_interval; }
   // A shorter delay cannot be told from the age of the reports.

@@ -136,6 +136,11 @@ std::optional<JobFailure> GatewayJob::FindFailure() const {
 
 std::optional<JobFailure> GatewayJob::FindStall() const {
   const Duration idle_time = context_.GetTime() - last_progress_time_;
+  // A node that drops the assignment answers each renewal with STATE_UNKNOWN.
+  for (const auto& [node, is_granted] : grants_) {
+    if (!is_granted && idle_time >= context_.timing.outage_timeout)
+      return JobFailure{JobFailure::Kind::kStalled, {node}, "the node has not granted the job"};
+  }
   if (!IsInPrefill()) {
     if (idle_time < context_.timing.outage_timeout) return std::nullopt;
     return JobFailure{JobFailure::Kind::kStalled, {GetOwner()}, "the owner produces no tokens"};

@@ -95,6 +95,8 @@ void JobSupervisor::HandleTokens(const GatewayJob& job, const wire::TokenDeliver
     FixPlan();
   }
   is_resuming_ = false;
+  staged_end_ = stall_count_ = 0;
+  recovery_progress_time_ = context_.GetTime();
   for (const wire::Token& token : delivery.tokens()) {
     if (token.index() < 0 || token.index() > tokens_->CountReceived()) continue;
     if (!tokens_->AddToken(token)) {
@@ -158,6 +160,7 @@ void JobSupervisor::AdvanceState() {
   const bool is_finished = tokens_ && tokens_->IsFinished();
   if (!is_finished && !failure_ && job_) CheckJob();
   if (!is_finished && !failure_ && replacement_) AdvanceReplacement();
+  if (!is_finished && !failure_ && header_) FailIfUnplaceable();
   if (is_finished || failure_) ReleaseJobs();
   if (failure_ && failure_->error.code == ErrorCode::kBusy) RequeueFlexRequest();
 }
@@ -176,12 +179,42 @@ void JobSupervisor::RequeueFlexRequest() {
 }
 
 void JobSupervisor::CheckJob() {
+  const wire::PlacedTask& last_task = job_->GetProgress().GetGeneratingTask();
+  const bool is_stage = header_ && !last_task.generates();
   if (job_->IsGranted()) {
     awaits_memory_ = false;
     if (!header_) negotiation_->MarkAdmitted();
+    // A stage that repeats an earlier one is no progress.
+    if (!is_stage || last_task.range().end() > staged_end_)
+      recovery_progress_time_ = context_.GetTime();
   }
   if (const std::optional<JobFailure> failure = job_->FindFailure()) return HandleFailure(*failure);
   if (!header_ && job_->IsGranted() && job_->GetAssignment().header().is_background()) FixPlan();
+  if (is_stage && !job_->IsInPrefill()) FinishRebuildStage();
+}
+
+void JobSupervisor::FinishRebuildStage() {
+  staged_end_ = std::max(staged_end_, job_->GetProgress().GetGeneratingTask().range().end());
+  placement_obstacle_ = "the nodes cannot keep the parts of its context that they rebuild";
+  CancelReplacement();
+  RetireJob({});
+  replacement_.emplace(
+      Replacement{is_resuming_ ? ReplacementReason::kResume : ReplacementReason::kFailure});
+  retry_time_ = context_.GetTime();
+}
+
+// The record stays, so a later resume tries again.
+void JobSupervisor::FailIfUnplaceable() {
+  if (job_ || (stall_count_ < kMaxFailureCount &&
+               context_.GetTime() - recovery_progress_time_ < context_.timing.placement_timeout))
+    return;
+  failure_ = {MakeError(ErrorCode::kUnavailable,
+                        "response {} cannot continue on the reachable nodes: {}; resume it when "
+                        "more of them run",
+                        header_->response_id(), placement_obstacle_)
+                  .error(),
+              kRetryAfter};
+  context_.AddLogEntry(LogEntry::Level::kWarning, "{}", failure_->error.message);
 }
 
 void JobSupervisor::HandleFailure(const JobFailure& failure) {
@@ -189,6 +222,7 @@ void JobSupervisor::HandleFailure(const JobFailure& failure) {
   context_.AddLogEntry(LogEntry::Level::kWarning, "response {} needs a new {}: node {}: {}",
                        job_->GetAssignment().header().response_id(), header_ ? "placement" : "plan",
                        fmt::join(failure.nodes, " and "), failure.cause);
+  placement_obstacle_ = failure.cause;
   has_lost_node_ |= failure.kind == kLost || failure.kind == kFailed;
   if (failure.kind == kLost && GetStep<Candidate>() != nullptr) return PromoteCandidate();
   CancelReplacement();
@@ -214,6 +248,8 @@ void JobSupervisor::HandleFailure(const JobFailure& failure) {
     } else if (failure_count_ >= kMaxRefusedGrantCount && !request.is_admitted()) {
       failure_ = MakeBusyRefusal(failure.cause);
     }
+  } else if (failure.kind == kStalled) {
+    ++stall_count_;
   } else if (failure.kind == kFailed) {
     mismatched_nodes_.insert(failure.nodes.begin(), failure.nodes.end());
     mismatch_cause_ = failure.cause;

@@ -75,6 +75,8 @@ class JobSupervisor {
   void HandleTokens(const GatewayJob& job, const wire::TokenDelivery& delivery);
   void AdvanceState();
   void CheckJob();
+  void FinishRebuildStage();
+  void FailIfUnplaceable();
   void RequeueFlexRequest();
   void HandleFailure(const JobFailure& failure);
   void RetireJob(const std::set<NodeId>& failed_nodes);
@@ -87,6 +89,7 @@ class JobSupervisor {
   void RequestPlacement();
   void HandlePlanReply(const wire::PlanReply& reply);
   void FinishSearch(const HoldingsSearch& search);
+  Result<Placement> SelectStageOrWait(const PlacementRequest& request, Result<Placement> placement);
   wire::JobAssignment BuildRecoveryAssignment(const Placement& placement);
   void RetryReplacement();
   void CancelReplacement();
@@ -121,6 +124,11 @@ class JobSupervisor {
   bool is_resuming_ = false;  // A stored response has had only unfinished rebuilds.
   bool has_other_gateway_ = false;
   bool awaits_memory_ = false;
+  // When the response last had a token, a new part of its context, or a wait for other work.
+  Instant recovery_progress_time_ = context_.GetTime();
+  int staged_end_ = 0;   // The highest end of a completed stage since the last token.
+  int stall_count_ = 0;  // Of jobs since the last token.
+  std::string placement_obstacle_;
 };
 
 }  // namespace seqsplit

@@ -181,16 +181,12 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
   // An orphaned job has its memory already.
   if (const std::optional<NodeId>& owner = search.GetOrphanedOwner(); owner && !is_move)
     view.nodes.at(*owner).memory_budget_bytes = 0;
-  const Result<Placement> placement =
+  Result<Placement> placement =
       SelectPlacement(context_.planner, std::move(view), request, holder, response_id);
-  if (!placement) {
-    // A response that even the idle nodes cannot hold must not keep new requests out.
-    ClusterView idle_view = context_.view;
-    RemoveReservations(idle_view);
-    awaits_memory_ = !job_ && context_.planner.PlaceResponse(idle_view, request);
-    return RetryReplacement();
-  }
-  replacement.is_rebuild = !IsTakeover(request.plan, *placement);
+  if (!job_ && (!placement || placement->can_stall))
+    placement = SelectStageOrWait(request, std::move(placement));
+  if (!placement) return RetryReplacement();
+  replacement.is_rebuild = !placement->last_task_generates || !IsTakeover(request.plan, *placement);
   // The prediction omits the candidate's wait behind other recoveries. Another rebuild would wait
   // for the same work as the current job.
   Duration time = placement->tasks.back().predicted_finish_time + context_.timing.GetMinLateness();
@@ -211,6 +207,28 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
       context_, BuildRecoveryAssignment(*placement), std::move(encoded)));
 }
 
+// A response that the idle nodes could place waits for memory, and keeps new requests out. Any
+// other is rebuilt in stages. `placement` is an error, or can stall.
+Result<Placement> JobSupervisor::SelectStageOrWait(const PlacementRequest& request,
+                                                   Result<Placement> placement) {
+  const Planner& planner = context_.planner;
+  ClusterView idle_view = context_.view;
+  RemoveReservations(idle_view);
+  const Result<Placement> idle_placement = planner.PlaceResponse(idle_view, request);
+  awaits_memory_ = idle_placement.has_value();
+  const bool needs_stage =
+      idle_placement ? idle_placement->can_stall : idle_placement.error().code == ErrorCode::kBusy;
+  if (needs_stage) {
+    if (Result<Placement> stage = planner.PlaceRebuildStage(context_.view, request)) return stage;
+    awaits_memory_ |= planner.PlaceRebuildStage(idle_view, request).has_value();
+  }
+  if (placement) return placement;
+  placement_obstacle_ = placement.error().message;
+  // That wait ends with the other answers.
+  if (awaits_memory_) recovery_progress_time_ = context_.GetTime();
+  return placement;
+}
+
 // Recoveries run ahead of all other work, the shortest first. A rebuild that takes longer than the
 // default deadline would make every new request miss it, so it runs behind those. The rebuild for
 // a resume, whose client may have left long ago, waits for the requests that are already admitted.
@@ -221,7 +239,8 @@ wire::JobAssignment JobSupervisor::BuildRecoveryAssignment(const Placement& plac
   if (is_flex_) {
     assignment.set_work_class(wire::WORK_CLASS_FLEX);
     assignment.clear_admission_order();
-  } else if (replacement_->is_rebuild && time > context_.default_deadline) {
+  } else if (!placement.last_task_generates ||
+             (replacement_->is_rebuild && time > context_.default_deadline)) {
     assignment.set_work_class(wire::WORK_CLASS_LONG_REBUILD);
   } else if (replacement_->is_rebuild && is_resuming_) {
     assignment.set_work_class(wire::WORK_CLASS_DEADLINE);

@@ -136,6 +136,26 @@ class GenerationTest : public SessionTest {
     core_.outbox = {};
   }
 
+  // Returns the time until the response fails, or 10 minutes. No node has a span, and each answers
+  // an assignment with `state`.
+  Duration RunUntilFailure(wire::JobReport::State state) {
+    const Instant start_time = core_.now;
+    while (!supervisor_->GetFailure() && core_.now - start_time < std::chrono::minutes(10)) {
+      core_.now += context_.timing.progress_interval;
+      supervisor_->HandleTick();
+      for (const OutgoingMessage& sent : TakeMessages(wire::SessionMessage::kJobAssignment)) {
+        wire::SessionMessage message;
+        message.mutable_job_report()->set_job_id(sent.envelope.session().job_assignment().job_id());
+        message.mutable_job_report()->set_state(state);
+        supervisor_->HandleMessage(sent.destination, message);
+      }
+      std::erase_if(core_.outbox.messages, [](const OutgoingMessage& sent) {
+        return !sent.envelope.session().has_job_assignment();
+      });
+    }
+    return core_.now - start_time;
+  }
+
   void DeliverToken(const NodeId& sender, uint64_t job_id, int index) {
     wire::SessionMessage message;
     message.mutable_token_delivery()->set_job_id(job_id);
@@ -217,6 +237,34 @@ TEST_F(GenerationTest, UsesTheSpareIfTheFirstStandbyIsSilentToo) {
   view_.nodes["n3"].is_suspected = true;
   DeliverToken("n2", SuspectOwner(), 1);
   EXPECT_EQ(supervisor_->GetJob()->GetOwner(), "n2");
+}
+
+TEST_F(GenerationTest, FailsIfNoNodeCouldHoldTheResponse) {
+  view_.nodes["n1"].is_reachable = false;
+  for (auto& [id, node] : view_.nodes) node.memory_budget_bytes = 1;
+  EXPECT_GE(RunUntilFailure(wire::JobReport::STATE_GRANTED), context_.timing.placement_timeout);
+  EXPECT_EQ(supervisor_->GetFailure().value().error.code, ErrorCode::kUnavailable);
+}
+
+TEST_F(GenerationTest, FailsIfEveryNodeRefusesTheJob) {
+  view_.nodes["n1"].is_reachable = false;
+  RunUntilFailure(wire::JobReport::STATE_REFUSED);
+  EXPECT_EQ(supervisor_->GetFailure().value().error.code, ErrorCode::kUnavailable);
+}
+
+TEST_F(GenerationTest, FailsIfEveryNodeDropsTheAssignment) {
+  view_.nodes["n1"].is_reachable = false;
+  RunUntilFailure(wire::JobReport::STATE_UNKNOWN);
+  EXPECT_EQ(supervisor_->GetFailure().value().error.code, ErrorCode::kUnavailable);
+}
+
+TEST_F(GenerationTest, WaitsWhileOtherStreamsHaveTheMemory) {
+  view_.nodes["n1"].is_reachable = false;
+  for (auto& [id, node] : view_.nodes)
+    node.session_memory.stream_bytes = node.memory_reserved_bytes = node.memory_budget_bytes;
+  RunUntilFailure(wire::JobReport::STATE_GRANTED);
+  EXPECT_FALSE(supervisor_->GetFailure());
+  EXPECT_TRUE(supervisor_->AwaitsMemory());
 }
 
 TEST_F(GenerationTest, StartsNoTakeoverIfTheStandbyIsSilentToo) {

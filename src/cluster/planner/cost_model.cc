@@ -280,7 +280,8 @@ double CostModel::EstimateMemoryBytes(const TaskExtent& task, int answer_token_c
            EstimatePrefillBytes(task, true) + row_bytes;
   }
   return EstimatePrefillBytes(task, false) + EstimateInputBytes(task) +
-         EstimateSummaryBytes(task.range, true) + (exports_rows ? row_bytes : 0);
+         (task.is_slice_closed ? EstimateSummaryBytes(task.range, true) : 0) +
+         (exports_rows ? row_bytes : 0);
 }
 
 int CostModel::GetMinSliceTokenCount() const {

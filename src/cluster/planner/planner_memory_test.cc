@@ -75,5 +75,32 @@ TEST_F(PlannerMemoryTest, PlacesARecoveryInTheMemoryOfStandbysButNotOfStreams) {
   EXPECT_EQ(planner_.PlaceResponse(view_, request).error().code, ErrorCode::kBusy);
 }
 
+TEST_F(PlannerMemoryTest, RebuildsEveryAdmittedResponseOnTwoNodes) {
+  for (const int node_count : {2, 3, 6, 16}) {
+    SetNodeCount(node_count);
+    const int limit = planner_.FindContextLimit(view_);
+    for (const int answer_token_count : {100, limit / 2, limit - 100}) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} of {} tokens", node_count, answer_token_count, limit));
+      SetNodeCount(node_count);
+      PlacementRequest request{ProposePlan(limit - answer_token_count, answer_token_count)->plan,
+                               limit - 1, limit};
+      SetNodeCount(2);
+      for (int stage_count = 0;; ++stage_count) {
+        const Result<Placement> placement = planner_.PlaceResponse(view_, request);
+        if (placement && !placement->can_stall) break;
+        ASSERT_LT(stage_count, 30);
+        const Result<Placement> stage = planner_.PlaceRebuildStage(view_, request);
+        ASSERT_TRUE(stage) << stage.error().message;
+        const PlacedTask& task = stage->tasks.at(0);
+        ExpectValidPlacement(view_, request.plan, *stage, request.holdings, task.range.end);
+        for (const ContextSpan& span : ListProducibleContext(request.plan, task.range)) {
+          if (span.kind != ContextKind::kRows || stage->last_task_exports_rows)
+            request.holdings.push_back({task.node, span, span.range.end});
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace seqsplit::planner_test

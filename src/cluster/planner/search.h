@@ -44,4 +44,10 @@ std::optional<Placement> SearchPlacements(const CostModel& cost_model,
                                           const PlacementRequest& request,
                                           std::optional<int> required_owner);
 
+// Returns the longest stage from the first missing position, or nothing if not even a block fits.
+// `nodes` is not empty.
+std::optional<Placement> SearchRebuildStage(const CostModel& cost_model,
+                                            std::vector<NodeCapacity> nodes,
+                                            const PlacementRequest& request);
+
 }  // namespace seqsplit

@@ -1,8 +1,10 @@
 // The search for a new placement of a fixed plan.
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "cluster/planner/placement_graph.h"
@@ -72,7 +74,9 @@ class PlacementSearch {
       for (const double factor : {1.3, 2.0}) TryRounds(round_size, factor);
     }
     if (!best_graph_) return std::nullopt;
-    return best_graph_->BuildPlacement();
+    Placement placement = best_graph_->BuildPlacement();
+    placement.can_stall = best_score_.first;
+    return placement;
   }
 
  private:
@@ -143,7 +147,51 @@ class PlacementSearch {
   std::pair<bool, double> best_score_{true, std::numeric_limits<double>::infinity()};
 };
 
+// Includes the summaries that `task` does not read, because its node keeps them for later tasks.
+double EstimateStageBytes(const CostModel& cost_model, const TaskExtent& task, bool exports_rows) {
+  const int summary_end = task.is_slice_closed ? task.range.end : task.slice_begin;
+  const int row_count = (exports_rows ? task.range.end : task.range.begin) - task.slice_begin;
+  const int halo_count = (task.slice_begin > 0 ? 1 : 0) + (task.is_slice_closed ? 1 : 0);
+  return cost_model.EstimatePrefillBytes(task, /*generates=*/false) +
+         cost_model.EstimateSummaryBytes({0, summary_end}, /*ends_slice=*/false) +
+         halo_count * cost_model.EstimateSummaryBytes({}, /*ends_slice=*/true) +
+         cost_model.GetRowBytesPerToken() * row_count;
+}
+
 }  // namespace
+
+std::optional<Placement> SearchRebuildStage(const CostModel& cost_model,
+                                            std::vector<NodeCapacity> nodes,
+                                            const PlacementRequest& request) {
+  const std::vector<HeldSpan> held_spans = GroupHoldings(request.holdings, nodes);
+  TaskExtent task = ListMissingExtents(request, held_spans).front();
+  if (!task.is_slice_closed) task.range.end = GetBlockBegin(request.token_count - 1);
+  const int slice_end = request.plan.slices[FindSliceIndex(request.plan, task.range.begin)].end;
+  CountHeldBytes(held_spans, cost_model, task, nodes);
+
+  // One node collects the context, which leaves the memory of the others to the owner's cache.
+  for (; task.range.GetLength() > 0; task.range.end = GetBlockBegin(task.range.end - 1)) {
+    const bool exports_rows = !task.is_slice_closed || task.range.end < slice_end;
+    const double byte_count = EstimateStageBytes(cost_model, task, exports_rows);
+    const auto node = std::ranges::max_element(nodes, {}, [&](const NodeCapacity& candidate) {
+      return std::tuple(candidate.accepts_tasks && byte_count <= candidate.free_memory_bytes,
+                        candidate.held_bytes, -candidate.task_penalty_seconds,
+                        candidate.operations_per_second);
+    });
+    if (!node->accepts_tasks || byte_count > node->free_memory_bytes) continue;
+    const double seconds = cost_model.CountOperations(task) / node->operations_per_second;
+    const Layout layout = {
+        {static_cast<int>(node - nodes.begin()), task, node->start_seconds + seconds}};
+    Placement placement = PlacementGraph(request.plan, cost_model, nodes, held_spans, layout,
+                                         /*answer_token_count=*/0)
+                              .BuildPlacement();
+    placement.tasks.back().memory_bytes = std::llround(byte_count);
+    placement.last_task_generates = false;
+    placement.last_task_exports_rows = exports_rows;
+    return placement;
+  }
+  return std::nullopt;
+}
 
 std::optional<Placement> SearchPlacements(const CostModel& cost_model,
                                           std::vector<NodeCapacity> nodes,

@@ -100,8 +100,9 @@ wire::Placement HoldingSet::EncodePlacement(const Placement& placement) const {
     *encoded_task.mutable_range() = EncodeRange(task.range);
     for (const TaskInput& input : task.inputs) *encoded_task.add_inputs() = EncodeInput(input);
     encoded_task.set_is_urgent(placement.is_urgent);
-    encoded_task.set_generates(&task == &placement.tasks.back());
-    encoded_task.set_exports_rows(encoded_task.generates() ||
+    const bool is_last = &task == &placement.tasks.back();
+    encoded_task.set_generates(is_last && placement.last_task_generates);
+    encoded_task.set_exports_rows((is_last && placement.last_task_exports_rows) ||
                                   consumed_row_positions.contains(task.range.begin));
     encoded_task.set_predicted_finish_us(task.predicted_finish_time.count());
     encoded_task.set_predicted_busy_us(task.predicted_busy_time.count());

@@ -130,6 +130,12 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 ## Bugs
 
+- [Lists moved every record's whole metadata](record-list-metadata.md)
+- [A missing reply counted as an empty one](missing-list-replies.md)
+- [Deleted text stayed in records.db](deleted-text-in-database.md)
+- [A new data directory could vanish at a power loss](unsynced-data-directory.md)
+- [Reading a large record failed on a slow link, or stalled the node](large-record-reads.md)
+- [A hung disk was never detected, and one read error was permanent](hung-disk.md)
 - [A store that failed to load was still written](failed-store-was-written.md)
 - [A stopping node erased its copies, so backups lacked them](stopping-node-erases-copies.md)
 - [A drained node stored no new records, and could stop repair](drained-node-stores-nothing.md)

@@ -4,11 +4,11 @@ import http.client
 import json
 import re
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, create_key
 from local_cluster import LocalCluster, wait_until
+from store_support import has_stored_bytes, wait_for_record_key
 
 KEYS_PATH = "/v1/admin/keys"
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:3000]
@@ -48,11 +48,11 @@ def test_purge_erases_a_persons_records_on_every_node(start_cluster):
     cluster = start_cluster()
     key = create_key(cluster, "Ana")
     kept_id = complete_chat(cluster, cluster.api_key)["id"]
-    complete_chat(cluster, key["api_key"], "PURGED-TEXT " + LEASE)
+    purged_id = complete_chat(cluster, key["api_key"], "PURGED-TEXT " + LEASE)["id"]
+    record_keys = {node.id: wait_for_record_key(node, purged_id) for node in cluster.nodes}
 
     def has_text(node):
-        paths = Path(node.data_dir).glob("records.db*")
-        return any(b"PURGED-TEXT" in path.read_bytes() for path in paths)
+        return has_stored_bytes(node, record_keys[node.id], b"PURGED-TEXT")
 
     def count_records(node):
         return node.request_json("/v1/cluster")["storage"]["record_count"]

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from api_support import remove_new_fields
 from local_cluster import wait_until
+from store_support import has_stored_bytes, wait_for_record_key
 
 
 def get_storage_status(node):
@@ -114,12 +115,13 @@ def test_corrupt_database_ends_storage_duty_and_loses_nothing(start_cluster):
 def test_deletion_erases_the_files_of_a_node_that_was_off(start_cluster):
     cluster = start_cluster()
     (response_id,) = create_records(cluster, 1)
-    prompt_bytes = b"Hello"  # The byte tokenizer's IDs are stored as one-byte varints.
+    keys = {node.id: wait_for_record_key(node, response_id) for node in cluster.nodes}
 
     def has_prompt(node):
-        return any(prompt_bytes in path.read_bytes() for path in get_database_files(node))
+        # The byte tokenizer's IDs are stored as one-byte varints.
+        return has_stored_bytes(node, keys[node.id], b"Hello")
 
-    wait_until(lambda: all(map(has_prompt, cluster.nodes)))
+    assert all(map(has_prompt, cluster.nodes))
     node = cluster.nodes[2]
     node.stop()
     cluster.nodes[0].request_json(f"/v1/records/{response_id}", method="DELETE")

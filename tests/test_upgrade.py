@@ -1,7 +1,7 @@
 """The data directories of earlier releases open whole.
 
-create_release_archive.py wrote the archives with the builds of a6120b4 (records.db schema 1) and
-331a16c (schema 2).
+create_release_archive.py wrote the archives with the builds of a6120b4 (records.db schema 1),
+331a16c (schema 2) and 5648026 (schema 3).
 """
 
 import json
@@ -11,12 +11,19 @@ from pathlib import Path
 import pytest
 from api_support import CHAT_PATH, read_events, remove_new_fields
 from local_cluster import LocalCluster, wait_until
+from store_support import has_stored_bytes
 
 DATA_DIRECTORY = Path(__file__).parent / "data"
 CONFIGURED_VALUES = [(0.5, 7), (0.98, 30), (0.9, 8)]  # Each node's floor and retention in days.
 
 
-@pytest.fixture(scope="module", params=["schema-1", "schema-2"])
+# These have numerics version 1, and settings in each node's configuration.
+for_release_0_1 = pytest.mark.parametrize(
+    "upgraded", ["schema-1", "schema-2"], indirect=True, scope="module"
+)
+
+
+@pytest.fixture(scope="module", params=["schema-1", "schema-2", "schema-3"])
 def upgraded(request, tmp_path_factory):
     """Returns the running cluster, and what the earlier release answered."""
     directory = tmp_path_factory.mktemp(request.param)
@@ -44,6 +51,7 @@ def upgraded(request, tmp_path_factory):
         for node in cluster.nodes:
             wait_until(node.is_ready)
             node.api_key = expected["keys"]["Ana"]["api_key"]
+        expected["is_resumable"] = request.param == "schema-3"
         yield cluster, expected
 
 
@@ -51,7 +59,7 @@ def test_every_node_gives_the_replies_of_the_earlier_release(upgraded):
     cluster, expected = upgraded
     for node in cluster.nodes:
         for path, reply in expected["replies"].items():
-            if reply.get("status") == "in_progress":
+            if reply.get("status") == "in_progress" and not expected["is_resumable"]:
                 output = [item | {"status": "incomplete"} for item in reply["output"]]
                 reply = reply | {
                     "status": "failed",
@@ -61,6 +69,12 @@ def test_every_node_gives_the_replies_of_the_earlier_release(upgraded):
             assert remove_new_fields(node.request_json(path), reply) == reply, path
 
 
+def test_no_text_remains_outside_the_encrypted_rows(upgraded):
+    cluster, _ = upgraded
+    for node in cluster.nodes:
+        assert not has_stored_bytes(node, b"clause clause", b"Lease", b"Deleted")
+
+
 def test_deletion_and_revocation_stay_in_force(upgraded):
     cluster, expected = upgraded
     for node in cluster.nodes:
@@ -68,6 +82,7 @@ def test_deletion_and_revocation_stay_in_force(upgraded):
         node.request_json("/v1/me", None, 401, api_key=expected["keys"]["Revoked"]["api_key"])
 
 
+@for_release_0_1
 def test_unfinished_response_ends_with_its_reason(upgraded):
     cluster, expected = upgraded
     node, response_id = cluster.nodes[1], expected["ids"]["unfinished"]
@@ -115,6 +130,7 @@ def test_stored_response_can_be_continued(upgraded):
     assert record["prompt_tokens"] == tokens
 
 
+@for_release_0_1
 def test_highest_floor_and_longest_retention_apply(upgraded):
     cluster, _ = upgraded
 

@@ -211,7 +211,8 @@ TEST(HttpServerTest, ListsRecordsFromTheCursorAndPastATruncatedList) {
   EXPECT_EQ(std::get<ListRecordsCall>(second.call).cursor_created_unix_ms, 20);
   second.emit(RecordsListed{{{"resp_1", 10}}});
   EXPECT_THAT(client->ReadUntil(),
-              testing::HasSubstr(R"("first_id":"resp_3","has_more":false,"last_id":"resp_1")"));
+              testing::HasSubstr(
+                  R"("first_id":"resp_3","has_more":false,"is_complete":true,"last_id":"resp_1")"));
 }
 
 }  // namespace

@@ -8,19 +8,21 @@ namespace {
 // A conversation that is not found in this time gets today's date, which costs at most its cache.
 constexpr auto kRecordListTimeout = std::chrono::seconds(1);
 
-// Searches the principal's latest records, for a turn that another node has served.
+// Searches the principal's records, for a turn that another node has served.
 Awaitable<std::optional<std::time_t>> FindRecordedTime(const RequestContext& context,
                                                        std::string prompt_key) {
   const auto strand = co_await boost::asio::this_coro::executor;
-  PendingCall pending(strand, context.services.cluster, ListRecordsCall{context.principal.id});
+  const ListRecordsCall call{
+      .principal = context.principal.id, .limit = 1, .prompt_key = prompt_key};
+  PendingCall pending(strand, context.services.cluster, call);
   const std::optional<ClientEvent> event =
       co_await pending.WaitForEvent(PendingCall::Clock::now() + kRecordListTimeout);
   const auto* listed = event ? std::get_if<RecordsListed>(&*event) : nullptr;
   if (listed == nullptr) co_return std::nullopt;
   for (const RecordListEntry& entry : listed->records) {
-    if (!entry.api_metadata.contains(prompt_key)) continue;
-    const std::optional<PromptTime> time = DecodeRecordMetadata(entry.api_metadata).prompt_time;
-    if (time && time->prompt_key == prompt_key) co_return time->local_time_s;
+    auto listed_metadata = nlohmann::json::parse(entry.listed_metadata);
+    nlohmann::json& time = listed_metadata["prompt_time"];
+    if (time["prompt_key"] == prompt_key) co_return time["local_time_s"].get<std::time_t>();
   }
   co_return std::nullopt;
 }

@@ -1,6 +1,7 @@
 // The routes that read, list, cancel and delete stored responses.
 
 #include <algorithm>
+#include <set>
 
 #include "api/chat_format.h"
 #include "api/responses_format.h"
@@ -67,34 +68,54 @@ Awaitable<ApiResult<int64_t>> ReadCursorTime(const RequestContext& context,
   co_return MakeApiError(400, "invalid_value", "Parameter 'after' names no record.", "after");
 }
 
-// Reads the cluster's lists, from the cursor on, until they hold the page and one more record.
+HttpResponse BuildRecordListResponse(const RecordsListed& listed) {
+  json::array_t items;
+  for (const RecordListEntry& entry : listed.records) {
+    json metadata = json::parse(entry.listed_metadata);
+    items.push_back(
+        {{"id", entry.response_id},
+         {"created_unix_ms", entry.created_unix_ms},
+         {"expires_unix_ms", entry.expires_unix_ms ? json(*entry.expires_unix_ms) : json()},
+         {"model", metadata.value("model", "")},
+         {"metadata", metadata.value("metadata", json::object())}});
+  }
+  json page = FormatListPage(std::move(items), listed.is_truncated);
+  page["is_complete"] = listed.missing_nodes.empty();
+  page["missing_nodes"] = listed.missing_nodes;
+  return BuildJsonResponse(page);
+}
+
+// Reads the cluster's lists, from the cursor on, until the page has `limit` records and one more
+// shows that it is not the last, or until it has kMaxPageMetadataByteCount.
 RouteResult ListRecords(RequestContext& context) {
-  json items = json::array();
+  constexpr size_t kMaxPageMetadataByteCount = 1 << 20;
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const int limit, ParseListLimit(context.GetRequest(), 100));
   ListRecordsCall call{context.principal.id, context.GetRequest().GetQueryValue("after")};
   if (!call.cursor_response_id.empty()) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(call.cursor_created_unix_ms,
                                  co_await ReadCursorTime(context, call.cursor_response_id));
-    items.push_back({{"id", call.cursor_response_id}});
   }
+  RecordsListed page;
+  std::set<NodeId> missing_nodes;
+  size_t byte_count = 0;
   while (true) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
+    call.limit = limit + 1 - static_cast<int>(page.records.size());
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(RecordsListed listed,
                                  (co_await context.RunCall<RecordsListed, ListRecordsCall>(call)));
-    for (const RecordListEntry& entry : listed.records) {
-      const RecordMetadata metadata = DecodeRecordMetadata(entry.api_metadata);
-      items.push_back(
-          {{"id", entry.response_id},
-           {"created_unix_ms", entry.created_unix_ms},
-           {"expires_unix_ms", entry.expires_unix_ms ? json(*entry.expires_unix_ms) : json()},
-           {"model", metadata.model_name},
-           {"metadata", metadata.user_metadata}});
+    missing_nodes.insert(listed.missing_nodes.begin(), listed.missing_nodes.end());
+    for (RecordListEntry& entry : listed.records) {
+      page.is_truncated =
+          std::ssize(page.records) == limit || byte_count >= kMaxPageMetadataByteCount;
+      if (page.is_truncated) break;
+      byte_count += entry.listed_metadata.size();
+      page.records.push_back(std::move(entry));
     }
-    const ApiResult<json> page = BuildListPage(context.GetRequest(), items, 100);
-    if (page && ((*page)["has_more"] == true || !listed.is_truncated))
-      co_return BuildJsonResponse(*page);
-    if (!listed.is_truncated) co_return std::unexpected(page.error());
-    call.cursor_response_id = listed.records.back().response_id;
-    call.cursor_created_unix_ms = listed.records.back().created_unix_ms;
+    if (page.is_truncated || !listed.is_truncated) break;
+    call.cursor_response_id = page.records.back().response_id;
+    call.cursor_created_unix_ms = page.records.back().created_unix_ms;
   }
+  page.missing_nodes.assign(missing_nodes.begin(), missing_nodes.end());
+  co_return co_await context.RunOnWorker([&] { return BuildRecordListResponse(page); });
 }
 
 RouteResult ListInputItems(RequestContext& context) {

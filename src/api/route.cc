@@ -11,12 +11,25 @@ HttpResponse BuildChangeResponse(const ChangeApplied& change, json body) {
   return BuildJsonResponse(body);
 }
 
-ApiResult<json> BuildListPage(const HttpRequest& request, const json& items, int default_limit) {
+ApiResult<int> ParseListLimit(const HttpRequest& request, int default_limit) {
   constexpr int kMaxLimit = 10'000;
-  int limit = default_limit;
-  if (const std::string text = request.GetQueryValue("limit"); !text.empty()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(limit, ParseInteger("limit", text, 1, kMaxLimit));
-  }
+  const std::string text = request.GetQueryValue("limit");
+  if (text.empty()) return default_limit;
+  return ParseInteger("limit", text, 1, kMaxLimit);
+}
+
+json FormatListPage(json::array_t items, bool has_more) {
+  json page = {{"object", "list"},
+               {"first_id", items.empty() ? json() : items.front()["id"]},
+               {"last_id", items.empty() ? json() : items.back()["id"]},
+               {"has_more", has_more}};
+  page["data"] = std::move(items);
+  return page;
+}
+
+ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json& items,
+                                          int default_limit) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const int limit, ParseListLimit(request, default_limit));
   auto begin = items.begin();
   if (const std::string after = request.GetQueryValue("after"); !after.empty()) {
     begin = std::find_if(begin, items.end(), [&](const json& item) { return item["id"] == after; });
@@ -27,17 +40,7 @@ ApiResult<json> BuildListPage(const HttpRequest& request, const json& items, int
     ++begin;
   }
   const auto end = begin + std::min<ptrdiff_t>(limit, items.end() - begin);
-  return json({{"object", "list"},
-               {"data", json::array_t(begin, end)},
-               {"first_id", begin == end ? json() : (*begin)["id"]},
-               {"last_id", begin == end ? json() : (*(end - 1))["id"]},
-               {"has_more", end != items.end()}});
-}
-
-ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json& items,
-                                          int default_limit) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const json page, BuildListPage(request, items, default_limit));
-  return BuildJsonResponse(page);
+  return BuildJsonResponse(FormatListPage(json::array_t(begin, end), end != items.end()));
 }
 
 }  // namespace seqsplit

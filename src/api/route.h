@@ -129,10 +129,14 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes);
 // Returns {"unreached_nodes": [...]} merged into `body`.
 HttpResponse BuildChangeResponse(const ChangeApplied& change, nlohmann::json body);
 
+// Returns the query parameter `limit` of a list. Fails with status 400.
+ApiResult<int> ParseListLimit(const HttpRequest& request, int default_limit);
+
+// Returns OpenAI's list object of `items`, which have an "id".
+nlohmann::json FormatListPage(nlohmann::json::array_t items, bool has_more);
+
 // Returns the page of `items`, which have an "id", that the query parameters `after` and `limit`
 // select, as OpenAI's list object. Fails with status 400.
-ApiResult<nlohmann::json> BuildListPage(const HttpRequest& request, const nlohmann::json& items,
-                                        int default_limit);
 ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const nlohmann::json& items,
                                           int default_limit);
 

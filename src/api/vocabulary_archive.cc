@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "base/json_fields.h"
+#include "base/posix_file.h"
 #include "tokenizer/byte_alphabet.h"
 #include "tokenizer/vocabulary_id.h"
 
@@ -37,8 +38,7 @@ VocabularyArchive::VocabularyArchive(std::filesystem::path directory, const Toke
 Status VocabularyArchive::SaveCurrentVocabulary() const {
   const std::filesystem::path path = directory_ / (current_id_ + ".json");
   if (directory_.empty() || ReadFile(path).value_or("") == current_file_) return {};
-  std::error_code ignored_error;  // The write then fails and names the path.
-  std::filesystem::create_directories(directory_, ignored_error);
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory_));
   return WriteFileAtomically(path, current_file_);
 }
 

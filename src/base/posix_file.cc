@@ -8,6 +8,7 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <vector>
 
 #include "base/file.h"
 
@@ -101,12 +102,27 @@ Status MappedFile::CheckUnchanged() const {
 
 void MappedFile::Unmapper::operator()(char* data) const { munmap(data, byte_count); }
 
+Status SyncParentDirectory(const std::filesystem::path& path) {
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const PosixFile directory,
+      PosixFile::Open(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY));
+  return directory.Sync();
+}
+
 Status CreateDirectories(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> new_directories;
+  for (auto path = directory; path.has_relative_path() && !PathExists(path);
+       path = path.parent_path()) {
+    if (path.has_filename()) new_directories.push_back(path);
+  }
   std::error_code error;
   std::filesystem::create_directories(directory, error);
-  if (!error) return {};
-  return MakeError(ErrorCode::kIoFailure, "cannot create {}: {}", directory.string(),
-                   error.message());
+  if (error) {
+    return MakeError(ErrorCode::kIoFailure, "cannot create {}: {}", directory.string(),
+                     error.message());
+  }
+  for (const auto& path : new_directories) SEQSPLIT_RETURN_IF_ERROR(SyncParentDirectory(path));
+  return {};
 }
 
 Status RenamePath(const std::filesystem::path& old_path, const std::filesystem::path& new_path) {

@@ -80,7 +80,10 @@ class MappedFile {
   std::unique_ptr<char, Unmapper> data_;
 };
 
-// Creates `directory` and its parents unless they exist.
+// Makes the creation of `path` survive a power loss.
+Status SyncParentDirectory(const std::filesystem::path& path);
+
+// Creates `directory` and its parents unless they exist, and syncs the parent of each new one.
 Status CreateDirectories(const std::filesystem::path& directory);
 
 Status RenamePath(const std::filesystem::path& old_path, const std::filesystem::path& new_path);

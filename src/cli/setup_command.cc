@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/file.h"
+#include "base/posix_file.h"
 #include "cli/command.h"
 #include "cli/credential_file.h"
 #include "cli/model_dialog.h"
@@ -55,7 +56,7 @@ void SetMachineDefaults(CLI::App& parser, NodeOptions& options) {
 // The file holds no credential.
 Status WriteConfigFile(const CLI::App& parser, const fs::path& path) {
   std::error_code ignored;
-  fs::create_directories(path.parent_path(), ignored);
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(fs::absolute(path).parent_path()));
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, FormatTomlFile(parser)));
   fs::permissions(path, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add,
                   ignored);

@@ -78,12 +78,17 @@ struct DeleteCall {
   std::string authorizing_key;  // As in ChangeRegistryCall.
 };
 
+// One RecordsListed has at most this many records.
+inline constexpr int kMaxListedRecordCount = 500;
+
 // Event: RecordsListed.
 struct ListRecordsCall {
   std::string principal;
   // If set, only records older than the one with these values are listed.
   std::string cursor_response_id;
   int64_t cursor_created_unix_ms = 0;
+  int limit = kMaxListedRecordCount;
+  std::string prompt_key;  // If set, only records with this PromptTime::prompt_key are listed.
 };
 
 // The registry is a small map that every node holds: API keys, removed nodes, cluster settings. The
@@ -188,13 +193,16 @@ struct RecordRead {
 struct RecordListEntry {
   std::string response_id;
   int64_t created_unix_ms = 0;
-  std::string api_metadata;
+  // A JSON object with the keys "model", "metadata" and "prompt_time" of the header's api_metadata.
+  std::string listed_metadata = "{}";
   std::optional<int64_t> expires_unix_ms;  // The end of its retention period, if that is limited.
 };
 
 struct RecordsListed {
   std::vector<RecordListEntry> records;  // Newest first.
   bool is_truncated = false;             // A call with the last record as its cursor can list more.
+  // Not empty if records can be absent, because all their copies can be on these nodes.
+  std::vector<NodeId> missing_nodes;
 };
 
 struct ChangeApplied {

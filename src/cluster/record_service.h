@@ -57,6 +57,7 @@ struct BackgroundRecordPolled {
 struct IdempotentResponseFound {
   CallId call_id = 0;
   std::optional<std::string> response_id;
+  std::optional<Error> error;  // kUnavailable: a node that can have the record did not reply.
 };
 
 using RecordEvent = std::variant<RecordOpened, RecordCommitted, RecordCancelled, RecordFailed,
@@ -89,7 +90,7 @@ class RecordService {
   // Ends the record's events. Its stored tokens are kept and are restored to three replicas.
   virtual void CloseRecord(const std::string& response_id) = 0;
 
-  // Looks for a record with this idempotency key on the reachable replicas.
+  // Looks for a record with this idempotency key, as RecordListing describes.
   virtual void FindIdempotentResponse(CallId call_id, const std::string& principal,
                                       const std::string& idempotency_key) = 0;
 

@@ -104,6 +104,7 @@ void Replication::HandleTick() {
     parts.replica.RetryFailedErasures();
   });
   parts.context.messenger.RemoveEndedSubscriptions();
+  parts.context.messenger.UpdateReachability();
   parts.context.catalog.DropExpiredMarkers();
   parts.replica.EraseExpiredRecords();
   if (parts.context.storage_set.GetSlot() == 0) parts.context.storage_set.UpdateMembers();
@@ -132,7 +133,7 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
       parts.replica.HandleLocationUpdate(message.location_update());
       break;
     case wire::ReplicationMessage::kLookupRequest:
-      parts.replica.HandleLookup(address, message.lookup_request().response_id());
+      parts.replica.HandleLookup(address, message.lookup_request());
       break;
     case wire::ReplicationMessage::kListRequest:
       parts.replica.HandleList(address, message.list_request());

@@ -34,12 +34,20 @@ struct WriteStoredRecord {
   wire::WriteRequest request;
 };
 
-// Sets StoreEvent::summary if the store has one, and `copy` unless that is released.
+// Sets StoreEvent::summary if the store has one, and `copy` and `extent` unless that is released.
 struct ReadStoredRecord {
   std::string response_id;
+  std::optional<wire::CopyRange> range;  // Default: the whole copy.
 };
 
-// Overwrites the record's bytes in the store's files.
+// Sets StoreEvent::listed_metadata for a prefix of `response_ids`. It ends with the value that
+// reaches `max_byte_count`.
+struct ReadListedMetadata {
+  std::vector<std::string> response_ids;
+  size_t max_byte_count = 0;
+};
+
+// Overwrites the record's key, also if its rows cannot be deleted because the disk is full.
 struct EraseStoredRecord {
   std::string response_id;
 };
@@ -71,9 +79,10 @@ struct SaveStoreState {
 // Succeeds if the store has space for several records.
 struct ProbeStore {};
 
-using StoreOperation = std::variant<WriteStoredRecord, ReadStoredRecord, EraseStoredRecord,
-                                    SaveLocations, ReleaseStoredRecord, SaveCatalogEntries,
-                                    EraseCatalogEntries, SaveStoreState, ProbeStore>;
+using StoreOperation =
+    std::variant<WriteStoredRecord, ReadStoredRecord, ReadListedMetadata, EraseStoredRecord,
+                 SaveLocations, ReleaseStoredRecord, SaveCatalogEntries, EraseCatalogEntries,
+                 SaveStoreState, ProbeStore>;
 
 struct StoreCommand {
   uint64_t command_id = 0;
@@ -86,6 +95,8 @@ struct StoreEvent {
   wire::WriteReply::Outcome outcome = wire::WriteReply::REJECTED;
   std::optional<wire::RecordSummary> summary;
   std::optional<wire::RecordCopy> copy;
+  wire::CopyExtent extent;
+  std::vector<std::optional<std::string>> listed_metadata;  // Nothing for a record without a copy.
 };
 
 // What the store holds when the node starts.

@@ -6,6 +6,7 @@
 #include <sys/file.h>
 
 #include "base/file.h"
+#include "base/posix_file.h"
 
 namespace seqsplit {
 namespace {
@@ -29,9 +30,9 @@ void DeleteTemporaryFiles(const std::filesystem::path& data_directory) {
 }  // namespace
 
 Status CreatePrivateDirectory(const std::filesystem::path& directory) {
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory));
   std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (!error) std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
   if (!error) return {};
   return MakeError(ErrorCode::kIoFailure, "cannot create the directory {}: {}", directory.string(),
                    error.message());

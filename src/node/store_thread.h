@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -29,7 +30,7 @@ class StoreThread {
   EventCallback on_events_;
   std::mutex mutex_;
   std::condition_variable_any has_commands_;
-  std::vector<StoreCommand> queue_;
+  std::deque<StoreCommand> queue_;
   std::jthread thread_;  // Destroyed first. It completes the queued commands.
 };
 

@@ -3,6 +3,8 @@
 #include <sqlite3.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <system_error>
 
 namespace seqsplit {
 namespace {
@@ -48,6 +50,7 @@ Result<Database> Database::Open(const std::string& path) {
 
 Status Database::Execute(std::string_view sql, std::initializer_list<Parameter> parameters,
                          const RowHandler& handle_row) {
+  errno = 0;
   auto cached = statements_.find(sql);
   if (cached == statements_.end()) {
     sqlite3_stmt* prepared = nullptr;
@@ -73,6 +76,7 @@ Status Database::Execute(std::string_view sql, std::initializer_list<Parameter> 
     if (code != SQLITE_OK) return DescribeLastError();
   }
   while (true) {
+    errno = 0;
     const int code = sqlite3_step(statement);
     if (code == SQLITE_DONE) return {};
     if (code != SQLITE_ROW) return DescribeLastError();
@@ -123,6 +127,11 @@ Status Database::CopyFrom(Database& source) {
 bool Database::IsInTransaction() const { return sqlite3_get_autocommit(connection_.get()) == 0; }
 
 std::unexpected<Error> Database::DescribeLastError() const {
+  // SQLite's unix VFS reports a read that fails with one of these as SQLITE_CORRUPT.
+  if (const int number = errno; number == EIO || number == ENXIO || number == ERANGE) {
+    return MakeError(ErrorCode::kIoFailure, "cannot access {}: {}", path_,
+                     std::generic_category().message(number));
+  }
   switch (const char* cause = sqlite3_errmsg(connection_.get());
           sqlite3_errcode(connection_.get())) {
     case SQLITE_BUSY:

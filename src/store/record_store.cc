@@ -8,18 +8,29 @@
 #include <cstring>
 #include <optional>
 
+#include "base/posix_file.h"
+#include "store/legacy_tables.h"
 #include "store/store_tables.h"
 
 namespace seqsplit {
 namespace {
 
 // Version 2 has the same tables, and adds token blocks and released summaries. Version 3 adds the
-// voter state, purges and each record's retention period.
-constexpr int64_t kSchemaVersion = 3;
+// voter state, purges and each record's retention period. Version 4 moves the records to encrypted
+// tables; see legacy_tables.h.
+constexpr int64_t kSchemaVersion = 4;
 
 template <typename Operation>
 bool HasOperation(const StoreCommand& command) {
   return std::holds_alternative<Operation>(command.operation);
+}
+
+bool IsRead(const StoreCommand& command) {
+  return HasOperation<ReadStoredRecord>(command) || HasOperation<ReadListedMetadata>(command);
+}
+
+bool ErasesRecord(const StoreCommand& command) {
+  return HasOperation<EraseStoredRecord>(command) || HasOperation<ReleaseStoredRecord>(command);
 }
 
 // A registry entry can replace confidential text, such as the documents for calibration.
@@ -29,13 +40,14 @@ bool ErasesText(const StoreCommand& command) {
       return entry.kind() == wire::CatalogEntry::REGISTRY;
     });
   }
-  return HasOperation<EraseStoredRecord>(command) || HasOperation<ReleaseStoredRecord>(command);
+  return ErasesRecord(command);
 }
 
 // SQLite gives the write-ahead log the mode of the database file.
 Status CreatePrivateFile(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path.parent_path(), error)) {
+  if (!PathExists(path.parent_path())) {
+    SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+    std::error_code error;
     std::filesystem::permissions(path.parent_path(), std::filesystem::perms::owner_all, error);
   }
   // O_EXCL: closing a descriptor of an open database would release its POSIX locks.
@@ -52,9 +64,9 @@ Status CreatePrivateFile(const std::filesystem::path& path) {
 }  // namespace
 
 struct RecordStore::State {
-  explicit State(Database opened) : database(std::move(opened)), tables(database) {}
+  explicit State(Database opened) : database(std::move(opened)), tables(database, keys) {}
 
-  static Result<std::unique_ptr<State>> Open(const std::string& path) {
+  static Result<std::unique_ptr<State>> Open(const std::string& path, const std::string& key_path) {
     SEQSPLIT_ASSIGN_OR_RETURN(Database database, Database::Open(path));
     auto state = std::make_unique<State>(std::move(database));
     SEQSPLIT_RETURN_IF_ERROR(state->database.Execute("PRAGMA locking_mode = EXCLUSIVE"));
@@ -70,8 +82,8 @@ struct RecordStore::State {
           "PRAGMA temp_store = MEMORY", "PRAGMA cell_size_check = ON", "BEGIN EXCLUSIVE"}) {
       SEQSPLIT_RETURN_IF_ERROR(state->database.Execute(sql));
     }
-    if (version == 0) SEQSPLIT_RETURN_IF_ERROR(state->tables.Create());
     if (version < kSchemaVersion) {
+      SEQSPLIT_RETURN_IF_ERROR(state->tables.Create());
       SEQSPLIT_RETURN_IF_ERROR(
           state->database.Execute(fmt::format("PRAGMA user_version = {}", kSchemaVersion)));
     }
@@ -79,6 +91,10 @@ struct RecordStore::State {
     // A process that was killed can leave a transaction in the log that was never synced, or erased
     // rows. The checkpoint syncs the one and removes the others before any row is acknowledged.
     state->has_erased_rows_in_log = true;
+    state->EraseLog();
+    SEQSPLIT_RETURN_IF_ERROR(state->tables.LoadKeys(key_path));
+    SEQSPLIT_ASSIGN_OR_RETURN(state->has_erased_rows_in_log,
+                              MigrateLegacyTables(state->database, state->tables));
     state->EraseLog();
     return state;
   }
@@ -104,6 +120,7 @@ struct RecordStore::State {
   }
 
   Database database;
+  KeyFile keys;
   StoreTables tables;
   std::optional<Error> permanent_failure;  // Fails every command.
   std::optional<Error> write_failure;      // Of a transaction since the last successful probe.
@@ -122,8 +139,9 @@ Result<std::unique_ptr<RecordStore>> RecordStore::Open(
     const std::filesystem::path& data_directory) {
   const std::filesystem::path path = std::filesystem::absolute(data_directory) / "records.db";
   const Status created = CreatePrivateFile(path);
-  Result<std::unique_ptr<State>> state =
-      created ? State::Open(path.string()) : std::unexpected(created.error());
+  Result<std::unique_ptr<State>> state = created
+                                             ? State::Open(path.string(), path.string() + "-keys")
+                                             : std::unexpected(created.error());
   if (state) return std::unique_ptr<RecordStore>(new RecordStore(*std::move(state)));
   if (state.error().code == ErrorCode::kConflict || state.error().code == ErrorCode::kUnsupported) {
     return std::unexpected(state.error());
@@ -134,12 +152,14 @@ Result<std::unique_ptr<RecordStore>> RecordStore::Open(
 }
 
 std::unique_ptr<RecordStore> RecordStore::OpenInMemory() {
-  return std::unique_ptr<RecordStore>(new RecordStore(State::Open(":memory:").value()));
+  return std::unique_ptr<RecordStore>(
+      new RecordStore(State::Open(":memory:", /*key_path=*/"").value()));
 }
 
 Result<std::unique_ptr<RecordStore>> RecordStore::CopyToMemory() {
   std::unique_ptr<RecordStore> copy = OpenInMemory();
   SEQSPLIT_RETURN_IF_ERROR(copy->state_->database.CopyFrom(state_->database));
+  copy->state_->keys.CopyFrom(state_->keys);
   return copy;
 }
 
@@ -158,6 +178,7 @@ std::vector<StoreEvent> RecordStore::ExecuteBatch(std::span<const StoreCommand> 
   if (state_->database.IsInTransaction() && !state_->database.Execute("ROLLBACK")) {
     state_->permanent_failure = status.error();
   }
+  state_->tables.FinishTransaction(/*is_committed=*/status.has_value());
   if (!status) {
     state_->write_failure = status.error();
   } else if (std::ranges::any_of(commands, HasOperation<ProbeStore>)) {
@@ -167,11 +188,20 @@ std::vector<StoreEvent> RecordStore::ExecuteBatch(std::span<const StoreCommand> 
     StoreEvent& event = events[index];
     if (!status) {
       event = {.status = status};
-      if (HasOperation<ReadStoredRecord>(commands[index]) && !state_->permanent_failure) {
+      if (IsRead(commands[index]) && !state_->permanent_failure) {
         event.status = state_->tables.Apply(commands[index].operation, event);
       }
+      const auto* erase = std::get_if<EraseStoredRecord>(&commands[index].operation);
+      if (erase != nullptr && !state_->permanent_failure)
+        state_->tables.EraseKey(erase->response_id);
     }
     event.command_id = commands[index].command_id;
+  }
+  if (const Status synced = state_->keys.Sync(); !synced) {
+    for (size_t index = 0; index < commands.size(); ++index) {
+      if (ErasesRecord(commands[index]) || HasOperation<ProbeStore>(commands[index]))
+        events[index].status = synced;
+    }
   }
   state_->has_erased_rows_in_log |= std::ranges::any_of(commands, ErasesText);
   state_->EraseLog();

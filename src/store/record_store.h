@@ -10,12 +10,13 @@
 
 namespace seqsplit {
 
-// A node's records and catalog in one SQLite database. Not thread-safe; calls block on the disk.
+// A node's records and catalog in one SQLite database and its KeyFile. Not thread-safe; calls block
+// on the disk.
 class RecordStore {
  public:
-  // Opens or creates `data_directory`/records.db, readable only by its owner. Fails if another
-  // process has it open (kConflict) or a later release wrote it (kUnsupported). A corrupt or
-  // unwritable database is left untouched and is no error: it is reported in
+  // Opens or creates `data_directory`/records.db and records.db-keys, readable only by their owner.
+  // Fails if another process has it open (kConflict) or a later release wrote it (kUnsupported). A
+  // corrupt or unwritable database is left untouched and is no error: it is reported in
   // StoreSnapshot::failure, and the node stores nothing.
   static Result<std::unique_ptr<RecordStore>> Open(const std::filesystem::path& data_directory);
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdlib>
 #include <random>
 
@@ -65,6 +66,12 @@ class RecordStoreTest : public testing::Test {
       if (ReadFile(file.path())->contains(kSecretText)) return true;
     }
     return false;
+  }
+
+  // Requires that the store is closed.
+  std::string ReadRowStart(const std::string& table_name, const std::string& key) const {
+    Database database = Database::Open(GetPath()).value();
+    return RowTable(database, table_name).Find(key).value().value().substr(0, 16);
   }
 
   std::filesystem::path GetPath() const { return directory_ / "records.db"; }
@@ -164,8 +171,12 @@ TEST_F(RecordStoreTest, OverlappingWritesCrossRowBoundaries) {
 
 TEST_F(RecordStoreTest, CopyWithOneTokenInEachRowIsReadAndExtended) {
   store_.reset();
+  ASSERT_TRUE(WriteFileAtomically(GetPath(), ""));
   {
     Database database = Database::Open(GetPath()).value();
+    for (const char* name : {"state", "catalog", "summaries", "headers", "tokens"}) {
+      ASSERT_TRUE(RowTable(database, name).Create());
+    }
     const wire::RecordCopy copy = MakeWrite("a", 0, 40).request.copy();
     wire::RecordSummary summary;
     *summary.mutable_metadata() = copy.metadata();
@@ -187,7 +198,7 @@ TEST_F(RecordStoreTest, CopyWithOneTokenInEachRowIsReadAndExtended) {
 
 TEST_F(RecordStoreTest, ReleaseNeedsGreaterGenerationAndEveryToken) {
   WriteStoredRecord write = MakeWrite("a", 0, 3);
-  write.request.mutable_copy()->mutable_metadata()->set_api_metadata(std::string(kSecretText));
+  write.request.mutable_copy()->mutable_metadata()->set_idempotency_key(std::string(kSecretText));
   Execute(write);
   Execute(SaveLocations{MakeUpdate("a", 3, 0)});
   write.request.set_generation(5);
@@ -199,6 +210,7 @@ TEST_F(RecordStoreTest, ReleaseNeedsGreaterGenerationAndEveryToken) {
 
   EXPECT_TRUE(Execute(ReleaseStoredRecord{MakeUpdate("a", 3, 6)}).summary.value().is_released());
   EXPECT_FALSE(HasSecretInFiles());
+  EXPECT_EQ(Execute(ReadStoredRecord{"a"}).summary.value().metadata().idempotency_key(), "");
   EXPECT_FALSE(Execute(ReadStoredRecord{"a"}).copy);
   EXPECT_EQ(Execute(MakeWrite("a", 3, 4)).outcome, wire::WriteReply::REJECTED);
   const wire::RecordSummary rewritten = Execute(MakeWrite("a", 0, 1)).summary.value();
@@ -228,8 +240,9 @@ TEST_F(RecordStoreTest, FilesArePrivateAndErasureLeavesNoBytes) {
   for (const auto& file : std::filesystem::directory_iterator(directory_)) {
     EXPECT_EQ(file.status().permissions(), std::filesystem::perms(0600)) << file.path();
   }
-  ASSERT_TRUE(HasSecretInFiles());
+  const std::string key = ReadFile(directory_ / "records.db-keys")->substr(0, 16);
   ASSERT_TRUE(Execute(EraseStoredRecord{"a"}).status);
+  EXPECT_FALSE(ReadFile(directory_ / "records.db-keys")->contains(key));
   EXPECT_FALSE(HasSecretInFiles());
 }
 
@@ -251,7 +264,7 @@ TEST_F(RecordStoreTest, ChangedByteFailsItsChecksum) {
   Execute(MakeWrite("a", 0, 3));
   store_.reset();
   std::string bytes = ReadFile(GetPath()).value();
-  bytes.at(bytes.find(kSecretText)) ^= 1;
+  bytes.at(bytes.find(ReadRowStart("record_headers", "a"))) ^= 1;
   ASSERT_TRUE(WriteFileAtomically(GetPath(), bytes));
   Reopen();
   const StoreEvent event = Execute(ReadStoredRecord{"a"});
@@ -277,6 +290,27 @@ TEST_F(RecordStoreTest, StoreThatFailedToLoadIsNeverWritten) {
   EXPECT_TRUE(store_->LoadSnapshot().failure);
 }
 
+ssize_t FailRead(int, void*, size_t, off_t) {
+  errno = EIO;
+  return -1;
+}
+
+TEST_F(RecordStoreTest, ReadErrorIsAnIoFailureAndNoCorruption) {
+  Execute(MakeWrite("a", 0, 3));
+  Reopen();
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  for (const char* name : {"pread", "pread64"}) {
+    if (vfs->xGetSystemCall(vfs, name) == nullptr) continue;
+    vfs->xSetSystemCall(vfs, name, reinterpret_cast<sqlite3_syscall_ptr>(FailRead));
+  }
+  const Status status = Execute(ReadStoredRecord{"a"}).status;
+  vfs->xSetSystemCall(vfs, nullptr, nullptr);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kIoFailure);
+  EXPECT_TRUE(Execute(ProbeStore{}).status);
+  EXPECT_TRUE(Execute(ReadStoredRecord{"a"}).copy);
+}
+
 TEST_F(RecordStoreTest, CorruptFileIsReportedAndLeftUntouched) {
   store_.reset();
   const std::string garbage(8192, 'z');
@@ -292,7 +326,7 @@ TEST_F(RecordStoreTest, CorruptFileIsReportedAndLeftUntouched) {
 TEST_F(RecordStoreTest, RefusesSecondOpenAndLaterSchema) {
   EXPECT_EQ(RecordStore::Open(directory_).error().code, ErrorCode::kConflict);
   store_.reset();
-  ASSERT_TRUE(Database::Open(GetPath())->Execute("PRAGMA user_version = 4"));
+  ASSERT_TRUE(Database::Open(GetPath())->Execute("PRAGMA user_version = 5"));
   EXPECT_EQ(RecordStore::Open(directory_).error().code, ErrorCode::kUnsupported);
 }
 

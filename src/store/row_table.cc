@@ -10,6 +10,10 @@ int64_t ComputeChecksum(std::string_view key, int64_t index, std::string_view va
   return static_cast<int64_t>(XXH3_64bits_withSeed(value.data(), value.size(), seed));
 }
 
+bool HasValidChecksum(const DatabaseRow& row) {
+  return row.GetInteger(2) == ComputeChecksum(row.GetBytes(0), row.GetInteger(1), row.GetBytes(3));
+}
+
 }  // namespace
 
 Status ParseRowValue(std::string_view value, google::protobuf::MessageLite& message) {
@@ -22,11 +26,13 @@ RowTable::RowTable(Database& database, std::string name)
     : database_(database), name_(std::move(name)) {}
 
 Status RowTable::Create() {
-  return database_.Execute(
-      fmt::format("CREATE TABLE {} (key BLOB NOT NULL, row_index INTEGER NOT NULL, checksum "
-                  "INTEGER NOT NULL, value BLOB NOT NULL, PRIMARY KEY (key, row_index))",
-                  name_));
+  return database_.Execute(fmt::format(
+      "CREATE TABLE IF NOT EXISTS {} (key BLOB NOT NULL, row_index INTEGER NOT NULL, checksum "
+      "INTEGER NOT NULL, value BLOB NOT NULL, PRIMARY KEY (key, row_index))",
+      name_));
 }
+
+Status RowTable::Drop() { return database_.Execute(fmt::format("DROP TABLE {}", name_)); }
 
 Status RowTable::Put(std::string_view key, int64_t index, std::string_view value) {
   return database_.Execute(
@@ -75,13 +81,35 @@ Status RowTable::VisitAll(const ValueHandler& visit) {
                            [&](const DatabaseRow& row) { return VisitRow(row, visit); });
 }
 
+Result<std::map<int64_t, std::string>> RowTable::ReadIntactRows(std::string_view key) {
+  std::map<int64_t, std::string> values;
+  SEQSPLIT_RETURN_IF_ERROR(database_.Execute(fmt::format("SELECT * FROM {} WHERE key = ?", name_),
+                                             {key}, [&](const DatabaseRow& row) {
+                                               if (HasValidChecksum(row))
+                                                 values[row.GetInteger(1)] = row.GetBytes(3);
+                                               return Status();
+                                             }));
+  return values;
+}
+
+Result<std::vector<std::string>> RowTable::ReadValues(int count) {
+  std::vector<std::string> values;
+  SEQSPLIT_RETURN_IF_ERROR(database_.Execute(fmt::format("SELECT * FROM {} LIMIT ?", name_),
+                                             {count}, [&](const DatabaseRow& row) {
+                                               return VisitRow(row, [&](std::string_view value) {
+                                                 values.emplace_back(value);
+                                                 return Status();
+                                               });
+                                             }));
+  return values;
+}
+
 Status RowTable::VisitRow(const DatabaseRow& row, const ValueHandler& visit) const {
-  const std::string_view value = row.GetBytes(3);
-  if (row.GetInteger(2) != ComputeChecksum(row.GetBytes(0), row.GetInteger(1), value)) {
+  if (!HasValidChecksum(row)) {
     return MakeError(ErrorCode::kDataCorrupt,
                      "the store is corrupt: a row of table {} fails its checksum", name_);
   }
-  return visit(value);
+  return visit(row.GetBytes(3));
 }
 
 }  // namespace seqsplit

@@ -4,9 +4,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "store/database.h"
 
@@ -23,7 +25,8 @@ class RowTable {
 
   RowTable(Database& database, std::string name);
 
-  Status Create();
+  Status Create();  // Has no effect if the table exists.
+  Status Drop();
   Status Put(std::string_view key, int64_t index, std::string_view value);
   Status Erase(std::string_view key);
 
@@ -34,6 +37,12 @@ class RowTable {
   Status VisitRange(std::string_view key, int64_t begin, int64_t end, const ValueHandler& visit);
 
   Status VisitAll(const ValueHandler& visit);
+
+  // Returns the values of `key` by index, without those that fail their checksum.
+  Result<std::map<int64_t, std::string>> ReadIntactRows(std::string_view key);
+
+  // Returns up to `count` values, in no particular order.
+  Result<std::vector<std::string>> ReadValues(int count);
 
  private:
   Status VisitRow(const DatabaseRow& row, const ValueHandler& visit) const;

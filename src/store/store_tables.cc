@@ -1,13 +1,19 @@
 #include "store/store_tables.h"
 
 #include <algorithm>
+#include <limits>
+#include <utility>
 
+#include "base/crypto.h"
 #include "base/overloaded.h"
+#include "cluster/listed_metadata.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr std::string_view kStateKey = "state";
+constexpr std::string_view kKeyFileIdKey = "key_file_id";
+constexpr size_t kKeyFileIdByteCount = 16;
 constexpr std::string_view kProbeKey = "probe";
 constexpr size_t kProbeByteCount = 1 << 20;
 
@@ -16,26 +22,77 @@ std::string FormatCatalogKey(const wire::CatalogEntry& entry) {
 }
 
 // True if `summary` is of a copy that has no more tokens than `update`, and no greater generation.
-bool IsCoveredBy(const std::optional<wire::RecordSummary>& summary,
-                 const wire::LocationUpdate& update) {
-  return summary && !summary->is_released() && summary->token_count() <= update.token_count() &&
-         summary->generation() <= update.generation();
+bool IsCoveredBy(const wire::RecordSummary& summary, const wire::LocationUpdate& update) {
+  return !summary.is_released() && summary.token_count() <= update.token_count() &&
+         summary.generation() <= update.generation();
+}
+
+// Removes the fields that must not outlast the copy from `metadata`, and returns them.
+wire::RecordMetadata TakePrivateFields(wire::RecordMetadata& metadata) {
+  wire::RecordMetadata fields;
+  fields.set_principal(metadata.principal());
+  fields.set_idempotency_key(metadata.idempotency_key());
+  fields.set_prompt_key_hash(metadata.prompt_key_hash());
+  if (metadata.has_context_erasure())
+    *fields.mutable_context_erasure() = metadata.context_erasure();
+  metadata.clear_context_erasure();
+  metadata.clear_principal();
+  metadata.clear_idempotency_key();
+  metadata.clear_prompt_key_hash();
+  return fields;
+}
+
+wire::RecordSummary BuildReleasedSummary(const wire::RecordSummary& summary, uint64_t generation) {
+  wire::RecordSummary released;
+  *released.mutable_metadata() = summary.metadata();
+  TakePrivateFields(*released.mutable_metadata());
+  released.set_is_released(true);
+  released.set_generation(generation);
+  released.set_released_length(std::max(summary.released_length(), summary.token_count() + 1));
+  return released;
+}
+
+Result<std::string> ReadDecryptedValue(RowTable& table, const std::string& response_id,
+                                       const RecordKey& key) {
+  std::string value;
+  SEQSPLIT_RETURN_IF_ERROR(table.VisitRange(response_id, 0, 1, [&](std::string_view ciphertext) {
+    value = key.Decrypt(ciphertext);
+    return Status();
+  }));
+  return value;
 }
 
 }  // namespace
 
-StoreTables::StoreTables(Database& database)
-    : state_(database, "state"),
+StoreTables::StoreTables(Database& database, KeyFile& keys)
+    : keys_(keys),
+      state_(database, "state"),
       catalog_(database, "catalog"),
-      summaries_(database, "summaries"),
-      headers_(database, "headers"),
+      summaries_(database, "record_summaries"),
+      headers_(database, "record_headers"),
+      listed_metadata_(database, "record_listed_metadata"),
       tokens_(database) {}
 
 Status StoreTables::Create() {
-  for (RowTable* table : {&state_, &catalog_, &summaries_, &headers_}) {
+  for (RowTable* table : {&state_, &catalog_, &summaries_, &headers_, &listed_metadata_}) {
     SEQSPLIT_RETURN_IF_ERROR(table->Create());
   }
-  return tokens_.Create();
+  SEQSPLIT_RETURN_IF_ERROR(tokens_.Create());
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> file_id, state_.Find(kKeyFileIdKey));
+  return file_id ? Status()
+                 : state_.Put(kKeyFileIdKey, 0, GenerateRandomBytes(kKeyFileIdByteCount));
+}
+
+Status StoreTables::LoadKeys(const std::string& path) {
+  std::vector<wire::KeyReference> references;
+  SEQSPLIT_RETURN_IF_ERROR(summaries_.VisitAll([&](std::string_view value) -> Status {
+    wire::SummaryRow row;
+    SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(value, row));
+    if (row.has_key()) references.push_back(row.key());
+    return {};
+  }));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> file_id, state_.Find(kKeyFileIdKey));
+  return keys_.Open(path, file_id.value_or(""), references);
 }
 
 Result<StoreSnapshot> StoreTables::LoadSnapshot() {
@@ -45,8 +102,10 @@ Result<StoreSnapshot> StoreTables::LoadSnapshot() {
   SEQSPLIT_RETURN_IF_ERROR(catalog_.VisitAll([&](std::string_view value) {
     return ParseRowValue(value, snapshot.catalog.emplace_back());
   }));
-  SEQSPLIT_RETURN_IF_ERROR(summaries_.VisitAll([&](std::string_view value) {
-    return ParseRowValue(value, snapshot.records.emplace_back());
+  SEQSPLIT_RETURN_IF_ERROR(summaries_.VisitAll([&](std::string_view value) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(StoredRecord record, DecodeSummary(value));
+    snapshot.records.push_back(std::move(record.summary));
+    return {};
   }));
   return snapshot;
 }
@@ -55,7 +114,8 @@ Status StoreTables::Apply(const StoreOperation& operation, StoreEvent& event) {
   return std::visit(
       Overloaded{
           [&](const WriteStoredRecord& write) { return WriteRecord(write.request, event); },
-          [&](const ReadStoredRecord& read) { return ReadRecord(read.response_id, event); },
+          [&](const ReadStoredRecord& read) { return ReadRecord(read, event); },
+          [&](const ReadListedMetadata& read) { return ReadListedValues(read, event); },
           [&](const EraseStoredRecord& erase) { return EraseRecord(erase.response_id); },
           [&](const SaveLocations& save) { return UpdateLocations(save.update); },
           [&](const ReleaseStoredRecord& release) { return ReleaseRecord(release.update, event); },
@@ -79,99 +139,213 @@ Status StoreTables::Apply(const StoreOperation& operation, StoreEvent& event) {
       operation);
 }
 
-Result<std::optional<wire::RecordSummary>> StoreTables::FindSummary(
+void StoreTables::FinishTransaction(bool is_committed) {
+  for (const wire::KeyReference& key : is_committed ? unused_keys_ : allocated_keys_)
+    keys_.Erase(key);
+  unused_keys_.clear();
+  allocated_keys_.clear();
+}
+
+void StoreTables::EraseKey(const std::string& response_id) {
+  const auto record = FindRecord(response_id).value_or(std::nullopt);
+  if (record && record->key) keys_.Erase(record->key->reference);
+}
+
+Status StoreTables::ImportRecord(wire::RecordSummary summary,
+                                 const std::optional<std::string>& header,
+                                 std::map<int64_t, std::string> token_rows) {
+  StoredRecord record{std::move(summary)};
+  record.summary.DiscardUnknownFields();  // The copy of the header's api_metadata.
+  if (record.summary.is_released()) return PutSummary(record);
+  const std::string response_id = record.summary.metadata().response_id();
+  SEQSPLIT_RETURN_IF_ERROR(AllocateKey(record));
+  if (header) SEQSPLIT_RETURN_IF_ERROR(PutHeader(record, *header));
+  for (auto& [row, value] : token_rows) {
+    SEQSPLIT_RETURN_IF_ERROR(tokens_.PutRow(response_id, *record.key, row, std::move(value)));
+  }
+  return PutSummary(record);
+}
+
+Result<StoreTables::StoredRecord> StoreTables::DecodeSummary(std::string_view value) const {
+  wire::SummaryRow row;
+  SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(value, row));
+  StoredRecord record{std::move(*row.mutable_summary())};
+  if (!row.has_key()) return record;
+  record.key = keys_.Find(row.key());
+  if (!record.key) {
+    return StoredRecord{BuildReleasedSummary(record.summary, record.summary.generation())};
+  }
+  wire::RecordMetadata private_fields;
+  SEQSPLIT_RETURN_IF_ERROR(
+      ParseRowValue(record.key->Decrypt(row.private_fields()), private_fields));
+  record.summary.mutable_metadata()->MergeFrom(private_fields);
+  return record;
+}
+
+Result<std::optional<StoreTables::StoredRecord>> StoreTables::FindRecord(
     const std::string& response_id) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> value, summaries_.Find(response_id));
-  std::optional<wire::RecordSummary> summary;
-  if (value) SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(*value, summary.emplace()));
-  return summary;
+  std::optional<StoredRecord> record;
+  if (value) {
+    SEQSPLIT_ASSIGN_OR_RETURN(record, DecodeSummary(*value));
+  }
+  return record;
+}
+
+Status StoreTables::PutSummary(const StoredRecord& record) {
+  wire::SummaryRow row;
+  *row.mutable_summary() = record.summary;
+  const wire::RecordMetadata private_fields =
+      TakePrivateFields(*row.mutable_summary()->mutable_metadata());
+  if (record.key) {
+    *row.mutable_key() = record.key->reference;
+    row.set_private_fields(record.key->Encrypt(private_fields.SerializeAsString()));
+  }
+  return summaries_.Put(record.summary.metadata().response_id(), 0, row.SerializeAsString());
+}
+
+Status StoreTables::AllocateKey(StoredRecord& record) {
+  SEQSPLIT_ASSIGN_OR_RETURN(record.key, keys_.Allocate());
+  allocated_keys_.push_back(record.key->reference);
+  return {};
+}
+
+Status StoreTables::PutHeader(StoredRecord& record, const std::string& header) {
+  wire::RecordMetadata& metadata = *record.summary.mutable_metadata();
+  ListedMetadata listed = ExtractListedMetadata(header);
+  metadata.set_prompt_key_hash(listed.prompt_key_hash);
+  SEQSPLIT_RETURN_IF_ERROR(
+      listed_metadata_.Put(metadata.response_id(), 0, record.key->Encrypt(std::move(listed.json))));
+  return headers_.Put(metadata.response_id(), 0, record.key->Encrypt(header));
 }
 
 Status StoreTables::WriteRecord(const wire::WriteRequest& request, StoreEvent& event) {
   const std::string& response_id = request.response_id();
   const auto& tokens = request.copy().tokens();
   const int first_index = request.first_index();
-  SEQSPLIT_ASSIGN_OR_RETURN(std::optional<wire::RecordSummary> summary, FindSummary(response_id));
-  const bool is_new = !summary || summary->is_released();
-  const int stored_count = is_new ? 0 : summary->token_count();
+  SEQSPLIT_ASSIGN_OR_RETURN(std::optional<StoredRecord> found, FindRecord(response_id));
+  StoredRecord record = std::move(found).value_or(StoredRecord());
+  wire::RecordSummary& summary = record.summary;
+  const bool is_new = !record.key;
+  const int stored_count = is_new ? 0 : summary.token_count();
   event.outcome = wire::WriteReply::REJECTED;
   if (first_index < 0 || first_index > stored_count) return {};
   if (is_new) {
     if (request.copy().metadata().response_id() != response_id || request.copy().header().empty()) {
       return {};
     }
-    if (!summary) summary.emplace();
-    *summary->mutable_metadata() = request.copy().metadata();
-    summary->set_is_released(false);
-    summary->set_row_token_count(kRowTokenCount);
-    SEQSPLIT_RETURN_IF_ERROR(headers_.Put(response_id, 0, request.copy().header()));
+    // A copy whose key was erased on a full disk still has its rows.
+    if (summary.is_released()) SEQSPLIT_RETURN_IF_ERROR(tokens_.Erase(response_id));
+    *summary.mutable_metadata() = request.copy().metadata();
+    summary.set_is_released(false);
+    summary.set_row_token_count(kRowTokenCount);
+    SEQSPLIT_RETURN_IF_ERROR(AllocateKey(record));
+    SEQSPLIT_RETURN_IF_ERROR(PutHeader(record, request.copy().header()));
   }
 
   const int end_index = first_index + tokens.size();
-  SEQSPLIT_ASSIGN_OR_RETURN(const TokenTable::Tokens stored_tokens,
-                            tokens_.Read(*summary, first_index, std::min(end_index, stored_count)));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const TokenTable::Tokens stored_tokens,
+      tokens_.Read(summary, *record.key, first_index, std::min(end_index, stored_count)));
   for (int offset = 0; offset < stored_tokens.size(); ++offset) {
     if (stored_tokens[offset].SerializeAsString() == tokens[offset].SerializeAsString()) continue;
     event.outcome = wire::WriteReply::CONFLICT;
     return {};
   }
-  SEQSPLIT_RETURN_IF_ERROR(tokens_.Append(*summary, tokens, stored_count - first_index));
+  SEQSPLIT_RETURN_IF_ERROR(
+      tokens_.Append(summary, *record.key, tokens, stored_count - first_index));
   const bool has_advanced =
-      is_new || end_index > stored_count || request.generation() > summary->generation();
+      is_new || end_index > stored_count || request.generation() > summary.generation();
   if (has_advanced) {
-    summary->set_token_count(std::max(end_index, stored_count));
-    summary->set_generation(std::max(request.generation(), summary->generation()));
-    summary->clear_locations();
+    summary.set_token_count(std::max(end_index, stored_count));
+    summary.set_generation(std::max(request.generation(), summary.generation()));
+    summary.clear_locations();
   }
-  if (MergeActivityTime(request.copy().metadata(), *summary->mutable_metadata()) || has_advanced) {
-    SEQSPLIT_RETURN_IF_ERROR(summaries_.Put(response_id, 0, summary->SerializeAsString()));
+  if (MergeActivityTime(request.copy().metadata(), *summary.mutable_metadata()) || has_advanced) {
+    SEQSPLIT_RETURN_IF_ERROR(PutSummary(record));
   }
   event.outcome = wire::WriteReply::SYNCED;
   event.summary = std::move(summary);
   return {};
 }
 
-Status StoreTables::ReadRecord(const std::string& response_id, StoreEvent& event) {
-  SEQSPLIT_ASSIGN_OR_RETURN(event.summary, FindSummary(response_id));
-  if (!event.summary || event.summary->is_released()) return {};
+Status StoreTables::ReadRecord(const ReadStoredRecord& read, StoreEvent& event) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<StoredRecord> record, FindRecord(read.response_id));
+  if (record) event.summary = record->summary;
+  if (!record || !record->key) return {};
+  const wire::RecordSummary& summary = record->summary;
+  const int token_count = summary.token_count();
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string header,
+                            ReadDecryptedValue(headers_, read.response_id, *record->key));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const TokenTable::Tokens last_tokens,
+      tokens_.Read(summary, *record->key, std::max(0, token_count - 1), token_count));
+  event.extent.set_header_byte_count(header.size());
+  event.extent.set_token_count(token_count);
+  if (!last_tokens.empty()) *event.extent.mutable_last_token() = last_tokens[0];
+
+  const wire::CopyRange range = read.range.value_or(wire::CopyRange());
+  const size_t max_byte_count =
+      read.range ? range.max_byte_count() : std::numeric_limits<size_t>::max();
   wire::RecordCopy copy;
-  *copy.mutable_metadata() = event.summary->metadata();
-  SEQSPLIT_RETURN_IF_ERROR(headers_.VisitRange(response_id, 0, 1, [&](std::string_view header) {
-    copy.mutable_header()->assign(header);
-    return Status();
-  }));
-  SEQSPLIT_ASSIGN_OR_RETURN(*copy.mutable_tokens(),
-                            tokens_.Read(*event.summary, 0, event.summary->token_count()));
+  *copy.mutable_metadata() = summary.metadata();
+  copy.set_header(
+      header.substr(std::min<size_t>(range.header_offset(), header.size()), max_byte_count));
+  size_t byte_count = copy.header().size();
+  for (int index = range.first_index(); index < token_count && byte_count < max_byte_count;) {
+    const int end_index = std::min(token_count, (index / kRowTokenCount + 1) * kRowTokenCount);
+    SEQSPLIT_ASSIGN_OR_RETURN(TokenTable::Tokens tokens,
+                              tokens_.Read(summary, *record->key, index, end_index));
+    for (wire::Token& token : tokens) {
+      if (byte_count >= max_byte_count) break;
+      byte_count += token.ByteSizeLong();
+      copy.mutable_tokens()->Add(std::move(token));
+    }
+    index = end_index;
+  }
   event.copy = std::move(copy);
   return {};
 }
 
+Status StoreTables::ReadListedValues(const ReadListedMetadata& read, StoreEvent& event) {
+  size_t byte_count = 0;
+  for (const std::string& response_id : read.response_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<StoredRecord> record, FindRecord(response_id));
+    std::optional<std::string>& value = event.listed_metadata.emplace_back();
+    if (!record || !record->key) continue;
+    SEQSPLIT_ASSIGN_OR_RETURN(value,
+                              ReadDecryptedValue(listed_metadata_, response_id, *record->key));
+    byte_count += value->size();
+    if (byte_count >= read.max_byte_count) break;
+  }
+  return {};
+}
+
 Status StoreTables::EraseRecord(const std::string& response_id) {
-  SEQSPLIT_RETURN_IF_ERROR(summaries_.Erase(response_id));
-  SEQSPLIT_RETURN_IF_ERROR(headers_.Erase(response_id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<StoredRecord> record, FindRecord(response_id));
+  if (record && record->key) unused_keys_.push_back(record->key->reference);
+  for (RowTable* table : {&summaries_, &headers_, &listed_metadata_}) {
+    SEQSPLIT_RETURN_IF_ERROR(table->Erase(response_id));
+  }
   return tokens_.Erase(response_id);
 }
 
 Status StoreTables::UpdateLocations(const wire::LocationUpdate& update) {
-  SEQSPLIT_ASSIGN_OR_RETURN(auto summary, FindSummary(update.response_id()));
-  if (!IsCoveredBy(summary, update)) return {};
-  ApplyLocationUpdate(update, *summary);
-  return summaries_.Put(update.response_id(), 0, summary->SerializeAsString());
+  SEQSPLIT_ASSIGN_OR_RETURN(auto record, FindRecord(update.response_id()));
+  if (!record || !IsCoveredBy(record->summary, update)) return {};
+  ApplyLocationUpdate(update, record->summary);
+  return PutSummary(*record);
 }
 
 Status StoreTables::ReleaseRecord(const wire::LocationUpdate& update, StoreEvent& event) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto summary, FindSummary(update.response_id()));
-  if (!IsCoveredBy(summary, update) || summary->generation() == update.generation()) return {};
-  wire::RecordSummary& released = event.summary.emplace();
-  wire::RecordMetadata& metadata = *released.mutable_metadata() = summary->metadata();
-  metadata.clear_principal();
-  metadata.clear_idempotency_key();
-  metadata.clear_api_metadata();
-  released.set_is_released(true);
-  released.set_generation(update.generation());
-  released.set_released_length(std::max(summary->released_length(), summary->token_count() + 1));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto record, FindRecord(update.response_id()));
+  if (!record || !IsCoveredBy(record->summary, update) ||
+      record->summary.generation() == update.generation()) {
+    return {};
+  }
+  event.summary = BuildReleasedSummary(record->summary, update.generation());
   SEQSPLIT_RETURN_IF_ERROR(EraseRecord(update.response_id()));
-  return summaries_.Put(update.response_id(), 0, released.SerializeAsString());
+  return PutSummary({*event.summary});
 }
 
 Status StoreTables::Probe() {

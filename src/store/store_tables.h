@@ -1,38 +1,73 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/store_command.h"
+#include "store/key_file.h"
 #include "store/token_table.h"
 
 namespace seqsplit {
 
 // The store's schema, and each StoreOperation on it. The caller manages transactions.
+//
+// A record's content is encrypted with a key of its own, so overwriting that key erases it wherever
+// SQLite has left copies of its rows. A copy whose key was erased counts as released.
 class StoreTables {
  public:
-  explicit StoreTables(Database& database);
+  StoreTables(Database& database, KeyFile& keys);
 
+  // Creates the tables that do not exist.
   Status Create();
+  // Opens the key file, and erases the keys that no row refers to. `path` is as in KeyFile::Open.
+  Status LoadKeys(const std::string& path);
   Result<StoreSnapshot> LoadSnapshot();
 
   // Runs `operation` and sets the result fields of `event`.
   Status Apply(const StoreOperation& operation, StoreEvent& event);
 
+  // Erases the keys that the outcome of the transaction leaves unused.
+  void FinishTransaction(bool is_committed);
+  // Erases a record's key without a write to the database. Has no effect on an unreadable row.
+  void EraseKey(const std::string& response_id);
+
+  // Adds a record of schemas 1 to 3 from its rows' values. The rows of a corrupt one can be absent.
+  Status ImportRecord(wire::RecordSummary summary, const std::optional<std::string>& header,
+                      std::map<int64_t, std::string> token_rows);
+
  private:
-  Result<std::optional<wire::RecordSummary>> FindSummary(const std::string& response_id);
+  struct StoredRecord {
+    wire::RecordSummary summary;
+    std::optional<RecordKey> key;  // Nothing if the copy is released.
+  };
+
+  Result<StoredRecord> DecodeSummary(std::string_view value) const;
+  Result<std::optional<StoredRecord>> FindRecord(const std::string& response_id);
+  Status PutSummary(const StoredRecord& record);
+  Status AllocateKey(StoredRecord& record);
+  // Also sets the summary's prompt_key_hash.
+  Status PutHeader(StoredRecord& record, const std::string& header);
+
   Status WriteRecord(const wire::WriteRequest& request, StoreEvent& event);
-  Status ReadRecord(const std::string& response_id, StoreEvent& event);
+  Status ReadRecord(const ReadStoredRecord& read, StoreEvent& event);
+  Status ReadListedValues(const ReadListedMetadata& read, StoreEvent& event);
   Status EraseRecord(const std::string& response_id);
   Status UpdateLocations(const wire::LocationUpdate& update);
   Status ReleaseRecord(const wire::LocationUpdate& update, StoreEvent& event);
   Status Probe();
 
+  KeyFile& keys_;
   RowTable state_;
   RowTable catalog_;
   RowTable summaries_;
   RowTable headers_;
+  RowTable listed_metadata_;
   TokenTable tokens_;
+  // Of the current transaction.
+  std::vector<wire::KeyReference> allocated_keys_;
+  std::vector<wire::KeyReference> unused_keys_;
 };
 
 }  // namespace seqsplit

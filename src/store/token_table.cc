@@ -4,15 +4,16 @@
 
 namespace seqsplit {
 
-Result<TokenTable::Tokens> TokenTable::Read(const wire::RecordSummary& summary, int begin,
-                                            int end) {
+Result<TokenTable::Tokens> TokenTable::Read(const wire::RecordSummary& summary,
+                                            const RecordKey& key, int begin, int end) {
   Tokens tokens;
   if (begin >= end) return tokens;
   const int row_size = std::max(1, summary.row_token_count());
   const int first_row = begin / row_size;
   SEQSPLIT_RETURN_IF_ERROR(rows_.VisitRange(summary.metadata().response_id(), first_row,
                                             (end - 1) / row_size + 1,
-                                            [&](std::string_view value) -> Status {
+                                            [&](std::string_view ciphertext) -> Status {
+                                              const std::string value = key.Decrypt(ciphertext);
                                               if (summary.row_token_count() == 0)
                                                 return ParseRowValue(value, *tokens.Add());
                                               wire::TokenBlock block;
@@ -31,21 +32,21 @@ Result<TokenTable::Tokens> TokenTable::Read(const wire::RecordSummary& summary, 
   return tokens;
 }
 
-Status TokenTable::Append(const wire::RecordSummary& summary, const Tokens& tokens,
-                          int first_offset) {
+Status TokenTable::Append(const wire::RecordSummary& summary, const RecordKey& key,
+                          const Tokens& tokens, int first_offset) {
   if (first_offset >= tokens.size()) return {};
   const int row_size = std::max(1, summary.row_token_count());
   int row = summary.token_count() / row_size;
   wire::TokenBlock block;
   SEQSPLIT_ASSIGN_OR_RETURN(*block.mutable_tokens(),
-                            Read(summary, row * row_size, summary.token_count()));
+                            Read(summary, key, row * row_size, summary.token_count()));
   for (int offset = first_offset; offset < tokens.size(); ++offset) {
     *block.add_tokens() = tokens[offset];
     if (block.tokens_size() < row_size && offset + 1 < tokens.size()) continue;
-    SEQSPLIT_RETURN_IF_ERROR(rows_.Put(summary.metadata().response_id(), row++,
-                                       summary.row_token_count() == 0
-                                           ? tokens[offset].SerializeAsString()
-                                           : block.SerializeAsString()));
+    SEQSPLIT_RETURN_IF_ERROR(PutRow(summary.metadata().response_id(), key, row++,
+                                    summary.row_token_count() == 0
+                                        ? tokens[offset].SerializeAsString()
+                                        : block.SerializeAsString()));
     block.Clear();
   }
   return {};

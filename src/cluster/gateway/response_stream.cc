@@ -33,6 +33,10 @@ std::optional<std::string> ResponseStream::FinishLookup(const IdempotentResponse
   auto* admitting = std::get_if<Admitting>(&state_);
   if (admitting == nullptr || !clients_.contains(outcome.call_id)) return std::nullopt;
   admitting->awaits_lookup = false;
+  if (outcome.error) {
+    EndStream(CallFailed{*outcome.error, kRetryAfter});
+    return std::nullopt;
+  }
   if (!outcome.response_id) {
     AdvanceState();
     return std::nullopt;

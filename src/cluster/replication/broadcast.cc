@@ -13,11 +13,8 @@ Broadcast::Broadcast(ReplicationContext& context, Audience audience,
 
 bool Broadcast::Poll() {
   std::erase_if(recipients_, [&](const auto& entry) {
-    const auto& [node, recipient] = entry;
-    if (context_.view.IsReachable(node) && context_.messenger.GetEpoch(node) == recipient.epoch) {
-      return false;
-    }
-    replies_.erase(node);
+    if (IsCurrent(entry.first)) return false;
+    replies_.erase(entry.first);
     return true;
   });
   for (const auto& [node, member] : context_.view.nodes) {
@@ -34,6 +31,12 @@ bool Broadcast::Poll() {
     recipients_[node] = {context_.messenger.GetEpoch(node), std::move(subscription)};
   }
   return replies_.size() == recipients_.size();
+}
+
+bool Broadcast::IsCurrent(const NodeId& node) const {
+  const auto recipient = recipients_.find(node);
+  return recipient != recipients_.end() && context_.view.IsReachable(node) &&
+         context_.messenger.GetEpoch(node) == recipient->second.epoch;
 }
 
 }  // namespace seqsplit

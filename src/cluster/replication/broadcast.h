@@ -21,11 +21,14 @@ class Broadcast {
   Broadcast(const Broadcast&) = delete;
   Broadcast& operator=(const Broadcast&) = delete;
 
-  // Returns true if every reachable member of the audience has replied.
+  // Returns true if every reachable member of the audience has replied. That can be none, so
+  // a caller that concludes anything from the absence of a value has to count the replies.
   bool Poll();
 
   // Holds only nodes that were members at the last Poll.
   const std::map<NodeId, wire::ReplicationMessage>& GetReplies() const { return replies_; }
+  // True if `node` was asked, is reachable, and still has the epoch of that request.
+  bool IsCurrent(const NodeId& node) const;
   Duration GetElapsedTime() const { return context_.core.now - start_time_; }
 
  private:

@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxPendingCommandCount = 4096;
 constexpr Duration kProbeInterval = std::chrono::seconds(5);
+constexpr std::chrono::seconds kCommandTimeout(5);
+constexpr int kCommandTimeoutTickCount = kCommandTimeout / kTickInterval;
 constexpr int64_t kIdleSaveIntervalMs = 60'000;
 constexpr int64_t kBusySaveIntervalMs = 500;
 constexpr int kMaxEarlierRunCount = 32;
@@ -74,6 +76,7 @@ void LocalStore::FlushWrites(FlushHandler handler) {
 void LocalStore::HandleEvent(StoreEvent event) {
   const auto pending = pending_.extract(event.command_id);
   if (pending.empty()) return;
+  waiting_tick_count_ = 0;
   if (!event.status) {
     const bool is_corrupt = event.status.error().code == ErrorCode::kDataCorrupt;
     if (!failure_ || (is_corrupt && failure_->code != ErrorCode::kDataCorrupt)) {
@@ -84,6 +87,13 @@ void LocalStore::HandleEvent(StoreEvent event) {
 }
 
 void LocalStore::HandleTick(const std::function<void()>& repeat_lost_writes) {
+  if (!pending_.empty() && waiting_tick_count_ < kCommandTimeoutTickCount) ++waiting_tick_count_;
+  if (waiting_tick_count_ == kCommandTimeoutTickCount && !failure_) {
+    SetFailure(Error{
+        ErrorCode::kIoFailure,
+        fmt::format("the disk has completed no operation for {} s", kCommandTimeout.count())});
+    next_probe_time_ = context_.now;
+  }
   if (!failure_) {
     const int64_t interval_ms =
         has_unversioned_write_ || has_unsaved_position_ ? kBusySaveIntervalMs : kIdleSaveIntervalMs;
@@ -100,7 +110,10 @@ void LocalStore::HandleTick(const std::function<void()>& repeat_lost_writes) {
   }
 }
 
-bool LocalStore::IsOverloaded() const { return pending_.size() >= kMaxPendingCommandCount; }
+bool LocalStore::IsOverloaded() const {
+  return pending_.size() >= kMaxPendingCommandCount ||
+         waiting_tick_count_ == kCommandTimeoutTickCount;
+}
 
 bool LocalStore::HasReached(const wire::DiskPosition& position) const {
   if (position.disk_id() != status_.state().disk_id()) {

@@ -15,8 +15,9 @@ inline bool IsVoting(const wire::StoreStatus& status) {
 }
 
 // The core's side of this node's store: pending commands, the store's identity and its voter state.
-// After any failed command the store accepts no writes. After an I/O failure, it accepts them again
-// when a probe succeeds; after corruption, or if it could not be loaded, it does not.
+// After any failed command, or while the disk hangs, the store accepts no writes. After an I/O
+// failure, it accepts them again when a probe succeeds; after corruption, or if it could not be
+// loaded, it does not.
 class LocalStore {
  public:
   using Continuation = std::function<void(StoreEvent)>;
@@ -35,7 +36,8 @@ class LocalStore {
   // `repeat_lost_writes` runs when a failed store has recovered, before it accepts writes.
   void HandleTick(const std::function<void()>& repeat_lost_writes);
 
-  // True if so many commands are pending that requests from peers should be rejected.
+  // True if the disk hangs, or so many commands are pending, that requests from peers should be
+  // rejected.
   bool IsOverloaded() const;
 
   // `position` is how far a peer saw this node's store get. If the store was never there, it has
@@ -77,6 +79,8 @@ class LocalStore {
   std::map<uint64_t, Continuation> pending_;
   uint64_t next_command_id_ = 1;
   Instant next_probe_time_;
+  // The ticks since the last event while commands were pending. A paused process has no ticks.
+  int waiting_tick_count_ = 0;
   uint64_t submitted_version_;  // `status_` has the latest synced one.
   bool has_unversioned_write_ = true;
   // Saving a position raises no version, or idle nodes would keep each other saving.

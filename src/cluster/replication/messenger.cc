@@ -40,4 +40,21 @@ ConnectionEpoch Messenger::GetEpoch(const NodeId& peer) const {
           .reset_count = resets == reset_counts_.end() ? 0 : resets->second};
 }
 
+void Messenger::UpdateReachability() {
+  for (const auto& [node, member] : view_.nodes) {
+    if (member.is_reachable) {
+      unreachable_times_.erase(node);
+    } else {
+      unreachable_times_.try_emplace(node, context_.now);
+    }
+  }
+}
+
+Duration Messenger::GetUnreachableDuration(const NodeId& peer) const {
+  if (!view_.nodes.contains(peer)) return Duration::max();
+  const auto time = unreachable_times_.find(peer);
+  if (view_.IsReachable(peer) || time == unreachable_times_.end()) return Duration(0);
+  return context_.now - time->second;
+}
+
 }  // namespace seqsplit

@@ -56,6 +56,12 @@ class Messenger {
   void HandleConnectionReset(const NodeId& peer) { ++reset_counts_[peer]; }
   ConnectionEpoch GetEpoch(const NodeId& peer) const;
 
+  // Runs at each tick.
+  void UpdateReachability();
+  // Returns the time since the tick that first found `peer` unreachable, 0 for a reachable one, and
+  // the maximum for one that is not in the view.
+  Duration GetUnreachableDuration(const NodeId& peer) const;
+
  private:
   CoreContext& context_;
   const ClusterView& view_;
@@ -63,6 +69,7 @@ class Messenger {
   uint64_t next_request_id_;
   std::map<uint64_t, std::weak_ptr<ReplyHandler>> handlers_;
   std::map<NodeId, uint64_t> reset_counts_;
+  std::map<NodeId, Instant> unreachable_times_;
 };
 
 }  // namespace seqsplit

@@ -120,15 +120,17 @@ std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, Ope
 
 void OpenRecords::PollIdempotencyLookups() {
   for (auto lookup = idempotency_lookups_.begin(); lookup != idempotency_lookups_.end();) {
-    const auto records = lookup->second.Poll();
-    if (!records) {
+    const std::optional<Result<RecordPage>> page = lookup->second.Poll();
+    if (!page) {
       ++lookup;
       continue;
     }
     IdempotentResponseFound found{lookup->first};
-    if (!records->empty()) {
+    if (!*page) {
+      found.error = page->error();
+    } else if (const auto& records = (*page)->records; !records.empty()) {
       // Concurrent or partitioned requests can leave several records with one key.
-      found.response_id = std::ranges::max_element(*records, {}, &wire::RecordSummary::token_count)
+      found.response_id = std::ranges::max_element(records, {}, &wire::ListedRecord::token_count)
                               ->metadata()
                               .response_id();
     }

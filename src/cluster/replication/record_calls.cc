@@ -90,6 +90,11 @@ void RecordCalls::Poll() {
 }
 
 RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
+  // A listing and a transfer have their own timeouts, which run from their last progress.
+  if (services_.lease.IsHeld() &&
+      (pending.listing || (pending.session && pending.session->IsTransferring()))) {
+    pending.start_time = context_.core.now;
+  }
   const Duration elapsed_time = context_.core.now - pending.start_time;
   if (pending.change) {
     std::optional<Result<ChangeApplied>> applied = pending.change->Poll();
@@ -198,13 +203,15 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
 
 RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, const ListRecordsCall& call) {
   if (!pending.listing) pending.listing.emplace(context_, call, "");
-  const auto summaries = pending.listing->Poll();
-  if (!summaries) return std::nullopt;
-  RecordsListed listed{.is_truncated = std::ssize(*summaries) == kMaxListedRecordCount};
-  for (const wire::RecordSummary& summary : *summaries) {
-    const wire::RecordMetadata& metadata = summary.metadata();
+  std::optional<Result<RecordPage>> page = pending.listing->Poll();
+  if (!page) return std::nullopt;
+  if (!*page) return MakeFailure(page->error());
+  RecordsListed listed{.is_truncated = (*page)->is_truncated,
+                       .missing_nodes = std::move((*page)->missing_nodes)};
+  for (const wire::ListedRecord& record : (*page)->records) {
+    const wire::RecordMetadata& metadata = record.metadata();
     listed.records.push_back(
-        {metadata.response_id(), metadata.created_unix_ms(), metadata.api_metadata()});
+        {metadata.response_id(), metadata.created_unix_ms(), record.listed_metadata()});
     const int64_t retention_ms = context_.clock.ComputeRetentionMs(metadata);
     if (retention_ms != kNoExpiryTimeMs) {
       listed.records.back().expires_unix_ms = metadata.created_unix_ms() + retention_ms;

@@ -1,65 +1,165 @@
 #include "cluster/replication/record_listing.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <functional>
 
-#include "cluster/replication/replica.h"
+#include "cluster/listed_metadata.h"
 
 namespace seqsplit {
 namespace {
 
-// Every record is on two machines, so a single late reply adds nothing.
+// A single late reply can only add a longer copy or a record that is not committed.
 constexpr Duration kSingleStragglerTimeout = std::chrono::milliseconds(30);
-constexpr Duration kListingTimeout = std::chrono::seconds(1);
+constexpr Duration kListingTimeout = std::chrono::seconds(5);
+// A node that resumes after a pause counts its peers as unreachable for a few heartbeats.
+constexpr Duration kMinAbsenceDuration = std::chrono::seconds(1);
+constexpr Duration kRetryInterval = std::chrono::milliseconds(300);
 
-wire::ReplicationMessage BuildRequest(const ListRecordsCall& call,
-                                      const std::string& idempotency_key) {
-  wire::ReplicationMessage message;
-  message.mutable_list_request()->set_principal(call.principal);
-  message.mutable_list_request()->set_cursor_response_id(call.cursor_response_id);
-  message.mutable_list_request()->set_cursor_created_unix_ms(call.cursor_created_unix_ms);
-  message.mutable_list_request()->set_idempotency_key(idempotency_key);
-  return message;
+using ListPosition = std::pair<int64_t, std::string_view>;
+
+// `value` is a ListCursor or a RecordMetadata.
+ListPosition GetPosition(const auto& value) {
+  return {value.created_unix_ms(), value.response_id()};
 }
 
 }  // namespace
 
 RecordListing::RecordListing(ReplicationContext& context, const ListRecordsCall& call,
                              const std::string& idempotency_key)
-    : context_(context),
-      broadcast_(context, Broadcast::Audience::kStorageNodes, BuildRequest(call, idempotency_key)) {
+    : context_(context), deadline_(context.core.now + TransferQueue::kWaitTimeout) {
+  request_.set_principal(call.principal);
+  request_.set_idempotency_key(idempotency_key);
+  request_.set_prompt_key_hash(HashPromptKey(call.prompt_key));
+  request_.set_limit(call.limit);
+  if (!call.cursor_response_id.empty()) {
+    request_.mutable_cursor()->set_response_id(call.cursor_response_id);
+    request_.mutable_cursor()->set_created_unix_ms(call.cursor_created_unix_ms);
+  }
+  if (IsSearch()) {
+    deadline_ = context.core.now + kListingTimeout;
+    SendRequest();
+  } else {
+    queue_entry_.emplace(context.transfers, call.principal);
+  }
 }
 
-std::optional<std::vector<wire::RecordSummary>> RecordListing::Poll() {
-  if (!broadcast_.Poll()) {
-    const auto missing_count =
-        std::ranges::count_if(context_.storage_set.GetMembers(), [&](const NodeId& node) {
-          return !broadcast_.GetReplies().contains(node) || !context_.directory.IsRestored(node);
-        });
-    if (broadcast_.GetElapsedTime() <
-        (missing_count < kCommitMachineCount ? kSingleStragglerTimeout : kListingTimeout)) {
+bool RecordListing::IsSearch() const {
+  return !request_.idempotency_key().empty() || request_.prompt_key_hash() != 0;
+}
+
+void RecordListing::SendRequest() {
+  wire::ReplicationMessage message;
+  message.set_is_repair(request_.idempotency_key().empty());
+  *message.mutable_list_request() = request_;
+  broadcast_.emplace(context_, Broadcast::Audience::kStorageNodes, std::move(message));
+}
+
+std::optional<Result<RecordPage>> RecordListing::Poll() {
+  const Instant now = context_.core.now;
+  if (!broadcast_) {
+    if (!queue_entry_->IsActive()) {
+      if (now < deadline_) return std::nullopt;
+      return MakeError(ErrorCode::kUnavailable,
+                       "Earlier lists and reads of this person's records are still running.");
+    }
+    deadline_ = now + kListingTimeout;
+    SendRequest();
+  }
+  const bool has_all_replies = broadcast_->Poll();
+  const Duration elapsed_time = broadcast_->GetElapsedTime();
+  if (!has_all_replies && elapsed_time < kSingleStragglerTimeout) return std::nullopt;
+
+  std::vector<NodeId> missing_nodes = ListMissingNodes();
+  const bool is_complete =
+      std::ssize(missing_nodes) <
+      std::min<int64_t>(kCommitMachineCount, std::ssize(context_.storage_set.GetMembers()));
+  const bool has_required_replies = is_complete || HasRequiredReplies(missing_nodes);
+  if (has_required_replies || IsSearch()) {
+    std::optional<wire::ListCursor> next_cursor;
+    RecordPage page = MergeReplies(next_cursor);
+    if (has_required_replies && page.records.empty() && next_cursor) {
+      // Every record up to the cursor was deleted or has expired.
+      *request_.mutable_cursor() = *std::move(next_cursor);
+      request_.set_limit(kMaxListedRecordCount);
+      deadline_ = now + kListingTimeout;
+      SendRequest();
       return std::nullopt;
     }
+    if (!is_complete) page.missing_nodes = missing_nodes;
+    if (has_required_replies || !page.records.empty()) return page;
   }
-  std::map<std::pair<int64_t, std::string>, const wire::RecordSummary*, std::greater<>> newest;
-  for (const auto& [node, message] : broadcast_.GetReplies()) {
-    for (const wire::RecordSummary& summary : message.list_reply().records()) {
-      const wire::RecordMetadata& metadata = summary.metadata();
+  if (now >= deadline_) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "These storage nodes did not list their records in time: {}.",
+                     fmt::join(missing_nodes, ", "));
+  }
+  // The nodes that the replies name as reachable can have failed since.
+  if (has_all_replies && elapsed_time >= kRetryInterval) SendRequest();
+  return std::nullopt;
+}
+
+std::vector<NodeId> RecordListing::ListMissingNodes() const {
+  std::vector<NodeId> missing_nodes;
+  for (const NodeId& node : context_.storage_set.GetMembers()) {
+    const auto reply = broadcast_->GetReplies().find(node);
+    if (reply == broadcast_->GetReplies().end() || !reply->second.list_reply().is_complete() ||
+        !context_.directory.IsRestored(node)) {
+      missing_nodes.push_back(node);
+    }
+  }
+  return missing_nodes;
+}
+
+bool RecordListing::IsAwaited(const NodeId& node) const {
+  const auto& replies = broadcast_->GetReplies();
+  if (replies.contains(node)) return false;
+  const auto member = context_.view.nodes.find(node);
+  if (member != context_.view.nodes.end() && !member->second.stores_records) return false;
+  return context_.messenger.GetUnreachableDuration(node) < kMinAbsenceDuration ||
+         std::ranges::any_of(
+             replies,
+             [&](const auto& entry) {
+               return std::ranges::count(entry.second.list_reply().reachable_nodes(), node) > 0;
+             });
+}
+
+bool RecordListing::HasRequiredReplies(const std::vector<NodeId>& missing_nodes) const {
+  std::set<NodeId> senders;
+  for (const auto& [node, message] : broadcast_->GetReplies()) senders.insert(node);
+  return context_.storage_set.HasQuorum(senders) &&
+         std::ranges::none_of(missing_nodes, [&](const NodeId& node) { return IsAwaited(node); });
+}
+
+RecordPage RecordListing::MergeReplies(std::optional<wire::ListCursor>& next_cursor) const {
+  std::map<ListPosition, const wire::ListedRecord*, std::greater<>> records;
+  for (const auto& [node, message] : broadcast_->GetReplies()) {
+    const wire::ListReply& reply = message.list_reply();
+    if (reply.has_next_cursor() &&
+        (!next_cursor || GetPosition(reply.next_cursor()) > GetPosition(*next_cursor))) {
+      next_cursor = reply.next_cursor();
+    }
+    for (const wire::ListedRecord& record : reply.records()) {
+      const wire::RecordMetadata& metadata = record.metadata();
       if (context_.catalog.IsDeleted(metadata.response_id()) ||
           context_.catalog.IsPurged(metadata.principal()) || context_.clock.IsExpired(metadata)) {
         continue;
       }
-      const wire::RecordSummary*& longest =
-          newest[{metadata.created_unix_ms(), metadata.response_id()}];
-      if (longest == nullptr || summary.token_count() > longest->token_count()) longest = &summary;
+      const wire::ListedRecord*& longest = records[GetPosition(metadata)];
+      if (longest == nullptr || record.token_count() > longest->token_count()) longest = &record;
     }
   }
-  std::vector<wire::RecordSummary> records;
-  for (const auto& [key, summary] : newest) {
-    if (std::ssize(records) == kMaxListedRecordCount) break;
-    records.push_back(*summary);
+  RecordPage page{.is_truncated = next_cursor.has_value()};
+  for (const auto& [position, record] : records) {
+    if (next_cursor && position < GetPosition(*next_cursor)) break;
+    if (std::ssize(page.records) >= std::clamp(request_.limit(), 1, kMaxListedRecordCount)) {
+      page.is_truncated = true;
+      break;
+    }
+    page.records.push_back(*record);
   }
-  return records;
+  return page;
 }
 
 }  // namespace seqsplit

@@ -12,6 +12,28 @@ constexpr Duration kResumeQuorumTimeout = std::chrono::seconds(1);
 constexpr Duration kLookupTimeout = std::chrono::seconds(2);
 constexpr Duration kRestorationTimeout = std::chrono::seconds(3);
 constexpr Duration kRepairLookupTimeout = std::chrono::seconds(5);
+// Every holder sends this much of its copy, on the control lane unless it is for a repair.
+constexpr uint32_t kFirstPartByteCount = 16 << 10;
+
+bool IsFinished(const wire::CopyExtent& extent) {
+  return extent.last_token().finish_reason() != wire::FINISH_REASON_NONE;
+}
+
+// Returns the first index at which a token of `reply` differs from that of `longest_copy`. A
+// token's logits hash depends on all earlier tokens, so the last one stands for those between.
+std::optional<int> FindConflict(const wire::LookupReply& reply,
+                                const wire::RecordCopy& longest_copy) {
+  const auto differs = [&](const wire::Token& token, int index) {
+    return index >= 0 && index < longest_copy.tokens_size() &&
+           token.SerializeAsString() != longest_copy.tokens(index).SerializeAsString();
+  };
+  for (int index = 0; index < reply.copy().tokens_size(); ++index) {
+    if (differs(reply.copy().tokens(index), index)) return index;
+  }
+  const int last_index = reply.extent().token_count() - 1;
+  return differs(reply.extent().last_token(), last_index) ? std::optional(last_index)
+                                                          : std::nullopt;
+}
 
 }  // namespace
 
@@ -30,6 +52,7 @@ RecordLookup::RecordLookup(ReplicationContext& context, std::string response_id,
 }
 
 void RecordLookup::SendRequest() {
+  transfer_.reset();
   is_cancelled_ = context_.catalog.IsCancelled(response_id_);
   retired_digest_ = context_.storage_set.GetRetiredDigest();
   restored_disk_ids_.clear();
@@ -40,6 +63,7 @@ void RecordLookup::SendRequest() {
   wire::ReplicationMessage request;
   request.set_is_repair(purpose_ == RecordPurpose::kRepair);
   request.mutable_lookup_request()->set_response_id(response_id_);
+  request.mutable_lookup_request()->mutable_range()->set_max_byte_count(kFirstPartByteCount);
   // A replica that has the cancellation marker accepts no new token after its reply.
   context_.catalog.AppendMarkers(response_id_, *request.mutable_catalog_entries());
   broadcast_.emplace(context_, Broadcast::Audience::kStorageNodes, std::move(request));
@@ -49,6 +73,7 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
   const auto not_found = [&] { return std::unexpected(MakeNotFoundError(response_id_)); };
   if (context_.catalog.IsDeleted(response_id_)) return not_found();
   if (!is_cancelled_ && context_.catalog.IsCancelled(response_id_)) SendRequest();
+  if (transfer_) return PollTransfer();
 
   const bool is_repair = purpose_ == RecordPurpose::kRepair;
   const bool has_all_replies = broadcast_->Poll();
@@ -56,19 +81,24 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
   if (!has_all_replies && elapsed_time < (is_repair ? kRepairLookupTimeout : kStragglerTimeout)) {
     return std::nullopt;
   }
-  const wire::RecordCopy* longest_copy = FindLongestCopy();
-  if (longest_copy != nullptr) {
-    if (purpose_ == RecordPurpose::kDeletion) return FoundRecord{.longest_copy = *longest_copy};
+  const wire::LookupReply* longest = FindLongestCopy();
+  if (longest != nullptr) {
+    if (purpose_ == RecordPurpose::kDeletion) {
+      StartTransfer(*longest, /*token_count=*/0);
+      return PollTransfer();
+    }
     const std::optional<int> token_count = is_cancelled_ && !is_repair
-                                               ? DetermineFinalLength(*longest_copy)
-                                               : longest_copy->tokens_size();
+                                               ? DetermineFinalLength(*longest)
+                                               : longest->extent().token_count();
     const bool may_lack_commits = purpose_ == RecordPurpose::kRead && !is_cancelled_ &&
-                                  !IsFinished(*longest_copy) && !HasQuorum();
+                                  !IsFinished(longest->extent()) && !HasQuorum();
     // A resume from a lagging copy is right, but it generates delivered tokens again.
     const bool awaits_quorum = purpose_ == RecordPurpose::kClient && !has_all_replies &&
                                elapsed_time < kResumeQuorumTimeout && !HasQuorum();
-    if (token_count && !may_lack_commits && !awaits_quorum)
-      return CollectCopies(*longest_copy, *token_count);
+    if (token_count && !may_lack_commits && !awaits_quorum) {
+      StartTransfer(*longest, *token_count);
+      return PollTransfer();
+    }
   } else if (HasQuorum()) {
     return not_found();
   }
@@ -85,8 +115,8 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
                    "Too few storage nodes are reachable to read response {}.", response_id_);
 }
 
-std::optional<int> RecordLookup::DetermineFinalLength(const wire::RecordCopy& longest_copy) {
-  const int longest_count = longest_copy.tokens_size();
+std::optional<int> RecordLookup::DetermineFinalLength(const wire::LookupReply& longest) {
+  const int longest_count = longest.extent().token_count();
   const wire::CatalogEntry* marker =
       context_.catalog.Find(wire::CatalogEntry::CANCELLATION, response_id_);
   if (marker != nullptr && !marker->value().empty()) {
@@ -96,10 +126,11 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::RecordCopy& lo
     if (final_count >= 0 && final_count <= longest_count) return final_count;
     // The last tokens may have been on one disk only, which is gone. They were never delivered.
   } else if (HasQuorum() && CountMissingReplies() == 0) {
-    context_.catalog.MergeEntry(context_.catalog.BuildMarker(
-        wire::CatalogEntry::CANCELLATION, longest_copy.metadata(), std::to_string(longest_count)));
+    context_.catalog.MergeEntry(context_.catalog.BuildMarker(wire::CatalogEntry::CANCELLATION,
+                                                             longest.copy().metadata(),
+                                                             std::to_string(longest_count)));
   }
-  if (HasQuorum() || IsFinished(longest_copy)) return longest_count;
+  if (HasQuorum() || IsFinished(longest.extent())) return longest_count;
   return std::nullopt;
 }
 
@@ -122,8 +153,8 @@ bool RecordLookup::HasEveryMemberReplied() const {
 }
 
 int RecordLookup::CountMissingReplies() const {
-  const wire::RecordCopy* longest_copy = FindLongestCopy();
-  const int found_length = longest_copy == nullptr ? 0 : longest_copy->tokens_size() + 1;
+  const wire::LookupReply* longest = FindLongestCopy();
+  const int found_length = longest == nullptr ? 0 : longest->extent().token_count() + 1;
   int missing_count = 0;
   for (const NodeId& node : context_.storage_set.GetMembers()) {
     const auto reply = broadcast_->GetReplies().find(node);
@@ -139,39 +170,60 @@ int RecordLookup::CountMissingReplies() const {
   return missing_count;
 }
 
-const wire::RecordCopy* RecordLookup::FindLongestCopy() const {
-  const wire::RecordCopy* longest = nullptr;
+const wire::LookupReply* RecordLookup::FindLongestCopy() const {
+  const wire::LookupReply* longest = nullptr;
   bool is_expired = true;
   for (const auto& [node, message] : broadcast_->GetReplies()) {
     const wire::LookupReply& reply = message.lookup_reply();
     if (!reply.has_copy() || context_.catalog.IsPurged(reply.copy().metadata().principal()))
       continue;
     is_expired &= context_.clock.IsExpired(reply.copy().metadata());
-    if (!longest || reply.copy().tokens_size() > longest->tokens_size()) longest = &reply.copy();
+    if (!longest || reply.extent().token_count() > longest->extent().token_count())
+      longest = &reply;
   }
   return is_expired ? nullptr : longest;
 }
 
-Result<FoundRecord> RecordLookup::CollectCopies(const wire::RecordCopy& longest_copy,
-                                                int token_count) const {
-  FoundRecord found{.longest_copy = longest_copy, .is_cancelled = is_cancelled_};
-  found.longest_copy.mutable_tokens()->DeleteSubrange(token_count,
-                                                      longest_copy.tokens_size() - token_count);
-  for (const auto& [node, message] : broadcast_->GetReplies()) {
+void RecordLookup::StartTransfer(const wire::LookupReply& longest, int token_count) {
+  replies_ = broadcast_->GetReplies();
+  token_count_ = token_count;
+  std::map<NodeId, wire::CopyExtent> holders;
+  for (const auto& [node, message] : replies_) {
+    if (message.lookup_reply().has_copy()) holders[node] = message.lookup_reply().extent();
+  }
+  wire::CopyExtent extent = longest.extent();
+  if (purpose_ == RecordPurpose::kDeletion) extent.clear_token_count();
+  transfer_.emplace(context_, longest.copy(), std::move(extent), std::move(holders),
+                    /*is_queued=*/purpose_ == RecordPurpose::kRead);
+}
+
+std::optional<Result<FoundRecord>> RecordLookup::PollTransfer() {
+  std::optional<Result<wire::RecordCopy>> copy = transfer_->Poll();
+  if (!copy) return std::nullopt;
+  transfer_.reset();
+  if (!*copy) return std::unexpected(copy->error());
+  if (purpose_ == RecordPurpose::kDeletion) return FoundRecord{.longest_copy = **std::move(copy)};
+  return CollectCopies(**std::move(copy));
+}
+
+Result<FoundRecord> RecordLookup::CollectCopies(wire::RecordCopy longest_copy) const {
+  FoundRecord found{.longest_copy = std::move(longest_copy), .is_cancelled = is_cancelled_};
+  for (const auto& [node, message] : replies_) {
     const wire::LookupReply& reply = message.lookup_reply();
     found.generation = std::max(found.generation, reply.generation());
     if (!reply.has_copy()) continue;
-    for (int index = 0; index < reply.copy().tokens_size(); ++index) {
-      if (reply.copy().tokens(index).SerializeAsString() !=
-          longest_copy.tokens(index).SerializeAsString()) {
-        return MakeError(ErrorCode::kConflict, "The replicas of response {} differ at token {}.",
-                         response_id_, index);
-      }
+    if (const std::optional<int> index = FindConflict(reply, found.longest_copy)) {
+      return MakeError(ErrorCode::kConflict, "The replicas of response {} differ at token {}.",
+                       response_id_, *index);
     }
     MergeActivityTime(reply.copy().metadata(), *found.longest_copy.mutable_metadata());
-    found.copies[node] = {reply.disk_id(), std::min(token_count, reply.copy().tokens_size()),
+    // A holder that has restarted since its reply can have another disk.
+    if (!broadcast_->IsCurrent(node)) continue;
+    found.copies[node] = {reply.disk_id(), std::min(token_count_, reply.extent().token_count()),
                           reply.copy().metadata().activity().cluster_time_ms()};
   }
+  found.longest_copy.mutable_tokens()->DeleteSubrange(
+      token_count_, found.longest_copy.tokens_size() - token_count_);
   return found;
 }
 

@@ -5,13 +5,14 @@
 #include <string>
 
 #include "cluster/replication/broadcast.h"
+#include "cluster/replication/copy_transfer.h"
 
 namespace seqsplit {
 
 enum class RecordPurpose : uint8_t {
   kClient,    // Streams or cancels. A stream generates any missing tokens again.
   kRead,      // Returns the tokens as they are, so it needs every committed one.
-  kDeletion,  // Needs only the metadata, so any copy will do.
+  kDeletion,  // Needs only the metadata and the header, so any copy will do.
   kRepair,    // Uses the repair lane, and copies what it finds even if the record is cancelled.
 };
 
@@ -33,7 +34,8 @@ struct FoundRecord {
 // True if the last token of `copy` ends its response.
 bool IsFinished(const wire::RecordCopy& copy);
 
-// Asks every storage node for its copy of a record.
+// Asks every storage node for the extent and the first part of its copy of a record, and then
+// transfers the rest of the longest one.
 //
 // A commit is on two machines, so the replies of all but one node of the StorageSet include it.
 // No reply may have a later configuration, and a store that is not restored does not count. That
@@ -53,6 +55,8 @@ class RecordLookup {
   // Returns nothing while it waits. Fails with kNotFound, kUnavailable or kConflict.
   std::optional<Result<FoundRecord>> Poll();
 
+  bool IsTransferring() const { return transfer_.has_value(); }
+
  private:
   void SendRequest();
   bool IsConfigurationStale() const;
@@ -60,16 +64,22 @@ class RecordLookup {
   int CountMissingReplies() const;
   bool HasQuorum() const;
   // Returns nothing if the replies do not determine the length of the cancelled record.
-  std::optional<int> DetermineFinalLength(const wire::RecordCopy& longest_copy);
+  std::optional<int> DetermineFinalLength(const wire::LookupReply& longest);
   // Returns null if there is no copy or all have expired.
-  const wire::RecordCopy* FindLongestCopy() const;
-  Result<FoundRecord> CollectCopies(const wire::RecordCopy& longest_copy, int token_count) const;
+  const wire::LookupReply* FindLongestCopy() const;
+  void StartTransfer(const wire::LookupReply& longest, int token_count);
+  std::optional<Result<FoundRecord>> PollTransfer();
+  Result<FoundRecord> CollectCopies(wire::RecordCopy longest_copy) const;
 
   ReplicationContext& context_;
   std::string response_id_;
   RecordPurpose purpose_;
   Instant start_time_;
   std::optional<Broadcast> broadcast_;
+  std::optional<CopyTransfer> transfer_;
+  // The replies from which the transfer's length was determined, and the length of the result.
+  std::map<NodeId, wire::ReplicationMessage> replies_;
+  int token_count_ = 0;
   // As of the request. A store that is restored later can have replied too early.
   bool is_cancelled_ = false;
   uint64_t retired_digest_ = 0;

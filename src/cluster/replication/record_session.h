@@ -26,6 +26,8 @@ class RecordSession {
   // Has no effect once the record is cancelled.
   void AppendTokens(std::span<const wire::Token> tokens);
 
+  bool IsTransferring() const { return lookup_ && lookup_->IsTransferring(); }
+
   // Returns null during a lookup and after a failure.
   RecordWriter* GetWriter() { return writer_ ? &*writer_ : nullptr; }
 

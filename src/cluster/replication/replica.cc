@@ -3,10 +3,15 @@
 #include <algorithm>
 #include <iterator>
 
+#include "cluster/replication/copy_transfer.h"
+
 namespace seqsplit {
 namespace {
 
 constexpr int kExpiryCheckCountPerTick = 16;
+// Commits wait for the erasures before them in the store's queue.
+constexpr int kMaxPurgeErasureCount = 64;
+constexpr size_t kMaxListedMetadataByteCount = 64 << 10;
 
 bool HasSameLocations(const wire::RecordSummary& summary, const wire::LocationUpdate& update) {
   return std::ranges::equal(
@@ -15,8 +20,28 @@ bool HasSameLocations(const wire::RecordSummary& summary, const wire::LocationUp
       });
 }
 
-std::set<std::string> ListIndexKeys(const wire::RecordMetadata& metadata) {
-  return {"", metadata.idempotency_key()};
+void SetNextCursor(const wire::RecordMetadata& last_record, wire::ListReply& reply) {
+  reply.mutable_next_cursor()->set_created_unix_ms(last_record.created_unix_ms());
+  reply.mutable_next_cursor()->set_response_id(last_record.response_id());
+}
+
+// Keeps those records of `reply` for which the event of their ReadListedMetadata has a value.
+void AddListedMetadata(StoreEvent event, wire::ListReply& reply) {
+  google::protobuf::RepeatedPtrField<wire::ListedRecord> records;
+  records.Swap(reply.mutable_records());
+  if (!event.status) {
+    reply.set_is_complete(false);
+    reply.clear_next_cursor();
+    return;
+  }
+  const int read_count = static_cast<int>(event.listed_metadata.size());
+  if (read_count < records.size()) SetNextCursor(records[read_count - 1].metadata(), reply);
+  for (int index = 0; index < read_count; ++index) {
+    std::optional<std::string>& value = event.listed_metadata[index];
+    if (!value) continue;
+    records[index].set_listed_metadata(*std::move(value));
+    *reply.add_records() = std::move(records[index]);
+  }
 }
 
 // Checks the summaries from `cursor` on, and advances it.
@@ -82,19 +107,25 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
       });
 }
 
-void Replica::HandleLookup(const ReplyAddress& address, const std::string& response_id) {
+void Replica::HandleLookup(const ReplyAddress& address, const wire::LookupRequest& request) {
+  const std::string& response_id = request.response_id();
+  wire::CopyRange range = request.range();
+  range.set_max_byte_count(std::min(range.max_byte_count(), kMaxCopyPartByteCount));
   wire::ReplicationMessage message;
-  message.mutable_lookup_reply();
+  *message.mutable_lookup_reply()->mutable_range() = range;
   if (context_.store.IsOverloaded() || context_.catalog.IsDeleted(response_id)) {
     ReplyWithMarkers(address, response_id, std::move(message));
     return;
   }
   // The read follows every accepted write in the store's queue, so the reply includes them.
   context_.store.Submit(
-      ReadStoredRecord{response_id},
+      ReadStoredRecord{response_id, range},
       [this, address, response_id, message = std::move(message)](StoreEvent event) mutable {
         wire::LookupReply& reply = *message.mutable_lookup_reply();
-        if (event.copy) *reply.mutable_copy() = *std::move(event.copy);
+        if (event.copy) {
+          *reply.mutable_copy() = *std::move(event.copy);
+          *reply.mutable_extent() = std::move(event.extent);
+        }
         if (event.summary && !context_.clock.IsExpired(event.summary->metadata())) {
           reply.set_generation(event.summary->generation());
           reply.set_released_length(event.summary->released_length());
@@ -108,24 +139,40 @@ void Replica::HandleLookup(const ReplyAddress& address, const std::string& respo
 void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& request) {
   wire::ReplicationMessage message;
   wire::ListReply& reply = *message.mutable_list_reply();
-  if (const auto owned =
-          records_by_principal_.find({request.principal(), request.idempotency_key()});
-      owned != records_by_principal_.end()) {
-    const auto& keys = owned->second;
-    const auto end =
-        request.cursor_response_id().empty()
-            ? keys.end()
-            : keys.lower_bound({request.cursor_created_unix_ms(), request.cursor_response_id()});
-    for (auto key = std::make_reverse_iterator(end); key != keys.rend(); ++key) {
-      const wire::RecordSummary& summary = records_.at(key->second);
-      if (request.idempotency_key().empty() && summary.metadata().is_temporary()) continue;
-      wire::RecordSummary& listed = *reply.add_records();
-      *listed.mutable_metadata() = summary.metadata();
-      listed.set_token_count(summary.token_count());
-      if (reply.records_size() == kMaxListedRecordCount) break;
-    }
+  reply.set_is_complete(context_.directory.IsRestored(context_.view.self));
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (member.is_reachable) reply.add_reachable_nodes(node);
   }
-  context_.messenger.Reply(address, std::move(message));
+  const bool is_key_search = !request.idempotency_key().empty();
+  ReadListedMetadata read{.max_byte_count = kMaxListedMetadataByteCount};
+  list_index_.VisitCandidates(request, [&](const std::string& response_id) {
+    const wire::RecordSummary& summary = records_.at(response_id);
+    if (!ListIndex::IsMatch(request, summary.metadata())) return true;
+    if (!is_key_search && summary.metadata().is_temporary()) return true;
+    if (reply.records_size() == std::clamp(request.limit(), 1, kMaxListedRecordCount)) {
+      SetNextCursor(reply.records().rbegin()->metadata(), reply);
+      return false;
+    }
+    wire::ListedRecord& listed = *reply.add_records();
+    *listed.mutable_metadata() = summary.metadata();
+    listed.mutable_metadata()->clear_idempotency_key();
+    listed.set_token_count(summary.token_count());
+    read.response_ids.push_back(response_id);
+    return true;
+  });
+  if (is_key_search || reply.records().empty()) {
+    context_.messenger.Reply(address, std::move(message));
+    return;
+  }
+  auto send_reply = [this, address, message = std::move(message)](StoreEvent event) mutable {
+    AddListedMetadata(std::move(event), *message.mutable_list_reply());
+    context_.messenger.Reply(address, std::move(message));
+  };
+  if (context_.store.IsOverloaded()) {
+    send_reply({.status = std::unexpected(Error{ErrorCode::kBusy})});
+  } else {
+    context_.store.Submit(std::move(read), std::move(send_reply));
+  }
 }
 
 void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
@@ -157,15 +204,32 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
 }
 
 void Replica::PurgeRecords(const std::string& principal) {
-  const auto owned = records_by_principal_.find({principal, ""});
-  if (owned == records_by_principal_.end()) return;
-  Catalog::Entries markers;
-  for (const auto& [created_unix_ms, response_id] : owned->second) {
-    if (context_.catalog.IsDeleted(response_id)) continue;
-    *markers.Add() = context_.catalog.BuildMarker(
-        wire::CatalogEntry::DELETION, records_.at(response_id).metadata(), std::nullopt);
+  purged_principals_.insert(principal);
+  ContinuePurges();
+}
+
+void Replica::ContinuePurges() {
+  while (!purged_principals_.empty() && pending_erasure_count_ < kMaxPurgeErasureCount) {
+    wire::ListRequest request;
+    request.set_principal(*purged_principals_.begin());
+    const wire::RecordSummary* summary = nullptr;
+    list_index_.VisitCandidates(request, [&](const std::string& response_id) {
+      const wire::RecordSummary& candidate = records_.at(response_id);
+      if (ListIndex::IsMatch(request, candidate.metadata())) summary = &candidate;
+      return summary == nullptr;
+    });
+    if (summary == nullptr) {
+      purged_principals_.erase(purged_principals_.begin());
+      continue;
+    }
+    const wire::RecordMetadata metadata = summary->metadata();
+    // Other nodes can have released summaries of a record that has moved, which name no principal.
+    if (summary->generation() != 0 && !context_.catalog.IsDeleted(metadata.response_id())) {
+      context_.catalog.MergeEntry(
+          context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, metadata, std::nullopt));
+    }
+    Erase(metadata.response_id());
   }
-  context_.catalog.Merge(markers);
 }
 
 void Replica::Erase(const std::string& response_id) {
@@ -177,12 +241,7 @@ void Replica::Erase(const std::string& response_id) {
 bool Replica::UnindexRecord(const std::string& response_id) {
   const auto found = records_.find(response_id);
   if (found == records_.end()) return false;
-  const wire::RecordMetadata& metadata = found->second.metadata();
-  for (const std::string& key : ListIndexKeys(metadata)) {
-    const auto owned = records_by_principal_.find({metadata.principal(), key});
-    owned->second.erase({metadata.created_unix_ms(), response_id});
-    if (owned->second.empty()) records_by_principal_.erase(owned);
-  }
+  list_index_.Remove(found->first, found->second.metadata());
   records_.erase(found);
   changed_records_.insert(response_id);
   return true;
@@ -213,11 +272,10 @@ void Replica::IndexRecord(wire::RecordSummary summary) {
   } else {
     released_summaries_.erase(response_id);
     const std::string principal = summary.metadata().principal();
-    for (const std::string& key : ListIndexKeys(summary.metadata())) {
-      records_by_principal_[{principal, key}].emplace(summary.metadata().created_unix_ms(),
-                                                      response_id);
-    }
-    records_[response_id] = std::move(summary);
+    const auto [entry, is_new] = records_.try_emplace(response_id);
+    if (!is_new) list_index_.Remove(entry->first, entry->second.metadata());
+    entry->second = std::move(summary);
+    list_index_.Add(entry->first, entry->second.metadata());
     changed_records_.insert(response_id);
     if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   }
@@ -225,9 +283,12 @@ void Replica::IndexRecord(wire::RecordSummary summary) {
 }
 
 void Replica::SubmitErasure(const std::string& response_id) {
+  ++pending_erasure_count_;
   context_.store.Submit(EraseStoredRecord{response_id},
                         [this, response_id](const StoreEvent& event) {
                           if (!event.status) failed_erasures_.insert(response_id);
+                          --pending_erasure_count_;
+                          ContinuePurges();
                         });
 }
 

@@ -5,12 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "cluster/replication/list_index.h"
 #include "cluster/replication/replication_context.h"
 
 namespace seqsplit {
-
-// A list has at most this many records, the newest.
-inline constexpr int kMaxListedRecordCount = 1000;
 
 // True if `node` is among `locations`, with any disk ID.
 bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations,
@@ -23,11 +21,11 @@ class Replica {
   Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records);
 
   void HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request);
-  void HandleLookup(const ReplyAddress& address, const std::string& response_id);
+  void HandleLookup(const ReplyAddress& address, const wire::LookupRequest& request);
   void HandleList(const ReplyAddress& address, const wire::ListRequest& request);
   void HandleLocationUpdate(const wire::LocationUpdate& update);
 
-  // Writes a deletion marker for each record of `principal` that this node holds.
+  // Erases this node's records of `principal`, a bounded number at a time.
   void PurgeRecords(const std::string& principal);
 
   // Erases this node's copy or released summary, if it has one.
@@ -49,18 +47,19 @@ class Replica {
   void IndexRecord(wire::RecordSummary summary);
   // Returns false if the index has no copy of the record.
   bool UnindexRecord(const std::string& response_id);
+  void ContinuePurges();
   void SubmitErasure(const std::string& response_id);
   void ReplyWithMarkers(const ReplyAddress& address, const std::string& response_id,
                         wire::ReplicationMessage message);
 
   ReplicationContext& context_;
   std::map<std::string, wire::RecordSummary> records_;
-  // (principal, idempotency key) to (created_unix_ms, response ID). The empty key has all records.
-  std::map<std::pair<std::string, std::string>, std::set<std::pair<int64_t, std::string>>>
-      records_by_principal_;
+  ListIndex list_index_;  // Of `records_`.
   std::map<std::string, wire::RecordSummary> released_summaries_;
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
+  std::set<std::string> purged_principals_;  // Those of whom copies can remain.
+  int pending_erasure_count_ = 0;
   std::string expiry_cursor_;
   std::string released_expiry_cursor_;
 };

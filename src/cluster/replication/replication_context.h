@@ -6,6 +6,7 @@
 #include "cluster/replication.h"
 #include "cluster/replication/messenger.h"
 #include "cluster/replication/store_directory.h"
+#include "cluster/replication/transfer_queue.h"
 
 namespace seqsplit {
 
@@ -38,6 +39,7 @@ struct ReplicationContext {
   Messenger messenger;
   StorageSet storage_set;
   StoreDirectory directory;
+  TransferQueue transfers;
 };
 
 }  // namespace seqsplit

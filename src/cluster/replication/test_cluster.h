@@ -191,6 +191,7 @@ class TestCluster {
     auto header = std::make_shared<wire::ResponseHeader>();
     header->set_principal("ann");
     header->set_idempotency_key(idempotency_key);
+    header->set_api_metadata(api_metadata);
     header->set_is_temporary(creates_temporary_records);
     header->set_created_unix_ms(unix_ms++);
     header->mutable_prompt_tokens()->Resize(5000, 1000);
@@ -250,6 +251,7 @@ class TestCluster {
 
   int64_t unix_ms = 1'800'000'000'000;
   bool creates_temporary_records = false;
+  std::string api_metadata;      // Of new records.
   std::set<Lane> stalled_lanes;  // Their messages never arrive.
   std::function<bool(int sender, int receiver, const wire::ReplicationMessage&)> drops_message =
       [](int, int, const auto&) { return false; };

@@ -1,0 +1,33 @@
+#include "cluster/listed_metadata.h"
+
+#include <xxhash.h>
+
+#include <nlohmann/json.hpp>
+
+#include "plan/record.pb.h"
+
+namespace seqsplit {
+
+using nlohmann::json;
+
+ListedMetadata ExtractListedMetadata(const std::string& serialized_header) {
+  wire::ResponseHeader header;
+  if (!header.ParseFromString(serialized_header)) return {};
+  const auto is_listed = [](int depth, json::parse_event_t event, const json& key) {
+    return depth != 1 || event != json::parse_event_t::key || key == "model" || key == "metadata" ||
+           key == "prompt_time";
+  };
+  json listed = json::parse(header.api_metadata(), is_listed, /*allow_exceptions=*/false);
+  if (!listed.is_object()) return {};
+  ListedMetadata result{.json = listed.dump()};
+  if (json& time = listed["prompt_time"]; time.is_object() && time["prompt_key"].is_string()) {
+    result.prompt_key_hash = HashPromptKey(time["prompt_key"].get<std::string>());
+  }
+  return result;
+}
+
+uint64_t HashPromptKey(std::string_view prompt_key) {
+  return prompt_key.empty() ? 0 : XXH3_64bits(prompt_key.data(), prompt_key.size()) | 1;
+}
+
+}  // namespace seqsplit

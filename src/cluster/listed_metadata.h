@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace seqsplit {
+
+// What lists need of a header's api_metadata, the rest of which can have megabytes.
+struct ListedMetadata {
+  std::string json = "{}";       // As in RecordListEntry.
+  uint64_t prompt_key_hash = 0;  // As in wire::RecordMetadata.
+};
+
+// Returns default values if `serialized_header` or its api_metadata is invalid.
+ListedMetadata ExtractListedMetadata(const std::string& serialized_header);
+
+// The result is stored, so the function never changes. Returns 0 for an empty key.
+uint64_t HashPromptKey(std::string_view prompt_key);
+
+}  // namespace seqsplit

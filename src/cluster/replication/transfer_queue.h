@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <string>
+
+#include "cluster/types.h"
+
+namespace seqsplit {
+
+// Limits how many lists and large copies this node receives at once for one principal, so that
+// nobody's requests fill its link or its event loop. The others wait in order of arrival.
+class TransferQueue {
+ public:
+  static constexpr int kMaxActiveCount = 2;
+  // A transfer that has waited this long fails.
+  static constexpr Duration kWaitTimeout = std::chrono::seconds(30);
+
+  // A position in the queue, until it is destroyed. The queue must outlive it.
+  class Entry {
+   public:
+    Entry(TransferQueue& queue, const std::string& principal)
+        : queue_(queue), entries_(queue.entries_.try_emplace(principal).first) {
+      entries_->second.push_back(this);
+    }
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry() {
+      entries_->second.remove(this);
+      if (entries_->second.empty()) queue_.entries_.erase(entries_);
+    }
+
+    bool IsActive() const {
+      const std::list<const Entry*>& entries = entries_->second;
+      const auto end = std::ranges::next(entries.begin(), kMaxActiveCount, entries.end());
+      return std::find(entries.begin(), end, this) != end;
+    }
+
+   private:
+    TransferQueue& queue_;
+    std::map<std::string, std::list<const Entry*>>::iterator entries_;
+  };
+
+ private:
+  std::map<std::string, std::list<const Entry*>> entries_;  // By principal.
+};
+
+}  // namespace seqsplit

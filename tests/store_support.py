@@ -1,0 +1,39 @@
+"""Searches of a node's records.db files. See "Erasure" in docs/internals/replication.md."""
+
+import contextlib
+import shutil
+import sqlite3
+import tempfile
+from pathlib import Path
+
+from local_cluster import wait_until
+
+SLOT_BYTE_COUNT = 32
+KEY_BYTE_COUNT = 16
+CHECKSUM_OFFSET = 24
+
+
+def has_stored_bytes(node, *values):
+    """Returns whether any of `values` occurs in the raw files."""
+    contents = [path.read_bytes() for path in Path(node.data_dir).glob("records.db*")]
+    return any(value in content for value in values for content in contents)
+
+
+def find_record_key(node, response_id):
+    """Returns the key with which the node has encrypted its copy, or None."""
+    with tempfile.TemporaryDirectory() as directory:
+        for path in Path(node.data_dir).glob("records.db*"):
+            shutil.copy(path, directory)
+        with contextlib.closing(sqlite3.connect(Path(directory) / "records.db")) as database:
+            query = "SELECT value FROM record_summaries WHERE key = ?"
+            rows = database.execute(query, [response_id.encode()]).fetchall()
+        slots = (Path(directory) / "records.db-keys").read_bytes()
+    for offset in range(0, len(slots), SLOT_BYTE_COUNT):
+        slot = slots[offset : offset + SLOT_BYTE_COUNT]
+        if rows and slot[CHECKSUM_OFFSET:] in rows[0][0]:
+            return slot[:KEY_BYTE_COUNT]
+    return None
+
+
+def wait_for_record_key(node, response_id):
+    return wait_until(lambda: find_record_key(node, response_id))

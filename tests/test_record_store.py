@@ -1,0 +1,81 @@
+"""Lists, large records and erasure, on real nodes."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from api_support import CHAT_PATH, build_chat_body, create_key
+from local_cluster import wait_until
+from store_support import has_stored_bytes, wait_for_record_key
+
+LARGE_METADATA = {f"key{index}": "\N{SPIRAL NOTE PAD}" * 512 for index in range(16)}
+
+
+def count_sent_bytes(cluster):
+    return sum(
+        node.get_metric("seqsplit_link_sent_bytes_total", lane=lane)
+        for node in cluster.nodes
+        for lane in ("control", "repair")
+    )
+
+
+def list_pages(node, limit, **options):
+    pages = [node.request_json(f"/v1/records?limit={limit}", **options)]
+    while pages[-1]["has_more"]:
+        path = f"/v1/records?limit={limit}&after={pages[-1]['last_id']}"
+        pages.append(node.request_json(path, **options))
+    return pages
+
+
+def test_list_moves_only_its_page_between_nodes(cluster):
+    node, api_key = cluster.nodes[0], create_key(cluster, "Ana")["api_key"]
+    body = build_chat_body(token_count=1, n=16, metadata=LARGE_METADATA)
+    for _ in range(12):
+        node.request_json(CHAT_PATH, body, api_key=api_key)
+    wait_until(lambda: len(node.request_json("/v1/records?limit=1", api_key=api_key)["data"]))
+
+    start_count = count_sent_bytes(cluster)
+    node.request_json("/v1/records?limit=1", api_key=api_key)
+    # All 192 records have 6 MB of metadata on each node.
+    assert count_sent_bytes(cluster) - start_count < 3_000_000
+
+    pages = list_pages(node, 10000, api_key=api_key)
+    items = [item for page in pages for item in page["data"]]
+    assert len({item["id"] for item in items}) == len(items) == 192
+    assert all(item["metadata"] == LARGE_METADATA for item in items)
+    assert all(page["is_complete"] and len(page["data"]) < 40 for page in pages)
+
+
+def test_concurrent_reads_of_a_large_record_move_one_copy_each(start_cluster):
+    cluster = start_cluster()
+    body = build_chat_body(token_count=2000, logprobs=True, top_logprobs=20)
+    path = f"/v1/records/{cluster.nodes[0].request_json(CHAT_PATH, body)['id']}"
+    record = cluster.nodes[0].request_json(path)
+    start_count = count_sent_bytes(cluster)
+    with ThreadPoolExecutor(8) as pool:
+        assert list(pool.map(cluster.nodes[1].request_json, [path] * 8)) == [record] * 8
+    # A copy has 400 KB, and the node has its own.
+    assert count_sent_bytes(cluster) - start_count < 8 * 400_000
+
+
+def test_list_says_whether_absent_nodes_can_hide_records(start_cluster):
+    cluster = start_cluster(node_count=4)
+    node = cluster.nodes[0]
+    for member in cluster.nodes:
+        wait_until(lambda member=member: member.request_json("/v1/records")["is_complete"])
+    cluster.nodes[3].stop()
+    page = node.request_json("/v1/records")
+    assert (page["is_complete"], page["missing_nodes"]) == (True, [])
+    cluster.nodes[2].stop()
+    page = node.request_json("/v1/records")
+    assert (page["is_complete"], page["missing_nodes"]) == (False, ["node2", "node3"])
+    node.request_json(CHAT_PATH, build_chat_body(), headers={"Idempotency-Key": "new"})
+
+
+def test_deletion_erases_the_key_and_no_file_has_plain_text(cluster):
+    node = cluster.nodes[0]
+    body = build_chat_body("PROMPT-TEXT", metadata={"title": "METADATA-TEXT"})
+    response_id = node.request_json(CHAT_PATH, body, headers={"Idempotency-Key": "KEY-TEXT"})["id"]
+    for member in cluster.nodes:
+        assert not has_stored_bytes(member, b"PROMPT-TEXT", b"METADATA-TEXT", b"KEY-TEXT")
+    keys = [wait_for_record_key(member, response_id) for member in cluster.nodes]
+    node.request_json(f"/v1/records/{response_id}", method="DELETE")
+    assert not any(map(has_stored_bytes, cluster.nodes, keys))

@@ -168,3 +168,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [The clients waited without limit, and gave up in a queue](client-timeouts.md)
 - [The Python client dropped choices and tool calls](python-client-dropped-output.md)
 - [An answer near the memory limit could never be rebuilt](rebuild-never-placed.md)
+- [One schema aborted nodes, or stalled everybody's tokens](schema-resource-bounds.md)
+- [A bound on a number changed its value, or left it out](number-ranges.md)
+- [A constrained string was cut at a quotation mark, or lost its accents](escapes-in-constrained-strings.md)
+- [With thinking on, `</response>` was cut out of answers](end-marker-in-answers.md)

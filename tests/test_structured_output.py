@@ -17,9 +17,23 @@ MESSAGES = [{"role": "user", "content": "Hi"}]
 # It compiles quickly, but its parser states grow with each character of the answer.
 AMBIGUOUS_SCHEMA = {
     "anyOf": [
+        {"type": "array", "items": {"$ref": "#"}, "minItems": 1, "maxItems": 5 + index}
+        for index in range(200)
+    ]
+}
+AMBIGUOUS_STRING = {
+    "anyOf": [
         {"type": "string", "minLength": 200 + index, "maxLength": 5000} for index in range(100)
     ]
 }
+# Each digit of an item continues 1,050 alternatives.
+AMBIGUOUS_INTEGERS = {
+    "type": "array",
+    "minItems": 10,
+    "maxItems": 10,
+    "items": {"anyOf": [{"anyOf": [{"$ref": f"#/$defs/{index}"} for index in range(7)]}] * 150},
+}
+MULTIPLES = {str(index): {"type": "integer", "multipleOf": 2 + index} for index in range(7)}
 
 
 class Fixed(pydantic.BaseModel):
@@ -111,6 +125,15 @@ def test_json_object_starts_an_object(client):
         ({"enum": list(range(3000))}, "schema_too_large", "2048"),
         ({"description": "a" * 200_000}, "schema_too_large", "131072 bytes"),
         (AMBIGUOUS_SCHEMA, "schema_too_large", "alternatives"),
+        (
+            {
+                "type": "object",
+                "required": list("abcdefghijklmnopqrstuvwx"),
+                "additionalProperties": {"const": "=" * 100_000},
+            },
+            "schema_too_large",
+            "memory",
+        ),
     ],
 )
 def test_refusal_names_the_cause(node, schema, expected_code, expected_text):
@@ -125,15 +148,37 @@ def test_text_to_tokenize_is_not_limited_as_a_schema(node):
     assert node.request_json("/v1/tokenize", {"text": "a " * 100_000})["count"] == 200_000
 
 
-def test_answer_ends_at_an_ambiguity_that_the_trial_does_not_reach(cluster, client):
+@pytest.mark.parametrize("ambiguous_schema", [AMBIGUOUS_STRING, AMBIGUOUS_INTEGERS])
+def test_answer_passes_an_ambiguity_that_the_trial_does_not_reach(
+    cluster, client, ambiguous_schema
+):
     prefix = {"const": " ".join(map(str, range(200)))}
-    schema = {"type": "array", "prefixItems": [prefix, AMBIGUOUS_SCHEMA], "minItems": 2}
+    schema = {"type": "array", "prefixItems": [prefix, ambiguous_schema], "minItems": 2}
+    schema["$defs"] = MULTIPLES
     reply = client.chat.completions.create(
         model="m", messages=MESSAGES, response_format=build_format(schema), temperature=1, seed=1
     )
-    assert reply.choices[0].finish_reason == "length"
-    assert 600 < reply.usage.completion_tokens < 2000
+    assert reply.choices[0].finish_reason == "stop"
+    jsonschema.validate(json.loads(reply.choices[0].message.content), schema)
     cluster.verify_response(reply.id)
+
+
+def test_granite_end_marker_stays_in_json_and_tool_arguments(start_cluster):
+    model = "random:tiny,tokenizer=ibm-granite/granite-3.3-2b-instruct"
+    value = "<response> <status>ok</status> </response>"
+    node = start_cluster(node_count=2, model=model).nodes[0]
+    schema = {"type": "object", "properties": {"xml": {"const": value}}, "required": ["xml"]}
+    body = {"messages": MESSAGES, "reasoning_effort": "low"}
+    body |= {"max_tokens": 300, "n": 8, "temperature": 1, "seed": 1}
+    tool = {"type": "function", "function": {"name": "send", "parameters": schema}}
+    call_fields = {"tools": [tool], "tool_choice": "required", "parallel_tool_calls": False}
+    for fields in ({"response_format": build_format(schema)}, call_fields):
+        choices = node.request_json(CHAT_PATH, body | fields)["choices"]
+        messages = [choice["message"] for choice in choices if choice["finish_reason"] != "length"]
+        assert messages
+        for message in messages:
+            text = message["content"] or message["tool_calls"][0]["function"]["arguments"]
+            assert json.loads(text) == {"xml": value}
 
 
 def test_unsupported_keyword_of_a_tool_is_a_warning_unless_it_is_strict(node):

@@ -63,7 +63,8 @@ void Answer::AppendToken(wire::Token token) {
   if (is_hidden && splitter_.IsMarkerToken(bytes)) token_text.text += bytes;
   const bool is_last = token_text.finish_reason != FinishReason::kNone;
   const SplitText split = splitter_.AppendText(token_text.text, is_last);
-  text_ += call_splitter_.AppendText(split.answer, is_last);
+  const std::string text = call_splitter_.AppendText(split.answer, is_last);
+  text_ += splitter_.TrimAnswerEnd(text, is_last || !GetToolCalls().empty());
   thinking_ += split.thinking;
   has_answer_started_ = has_answer_started_ || !split.answer.empty();
   if (!has_answer_started_ && (splitter_.IsThinking() || !thinking_.empty()))

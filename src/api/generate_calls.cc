@@ -55,7 +55,8 @@ Result<std::vector<TokenId>> ApplyChatTemplate(GenerationRequest& request,
       structure.IsConstrained()) {
     *request.sampling.mutable_grammar() =
         BuildAnswerGrammar(structure, prompt.thinking_markers, tokenizer);
-    SEQSPLIT_RETURN_IF_ERROR(GrammarMatcher::Compile(request.sampling.grammar(), tokenizer));
+    SEQSPLIT_RETURN_IF_ERROR(
+        GrammarMatcher::Compile(request.sampling.grammar(), tokenizer, request.principal_id));
     if (!structure.tools.empty()) request.metadata.call_syntax = structure.call_syntax;
   }
   return std::move(prompt.token_ids);

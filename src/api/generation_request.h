@@ -28,6 +28,7 @@ struct GenerationRequest {
   bool reports_progress = false;
   bool is_streamed = false;
   RecordMetadata metadata;
+  std::string principal_id;  // Set after parsing.
 };
 
 // `body_text` is the JSON text of `body`. All draw a seed if `body` has none, take other defaults

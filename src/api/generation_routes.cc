@@ -25,7 +25,7 @@ Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
                                                      decltype(&ParseChatRequest) parse) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
   const auto parse_request = [&]() -> ApiResult<GenerationRequest> {
-    SEQSPLIT_RETURN_IF_ERROR(context.CheckSchemas(body));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto compilation_permit, context.CheckSchemas(body));
     if (!context.GetRequest().GetHeader("idempotency-key").empty()) {
       // `body` has the text of each file in place of its bytes.
       SEQSPLIT_ASSIGN_OR_RETURN(json sent_body, context.ParseBody());
@@ -71,6 +71,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   }
   const bool is_streamed = request.is_streamed;
   request.metadata.request_fingerprint = context.request_identity.fingerprint;
+  request.principal_id = context.principal.id;
   request.metadata.model_name = services.settings.model_name;
   request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
   if (request.raw_prompts.empty()) {

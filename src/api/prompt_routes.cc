@@ -53,7 +53,7 @@ Awaitable<ApiResult<PromptRequest>> ParseRequest(RequestContext& context,
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
   RequestFields fields(body);
   const auto parse_request = [&]() -> ApiResult<PromptRequest> {
-    SEQSPLIT_RETURN_IF_ERROR(context.CheckSchemas(body));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto compilation_permit, context.CheckSchemas(body));
     return parse_fields(context, fields);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(PromptRequest request, co_await context.RunOnWorker(parse_request));

@@ -2,9 +2,18 @@
 
 #include <algorithm>
 
+#include "grammar/automaton_cache.h"
+
 namespace seqsplit {
 
 using nlohmann::json;
+
+ApiResult<std::shared_ptr<void>> RequestContext::CheckSchemas(const json& parsed_body) const {
+  if (!CanHaveSchemas(parsed_body)) return nullptr;
+  SEQSPLIT_RETURN_IF_ERROR(services.schema_trials.CheckRequest(
+      parsed_body, body, services.tokenizer.GetToolCallSyntax()));
+  return AutomatonCache::GetProcessCache().AcquireCompilationPermit(principal.id);
+}
 
 HttpResponse BuildChangeResponse(const ChangeApplied& change, json body) {
   body["unreached_nodes"] = change.unreached_nodes;

@@ -59,11 +59,9 @@ struct RequestContext {
     return ParseJsonBody(body, services.settings.limits.max_json_depth);
   }
 
-  // Blocks, so it needs a worker thread.
-  ApiStatus CheckSchemas(const nlohmann::json& parsed_body) const {
-    return services.schema_trials.CheckRequest(parsed_body, body,
-                                               services.tokenizer.GetToolCallSyntax());
-  }
+  // Returns the permit that parsing the schemas requires, or null if there are none. Blocks, so it
+  // needs a worker thread.
+  ApiResult<std::shared_ptr<void>> CheckSchemas(const nlohmann::json& parsed_body) const;
 
   // Appends a sentence to the response's Seqsplit-Warning header.
   void AddWarning(std::string_view sentence) {

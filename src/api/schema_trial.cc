@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <functional>
 #include <new>
 #include <random>
 
@@ -28,26 +29,35 @@ constexpr const char* kSchemaParameters[] = {"response_format", "text", "tools"}
 constexpr size_t kMaxCachedTrialCount = 4096;
 constexpr int kMaxCpuSeconds = 10;
 constexpr std::chrono::seconds kTrialTimeout(60);
-constexpr size_t kMaxMemoryBytes = size_t{512} << 20;
+// A node runs two compilations at a time, outside its memory budget.
+constexpr size_t kMaxMemoryBytes = size_t{96} << 20;
 // Less than a thread of the node has, so that what passes here cannot overflow its stack.
 constexpr size_t kMaxStackBytes = size_t{1} << 20;
 constexpr int kSampledByteCount = 512;
+constexpr char kMemoryProblem[] = "it needs too much memory";
 
-// Returns false if the matcher reaches its limits on a random answer.
-bool CanMatchRandomAnswer(const AnswerStructure& structure) {
+// The `text` of /v1/tokenize is a string.
+bool CanHaveSchema(const json& body, const char* name) {
+  return body.contains(name) && body[name].is_structured();
+}
+
+// Returns why the node must not match `structure`, or an empty string.
+const char* FindStructureProblem(const AnswerStructure& structure) {
   const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
   Result<GrammarMatcher> matcher =
       GrammarMatcher::Compile(BuildAnswerGrammar(structure, {}, tokenizer), tokenizer);
-  if (!matcher) return true;
+  // This process has no other automaton, so no node would ever have room for this one.
+  if (!matcher) return matcher.error().code == ErrorCode::kBusy ? kMemoryProblem : "";
   std::minstd_rand generator;
   std::vector<float> logits(tokenizer.GetVocabularySize());
-  for (int index = 0; index < kSampledByteCount; ++index) {
+  for (int index = 0; index < kSampledByteCount && !matcher->HasDroppedAlternatives(); ++index) {
     std::ranges::generate(logits, [&] { return static_cast<float>(generator()); });
     const std::vector<TokenId> tokens = matcher->FindBestTokens(logits, 1);
     if (tokens.empty() || tokenizer.IsEndOfSequence(tokens[0])) break;
     matcher->TryAppendToken(tokens[0]);
   }
-  return !matcher->IsExhausted();
+  return matcher->HasDroppedAlternatives() ? "too many of its alternatives match the same text"
+                                           : "";
 }
 
 // Allocates no memory. The line end distinguishes a result from a crash.
@@ -64,19 +74,20 @@ void LimitResources() {
   SetResourceLimit(RLIMIT_STACK, kMaxStackBytes);
   SetResourceLimit(RLIMIT_DATA, kMaxMemoryBytes);
   std::set_new_handler([] {
-    PrintTrialResult("it needs too much memory");
+    PrintTrialResult(kMemoryProblem);
     std::_Exit(0);
   });
 }
 
 }  // namespace
 
+bool CanHaveSchemas(const json& body) {
+  return std::ranges::any_of(kSchemaParameters, std::bind_front(CanHaveSchema, std::cref(body)));
+}
+
 ApiStatus SchemaTrials::CheckRequest(const json& body, std::string_view body_text,
                                      const ToolCallSyntax& call_syntax) {
-  // The `text` of /v1/tokenize is a string.
-  const auto can_have_schema = [&](const char* name) {
-    return body.contains(name) && body[name].is_structured();
-  };
+  const auto can_have_schema = std::bind_front(CanHaveSchema, std::cref(body));
   const auto* first_name = std::ranges::find_if(kSchemaParameters, can_have_schema);
   if (command_.empty() || first_name == std::end(kSchemaParameters)) return {};
   ordered_json input = {{"metadata", EncodeRecordMetadata({.call_syntax = call_syntax})}};
@@ -149,8 +160,8 @@ void RunSchemaTrial() {
     AnswerStructure& structure = request->structure;
     // Random text would never start a call.
     structure.requires_call |= structure.text_schema.empty();
-    if (!CanMatchRandomAnswer(structure)) {
-      return PrintTrialResult("too many of its alternatives match the same text");
+    if (const char* problem = FindStructureProblem(structure); *problem != '\0') {
+      return PrintTrialResult(problem);
     }
   }
   PrintTrialResult("");

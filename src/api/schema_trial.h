@@ -15,6 +15,8 @@
 
 namespace seqsplit {
 
+bool CanHaveSchemas(const nlohmann::json& body);
+
 // Starts the trials, and caches their results. Thread-safe.
 class SchemaTrials {
  public:

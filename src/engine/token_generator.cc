@@ -63,8 +63,9 @@ Status ValidateGeneration(const wire::ResponseHeader& header) {
 MatcherResult BuildMatcher(const Tokenizer& tokenizer, const wire::ResponseHeader& header,
                            std::span<const wire::Token> known_tokens) {
   if (!header.sampling().has_grammar()) return std::nullopt;
-  SEQSPLIT_ASSIGN_OR_RETURN(GrammarMatcher matcher,
-                            GrammarMatcher::Compile(header.sampling().grammar(), tokenizer));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      GrammarMatcher matcher,
+      GrammarMatcher::Compile(header.sampling().grammar(), tokenizer, header.principal()));
   for (const wire::Token& token : known_tokens) {
     if (!tokenizer.IsEndOfSequence(token.token_id()) && !matcher.TryAppendToken(token.token_id())) {
       return MakeError(ErrorCode::kDataCorrupt, "the grammar does not allow the stored token {}",

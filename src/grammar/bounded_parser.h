@@ -1,66 +1,70 @@
 #pragma once
 
-#include <cpp/earley_parser.h>
-
 #include <cstdint>
-#include <exception>
-#include <string_view>
+#include <memory>
+#include <vector>
+
+#include "grammar/grammar_automaton.h"
 
 namespace seqsplit {
 
-// XGrammar's Earley parser with limits on its time and memory, which an ambiguous schema can
-// otherwise raise without bound. The limits count states, so every node reaches them at the same
-// byte. After that, the parser accepts nothing. Not thread-safe.
-class BoundedParser : private xgrammar::EarleyParser {
+// An Earley parser with limits on its time and memory, which an ambiguous schema can otherwise
+// raise without bound. At a limit it drops alternatives, so it still accepts only text of the
+// grammar. The limits count steps, so every node drops the same ones. Not thread-safe.
+class BoundedParser {
  public:
-  explicit BoundedParser(const xgrammar::Grammar& grammar) : EarleyParser(grammar) {}
+  // A state inside one call of a rule.
+  struct Item {
+    bool operator==(const Item&) const = default;
 
-  // Appends the longest prefix of `bytes` that the grammar allows, and returns its size.
-  size_t AppendBytes(std::string_view bytes) {
-    size_t size = 0;
-    while (size < bytes.size() && !is_exhausted_ && AppendByte(bytes[size])) ++size;
-    return size;
-  }
+    int32_t state = 0;
+    int32_t frame = 0;  // The index of the call's first Continuation, or kRootFrame.
+    int32_t repetition_count = 0;
+  };
 
-  void RemoveBytes(size_t byte_count) {
-    for (; byte_count > 0 && !is_exhausted_; --byte_count) {
-      stored_state_count_ -= CountLatestStates();
-      PopLastStates(1);
-    }
-  }
+  // The parser's state after some bytes.
+  struct Position {
+    bool IsAllowed() const { return can_end || !items.empty(); }
 
-  // Restarts the limit on the time for one token.
-  void ResetVisitCount() { visit_count_ = 0; }
+    std::vector<Item> items;  // Those that can read a byte.
+    bool can_end = false;
+    bool has_dropped_alternatives = false;
+    int64_t step_count = 0;  // Since the committed position.
+  };
 
-  bool CanEnd() const { return !is_exhausted_ && IsCompleted(); }
-  bool IsExhausted() const { return is_exhausted_; }
+  explicit BoundedParser(std::shared_ptr<const GrammarAutomaton> automaton);
+
+  const Position& GetCommittedPosition() const { return committed_; }
+
+  // `position` is the committed one, or derives from it. The result is valid until the next call of
+  // CommitPosition or DiscardPositions.
+  Position ReadByte(const Position& position, uint8_t byte);
+
+  void CommitPosition(Position position);
+
+  // Frees the memory of the positions that are not committed.
+  void DiscardPositions();
 
  private:
-  // One byte's time can be quadratic in its states. A state takes about 50 bytes.
-  static constexpr int64_t kMaxStateCountPerByte = 8192;
-  static constexpr int64_t kMaxStoredStateCount = 8 << 20;
-  static constexpr int64_t kMaxVisitCount = 4 << 20;
+  // Where a caller resumes. The continuations of one frame form a linked list.
+  struct Continuation {
+    Item item;
+    int32_t next_index = kEndOfList;
+  };
 
-  int64_t CountLatestStates() const {
-    const auto row = scanable_state_history_.size() - 1;
-    return scanable_state_history_[row].size() + rule_id_to_completable_states_[row].size();
-  }
+  class Closure;
 
-  bool AppendByte(uint8_t byte) try {
-    visit_count_ += CountLatestStates();
-    const bool is_accepted = Advance(byte);
-    if (is_accepted) stored_state_count_ += CountLatestStates();
-    is_exhausted_ = CountLatestStates() > kMaxStateCountPerByte ||
-                    stored_state_count_ > kMaxStoredStateCount || visit_count_ > kMaxVisitCount;
-    return is_accepted;
-  } catch (const std::exception&) {
-    is_exhausted_ = true;
-    return false;
-  }
+  static constexpr int32_t kRootFrame = -1;
+  static constexpr int32_t kEndOfList = -1;
 
-  int64_t stored_state_count_ = 0;
-  int64_t visit_count_ = 0;
-  bool is_exhausted_ = false;
+  // Removes the continuations that no committed item can reach. If `keeps_one_caller`, it also
+  // drops every caller of a frame but the first.
+  void CollectGarbage(bool keeps_one_caller);
+
+  std::shared_ptr<const GrammarAutomaton> automaton_;
+  std::vector<Continuation> continuations_;
+  size_t committed_continuation_count_ = 0;
+  Position committed_;
 };
 
 }  // namespace seqsplit

@@ -1,16 +1,55 @@
 #include "grammar/grammar_matcher.h"
 
-#include <xgrammar/xgrammar.h>
-
 #include <algorithm>
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <utility>
 
+#include "grammar/automaton_cache.h"
 #include "grammar/bounded_parser.h"
-#include "grammar/library_call.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
+namespace {
+
+using Position = BoundedParser::Position;
+
+// After this many parser steps, a search tests further tokens only until one is allowed.
+constexpr int64_t kMaxSearchStepCount = 512 << 10;
+
+// Tests texts against the committed position, and parses each common prefix once.
+class PrefixSearch {
+ public:
+  explicit PrefixSearch(BoundedParser& parser) : parser_(parser) {
+    positions_.push_back(parser.GetCommittedPosition());
+  }
+  PrefixSearch(const PrefixSearch&) = delete;
+  PrefixSearch& operator=(const PrefixSearch&) = delete;
+  ~PrefixSearch() { parser_.DiscardPositions(); }
+
+  bool IsOverLimit() const { return step_count_ > kMaxSearchStepCount; }
+
+  bool IsAllowed(std::string_view bytes) {
+    size_t index = 0;
+    for (const uint8_t byte : bytes) {
+      const auto [entry, is_new] = next_indices_.try_emplace(index << 8 | byte, positions_.size());
+      if (is_new) {
+        positions_.push_back(parser_.ReadByte(positions_[index], byte));
+        step_count_ += positions_.back().step_count - positions_[index].step_count;
+      }
+      index = entry->second;
+      if (!positions_[index].IsAllowed()) return false;
+    }
+    return true;
+  }
+
+ private:
+  BoundedParser& parser_;
+  std::vector<Position> positions_;
+  boost::unordered_flat_map<size_t, size_t> next_indices_;  // By position index and byte.
+  int64_t step_count_ = 0;
+};
+
+}  // namespace
 
 std::string_view GetGrammarLibrary() { return "xgrammar " XGRAMMAR_VERSION; }
 
@@ -23,7 +62,8 @@ GrammarMatcher& GrammarMatcher::operator=(GrammarMatcher&&) noexcept = default;
 GrammarMatcher::~GrammarMatcher() = default;
 
 Result<GrammarMatcher> GrammarMatcher::Compile(const wire::Grammar& grammar,
-                                               const Tokenizer& tokenizer) {
+                                               const Tokenizer& tokenizer,
+                                               const std::string& principal) {
   if (grammar.library() != GetGrammarLibrary()) {
     return MakeError(ErrorCode::kUnsupported,
                      "the response's grammar needs {}, but this release has {}", grammar.library(),
@@ -33,46 +73,40 @@ Result<GrammarMatcher> GrammarMatcher::Compile(const wire::Grammar& grammar,
     return MakeError(ErrorCode::kUnsupported,
                      "a grammar needs an end-of-sequence token, but the model has none");
   }
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      SharedAutomaton automaton,
+      AutomatonCache::GetProcessCache().LoadAutomaton(grammar.structural_tag(), principal));
   GrammarMatcher result(grammar, tokenizer);
-  SEQSPLIT_RETURN_IF_ERROR(CallGrammarLibrary([&] {
-    // With an empty vocabulary, the library precomputes no token masks.
-    const xgrammar::TokenizerInfo vocabulary{std::vector<std::string>()};
-    xgrammar::GrammarCompiler compiler(vocabulary, /*max_threads=*/1, /*cache_enabled=*/false);
-    result.parser_ = std::make_unique<BoundedParser>(
-        compiler.CompileStructuralTag(grammar.structural_tag()).GetGrammar());
-  }));
+  result.parser_ = std::make_unique<BoundedParser>(std::move(automaton));
   return result;
 }
 
 bool GrammarMatcher::TryAppendToken(TokenId token_id) {
-  if (tokenizer_.IsEndOfSequence(token_id)) return parser_->CanEnd();
+  if (tokenizer_.IsEndOfSequence(token_id)) return parser_->GetCommittedPosition().can_end;
   const std::string_view bytes = GetMatchedBytes(token_id);
   std::optional<std::string> partial_character = FindPartialCharacter(bytes);
   if (bytes.empty() || !partial_character) return false;
-  parser_->ResetVisitCount();
-  if (const size_t size = parser_->AppendBytes(bytes); size < bytes.size() || IsExhausted()) {
-    parser_->RemoveBytes(size);
+  Position position = parser_->GetCommittedPosition();
+  for (const uint8_t byte : bytes) {
+    position = parser_->ReadByte(position, byte);
+    if (position.IsAllowed()) continue;
+    parser_->DiscardPositions();
     return false;
   }
+  parser_->CommitPosition(std::move(position));
   partial_character_ = *std::move(partial_character);
   return true;
 }
 
 std::vector<TokenId> GrammarMatcher::FindBestTokens(std::span<const float> logits, size_t count) {
-  boost::unordered_flat_set<std::string_view> rejected_prefixes;
-  const auto is_allowed = [&](TokenId token_id) {
-    if (tokenizer_.IsEndOfSequence(token_id)) return parser_->CanEnd();
-    const std::string_view bytes = GetMatchedBytes(token_id);
-    for (size_t size = 1; size <= bytes.size(); ++size) {
-      if (rejected_prefixes.contains(bytes.substr(0, size))) return false;
-    }
-    const size_t allowed_size = MeasureAllowedPrefix(bytes);
-    if (allowed_size == bytes.size()) return !bytes.empty() && FindPartialCharacter(bytes);
-    rejected_prefixes.insert(bytes.substr(0, allowed_size + 1));
-    return false;
-  };
-  parser_->ResetVisitCount();
+  PrefixSearch search(*parser_);
   std::vector<TokenId> best_tokens;
+  const auto is_allowed = [&](TokenId token_id) {
+    if (tokenizer_.IsEndOfSequence(token_id)) return parser_->GetCommittedPosition().can_end;
+    const std::string_view bytes = GetMatchedBytes(token_id);
+    if (search.IsOverLimit() && (!best_tokens.empty() || bytes.size() > 1)) return false;
+    return !bytes.empty() && search.IsAllowed(bytes) && FindPartialCharacter(bytes);
+  };
   for (TokenId token_id = 0; token_id < std::ssize(logits); ++token_id) {
     const auto is_worse = [&](TokenId other) { return logits[other] < logits[token_id]; };
     const bool is_full = best_tokens.size() == count;
@@ -80,11 +114,12 @@ std::vector<TokenId> GrammarMatcher::FindBestTokens(std::span<const float> logit
     if (is_full) best_tokens.pop_back();
     best_tokens.insert(std::ranges::find_if(best_tokens, is_worse), token_id);
   }
-  if (IsExhausted()) best_tokens.clear();
   return best_tokens;
 }
 
-bool GrammarMatcher::IsExhausted() const { return parser_->IsExhausted(); }
+bool GrammarMatcher::HasDroppedAlternatives() const {
+  return parser_->GetCommittedPosition().has_dropped_alternatives;
+}
 
 std::string_view GrammarMatcher::GetMatchedBytes(TokenId token_id) const {
   const bool is_hidden =
@@ -97,12 +132,6 @@ std::optional<std::string> GrammarMatcher::FindPartialCharacter(std::string_view
   const size_t complete_size = text.size() - MeasurePartialCharacter(text);
   if (!IsValidUtf8(std::string_view(text).substr(0, complete_size))) return std::nullopt;
   return text.substr(complete_size);
-}
-
-size_t GrammarMatcher::MeasureAllowedPrefix(std::string_view bytes) {
-  const size_t size = parser_->AppendBytes(bytes);
-  parser_->RemoveBytes(size);
-  return size;
 }
 
 }  // namespace seqsplit

@@ -20,9 +20,10 @@ std::string_view GetGrammarLibrary();
 // depends on the size of the vocabulary until one is rejected. Not thread-safe.
 class GrammarMatcher {
  public:
-  // Takes a few milliseconds, and up to seconds at the limits of NormalizeSchema. Fails with
-  // kInvalidArgument, or with kUnsupported if `grammar` is for another library.
-  static Result<GrammarMatcher> Compile(const wire::Grammar& grammar, const Tokenizer& tokenizer);
+  // Fails as AutomatonCache::LoadAutomaton does for `principal`, or with kUnsupported if `grammar`
+  // is for another library.
+  static Result<GrammarMatcher> Compile(const wire::Grammar& grammar, const Tokenizer& tokenizer,
+                                        const std::string& principal = {});
 
   GrammarMatcher(GrammarMatcher&&) noexcept;
   GrammarMatcher& operator=(GrammarMatcher&&) noexcept;
@@ -31,11 +32,13 @@ class GrammarMatcher {
   // Returns false, and changes nothing, if the grammar does not allow the token.
   bool TryAppendToken(TokenId token_id);
 
-  // Returns at most `count` allowed tokens, by descending logit and then by ID.
+  // Returns at most `count` allowed tokens, by descending logit and then by ID. If a grammar is so
+  // ambiguous that the search reaches its limit, they are the best that it has found.
   std::vector<TokenId> FindBestTokens(std::span<const float> logits, size_t count);
 
-  // Returns whether the parser has reached a limit on its work. It then allows no token.
-  bool IsExhausted() const;
+  // Returns whether the parser has reached a limit on its work. It then allows only a part of the
+  // grammar's texts.
+  bool HasDroppedAlternatives() const;
 
  private:
   GrammarMatcher(const wire::Grammar& grammar, Tokenizer tokenizer);
@@ -46,9 +49,6 @@ class GrammarMatcher {
   // Returns the incomplete character that remains after `bytes`, or nothing if they make the text
   // invalid UTF-8. The library accepts surrogates and overlong forms.
   std::optional<std::string> FindPartialCharacter(std::string_view bytes) const;
-
-  // Returns the size of the longest prefix of `bytes` that can follow.
-  size_t MeasureAllowedPrefix(std::string_view bytes);
 
   Tokenizer tokenizer_;
   std::vector<TokenId> marker_tokens_;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "grammar/library_call.h"
+#include "grammar/number_range.h"
 #include "grammar/schema_pattern.h"
 
 namespace seqsplit {
@@ -23,18 +24,36 @@ constexpr size_t kMaxReferenceCount = 128;
 constexpr int kMaxRangeCount = 256;
 constexpr int kRangeCountPerMultiple = 32;
 constexpr double kMaxBoundMagnitude = 1e20;
+// From this magnitude on, reading a bound as a double can round it.
+constexpr double kMinRoundedInteger = 0x1p53;
+// The library rounds a larger integer in an enum to a double.
+constexpr double kMaxEnumMagnitude = 0x1p63;
 // The library recurses once for each byte of a name.
 constexpr size_t kMaxPropertyNameBytes = 256;
 // The time for each byte of a key is linear in the number of optional properties.
 constexpr size_t kMaxObjectPropertyCount = 256;
+
+// Holds the placeholder of a bounded number until the library has checked the schema.
+constexpr char kRangeKeyword[] = "x-number-range";
 
 // These constrain no value.
 constexpr std::string_view kAnnotations[] = {
     "$comment", "$defs",       "$id",        "$schema",     "contentEncoding", "contentMediaType",
     "default",  "definitions", "deprecated", "description", "discriminator",   "example",
     "examples", "readOnly",    "title",      "writeOnly"};
-constexpr std::string_view kLibraryFormats[] = {"duration", "email",         "hostname", "ipv6",
-                                                "uri",      "uri-reference", "uuid"};
+constexpr std::string_view kLibraryFormats[] = {"duration", "email", "uri", "uri-reference",
+                                                "uuid"};
+
+struct BoundKeyword {
+  const char* name;
+  bool is_lower;
+  bool is_exclusive;
+};
+
+constexpr BoundKeyword kBoundKeywords[] = {{"minimum", true, false},
+                                           {"maximum", false, false},
+                                           {"exclusiveMinimum", true, true},
+                                           {"exclusiveMaximum", false, true}};
 
 bool HasType(const Json& value, const Json& type) {
   if (type != "integer") return type == value.type_name();
@@ -43,6 +62,41 @@ bool HasType(const Json& value, const Json& type) {
 
 bool IsUnescapedAscii(char byte) {
   return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\';
+}
+
+bool HasRoundedNumber(const Json& value) {
+  if (value.is_structured()) return std::any_of(value.begin(), value.end(), HasRoundedNumber);
+  return value.is_number() && std::abs(value.get<double>()) >= kMaxEnumMagnitude;
+}
+
+// Most JSON readers round a number to a double, so the range has only doubles within the bounds.
+NumberRange ComputeNumberRange(const Json& schema) {
+  NumberRange range;
+  for (const auto& [name, is_lower, is_exclusive] : kBoundKeywords) {
+    if (!schema.contains(name)) continue;
+    double bound = schema[name].get<double>();
+    if (is_exclusive || std::abs(bound) >= kMinRoundedInteger) {
+      bound = std::nextafter(bound, is_lower ? HUGE_VAL : -HUGE_VAL);
+    }
+    range.minimum = is_lower ? std::max(range.minimum, bound) : range.minimum;
+    range.maximum = is_lower ? range.maximum : std::min(range.maximum, bound);
+  }
+  return range;
+}
+
+// Replaces the type "number" with its placeholder in each subschema that has kRangeKeyword.
+void InsertRangePlaceholders(Json& value) {
+  if (!value.is_structured() || (value.contains("enum") && value["enum"].is_array())) return;
+  for (Json& child : value) InsertRangePlaceholders(child);
+  if (!value.contains(kRangeKeyword) || !value[kRangeKeyword].is_string()) return;
+  Json placeholder = {{"const", value[kRangeKeyword]}};
+  if (value["type"].is_string()) {
+    value = std::move(placeholder);
+    return;
+  }
+  value.erase(kRangeKeyword);
+  std::erase(value["type"].get_ref<Json::array_t&>(), "number");
+  value = {{"anyOf", Json::array({std::move(placeholder), value})}};
 }
 
 // A schema object that is being rewritten.
@@ -209,6 +263,10 @@ class SchemaNormalizer {
     if (values.empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "{:.200} allows no value", schema.pointer);
     }
+    if (HasRoundedNumber(values)) {
+      ReportKeyword(schema, schema.input.contains("const") ? "const" : "enum",
+                    "the magnitude of a number is 2^63 or more");
+    }
     schema.output["enum"] = std::move(values);
     return {};
   }
@@ -244,9 +302,10 @@ class SchemaNormalizer {
       types = {"array"};
     }
     if (types.empty()) return {};
+    if (types.contains("number")) types.erase("integer");
     schema.output["type"] = types.size() == 1 ? Json(*types.begin()) : Json(types);
     if (types.contains("integer") || types.contains("number")) {
-      SEQSPLIT_RETURN_IF_ERROR(NormalizeNumber(schema));
+      SEQSPLIT_RETURN_IF_ERROR(NormalizeNumber(schema, types.contains("number")));
     }
     if (types.contains("string")) SEQSPLIT_RETURN_IF_ERROR(NormalizeString(schema));
     if (types.contains("array")) SEQSPLIT_RETURN_IF_ERROR(NormalizeArray(schema));
@@ -254,15 +313,23 @@ class SchemaNormalizer {
     return {};
   }
 
-  Status NormalizeNumber(Subschema& schema) {
+  Status NormalizeNumber(Subschema& schema, bool allows_fraction) {
     bool has_range = false;
-    for (const char* keyword : {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}) {
-      if (std::abs(schema.input.value(keyword, 0.0)) <= kMaxBoundMagnitude) {
-        has_range |= schema.CopyKeywords({keyword});
+    for (const BoundKeyword& keyword : kBoundKeywords) {
+      if (std::abs(schema.input.value(keyword.name, 0.0)) <= kMaxBoundMagnitude) {
+        has_range |= schema.CopyKeywords({keyword.name});
       } else {
-        schema.TakeKeyword(keyword);
-        ReportKeyword(schema, keyword, fmt::format("its magnitude exceeds {}", kMaxBoundMagnitude));
+        schema.TakeKeyword(keyword.name);
+        ReportKeyword(schema, keyword.name,
+                      fmt::format("its magnitude exceeds {}", kMaxBoundMagnitude));
       }
+    }
+    if (allows_fraction && has_range) {
+      const NumberRange range = ComputeNumberRange(schema.output);
+      if (BuildNumberPattern(range).empty()) {
+        return MakeError(ErrorCode::kInvalidArgument, "{:.200} allows no number", schema.pointer);
+      }
+      schema.output[kRangeKeyword] = FormatNumberRange(range);
     }
     return CountRanges(schema.CopyKeywords({"multipleOf"}) ? kRangeCountPerMultiple : has_range);
   }
@@ -289,9 +356,11 @@ class SchemaNormalizer {
     const Json* max_length = schema.TakeKeyword("maxLength");
     if (min_length == nullptr && max_length == nullptr) return {};
     SEQSPLIT_RETURN_IF_ERROR(CountRanges(1));
-    schema.output["pattern"] = BuildLengthPattern(
-        min_length == nullptr ? 0 : min_length->get<int64_t>(),
-        max_length == nullptr ? std::nullopt : std::optional(max_length->get<int64_t>()));
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        schema.output["pattern"],
+        BuildLengthPattern(
+            min_length == nullptr ? 0 : min_length->get<int64_t>(),
+            max_length == nullptr ? std::nullopt : std::optional(max_length->get<int64_t>())));
     return {};
   }
 
@@ -305,7 +374,7 @@ class SchemaNormalizer {
                        kMaxPatternAtomCount);
     }
     const Result<std::string> normalized =
-        atom_count ? NormalizePattern(pattern) : std::unexpected(atom_count.error());
+        atom_count ? NormalizePattern(pattern, notation_) : std::unexpected(atom_count.error());
     if (normalized) {
       schema.output["pattern"] = *normalized;
     } else {
@@ -373,6 +442,9 @@ class SchemaNormalizer {
 
 Result<NormalizedSchema> NormalizeSchema(const Json& schema, ValueNotation notation,
                                          SchemaUsage& usage) {
+  if (schema.dump().contains(kNumberRangePrefix)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the text '{}' is reserved", kNumberRangePrefix);
+  }
   SEQSPLIT_ASSIGN_OR_RETURN(NormalizedSchema result,
                             SchemaNormalizer(schema, notation, usage).NormalizeRoot());
   SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<std::string> warnings, CallGrammarLibrary([&] {
@@ -382,6 +454,9 @@ Result<NormalizedSchema> NormalizeSchema(const Json& schema, ValueNotation notat
     // The text after a semicolon says what the library does instead.
     result.unsupported_constraints.push_back(warning.substr(0, warning.find(';')));
   }
+  Json output = Json::parse(result.json_text);
+  InsertRangePlaceholders(output);
+  result.json_text = output.dump();
   return result;
 }
 

@@ -20,7 +20,7 @@ struct NormalizedSchema {
   std::string json_text;
   int property_count = 0;
   // One message for each constraint that is not enforced. If there is none, each value that
-  // XGrammar generates from `json_text` is valid under the original schema.
+  // GrammarMatcher allows for `json_text` is valid under the original schema.
   std::vector<std::string> unsupported_constraints;
 };
 

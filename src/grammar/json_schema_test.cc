@@ -32,6 +32,24 @@ TEST(JsonSchemaTest, EnforcesWhatTheLibraryAloneWouldNot) {
            {R"({"type": "string", "pattern": "^é.*$"})", R"("éa")", R"("é"a")"},
            {R"({"type": "string", "pattern": "(?:ab+)?c+?"})", R"("abc")", R"("bc")"},
            {R"({"type": "string", "pattern": "(ab+|c){2,}"})", R"("cabb")", R"("ccb")"},
+           {R"({"type": "string", "maxLength": 999})", R"("a \"b\"\n")", R"("a"b")"},
+           {R"({"type": "string", "pattern": "^a.{1,200}$"})", R"("a\"\\")", R"("a\n")"},
+           {R"({"type": "string", "pattern": "a\"[^b]\\s"})", R"("a\"\"\n")", R"("a"c ")"},
+           {R"({"type": "number", "exclusiveMinimum": 1e15})", "1000000000000001",
+            "1000000000000000.000001"},
+           {R"({"type": "number", "maximum": 9007199254740995})", "9007199254740994",
+            "9007199254740996"},
+           {R"({"type": "number", "minimum": 1e-9, "maximum": 1e-7})", "0.00000005", ""},
+           {R"({"type": ["number", "null"], "minimum": 0})", "2.5e6", "-1e-9"},
+           {R"({"type": ["number", "null"], "exclusiveMinimum": 0})", "null", "1e-999"},
+           {R"({"anyOf": [{"type": "number", "maximum": 1}, {"type": "string"}]})", "1.25e-06",
+            "2"},
+           {R"({"type": "string", "maxLength": 2})", R"("\u00F1\ud83d\ude38")", R"("\u00f1ab")"},
+           {R"({"type": "string", "minLength": 1})", R"("Mu\u00f1oz\/")", R"("\ud83d")"},
+           {R"({"type": "string", "pattern": "[à-ö]*"})", R"("\u00e0\u00f6é")", R"("\u00f7")"},
+           {R"({"type": "string", "format": "ipv6"})", R"("::ffff:1.2.3.4")", R"("::1.02.3.4")"},
+           {R"({"type": "string", "format": "hostname"})", R"("a-b.c")",
+            R"("a234567890123456789012345678901234567890123456789012345678901234")"},
            {R"({"type": "string", "format": "date"})", R"("2024-02-29")", R"("2023-02-29")"},
            {R"({"type": ["string", "null"], "format": "date-time"})", R"("2024-04-30T23:59:00Z")",
             R"("2024-04-31T23:59:00Z")"},
@@ -46,6 +64,25 @@ TEST(JsonSchemaTest, EnforcesWhatTheLibraryAloneWouldNot) {
     EXPECT_THAT(result->unsupported_constraints, testing::IsEmpty());
     EXPECT_TRUE(IsCompleteAnswer({.text_schema = result->json_text}, valid_text));
     EXPECT_FALSE(IsCompleteAnswer({.text_schema = result->json_text}, invalid_text));
+  }
+}
+
+TEST(JsonSchemaTest, AllowsExactlyTheLengthsOfALongRange) {
+  for (const auto& [minimum, maximum] :
+       {std::pair{0, 129}, {130, 1024}, {33, 1057}, {1025, 1100}}) {
+    const ordered_json schema = {
+        {"type", "string"}, {"minLength", minimum}, {"maxLength", maximum}};
+    const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
+    const wire::Grammar grammar =
+        BuildAnswerGrammar({.text_schema = NormalizeText(schema.dump())->json_text}, {}, tokenizer);
+    GrammarMatcher matcher = GrammarMatcher::Compile(grammar, tokenizer).value();
+    std::vector<float> logits(tokenizer.GetVocabularySize());
+    logits['"'] = 1;
+    ASSERT_TRUE(matcher.TryAppendToken('"'));
+    for (int length = 0; length <= maximum; ++length) {
+      ASSERT_EQ(matcher.FindBestTokens(logits, 1)[0] == '"', length >= minimum) << length;
+      ASSERT_EQ(matcher.TryAppendToken('a'), length < maximum) << length;
+    }
   }
 }
 
@@ -64,7 +101,8 @@ TEST(JsonSchemaTest, NamesEachConstraintThatItDoesNotEnforce) {
            {R"({"type": "string", "format": "iban"})", "'iban'"},
            {R"({"type": "string", "pattern": "a+", "maxLength": 3})", "'maxLength'"},
            {R"({"type": "string", "pattern": "(?=a)b"})", "Lookahead"},
-           {R"({"type": "string", "pattern": "a\"b"})", "quotation mark"},
+           {R"({"type": "string", "pattern": "a[^\\s\\S]"})", "without a character"},
+           {R"({"enum": [[18446744073709551615]]})", "2^63"},
            {R"({"type": "string", "pattern": "(.{0,100}){0,100}"})", "more than 320"},
            {R"({"type": "string", "pattern": "(.*){200}"})", "more than 128"},
        }) {
@@ -82,7 +120,8 @@ TEST(JsonSchemaTest, RejectsMalformedSchemas) {
         R"({"type": "string", "pattern": 1})", R"({"type": "string", "maxLength": -1})",
         R"({"type": "string", "minLength": 2, "maxLength": 1})",
         R"({"type": "integer", "minimum": 2, "maximum": 1})",
-        R"({"type": "object", "required": 1})"}) {
+        R"({"type": "number", "minimum": 1, "exclusiveMaximum": 1})",
+        R"({"const": "seqsplit-number-range:1 2"})", R"({"type": "object", "required": 1})"}) {
     const Result<NormalizedSchema> result = NormalizeText(schema);
     ASSERT_FALSE(result) << schema;
     EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument) << schema;

@@ -3,10 +3,12 @@
 #include <cpp/grammar_functor.h>
 
 #include <algorithm>
+#include <charconv>
 #include <stdexcept>
 #include <unordered_set>
 #include <vector>
 
+#include "grammar/escaped_pattern.h"
 #include "grammar/library_call.h"
 #include "tokenizer/utf8.h"
 
@@ -19,6 +21,9 @@ constexpr int kMaxAtomCount = 320;
 constexpr size_t kMaxPatternBytes = 512;
 // Above this count, the library keeps a parser state for each of that many copies of a group.
 constexpr int kMaxGroupRepeatCount = 128;
+// A larger bound on a string's length is lowered to this, unless no answer can reach it.
+constexpr int64_t kMaxLength = (1 << 20) - 1;
+constexpr int64_t kUnreachableLength = 1 << 30;
 
 // Removes an escape sequence, a class or a character from the start of non-empty `pattern`.
 std::string_view TakeAtom(std::string_view& pattern) {
@@ -26,7 +31,10 @@ std::string_view TakeAtom(std::string_view& pattern) {
   if (pattern.starts_with("\\u{")) {
     size = std::min(pattern.find('}'), pattern.size()) + 1;
   } else if (pattern[0] == '\\') {
-    size = 2;
+    size = pattern.starts_with("\\u")   ? 6
+           : pattern.starts_with("\\x") ? 4
+           : pattern.starts_with("\\c") ? 3
+                                        : 2;
   } else if (pattern[0] == '[') {
     while (size < pattern.size() && pattern[size] != ']') size += pattern[size] == '\\' ? 2 : 1;
     ++size;
@@ -48,14 +56,17 @@ int TakeRepeatCount(std::string_view& pattern) {
   return max_count;
 }
 
-// The library lets a pattern with other bytes than printable ASCII match a bare quotation mark.
+// The library lets a pattern with other bytes than printable ASCII match a bare quotation mark. One
+// of its two pattern parsers also rejects an escaped mark that needs no escape, such as "\\@".
 std::string EscapeNonAscii(std::string_view pattern) {
   std::string escaped;
   while (!pattern.empty()) {
     const bool has_backslash = pattern[0] == '\\' && pattern.size() > 1;
     const auto [code_point, byte_count] = DecodeCharacter(pattern.substr(has_backslash));
     const size_t size = has_backslash + byte_count;
-    if (code_point >= ' ' && code_point <= '~') {
+    const bool is_needless_escape =
+        has_backslash && std::string_view(" !\"#%&',:;<=>@_`~").contains(pattern[1]);
+    if (code_point >= ' ' && code_point <= '~' && !is_needless_escape) {
       escaped += pattern.substr(0, size);
     } else {
       escaped += fmt::format("\\u{{{:x}}}", code_point);
@@ -63,6 +74,16 @@ std::string EscapeNonAscii(std::string_view pattern) {
     pattern.remove_prefix(size);
   }
   return escaped;
+}
+
+// The library's dot also matches line terminators.
+std::string ReplaceDots(std::string_view pattern) {
+  std::string replaced;
+  while (!pattern.empty()) {
+    const std::string_view atom = TakeAtom(pattern);
+    replaced += atom == "." ? R"([^\n\r\u{2028}\u{2029}])" : atom;
+  }
+  return replaced;
 }
 
 // For "X?" and "X{2,}", the library adds a transition into one of the end states of X. If that
@@ -84,17 +105,78 @@ std::string RewriteQuantifiers(std::string_view pattern) {
   return rewritten;
 }
 
-// Throws unless the library matches `pattern` with its automaton for the contents of JSON strings.
-// Its fallback would generate invalid JSON.
-void CheckPatternAutomaton(const std::string& pattern) {
+// Throws unless the library can parse `pattern`. Returns whether it matches any text that a JSON
+// string holds without escapes.
+bool MatchesUnescapedText(const std::string& pattern) {
   auto result = xgrammar::GrammarFSMBuilder::Regex(pattern, /*json_string=*/true);
   if (result.IsErr()) throw std::move(result).UnwrapErr();
   const auto automaton = std::move(result).Unwrap();
   std::unordered_set<int> states;
   automaton.GetReachableStates(&states);
-  if (std::ranges::none_of(states, [&](int state) { return automaton.IsEndState(state); })) {
-    throw std::runtime_error("it requires a quotation mark, a backslash or a control character");
+  return std::ranges::any_of(states, [&](int state) { return automaton.IsEndState(state); });
+}
+
+// Removes any quantifier from the start of `pattern`, and returns `operand` with it.
+std::string ApplyQuantifier(const std::string& operand, std::string_view& pattern) {
+  if (pattern.empty() || !std::string_view("*+?{").contains(pattern[0])) return operand;
+  const size_t size = pattern[0] == '{' ? std::min(pattern.find('}'), pattern.size() - 1) + 1 : 1;
+  const std::string_view quantifier = pattern.substr(0, size);
+  pattern.remove_prefix(size);
+  if (pattern.starts_with('?')) pattern.remove_prefix(1);  // Laziness changes no match.
+  if (size == 1) return operand + quantifier[0];
+  int64_t min_count = 0;
+  const char* separator = std::from_chars(&quantifier[1], quantifier.end(), min_count).ptr;
+  if (*separator != ',') return BuildRepetition(operand, min_count, min_count);
+  int64_t max_count = 0;
+  const bool is_bounded =
+      std::from_chars(separator + 1, quantifier.end(), max_count).ec == std::errc();
+  return BuildRepetition(operand, min_count, is_bounded ? std::optional(max_count) : std::nullopt);
+}
+
+// Returns a pattern for the JSON text of the strings that ASCII `pattern` matches, or nothing if it
+// matches no character that JSON writers escape. Requires that MatchesUnescapedText does not throw.
+std::optional<std::string> TranslateToEscapedPattern(std::string_view pattern) {
+  std::string translated;
+  bool has_escape = false;
+  while (!pattern.empty()) {
+    const std::string_view atom = TakeAtom(pattern);
+    if (atom == "^" || atom == "$") continue;
+    if (atom == "(" && pattern.starts_with('?')) {
+      // Only the library's automaton implements flags, such as "(?i)".
+      if (!pattern.starts_with("?:") && !pattern.starts_with("?<")) return std::nullopt;
+      pattern.remove_prefix(std::min(pattern.find_first_of(":>"), pattern.size() - 1) + 1);
+    }
+    if (std::string_view("()|*+?").contains(atom[0])) {
+      translated += atom;
+    } else if (atom == "{") {
+      translated += atom;
+      while (!pattern.empty() && !translated.ends_with('}')) translated += TakeAtom(pattern);
+    } else {
+      const EscapedCharacter character = TranslateCharacter(std::string(atom));
+      has_escape = has_escape || character.has_escape;
+      translated += ApplyQuantifier(character.pattern, pattern);
+    }
   }
+  return has_escape ? std::optional(MarkAsEscapedPattern(translated)) : std::nullopt;
+}
+
+std::string BuildHostnamePattern() {
+  const auto build_label = [](int max_length) {
+    return fmt::format("[a-z0-9]([a-z0-9-]{{0,{}}}[a-z0-9])?", max_length - 2);
+  };
+  // Each alternative has at most 253 characters.
+  return MarkAsEscapedPattern(fmt::format(R"({0}((\.{0}){{0,2}}|(\.{1}){{3,5}}|(\.{2}){{6,11}}))",
+                                          build_label(63), build_label(37), build_label(16)));
+}
+
+std::string BuildIpv6Pattern(std::string_view ipv4_pattern) {
+  constexpr std::string_view kGroup = "[0-9a-fA-F]{1,4}";
+  std::string pattern = fmt::format("({0}:){{7}}{0}|({0}:){{1,7}}:|:((:{0}){{1,7}}|:)", kGroup);
+  for (int count = 1; count <= 6; ++count) {
+    pattern += fmt::format("|({0}:){{{1}}}(:{0}){{1,{2}}}", kGroup, count, 7 - count);
+  }
+  pattern += fmt::format("|(::({0}:)?|({0}:){{1,4}}:){1}", kGroup, ipv4_pattern);
+  return MarkAsEscapedPattern(pattern);
 }
 
 }  // namespace
@@ -136,23 +218,36 @@ Result<int> CountPatternAtoms(std::string_view pattern) {
                    kMaxAtomCount);
 }
 
-Result<std::string> NormalizePattern(std::string_view pattern) {
-  std::string normalized = RewriteQuantifiers(EscapeNonAscii(pattern));
-  const auto warnings = CallGrammarLibrary([&] { CheckPatternAutomaton(normalized); });
+Result<std::string> NormalizePattern(std::string_view pattern, ValueNotation notation) {
+  const std::string ascii_pattern = ReplaceDots(EscapeNonAscii(pattern));
+  std::string normalized = RewriteQuantifiers(ascii_pattern);
+  const auto warnings = CallGrammarLibrary([&] {
+    const bool matches_unescaped_text = MatchesUnescapedText(normalized);
+    std::optional<std::string> escaped;
+    if (notation == ValueNotation::kJson) escaped = TranslateToEscapedPattern(ascii_pattern);
+    if (escaped) {
+      normalized = *std::move(escaped);
+    } else if (!matches_unescaped_text) {
+      // The library would fall back to matching the escaped text, and generate invalid JSON.
+      throw std::runtime_error("it requires a quotation mark, a backslash or a control character");
+    }
+  });
   if (warnings && warnings->empty()) return normalized;
   return MakeError(ErrorCode::kUnsupported, "{}",
                    warnings ? warnings->front() : warnings.error().message);
 }
 
-std::string BuildLengthPattern(int64_t min_length, std::optional<int64_t> max_length) {
-  // The library's own rule for lengths allows control characters, which are invalid JSON. Because
-  // this class is not ASCII, the library matches the pattern against the escaped text.
-  std::string character = "[ !#-\\[\\]-\U0010FFFF]";
-  if (max_length.value_or(min_length) <= kMaxGroupRepeatCount) {
-    character = fmt::format(R"(({}|\\["\\nt]))", character);
+// The library's own rule for lengths allows control characters, which are invalid JSON, and no
+// escapes.
+Result<std::string> BuildLengthPattern(int64_t min_length, std::optional<int64_t> max_length) {
+  if (min_length < 0 || min_length > std::min(max_length.value_or(kMaxLength), kMaxLength)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "'minLength' must be from 0 to 'maxLength', and at most {}", kMaxLength);
   }
-  return fmt::format("{}{{{},{}}}", character, min_length,
-                     max_length ? std::to_string(*max_length) : "");
+  if (max_length >= kUnreachableLength) max_length.reset();
+  if (max_length) max_length = std::min(*max_length, kMaxLength);
+  static const std::string kAnyCharacter = TranslateCharacter(R"([\s\S])").pattern;
+  return MarkAsEscapedPattern(BuildRepetition(kAnyCharacter, min_length, max_length));
 }
 
 std::optional<std::string> FindFormatPattern(std::string_view format) {
@@ -164,6 +259,8 @@ std::optional<std::string> FindFormatPattern(std::string_view format) {
       R"(([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d{1,9}){0,1}(Z|[+-]([01]\d|2[0-3]):[0-5]\d))";
   constexpr std::string_view kOctet = R"((25[0-5]|2[0-4]\d|1\d\d|[1-9]\d|\d))";
   if (format == "ipv4") return fmt::format(R"(({0}\.){{3}}{0})", kOctet);
+  if (format == "ipv6") return BuildIpv6Pattern(*FindFormatPattern("ipv4"));
+  if (format == "hostname") return BuildHostnamePattern();
   if (format == "time") return std::string(kTime);
   if (format == "date") return std::string(kDate);
   if (format == "date-time") return fmt::format("{}T{}", kDate, kTime);

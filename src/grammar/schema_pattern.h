@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "tokenizer/tool_call_syntax.h"
 
 namespace seqsplit {
 
@@ -17,10 +18,11 @@ namespace seqsplit {
 Result<int> CountPatternAtoms(std::string_view pattern);
 
 // Requires that CountPatternAtoms succeeds. Fails with kUnsupported, naming the cause.
-Result<std::string> NormalizePattern(std::string_view pattern);
+Result<std::string> NormalizePattern(std::string_view pattern, ValueNotation notation);
 
-// Returns a pattern for the JSON text of a string with this range of lengths.
-std::string BuildLengthPattern(int64_t min_length, std::optional<int64_t> max_length);
+// Returns a pattern for the JSON text of a string with this range of lengths. Fails with
+// kInvalidArgument if the range is negative or empty.
+Result<std::string> BuildLengthPattern(int64_t min_length, std::optional<int64_t> max_length);
 
 // Returns a pattern for a format whose rule in the library allows invalid values, such as
 // February 31.

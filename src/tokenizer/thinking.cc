@@ -38,6 +38,22 @@ SplitText ThinkingSplitter::AppendText(std::string_view text, bool is_last) {
   return output;
 }
 
+std::string ThinkingSplitter::TrimAnswerEnd(std::string_view text, bool is_last) {
+  const std::string_view marker = markers_.answer_end;
+  if (marker.empty()) return std::string(text);
+  pending_answer_ += text;
+  std::string_view released = StripEnd(pending_answer_);
+  if (released.ends_with(marker)) {
+    released = StripEnd(released.substr(0, released.size() - marker.size()));
+  } else {
+    released =
+        is_last ? std::string_view(pending_answer_) : RemovePartialMarker(pending_answer_, marker);
+  }
+  std::string output(released);
+  pending_answer_.erase(0, is_last ? std::string::npos : output.size());
+  return output;
+}
+
 bool ThinkingSplitter::IsMarkerToken(std::string_view token_text) const {
   if (phase_ == Phase::kBeforeThinking) return markers_.thinking_begin.starts_with(token_text);
   return IsThinking() && markers_.thinking_end == token_text;
@@ -67,9 +83,6 @@ bool ThinkingSplitter::AdvancePhase(SplitText& output, bool is_last) {
       phase_ = Phase::kAnswerStart;
       return true;
     case Phase::kAnswer:
-      if (!markers_.answer_end.empty()) {
-        return MoveTextUntil(markers_.answer_end, pending_text_, output.answer, is_last);
-      }
       output.answer = std::exchange(pending_text_, {});
   }
   return false;

@@ -28,6 +28,10 @@ class ThinkingSplitter {
   // Holds back what could be part of a marker, unless `is_last`. `text` is valid UTF-8.
   SplitText AppendText(std::string_view text, bool is_last);
 
+  // Returns the answer's text without a final `answer_end` marker. Anywhere else, such as in a JSON
+  // string, the marker is text. `text` is the next part of the answer before any tool call.
+  std::string TrimAnswerEnd(std::string_view text, bool is_last);
+
   // Returns whether a control token with this text begins the expected marker. Such a token is
   // passed to AppendText, although control tokens have no text otherwise.
   bool IsMarkerToken(std::string_view token_text) const;
@@ -55,6 +59,7 @@ class ThinkingSplitter {
   Phase phase_;
   ThinkingMarkers markers_;
   std::string pending_text_;
+  std::string pending_answer_;
 };
 
 }  // namespace seqsplit

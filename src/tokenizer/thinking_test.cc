@@ -11,10 +11,10 @@ void ExpectSplit(const std::optional<ThinkingMarkers>& markers, std::string_view
     ThinkingSplitter splitter(markers);
     SplitText total;
     for (size_t offset = 0; offset < text.size(); offset += chunk_size) {
-      const SplitText part =
-          splitter.AppendText(text.substr(offset, chunk_size), offset + chunk_size >= text.size());
+      const bool is_last = offset + chunk_size >= text.size();
+      const SplitText part = splitter.AppendText(text.substr(offset, chunk_size), is_last);
       total.thinking += part.thinking;
-      total.answer += part.answer;
+      total.answer += splitter.TrimAnswerEnd(part.answer, is_last);
     }
     EXPECT_EQ(total.thinking, expected.thinking) << text << " in chunks of " << chunk_size;
     EXPECT_EQ(total.answer, expected.answer) << text << " in chunks of " << chunk_size;
@@ -32,6 +32,13 @@ TEST(ThinkingSplitterTest, SplitsAlikeAtEveryTokenBoundary) {
   const auto granite = FindThinkingMarkers("<think></think> <response></response>");
   ExpectSplit(granite, "<think>a</think><response>b <c></response>", {"a", "b <c>"});
   ExpectSplit(granite, "<think>a</think>b", {"a", "b"});
+}
+
+TEST(ThinkingSplitterTest, RemovesTheEndMarkerOnlyAtTheEndOfTheAnswer) {
+  const auto granite = FindThinkingMarkers("<think></think> <response></response>");
+  ExpectSplit(granite, "<response>\"a </response>\"\n</response>\n", {"", "\"a </response>\""});
+  ExpectSplit(granite, "<response>a</response> </response>", {"", "a</response>"});
+  ExpectSplit(granite, "<response>a </response> </resp", {"", "a </response> </resp"});
 }
 
 TEST(ThinkingSplitterTest, AcceptsAControlTokenOnlyWhereItIsAMarker) {

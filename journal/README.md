@@ -136,6 +136,13 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
 - [Reading a large record failed on a slow link, or stalled the node](large-record-reads.md)
 - [A hung disk was never detected, and one read error was permanent](hung-disk.md)
+- [A removed machine rejoined through a stale member](removed-machine-rejoined.md)
+- [Removals locked members out](members-locked-out.md)
+- [A restored node served on its old membership](backup-with-old-membership.md)
+- [`recover` expelled survivors and dropped their keys](recover-expelled-survivors.md)
+- [An unannounced backup, and a lost majority that returned, undid revocations](unannounced-backup.md)
+- [A join while one node was off blocked lookups](join-while-a-node-is-off.md)
+- [`join` after a mistaken `init` joined nothing](join-after-init.md)
 - [A store that failed to load was still written](failed-store-was-written.md)
 - [A stopping node erased its copies, so backups lacked them](stopping-node-erases-copies.md)
 - [A drained node stored no new records, and could stop repair](drained-node-stores-nothing.md)

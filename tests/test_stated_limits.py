@@ -95,17 +95,22 @@ def test_cluster_of_two_replaces_a_dead_machine(start_cluster, tmp_path, is_foun
 
 
 def test_unnoticed_rollback_ends_when_an_informed_node_returns(start_cluster, tmp_path):
+    """A hard link keeps the creation time of a file, as a snapshot of the whole disk does."""
     cluster = start_cluster()
     restored, informed, stale = cluster.nodes
     key = create_key(restored)
     run_only(cluster, [informed])
     shutil.copytree(restored.data_dir, tmp_path / "backup")
+    (tmp_path / "backup/records.db-origin").unlink()
+    (tmp_path / "backup/records.db-origin").hardlink_to(
+        Path(restored.data_dir, "records.db-origin")
+    )
     cluster.start_node(restored)
     revoke_key(restored, key)
 
     run_only(cluster, [])
     shutil.rmtree(restored.data_dir)
-    shutil.copytree(tmp_path / "backup", restored.data_dir)
+    (tmp_path / "backup").rename(restored.data_dir)
     run_only(cluster, [restored, stale])
     wait_until(lambda: get_key_status(restored, key) == 200)
     cluster.start_node(informed)

@@ -48,7 +48,8 @@ CommandAction DefineRecover(CLI::App& parser) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::set<NodeId> surviving_nodes,
                               RecoverCluster(directory, *lost_nodes, is_dry_run));
     fmt::print(
-        "Surviving storage nodes: {}\nLost storage nodes: {}\n\n"
+        "Surviving storage nodes: {}\nLost storage nodes: {}\n"
+        "A node that joined while this one was off is not listed, and survives too.\n\n"
         "Whatever only the lost nodes stored is lost:\n"
         "- Keys that were revoked while the survivors were away work again, and new keys do not.\n"
         "- Records that were deleted in that time can return, and settings revert.\n"

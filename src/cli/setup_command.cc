@@ -210,6 +210,29 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   return {};
 }
 
+// Fails unless the data directory is unused, or is that of a member of the cluster of
+// `member_list`.
+Status CheckSameCluster(const NodeOptions& options, const wire::NodeState& state,
+                        const wire::MemberList& member_list) {
+  const fs::path& directory = options.settings.data_directory;
+  const uint64_t stored_id = ReadClusterId(directory);
+  const uint64_t cluster_id = stored_id != 0 ? stored_id : state.member_keys().cluster_id();
+  const auto is_known_peer = [&](const wire::Member& member) {
+    return member.node_id() != state.node_id() &&
+           std::ranges::count(state.members(), member.node_id(), &wire::Member::node_id) > 0;
+  };
+  // The data of release 0.1.0 has no cluster ID.
+  if (cluster_id != 0 ? cluster_id == member_list.cluster_id()
+                      : state.members_size() <= 1 ||
+                            std::ranges::any_of(member_list.members(), is_known_peer)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict,
+                   "{} holds the data of another cluster, such as one that `seqsplit init` created "
+                   "here; move it and {} away, and repeat the command",
+                   directory.string(), options.config_file.string());
+}
+
 Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& seed,
                    std::string secret) {
   if (secret == "-") std::getline(std::cin >> std::ws, secret);
@@ -224,15 +247,7 @@ Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& se
                             StateFile::Open(directory, options.settings.node_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings(secret));
   SEQSPLIT_ASSIGN_OR_RETURN(const wire::MemberList member_list, QuerySeed(settings));
-  const wire::NodeState state = state_file->GetState();
-  const auto is_known_peer = [&](const wire::Member& member) {
-    return member.node_id() != settings.node_id &&
-           std::ranges::count(state.members(), member.node_id(), &wire::Member::node_id) > 0;
-  };
-  if (state.members_size() > 0 && std::ranges::none_of(member_list.members(), is_known_peer)) {
-    return MakeError(ErrorCode::kConflict, "{} holds the data of another cluster; move it away",
-                     directory.string());
-  }
+  SEQSPLIT_RETURN_IF_ERROR(CheckSameCluster(options, state_file->GetState(), member_list));
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(options.GetSecretFile(), secret + "\n"));
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
   SEQSPLIT_RETURN_IF_ERROR(PrepareNodeAssets(settings, *state_file));

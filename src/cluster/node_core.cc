@@ -24,7 +24,8 @@ struct NodeCore::Components {
         replication(core, membership.GetView(),
                     {.retention_period = settings.retention_period,
                      .random_seed = settings.random_seed,
-                     .initial_registry_entries = settings.initial_registry_entries},
+                     .initial_registry_entries = settings.initial_registry_entries,
+                     .admission = std::move(settings.admission)},
                     std::move(snapshot)),
         session{core,
                 membership.GetView(),
@@ -67,7 +68,9 @@ struct NodeCore::Components {
       return session.AddLogEntry(LogEntry::Level::kError, "a message from node {} is dropped: {}",
                                  message.sender, status.error().message);
     }
-    if (!replication.AdmitSender(message.sender, envelope.identity())) return;
+    if (!replication.AdmitSender(message.sender, envelope)) return;
+    if (envelope.follows_loss()) HandleInput(ConnectionReset{message.sender});
+    if (envelope.body_case() == wire::Envelope::BODY_NOT_SET) return;
     if (envelope.has_membership()) membership.HandleMessage(message.sender, envelope.membership());
     if (!session.view.nodes.contains(message.sender)) return;
     membership.NoteActivity(message.sender);
@@ -128,6 +131,16 @@ struct NodeCore::Components {
   void HandleInput(ExecutorEvent event) { worker.HandleExecutorEvent(std::move(event)); }
   void HandleInput(StoreEvent event) { replication.HandleStoreEvent(std::move(event)); }
   void HandleInput(MembershipInput input) { membership.HandleInput(std::move(input)); }
+  void HandleInput(PeerIdentities identities) {
+    replication.SetPeerIdentities(std::move(identities));
+  }
+
+  void UpdateAdmissions() {
+    for (const AdmittedPeer& peer : replication.UpdateAdmissions()) {
+      if (peer.has_lost_messages) HandleInput(ConnectionReset{peer.node});
+      membership.HandleInput(PeerConnected{peer.node});
+    }
+  }
 
   void HandleInput(const SpanFileEvent& event) {
     worker.HandleSpanFileEvent(event);
@@ -248,6 +261,7 @@ Outbox NodeCore::HandleInput(CoreInput input, Instant now, int64_t unix_ms) {
   components_->core.now = now;
   components_->core.unix_ms = unix_ms;
   std::visit([&](auto& value) { components_->HandleInput(std::move(value)); }, input);
+  components_->UpdateAdmissions();
   components_->ApplyRegistry();
   components_->DispatchRecordEvents();
   components_->replication.StampOutgoingMessages();
@@ -255,6 +269,18 @@ Outbox NodeCore::HandleInput(CoreInput input, Instant now, int64_t unix_ms) {
 }
 
 const Membership& NodeCore::GetMembership() const { return components_->membership; }
+
+bool NodeCore::IsAdmitted(const NodeId& node) const {
+  return components_->replication.IsAdmitted(node);
+}
+
+const wire::MemberKeys& NodeCore::GetMemberKeys() const {
+  return components_->replication.GetMemberKeys();
+}
+
+KeyFingerprints NodeCore::ListUnrecordedKeys() const {
+  return components_->replication.ListUnrecordedKeys();
+}
 
 const std::shared_ptr<const ClusterSettings>& NodeCore::GetSettings() const {
   return components_->cluster_settings;
@@ -266,6 +292,8 @@ std::vector<std::pair<std::string, std::string>> NodeCore::ListRegistryEntries(
     const std::string& key_prefix) const {
   return components_->replication.ListRegistryEntries(key_prefix);
 }
+
+bool NodeCore::HasLease() const { return components_->replication.HasLease(); }
 
 bool NodeCore::CanCommit() const { return components_->replication.ReachesTwoStores(); }
 

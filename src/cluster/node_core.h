@@ -6,6 +6,7 @@
 #include "cluster/cluster_settings.h"
 #include "cluster/membership.h"
 #include "cluster/outbox.h"
+#include "cluster/peer_identity.h"
 #include "cluster/planner.h"
 #include "cluster/session_context.h"
 #include "cluster/timing.h"
@@ -37,11 +38,13 @@ struct CallClosed {
 
 // MembershipInput carries what the shell measures and learns: link rates, CPU share, a drain
 // request.
-using CoreInput = std::variant<Tick, MessageReceived, ConnectionReset, CallStarted, CallClosed,
-                               ExecutorEvent, StoreEvent, SpanFileEvent, MembershipInput>;
+using CoreInput =
+    std::variant<Tick, MessageReceived, ConnectionReset, CallStarted, CallClosed, ExecutorEvent,
+                 StoreEvent, SpanFileEvent, MembershipInput, PeerIdentities>;
 
 struct CoreSettings {
   MembershipSettings membership;
+  AdmissionSettings admission;
   // The registry's settings replace the floors, the calibration, the deadline and the retention.
   PlannerSettings planner;
   Duration default_deadline = std::chrono::seconds(4);
@@ -66,6 +69,11 @@ class NodeCore {
 
   const Membership& GetMembership() const;
 
+  // See PeerAdmission.
+  bool IsAdmitted(const NodeId& node) const;
+  const wire::MemberKeys& GetMemberKeys() const;
+  KeyFingerprints ListUnrecordedKeys() const;
+
   // Each change of the settings gives a new pointer, and assigns a new value to the planner.
   const std::shared_ptr<const ClusterSettings>& GetSettings() const;
   const Planner& GetPlanner() const;
@@ -73,6 +81,9 @@ class NodeCore {
   // Returns the registry's entries as this node last learned them, with or without a lease.
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
+
+  // True if this node may answer clients.
+  bool HasLease() const;
 
   // True if this node can commit the tokens of its open streams, which needs no lease.
   bool CanCommit() const;

@@ -26,7 +26,8 @@ struct Replication::Components {
         sync(context, [this](Instant time) { return repair.IsRepairedUpTo(time); }),
         lease(context, sync),
         responder(context, sync),
-        reconfiguration({context, sync, lease}),
+        admission(context, sync, lease, settings.admission),
+        reconfiguration({context, sync, lease}, admission),
         identity_check(context),
         open_records(context, lease),
         calls({context, sync, lease}, open_records) {
@@ -82,6 +83,7 @@ struct Replication::Components {
   CatalogSync sync;
   CatalogLease lease;
   QuorumResponder responder;
+  PeerAdmission admission;
   Reconfiguration reconfiguration;
   IdentityCheck identity_check;
   OpenRecords open_records;
@@ -173,11 +175,39 @@ void Replication::SetRetentionPeriod(Duration retention_period) {
   components_->context.clock.SetRetentionPeriod(retention_period);
 }
 
-bool Replication::AdmitSender(const NodeId& sender, const wire::ClusterIdentity& identity) {
-  return components_->identity_check.AdmitSender(sender, identity);
+bool Replication::AdmitSender(const NodeId& sender, const wire::Envelope& envelope) {
+  return components_->identity_check.AdmitSender(sender, envelope.identity()) &&
+         components_->admission.FilterIncomingMessage(sender, envelope);
 }
 
-void Replication::StampOutgoingMessages() { components_->identity_check.StampOutgoingMessages(); }
+void Replication::StampOutgoingMessages() {
+  components_->identity_check.StampOutgoingMessages();
+  components_->admission.FilterOutgoingMessages();
+}
+
+void Replication::SetPeerIdentities(PeerIdentities identities) {
+  if (identities.removed_nodes.contains(components_->context.view.self)) {
+    components_->lease.MarkRemoved();
+    components_->UpdateLease();
+  }
+  components_->admission.SetIdentities(std::move(identities));
+}
+
+std::vector<AdmittedPeer> Replication::UpdateAdmissions() {
+  return components_->admission.UpdateState();
+}
+
+bool Replication::IsAdmitted(const NodeId& node) const {
+  return components_->admission.IsAdmitted(node);
+}
+
+const wire::MemberKeys& Replication::GetMemberKeys() const {
+  return components_->admission.GetMemberKeys();
+}
+
+KeyFingerprints Replication::ListUnrecordedKeys() const {
+  return components_->admission.ListUnrecordedKeys();
+}
 
 std::optional<Error> Replication::GetStopReason() const {
   return components_->identity_check.GetStopReason();

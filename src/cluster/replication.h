@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/outbox.h"
+#include "cluster/peer_identity.h"
 #include "cluster/record_service.h"
 #include "cluster/view.h"
 
@@ -21,6 +22,7 @@ struct ReplicationSettings {
   // The node that creates the cluster, and each upgraded one, merges these at version 0. So any
   // write supersedes them, and of two nodes' values the greater wins.
   RegistryEntries initial_registry_entries;
+  AdmissionSettings admission;
 };
 
 // One node's part in the replication of records and of the registry;
@@ -38,10 +40,18 @@ class Replication : public RecordService {
   void HandleConnectionReset(const NodeId& peer);
   void SetRetentionPeriod(Duration retention_period);
 
-  // Returns false if every message that `sender` sent with `identity` must be dropped.
-  bool AdmitSender(const NodeId& sender, const wire::ClusterIdentity& identity);
-  // Adds this node's identity to each message in the outbox.
+  // Returns false if the body of `envelope` must be dropped.
+  bool AdmitSender(const NodeId& sender, const wire::Envelope& envelope);
+  // Adds this node's identity to each message in the outbox, and drops what is not for members.
   void StampOutgoingMessages();
+
+  // See PeerAdmission for these. UpdateAdmissions runs after each input.
+  void SetPeerIdentities(PeerIdentities identities);
+  std::vector<AdmittedPeer> UpdateAdmissions();
+  bool IsAdmitted(const NodeId& node) const;
+  const wire::MemberKeys& GetMemberKeys() const;
+  KeyFingerprints ListUnrecordedKeys() const;
+
   // Returns why the process has to exit, if it has to.
   std::optional<Error> GetStopReason() const;
 

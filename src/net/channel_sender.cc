@@ -123,6 +123,8 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
         state_.last_dial_rejection = rejection.what();
         state_.LogRejection(rejection.what());
         retry_delay = kRejectedRetryDelay;
+        if (dynamic_cast<const RemovalError*>(&rejection) != nullptr)
+          ReportEvent(PeerEvent::kRemovalReported);
       } catch (const boost::system::system_error& failure) {
         spdlog::trace("channel {} to node {}: {}", std::to_underlying(channel_), peer_,
                       failure.what());
@@ -152,6 +154,7 @@ asio::awaitable<void> ChannelSender::Connect() {
   hello.set_channel(std::to_underlying(channel_));
   hello.set_follows_loss(has_unreported_loss_);
   co_await connection_->Dial(address_, peer_, hello);
+  if (connection_->IsOpen()) state_.on_authentication(connection_);
   if (!connection_->IsOpen()) throw std::runtime_error("closed during the handshake");
   source_host_ = connection_->GetStream().next_layer().local_endpoint().address().to_string();
   // The receiver sends nothing more, so the socket becomes readable only when it fails.

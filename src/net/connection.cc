@@ -72,8 +72,11 @@ asio::awaitable<void> Connection::Dial(std::string address, std::string expected
   timeout_timer_.cancel();
 
   if (!peer_hello_.rejection().empty()) {
-    throw RejectionError(
-        fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection()));
+    const std::string message =
+        fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection());
+    if (peer_hello_.is_removal() && HasListedKey(credentials_.trust.member_keys, expected_peer))
+      throw RemovalError(message);
+    throw RejectionError(message);
   }
   if (const std::string rejection = FindRejection(); !rejection.empty()) {
     throw RejectionError(fmt::format("{} is not accepted: {}", address, rejection));
@@ -89,6 +92,7 @@ asio::awaitable<void> Connection::Accept() {
   co_await ReadHello();
   wire::Hello hello;
   hello.set_rejection(FindRejection());
+  hello.set_is_removal(credentials_.trust.removed_nodes.contains(peer_hello_.node_id()));
   if (hello.rejection().empty()) AddIdentity(hello);
   co_await WriteHello(hello);
   timeout_timer_.cancel();
@@ -102,19 +106,29 @@ void Connection::Close() {
   std::ignore = stream_.next_layer().close(ignored);
 }
 
-std::string Connection::FindRejection() const {
+bool Connection::HasListedKey(const std::map<std::string, std::string>& keys,
+                              const std::string& peer) const {
+  const auto listed = keys.find(peer);
+  return listed != keys.end() && listed->second == peer_key_fingerprint_;
+}
+
+PeerProof Connection::GetPeerProof() const {
   const PeerTrust& trust = credentials_.trust;
-  const std::string& peer = peer_hello_.node_id();
   const std::string expected_proof = ComputeProof(trust.secrets.back(), !is_server_);
   const bool knows_secret =
       std::ranges::any_of(peer_hello_.secret_proofs(), [&](const std::string& proof) {
         return proof.size() == expected_proof.size() &&
                CRYPTO_memcmp(proof.data(), expected_proof.data(), proof.size()) == 0;
       });
-  const auto trusted = trust.trusted_keys.find(peer);
+  return {peer_key_fingerprint_,
+          knows_secret || HasListedKey(trust.trusted_keys, peer_hello_.node_id())};
+}
+
+std::string Connection::FindRejection() const {
+  const PeerTrust& trust = credentials_.trust;
+  const std::string& peer = peer_hello_.node_id();
   if (trust.removed_nodes.contains(peer)) return fmt::format("node {} was removed", peer);
-  if (!knows_secret &&
-      (trusted == trust.trusted_keys.end() || trusted->second != peer_key_fingerprint_)) {
+  if (!GetPeerProof().knows_secret && !HasListedKey(trust.member_keys, peer)) {
     return "the cluster secret is wrong or has been replaced";
   }
   if (peer_hello_.protocol_version() != kProtocolVersion) {

@@ -19,6 +19,11 @@ struct RejectionError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A member rejects this node as removed.
+struct RemovalError : RejectionError {
+  using RejectionError::RejectionError;
+};
+
 // What authenticates this node and its peers.
 struct Credentials {
   asio::ssl::context tls{asio::ssl::context::tlsv13};
@@ -49,6 +54,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Returns why the current trust rejects the authenticated peer, or an empty string.
   std::string FindRejection() const;
+  // Also valid after Close.
+  PeerProof GetPeerProof() const;
 
   // Returns the HOST:PORT at which this node can dial the authenticated peer.
   std::string GetPeerAddress() const;
@@ -60,6 +67,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void CloseAfter(std::chrono::milliseconds timeout);
   std::string ComputeProof(const std::string& secret, bool is_from_server) const;
+  bool HasListedKey(const std::map<std::string, std::string>& keys, const std::string& peer) const;
   void AddIdentity(wire::Hello& hello) const;
   asio::awaitable<void> ShakeHands();
   asio::awaitable<void> WriteHello(const wire::Hello& hello);

@@ -24,6 +24,7 @@ class TlsTransport final : public Transport {
   TlsTransport(asio::io_context& event_loop, TransportHandlers handlers) : acceptor_(event_loop) {
     state_.executor = event_loop.get_executor();
     state_.handlers = std::move(handlers);
+    state_.on_authentication = std::bind_front(&TlsTransport::RecordAuthentication, this);
   }
 
   Status Start(TransportSettings settings) {
@@ -122,6 +123,14 @@ class TlsTransport final : public Transport {
     return nodes;
   }
 
+  std::map<std::string, PeerProof> ListPeerProofs() const override {
+    std::map<std::string, PeerProof> proofs;
+    for (const auto& [node, peer] : peers_) {
+      if (peer.latest_connection) proofs[node] = peer.latest_connection->GetPeerProof();
+    }
+    return proofs;
+  }
+
   std::set<std::string> ListSourceHosts() const override {
     std::set<std::string> hosts;
     for (const auto& [node, peer] : peers_) {
@@ -162,7 +171,26 @@ class TlsTransport final : public Transport {
 
     std::array<std::shared_ptr<ChannelSender>, kChannelCount> senders;
     std::array<std::shared_ptr<Connection>, kChannelCount> inbound;
+    std::shared_ptr<Connection> latest_connection;  // Of any channel and direction.
   };
+
+  // No frame that was queued for one key is sent to another, or is attributed to another.
+  void RecordAuthentication(const std::shared_ptr<Connection>& connection) {
+    const std::string node = connection->GetPeerHello().node_id();
+    const auto entry = peers_.find(node);
+    if (entry == peers_.end()) return;
+    Peer& peer = entry->second;
+    const PeerProof proof = connection->GetPeerProof();
+    const auto previous = std::exchange(peer.latest_connection, connection);
+    if (previous && previous->GetPeerProof() == proof) return;
+    if (previous && previous->GetPeerProof().key_fingerprint != proof.key_fingerprint) {
+      for (const auto& sender : peer.senders) sender->Reconnect();
+      for (const auto& inbound : peer.inbound) {
+        if (inbound) inbound->Close();
+      }
+    }
+    state_.handlers.on_peer_event(node, PeerEvent::kAuthenticated);
+  }
 
   // Only the control channel always has data in flight, so the others follow its state.
   static void SynchronizeDataChannels(const Peer& peer) {
@@ -287,6 +315,7 @@ class TlsTransport final : public Transport {
     if (channel == Channel::kControl || !peers_.contains(hello.node_id())) {
       AdoptPeerAddress(*connection);
     }
+    RecordAuthentication(connection);
     if (!peers_.contains(hello.node_id())) co_return;
 
     ConfigureReceivingSocket(connection->GetDescriptor(), channel);

@@ -42,13 +42,23 @@ struct Frame {
 };
 
 // Decides which peers are accepted, in both directions: one that is not removed, and that proves
-// knowledge of the newest secret or has the key that `trusted_keys` lists for its node ID.
+// knowledge of the newest secret or has a key that is listed here for its node ID.
 struct PeerTrust {
   std::vector<std::string> secrets;                 // Oldest first. Not empty.
-  std::map<std::string, std::string> trusted_keys;  // See ComputeKeyFingerprint.
+  std::map<std::string, std::string> trusted_keys;  // Each counts as the newest secret.
   std::set<std::string> removed_nodes;
+  // Only these can tell this node that it was removed. See ComputeKeyFingerprint.
+  std::map<std::string, std::string> member_keys;
 
   bool operator==(const PeerTrust&) const = default;
+};
+
+// What the latest connection with a peer has proved. All its open connections have the same key.
+struct PeerProof {
+  std::string key_fingerprint;
+  bool knows_secret = false;  // The newest one of the current PeerTrust.
+
+  bool operator==(const PeerProof&) const = default;
 };
 
 struct TransportSettings {
@@ -63,10 +73,12 @@ struct TransportSettings {
 };
 
 enum class PeerEvent : uint8_t {
-  kConnected,  // The control channel to the peer is up.
-  kReset,      // Frames to or from the peer may have been lost. Precedes every later frame.
-  kRefused,    // The peer's host has no listener on the peer's port.
-  kActive,     // A large frame from the peer is still arriving.
+  kConnected,        // The control channel to the peer is up.
+  kReset,            // Frames to or from the peer may have been lost. Precedes every later frame.
+  kRefused,          // The peer's host has no listener on the peer's port.
+  kActive,           // A large frame from the peer is still arriving.
+  kAuthenticated,    // The peer's PeerProof is new. Precedes every frame of that connection.
+  kRemovalReported,  // The peer, a member, rejects this node as removed.
 };
 
 // Called on the event loop, never from inside a Transport method. They may call any method.
@@ -123,6 +135,7 @@ class Transport {
   virtual void SetMinRoundTripTime(const std::string& peer, std::chrono::microseconds time) = 0;
 
   virtual std::vector<std::string> ListConnectedPeers() const = 0;
+  virtual std::map<std::string, PeerProof> ListPeerProofs() const = 0;
   // Returns the source addresses of the control connections to the peers.
   virtual std::set<std::string> ListSourceHosts() const = 0;
   virtual std::map<std::string, PeerTraffic> GetTraffic() const = 0;

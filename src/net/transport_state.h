@@ -43,6 +43,8 @@ struct TransportState {
   asio::any_io_executor executor;
   Credentials credentials;
   TransportHandlers handlers;
+  // Runs before the first frame of each connection, and can close that.
+  std::function<void(const std::shared_ptr<Connection>&)> on_authentication;
   BackgroundGate send_gate;
   BackgroundGate receive_gate;
   std::map<std::string, PeerTraffic> traffic;  // Entries are never erased.

@@ -87,7 +87,7 @@ TEST_F(TransportTest, DeliversFramesInOrderWithTheirAttachments) {
   EXPECT_THAT(second.frames[2].attachment, testing::Pointee(IsEmpty()));
   // kActive depends on how long the large frame takes.
   std::erase(second.events, PeerEvent::kActive);
-  EXPECT_THAT(second.events, ElementsAre(PeerEvent::kConnected));
+  EXPECT_THAT(second.events, ElementsAre(PeerEvent::kAuthenticated, PeerEvent::kConnected));
 }
 
 TEST_F(TransportTest, ReportsActivityWhileALargeFrameArrives) {
@@ -197,6 +197,32 @@ TEST_F(TransportTest, AfterRotationTheOldSecretWorksOnlyWithATrustedKey) {
   EXPECT_FALSE(Connect(StartNode("removed", {{"second secret"}}), member));
   EXPECT_TRUE(Connect(stale, member));
   EXPECT_TRUE(Connect(StartNode("joiner", {{"second secret"}}), member));
+}
+
+TEST_F(TransportTest, AMemberKeyIsAcceptedButProvesNoSecret) {
+  TestNode& stale = StartNode("stale");
+  const std::string key_fingerprint = *ComputeKeyFingerprint(stale.private_key);
+  TestNode& member = StartNode("member", {.secrets = {"first secret", "second secret"},
+                                          .member_keys = {{"stale", key_fingerprint}}});
+  EXPECT_FALSE(Connect(StartNode("stale"), member));
+  ASSERT_TRUE(Connect(stale, member));
+  EXPECT_EQ(member.events.front(), PeerEvent::kAuthenticated);
+  EXPECT_EQ(member.transport->ListPeerProofs().at("stale").key_fingerprint, key_fingerprint);
+  EXPECT_FALSE(member.transport->ListPeerProofs().at("stale").knows_secret);
+  EXPECT_TRUE(stale.transport->ListPeerProofs().at("member").knows_secret);
+}
+
+TEST_F(TransportTest, OnlyAMemberKeyReportsARemoval) {
+  TestNode& member = StartNode("member", {{"first secret"}, {}, {"informed", "uninformed"}});
+  TestNode& uninformed = StartNode("uninformed");
+  TestNode& informed = StartNode(
+      "informed", {.secrets = {"first secret"},
+                   .member_keys = {{"member", *ComputeKeyFingerprint(member.private_key)}}});
+  for (TestNode* node : {&uninformed, &informed})
+    node->transport->AddPeer("member", member.transport->GetAdvertisedAddress());
+  ASSERT_TRUE(RunUntil([&] { return informed.IsRejected() && uninformed.IsRejected(); }));
+  EXPECT_THAT(informed.events, Contains(PeerEvent::kRemovalReported));
+  EXPECT_THAT(uninformed.events, IsEmpty());
 }
 
 TEST_F(TransportTest, RemovalClosesOpenConnections) {

@@ -1,5 +1,7 @@
 #include "node/administration.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 
@@ -32,13 +34,58 @@ Status CheckMember(const wire::NodeState& state, const NodeId& node) {
 std::string GenerateClusterSecret() { return EncodeHex(GenerateRandomBytes(32)); }
 
 PeerTrust BuildPeerTrust(const std::string& configured_secret, const wire::NodeState& state) {
-  PeerTrust trust{.secrets = {configured_secret}};
+  PeerTrust trust{
+      .secrets = {state.published_secrets().begin(), state.published_secrets().end()},
+      .member_keys = {state.member_keys().keys().begin(), state.member_keys().keys().end()}};
+  trust.secrets.push_back(configured_secret);
   for (const wire::Removal* removal : SortRemovals(state)) {
     trust.secrets.push_back(removal->secret());
     trust.trusted_keys = {removal->trusted_keys().begin(), removal->trusted_keys().end()};
   }
   for (const auto& [node, removal] : state.removals()) trust.removed_nodes.insert(node);
   return trust;
+}
+
+void CopyMemberState(const NodeCore& core, wire::NodeState& state) {
+  const std::vector<wire::Member> members = core.GetMembership().ListMembers();
+  state.mutable_members()->Assign(members.begin(), members.end());
+  *state.mutable_member_keys() = core.GetMemberKeys();
+  const KeyFingerprints unrecorded_keys = core.ListUnrecordedKeys();
+  *state.mutable_unrecorded_keys() = {unrecorded_keys.begin(), unrecorded_keys.end()};
+  for (const auto& [key, value] : core.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
+    const NodeId node = key.substr(kRemovalKeyPrefix.size());
+    wire::Removal removal;
+    if (state.removals().contains(node) || !removal.ParseFromString(value) ||
+        removal.secret().empty()) {
+      continue;
+    }
+    spdlog::info("node {} was removed, and the cluster secret is replaced", node);
+    (*state.mutable_removals())[node] = removal;
+  }
+  for (const auto& [key, secret] : core.ListRegistryEntries(std::string(kSecretKeyPrefix))) {
+    if (std::ranges::count(state.published_secrets(), secret) == 0)
+      state.add_published_secrets(secret);
+  }
+}
+
+AdmissionSettings BuildAdmissionSettings(std::string key_fingerprint, std::string configured_secret,
+                                         const wire::NodeState& state) {
+  AdmissionSettings settings{.key_fingerprint = std::move(key_fingerprint),
+                             .configured_secret = std::move(configured_secret),
+                             .stored_keys = state.member_keys()};
+  for (const wire::Member& member : state.members())
+    settings.announced_keys[member.node_id()] = member.key_fingerprint();
+  return settings;
+}
+
+PeerIdentities BuildPeerIdentities(const std::map<NodeId, PeerProof>& proofs,
+                                   const wire::NodeState& state) {
+  PeerIdentities identities;
+  for (const auto& [node, proof] : proofs)
+    identities.peers[node] = {proof.key_fingerprint, proof.knows_secret};
+  for (const auto& [node, removal] : state.removals()) identities.removed_nodes.insert(node);
+  if (state.is_removed()) identities.removed_nodes.insert(state.node_id());
+  return identities;
 }
 
 Result<WriteRegistryCall> BuildRemovalEntry(const wire::NodeState& state, const NodeId& node) {
@@ -51,17 +98,10 @@ Result<WriteRegistryCall> BuildRemovalEntry(const wire::NodeState& state, const 
   wire::Removal removal;
   removal.set_generation(earlier.empty() ? 1 : earlier.back()->generation() + 1);
   removal.set_secret(GenerateClusterSecret());
-  for (const wire::Member& member : state.members()) {
-    // A member that is known only from gossip could have joined a stale node with a stale secret.
-    const NodeId& id = member.node_id();
-    if (id == node) continue;
-    if (earlier.empty() || id == state.node_id() ||
-        std::ranges::count(state.authenticated_nodes(), id) > 0) {
-      (*removal.mutable_trusted_keys())[id] = member.key_fingerprint();
-    } else if (earlier.back()->trusted_keys().contains(id)) {
-      (*removal.mutable_trusted_keys())[id] = earlier.back()->trusted_keys().at(id);
-    }
-  }
+  auto& keys = *removal.mutable_trusted_keys() = state.unrecorded_keys();
+  keys.insert(state.member_keys().keys().begin(), state.member_keys().keys().end());
+  keys.erase(node);
+  for (const auto& [removed_node, earlier_removal] : state.removals()) keys.erase(removed_node);
   return WriteRegistryCall{std::string(kRemovalKeyPrefix) + node, removal.SerializeAsString()};
 }
 

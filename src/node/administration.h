@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cluster/client_call.h"
+#include "cluster/node_core.h"
 #include "net/transport.h"
 #include "node/node_state.pb.h"
 
@@ -22,6 +23,16 @@ std::string GenerateClusterSecret();
 
 // Returns which peers a node with this configured secret and this state accepts.
 PeerTrust BuildPeerTrust(const std::string& configured_secret, const wire::NodeState& state);
+
+// Copies the members and their keys to `state`, and adds the registry's removals and secrets.
+void CopyMemberState(const NodeCore& core, wire::NodeState& state);
+
+AdmissionSettings BuildAdmissionSettings(std::string key_fingerprint, std::string configured_secret,
+                                         const wire::NodeState& state);
+
+// `proofs` must be those under the PeerTrust of `state`.
+PeerIdentities BuildPeerIdentities(const std::map<NodeId, PeerProof>& proofs,
+                                   const wire::NodeState& state);
 
 // These fail with kNotFound if `node` is not a member. A node cannot remove itself, because it
 // would know the new secret.

@@ -12,9 +12,7 @@ using testing::ElementsAre;
 using testing::Key;
 
 void AddMember(wire::NodeState& state, const NodeId& node) {
-  wire::Member& member = *state.add_members();
-  member.set_node_id(node);
-  member.set_key_fingerprint("key of " + node);
+  state.add_members()->set_node_id(node);
 }
 
 void RemoveMember(wire::NodeState& state, const NodeId& node) {
@@ -26,7 +24,10 @@ void RemoveMember(wire::NodeState& state, const NodeId& node) {
 wire::NodeState BuildState() {
   wire::NodeState state;
   state.set_node_id("a");
-  for (const char* node : {"a", "b", "y", "z"}) AddMember(state, node);
+  for (const char* node : {"a", "b", "y", "z"}) {
+    AddMember(state, node);
+    (*state.mutable_member_keys()->mutable_keys())[node] = "a key";
+  }
   return state;
 }
 
@@ -47,7 +48,7 @@ TEST(AdministrationTest, AMemberKnownOnlyFromGossipIsNotTrustedByKey) {
   RemoveMember(state, "z");
   AddMember(state, "z renamed");
   AddMember(state, "joiner");
-  state.add_authenticated_nodes("joiner");
+  (*state.mutable_unrecorded_keys())["joiner"] = "a key";
   RemoveMember(state, "y");
   EXPECT_THAT(BuildPeerTrust("configured", state).trusted_keys,
               ElementsAre(Key("a"), Key("b"), Key("joiner")));

@@ -193,13 +193,19 @@ Result<wire::MemberList> QuerySeed(const NodeSettings& settings) {
       RunWithPeers(settings, {}, private_key, [&](PeerClient& client) -> Status {
         const auto deadline = std::chrono::steady_clock::now() + kSeedTimeout;
         while (std::chrono::steady_clock::now() < deadline) {
-          if (const auto replies =
-                  client.QueryPeers(BuildMemberListRequest(), kSeedQueryPeriod, {});
-              !replies.empty()) {
-            member_list = replies.front().message.member_list();
-            return {};
+          for (const PeerClient::Reply& reply :
+               client.QueryPeers(BuildMemberListRequest(), kSeedQueryPeriod, {})) {
+            member_list = reply.message.member_list();
+            if (member_list.is_admitted() && member_list.cluster_id() != 0) return {};
           }
           SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
+        }
+        if (!member_list.members().empty()) {
+          return MakeError(ErrorCode::kUnavailable,
+                           "the node at {} does not admit this one. Only a majority of the storage "
+                           "machines can: start them, check that `seqsplit join-command` prints "
+                           "this secret, and repeat the command",
+                           fmt::join(settings.seed_addresses, ", "));
         }
         return MakeError(
             ErrorCode::kUnavailable,
@@ -210,12 +216,18 @@ Result<wire::MemberList> QuerySeed(const NodeSettings& settings) {
   return member_list;
 }
 
-void ServeMemberList(PeerNetwork& network, const StateFile& state_file) {
+void ServeMemberList(PeerNetwork& network, const StateFile& state_file,
+                     std::function<bool(const NodeId&)> is_admitted) {
   network.SubscribeToMessages(
-      [&](const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
+      [&, is_admitted = std::move(is_admitted)](
+          const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
         if (!message.has_member_list_request()) return;
         wire::PeerMessage reply;
-        *reply.mutable_member_list()->mutable_members() = state_file.GetState().members();
+        const wire::NodeState state = state_file.GetState();
+        wire::MemberList& list = *reply.mutable_member_list();
+        *list.mutable_members() = state.members();
+        list.set_cluster_id(state.member_keys().cluster_id());
+        list.set_is_admitted(is_admitted(sender));
         network.Send(sender, Channel::kControl, reply);
       });
 }

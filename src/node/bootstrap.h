@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -27,10 +28,11 @@ Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& st
 Status CommitModelTrial(const NodeSettings& settings, StateFile& state_file);
 
 // Returns the members that a seed knows. Fails with kUnauthenticated unless a seed and this node
-// accept each other, and with kUnavailable if no seed answers within a few seconds.
+// accept each other, and with kUnavailable if no member admits this node within a few seconds.
 Result<wire::MemberList> QuerySeed(const NodeSettings& settings);
 
 // Answers other nodes' QuerySeed. `state_file` must outlive the network.
-void ServeMemberList(PeerNetwork& network, const StateFile& state_file);
+void ServeMemberList(PeerNetwork& network, const StateFile& state_file,
+                     std::function<bool(const NodeId&)> is_admitted);
 
 }  // namespace seqsplit

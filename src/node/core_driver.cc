@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "node/administration.h"
+#include "node/store_origin.h"
 
 namespace seqsplit {
 namespace {
@@ -39,18 +40,16 @@ Channel GetChannel(Lane lane) {
   return kChannels[std::to_underlying(lane)];
 }
 
-void NoteAuthenticatedNode(wire::NodeState& state, const NodeId& node) {
-  if (!state.removals().empty() && std::ranges::count(state.authenticated_nodes(), node) == 0) {
-    state.add_authenticated_nodes(node);
-  }
-}
-
 }  // namespace
 
 CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
                        std::unique_ptr<RecordStore> store, int64_t engine_reserve_bytes)
     : dependencies_(std::move(dependencies)),
-      core_(std::move(core_settings), store->LoadSnapshot(), ReadBootClock()),
+      core_(std::move(core_settings),
+            dependencies_.settings.stores_records
+                ? LoadSnapshotAndCheckOrigin(*store, dependencies_.settings.data_directory)
+                : store->LoadSnapshot(),
+            ReadBootClock()),
       calls_([this](CoreInput input) { PostInput(std::move(input)); }),
       store_(std::move(store),
              [this](std::vector<StoreEvent> events) {
@@ -73,7 +72,6 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
 
 void CoreDriver::ApplyInput(CoreInput input) {
   Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock(), ReadUnixMilliseconds());
-  // A removed node is cut off before any message can take the new secret to it.
   if (core_.GetMembership().GetMemberListHash() != member_list_hash_) SynchronizeMembers();
   for (ExecutorCommand& command : outbox.executor_commands) executor_.Submit(std::move(command));
   store_.SubmitCommands(std::move(outbox.store_commands));
@@ -109,6 +107,7 @@ void CoreDriver::OpenToPeers() {
   const bool has_lost_inputs = held_inputs_.size() == kMaxHeldInputCount;
   for (CoreInput& input : std::exchange(held_inputs_, {})) ApplyInput(std::move(input));
   if (!has_lost_inputs) return;
+  ReportPeerIdentities();
   for (const NodeId& peer : dependencies_.network.GetTransport().ListConnectedPeers()) {
     ApplyInput(ConnectionReset{peer});
     ApplyInput(MembershipInput(PeerConnected{peer}));
@@ -125,32 +124,26 @@ void CoreDriver::ApplyPeerInput(CoreInput input) {
 
 void CoreDriver::SynchronizeMembers() {
   const Membership& membership = core_.GetMembership();
-  const auto removals = core_.ListRegistryEntries(std::string(kRemovalKeyPrefix));
-  if (membership.GetMemberListHash() == member_list_hash_ && removals.size() == removal_count_) {
-    return;
-  }
-  member_list_hash_ = membership.GetMemberListHash();
-  removal_count_ = removals.size();
-  const std::vector<wire::Member> members = membership.ListMembers();
+  const uint64_t hash = membership.GetMemberListHash();
+  const bool has_new_members = std::exchange(member_list_hash_, hash) != hash;
+  dependencies_.state_file.UpdateState(
+      [&](wire::NodeState& state) { CopyMemberState(core_, state); });
   Transport& transport = dependencies_.network.GetTransport();
-  dependencies_.state_file.UpdateState([&](wire::NodeState& state) {
-    state.mutable_members()->Assign(members.begin(), members.end());
-    for (const auto& [key, value] : removals) {
-      const NodeId node = key.substr(kRemovalKeyPrefix.size());
-      wire::Removal removal;
-      if (state.removals().contains(node) || !removal.ParseFromString(value) ||
-          removal.secret().empty()) {
-        continue;
-      }
-      spdlog::info("node {} was removed, and the cluster secret is replaced", node);
-      (*state.mutable_removals())[node] = removal;
-      state.clear_authenticated_nodes();
-    }
-    transport.SetTrust(BuildPeerTrust(dependencies_.settings.secret, state));
-  });
-  for (const wire::Member& member : members) {
+  const PeerTrust trust =
+      BuildPeerTrust(dependencies_.settings.secret, dependencies_.state_file.GetState());
+  if (std::exchange(trust_, trust) != trust) {
+    transport.SetTrust(trust);
+    boost::asio::post(dependencies_.event_loop, [this] { ReportPeerIdentities(); });
+  }
+  if (!has_new_members) return;
+  for (const wire::Member& member : membership.ListMembers()) {
     transport.AddPeer(member.node_id(), member.peer_address());
   }
+}
+
+void CoreDriver::ReportPeerIdentities() {
+  ApplyPeerInput(BuildPeerIdentities(dependencies_.network.GetTransport().ListPeerProofs(),
+                                     dependencies_.state_file.GetState()));
 }
 
 void CoreDriver::PostInput(CoreInput input) {
@@ -160,9 +153,13 @@ void CoreDriver::PostInput(CoreInput input) {
 
 void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
   switch (event) {
-    case PeerEvent::kConnected:
+    case PeerEvent::kAuthenticated:
+      return ReportPeerIdentities();
+    case PeerEvent::kRemovalReported:
       dependencies_.state_file.UpdateState(
-          [&](wire::NodeState& state) { NoteAuthenticatedNode(state, peer); });
+          [](wire::NodeState& state) { state.set_is_removed(true); });
+      return ReportPeerIdentities();
+    case PeerEvent::kConnected:
       return ApplyPeerInput(MembershipInput(PeerConnected{peer}));
     case PeerEvent::kReset:
       return ApplyPeerInput(ConnectionReset{peer});

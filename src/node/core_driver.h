@@ -42,7 +42,7 @@ class CoreDriver {
   // Lets the core hear its peers. Until then their messages are held, so this node joins nothing.
   void OpenToPeers();
 
-  // Adopts the registry's removals and the core's member list.
+  // Adopts the registry's removals and secrets, and the core's members and their keys.
   void SynchronizeMembers();
 
   const NodeCore& GetCore() const { return core_; }
@@ -53,12 +53,13 @@ class CoreDriver {
  private:
   void ApplyPeerInput(CoreInput input);
   void HandlePeerEvent(const NodeId& peer, PeerEvent event);
+  void ReportPeerIdentities();
   void SendMessage(OutgoingMessage message);
 
   const Dependencies dependencies_;
   NodeCore core_;
   uint64_t member_list_hash_ = 0;
-  size_t removal_count_ = 0;
+  PeerTrust trust_;  // The transport's.
   Instant last_commit_capable_time_;
   bool is_open_to_peers_ = false;
   std::vector<CoreInput> held_inputs_;

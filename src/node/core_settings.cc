@@ -11,6 +11,7 @@
 #include "engine/interleaved_decode.h"
 #include "engine/memory_pools.h"
 #include "net/certificate.h"
+#include "node/administration.h"
 #include "node/warm_up.h"
 
 namespace seqsplit {
@@ -78,6 +79,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   membership.has_converted_weights = assets.model->weights.cache_path.empty();
   membership.url = settings.url;
   SEQSPLIT_ASSIGN_OR_RETURN(membership.key_fingerprint, ComputeKeyFingerprint(assets.private_key));
+  core.admission = BuildAdmissionSettings(membership.key_fingerprint, settings.secret, state);
   membership.known_members = {state.members().begin(), state.members().end()};
   membership.thread_count = settings.thread_count;
   membership.interleaves_decode = CanInterleaveDecode(core.planner.model, settings.thread_count);

@@ -217,11 +217,12 @@ std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings&
   return renew_certificate;
 }
 
-void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory) {
+void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory,
+                       std::function<bool(const NodeId&)> is_admitted) {
   network.SubscribeToMessages(
-      [&network, files = CertificateFiles(data_directory)](
+      [&network, files = CertificateFiles(data_directory), is_admitted = std::move(is_admitted)](
           const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
-        if (!message.has_certificate_request()) return;
+        if (!message.has_certificate_request() || !is_admitted(sender)) return;
         const auto reply = AnswerRequest(files, message.certificate_request());
         if (reply) {
           wire::PeerMessage wrapper;

@@ -45,7 +45,9 @@ Status RequestCertificate(PeerClient& client, const NodeSettings& settings);
 std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings& settings,
                                        const std::function<void()>& on_renewal);
 
-// Answers the peers' requests for certificates, whenever the CA's key is in the data directory.
-void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory);
+// Answers admitted peers' requests for certificates, whenever the CA's key is in the data
+// directory.
+void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory,
+                       std::function<bool(const NodeId&)> is_admitted);
 
 }  // namespace seqsplit

@@ -94,8 +94,9 @@ class RunningNode final : public Node {
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
     embedding_exchange_ = std::make_unique<EmbeddingExchange>(event_loop_, *network_,
                                                               driver_->GetView(), *selection_);
-    ServeCertificates(*network_, settings_.data_directory);
-    ServeMemberList(*network_, *state_file_);
+    const auto is_admitted = std::bind_front(&NodeCore::IsAdmitted, &driver_->GetCore());
+    ServeCertificates(*network_, settings_.data_directory, is_admitted);
+    ServeMemberList(*network_, *state_file_, is_admitted);
     memory_limits_ = std::make_unique<MemoryLimitExchange>(*network_);
     vocabularies_ = std::make_unique<VocabularyExchange>(event_loop_, *network_,
                                                          settings_.GetVocabularyDirectory());

@@ -1,5 +1,7 @@
 #include "node/store_setup.h"
 
+#include <algorithm>
+
 #include "base/crypto.h"
 #include "cluster/catalog/offline_changes.h"
 #include "cluster/catalog/storage_set.h"
@@ -20,7 +22,10 @@ struct LoadedStore {
                               RecordStore::Open(data_directory));
     StoreSnapshot snapshot = store->LoadSnapshot();
     if (snapshot.failure) return std::unexpected(*snapshot.failure);
-    return LoadedStore{std::move(store), std::move(snapshot.state)};
+    const bool has_legacy_catalog =
+        std::ranges::count(snapshot.catalog, wire::CatalogEntry::LEGACY_STORAGE_NODE,
+                           &wire::CatalogEntry::kind) > 0;
+    return LoadedStore{std::move(store), std::move(snapshot.state), has_legacy_catalog};
   }
 
   Status SaveState() const {
@@ -30,6 +35,7 @@ struct LoadedStore {
 
   std::unique_ptr<RecordStore> store;
   wire::StoreState state;
+  bool has_legacy_catalog = false;  // Written with schema 1 or 2.
 };
 
 }  // namespace
@@ -46,6 +52,11 @@ Status CreateCluster(const fs::path& data_directory, const NodeId& node,
   return store.SaveState();
 }
 
+uint64_t ReadClusterId(const fs::path& data_directory) {
+  const Result<LoadedStore> store = LoadedStore::Open(data_directory, /*must_exist=*/true);
+  return store ? store->state.voter().configuration().identity().cluster_id() : 0;
+}
+
 Status MarkStoreAsBackup(const fs::path& data_directory) {
   SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
                             LoadedStore::Open(data_directory, /*must_exist=*/true));
@@ -58,8 +69,13 @@ Result<std::set<NodeId>> RecoverCluster(const fs::path& data_directory,
   SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
                             LoadedStore::Open(data_directory, /*must_exist=*/true));
   SEQSPLIT_ASSIGN_OR_RETURN(const wire::NodeState node_state, ReadNodeState(data_directory));
+  if (node_state.is_removed()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "node {} was removed from its cluster; run this command on a member",
+                     node_state.node_id());
+  }
   wire::Configuration& configuration = *store.state.mutable_voter()->mutable_configuration();
-  if (configuration.identity().cluster_id() == 0 && !store.state.voter().needs_catch_up()) {
+  if (configuration.identity().cluster_id() == 0 && store.has_legacy_catalog) {
     // The upgrade lacks the nodes to choose a configuration.
     for (const wire::Member& member : node_state.members()) {
       if (member.stores_records())

@@ -16,6 +16,9 @@ namespace seqsplit {
 Status CreateCluster(const std::filesystem::path& data_directory, const NodeId& node,
                      const std::string& machine_id);
 
+// Returns 0 if there is no readable store, or if it belongs to no cluster yet.
+uint64_t ReadClusterId(const std::filesystem::path& data_directory);
+
 // See AnnounceBackup. Fails with kNotFound if there is no store.
 Status MarkStoreAsBackup(const std::filesystem::path& data_directory);
 

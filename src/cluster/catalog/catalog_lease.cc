@@ -20,7 +20,7 @@ constexpr Duration kWarningInterval = std::chrono::minutes(1);
 void CatalogLease::UpdateState() {
   const wire::StoreStatus& status = context_.store.GetStatus();
   if (!status.is_verified() && HasPassedVerification()) context_.store.MarkVerified();
-  if (status.needs_catch_up() && HasCaughtUp()) context_.store.MarkCaughtUp();
+  if (status.needs_catch_up()) UpdateCatchUp();
   end_time_ = ComputeEndTime();
   LogMissingLease();
 }
@@ -58,13 +58,23 @@ bool CatalogLease::HasPassedVerification() {
   });
 }
 
-bool CatalogLease::HasCaughtUp() const {
+bool CatalogLease::HasMergedReachablePeers() const {
+  return std::ranges::all_of(context_.view.nodes, [&](const auto& entry) {
+    const auto& [node, member] = entry;
+    return node == context_.view.self || !member.is_reachable ||
+           (sync_.FindExchange(node) != nullptr &&
+            context_.directory.GetStatus(node).slot() <= context_.storage_set.GetSlot());
+  });
+}
+
+void CatalogLease::UpdateCatchUp() {
   const StorageSet& storage_set = context_.storage_set;
   const NodeId& self = context_.view.self;
-  if (!storage_set.GetMembers().contains(self)) return false;
+  if (!storage_set.GetMembers().contains(self)) return;
   const uint64_t disk_id = context_.store.GetStatus().state().disk_id();
   const wire::StorageNode* entry = FindStorageNode(storage_set.GetConfiguration().nodes(), self);
-  if (entry != nullptr && entry->joining_disk_id() == disk_id) return true;  // It has never voted.
+  if (entry != nullptr && entry->joining_disk_id() == disk_id)
+    return context_.store.MarkCaughtUp();  // It has never voted.
 
   // A round that counted the lost store can still reach its other voters during the quarantine.
   const auto is_usable = [&](const CatalogExchange& exchange) {
@@ -74,13 +84,23 @@ bool CatalogLease::HasCaughtUp() const {
   const std::set<NodeId> voting_peers = SelectPeers([&](const CatalogExchange& exchange) {
     return is_usable(exchange) && IsVoting(exchange.status);
   });
-  return storage_set.HasQuorum(voting_peers) ||
-         SelectPeers(is_usable).size() + 1 == storage_set.GetMembers().size();
+  const std::set<NodeId> usable_peers = SelectPeers(is_usable);
+  const bool has_all_peers = std::ranges::all_of(storage_set.GetMembers(), [&](const NodeId& node) {
+    return node == self || usable_peers.contains(node) || context_.catalog.IsRemoved(node);
+  });
+  const bool has_quorum = storage_set.HasQuorum(voting_peers);
+  // The quarantine is also the time in which members of a later configuration can connect.
+  if ((!has_quorum && !has_all_peers) || context_.core.now < sync_.GetQuarantineEndTime() ||
+      !HasMergedReachablePeers()) {
+    return;
+  }
+  context_.store.EditVoterState().set_has_unconfirmed_configuration(!has_quorum);
+  context_.store.MarkCaughtUp();
 }
 
 Instant CatalogLease::ComputeEndTime() const {
   const StorageSet& storage_set = context_.storage_set;
-  if (storage_set.GetSlot() == 0) return Instant::min();
+  if (storage_set.GetSlot() == 0 || is_removed_) return Instant::min();
   std::multimap<Instant, NodeId, std::greater<>> grants;
   if (IsVoting(context_.store.GetStatus())) grants.emplace(Instant::max(), context_.view.self);
   for (const NodeId& node : storage_set.GetMembers()) {
@@ -106,11 +126,15 @@ std::vector<NodeId> CatalogLease::ListMissingNodes() const {
 
 Error CatalogLease::MakeQuorumError() const {
   const StorageSet& storage_set = context_.storage_set;
+  if (is_removed_) {
+    return {ErrorCode::kUnavailable,
+            "This node was removed from its cluster. Stop it and erase its data directory."};
+  }
   if (storage_set.GetMembers().empty()) {
-    return {
-        ErrorCode::kUnavailable,
-        "This node has not reached a member of its cluster. Start the other machines, or set this "
-        "one up with `seqsplit join`. Only `seqsplit init` and `seqsplit up` create a cluster."};
+    return {ErrorCode::kUnavailable,
+            "This node has not reached a member of its cluster that admits it. Start a majority of "
+            "the other machines, or set this one up with `seqsplit join`. Only `seqsplit init` and "
+            "`seqsplit up` create a cluster."};
   }
   std::string message = storage_set.AwaitsUpgrade()
                             ? "The upgrade has to merge the catalogs of all but one storage node."

@@ -13,7 +13,7 @@ namespace seqsplit {
 // The node holds a lease while the voting nodes whose catalogs it has recently merged, itself
 // included, are a quorum. A store votes once the peers have checked it for a rollback. One that is
 // new or rolled back must also catch up, with voting peers that are a quorum by themselves, or with
-// all peers.
+// all peers. Reachable nodes outside its configuration count too, because that can be outdated.
 class CatalogLease {
  public:
   CatalogLease(ReplicationContext& context, const CatalogSync& sync)
@@ -21,6 +21,9 @@ class CatalogLease {
 
   // Runs at each tick, and after each change of the exchanges or the configuration.
   void UpdateState();
+
+  // Ends the lease for good: a member has rejected this node as removed.
+  void MarkRemoved() { is_removed_ = true; }
 
   bool IsHeld() const { return context_.core.now < end_time_; }
 
@@ -33,7 +36,8 @@ class CatalogLease {
   // Returns the peers among the storage nodes whose latest exchange satisfies `predicate`.
   std::set<NodeId> SelectPeers(const std::function<bool(const CatalogExchange&)>& predicate) const;
   bool HasPassedVerification();
-  bool HasCaughtUp() const;
+  void UpdateCatchUp();
+  bool HasMergedReachablePeers() const;
   Instant ComputeEndTime() const;
   void LogMissingLease();
 
@@ -42,6 +46,7 @@ class CatalogLease {
   Instant end_time_ = Instant::min();
   std::optional<Instant> grace_end_time_;
   std::optional<Instant> warning_time_;
+  bool is_removed_ = false;
 };
 
 }  // namespace seqsplit

@@ -115,6 +115,50 @@ TEST(CatalogLeaseTest, AnnouncedBackupDoesNotVoteUntilItHasCaughtUp) {
   ExpectNodeZeroWaitsForNodeOne(cluster);
 }
 
+// Returns a backup of node 0, and then adds nodes until there are `node_count`.
+std::unique_ptr<RecordStore> SaveBackupAndAddNodes(TestCluster& cluster, int first_index,
+                                                   int node_count) {
+  std::unique_ptr<RecordStore> backup = cluster.GetNode(0).store->CopyToMemory().value();
+  for (int index = first_index; index < node_count; ++index) cluster.AddNode(0);
+  cluster.RunFor(5s);
+  return backup;
+}
+
+TEST(CatalogLeaseTest, BackupFromBeforeTheJoinsDoesNotVoteOnItsOldMembership) {
+  TestCluster cluster(1);
+  std::unique_ptr<RecordStore> backup = SaveBackupAndAddNodes(cluster, 1, 3);
+  RevokeAfterBackup(cluster);
+  cluster.GetNode(0).store = std::move(backup);
+  cluster.EditStoreState(0, AnnounceBackup);
+  cluster.Start(0);
+  cluster.RunFor(3s);
+  EXPECT_FALSE(cluster.GetReplication(0).HasLease()) << "later members get time to connect";
+  cluster.RunFor(3s);
+  EXPECT_TRUE(cluster.GetReplication(0).HasLease()) << "every other machine can be lost";
+  ExpectNodeZeroWaitsForNodeOne(cluster);
+}
+
+TEST(CatalogLeaseTest, BackupsOfAWholeEarlierMembershipCatchUpAgainWithALaterOne) {
+  TestCluster cluster(3);
+  std::vector<std::unique_ptr<RecordStore>> backups(3);
+  for (const int index : {1, 2}) backups[index] = *cluster.GetNode(index).store->CopyToMemory();
+  backups[0] = SaveBackupAndAddNodes(cluster, 3, 5);
+  cluster.RestartOnly({});
+  for (const int index : {0, 1, 2}) {
+    cluster.GetNode(index).store = std::move(backups[index]);
+    cluster.EditStoreState(index, AnnounceBackup);
+  }
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(6s);
+  ASSERT_TRUE(cluster.GetReplication(0).HasLease());
+  cluster.Start(3);
+  cluster.RunFor(10s);
+  EXPECT_FALSE(cluster.GetReplication(3).HasLease()) << "only node 4 may have the latest change";
+  cluster.Start(4);
+  cluster.RunFor(3s);
+  EXPECT_TRUE(cluster.GetReplication(3).HasLease());
+}
+
 TEST(CatalogLeaseTest, RestartedPeerRecognisesABackupThatHasSincePassedTheLostVersion) {
   TestCluster cluster(3);
   std::unique_ptr<RecordStore> backup = cluster.GetNode(0).store->CopyToMemory().value();

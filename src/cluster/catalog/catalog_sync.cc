@@ -233,11 +233,29 @@ wire::StoreStatus CatalogSync::BuildStatus() const {
   return status;
 }
 
+// A store that has every write of its node lacks only the copies of retired nodes. A restored peer
+// shows that every other node has replaced those, so two show that all have.
+bool CatalogSync::CanSkipRestoration() const {
+  const std::set<NodeId>& members = context_.storage_set.GetMembers();
+  const wire::StorageNode* entry =
+      FindStorageNode(context_.storage_set.GetConfiguration().nodes(), context_.view.self);
+  const auto is_reachable = [&](const NodeId& node) { return context_.view.IsReachable(node); };
+  const auto is_restored = [&](const NodeId& node) { return context_.directory.IsRestored(node); };
+  return entry != nullptr &&
+         entry->joining_disk_id() == context_.store.GetStatus().state().disk_id() &&
+         !std::ranges::all_of(members, is_reachable) &&
+         std::ranges::count_if(members, is_restored) >= 2;
+}
+
 void CatalogSync::UpdateRestoredState() {
   if (context_.store.GetStatus().state().is_restored()) return;
   const NodeId& self = context_.view.self;
   if (!context_.storage_set.IsAdmitted(self) && context_.view.nodes.at(self).stores_records) return;
   const std::set<NodeId>& members = context_.storage_set.GetMembers();
+  if (CanSkipRestoration()) {
+    restoration_id_ = 0;
+    return context_.store.MarkRestored();
+  }
   bool has_storage_peer = false;
   bool have_all_answered = std::ranges::all_of(
       members, [&](const NodeId& node) { return context_.view.nodes.contains(node); });

@@ -79,6 +79,8 @@ class CatalogSync {
   void CompleteExchange(Peer& peer, const wire::SyncReply& first_reply);
   void MergeStatus(const NodeId& node, const wire::StoreStatus& status);
   wire::StoreStatus BuildStatus() const;
+  // True if the two rounds cannot end now, and this store does not need them.
+  bool CanSkipRestoration() const;
   void UpdateRestoredState();
 
   ReplicationContext& context_;

@@ -7,6 +7,16 @@ namespace {
 
 constexpr size_t kMaxReportedNodeCount = 1024;
 
+// `epoch` is that of the node's store.
+bool IsSurvivor(const NodeId& node, uint32_t epoch, const wire::ClusterIdentity& identity) {
+  if (std::ranges::count(identity.surviving_nodes(), node) > 0) return true;
+  if (identity.lost_nodes().empty() || epoch < identity.first_listed_epoch()) return false;
+  // The node that ran `seqsplit recover` lists no survivor that joined while it was off.
+  return std::ranges::none_of(identity.lost_nodes(), [&](const wire::LostNode& lost) {
+    return lost.node_id() == node && (lost.epoch() > epoch || lost.epoch() == identity.epoch());
+  });
+}
+
 }  // namespace
 
 bool IdentityCheck::AdmitSender(const NodeId& sender, const wire::ClusterIdentity& identity) {
@@ -16,7 +26,13 @@ bool IdentityCheck::AdmitSender(const NodeId& sender, const wire::ClusterIdentit
   if (identity.cluster_id() == 0) return true;
   if (own.cluster_id() == 0) {
     // An upgrade that this node missed did not merge its registry, which can be of any age.
-    if (!voter.acceptor().has_decision()) context_.catalog.DropRegistryValues();
+    // A recovery that gave the cluster its ID takes the upgrade's place, and merges every survivor.
+    const bool is_recovered_upgrade = identity.was_created_by_recovery();
+    if (is_recovered_upgrade && identity.surviving_nodes().empty()) return false;
+    if (!voter.acceptor().has_decision() &&
+        !(is_recovered_upgrade && IsSurvivor(context_.view.self, /*epoch=*/0, identity))) {
+      context_.catalog.DropRegistryValues();
+    }
     context_.storage_set.AdoptIdentity(identity);
     return true;
   }
@@ -38,7 +54,7 @@ bool IdentityCheck::AdmitSender(const NodeId& sender, const wire::ClusterIdentit
 bool IdentityCheck::AdmitLaterEpoch(const wire::ClusterIdentity& identity) {
   if (identity.surviving_nodes().empty()) return false;  // The next heartbeat lists them.
   const NodeId& self = context_.view.self;
-  if (std::ranges::count(identity.surviving_nodes(), self) > 0 ||
+  if (IsSurvivor(self, context_.storage_set.GetConfiguration().identity().epoch(), identity) ||
       !context_.view.nodes.at(self).stores_records) {
     context_.storage_set.AdoptIdentity(identity);
     return true;
@@ -56,6 +72,7 @@ void IdentityCheck::StampOutgoingMessages() {
     *envelope.mutable_identity() = context_.storage_set.GetConfiguration().identity();
     if (!envelope.has_membership() && !envelope.replication().has_sync_request()) {
       envelope.mutable_identity()->clear_surviving_nodes();
+      envelope.mutable_identity()->clear_lost_nodes();
     }
   }
 }

@@ -8,8 +8,8 @@
 namespace seqsplit {
 
 // Keeps this node from exchanging messages with another cluster or epoch. A node without a cluster
-// takes that of the first member that it hears. A node that meets a later epoch enters it if the
-// recovery named it as a survivor, and otherwise stops for good.
+// takes that of the first member that it hears. A node that meets a later epoch stops for good if a
+// recovery named it as lost, and otherwise enters it.
 class IdentityCheck {
  public:
   explicit IdentityCheck(ReplicationContext& context) : context_(context) {}

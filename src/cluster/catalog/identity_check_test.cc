@@ -55,5 +55,28 @@ TEST(IdentityCheckTest, SurvivorsEnterTheNextEpochAndLostNodesStopForGood) {
   }
 }
 
+TEST(IdentityCheckTest, SurvivorThatTheRecoveryDidNotKnowContributesBeforeAnyLease) {
+  TestCluster cluster(3);
+  cluster.Call(0, WriteRegistryCall{"key/a", "1"});
+  cluster.Crash(2);
+  cluster.AddNode(0);
+  cluster.RunFor(5s);
+  cluster.Call(0, WriteRegistryCall{"key/a", std::nullopt});
+  const std::string id = cluster.CreateClosedRecord(3, 2);
+  cluster.EditStoreState(
+      2, [](wire::StoreState& state) { EXPECT_TRUE(StartNextEpoch(state, "2", {"0", "1"}, 9)); });
+  cluster.RestartOnly({2});
+  cluster.RunFor(2s);
+  EXPECT_FALSE(cluster.GetReplication(2).HasLease());
+  cluster.Start(3);
+  cluster.RunFor(10s);
+  EXPECT_FALSE(cluster.GetReplication(3).GetStopReason());
+  EXPECT_THAT(ReadRegistry(cluster, 2, "key/"), IsEmpty());
+  EXPECT_THAT(cluster.ListHolders(id, 2), testing::Contains(2));
+  cluster.Start(0);
+  cluster.RunFor(1s);
+  EXPECT_TRUE(cluster.GetReplication(0).GetStopReason());
+}
+
 }  // namespace
 }  // namespace seqsplit

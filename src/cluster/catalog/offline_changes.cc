@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <ranges>
 
@@ -10,8 +11,22 @@
 namespace seqsplit {
 namespace {
 
-// Slots of different epochs never coincide.
-constexpr int kEpochSlotShift = 32;
+// Also drops the keys of `lost_nodes`. Requires that the identity has its new epoch.
+void RecordLostNodes(wire::Configuration& configuration, const std::set<NodeId>& lost_nodes) {
+  wire::ClusterIdentity& identity = *configuration.mutable_identity();
+  if (identity.lost_nodes().empty()) identity.set_first_listed_epoch(identity.epoch() - 1);
+  for (const NodeId& node : lost_nodes) {
+    wire::LostNode& lost = *identity.add_lost_nodes();
+    lost.set_node_id(node);
+    lost.set_epoch(identity.epoch());
+  }
+  auto& keys = *configuration.mutable_member_keys();
+  keys.erase(std::remove_if(keys.begin(), keys.end(),
+                            [&](const wire::MemberKey& member) {
+                              return lost_nodes.contains(member.node_id());
+                            }),
+             keys.end());
+}
 
 }  // namespace
 
@@ -51,10 +66,14 @@ Status StartNextEpoch(wire::StoreState& state, const NodeId& self,
   }
 
   wire::ClusterIdentity& identity = *configuration.mutable_identity();
-  if (identity.cluster_id() == 0) identity.set_cluster_id(random_id);
+  if (identity.cluster_id() == 0) {
+    identity.set_cluster_id(random_id);
+    identity.set_was_created_by_recovery(true);
+  }
   identity.set_epoch(identity.epoch() + 1);
   identity.set_epoch_id(random_id);
   identity.clear_surviving_nodes();
+  RecordLostNodes(configuration, lost_nodes);
   configuration.set_slot(uint64_t{identity.epoch()} << kEpochSlotShift);
   configuration.set_retired_digest(random_id);
   configuration.clear_previous_nodes();

@@ -17,8 +17,9 @@ void Reconfiguration::HandleTick() {
   const bool can_propose = IsVoting(context_.store.GetStatus()) &&
                            storage_set.GetMembers().contains(context_.view.self) &&
                            (services_.lease.IsHeld() || storage_set.AwaitsUpgrade());
-  const bool is_due = can_propose && (storage_set.AwaitsUpgrade() || storage_set.IsJoint() ||
-                                      FindMembershipChange());
+  const bool is_due =
+      can_propose && (storage_set.AwaitsUpgrade() || storage_set.IsJoint() ||
+                      FindMembershipChange() || !admission_.ListUnrecordedKeys().empty());
   // An accepted decision that is never completed would take effect with some much later change.
   const bool has_work =
       is_due || (can_propose && context_.store.GetVoterState().acceptor().has_decision());
@@ -61,7 +62,8 @@ std::optional<StorageNodes> Reconfiguration::FindMembershipChange() const {
   for (const auto& [node, member] : context_.view.nodes) {
     const wire::StoreStatus& status = context_.directory.GetStatus(node);
     if (!member.is_reachable || !member.stores_records || !status.accepts_writes() ||
-        status.state().version() == 0)
+        status.state().version() == 0 || status.slot() > configuration.slot() ||
+        !admission_.IsAdmitted(node))
       continue;
     const wire::StorageNode* listed = FindStorageNode(configuration.nodes(), node);
     if (listed != nullptr ? listed->machine_id() == member.machine_id
@@ -102,7 +104,22 @@ Result<wire::Decision> Reconfiguration::BuildDecision() {
   } else {
     next = BuildNextConfiguration(current);
   }
+  RecordKeys(next);
   return decision;
+}
+
+void Reconfiguration::RecordKeys(wire::Configuration& configuration) const {
+  KeyFingerprints keys = admission_.ListUnrecordedKeys();
+  for (const wire::MemberKey& member : configuration.member_keys()) {
+    if (!context_.catalog.IsRemoved(member.node_id()))
+      keys.try_emplace(member.node_id(), member.key_fingerprint());
+  }
+  configuration.clear_member_keys();
+  for (const auto& [node, key_fingerprint] : keys) {
+    wire::MemberKey& member = *configuration.add_member_keys();
+    member.set_node_id(node);
+    member.set_key_fingerprint(key_fingerprint);
+  }
 }
 
 }  // namespace seqsplit

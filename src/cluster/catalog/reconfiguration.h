@@ -4,18 +4,19 @@
 #include <set>
 
 #include "cluster/catalog/paxos_proposer.h"
+#include "cluster/catalog/peer_admission.h"
 
 namespace seqsplit {
 
 // Proposes the ordered changes that no client asks for. It chooses the first configuration of an
-// upgrade, adds the storage nodes that join, retires those that now only lend compute, and
-// completes what a failed proposer left unfinished.
+// upgrade, records members' keys, adds the storage nodes that join, retires those that now only
+// lend compute, and completes what a failed proposer left unfinished.
 //
 // The first reachable voter acts at once. Each other one waits a little longer than the one before.
 class Reconfiguration {
  public:
-  explicit Reconfiguration(const CatalogServices& services)
-      : services_(services), context_(services.context) {}
+  Reconfiguration(const CatalogServices& services, const PeerAdmission& admission)
+      : services_(services), context_(services.context), admission_(admission) {}
 
   void HandleTick();
   void Poll();
@@ -27,9 +28,11 @@ class Reconfiguration {
   // Returns the number of reachable voting nodes that precede this one.
   int ComputeRank() const;
   Result<wire::Decision> BuildDecision();
+  void RecordKeys(wire::Configuration& configuration) const;
 
   CatalogServices services_;
   ReplicationContext& context_;
+  const PeerAdmission& admission_;
   std::optional<PaxosProposer> proposer_;
   uint64_t slot_ = 0;
   Instant wait_start_time_;  // The latest time with no work, a new slot or a failed proposal.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/catalog/storage_set.h"
 #include "cluster/replication/test_cluster.h"
 #include "cluster/timing.h"
 
@@ -61,6 +62,17 @@ TEST(ReconfigurationTest, RemovedHolderThatANodeHasNeverSeenCountsUntilItsCopies
   cluster.RunFor(5s);
   EXPECT_EQ(ReadErrorCode(cluster, 0, id), std::nullopt);
   EXPECT_EQ(ReadErrorCode(cluster, 0, "resp_x"), ErrorCode::kNotFound);
+}
+
+TEST(ReconfigurationTest, LookupCountsANodeThatJoinedWhileAnotherIsOff) {
+  TestCluster cluster(4);
+  cluster.Crash(3);
+  cluster.AddNode(0);
+  cluster.RunFor(5s);
+  EXPECT_EQ(ReadErrorCode(cluster, 0, "resp_x"), ErrorCode::kNotFound);
+  cluster.RestartWithEmptyDisk(4);
+  cluster.RunFor(10s);
+  EXPECT_EQ(ReadErrorCode(cluster, 0, "resp_x"), ErrorCode::kUnavailable);
 }
 
 TEST(ReconfigurationTest, SuccessorOfOneOfTwoNodesStoresRecordsAfterTheRemoval) {
@@ -137,6 +149,20 @@ void WriteStoresOfSchemaTwo(TestCluster& cluster, int node_count) {
     cluster.ExecuteOperation(index, save);
     cluster.GetNode(index).initial_registry_entries = {{"floor", std::to_string(index)}};
   }
+}
+
+TEST(UpgradeTest, RecoveryMergesTheRegistriesOfAllSurvivors) {
+  TestCluster cluster(5);
+  WriteStoresOfSchemaTwo(cluster, 5);
+  cluster.EditStoreState(0, [](wire::StoreState& state) {
+    for (const char* node : {"0", "1", "3", "4"})  // Node 0 has missed the join of node 2.
+      AddStorageNode(*state.mutable_voter()->mutable_configuration(), node, node);
+    EXPECT_TRUE(StartNextEpoch(state, "0", {"3", "4"}, 9));
+  });
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(10s);
+  EXPECT_THAT(ReadRegistry(cluster, 0, "own/"),
+              ElementsAre(Pair("own/0", ""), Pair("own/1", ""), Pair("own/2", "")));
 }
 
 TEST(UpgradeTest, AllButOneNodeMergeAndALateNodeContributesOnlyRevocations) {

@@ -6,6 +6,11 @@
 
 namespace seqsplit {
 
+bool StartsEpoch(const wire::Configuration& configuration) {
+  const uint64_t epoch = configuration.identity().epoch();
+  return epoch != 0 && configuration.slot() == epoch << kEpochSlotShift;
+}
+
 void AddStorageNode(wire::Configuration& configuration, const NodeId& node,
                     const std::string& machine_id) {
   wire::StorageNode& added = *configuration.add_nodes();
@@ -46,8 +51,26 @@ void StorageSet::AdoptConfiguration(const wire::Configuration& configuration) {
       configuration.identity().epoch_id() != configuration_.identity().epoch_id()) {
     return;
   }
+  if (MayHaveLostVote()) {
+    const uint64_t disk_id = store_.GetStatus().state().disk_id();
+    store_.MarkRolledBack(
+        XXH3_64bits_withSeed(&disk_id, sizeof(disk_id), store_.GetStatus().process_id()) | 1);
+  }
+  store_.EditVoterState().clear_has_unconfirmed_configuration();
   store_.SetConfiguration(configuration);
   UpdateMembers();
+}
+
+// Requires that the slot after this configuration is decided.
+bool StorageSet::MayHaveLostVote() const {
+  const wire::VoterState& voter = store_.GetVoterState();
+  if (GetSlot() == 0 || !store_.GetStatus().is_loaded() || voter.needs_catch_up() ||
+      voter.acceptor().has_decision()) {
+    return false;
+  }
+  std::set<NodeId> peers = members_;
+  peers.erase(view_.self);
+  return voter.has_unconfirmed_configuration() || !HasQuorum(peers);
 }
 
 void StorageSet::AdoptIdentity(const wire::ClusterIdentity& identity) {

@@ -10,6 +10,12 @@ namespace seqsplit {
 
 using StorageNodes = google::protobuf::RepeatedPtrField<wire::StorageNode>;
 
+// An epoch's slots start at its number shifted by this, so those of different epochs differ.
+inline constexpr int kEpochSlotShift = 32;
+
+// True if `seqsplit recover` wrote `configuration`.
+bool StartsEpoch(const wire::Configuration& configuration);
+
 void AddStorageNode(wire::Configuration& configuration, const NodeId& node,
                     const std::string& machine_id);
 
@@ -33,7 +39,8 @@ class StorageSet {
              const ClusterView& view);
 
   // Has no effect unless `configuration` is a later one of this node's cluster and epoch. The
-  // catalog must have every entry that the configuration's sender had.
+  // catalog must have every entry that the configuration's sender had. A store that turns out to
+  // have lost its vote on the next slot has to catch up.
   void AdoptConfiguration(const wire::Configuration& configuration);
   // Drops the configuration, so that the next one comes from this cluster and epoch.
   void AdoptIdentity(const wire::ClusterIdentity& identity);
@@ -61,6 +68,7 @@ class StorageSet {
 
  private:
   void AddLegacyNodes();
+  bool MayHaveLostVote() const;
 
   LocalStore& store_;
   const Catalog& catalog_;

@@ -128,17 +128,19 @@ bool LocalStore::HasReached(const wire::DiskPosition& position) const {
 
 void LocalStore::DetectRollback(const wire::DiskPosition& position, uint64_t new_disk_id) {
   if (!status_.is_loaded() || HasReached(position)) return;
-  const uint64_t disk_id = status_.state().disk_id();
-  EditVoterState().add_replaced_disk_ids(position.disk_id());
-  if (position.disk_id() != disk_id) {
+  if (position.disk_id() != status_.state().disk_id()) {
+    EditVoterState().add_replaced_disk_ids(position.disk_id());
     if (voter_.needs_catch_up()) return;
-    voter_.add_replaced_disk_ids(disk_id);
   }
+  MarkRolledBack(new_disk_id);
+}
+
+void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
+  voter_.add_replaced_disk_ids(status_.state().disk_id());
   context_.outbox.log_entries.push_back(
       {LogEntry::Level::kWarning,
-       fmt::format("The store is older than version {} that a peer saw. It catches up before it "
-                   "votes, and other nodes restore the records that it lacks",
-                   position.version())});
+       "The store is older than a version that a peer saw. It catches up before it votes, and "
+       "other nodes restore the records that it lacks"});
   status_.mutable_state()->set_disk_id(new_disk_id);
   status_.mutable_state()->set_is_restored(false);
   voter_.set_needs_catch_up(true);

@@ -46,6 +46,8 @@ class LocalStore {
   void RecordPeerPosition(const NodeId& node, const wire::StoreState& state);
 
   void SetLeaving(bool is_leaving);
+  // Makes the store catch up, and get its copies, under `new_disk_id`.
+  void MarkRolledBack(uint64_t new_disk_id);
   void MarkVerified();
   void MarkCaughtUp();
   void MarkRestored();

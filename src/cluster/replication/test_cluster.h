@@ -268,7 +268,7 @@ class TestCluster {
     if (!node.is_running || node.is_paused) return false;
     bool has_progress = !node.inbox.empty();
     for (const auto& [sender, envelope] : std::exchange(node.inbox, {})) {
-      if (!node.replication->AdmitSender(sender, envelope.identity())) continue;
+      if (!node.replication->AdmitSender(sender, envelope)) continue;
       node.replication->HandleMessage(sender, envelope.replication());
     }
     if (!node.is_disk_stalled && !node.unsynced_commands.empty()) {

@@ -51,9 +51,9 @@ def encode_image(image, image_format, **options):
     return output.getvalue()
 
 
-def build_zip(entries):
+def build_zip(entries, compression=zipfile.ZIP_DEFLATED):
     output = io.BytesIO()
-    with zipfile.ZipFile(output, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+    with zipfile.ZipFile(output, "w", compression, compresslevel=1) as archive:
         for name, content in entries.items():
             archive.writestr(name, content)
     return output.getvalue()

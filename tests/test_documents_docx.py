@@ -236,7 +236,7 @@ def test_docx_has_its_header_comment_and_diagram():
     body += '<sectPr><headerReference type="default" id="header"/></sectPr>'
     file_bytes = build_docx(
         body,
-        header=build_paragraph("DRAFT Page 1 of 3"),
+        header=build_paragraph("DRAFT Page ", build_field("PAGE"), " of ", build_field("NUMPAGES")),
         comments=f'<comment id="4" author="Ana">{build_paragraph("Too long")}</comment>',
         diagramData=f"<ptLst><pt><t>{build_paragraph('Holding')}</t></pt></ptLst>",
     )

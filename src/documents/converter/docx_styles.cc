@@ -1,7 +1,5 @@
 #include "documents/converter/docx_styles.h"
 
-#include <algorithm>
-
 namespace seqsplit {
 namespace {
 
@@ -54,10 +52,12 @@ pugi::xml_node DocxStyles::FindRunProperty(pugi::xml_node run, const char* name)
   return {};
 }
 
-bool DocxStyles::HasParagraphShading(pugi::xml_node paragraph) const {
-  return std::ranges::any_of(
-      ListInheritedIds(GetChildValue(paragraph.child("pPr"), "pStyle")),
-      [this](const std::string& id) { return !FindStyle(id).child("pPr").child("shd").empty(); });
+pugi::xml_node DocxStyles::FindParagraphProperty(pugi::xml_node paragraph, const char* name) const {
+  if (const pugi::xml_node property = paragraph.child("pPr").child(name)) return property;
+  for (const std::string& id : ListInheritedIds(GetChildValue(paragraph.child("pPr"), "pStyle"))) {
+    if (const pugi::xml_node property = FindStyle(id).child("pPr").child(name)) return property;
+  }
+  return {};
 }
 
 }  // namespace seqsplit

@@ -28,7 +28,8 @@ class DocxStyles {
   // Returns the property element `name` of `run`, or else of its character or paragraph style.
   pugi::xml_node FindRunProperty(pugi::xml_node run, const char* name) const;
 
-  bool HasParagraphShading(pugi::xml_node paragraph) const;
+  // Returns the property element `name` of `paragraph`, or else of its style.
+  pugi::xml_node FindParagraphProperty(pugi::xml_node paragraph, const char* name) const;
 
  private:
   bool IsStylePropertyOn(pugi::xml_attribute style_id, const char* name) const;

@@ -1,16 +1,24 @@
+#include "documents/converter/docx_text.h"
+
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
 #include <cstdio>
+#include <memory>
+#include <regex>
 #include <set>
 #include <utility>
 
 #include "documents/converter/colored_text.h"
+#include "documents/converter/docx_contrast.h"
+#include "documents/converter/docx_fields.h"
 #include "documents/converter/docx_math.h"
 #include "documents/converter/docx_numbering.h"
 #include "documents/converter/docx_objects.h"
 #include "documents/converter/formats.h"
 #include "documents/converter/markup.h"
+#include "documents/converter/merged_cells.h"
 #include "documents/converter/number_format.h"
-#include "documents/converter/running_text.h"
+#include "documents/converter/office_import.h"
 #include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
@@ -18,6 +26,9 @@ namespace {
 
 constexpr int kMaxColumnCount = 64;
 constexpr int kMinScriptOffsetHalfPoints = 5;
+// Placeholders, which are control characters that XML cannot contain.
+constexpr char kCommentPlaceholder = '\x1C', kPageNumberPlaceholder = '\x1D';
+constexpr size_t kMaxHeaderBytes = 2000;  // Bounds the recursion of std::regex.
 
 // Properties, phonetic guides, and the second rendering of alternate content.
 const std::set<std::string_view> kSkippedElements = {"pPr",    "rPr",      "sdtPr", "tcPr",
@@ -30,30 +41,62 @@ bool HasValue(pugi::xml_attribute attribute, std::string_view value) {
   return attribute.value() == value;
 }
 
-std::string FormatSymbol(pugi::xml_node symbol) {
-  const char32_t code = std::strtoul(symbol.attribute("char").value(), nullptr, 16);
-  const std::string_view font = symbol.attribute("font").value();
-  const bool is_unknown = code >> 8 == 0xF0 && !IsSymbolFont(font);
-  return ConvertToUtf8(std::u32string{is_unknown ? kUnknownCharacter : MapSymbolCode(font, code)});
+// Removes kPageNumberPlaceholder with its surrounding words, as in "Page 3 of 9".
+std::string RemovePageFields(std::string text) {
+  static const std::regex kPageNumber(
+      "(- ?|– ?)\x1D+( ?-| ?–)|(\\bpage:? ?)?\x1D+( ?(of|/) ?(\x1D+|\\d+))?", std::regex::icase);
+  if (text.size() <= kMaxHeaderBytes) text = std::regex_replace(text, kPageNumber, "");
+  std::erase(text, kPageNumberPlaceholder);
+  return JoinLines(RemoveMarks(text)).empty() ? "" : JoinLines(text);
 }
 
-// Returns the state of a check box or a drop-down list, or an empty string for another field.
-std::string FormatFormField(pugi::xml_node data) {
-  if (const pugi::xml_node box = data.child("checkBox")) {
-    return IsPropertyOn(box, box.child("checked") ? "checked" : "default") ? "☒" : "☐";
+// Removes the stored label from `content` and returns it; see kStoredLabelBegin.
+std::optional<std::string> TakeStoredLabel(std::string& content) {
+  const size_t begin = content.find(kStoredLabelBegin), end = content.find(kStoredLabelEnd, begin);
+  if (end == std::string::npos) return std::nullopt;
+  const size_t label_begin = begin + kStoredLabelBegin.size();
+  const std::string label = content.substr(label_begin, end - label_begin);
+  std::string marks = label;  // They can pair with marks outside the label.
+  std::erase_if(marks, [](char code) { return !RemoveMarks({code}).empty(); });
+  content.replace(begin, end + kStoredLabelEnd.size() - begin, marks);
+  return JoinLines(RemoveMarks(label));
+}
+
+// Replaces each kCommentPlaceholder by its comment, after the end of the word or number that it is
+// in.
+std::string InsertComments(std::string_view content, std::span<const std::string> comments) {
+  std::string text, pending_comments;
+  for (size_t index = 0; index < content.size(); ++index) {
+    if (content[index] == kCommentPlaceholder && !comments.empty()) {
+      pending_comments += comments.front();
+      comments = comments.subspan(1);
+      continue;
+    }
+    if (!pending_comments.empty()) {
+      const std::string next = RemoveMarks(std::string(content.substr(index, 16))) + "  ";
+      const bool ends_word = std::isspace(static_cast<unsigned char>(next[0])) ||
+                             (std::string_view(".,;:").contains(next[0]) &&
+                              !std::isdigit(static_cast<unsigned char>(next[1])));
+      // A mark that closes here does not include the comment.
+      if (ends_word && !IsMarkEnd(content[index])) text += std::exchange(pending_comments, {});
+    }
+    text += content[index];
   }
-  const pugi::xml_node list = data.child("ddList");
-  unsigned index = GetChildValue(list, list.child("result") ? "result" : "default").as_uint();
-  for (const pugi::xml_node entry : list.children("listEntry")) {
-    if (index-- == 0) return entry.attribute("val").value();
-  }
-  return {};
+  return text + pending_comments;
+}
+
+bool IsInDeletion(pugi::xml_node element) {
+  return FindAncestor(element, "del") || FindAncestor(element, "moveFrom") ||
+         FindAncestor(element, "tr").child("trPr").child("del");
 }
 
 class DocxTextExtractor {
  public:
   explicit DocxTextExtractor(const DocxPackage& package)
-      : package_(package), styles_(package), numbering_(package, styles_) {
+      : package_(package),
+        styles_(package),
+        contrast_(package, styles_),
+        numbering_(package, styles_) {
     for (const std::string kind : {"footnote", "endnote", "comment"}) {
       notes_by_kind_[kind] = IndexChildren(package.GetPart(kind + "s"), kind.c_str(), "id");
     }
@@ -63,7 +106,6 @@ class DocxTextExtractor {
     const pugi::xml_node body = package_.GetPart("officeDocument").child("body");
     sections_ = body.select_nodes("sectPr | .//pPr/sectPr");
     sections_.sort();
-    has_page_background_ = !body.select_nodes("../background | .//anchor[@behindDoc='1']").empty();
     std::string text = ExtractChildren(body) + "\n";
     if (HasUnexplainedColor(colored_texts_))
       AddWarning(document_, fmt::format("{}.", kColorWarning));
@@ -73,11 +115,11 @@ class DocxTextExtractor {
             std::ranges::count(text, kPageBreak) + 1) {
       std::erase(text, kPageBreak);
     }
-    for (const Note& note : std::exchange(notes_, {})) {
-      const std::string line = note.label + " " + JoinLines(ExtractChildren(note.element));
-      text += (note.is_deleted ? MarkText(Mark::kDeleted, line) : line) + "\n";
-    }
+    text += TakeNotes("");
     document_.text = ExtractHeadersAndFooters() + text;
+    // The label of a paragraph that LibreOffice dropped or merged has no paragraph to replace.
+    for (const std::string_view delimiter : {kStoredLabelBegin, kStoredLabelEnd})
+      boost::erase_all(document_.text, delimiter);
     RenderDocumentMarks(document_);
     return document_;
   }
@@ -89,26 +131,59 @@ class DocxTextExtractor {
     bool is_deleted;
   };
 
+  struct Paragraph {
+    std::string content;
+    std::string floating_text;  // Of the text boxes and floating objects that are anchored in it.
+    std::optional<std::string> stored_label;
+  };
+
   struct Field {
     std::string instruction;
     std::string form_value;
     bool has_result = false;
   };
 
+  // Returns the lines of the pending notes of `kind`, or of all if it is empty.
+  std::string TakeNotes(std::string_view kind) {
+    std::string text;
+    for (const Note& note : std::exchange(notes_, {})) {
+      if (!kind.empty() && note.element.name() != kind) {
+        notes_.push_back(note);
+        continue;
+      }
+      const std::string line = note.label + " " + JoinLines(ExtractChildren(note.element));
+      text += (note.is_deleted ? MarkText(Mark::kDeleted, line) : line) + "\n";
+    }
+    return text;
+  }
+
+  bool IsPageField(const std::string& instruction) const {
+    if (!is_in_header_) return false;
+    const std::string type = GetFieldType(instruction);
+    return type == "PAGE" || type == "NUMPAGES" || type == "SECTIONPAGES";
+  }
+
   std::string ExtractHeadersAndFooters() {
     std::string text;
+    is_in_header_ = true;
     for (const std::string kind : {"header", "footer"}) {
+      // A section inherits each type of reference that it lacks.
+      std::map<std::string, pugi::xml_node> references_by_type;
+      std::set<pugi::xml_node> extracted_references;
       const std::string reference_name = kind + "Reference";
       for (const pugi::xpath_node& section : sections_) {
-        for (const pugi::xml_node reference : section.node().children(reference_name.c_str())) {
+        for (const pugi::xml_node reference : section.node().children(reference_name.c_str()))
+          references_by_type[reference.attribute("type").value()] = reference;
+        for (const auto& [type_name, reference] : references_by_type) {
           const pugi::xml_attribute type = reference.attribute("type");
           if ((HasValue(type, "first") && !IsPropertyOn(section.node(), "titlePg")) ||
               (HasValue(type, "even") &&
-               !IsPropertyOn(package_.GetPart("settings"), "evenAndOddHeaders"))) {
+               !IsPropertyOn(package_.GetPart("settings"), "evenAndOddHeaders")) ||
+              !extracted_references.insert(reference).second) {
             continue;
           }
           const std::string content =
-              RemovePageNumber(JoinLines(ExtractChildren(package_.GetTargetPart(reference, "id"))));
+              RemovePageFields(JoinLines(ExtractChildren(package_.GetTargetPart(reference, "id"))));
           const std::string line = FormatAnnotation(kind, content) + "\n";
           if (!content.empty() && !text.contains(line)) text += line;
         }
@@ -131,25 +206,64 @@ class DocxTextExtractor {
       }
       const pugi::xml_node properties = child.child("pPr");
       if (IsPropertyOn(properties, "pageBreakBefore") && page_has_text_) text += BreakPage();
-      if (properties.child("rPr").child("del") || properties.child("rPr").child("moveFrom")) {
+      const bool is_merged =
+          properties.child("rPr").child("del") || properties.child("rPr").child("moveFrom");
+      std::string label = is_merged ? "" : numbering_.NumberParagraph(properties);
+      auto [content, floating_text, stored_label] = ExtractParagraph(child);
+      if (is_merged) {
         if (child.select_node(".//t[not(ancestor::del or ancestor::moveFrom)]") ||
             !merged_text.empty()) {
-          merged_text += ExtractChildren(child);
+          merged_text += content + floating_text;
         } else {
-          text += ExtractChildren(child) + "\n";
+          text += content + floating_text + "\n";
         }
         continue;
       }
-      const std::string label = numbering_.NumberParagraph(properties);
-      std::string content = std::exchange(merged_text, {}) + ExtractChildren(child);
-      if (!label.empty()) content.insert(content.starts_with(kPageBreak) ? 1 : 0, label + " ");
-      text += content + "\n";
+      content.insert(0, std::exchange(merged_text, {}));
+      if (stored_label && (stored_label->empty() || label != "•")) label = *stored_label;
+      // A hidden paragraph counts in its list, and displays no number.
+      const bool is_hidden = JoinLines(RemoveMarks(content)).empty() &&
+                             ((stored_label && stored_label->empty()) ||
+                              styles_.IsRunPropertyOn(properties, "vanish"));
+      if (!label.empty() && !is_hidden) {
+        const bool is_struck = IsStruck(properties) && HasMark(Mark::kDeleted, content);
+        content.insert(content.starts_with(kPageBreak) ? 1 : 0,
+                       (is_struck ? MarkText(Mark::kDeleted, label) : label) + " ");
+      }
+      text += content + floating_text + (is_hidden && floating_text.empty() ? "" : "\n");
+      // Notes whose numbers restart precede the next notes with those numbers.
+      if (std::string_view(parent.name()) == "body" &&
+          HasValue(GetNoteProperty("footnote", "numRestart"), "eachPage"))
+        text += TakeNotes("footnote");
       if (properties.child("sectPr") && ++section_index_ < sections_.size()) {
+        for (const std::string kind : {"footnote", "endnote"}) {
+          if (!HasValue(GetNoteProperty(kind, "numRestart"), "eachSect")) continue;
+          text += TakeNotes(kind);
+          note_counts_[kind] = 0;
+        }
         const pugi::xml_attribute type = GetChildValue(sections_[section_index_].node(), "type");
         if (!HasValue(type, "continuous") && !HasValue(type, "nextColumn")) text += BreakPage();
       }
     }
     return text + merged_text;
+  }
+
+  // Text boxes and comments are postponed, because their anchors can lie inside a number.
+  Paragraph ExtractParagraph(pugi::xml_node element) {
+    std::string outer_floating_text = std::exchange(floating_text_, {});
+    std::vector<std::string> outer_comments = std::exchange(comments_, {});
+    Paragraph paragraph{.content = ExtractChildren(element)};
+    paragraph.stored_label = TakeStoredLabel(paragraph.content);
+    if (!comments_.empty()) paragraph.content = InsertComments(paragraph.content, comments_);
+    paragraph.floating_text = std::exchange(floating_text_, std::move(outer_floating_text));
+    comments_ = std::move(outer_comments);
+    return paragraph;
+  }
+
+  std::string PostponeFloatingText(pugi::xml_node element, const std::string& text) {
+    if (!FindAncestor(element, "p")) return text;
+    floating_text_ += IsInDeletion(element) ? MarkText(Mark::kDeleted, text) : text;
+    return {};
   }
 
   std::string ExtractElement(pugi::xml_node element) {
@@ -168,17 +282,35 @@ class DocxTextExtractor {
       return MarkText(Mark::kDeleted, ExtractChildren(element));
     if (name == "ins" || name == "moveTo")
       return MarkText(Mark::kInserted, ExtractChildren(element));
-    if (name == "sym" || name == "symEx") return FormatSymbol(element);
+    if (name == "inline" || name == "object" || name == "pict" || name == "sym")
+      page_has_text_ = true;
+    if (name == "sym" || name == "symEx") {
+      return FormatSymbol(element.attribute("font").value(),
+                          std::strtoul(element.attribute("char").value(), nullptr, 16));
+    }
+    if (name == "pgNum" && is_in_header_) return {kPageNumberPlaceholder};
+    if ((name == "anchor" || name == "inline") &&
+        element.child("docPr").attribute("hidden").as_bool()) {
+      if (element.select_node(".//t")) AddWarning(document_, std::string(kHiddenTextWarning));
+      return {};
+    }
+    if (name == "anchor") {
+      const std::string text = ExtractChildren(element);
+      page_has_text_ = true;
+      return PostponeFloatingText(element, text.empty() || text[0] == '\n' ? text : " " + text);
+    }
     if (name == "fldChar") return ExtractFieldBoundary(element);
     if (name == "instrText" && !fields_.empty()) fields_.back().instruction += element.text().get();
     if (name == "fldSimple") {
-      const std::string number =
-          numbering_.NumberField(element.attribute("instr").value(), element);
+      const std::string instruction = element.attribute("instr").value();
+      if (IsPageField(instruction)) return {kPageNumberPlaceholder};
+      const std::string computed = ComputeField(instruction, element);
       const std::string result = ExtractChildren(element);
-      return result.empty() ? number : result;
+      return result.empty() ? computed : result;
     }
     if (name == "tbl") return ExtractTable(element);
-    if (name == "txbxContent") return "\n" + ExtractChildren(element);
+    if (name == "txbxContent")
+      return PostponeFloatingText(element, "\n" + ExtractChildren(element));
     if (name == "textpath") return element.attribute("string").value();  // WordArt and watermarks.
     if (name == "oMath" && element.next_sibling() == element.next_sibling("oMath") &&
         element.next_sibling()) {
@@ -189,7 +321,11 @@ class DocxTextExtractor {
     if (name == "commentReference") {
       const pugi::xml_node comment =
           std::exchange(notes_by_kind_["comment"][element.attribute("id").value()], {});
-      return FormatComment(comment.attribute("author").value(), ExtractChildren(comment));
+      std::string text =
+          FormatComment(comment.attribute("author").value(), ExtractChildren(comment));
+      if (!FindAncestor(element, "p")) return text;
+      comments_.push_back(std::move(text));
+      return {kCommentPlaceholder};
     }
     if (auto text = ExtractDocxObject(package_, element, document_)) return *text;
     if (auto text =
@@ -201,37 +337,44 @@ class DocxTextExtractor {
 
   std::string BreakPage() {
     page_has_text_ = false;
+    if (HasValue(GetNoteProperty("footnote", "numRestart"), "eachPage"))
+      note_counts_["footnote"] = 0;
     return {kPageBreak};
   }
 
   std::string ExtractCharacters(pugi::xml_node element) {
     page_has_text_ = true;
     if (!fields_.empty()) {
-      if (!fields_.back().form_value.empty()) return {};
+      if (!fields_.back().form_value.empty() || IsPageField(fields_.back().instruction)) return {};
       fields_.back().has_result = true;
     }
     const pugi::xml_node fonts = styles_.FindRunProperty(element.parent(), "rFonts");
     return MapSymbolText(fonts.attribute("ascii").value(), RemoveMarks(element.text().get()));
   }
 
-  // Tables, text boxes, styles and floating shapes can supply another background.
-  bool IsWhiteOnWhite(pugi::xml_node run) const {
-    const pugi::xml_node properties = run.child("rPr");
-    if (!HasValue(GetChildValue(properties, "color"), "FFFFFF") || has_page_background_)
-      return false;
-    const pugi::xml_node paragraph = FindAncestor(run, "p");
-    return !JoinLines(run.child_value("t")).empty() && !properties.child("shd") &&
-           !properties.child("highlight") && !properties.child("rStyle") &&
-           !paragraph.child("pPr").child("shd") && !styles_.HasParagraphShading(paragraph) &&
-           !FindAncestor(run, "tc") && !FindAncestor(run, "txbxContent");
+  // A redline that was made by hand or by a comparison tool strikes its deletions through.
+  bool IsStruck(pugi::xml_node run) const {
+    return styles_.IsRunPropertyOn(run, "strike") || styles_.IsRunPropertyOn(run, "dstrike");
   }
 
   std::string ExtractRun(pugi::xml_node run) {
+    const size_t note_count = notes_.size(), comment_count = comments_.size();
+    const size_t floating_size = floating_text_.size();
     std::string text = ExtractChildren(run);
-    if (styles_.IsRunPropertyOn(run, "vanish") || IsWhiteOnWhite(run)) {
-      if (!JoinLines(text).empty())
-        AddWarning(document_, "Text that is hidden or white was left out.");
-      return {};
+    const Contrast contrast =
+        JoinLines(run.child_value("t")).empty() ? Contrast::kVisible : contrast_.ClassifyRun(run);
+    if (styles_.IsRunPropertyOn(run, "vanish") || contrast == Contrast::kInvisible) {
+      if (!JoinLines(text).empty() || floating_text_.size() > floating_size)
+        AddWarning(document_, std::string(kHiddenTextWarning));
+      notes_.resize(std::min(notes_.size(), note_count));
+      comments_.resize(comment_count);
+      floating_text_.resize(floating_size);
+      // Text in the background's color still separates its neighbors.
+      return contrast == Contrast::kInvisible && !styles_.IsRunPropertyOn(run, "vanish") ? " " : "";
+    }
+    if (contrast == Contrast::kDependsOnLayout) {
+      AddWarning(document_,
+                 "White text near a picture or shape is read, although it may be invisible.");
     }
     const pugi::xml_attribute alignment =
         styles_.FindRunProperty(run, "vertAlign").attribute("val");
@@ -243,10 +386,7 @@ class DocxTextExtractor {
         text = MarkText(Mark::kSubscript, text);
       }
     }
-    // A redline that was made by hand or by a comparison tool strikes its deletions through.
-    const bool is_struck =
-        styles_.IsRunPropertyOn(run, "strike") || styles_.IsRunPropertyOn(run, "dstrike");
-    if (is_struck) return MarkText(Mark::kDeleted, text);
+    if (IsStruck(run)) return MarkText(Mark::kDeleted, text);
     if (run.child("t")) RecordColor(run, text);
     return text;
   }
@@ -266,6 +406,10 @@ class DocxTextExtractor {
          std::exchange(last_recorded_paragraph_, paragraph) == paragraph});
   }
 
+  std::string ComputeField(const std::string& instruction, pugi::xml_node element) {
+    return numbering_.NumberField(instruction, element) + FormatDisplayField(instruction);
+  }
+
   // Word stores no result for form fields and numbering fields, so their text is computed.
   std::string ExtractFieldBoundary(pugi::xml_node boundary) {
     const pugi::xml_attribute type = boundary.attribute("fldCharType");
@@ -278,66 +422,80 @@ class DocxTextExtractor {
     if (!HasValue(type, "end") || fields_.empty()) return {};
     const Field field = std::move(fields_.back());
     fields_.pop_back();
-    const std::string number = numbering_.NumberField(field.instruction, boundary);
-    return field.has_result ? "" : number;
+    if (IsPageField(field.instruction)) return {kPageNumberPlaceholder};
+    const std::string computed = ComputeField(field.instruction, boundary);
+    return field.has_result ? "" : computed;
   }
 
   // A merged cell is repeated in each row and column that it spans.
   std::string ExtractTable(pugi::xml_node table) {
     std::string text;
-    std::vector<std::string> previous_cells;
+    std::vector<std::shared_ptr<MergedCellText>> previous_cells;
     for (const pugi::xml_node row : FindOutermostElements(table, "tr")) {
       const pugi::xml_node row_properties = row.child("trPr");
-      std::vector<std::string> cells(
-          std::clamp(GetChildValue(row_properties, "gridBefore").as_int(), 0, kMaxColumnCount));
+      std::vector<std::shared_ptr<MergedCellText>> cells(
+          std::clamp(GetChildValue(row_properties, "gridBefore").as_int(), 0, kMaxColumnCount),
+          std::make_shared<MergedCellText>());
       size_t page_break_count = 0;  // Each cell records the breaks of its row.
       for (const pugi::xml_node cell : FindOutermostElements(row, "tc")) {
         const pugi::xml_node properties = cell.child("tcPr");
         const auto continues_merge = [&](const char* name) {
           return properties.child(name) && !HasValue(GetChildValue(properties, name), "restart");
         };
-        std::string content = ExtractChildren(cell);
-        page_break_count = std::max(page_break_count, std::erase(content, kPageBreak));
+        // Word neither displays nor counts the paragraphs of a merged cell's continuation.
+        std::shared_ptr<MergedCellText> content;
         if (continues_merge("vMerge") && cells.size() < previous_cells.size()) {
           content = previous_cells[cells.size()];
         } else if (continues_merge("hMerge") && !cells.empty()) {
           content = cells.back();
-        } else if (row_properties.child("del") || properties.child("cellDel")) {
-          content = MarkText(Mark::kDeleted, JoinLines(content));
+        } else {
+          std::string cell_text = ExtractChildren(cell);
+          page_break_count = std::max(page_break_count, std::erase(cell_text, kPageBreak));
+          if (row_properties.child("del") || properties.child("cellDel"))
+            cell_text = MarkText(Mark::kDeleted, JoinLines(cell_text));
+          content = std::make_shared<MergedCellText>(std::move(cell_text));
         }
         cells.insert(cells.end(),
                      std::clamp(GetChildValue(properties, "gridSpan").as_int(), 1, kMaxColumnCount),
                      content);
       }
-      text += std::string(page_break_count, kPageBreak) + FormatTableRow(cells);
+      std::vector<std::string> texts;
+      texts.reserve(cells.size());
+      for (const auto& cell : cells) texts.push_back(cell->TakeCopy());
+      text += std::string(page_break_count, kPageBreak) + FormatTableRow(texts);
       previous_cells = std::move(cells);
     }
     return text;
   }
 
-  // Notes are numbered in the order of their references, not by their IDs.
-  std::string ReferToNote(pugi::xml_node reference, const std::string& kind, const char* format) {
+  // Returns the value of the current section, or else of the document.
+  pugi::xml_attribute GetNoteProperty(const std::string& kind, const char* name) const {
     const std::string properties_name = kind + "Pr";
     pugi::xml_node properties;
     if (section_index_ < sections_.size()) {
       properties = sections_[section_index_].node().child(properties_name.c_str());
     }
     if (!properties) properties = package_.GetPart("settings").child(properties_name.c_str());
+    return GetChildValue(properties, name);
+  }
+
+  // Notes are numbered in the order of their references, not by their IDs.
+  std::string ReferToNote(pugi::xml_node reference, const std::string& kind, const char* format) {
     const bool has_custom_mark = reference.attribute("customMarkFollows").as_bool();
-    const auto start = static_cast<int16_t>(GetChildValue(properties, "numStart").as_int(1));
+    const auto start = static_cast<int16_t>(GetNoteProperty(kind, "numStart").as_int(1));
     const std::string label = fmt::format(
         "[{}]", has_custom_mark
                     ? reference.parent().child_value("t")
                     : FormatListNumber(start + note_counts_[kind]++,
-                                       GetChildValue(properties, "numFmt").as_string(format)));
-    notes_.push_back(
-        {label, notes_by_kind_[kind][reference.attribute("id").value()],
-         FindAncestor(reference, "del") || styles_.IsRunPropertyOn(reference.parent(), "strike")});
+                                       GetNoteProperty(kind, "numFmt").as_string(format)));
+    notes_.push_back({label, notes_by_kind_[kind][reference.attribute("id").value()],
+                      IsInDeletion(reference) || IsStruck(reference.parent())});
     return has_custom_mark ? "" : label;
   }
 
   const DocxPackage& package_;
   const DocxStyles styles_;
+  const DocxContrast contrast_;
   DocxNumbering numbering_;
   Document document_;
   pugi::xpath_node_set sections_;
@@ -348,16 +506,22 @@ class DocxTextExtractor {
   std::vector<Field> fields_;  // The open fields, innermost last.
   std::vector<ColoredText> colored_texts_;
   pugi::xml_node last_recorded_paragraph_;
-  bool has_page_background_ = false;
+  std::string floating_text_;          // Of the current paragraph.
+  std::vector<std::string> comments_;  // Of the current paragraph.
+  bool is_in_header_ = false;
   bool page_has_text_ = false;
   bool has_rendered_breaks_ = false;
 };
 
 }  // namespace
 
+Document ExtractDocxPackageText(const DocxPackage& package) {
+  return DocxTextExtractor(package).ExtractDocument();
+}
+
 Result<Document> ExtractDocxText(std::string_view bytes) {
   SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(bytes));
-  return DocxTextExtractor(package).ExtractDocument();
+  return ExtractDocxPackageText(package);
 }
 
 }  // namespace seqsplit

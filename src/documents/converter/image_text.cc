@@ -37,6 +37,24 @@ Image NormalizeImage(const Image& source) {
   return image;
 }
 
+// Returns whether the chain of image file directories has a link to a directory outside `bytes`.
+// Leptonica counts the pages before it, and reports no error.
+bool IsTiffTruncated(std::string_view bytes, int page_count) {
+  constexpr size_t kEntryBytes = 12;
+  const auto read_integer = [&](size_t offset, size_t byte_count) {
+    size_t value = 0;
+    for (size_t index = 0; index < byte_count; ++index) {
+      const size_t position = offset + (bytes[0] == 'M' ? index : byte_count - 1 - index);
+      value = value << 8 | (position < bytes.size() ? static_cast<uint8_t>(bytes[position]) : 0xFF);
+    }
+    return value;
+  };
+  size_t offset = read_integer(4, 4);
+  for (int index = 0; index < page_count && offset != 0; ++index)
+    offset = read_integer(offset + 2 + kEntryBytes * read_integer(offset, 2), 4);
+  return offset != 0;
+}
+
 }  // namespace
 
 Result<Document> ExtractImageText(std::string_view bytes) {
@@ -62,6 +80,11 @@ Result<Document> ExtractImageText(std::string_view bytes) {
   std::vector<int> page_numbers(page_count);
   std::iota(page_numbers.begin(), page_numbers.end(), 1);
   Document document;
+  if (is_tiff && IsTiffTruncated(bytes, page_count)) {
+    AddWarning(document, fmt::format("The image is damaged or incomplete. Answers do not cover the "
+                                     "pages after page {}.",
+                                     page_count));
+  }
   AddOcrWarnings(document, recognized_pages, page_numbers);
   std::vector<std::vector<PageContent>> pages(page_count);
   for (int index = 0; index < page_count; ++index)

@@ -77,7 +77,8 @@ int SuperviseConversion(const std::string& text_encoding) {
   }
   if (child_id == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    EnterSandbox(scratch_directory);
+    if (const Status status = EnterSandbox(scratch_directory); !status)
+      _exit(kResultStatusOffset + PrintResult(std::unexpected(status.error())));
     _exit(kResultStatusOffset + PrintResult(ConvertStandardInput(text_encoding)));
   }
   siginfo_t received{};

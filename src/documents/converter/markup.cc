@@ -150,6 +150,8 @@ std::string MarkText(Mark mark, std::string_view text) {
 
 bool HasMark(Mark mark, std::string_view text) { return text.contains(GetBeginCode(mark)); }
 
+bool IsMarkEnd(char code) { return IsMarkCode(code) && code % 2 == 1; }
+
 std::string RemoveMarks(std::string text) {
   std::erase_if(text, IsMarkCode);
   return text;

@@ -17,6 +17,9 @@ std::string MarkText(Mark mark, std::string_view text);
 
 bool HasMark(Mark mark, std::string_view text);
 
+// Returns whether `code` is the control character with which MarkText ends a mark.
+bool IsMarkEnd(char code);
+
 // Returns `text` from a file without the control characters that MarkText uses.
 std::string RemoveMarks(std::string text);
 

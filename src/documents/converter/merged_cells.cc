@@ -6,6 +6,9 @@
 namespace seqsplit {
 namespace {
 
+constexpr size_t kMaxShortCellBytes = 80;
+constexpr size_t kMaxRepeatedBytes = 2000;
+
 // An empty cell in a column of check marks means "no".
 bool HasCheckMarks(const TableCells& table, size_t column) {
   static const std::set<std::string_view> kMarks = {"x", "X", "✓", "✔", "√", "•", "●", "☒", "☑"};
@@ -14,6 +17,13 @@ bool HasCheckMarks(const TableCells& table, size_t column) {
 }
 
 }  // namespace
+
+std::string MergedCellText::TakeCopy() {
+  const size_t repeated_bytes = copy_count_++ * text_.size();
+  return text_.size() <= kMaxShortCellBytes || repeated_bytes <= kMaxRepeatedBytes
+             ? text_
+             : "[see merged cell]";
+}
 
 bool HasAmbiguousEmptyCell(const TableCells& table) {
   const auto& rows = table.rows;

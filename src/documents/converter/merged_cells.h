@@ -14,6 +14,20 @@ struct TableCells {
   std::set<size_t> merged_column_indexes;      // Where borders show a cell that spans rows.
 };
 
+// The text of a merged cell, for each row and column that it spans. Repetition is bounded, because
+// a form's box of terms can span hundreds of grid positions.
+class MergedCellText {
+ public:
+  explicit MergedCellText(std::string text = {}) : text_(std::move(text)) {}
+
+  // Returns the text, or "[see merged cell]" once the copies of a long text exceed the bound.
+  std::string TakeCopy();
+
+ private:
+  std::string text_;
+  size_t copy_count_ = 0;
+};
+
 // Returns whether `table`, which has no borders, has an empty cell that can be part of a merged
 // one.
 bool HasAmbiguousEmptyCell(const TableCells& table);

@@ -5,9 +5,24 @@
 #include <memory>
 
 #include "base/file.h"
+#include "documents/converter/docx_text.h"
 #include "documents/converter/formats.h"
+#include "documents/converter/office_import.h"
 
 namespace seqsplit {
+namespace {
+
+// Restores the properties that kLegalLevelAlignment and kContinuousLevelSuffix encode.
+void DecodeListLevels(pugi::xml_node numbering) {
+  for (pugi::xml_node level : FindOutermostElements(numbering, "lvl")) {
+    if (std::string_view(GetChildValue(level, "lvlJc").value()) == "center")
+      level.append_child("isLgl");
+    if (std::string_view(GetChildValue(level, "suff").value()) == "nothing")
+      level.append_child("lvlRestart").append_attribute("val") = 0;
+  }
+}
+
+}  // namespace
 
 Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view extension) {
   const std::string directory = std::filesystem::temp_directory_path();
@@ -22,6 +37,12 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
   }
   const std::string input_path = fmt::format("{}/input.{}", directory, extension);
   const std::string output_path = directory + "/output.docx";
+  Document preparation;
+  const std::optional<std::string> prepared_bytes = extension == "rtf" ? PrepareRtfImport(bytes)
+                                                    : extension == "doc"
+                                                        ? PrepareDocImport(bytes)
+                                                        : PrepareOdtImport(bytes, preparation);
+  if (prepared_bytes) bytes = *prepared_bytes;
   if (!(std::ofstream(input_path, std::ios::binary) << bytes << std::flush)) {
     return MakeError(ErrorCode::kIoFailure, "The document converter cannot write {}.", input_path);
   }
@@ -32,7 +53,16 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
   }
   document.reset();
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string docx_bytes, ReadFile(output_path));
-  return ExtractDocxText(docx_bytes);
+  SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(docx_bytes));
+  if (prepared_bytes && extension != "odt") DecodeListLevels(package.GetPart("numbering"));
+  Document result = ExtractDocxPackageText(package);
+  for (const std::string& warning : preparation.warnings) AddWarning(result, warning);
+  if (!prepared_bytes) {
+    AddWarning(result,
+               "The file is from Word 95 or earlier, or is damaged. Its automatic clause "
+               "numbers and references may be misread.");
+  }
+  return result;
 }
 
 }  // namespace seqsplit

@@ -18,11 +18,12 @@
 namespace seqsplit {
 namespace {
 
-void RestrictFileAccess(const std::string& scratch_directory) {
+// Returns false, with `errno` set, if Landlock is unavailable.
+bool RestrictFileAccess(const std::string& scratch_directory) {
   const landlock_ruleset_attr ruleset{.handled_access_fs = (LANDLOCK_ACCESS_FS_MAKE_SYM << 1) - 1};
   const auto ruleset_descriptor =
       static_cast<int>(syscall(SYS_landlock_create_ruleset, &ruleset, sizeof ruleset, 0));
-  if (ruleset_descriptor < 0) return;
+  if (ruleset_descriptor < 0) return false;
   const auto allow_access = [&](const char* path, uint64_t access) {
     const landlock_path_beneath_attr rule{.allowed_access = access,
                                           .parent_fd = open(path, O_PATH)};
@@ -35,12 +36,13 @@ void RestrictFileAccess(const std::string& scratch_directory) {
     allow_access(path, LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR);
   }
   allow_access(scratch_directory.c_str(), ruleset.handled_access_fs);
-  syscall(SYS_landlock_restrict_self, ruleset_descriptor, 0);
+  const bool is_restricted = syscall(SYS_landlock_restrict_self, ruleset_descriptor, 0) == 0;
   close(ruleset_descriptor);
+  return is_restricted;
 }
 
-// Any other system call fails with EPERM.
-void RestrictSystemCalls() {
+// Any other system call fails with EPERM. Returns false if the filter was not loaded.
+bool RestrictSystemCalls() {
   scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ERRNO(EPERM));
   for (const char* name :
        {"brk",          "clock_gettime", "close",  "exit",         "exit_group",
@@ -69,23 +71,34 @@ void RestrictSystemCalls() {
   seccomp_rule_add(filter, SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(clone3), 0);
   const scmp_arg_cmp is_calling_thread[] = {{0, SCMP_CMP_EQ, PRIO_PROCESS}, {1, SCMP_CMP_EQ, 0}};
   seccomp_rule_add_array(filter, SCMP_ACT_ALLOW, SCMP_SYS(setpriority), 2, is_calling_thread);
-  seccomp_load(filter);
+  const bool is_loaded = seccomp_load(filter) == 0;
   seccomp_release(filter);
+  return is_loaded;
 }
 
 }  // namespace
 
-void EnterSandbox(const std::string& scratch_directory) {
+Status EnterSandbox(const std::string& scratch_directory) {
   for (const char* name : {"HOME", "TMPDIR"}) setenv(name, scratch_directory.c_str(), 1);
   SetResourceLimit(RLIMIT_CORE, 0);
-  if (kIsSanitized) return;
+  if (kIsSanitized) return {};
   SetResourceLimit(RLIMIT_FSIZE, kMaxConverterMemoryBytes);
   SetResourceLimit(RLIMIT_AS, kMaxConverterMemoryBytes);
   mallopt(M_ARENA_MAX, 8);  // Each arena reserves 64 MiB of address space.
   prctl(PR_SET_DUMPABLE, 0);
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  RestrictFileAccess(scratch_directory);
-  RestrictSystemCalls();
+  if (!RestrictFileAccess(scratch_directory)) {
+    return MakeError(ErrorCode::kIoFailure,
+                     "The document converter needs Landlock, which is unavailable: {}. Use Linux "
+                     "5.13 or later with landlock in /sys/kernel/security/lsm, and allow the "
+                     "landlock system calls in a container.",
+                     std::generic_category().message(errno));
+  }
+  if (!RestrictSystemCalls()) {
+    return MakeError(ErrorCode::kIoFailure,
+                     "The document converter cannot load its seccomp filter.");
+  }
+  return {};
 }
 
 }  // namespace seqsplit

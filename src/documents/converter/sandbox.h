@@ -2,11 +2,14 @@
 
 #include <string>
 
+#include "base/error.h"
+
 namespace seqsplit {
 
 // Limits this process's memory, and removes its access to sockets and other processes. It can then
 // read only installed software, and write only in `scratch_directory`, which becomes its HOME and
-// TMPDIR. A kernel without Landlock (before Linux 5.13) leaves files accessible.
-void EnterSandbox(const std::string& scratch_directory);
+// TMPDIR. Fails with kIoFailure if the kernel lacks Landlock or seccomp; the process must then
+// not parse a file.
+Status EnterSandbox(const std::string& scratch_directory);
 
 }  // namespace seqsplit

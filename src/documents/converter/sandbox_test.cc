@@ -2,14 +2,14 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <linux/landlock.h>
+#include <seccomp.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <functional>
 
+#include "base/child_process.h"
 #include "base/file.h"
 #include "documents/document.h"
 
@@ -21,7 +21,7 @@ void ExpectFailureInSandbox(const std::function<bool()>& operation) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "a sanitizer build has no sandbox";
 #endif
-  EXPECT_EXIT((EnterSandbox("/nonexistent"), _exit(operation() ? 1 : 0)),
+  EXPECT_EXIT(_exit(!EnterSandbox("/nonexistent") || operation() ? 1 : 0),
               testing::ExitedWithCode(0), "");
 }
 
@@ -37,14 +37,25 @@ TEST(SandboxTest, LimitsMemory) {
 }
 
 TEST(SandboxTest, DeniesFilesOutsideUsr) {
-  if (syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) < 0) {
-    GTEST_SKIP() << "the kernel has no Landlock";
-  }
   const std::string path = fmt::format("{}sandbox_{}", testing::TempDir(), getpid());
   ASSERT_TRUE(WriteFileAtomically(path, "text"));
   ExpectFailureInSandbox(
       [&] { return open(path.c_str(), O_RDONLY) >= 0 || unlink(path.c_str()) == 0; });
   std::filesystem::remove(path);
+}
+
+TEST(SandboxTest, FailsWithoutLandlock) {
+  if (kIsSanitized) GTEST_SKIP() << "a sanitizer build has no sandbox";
+  for (const char* name : {"landlock_create_ruleset", "landlock_restrict_self"}) {
+    const auto enter_sandbox_without_call = [&] {
+      scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
+      seccomp_rule_add(filter, SCMP_ACT_ERRNO(ENOSYS), seccomp_syscall_resolve_name(name), 0);
+      seccomp_load(filter);
+      const Status status = EnterSandbox("/nonexistent");
+      _exit(!status && status.error().message.contains("Landlock") ? 0 : 1);
+    };
+    EXPECT_EXIT(enter_sandbox_without_call(), testing::ExitedWithCode(0), "") << name;
+  }
 }
 
 }  // namespace

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <pugixml.hpp>
+#include <set>
+
+#include "documents/converter/docx_styles.h"
+
+namespace seqsplit {
+
+enum class Contrast : uint8_t {
+  kVisible,
+  kInvisible,
+  kDependsOnLayout,  // Invisible unless a floating picture or shape lies behind the run.
+};
+
+// Compares the color of a DOCX file's text with its background.
+class DocxContrast {
+ public:
+  // `package` and `styles` must outlive this.
+  DocxContrast(const DocxPackage& package, const DocxStyles& styles);
+
+  Contrast ClassifyRun(pugi::xml_node run) const;
+
+ private:
+  // Returns whether a table style of `table` shades any cell in a color that contrasts with
+  // `color`.
+  bool HasContrastingTableStyle(pugi::xml_node table, uint32_t color) const;
+
+  const DocxStyles& styles_;
+  pugi::xml_node page_background_;
+  std::set<pugi::xml_node> paragraphs_near_shapes_;
+  bool has_header_shape_ = false;
+};
+
+}  // namespace seqsplit

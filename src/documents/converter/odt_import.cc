@@ -1,0 +1,169 @@
+// Follows OpenDocument 1.3, Part 3: sections (5.4) and text fields (7).
+
+#include <zip.h>
+
+#include <list>
+#include <memory>
+#include <pugixml.hpp>
+#include <set>
+#include <sstream>
+#include <utility>
+
+#include "documents/converter/docx_text.h"
+#include "documents/converter/formats.h"
+#include "documents/converter/office_import.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr zip_uint64_t kMaxExpandedBytes = zip_uint64_t{128} << 20;
+
+// The fields whose content is the displayed result.
+const std::set<std::string_view> kFieldElements = {"text:author-initials",
+                                                   "text:author-name",
+                                                   "text:bookmark-ref",
+                                                   "text:conditional-text",
+                                                   "text:creation-date",
+                                                   "text:creation-time",
+                                                   "text:creator",
+                                                   "text:database-display",
+                                                   "text:date",
+                                                   "text:drop-down",
+                                                   "text:expression",
+                                                   "text:file-name",
+                                                   "text:hidden-text",
+                                                   "text:modification-date",
+                                                   "text:note-ref",
+                                                   "text:placeholder",
+                                                   "text:print-date",
+                                                   "text:reference-ref",
+                                                   "text:sequence",
+                                                   "text:sequence-ref",
+                                                   "text:subject",
+                                                   "text:text-input",
+                                                   "text:time",
+                                                   "text:title",
+                                                   "text:user-defined",
+                                                   "text:user-field-get",
+                                                   "text:variable-get",
+                                                   "text:variable-input",
+                                                   "text:variable-set"};
+
+bool IsHidden(pugi::xml_node element) {
+  const std::string_view name = element.name();
+  const std::string_view display = element.attribute("text:display").value();
+  if (name == "text:p" || name == "text:h") {
+    for (pugi::xml_node child : element) {
+      while (std::string_view(child.name()) == "text:span" && child.first_child())
+        child = child.first_child();
+      if (std::string_view(child.name()) == "text:hidden-paragraph" && IsHidden(child)) return true;
+    }
+    return false;
+  }
+  if (display == "none") return name == "text:section" || kFieldElements.contains(name);
+  if (name == "text:section" && display != "condition") return false;
+  if (const pugi::xml_attribute state = element.attribute("text:is-hidden")) return state.as_bool();
+  // Without the stored state, only a constant condition is known.
+  const std::string_view condition = element.attribute("text:condition").value();
+  const std::string_view formula = condition.substr(condition.find(':') + 1);
+  return name != "text:conditional-text" && (formula == "1" || formula == "TRUE");
+}
+
+// Hidden paragraphs remain, without text or a label, because LibreOffice counts them in lists.
+void ClearParagraphs(pugi::xml_node element) {
+  const std::string_view name = element.name();
+  if (name == "text:p" || name == "text:h") {
+    element.remove_children();
+    element.text() = (std::string(kStoredLabelBegin) += kStoredLabelEnd).c_str();
+    return;
+  }
+  for (pugi::xml_node child = element.first_child(); child;) {
+    const pugi::xml_node current = std::exchange(child, child.next_sibling());
+    if (std::string_view(current.name()) == "table:table") {
+      element.remove_child(current);
+    } else {
+      ClearParagraphs(current);
+    }
+  }
+}
+
+void RewriteElement(pugi::xml_node element, Document& document) {
+  const std::string_view name = element.name();
+  const bool is_field = kFieldElements.contains(name);
+  const bool is_block = name == "text:section" || name == "text:p" || name == "text:h";
+  if ((is_field || is_block) && IsHidden(element)) {
+    if (is_block || name == "text:hidden-text")
+      AddWarning(document, std::string(kHiddenTextWarning));
+    if (is_block) return ClearParagraphs(element);
+    element.remove_children();
+  } else if (name == "text:hidden-text" && !element.first_child()) {
+    element.text() = element.attribute("text:string-value").value();
+  } else if (is_field && !element.first_child()) {
+    return;  // LibreOffice computes a result that is not stored.
+  }
+  if (is_field) {
+    element.remove_attributes();
+    element.set_name("text:span");
+  }
+  for (const pugi::xml_node child : element) RewriteElement(child, document);
+}
+
+}  // namespace
+
+// Writes a new archive: libzip 1.7.3 frees the caller's buffer when it rewrites one in place.
+std::optional<std::string> PrepareOdtImport(std::string_view bytes, Document& document) {
+  using Source = std::unique_ptr<zip_source_t, void (*)(zip_source_t*)>;
+  using Archive = std::unique_ptr<zip_t, void (*)(zip_t*)>;
+  const auto open_archive = [](const Source& source, int flags) {
+    Archive archive(zip_open_from_source(source.get(), flags, nullptr), zip_discard);
+    if (archive) zip_source_keep(source.get());
+    return archive;
+  };
+  const Source input_source(zip_source_buffer_create(bytes.data(), bytes.size(), 0, nullptr),
+                            zip_source_free);
+  const Source source(zip_source_buffer_create(nullptr, 0, 0, nullptr), zip_source_free);
+  std::list<std::string> contents;  // libzip reads them when it closes the archive.
+  const Archive input = open_archive(input_source, ZIP_RDONLY);
+  Archive archive = open_archive(source, ZIP_TRUNCATE);
+  if (!input || !archive) return std::nullopt;
+  zip_stat_t entry;
+  zip_uint64_t total_bytes = 0;
+  for (zip_uint64_t index = 0; zip_stat_index(input.get(), index, 0, &entry) == 0; ++index) {
+    if (entry.size > kMaxExpandedBytes - total_bytes) return std::nullopt;
+    total_bytes += entry.size;
+    const std::unique_ptr<zip_file_t, int (*)(zip_file_t*)> file(
+        zip_fopen_index(input.get(), index, 0), zip_fclose);
+    std::string& content = contents.emplace_back(entry.size, '\0');
+    char excess_byte = 0;
+    // libzip verifies the checksum on the read that finds the end.
+    if (!file || zip_fread(file.get(), content.data(), content.size()) != std::ssize(content) ||
+        zip_fread(file.get(), &excess_byte, 1) != 0) {
+      return std::nullopt;
+    }
+    if (const std::string_view name = entry.name; name == "content.xml" || name == "styles.xml") {
+      pugi::xml_document xml;
+      if (!xml.load_buffer(content.data(), content.size(),
+                           pugi::parse_default | pugi::parse_ws_pcdata))
+        return std::nullopt;
+      RewriteElement(xml, document);
+      std::ostringstream output;
+      xml.save(output, "", pugi::format_raw);
+      content = std::move(output).str();
+    }
+    const zip_int64_t new_index =
+        zip_file_add(archive.get(), entry.name,
+                     zip_source_buffer(archive.get(), content.data(), content.size(), 0), 0);
+    if (new_index < 0) return std::nullopt;
+    zip_set_file_compression(archive.get(), new_index, ZIP_CM_STORE, 0);
+  }
+  if (zip_close(archive.get()) != 0) return std::nullopt;
+  std::ignore = archive.release();
+  if (zip_source_stat(source.get(), &entry) != 0 || zip_source_open(source.get()) != 0)
+    return std::nullopt;
+  std::string result(entry.size, '\0');
+  if (zip_source_read(source.get(), result.data(), result.size()) != std::ssize(result))
+    return std::nullopt;
+  return result;
+}
+
+}  // namespace seqsplit

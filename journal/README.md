@@ -181,3 +181,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [With thinking on, `</response>` was cut out of answers](end-marker-in-answers.md)
 - [Word, RTF and ODT files gave changed numbers and hidden text](office-misreads.md)
 - [Without Landlock, the converter could read the record store](converter-without-landlock.md)
+- [Admitted requests were late instead of refused](late-instead-of-refused.md)

@@ -128,7 +128,6 @@ void JobSupervisor::HandleTick() {
   }
   if (job_) job_->HandleTick();
   job_ && !job_->IsInPrefill() ? kept_tasks_.ReleaseTasksAfter(0) : kept_tasks_.HandleTick();
-  if (job_ && !header_) RefuseIfFarPastDeadline();
   if (job_ && !replacement_ && !job_->FindFailure()) {
     if (const auto cause = FindReplacementCause(context_.view, *job_, mismatched_nodes_))
       StartReplacement(*cause);
@@ -136,24 +135,6 @@ void JobSupervisor::HandleTick() {
       replacement_.emplace(Replacement{ReplacementReason::kNewNode});
   }
   AdvanceState();
-}
-
-// The client can still try again in time. A request that lost a node is completed however late.
-void JobSupervisor::RefuseIfFarPastDeadline() {
-  const Duration remaining_time = negotiation_->GetRemainingTime();
-  if (has_lost_node_ || remaining_time <= Duration() ||
-      remaining_time > context_.timing.renewal_interval)
-    return;
-  const Duration projected_time = negotiation_->GetElapsedTime() + job_->ProjectRemainingTime();
-  const Duration deadline = negotiation_->GetDeadline();
-  // A first plan's projection can be pessimistic on a healthy cluster, which has no re-splits.
-  const bool was_resplit = hedge_count_ + failure_count_ > 0;
-  if (was_resplit ? projected_time <= deadline + context_.timing.progress_interval
-                  : !IsSignificantlyShorter(deadline, projected_time))
-    return;
-  failure_ = MakeBusyRefusal(
-      fmt::format("it has slowed down, and the first token is now projected after {} ms",
-                  projected_time.count() / 1000));
 }
 
 void JobSupervisor::AdvanceState() {
@@ -223,7 +204,6 @@ void JobSupervisor::HandleFailure(const JobFailure& failure) {
                        job_->GetAssignment().header().response_id(), header_ ? "placement" : "plan",
                        fmt::join(failure.nodes, " and "), failure.cause);
   placement_obstacle_ = failure.cause;
-  has_lost_node_ |= failure.kind == kLost || failure.kind == kFailed;
   if (failure.kind == kLost && GetStep<Candidate>() != nullptr) return PromoteCandidate();
   CancelReplacement();
   replacement_.emplace(Replacement{.reason = ReplacementReason::kFailure,

@@ -80,7 +80,6 @@ class JobSupervisor {
   void RequeueFlexRequest();
   void HandleFailure(const JobFailure& failure);
   void RetireJob(const std::set<NodeId>& failed_nodes);
-  void RefuseIfFarPastDeadline();
 
   // In job_supervisor_replacement.cc: the candidate.
   void StartReplacement(const ReplacementCause& cause);
@@ -110,7 +109,6 @@ class JobSupervisor {
   PlanNegotiation* negotiation_ = nullptr;
   KeptTasks kept_tasks_{context_};
   int failure_count_ = 0;
-  bool has_lost_node_ = false;
 
   // From then on.
   SharedHeader header_;

@@ -136,7 +136,6 @@ void JobSupervisor::HandlePlanReply(const wire::PlanReply& reply) {
                                                   predicted_time))) {
     return RetryReplacement();
   }
-  has_lost_node_ |= proposal.inherits_admission();
   const Duration required_time =
       reply.has_deferral() ? context_.timing.progress_interval : predicted_time;
   const bool is_admitted = request.is_admitted() || proposal.inherits_admission();
@@ -275,7 +274,6 @@ void JobSupervisor::PromoteCandidate() {
   if (job_ && replacement.move_target.empty() &&
       replacement.reason != ReplacementReason::kNewNode) {
     ++hedge_count_;
-    has_lost_node_ |= replacement.reason == ReplacementReason::kFailure;
     context_.AddLogEntry(LogEntry::Level::kInfo, "response {} is re-split without late node {}",
                          job_->GetAssignment().header().response_id(),
                          fmt::join(replacement.avoided_nodes, " and "));

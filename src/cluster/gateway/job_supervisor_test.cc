@@ -53,6 +53,22 @@ TEST_F(AdmissionTest, ResplitsWithoutASuspectedNode) {
   EXPECT_FALSE(UsesNode("n2"));
 }
 
+TEST_F(AdmissionTest, PlansOnNoNodeThatOnlyTheGatewayCannotReach) {
+  ASSERT_TRUE(UsesNode("n2"));
+  view_.nodes["n2"].is_reachable = false;
+  PlanNegotiation negotiation(
+      context_, 2,
+      {.header = MakeHeader(12000, 12000, "bob"), .deadline = std::chrono::seconds(60)}, false);
+  negotiation.RequestPlan({});
+  view_.nodes["n2"].is_reachable = true;
+  scheduler_.HandleMessage("n0", TakeMessage(wire::SessionMessage::kPlanRequest));
+  const wire::PlanReply reply = TakeMessage(wire::SessionMessage::kPlanReply).plan_reply();
+  EXPECT_THAT(
+      reply.proposal().placement().tasks(),
+      testing::AllOf(testing::Not(testing::IsEmpty()),
+                     testing::Each(testing::Property(&wire::PlacedTask::node, testing::Ne("n2")))));
+}
+
 TEST_F(AdmissionTest, ReusesTheRunningSlicesBeforeALostOwner) {
   const uint64_t job_id = supervisor_->GetJob()->GetId();
   const wire::Placement placement = supervisor_->GetJob()->GetProgress().GetPlacement();

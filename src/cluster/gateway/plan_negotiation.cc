@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kSpeculativeDeadline = std::chrono::minutes(10);
 constexpr Duration kFlexDeadline = std::chrono::hours(24);
+constexpr int kMaxRefusalMarginDivisor = 20;
 
 }  // namespace
 
@@ -99,6 +100,10 @@ void PlanNegotiation::SendRequest() {
   asked_scheduler_ = SelectScheduler();
   if (asked_scheduler_.empty()) return;
   request_.set_deadline_us(GetRemainingTime().count());
+  request_.clear_unreachable_nodes();
+  for (const auto& [node, state] : context_.view.nodes) {
+    if (!state.is_reachable) request_.add_unreachable_nodes(node);
+  }
   *context_.AddMessage(asked_scheduler_).mutable_plan_request() = request_;
 }
 
@@ -148,6 +153,7 @@ wire::JobAssignment PlanNegotiation::AcceptProposal(const wire::PlanReply::Propo
     context_.NoteAdmissionOrder(admission_order_);
     predicted_time_ = GetElapsedTime() + Duration(proposal.predicted_first_token_us());
   }
+  has_inherited_admission_ |= proposal.inherits_admission() && !request_.is_admitted();
   if (proposal.inherits_admission()) MarkAdmitted();
   proposal_id_ = request_.request_id();
   header_.set_response_id(ComputeResponseId(header_));
@@ -158,6 +164,14 @@ wire::JobAssignment PlanNegotiation::AcceptProposal(const wire::PlanReply::Propo
   assignment.set_admission_order(admission_order_);
   if (!request_.is_admitted()) assignment.set_deadline_us(std::max(GetRemainingTime().count(), 1L));
   return assignment;
+}
+
+bool PlanNegotiation::IsRefusalDue(Duration margin) const {
+  if (request_.work_class() == wire::WORK_CLASS_FLEX || has_inherited_admission_) return false;
+  // However short the deadline is, the scheduler may first reply that it is unreachable.
+  if (proposal_id_ == 0 && context_.GetTime() - creation_time_ < context_.timing.renewal_interval)
+    return false;
+  return GetRemainingTime() <= std::min(margin, deadline_ / kMaxRefusalMarginDivisor);
 }
 
 CallFailed PlanNegotiation::DecodeRefusal(const wire::PlanReply::Refusal& refusal) const {

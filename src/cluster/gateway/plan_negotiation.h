@@ -41,6 +41,9 @@ class PlanNegotiation {
   Duration GetDeadline() const { return deadline_; }
   Duration GetPredictedTime() const { return predicted_time_; }
   Duration GetRemainingTime() const { return deadline_ - GetElapsedTime(); }
+  // True if the request must be refused because at most `margin` of its deadline remains. Never
+  // for a flex request, or for one that has inherited the admission of a lost gateway.
+  bool IsRefusalDue(Duration margin) const;
   int CountResplits() const { return resplit_count_; }
   // The request_id of the latest accepted proposal, or 0.
   uint64_t GetProposalId() const { return proposal_id_; }
@@ -64,6 +67,7 @@ class PlanNegotiation {
   Duration predicted_time_{0};
   int resplit_count_ = 0;
   bool has_rejected_proposal_ = false;
+  bool has_inherited_admission_ = false;
 };
 
 CallFailed MakeBusyRefusal(const std::string& cause);

@@ -87,10 +87,14 @@ void ResponseStream::HandleTick() {
       context_.is_deleted(response_id_, negotiation_->GetPrincipal())) {
     return EndStream(CallFailed{{ErrorCode::kUnauthenticated, "The API key's person was purged."}});
   }
-  if (negotiation_ && header_ && !has_opened_client_ &&
-      negotiation_->GetRemainingTime() < -context_.timing.outage_timeout && !records_.CanCommit()) {
-    return EndStream(CallFailed{
-        {ErrorCode::kUnavailable, "fewer than two machines can store the answer"}, kRetryAfter});
+  if (negotiation_ && header_ && !has_opened_client_) {
+    const bool is_due = negotiation_->IsRefusalDue(kTickInterval);
+    if (!records_.CanCommit() &&
+        (is_due || negotiation_->GetRemainingTime() < -context_.timing.outage_timeout)) {
+      return EndStream(CallFailed{
+          {ErrorCode::kUnavailable, "fewer than two machines can store the answer"}, kRetryAfter});
+    }
+    if (is_due) return EndStream(MakeBusyRefusal("the first token was not stored by the deadline"));
   }
   status_.HandleTick();
   if (supervisor_) supervisor_->HandleTick();
@@ -127,8 +131,12 @@ void ResponseStream::AdvanceAdmission(Admitting& state) {
     if (std::exchange(state.reported_share, share) != share)
       SendToClients(PrefillAdvanced{share, negotiation_->GetPredictedTime()});
   }
+  if (supervisor_->GetFailure() && (!state.awaits_lookup || clients_.empty()))
+    return EndStream(*supervisor_->GetFailure());
+  // The margin leaves the time to commit a first token.
+  if (!clients_.empty() && negotiation_->IsRefusalDue(context_.timing.delivery_interval))
+    return RefuseAtDeadline();
   if (state.awaits_lookup && !clients_.empty()) return;
-  if (supervisor_->GetFailure()) return EndStream(*supervisor_->GetFailure());
   if (!supervisor_->GetHeader()) return;
   if (request.work_class() == wire::WORK_CLASS_SPECULATIVE || clients_.empty()) {
     return EndStream(
@@ -138,6 +146,17 @@ void ResponseStream::AdvanceAdmission(Admitting& state) {
   response_id_ = header_->response_id();
   state_ = Streaming{};
   records_.CreateRecord(header_, supervisor_->GetFirstOwnerAndStandby());
+}
+
+// An admitted prefill continues, so that the client's retry finds its spans.
+void ResponseStream::RefuseAtDeadline() {
+  const CallFailed refusal = MakeBusyRefusal("the first token is not ready at the deadline");
+  if (!negotiation_->GetRequest().is_admitted()) return EndStream(refusal);
+  SendToClients(refusal);
+  clients_.clear();
+  refusal_message_ = refusal.error.message;
+  status_.PublishEnd(refusal_message_);
+  lease_state_ = wire::RequestLease::STATE_UNADMITTED;  // The lease is sent at once.
 }
 
 void ResponseStream::DeliverTokens(const std::vector<wire::Token>& tokens) {
@@ -196,7 +215,7 @@ void ResponseStream::EndStream(const ClientEvent& last_event) {
   if (!response_id_.empty()) records_.CloseRecord(response_id_);
   RenewRequestLease();
   const auto* failure = std::get_if<CallFailed>(&last_event);
-  status_.PublishEnd(failure != nullptr ? failure->error.message : "");
+  status_.PublishEnd(failure != nullptr ? failure->error.message : refusal_message_);
 }
 
 // A record that is being opened may turn out to be a background response. A prefill that yields to
@@ -204,6 +223,11 @@ void ResponseStream::EndStream(const ClientEvent& last_event) {
 bool ResponseStream::IsNeededWithoutClients() const {
   if (std::holds_alternative<Opening>(state_)) return true;
   if (std::holds_alternative<Admitting>(state_)) {
+    if (!refusal_message_.empty()) {
+      return !context_.GetSelf().is_draining &&
+             -negotiation_->GetRemainingTime() <
+                 std::max(negotiation_->GetDeadline(), context_.timing.outage_timeout);
+    }
     return negotiation_->GetRequest().work_class() > wire::WORK_CLASS_DEADLINE && HasJob() &&
            supervisor_->GetJob()->GetProgress().GetCompletedShare() > 0 &&
            negotiation_->GetRemainingTime() > Duration() && !context_.GetSelf().is_draining;
@@ -245,6 +269,7 @@ void ResponseStream::RenewRequestLease() {
     lease.set_remaining_prefill_us(supervisor_->GetJob()->ProjectRemainingTime().count());
   }
   if (negotiation_) {
+    lease.set_is_refused(!refusal_message_.empty());
     lease.set_proposal_id(negotiation_->GetProposalId());
     lease.set_prompt_token_count(negotiation_->GetRequest().prompt_token_count());
     if (!clients_.empty() || committed_token_count_)

@@ -71,6 +71,7 @@ class ResponseStream {
 
   void AdvanceState();
   void AdvanceAdmission(Admitting& state);
+  void RefuseAtDeadline();
   void DeliverTokens(const std::vector<wire::Token>& tokens);
   void SendToClients(const ClientEvent& event);
   void EndStream(const ClientEvent& last_event);
@@ -90,6 +91,7 @@ class ResponseStream {
   std::optional<int> committed_token_count_;  // Unset until the header is committed.
   std::map<CallId, Client> clients_;
   bool has_opened_client_ = false;
+  std::string refusal_message_;  // Set while the prefill of a refused request continues.
   std::optional<Duration> first_token_time_;
   Lease lease_{context_};
   wire::RequestLease::State lease_state_ = wire::RequestLease::STATE_UNADMITTED;  // As last sent.

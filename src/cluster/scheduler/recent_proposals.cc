@@ -46,8 +46,9 @@ void RecentProposals::HandleLease(const NodeId& gateway, const wire::RequestLeas
     return entry.request_key == key && (is_abandoned || is_unused);
   });
   for (Entry& entry : entries_) {
-    if (entry.request_key == key)
-      entry.prefill_end_time = now + Duration(lease.remaining_prefill_us());
+    if (entry.request_key != key) continue;
+    entry.prefill_end_time = now + Duration(lease.remaining_prefill_us());
+    entry.is_refused = lease.is_refused() && lease.state() == wire::RequestLease::STATE_ADMITTED;
   }
 }
 
@@ -62,6 +63,9 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
                                          const wire::PlanRequest& request) const {
   const Instant now = context_.GetTime();
   ClusterView view = context_.view;
+  for (const NodeId& node : request.unreachable_nodes()) {
+    if (view.nodes.contains(node)) view.nodes.at(node).is_reachable = false;
+  }
   // A request that inherits its admission comes while its first gateway is only suspected.
   if (request.is_admitted() && !request.has_replaced_plan()) {
     for (auto& [id, node] : view.nodes) node.is_reachable = view.IsResponsive(id);

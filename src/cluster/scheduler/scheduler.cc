@@ -245,14 +245,18 @@ bool Scheduler::ShouldAwaitRunningPrefill(const RequestKey& key, const wire::Pla
   const std::string& keys = request.block_keys();
   if (request.is_admitted() || keys.empty()) return false;
   return std::ranges::any_of(proposals_.GetEntries(), [&](const RecentProposals::Entry& entry) {
-    if (entry.request_key == key || entry.prefill_end_time <= context_.GetTime()) return false;
+    if (entry.request_key == key ||
+        (!entry.is_refused && entry.prefill_end_time <= context_.GetTime()))
+      return false;
     const Duration wait_time =
         entry.prefill_end_time - context_.GetTime() + context_.timing.progress_interval;
     const auto shared_size =
         std::ranges::mismatch(keys, entry.request.block_keys()).in1 - keys.begin();
     const double shared_share = static_cast<double>(shared_size) / static_cast<double>(keys.size());
     const Duration deadline(request.deadline_us());
-    if (proposal == nullptr) return shared_share > 0.5 && wait_time < deadline;
+    // The projection of a late prefill is unreliable, so its retry waits for as long as it can.
+    if (proposal == nullptr)
+      return shared_share > 0.5 && (wait_time < deadline || entry.is_refused);
     const Duration own_time = proposal->predicted_first_token_time;
     // The wait saves only the shared tokens that are not cached yet.
     const double saved_share =

@@ -182,3 +182,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Word, RTF and ODT files gave changed numbers and hidden text](office-misreads.md)
 - [Without Landlock, the converter could read the record store](converter-without-landlock.md)
 - [Admitted requests were late instead of refused](late-instead-of-refused.md)
+- [Idle nodes kept the attention buffers of their largest decode step](idle-attention-buffers.md)

@@ -64,9 +64,9 @@ def test_report_says_when_a_run_is_too_short_to_judge(name, duration_s, retentio
 @pytest.mark.parametrize(
     ("increases", "expected_promises"),
     [
-        ({ALLOCATED_MEMORY: 128 * MB, OPEN_FILES: 4}, []),
+        ({ALLOCATED_MEMORY: 64 * MB, OPEN_FILES: 4}, []),
         ({ALLOCATED_MEMORY: 900 * MB, "cache_bytes": 900 * MB}, []),
-        ({ALLOCATED_MEMORY: 129 * MB}, ["leak"]),
+        ({ALLOCATED_MEMORY: 65 * MB}, ["leak"]),
         ({OPEN_FILES: 5}, ["leak"]),
     ],
 )

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <numbers>
-#include <numeric>
+#include <utility>
 #include <vector>
 
 #include "base/integer_math.h"
@@ -110,6 +111,18 @@ class alignas(kCacheLineByteCount) SharedFold {
   std::atomic<bool> were_blocks_intact_ = true;
 };
 
+// 16 MiB, for about eight sessions of 12,000 tokens with the 8B model. Further blocks wait for the
+// next batch.
+constexpr size_t kPartialBufferFloatCount = size_t{1} << 22;
+
+// The process keeps one idle buffer, because any thread can run a decode step.
+AlignedBuffer<float> ExchangeIdlePartials(AlignedBuffer<float> buffer) {
+  static std::mutex mutex;
+  static AlignedBuffer<float> idle_buffer;
+  const std::lock_guard lock(mutex);
+  return std::exchange(idle_buffer, std::move(buffer));
+}
+
 }  // namespace
 
 void AttentionState::Start(MatrixView<const float> queries, int head_size, float logit_scale) {
@@ -175,18 +188,36 @@ void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds) {
     return;
   }
 
-  const auto count_floats = [](const AttentionFold& fold) {
-    return fold.blocks.size() * GetPartialFloatCount(fold.state->queries_);
-  };
-  thread_local AlignedBuffer<float> partial_buffer;
-  partial_buffer.Reset(
-      std::transform_reduce(folds.begin(), folds.end(), size_t{0}, std::plus(), count_floats));
+  AlignedBuffer<float> partials = ExchangeIdlePartials({});
+  partials.Reset(kPartialBufferFloatCount);
+  size_t used_float_count = 0;
+  std::vector<AttentionFold> batch;
+  for (auto [state, blocks] : folds) {
+    const size_t block_float_count = GetPartialFloatCount(state->queries_);
+    while (!blocks.empty()) {
+      const size_t block_count =
+          std::min(blocks.size(), (partials.size() - used_float_count) / block_float_count);
+      if (block_count > 0) batch.push_back({state, blocks.first(block_count)});
+      used_float_count += block_count * block_float_count;
+      blocks = blocks.subspan(block_count);
+      if (blocks.empty()) break;
+      AttentionState::FoldBatch(pool, std::exchange(batch, {}), partials.data());
+      used_float_count = 0;
+    }
+  }
+  if (!batch.empty()) AttentionState::FoldBatch(pool, batch, partials.data());
+  ExchangeIdlePartials(std::move(partials));
+}
+
+void AttentionState::FoldBatch(ThreadPool& pool, std::span<const AttentionFold> folds,
+                               float* partials) {
+  const int fold_count = static_cast<int>(folds.size());
+  const int thread_count = pool.GetThreadCount();
   std::vector<SharedFold> shared_folds(folds.size());
-  float* partials = partial_buffer.data();
   for (int index = 0; index < fold_count; ++index) {
     const auto [state, blocks] = folds[index];
     shared_folds[index].Start(state->queries_, state->softmax_, blocks, partials);
-    partials += count_floats(folds[index]);
+    partials += blocks.size() * GetPartialFloatCount(state->queries_);
   }
 
   pool.ParallelFor(fold_count + thread_count - 1, [&](int index) {

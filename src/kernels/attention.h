@@ -52,6 +52,9 @@ class AttentionState {
  private:
   friend void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds);
 
+  // `partials` has GetPartialFloatCount values for each block of `folds`, which is not empty.
+  static void FoldBatch(ThreadPool& pool, std::span<const AttentionFold> folds, float* partials);
+
   AlignedBuffer<int8_t> codes_;
   AlignedBuffer<float> floats_;
   // Both point into the buffers above.

@@ -1,6 +1,7 @@
 #include "kernels/attention.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <numeric>
@@ -129,6 +130,33 @@ TEST_P(AttentionTest, DecodingBeforeLaterRowsExistEqualsPrefill) {
     });
     EXPECT_EQ(GetBitPatterns(actual), GetBitPatterns(expected)) << thread_count << " threads";
   }
+}
+
+TEST_P(AttentionTest, LargeDecodeStepChangesNoBitAndKeepsOneBoundedBuffer) {
+  const auto read_allocated_bytes = [] {
+    const auto statistics = mallinfo2();
+    return static_cast<int64_t>(statistics.uordblks + statistics.hblkhd);
+  };
+  const OwnedKvBlocks blocks = BuildBlocks();
+  const std::vector<float> expected = Attend();
+  const int session_count = (40 << 20) / (kLastBlock * width_ * static_cast<int>(sizeof(float)));
+  ThreadPool pool(3);
+  const int64_t initial_byte_count = read_allocated_bytes();
+  {
+    std::vector<AttentionState> states(session_count);
+    std::vector<AttentionFold> folds;
+    for (AttentionState& state : states) {
+      state = StartTokens(blocks, 0, 1);
+      folds.push_back({&state, blocks.GetBlocksBefore(kLastBlock)});
+    }
+    FoldInParallel(pool, folds);
+    std::vector<float> actual = expected;
+    for (const AttentionState& state : states) {
+      state.Finish({actual.data(), 1, width_});
+      ASSERT_TRUE(std::equal(actual.begin(), actual.begin() + width_, expected.begin()));
+    }
+  }
+  EXPECT_LT(read_allocated_bytes() - initial_byte_count, 20 << 20);
 }
 
 TEST_P(AttentionTest, SplitsOfTokensAndBlocksAndUnusedBlocksChangeNoBit) {

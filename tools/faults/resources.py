@@ -29,8 +29,7 @@ MIN_WARM_UP_S = 600
 MIN_JUDGED_DURATION_S = 3 * MIN_WARM_UP_S
 MAX_GROWTH_FACTOR = 1.1
 UNCACHED_MEMORY = "allocated bytes without spans"
-# The compute threads keep their scratch memory, which stays below 90 MB for the default model.
-MAX_IDLE_INCREASES = {UNCACHED_MEMORY: 128 << 20, OPEN_FILES: 4}
+MAX_IDLE_INCREASES = {UNCACHED_MEMORY: 64 << 20, OPEN_FILES: 4}
 
 
 def group_values_by_node(samples: Sequence[Event], name: str) -> dict[str, list[float]]:

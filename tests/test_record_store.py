@@ -28,20 +28,20 @@ def list_pages(node, limit, **options):
 def test_list_moves_only_its_page_between_nodes(cluster):
     node, api_key = cluster.nodes[0], create_key(cluster, "Ana")["api_key"]
     body = build_chat_body(token_count=1, n=16, metadata=LARGE_METADATA)
-    for _ in range(12):
+    for _ in range(18):
         node.request_json(CHAT_PATH, body, api_key=api_key)
-    wait_until(lambda: len(node.request_json("/v1/records?limit=1", api_key=api_key)["data"]))
+    wait_until(lambda: node.request_json("/v1/records?limit=1", api_key=api_key)["is_complete"])
 
     start_count = count_sent_bytes(cluster)
     node.request_json("/v1/records?limit=1", api_key=api_key)
-    # All 192 records have 6 MB of metadata on each node.
+    # All 288 records have 9 MB of metadata on each node.
     assert count_sent_bytes(cluster) - start_count < 3_000_000
 
     pages = list_pages(node, 10000, api_key=api_key)
     items = [item for page in pages for item in page["data"]]
-    assert len({item["id"] for item in items}) == len(items) == 192
+    assert len({item["id"] for item in items}) == len(items) == 288
     assert all(item["metadata"] == LARGE_METADATA for item in items)
-    assert all(page["is_complete"] and len(page["data"]) < 40 for page in pages)
+    assert [page["is_complete"] for page in pages] == [True, True]  # A page ends at 8 MiB.
 
 
 def test_concurrent_reads_of_a_large_record_move_one_copy_each(start_cluster):

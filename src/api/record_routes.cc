@@ -68,54 +68,87 @@ Awaitable<ApiResult<int64_t>> ReadCursorTime(const RequestContext& context,
   co_return MakeApiError(400, "invalid_value", "Parameter 'after' names no record.", "after");
 }
 
-HttpResponse BuildRecordListResponse(const RecordsListed& listed) {
-  json::array_t items;
-  for (const RecordListEntry& entry : listed.records) {
-    json metadata = json::parse(entry.listed_metadata);
-    items.push_back(
-        {{"id", entry.response_id},
-         {"created_unix_ms", entry.created_unix_ms},
-         {"expires_unix_ms", entry.expires_unix_ms ? json(*entry.expires_unix_ms) : json()},
-         {"model", metadata.value("model", "")},
-         {"metadata", metadata.value("metadata", json::object())}});
-  }
-  json page = FormatListPage(std::move(items), listed.is_truncated);
-  page["is_complete"] = listed.missing_nodes.empty();
-  page["missing_nodes"] = listed.missing_nodes;
-  return BuildJsonResponse(page);
-}
+// One page of `GET /v1/records`, whose items are kept as JSON text.
+class RecordListPage {
+ public:
+  static constexpr size_t kMaxByteCount = 8 << 20;
 
-// Reads the cluster's lists, from the cursor on, until the page has `limit` records and one more
-// shows that it is not the last, or until it has kMaxPageMetadataByteCount.
+  explicit RecordListPage(int limit) : remaining_count_(limit) {}
+
+  // Adds records until the page has its limit or kMaxByteCount.
+  void AddRecords(const RecordsListed& listed) {
+    missing_nodes_.insert(listed.missing_nodes.begin(), listed.missing_nodes.end());
+    has_more_ = listed.is_truncated;
+    for (const RecordListEntry& entry : listed.records) {
+      is_full_ = remaining_count_ == 0 || items_.size() >= kMaxByteCount;
+      has_more_ |= is_full_;
+      if (is_full_) return;
+      const json metadata = json::parse(entry.listed_metadata);
+      const json item = {
+          {"id", entry.response_id},
+          {"created_unix_ms", entry.created_unix_ms},
+          {"expires_unix_ms", entry.expires_unix_ms ? json(*entry.expires_unix_ms) : json()},
+          {"model", metadata.value("model", "")},
+          {"metadata", metadata.value("metadata", json::object())}};
+      if (items_.empty()) first_id_ = entry.response_id;
+      items_.append(items_.empty() ? "" : ",").append(item.dump());
+      last_id_ = entry.response_id;
+      --remaining_count_;
+    }
+  }
+
+  // A page is finished by the end of the list, or by a record that it has no room for.
+  bool IsFinished() const { return is_full_ || !has_more_; }
+  int GetRemainingCount() const { return remaining_count_; }
+  size_t GetByteCount() const { return items_.size(); }
+
+  HttpResponse BuildResponse() const {
+    HttpResponse response = BuildJsonResponse({{"object", "list"},
+                                               {"first_id", first_id_},
+                                               {"last_id", last_id_},
+                                               {"has_more", has_more_},
+                                               {"is_complete", missing_nodes_.empty()},
+                                               {"missing_nodes", missing_nodes_}});
+    response.body = fmt::format(R"({{"data":[{}],{})", items_, response.body.substr(1));
+    return response;
+  }
+
+ private:
+  int remaining_count_;
+  std::string items_;
+  json first_id_;
+  json last_id_;
+  std::set<NodeId> missing_nodes_;
+  bool has_more_ = true;
+  bool is_full_ = false;
+};
+
+// Reads the cluster's lists, from the cursor on, until the page is finished.
 RouteResult ListRecords(RequestContext& context) {
-  constexpr size_t kMaxPageMetadataByteCount = 1 << 20;
+  constexpr size_t kMaxSmallPageByteCount = 128 << 10;
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const int limit, ParseListLimit(context.GetRequest(), 100));
   ListRecordsCall call{context.principal.id, context.GetRequest().GetQueryValue("after")};
   if (!call.cursor_response_id.empty()) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(call.cursor_created_unix_ms,
                                  co_await ReadCursorTime(context, call.cursor_response_id));
   }
-  RecordsListed page;
-  std::set<NodeId> missing_nodes;
-  size_t byte_count = 0;
+  RecordListPage page(limit);
   while (true) {
-    call.limit = limit + 1 - static_cast<int>(page.records.size());
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(RecordsListed listed,
+    call.limit = page.GetRemainingCount() + 1;
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
                                  (co_await context.RunCall<RecordsListed, ListRecordsCall>(call)));
-    missing_nodes.insert(listed.missing_nodes.begin(), listed.missing_nodes.end());
-    for (RecordListEntry& entry : listed.records) {
-      page.is_truncated =
-          std::ssize(page.records) == limit || byte_count >= kMaxPageMetadataByteCount;
-      if (page.is_truncated) break;
-      byte_count += entry.listed_metadata.size();
-      page.records.push_back(std::move(entry));
-    }
-    if (page.is_truncated || !listed.is_truncated) break;
-    call.cursor_response_id = page.records.back().response_id;
-    call.cursor_created_unix_ms = page.records.back().created_unix_ms;
+    co_await context.RunOnWorker([&] { page.AddRecords(listed); });
+    if (page.IsFinished()) break;
+    call.cursor_response_id = listed.records.back().response_id;
+    call.cursor_created_unix_ms = listed.records.back().created_unix_ms;
+    if (page.GetByteCount() <= kMaxSmallPageByteCount || context.body_permit) continue;
+    // Without the memory for a large page, the page ends here.
+    auto permit = co_await context.services.body_quota.AcquirePermit(
+        context.principal.id, 2 * RecordListPage::kMaxByteCount);
+    if (!permit) break;
+    context.body_permit = *std::move(permit);
   }
-  page.missing_nodes.assign(missing_nodes.begin(), missing_nodes.end());
-  co_return co_await context.RunOnWorker([&] { return BuildRecordListResponse(page); });
+  co_return page.BuildResponse();
 }
 
 RouteResult ListInputItems(RequestContext& context) {

@@ -27,15 +27,6 @@ ApiResult<int> ParseListLimit(const HttpRequest& request, int default_limit) {
   return ParseInteger("limit", text, 1, kMaxLimit);
 }
 
-json FormatListPage(json::array_t items, bool has_more) {
-  json page = {{"object", "list"},
-               {"first_id", items.empty() ? json() : items.front()["id"]},
-               {"last_id", items.empty() ? json() : items.back()["id"]},
-               {"has_more", has_more}};
-  page["data"] = std::move(items);
-  return page;
-}
-
 ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json& items,
                                           int default_limit) {
   SEQSPLIT_ASSIGN_OR_RETURN(const int limit, ParseListLimit(request, default_limit));
@@ -49,7 +40,11 @@ ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json
     ++begin;
   }
   const auto end = begin + std::min<ptrdiff_t>(limit, items.end() - begin);
-  return BuildJsonResponse(FormatListPage(json::array_t(begin, end), end != items.end()));
+  return BuildJsonResponse({{"object", "list"},
+                            {"data", json::array_t(begin, end)},
+                            {"first_id", begin == end ? json() : (*begin)["id"]},
+                            {"last_id", begin == end ? json() : (*(end - 1))["id"]},
+                            {"has_more", end != items.end()}});
 }
 
 }  // namespace seqsplit

@@ -130,9 +130,6 @@ HttpResponse BuildChangeResponse(const ChangeApplied& change, nlohmann::json bod
 // Returns the query parameter `limit` of a list. Fails with status 400.
 ApiResult<int> ParseListLimit(const HttpRequest& request, int default_limit);
 
-// Returns OpenAI's list object of `items`, which have an "id".
-nlohmann::json FormatListPage(nlohmann::json::array_t items, bool has_more);
-
 // Returns the page of `items`, which have an "id", that the query parameters `after` and `limit`
 // select, as OpenAI's list object. Fails with status 400.
 ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const nlohmann::json& items,

@@ -10,7 +10,8 @@ template that prints the date ran the same list. An idle node grew to 683 MiB.
 **Fix.** Only the header has `api_metadata`. The store copies its three listed keys to a row that stays on disk. A list request carries
 its `limit`, a reply ends at 64 KiB of metadata and travels on the repair lane, and the merged page ends where the first truncated reply does.
 A follow-up asks for its prompt key, of which the index has a hash. Each person has two lists in progress on a node at most.
+Without the metadata, 200,000 summaries still took 242 MiB as protobuf messages, so the index keeps them serialized.
 
 **Cost.** A list reads the disk. An HTTP page ends at 8 MiB, so a program has to follow `has_more`. A first limit of 1 MiB cut pages of the default size short.
 
-**Tests.** `RecordListingTest` (pages, prompt keys), and `test_list_moves_only_its_page_between_nodes` in `tests/test_record_store.py`.
+**Tests.** `RecordListingTest` (pages, prompt keys), `IndexTakesUnder640BytesForARecord`, and `test_list_moves_only_its_page_between_nodes` in `tests/test_record_store.py`.

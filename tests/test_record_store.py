@@ -1,10 +1,14 @@
 """Lists, large records and erasure, on real nodes."""
 
+import itertools
+import json
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from api_support import CHAT_PATH, build_chat_body, create_key
 from local_cluster import wait_until
-from store_support import has_stored_bytes, wait_for_record_key
+from store_support import find_record_key, has_stored_bytes, wait_for_record_key
 
 LARGE_METADATA = {f"key{index}": "\N{SPIRAL NOTE PAD}" * 512 for index in range(16)}
 
@@ -68,6 +72,39 @@ def test_list_says_whether_absent_nodes_can_hide_records(start_cluster):
     page = node.request_json("/v1/records")
     assert (page["is_complete"], page["missing_nodes"]) == (False, ["node2", "node3"])
     node.request_json(CHAT_PATH, build_chat_body(), headers={"Idempotency-Key": "new"})
+
+
+@pytest.mark.xfail(
+    reason="no majority stores the response of a key", strict=True, raises=pytest.fail.Exception
+)
+def test_key_gets_no_second_response_while_all_its_copies_are_absent(start_cluster):
+    cluster = start_cluster(node_count=6)
+    founder = cluster.nodes[0]
+    for index in itertools.count():
+        headers = {"Idempotency-Key": f"key-{index}"}
+        first_id = cluster.nodes[5].request_json(CHAT_PATH, build_chat_body(), headers=headers)[
+            "id"
+        ]
+
+        def list_holders(response_id=first_id):
+            holders = [node for node in cluster.nodes if find_record_key(node, response_id)]
+            return holders if len(holders) == 3 else None
+
+        holders = wait_until(list_holders)
+        if founder not in holders:
+            break
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for node in holders:
+            node.send_signal(signal_number)
+
+    def is_serving():
+        with founder.open_url(CHAT_PATH, build_chat_body()) as response:
+            return response.status == 200
+
+    wait_until(is_serving)
+    with founder.open_url(CHAT_PATH, build_chat_body(), headers=headers) as response:
+        if response.status != 503 and json.load(response)["id"] != first_id:
+            pytest.fail("the key got a second response")
 
 
 def test_deletion_erases_the_key_and_no_file_has_plain_text(cluster):

@@ -94,13 +94,14 @@ Result<std::map<int64_t, std::string>> RowTable::ReadIntactRows(std::string_view
 
 Result<std::vector<std::string>> RowTable::ReadValues(int count) {
   std::vector<std::string> values;
-  SEQSPLIT_RETURN_IF_ERROR(database_.Execute(fmt::format("SELECT * FROM {} LIMIT ?", name_),
-                                             {count}, [&](const DatabaseRow& row) {
-                                               return VisitRow(row, [&](std::string_view value) {
-                                                 values.emplace_back(value);
-                                                 return Status();
-                                               });
-                                             }));
+  SEQSPLIT_RETURN_IF_ERROR(
+      database_.Execute(fmt::format("SELECT * FROM {} ORDER BY key LIMIT ?", name_), {count},
+                        [&](const DatabaseRow& row) {
+                          return VisitRow(row, [&](std::string_view value) {
+                            values.emplace_back(value);
+                            return Status();
+                          });
+                        }));
   return values;
 }
 

@@ -41,7 +41,7 @@ class RowTable {
   // Returns the values of `key` by index, without those that fail their checksum.
   Result<std::map<int64_t, std::string>> ReadIntactRows(std::string_view key);
 
-  // Returns up to `count` values, in no particular order.
+  // Returns the values of up to `count` rows with the lowest keys.
   Result<std::vector<std::string>> ReadValues(int count);
 
  private:

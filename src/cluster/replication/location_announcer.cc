@@ -28,7 +28,7 @@ void LocationAnnouncer::HandleTick() {
        record != records.end() && record_count < kMaxRecordCountPerTick &&
        message_count < kMaxMessageCountPerTick;
        ++record, ++record_count) {
-    message_count += AnnounceLocations(record->second);
+    message_count += AnnounceLocations(record->second.Unpack());
   }
   cursor_ = record == records.end() ? std::nullopt : std::optional(record->first);
 }

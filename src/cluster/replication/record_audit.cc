@@ -82,7 +82,8 @@ void RecordAudit::FinishPass() {
   const auto& summaries = replica_.GetReleasedSummaries();
   std::erase_if(missing_ids_, [&](const std::string& response_id) {
     const auto summary = summaries.find(response_id);
-    return summary == summaries.end() || context_.clock.IsExpired(summary->second.metadata());
+    return summary == summaries.end() ||
+           context_.clock.IsExpired(summary->second.Unpack().metadata());
   });
   lost_record_count_ = static_cast<int>(std::ranges::count_if(
       missing_ids_, [&](const std::string& id) { return previous_missing_ids_.contains(id); }));

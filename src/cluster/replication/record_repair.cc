@@ -40,7 +40,7 @@ void RecordRepair::StartRepair(const std::string& response_id) {
   if (running_.contains(response_id) || record == replica_.GetRecords().end()) return;
   running_[response_id] = {
       std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kRepair),
-      context_.core.now, record->second.token_count()};
+      context_.core.now, record->second.Unpack().token_count()};
 }
 
 void RecordRepair::StartSurplusRepair() {
@@ -140,14 +140,16 @@ int RecordRepair::CountLiveReplicas(const wire::RecordSummary& summary) const {
 
 void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_written) {
   const auto record = replica_.GetRecords().find(response_id);
+  const wire::RecordSummary summary =
+      record == replica_.GetRecords().end() ? wire::RecordSummary() : record->second.Unpack();
   const auto pending = pending_.find(response_id);
   // What a scan finds can be of any age.
   const Instant detection_time = was_written ? context_.core.now : Instant::min();
   const int live_count =
-      record == replica_.GetRecords().end() ? kReplicaCount : CountLiveReplicas(record->second);
+      record == replica_.GetRecords().end() ? kReplicaCount : CountLiveReplicas(summary);
   if (record != replica_.GetRecords().end() && live_count >= kReplicaCount &&
-      (record->second.locations_size() > kReplicaCount ||
-       !IsListed(record->second.locations(), context_.view.self))) {
+      (summary.locations_size() > kReplicaCount ||
+       !IsListed(summary.locations(), context_.view.self))) {
     surplus_ids_.insert(response_id);
   } else {
     surplus_ids_.erase(response_id);
@@ -157,17 +159,16 @@ void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_writt
     queue_.erase({pending->second.due_time, response_id});
     pending_.erase(pending);
     awaiting_writer_.erase(response_id);
-  } else if (record->second.locations().empty()) {
+  } else if (summary.locations().empty()) {
     if (pending != pending_.end() && (!was_written || pending->second.is_awaited)) return;
     Schedule(response_id, kWriterIdleTimeout, detection_time);
     awaiting_writer_.insert(response_id);
   } else {
-    const bool awaits_restart =
-        live_count >= kCommitMachineCount &&
-        std::ranges::any_of(record->second.locations(), [&](const auto& location) {
-          return context_.view.nodes.contains(location.node()) &&
-                 !context_.directory.IsWritable(location.node());
-        });
+    const bool awaits_restart = live_count >= kCommitMachineCount &&
+                                std::ranges::any_of(summary.locations(), [&](const auto& location) {
+                                  return context_.view.nodes.contains(location.node()) &&
+                                         !context_.directory.IsWritable(location.node());
+                                });
     Schedule(response_id, awaits_restart ? kRestartGracePeriod : Duration(0), detection_time);
   }
 }

@@ -45,13 +45,13 @@ void AddListedMetadata(StoreEvent event, wire::ListReply& reply) {
 }
 
 // Checks the summaries from `cursor` on, and advances it.
-std::vector<std::string> FindExpiredIds(const std::map<std::string, wire::RecordSummary>& summaries,
-                                        const ClusterClock& clock, std::string& cursor) {
+std::vector<std::string> FindExpiredIds(const SummaryMap& summaries, const ClusterClock& clock,
+                                        std::string& cursor) {
   std::vector<std::string> expired_ids;
   auto entry = summaries.lower_bound(cursor);
   for (int count = 0; count < kExpiryCheckCountPerTick && entry != summaries.end();
        ++count, ++entry) {
-    if (clock.IsExpired(entry->second.metadata())) expired_ids.push_back(entry->first);
+    if (clock.IsExpired(entry->second.Unpack().metadata())) expired_ids.push_back(entry->first);
   }
   cursor = entry == summaries.end() ? "" : entry->first;
   return expired_ids;
@@ -79,7 +79,7 @@ bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& l
 
 Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records)
     : context_(context) {
-  for (wire::RecordSummary& summary : stored_records) IndexRecord(std::move(summary));
+  for (wire::RecordSummary& summary : stored_records) IndexRecord(std::exchange(summary, {}));
   changed_records_.clear();
 }
 
@@ -102,7 +102,7 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
         for (const auto& [node, disk_id] : context_.directory.GetReplacedDiskIds()) {
           message.mutable_write_reply()->add_replaced_disk_ids(disk_id);
         }
-        if (event.summary) IndexRecord(*std::move(event.summary));
+        if (event.summary) IndexRecord(*event.summary);
         ReplyWithMarkers(address, response_id, std::move(message));
       });
 }
@@ -146,7 +146,7 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   const bool is_key_search = !request.idempotency_key().empty();
   ReadListedMetadata read{.max_byte_count = kMaxListedMetadataByteCount};
   list_index_.VisitCandidates(request, [&](const std::string& response_id) {
-    const wire::RecordSummary& summary = records_.at(response_id);
+    const wire::RecordSummary summary = records_.at(response_id).Unpack();
     if (!ListIndex::IsMatch(request, summary.metadata())) return true;
     if (!is_key_search && summary.metadata().is_temporary()) return true;
     if (reply.records_size() == std::clamp(request.limit(), 1, kMaxListedRecordCount)) {
@@ -177,13 +177,15 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
 
 void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   const auto found = records_.find(update.response_id());
-  if (found == records_.end() || found->second.generation() > update.generation()) return;
-  wire::RecordSummary& summary = found->second;
+  if (found == records_.end()) return;
+  wire::RecordSummary summary = found->second.Unpack();
+  if (summary.generation() > update.generation()) return;
   const bool is_newer = update.generation() > summary.generation();
   if (summary.token_count() > update.token_count()) {
     // Two sets of replicas exist, with different lengths. A repair merges them.
     if (is_newer && !summary.locations().empty()) {
       summary.clear_locations();
+      found->second = PackedSummary(summary);
       changed_records_.insert(update.response_id());
     }
     return;
@@ -193,12 +195,13 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   if (is_newer && update.releases_copies() && can_write && context_.directory.CanReleaseCopies() &&
       !IsListed(update.locations(), context_.view.self)) {
     context_.store.Submit(ReleaseStoredRecord{update}, [this](StoreEvent event) {
-      if (event.summary) IndexRecord(*std::move(event.summary));
+      if (event.summary) IndexRecord(*event.summary);
     });
     return;
   }
   // If the save is lost, the record is only checked once more after a restart.
   ApplyLocationUpdate(update, summary);
+  found->second = PackedSummary(summary);
   changed_records_.insert(update.response_id());
   if (can_write) context_.store.Submit(SaveLocations{update});
 }
@@ -212,17 +215,17 @@ void Replica::ContinuePurges() {
   while (!purged_principals_.empty() && pending_erasure_count_ < kMaxPurgeErasureCount) {
     wire::ListRequest request;
     request.set_principal(*purged_principals_.begin());
-    const wire::RecordSummary* summary = nullptr;
+    std::optional<wire::RecordSummary> summary;
     list_index_.VisitCandidates(request, [&](const std::string& response_id) {
-      const wire::RecordSummary& candidate = records_.at(response_id);
-      if (ListIndex::IsMatch(request, candidate.metadata())) summary = &candidate;
-      return summary == nullptr;
+      wire::RecordSummary candidate = records_.at(response_id).Unpack();
+      if (ListIndex::IsMatch(request, candidate.metadata())) summary = std::move(candidate);
+      return !summary;
     });
-    if (summary == nullptr) {
+    if (!summary) {
       purged_principals_.erase(purged_principals_.begin());
       continue;
     }
-    const wire::RecordMetadata metadata = summary->metadata();
+    const wire::RecordMetadata& metadata = summary->metadata();
     // Other nodes can have released summaries of a record that has moved, which name no principal.
     if (summary->generation() != 0 && !context_.catalog.IsDeleted(metadata.response_id())) {
       context_.catalog.MergeEntry(
@@ -241,7 +244,7 @@ void Replica::Erase(const std::string& response_id) {
 bool Replica::UnindexRecord(const std::string& response_id) {
   const auto found = records_.find(response_id);
   if (found == records_.end()) return false;
-  list_index_.Remove(found->first, found->second.metadata());
+  list_index_.Remove(found->first, found->second.Unpack().metadata());
   records_.erase(found);
   changed_records_.insert(response_id);
   return true;
@@ -259,23 +262,21 @@ void Replica::EraseExpiredRecords() {
                     std::back_inserter(expired_ids));
   for (const std::string& response_id : expired_ids) {
     if (const auto found = records_.find(response_id); found != records_.end())
-      EraseExpiredContext(context_, found->second.metadata());
+      EraseExpiredContext(context_, found->second.Unpack().metadata());
     Erase(response_id);
   }
 }
 
-void Replica::IndexRecord(wire::RecordSummary summary) {
-  const std::string response_id = summary.metadata().response_id();
+void Replica::IndexRecord(const wire::RecordSummary& summary) {
+  const std::string& response_id = summary.metadata().response_id();
   if (summary.is_released()) {
     UnindexRecord(response_id);
-    released_summaries_[response_id] = std::move(summary);
+    released_summaries_.insert_or_assign(response_id, PackedSummary(summary));
   } else {
     released_summaries_.erase(response_id);
-    const std::string principal = summary.metadata().principal();
-    const auto [entry, is_new] = records_.try_emplace(response_id);
-    if (!is_new) list_index_.Remove(entry->first, entry->second.metadata());
-    entry->second = std::move(summary);
-    list_index_.Add(entry->first, entry->second.metadata());
+    const std::string& principal = summary.metadata().principal();
+    UnindexRecord(response_id);
+    list_index_.Add(records_.try_emplace(response_id, summary).first->first, summary.metadata());
     changed_records_.insert(response_id);
     if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   }

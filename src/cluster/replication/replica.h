@@ -1,11 +1,11 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/replication/list_index.h"
+#include "cluster/replication/packed_summary.h"
 #include "cluster/replication/replication_context.h"
 
 namespace seqsplit {
@@ -35,16 +35,14 @@ class Replica {
   // Erases a bounded number of expired copies.
   void EraseExpiredRecords();
 
-  const std::map<std::string, wire::RecordSummary>& GetRecords() const { return records_; }
-  const std::map<std::string, wire::RecordSummary>& GetReleasedSummaries() const {
-    return released_summaries_;
-  }
+  const SummaryMap& GetRecords() const { return records_; }
+  const SummaryMap& GetReleasedSummaries() const { return released_summaries_; }
 
   // Returns and clears the IDs of the records whose summary changed or was erased.
   std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }
 
  private:
-  void IndexRecord(wire::RecordSummary summary);
+  void IndexRecord(const wire::RecordSummary& summary);
   // Returns false if the index has no copy of the record.
   bool UnindexRecord(const std::string& response_id);
   void ContinuePurges();
@@ -53,9 +51,9 @@ class Replica {
                         wire::ReplicationMessage message);
 
   ReplicationContext& context_;
-  std::map<std::string, wire::RecordSummary> records_;
+  SummaryMap records_;
   ListIndex list_index_;  // Of `records_`.
-  std::map<std::string, wire::RecordSummary> released_summaries_;
+  SummaryMap released_summaries_;
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
   std::set<std::string> purged_principals_;  // Those of whom copies can remain.

@@ -7,6 +7,7 @@ import pytest
 from api_support import SAMPLES_DIRECTORY, SLOW_MODEL, read_prompt
 from fault_support import MODEL
 from local_cluster import BINARY_PATH, reserve_port, run_seqsplit
+from mock_node import DONE, TEXTS, format_error, format_tokens, run_mock_nodes
 
 LEASE_PATH = SAMPLES_DIRECTORY / "office-lease.txt"
 
@@ -144,3 +145,13 @@ def test_command_fails_if_its_output_cannot_be_written(cluster, arguments):
         command = [BINARY_PATH, *arguments, "--cluster", cluster.cluster_file]
         result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
     assert result.returncode == 1 and "standard output" in result.stderr
+
+
+def test_ask_lists_the_nodes_again_until_it_has_them():
+    with run_mock_nodes() as start_node:
+        first, second = start_node(), start_node([200, format_tokens(0, 4), DONE])
+        nodes = json.dumps({"nodes": [{"url": first.url}, {"url": second.url}]}).encode()
+        first.scripts = [[503, format_error("unavailable")], [200, nodes], []]
+        second.files = {"/v1/records/resp_1/sources?limit=3": b"{}"}
+        arguments = ["ask", __file__, "Law?", "--url", first.url, "--api-key", "key"]
+        assert run_seqsplit(*arguments, "--retry-timeout-s", 5).stdout.strip() == "".join(TEXTS)

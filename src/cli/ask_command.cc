@@ -86,15 +86,16 @@ std::string JoinDocuments(std::span<PromptDocument> documents) {
 
 Status AskQuestion(const AskOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(ClusterEndpoints endpoints, options.client.ResolveEndpoints());
-  const FailoverOptions failover{.node_urls = ListFailoverUrls(endpoints),
-                                 .api_key = endpoints.api_key,
-                                 .ca_file = endpoints.ca_file,
-                                 .retry_timeout = std::chrono::seconds(options.retry_timeout_s)};
+  FailoverOptions failover{.api_key = endpoints.api_key,
+                           .ca_file = endpoints.ca_file,
+                           .retry_timeout = std::chrono::seconds(options.retry_timeout_s)};
   std::vector<PromptDocument> documents;
   for (const std::filesystem::path& path : options.arguments.document_paths) {
     SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadDocument(path, options.conversion));
     documents.push_back({.name = path.filename(), .text = std::move(text)});
   }
+  SEQSPLIT_ASSIGN_OR_RETURN(failover.node_urls,
+                            ListFailoverUrls(endpoints, failover.retry_timeout));
   AnswerPrinter printer(options.print);
   const Result<std::string> node_url = StreamChatCompletion(
       failover, BuildRequestBody(options, JoinDocuments(documents)),

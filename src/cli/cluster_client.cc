@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "api/node_urls.h"
 #include "base/file.h"
 #include "cli/credential_file.h"
@@ -16,6 +18,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::chrono::seconds kStatusTimeout(3);
+constexpr std::chrono::milliseconds kRetryDelay(250);
 
 Result<HttpClientReply> SendRequest(const ClusterEndpoints& endpoints, const std::string& url,
                                     const JsonRequest& request) {
@@ -147,11 +150,19 @@ Result<json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& r
   return MakeError(ErrorCode::kUnavailable, "no node can answer:{}", failures);
 }
 
-std::vector<std::string> ListFailoverUrls(const ClusterEndpoints& endpoints) {
+Result<std::vector<std::string>> ListFailoverUrls(const ClusterEndpoints& endpoints,
+                                                  std::chrono::milliseconds retry_timeout) {
   std::vector<std::string> urls = endpoints.urls;
   if (urls.size() > 1) return urls;
-  const Result<json> status =
-      RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout});
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  Result<json> status;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    status = RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout});
+    if (status || status.error().code != ErrorCode::kUnavailable) break;
+    if (std::chrono::steady_clock::now() >= deadline) return std::unexpected(status.error());
+    if (is_first_attempt) fmt::print(stderr, "seqsplit: retrying: {}\n", status.error().message);
+    std::this_thread::sleep_for(kRetryDelay);
+  }
   const json nodes = ExtractNodeUrls(status.value_or(json()).dump());
   // Through a tunnel or a proxy, a listed address can belong to another service, which only a
   // certificate would reveal.

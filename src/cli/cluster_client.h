@@ -44,8 +44,10 @@ struct JsonRequest {
 Result<nlohmann::json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& request);
 
 // Returns `endpoints.urls`. If that is one URL, appends the others that its node lists; plain
-// HTTP ones only if it is a listed plain HTTP URL itself.
-std::vector<std::string> ListFailoverUrls(const ClusterEndpoints& endpoints);
+// HTTP ones only if it is a listed plain HTTP URL itself. Fails with kUnavailable if that node
+// is unavailable for `retry_timeout`.
+Result<std::vector<std::string>> ListFailoverUrls(const ClusterEndpoints& endpoints,
+                                                  std::chrono::milliseconds retry_timeout);
 
 // Returns the body of GET /v1/cluster. Fails with kPermissionDenied without an admin key.
 Result<nlohmann::json> ReadClusterStatus(const ClusterEndpoints& endpoints);

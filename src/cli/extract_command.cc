@@ -62,9 +62,9 @@ Status RunExtraction(ExtractOptions options, const ClusterEndpoints& endpoints) 
   SEQSPLIT_ASSIGN_OR_RETURN(const json model,
                             RequestJson(endpoints, {.path = "/v1/models/default"}));
   options.directory.model_hash = model.value("model_hash", "");
-  const FailoverOptions failover{.node_urls = ListFailoverUrls(endpoints),
-                                 .api_key = endpoints.api_key,
-                                 .ca_file = endpoints.ca_file};
+  FailoverOptions failover{.api_key = endpoints.api_key, .ca_file = endpoints.ca_file};
+  SEQSPLIT_ASSIGN_OR_RETURN(failover.node_urls,
+                            ListFailoverUrls(endpoints, failover.retry_timeout));
   options.directory.job_count = options.job_count.value_or(
       std::min(kJobCountPerNode * static_cast<int>(failover.node_urls.size()), kMaxJobCount));
   SEQSPLIT_ASSIGN_OR_RETURN(

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/posix_file.h"
 #include "cli/credential_file.h"
 #include "cli/model_options.h"
 #include "cli/toml_options.h"
@@ -236,8 +237,16 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
         ListCertificateHosts(result.url, FindPublicAddress(*this, http_listen_address));
   }
   result.memory_budget_bytes = memory_budget_mb << 20;
+  SettingTexts initial_texts = setting_texts;
+  // The cluster has stored the initial calibration table, so a member needs its file no longer.
+  if (const auto path = initial_texts.find("calibration");
+      path != initial_texts.end() && fs::path(path->second).is_absolute() &&
+      !PathExists(path->second) &&
+      !ReadNodeState(settings.data_directory).value_or(wire::NodeState()).members().empty()) {
+    initial_texts.erase(path);
+  }
   SEQSPLIT_ASSIGN_OR_RETURN(const nlohmann::json initial_settings,
-                            ParseSettingTexts(setting_texts));
+                            ParseSettingTexts(initial_texts));
   result.initial_settings_json = initial_settings.dump();
   return result;
 }

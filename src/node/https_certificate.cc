@@ -187,7 +187,7 @@ std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings&
     status ? on_renewal() : spdlog::error("{}", status.error().message);
   };
   const CertificateFiles files(settings.data_directory);
-  const auto renew_certificate = [&network, &settings, files, report_outcome] {
+  auto renew_certificate = [&network, &settings, files, report_outcome] {
     const std::vector<NodeId> peers = network.GetTransport().ListConnectedPeers();
     for (const NodeId& peer : peers) SendReplacedAuthorities(network, files, peer);
     if (!IsCertificateDue(settings)) return;

@@ -184,3 +184,9 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Without Landlock, the converter could read the record store](converter-without-landlock.md)
 - [Admitted requests were late instead of refused](late-instead-of-refused.md)
 - [Idle nodes kept the attention buffers of their largest decode step](idle-attention-buffers.md)
+- [A heading in the contract replaced the user's question](heading-replaced-the-question.md)
+- [Selection dropped parts of the request](selection-guessed-the-request.md)
+- [Citations were found that the document lacks](false-citation-matches.md)
+- [One document or download blocked a node's requests](encoder-blocked-other-requests.md)
+- [`ask` with one URL never failed over](ask-never-listed-nodes-again.md)
+- [A member did not start without its initial calibration file](missing-calibration-file.md)

@@ -1,6 +1,9 @@
 """Selected and repeated passages, and sources, on a running cluster with the real encoder."""
 
+import base64
 import json
+import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, create_key, read_events
@@ -244,3 +247,34 @@ def test_ask_prints_the_read_share_and_the_sources_of_each_file(cluster, tmp_pat
     assert "governed by" in read_text
     assert sources.startswith("- supply.txt, page 3: ")
     assert "context limit" in cluster.run_command(*ask, "--whole-document", check=False).stderr
+
+
+def test_files_without_names_are_separate_documents(cluster):
+    def build_file_part(text):
+        return {"type": "file", "file": {"file_data": base64.b64encode(text.encode()).decode()}}
+
+    amendment = "AMENDMENT NO. 2\n\n" + LEASE[1000:4000]
+    content = [build_file_part(SUPPLY_AGREEMENT), build_file_part(amendment)]
+    content.append({"type": "text", "text": LAW_QUESTION})
+    reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(content))
+    assert "AMENDMENT NO. 2" in decode_kept_text(read_record(cluster, reply))
+
+
+def test_wait_for_the_encoder_delays_no_short_request(start_cluster, tmp_path, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as silent_hub, ThreadPoolExecutor(4) as executor:
+        monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{silent_hub.getsockname()[1]}")
+        monkeypatch.setenv("SEQSPLIT_CACHE_DIR", str(tmp_path / "cache"))
+        monkeypatch.setenv("no_proxy", "*")
+        cluster = start_cluster(node_count=2)
+        node = cluster.nodes[0]
+        requests = []
+        for name in ("Ada", "Ben", "Cy", "Di"):
+            key = create_key(cluster, name)["api_key"]
+            reply = node.request_json(CHAT_PATH, build_chat_body(), api_key=key)
+            requests.append((f"/v1/records/{reply['id']}/sources", key))
+        waiting = [executor.submit(node.open_url, path, api_key=key) for path, key in requests]
+        silent_hub.settimeout(30)
+        with silent_hub.accept()[0]:
+            node.complete_chat()
+            assert not any(future.done() for future in waiting)
+        node.stop()

@@ -11,6 +11,7 @@ import pytest
 from local_cluster import LocalCluster, run_seqsplit, wait_until
 from machine import parse_join_arguments
 from test_model_change import save_chat_model
+from test_passages import create_cluster
 
 
 def test_drain_waits_for_an_open_conversion(start_cluster):
@@ -75,3 +76,14 @@ def test_repeated_join_keeps_flags_that_are_false(create_machine):
     config_path.write_text(config_path.read_text() + "".join(lines))
     run_seqsplit(*parse_join_arguments(output), *second.flags)
     assert all(line in config_path.read_text() for line in lines)
+
+
+def test_member_starts_without_its_initial_calibration_file(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        node = cluster.nodes[0]
+        node.stop()
+        (tmp_path / "table.json").unlink()
+        cluster.start_node(node, wait_until_ready=False)
+        assert wait_until(lambda: node.is_ready() and node.request_json("/v1/models/any"))[
+            "selects_passages"
+        ]

@@ -31,7 +31,7 @@ ConversationKeys ComputeConversationKeys(std::string_view principal_id,
   std::string& key = keys.prompt_key;
   key = ExtendKey(principal_id, options.enable_thinking ? "thinking" : "", options.variables_json);
   if (!options.tools_json.empty()) key = ExtendKey(key, "tools", options.tools_json);
-  for (const auto& [role, content, tool_calls, tool_call_id] : messages) {
+  for (const auto& [role, content, tool_calls, tool_call_id, file_ranges] : messages) {
     if (role == "assistant") keys.previous_prompt_key = key;
     if (keys.opening_key.empty() && content.size() >= kOpeningBytes) {
       keys.opening_key = ExtendKey(key, "opening", content.substr(0, kOpeningBytes));

@@ -103,7 +103,8 @@ Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
     }
     const std::string heading = attached.name.empty() ? "" : "Document: " + attached.name + "\n\n";
     // Parts are joined with one newline, so a blank line follows the document, as on the page.
-    *file.part = {{"type", "text"}, {"text", heading + converted->document.text + "\n"}};
+    *file.part = {
+        {"type", "text"}, {"text", heading + converted->document.text + "\n"}, {"is_file", true}};
   }
   co_return std::move(body);
 }

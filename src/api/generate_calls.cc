@@ -42,10 +42,8 @@ Result<std::vector<TokenId>> ApplyChatTemplate(GenerationRequest& request,
                             tokenizer.BuildChatPrompt(request.messages, request.chat_options));
   request.metadata.thinking_markers = prompt.thinking_markers;
   std::vector<MessageLocation>& locations = request.metadata.messages;
-  const std::string prompt_text = tokenizer.DecodeTokens(prompt.token_ids);
-  for (const ByteRange range : prompt.message_ranges) {
-    locations.push_back(LocateMessage(request.messages[locations.size()], range, prompt_text));
-  }
+  locations = LocateMessages(request.messages, prompt.message_ranges,
+                             tokenizer.DecodeTokens(prompt.token_ids));
   request.metadata.continues_last_message = request.chat_options.continues_last_message;
   if (request.has_instructions) {
     request.metadata.instructions_location = std::move(locations.front());
@@ -86,7 +84,8 @@ ApiResult<GenerateCall> BuildCall(const GenerationRequest& request,
         request.structure_request.forced_property_count <= kMaxSelectablePropertyCount;
     variants = list_variants(prompt_tokens, {.allows_selection = allows_selection,
                                              .repeats_passages = request.repeats_passages,
-                                             .is_flex = request.metadata.is_flex});
+                                             .is_flex = request.metadata.is_flex,
+                                             .messages = ListPromptMessages(request.metadata)});
   }
   const size_t answer_token_count = std::max({sampling.max_tokens(), sampling.min_tokens(), 1});
   std::erase_if(variants, [&](const PromptVariant& variant) {

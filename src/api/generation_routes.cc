@@ -88,12 +88,13 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     selection_obstacle = std::move(list.selection_obstacle);
     return std::move(list.variants);
   };
+  const bool needs_encoder = MayNeedEncoder(context, request);
   const auto build_calls = [&] {
     return BuildGenerateCalls(std::move(request), services.tokenizer,
                               services.settings.context_token_limit, list_variants);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<GenerateCall> choices,
-                               co_await context.RunOnWorker(build_calls));
+                               co_await context.RunOnWorker(build_calls, needs_encoder));
   context.ReleaseBody();
   std::vector<ClientCall> calls;
   for (GenerateCall& call : choices) {

@@ -54,6 +54,7 @@ class AsioHttpServer final : public HttpServer {
     io_context_.stop();
     threads_.clear();
     services_.workers.StopThreads();
+    services_.encoder_workers.StopThreads();
   }
 
   Status StartListening() {

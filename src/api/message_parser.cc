@@ -16,35 +16,39 @@ std::string GetRequiredString(RequestFields& fields, std::string_view name) {
   return std::move(text).value_or("");
 }
 
-ApiResult<std::string> ParseContentPart(const json& part, std::string path) {
+// ParseBodyAndConvertFiles sets "is_file".
+ApiStatus AppendContentPart(const json& part, std::string path, ChatMessage& message) {
   RequestFields fields(part, std::move(path));
   fields.RequireNeutralValue("type", {"text", "input_text", "output_text"});
   fields.IgnoreFields({"annotations", "logprobs", "parsed", "id", "index", "cache_control",
                        "prompt_cache_breakpoint"});
-  std::string text = GetRequiredString(fields, "text");
-  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  return text;
+  const size_t begin = message.content.size();
+  message.content += GetRequiredString(fields, "text");
+  if (fields.GetBool("is_file").value_or(false)) {
+    message.file_ranges.push_back({begin, message.content.size()});
+  }
+  return fields.Finish();
 }
 
 // Reads the last field of `fields`, and finishes them.
-ApiResult<std::string> ParseContent(RequestFields& fields, std::string_view name,
-                                    bool is_required) {
+ApiStatus AppendContent(RequestFields& fields, std::string_view name, bool is_required,
+                        ChatMessage& message) {
   const json* content = fields.GetJson(name);
   if (content == nullptr ? is_required : !(content->is_string() || content->is_array())) {
     fields.RejectValue(name, "a string or an array of text parts");
   }
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  if (content == nullptr) return "";
-  if (content->is_string()) return content->get<std::string>();
-  std::string joined_text;
-  for (size_t index = 0; index < content->size(); ++index) {
-    const std::string part_path = fields.GetFieldPath(fmt::format("{}[{}]", name, index));
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::string text,
-                              ParseContentPart((*content)[index], part_path));
-    if (index > 0) joined_text += '\n';
-    joined_text += text;
+  if (content == nullptr) return {};
+  if (content->is_string()) {
+    message.content += content->get_ref<const std::string&>();
+    return {};
   }
-  return joined_text;
+  for (size_t index = 0; index < content->size(); ++index) {
+    if (index > 0) message.content += '\n';
+    const std::string part_path = fields.GetFieldPath(fmt::format("{}[{}]", name, index));
+    SEQSPLIT_RETURN_IF_ERROR(AppendContentPart((*content)[index], part_path, message));
+  }
+  return {};
 }
 
 ApiResult<ToolCall> ParseFunctionCall(RequestFields& fields, std::string call_id) {
@@ -84,8 +88,7 @@ ApiResult<ChatMessage> ParseToolResult(RequestFields& fields, std::string_view i
                                        std::string_view content_name) {
   ChatMessage message{.role = "tool", .tool_call_id = GetRequiredString(fields, id_name)};
   fields.IgnoreFields({"name"});
-  SEQSPLIT_ASSIGN_OR_RETURN(message.content,
-                            ParseContent(fields, content_name, /*is_required=*/true));
+  SEQSPLIT_RETURN_IF_ERROR(AppendContent(fields, content_name, /*is_required=*/true, message));
   return message;
 }
 
@@ -107,10 +110,9 @@ ApiResult<ChatMessage> ParseMessage(RequestFields& fields) {
   const std::string name = fields.GetLabel("name");
   // Templates drop the thinking of earlier turns.
   fields.IgnoreFields({"phase", "annotations", "parsed", "reasoning_content", "reasoning"});
-  SEQSPLIT_ASSIGN_OR_RETURN(message.content,
-                            ParseContent(fields, "content", message.tool_calls.empty()));
   // Chat templates print no name, so it starts the content.
-  if (!name.empty()) message.content.insert(0, name + ": ");
+  if (!name.empty()) message.content = name + ": ";
+  SEQSPLIT_RETURN_IF_ERROR(AppendContent(fields, "content", message.tool_calls.empty(), message));
   return message;
 }
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "api/generation_request.h"
 #include "api/route.h"
 #include "cluster/planner.h"
 #include "plan/kept_ranges.h"
@@ -32,6 +33,34 @@ std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings) {
   return steps;
 }
 
+std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata) {
+  std::vector<PromptMessage> messages;
+  const auto append_message = [&](const MessageLocation& location) {
+    // The offsets of files do not apply to text that the template has changed.
+    const auto file_ranges =
+        location.is_rewritten ? std::span<const ByteRange>() : std::span(location.file_ranges);
+    messages.push_back(LocatePromptMessage(location.role,
+                                           {location.offset, location.offset + location.byte_count},
+                                           file_ranges, location.literal.size()));
+  };
+  if (metadata.instructions_location) append_message(*metadata.instructions_location);
+  std::ranges::for_each(metadata.messages, append_message);
+  return messages;
+}
+
+bool MayNeedEncoder(const RequestContext& context, const GenerationRequest& request) {
+  const bool has_document =
+      std::ranges::any_of(request.messages,
+                          [](const ChatMessage& message) {
+                            return message.content.size() >= kMinDocumentByteCount;
+                          }) ||
+      std::ranges::any_of(request.raw_prompts, [](const std::vector<TokenId>& prompt) {
+        return prompt.size() >= kMinDocumentTokenCount;
+      });
+  return has_document && (request.repeats_passages ||
+                          !ListPermittedSteps(*context.services.cluster.GetSettings()).empty());
+}
+
 PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
                                      const PassageOptions& options) {
   const ApiServices& services = context.services;
@@ -42,14 +71,21 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   if (prompt.size() < kMinDocumentTokenCount || (steps.empty() && !options.repeats_passages)) {
     return list;
   }
+  const auto is_short = [](const PromptMessage& message) {
+    return message.range.end - message.range.begin < kMinDocumentByteCount;
+  };
+  if (!options.messages.empty() && std::ranges::all_of(options.messages, is_short)) {
+    if (!steps.empty()) list.selection_obstacle = DescribeSelectability(Selectability::kNoDocument);
+    return list;
+  }
   const auto selector = services.settings.selection->GetSelector();
   if (!selector) {
     if (!steps.empty()) list.selection_obstacle = selector.error().message;
     return list;
   }
   const auto flex_pause = options.is_flex ? nullptr : PauseFlexTasks(services.cluster);
-  const PromptAnalysis analysis =
-      (*selector)->AnalyzePrompt(services.tokenizer, prompt, context.principal.GetEmbeddingScope());
+  const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
+      services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope());
   services.settings.selection->NoteScopeUse(context.principal.id,
                                             context.principal.GetEmbeddingScope());
   if (options.repeats_passages) {
@@ -70,10 +106,16 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   return list;
 }
 
-void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix) {
+void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix,
+                    std::span<const ChatMessage> messages, const ChatOptions& options) {
   if (prompt_prefix.size() < kMinDocumentTokenCount) return;
   if (const auto selector = context.services.settings.selection->GetLoadedSelector()) {
-    selector->EmbedDocuments(context.services.tokenizer, prompt_prefix,
+    const Tokenizer& tokenizer = context.services.tokenizer;
+    const Result<ChatPrompt> prompt = tokenizer.BuildChatPrompt(messages, options);
+    if (!prompt) return;
+    RecordMetadata metadata{.messages = LocateMessages(messages, prompt->message_ranges,
+                                                       tokenizer.DecodeTokens(prompt->token_ids))};
+    selector->EmbedDocuments(tokenizer, prompt_prefix, ListPromptMessages(metadata),
                              context.principal.GetEmbeddingScope());
     context.services.settings.selection->NoteScopeUse(context.principal.id,
                                                       context.principal.GetEmbeddingScope());

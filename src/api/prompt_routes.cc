@@ -90,7 +90,7 @@ ApiResult<std::vector<TokenId>> PreparePrefix(const RequestContext& context,
   const ApiServices& services = context.services;
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
                             services.tokenizer.EncodeChatPrefix(request.messages, request.options));
-  EmbedDocuments(context, tokens);
+  EmbedDocuments(context, tokens, request.messages, request.options);
   SEQSPLIT_RETURN_IF_ERROR(
       CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));
   return tokens;
@@ -107,9 +107,10 @@ RouteResult PrefillPrompt(RequestContext& context) {
   using Clock = PendingCall::Clock;
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const PromptRequest request,
                                co_await ParseRequest(context, ParsePrefillFields));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<TokenId> tokens, co_await context.RunOnWorker([&] {
-    return PreparePrefix(context, request);
-  }));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const std::vector<TokenId> tokens,
+      co_await context.RunOnWorker([&] { return PreparePrefix(context, request); },
+                                   /*needs_encoder=*/true));
   context.ReleaseBody();
   const auto strand = co_await boost::asio::this_coro::executor;
   PendingCall pending(strand, context.services.cluster,

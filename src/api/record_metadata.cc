@@ -12,8 +12,10 @@ using nlohmann::json;
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ToolCall, id, name, arguments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ToolCallSyntax, marker, name_begin, name_end, separator, end,
                                    notation, is_marker_optional, can_follow_text)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ByteRange, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MessageLocation, role, offset, byte_count, literal,
-                                                tool_calls, tool_call_id, suffix, is_rewritten)
+                                                tool_calls, tool_call_id, suffix, is_rewritten,
+                                                file_ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromptTime, prompt_key, local_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ThinkingMarkers, thinking_begin, thinking_end, answer_begin,
                                    answer_end)
@@ -95,7 +97,8 @@ MessageLocation LocateMessage(const ChatMessage& message, ByteRange range,
                            .offset = range.begin,
                            .byte_count = range.end - range.begin,
                            .tool_calls = message.tool_calls,
-                           .tool_call_id = message.tool_call_id};
+                           .tool_call_id = message.tool_call_id,
+                           .file_ranges = message.file_ranges};
   const std::string& content = message.content;
   const std::string printed_text = GetPrintedText(location, prompt_text);
   // Unlike std::string::find, memmem takes linear time.
@@ -109,6 +112,16 @@ MessageLocation LocateMessage(const ChatMessage& message, ByteRange range,
   return location;
 }
 
+std::vector<MessageLocation> LocateMessages(std::span<const ChatMessage> messages,
+                                            std::span<const ByteRange> ranges,
+                                            std::string_view prompt_text) {
+  std::vector<MessageLocation> locations;
+  for (const ByteRange range : ranges) {
+    locations.push_back(LocateMessage(messages[locations.size()], range, prompt_text));
+  }
+  return locations;
+}
+
 std::vector<ChatMessage> RestoreMessages(std::span<const MessageLocation> locations,
                                          std::string_view prompt_text) {
   std::vector<ChatMessage> messages;
@@ -117,7 +130,8 @@ std::vector<ChatMessage> RestoreMessages(std::span<const MessageLocation> locati
     messages.push_back({.role = location.role,
                         .content = location.literal + range + location.suffix,
                         .tool_calls = location.tool_calls,
-                        .tool_call_id = location.tool_call_id});
+                        .tool_call_id = location.tool_call_id,
+                        .file_ranges = location.file_ranges});
   }
   return messages;
 }

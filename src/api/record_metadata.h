@@ -26,6 +26,7 @@ struct MessageLocation {
   std::string suffix;
   // The chat template or the tokenizer changed the text, so the range is no part of the content.
   bool is_rewritten = false;
+  std::vector<ByteRange> file_ranges;  // As in ChatMessage.
 };
 
 // The time that the chat template printed. See api/conversation_times.h.
@@ -64,6 +65,11 @@ RecordMetadata DecodeRecordMetadata(std::string_view text);
 // chat template printed of it in `prompt_text`, the decoded prompt.
 MessageLocation LocateMessage(const ChatMessage& message, ByteRange range,
                               std::string_view prompt_text);
+
+// Returns LocateMessage's result for each of ChatPrompt::message_ranges.
+std::vector<MessageLocation> LocateMessages(std::span<const ChatMessage> messages,
+                                            std::span<const ByteRange> ranges,
+                                            std::string_view prompt_text);
 
 // `prompt_text` is the decoded prompt. A record of release 0.2.0 has only what the chat template
 // printed of each message.

@@ -39,6 +39,7 @@ struct ApiServices {
   SharedQuota conversion_quota{"open file conversions", 4, 3};
   SharedQuota flex_quota{"open flex requests", 256, 64};
   WorkerPool workers;
+  WorkerPool encoder_workers;  // For jobs that can wait for the sentence encoder.
 };
 
 // An authenticated request whose body has been read.
@@ -77,9 +78,10 @@ struct RequestContext {
 
   // Returns the result of `function`, which runs as a job of the worker pool.
   template <typename Function, typename Value = std::invoke_result_t<Function>>
-  Awaitable<Value> RunOnWorker(Function function) const {
+  Awaitable<Value> RunOnWorker(Function function, bool needs_encoder = false) const {
     std::packaged_task<Value()> task(std::move(function));
-    co_await services.workers.RunJob(principal.id, last_byte_time, std::ref(task));
+    WorkerPool& pool = needs_encoder ? services.encoder_workers : services.workers;
+    co_await pool.RunJob(principal.id, last_byte_time, std::ref(task));
     co_return task.get_future().get();
   }
 

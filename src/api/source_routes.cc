@@ -4,9 +4,9 @@
 #include <iterator>
 
 #include "api/answer.h"
+#include "api/passages.h"
 #include "api/route.h"
 #include "selection/citation_check.h"
-#include "selection/message_parts.h"
 #include "selection/prompt_layout.h"
 #include "selection/selection_service.h"
 
@@ -29,27 +29,17 @@ std::string_view IntersectViews(std::string_view left, std::string_view right) {
   return common.substr(0, common.find_last_not_of(kWhiteSpace) + 1);
 }
 
-// Returns `message` without its question, which may name a section that does not exist. Before the
-// label, a document of any length counts.
-std::vector<std::string_view> ListDocuments(std::string_view message) {
-  const MessageParts parts = SplitMessage(message);
-  const size_t label_offset = message.rfind("\n\nQuestion:");
-  if (label_offset == std::string_view::npos ||
-      (!parts.documents.empty() && !parts.has_trailing_label)) {
-    return parts.documents;
-  }
-  return SplitAtDocumentLabels(message.substr(0, label_offset));
-}
-
-// The messages and documents of a prompt, as views of `prompt_text`.
+// The input items and documents of a prompt, as views of its text. A question, which may name a
+// section that does not exist, is no part of a document.
 class PromptMessages {
  public:
-  PromptMessages(std::string_view prompt_text, std::span<const MessageLocation> locations) {
-    for (const MessageLocation& location : locations) {
-      messages_.push_back(
-          prompt_text.substr(std::min(location.offset, prompt_text.size()), location.byte_count));
-      if (location.role == "assistant") continue;
-      std::ranges::copy(ListDocuments(messages_.back()), std::back_inserter(documents_));
+  PromptMessages(const DecodedPrompt& prompt, std::span<const PromptMessage> input_items) {
+    for (const PromptMessage& message : input_items) {
+      messages_.push_back(prompt.GetBytes(message.range));
+      if (message.role == "assistant") continue;
+      for (const MessageDocument& document : SplitPromptMessage(prompt, message).documents) {
+        documents_.push_back(document.text);
+      }
     }
   }
 
@@ -75,11 +65,15 @@ class PromptMessages {
 json FormatCitations(std::string_view answer_text, const PromptMessages& messages) {
   json citations = json::array();
   if (messages.GetDocuments().empty()) return citations;
-  for (const auto& [kind, text, match] : CheckCitations(answer_text, messages.GetDocuments())) {
+  for (const auto& [kind, text, match, is_ambiguous] :
+       CheckCitations(answer_text, messages.GetDocuments())) {
+    const json passage = match.empty()  ? json()
+                         : is_ambiguous ? json{{"text", match}}
+                                        : messages.LocatePassage(match);
     citations.push_back({{"type", kCitationTypeNames[static_cast<size_t>(kind)]},
                          {"text", text},
                          {"answer_offset", text.begin() - answer_text.begin()},
-                         {"match", match.empty() ? json() : messages.LocatePassage(match)}});
+                         {"match", passage}});
   }
   return citations;
 }
@@ -112,8 +106,9 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
   SEQSPLIT_ASSIGN_OR_RETURN(const Tokenizer decoder,
                             vocabularies.FindDecoder(answer.GetMetadata().vocabulary_id));
   const DecodedPrompt prompt(decoder, GetWholePromptTokens(header));
-  const PromptMessages messages(prompt.GetText({0, prompt.GetTokenCount()}),
-                                answer.GetMetadata().messages);
+  const std::vector<PromptMessage> prompt_messages = ListPromptMessages(answer.GetMetadata());
+  const PromptMessages messages(
+      prompt, std::span(prompt_messages).last(answer.GetMetadata().messages.size()));
   json body = {{"object", "list"},
                {"data", json::array()},
                {"citations", FormatCitations(answer.GetText(), messages)}};
@@ -126,8 +121,8 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
     return BuildJsonResponse(body);
   }
   const std::string cache_scope = context.principal.GetEmbeddingScope();
-  const PromptAnalysis analysis =
-      (*selector)->AnalyzePrompt(decoder, GetWholePromptTokens(header), cache_scope);
+  const PromptAnalysis analysis = (*selector)->AnalyzePrompt(decoder, GetWholePromptTokens(header),
+                                                             prompt_messages, cache_scope);
   selection.NoteScopeUse(context.principal.id, cache_scope);
   for (const auto& [range, text, page] : analysis.ListSources(source_count)) {
     json source = messages.LocatePassage(prompt.GetText(range));
@@ -139,7 +134,8 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
 
 RouteResult ListSources(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  co_return co_await context.RunOnWorker([&] { return BuildSourcesResponse(context, record); });
+  co_return co_await context.RunOnWorker([&] { return BuildSourcesResponse(context, record); },
+                                         /*needs_encoder=*/true);
 }
 
 }  // namespace

@@ -36,10 +36,22 @@ TokenId FindTopToken(std::span<const float> logits) {
   return static_cast<TokenId>(std::ranges::max_element(logits) - logits.begin());
 }
 
+static ChatOptions BuildFixedChatOptions() {
+  constexpr std::time_t kNoonUnixTime = 1'750'075'200;
+  return {.unix_time_s = kNoonUnixTime, .enable_thinking = false};
+}
+
+ByteRange LocateQuestionMessage(const Tokenizer& tokenizer, std::span<const TokenId> prompt) {
+  const ChatMessage sample{"user", "x"};
+  const ChatPrompt frame = tokenizer.BuildChatPrompt({&sample, 1}, BuildFixedChatOptions()).value();
+  const ByteRange range = frame.message_ranges.front();
+  const size_t suffix_byte_count = tokenizer.DecodeTokens(frame.token_ids).size() - range.end;
+  return {range.begin, tokenizer.DecodeTokens(prompt).size() - suffix_byte_count};
+}
+
 Result<std::vector<TokenId>> EncodeFixedChat(const Tokenizer& tokenizer,
                                              std::span<const ChatMessage> messages) {
-  constexpr std::time_t kNoonUnixTime = 1'750'075'200;
-  return tokenizer.EncodeChat(messages, {.unix_time_s = kNoonUnixTime, .enable_thinking = false});
+  return tokenizer.EncodeChat(messages, BuildFixedChatOptions());
 }
 
 Result<std::vector<TokenId>> EncodeQuestionPrompt(const Tokenizer& tokenizer,

@@ -35,6 +35,9 @@ Result<std::vector<TokenId>> EncodeQuestionPrompt(const Tokenizer& tokenizer,
                                                   const std::string& text,
                                                   const std::string& question);
 
+// Returns the bytes of the user's message in a result of EncodeQuestionPrompt.
+ByteRange LocateQuestionMessage(const Tokenizer& tokenizer, std::span<const TokenId> prompt);
+
 // Returns the text of an answer, without its end-of-sequence token.
 std::string DecodeAnswer(const Tokenizer& tokenizer, std::span<const TokenId> answer);
 

@@ -5,6 +5,7 @@
 
 #include "calibration/compression_steps.h"
 #include "calibration/evaluation_report.h"
+#include "calibration/generation.h"
 #include "plan/chunk_layout.h"
 #include "plan/kept_ranges.h"
 
@@ -13,7 +14,9 @@ namespace {
 
 auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, const auto& list_ranges) {
   return [&selector, &tokenizer, list_ranges](const TokenSequence& prompt) -> TokenSequence {
-    const PromptAnalysis analysis = selector.AnalyzePrompt(tokenizer, prompt, /*cache_scope=*/"");
+    const PromptMessage message{"user", LocateQuestionMessage(tokenizer, prompt)};
+    const PromptAnalysis analysis =
+        selector.AnalyzePrompt(tokenizer, prompt, {&message, 1}, /*cache_scope=*/"");
     const std::vector<TokenRange> ranges = list_ranges(analysis);
     return ranges.empty() ? prompt : ApplyKeptRanges(prompt, ranges, analysis.GetGapTokens());
   };

@@ -3,13 +3,15 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
-#include <map>
 #include <optional>
 #include <string>
 
+#include "selection/amounts.h"
+#include "selection/document_names.h"
+#include "selection/section_index.h"
 #include "selection/section_labels.h"
-#include "selection/sentence_splitter.h"
 #include "selection/text_pattern.h"
 
 namespace seqsplit {
@@ -18,13 +20,24 @@ namespace {
 constexpr size_t kMaxOmittedWordCount = 300;
 // A shorter table cell would match unrelated text.
 constexpr size_t kMinCopiedWordCount = 3;
-// A shorter number without its currency would match a section or a count of days.
-constexpr size_t kMinBareAmountBytes = 5;
 
 struct Word {
   std::u32string key;  // In lower case.
   std::string_view source;
 };
+
+constexpr std::u32string_view kMinusKey = U"-";
+constexpr std::u32string_view kRelations = U"<>≤≥≠±+×÷";
+
+bool StartsWithDigit(std::string_view text) {
+  return !text.empty() && text[0] >= '0' && text[0] <= '9';
+}
+
+// `rest` follows the character, which follows no letter or digit.
+bool IsMinusSign(utf8proc_int32_t code_point, std::string_view rest) {
+  static const TextPattern kNumber(R"(^(?:\$|€|£)?\.?\d)");
+  return (code_point == '-' || code_point == U'−' || code_point == U'–') && kNumber.OccursIn(rest);
+}
 
 // Appends the digit groups and decimals at the start of `rest` to the number `word`, so that
 // "5,000" matches "5000.00" but no part of "5,000,000".
@@ -40,46 +53,74 @@ void ExtendNumber(Word& word, std::string_view& rest) {
 }
 
 // A letter of a script without case is a word by itself, because some of those have no spaces.
+// A minus sign and a sign of comparison are words too.
 std::vector<Word> SplitIntoWords(std::string_view text) {
-  static const TextPattern kFootnoteMarker(R"(\[\d{1,3}\])");
+  // A footnote marker, unlike a number in a draft's brackets, touches the text before it. The
+  // second alternative is the marker of a quoted line.
+  static const TextPattern kMarkup(R"((?m)(?<=[\w.,;:")\]]|”)\[\d{1,3}\]|^(?:> )+)");
   std::vector<Word> words;
-  for (std::string_view rest : kFootnoteMarker.SplitText(text)) {
-    for (bool is_in_word = false; !rest.empty();) {
+  for (std::string_view rest : kMarkup.SplitText(text)) {
+    for (bool is_in_word = false, follows_term = false; !rest.empty();) {
       utf8proc_int32_t code_point = 0;
       const auto byte_count = std::max<utf8proc_ssize_t>(
           1, utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(rest.data()),
                               std::ssize(rest), &code_point));
       const utf8proc_category_t category = utf8proc_category(code_point);
+      const std::string_view after = rest.substr(byte_count);
+      const bool is_minus = !follows_term && IsMinusSign(code_point, after);
       const bool joins_word = category == UTF8PROC_CATEGORY_LU ||
-                              category == UTF8PROC_CATEGORY_LL || category == UTF8PROC_CATEGORY_ND;
-      if (joins_word || category == UTF8PROC_CATEGORY_LO || category == UTF8PROC_CATEGORY_NO ||
-          category == UTF8PROC_CATEGORY_SC || code_point == '%') {
+                              category == UTF8PROC_CATEGORY_LL ||
+                              category == UTF8PROC_CATEGORY_ND ||
+                              (code_point == '.' && !follows_term && StartsWithDigit(after));
+      if (joins_word || is_minus || category == UTF8PROC_CATEGORY_LO ||
+          category == UTF8PROC_CATEGORY_NO || category == UTF8PROC_CATEGORY_SC ||
+          code_point == '%' || kRelations.contains(static_cast<char32_t>(code_point))) {
         if (!joins_word || !is_in_word) words.push_back({.key = {}, .source = rest});
-        words.back().key += static_cast<char32_t>(utf8proc_tolower(code_point));
-        words.back().source = {words.back().source.begin(), rest.begin() + byte_count};
+        words.back().key +=
+            is_minus ? kMinusKey[0] : static_cast<char32_t>(utf8proc_tolower(code_point));
+        words.back().source = {words.back().source.begin(), after.begin()};
       }
       is_in_word = joins_word;
-      rest.remove_prefix(byte_count);
+      follows_term =
+          joins_word || std::u32string_view(U"%).-").contains(static_cast<char32_t>(code_point));
+      rest = after;
       if (category == UTF8PROC_CATEGORY_ND) ExtendNumber(words.back(), rest);
     }
   }
   return words;
 }
 
-std::span<const Word> FindWords(std::span<const Word> words, std::span<const Word> fragment) {
-  return std::ranges::search(words, fragment, {}, &Word::key, &Word::key);
+// Returns whether `match`, a part of `words`, lacks the sign or the magnitude of a number.
+bool CutsNumber(std::span<const Word> words, std::span<const Word> match) {
+  static const TextPattern kMagnitude("(?i)^(?:thousand|million|billion|trillion)$");
+  return (match.data() != words.data() && match.data()[-1].key == kMinusKey) ||
+         (match.end() != words.end() && StartsWithDigit(match.back().source) &&
+          kMagnitude.OccursIn(match.end()->source));
+}
+
+std::span<const Word> FindWords(std::span<const Word> all_words,
+                                std::span<const Word> searched_words,
+                                std::span<const Word> fragment) {
+  for (std::span<const Word> rest = searched_words;;) {
+    const std::span<const Word> match =
+        std::ranges::search(rest, fragment, {}, &Word::key, &Word::key);
+    if (match.empty() || !CutsNumber(all_words, match)) return match;
+    rest = {match.begin() + 1, rest.end()};
+  }
 }
 
 // `fragments` are the parts of a quotation between its omissions. None is empty.
 std::string_view FindFragments(std::span<const Word> words,
                                std::span<const std::vector<Word>> fragments) {
+  const std::span<const Word> all_words = words;
   while (true) {
-    const std::span<const Word> first = FindWords(words, fragments.front());
+    const std::span<const Word> first = FindWords(all_words, words, fragments.front());
     if (first.empty()) return {};
     std::span<const Word> last = first;
     for (const std::vector<Word>& fragment : fragments.subspan(1)) {
       const std::span<const Word> rest(last.end(), words.end());
-      last = FindWords(rest.first(std::min(rest.size(), kMaxOmittedWordCount + fragment.size())),
+      last = FindWords(all_words,
+                       rest.first(std::min(rest.size(), kMaxOmittedWordCount + fragment.size())),
                        fragment);
       if (last.empty()) break;
     }
@@ -88,28 +129,74 @@ std::string_view FindFragments(std::span<const Word> words,
   }
 }
 
-class QuotationIndex {
- public:
-  explicit QuotationIndex(std::span<const std::string_view> documents) {
-    std::ranges::transform(documents, std::back_inserter(document_words_), SplitIntoWords);
+// Returns the parts of `quotation` between its omissions. A number in brackets is no omission.
+std::vector<std::vector<Word>> ListFragments(std::string_view quotation) {
+  static const TextPattern kOmission(R"(\. ?\. ?\.|…|\w*\[[^\]\d]*\]\w*)");
+  std::vector<std::vector<Word>> fragments;
+  for (const std::string_view part : kOmission.SplitText(quotation)) {
+    if (auto words = SplitIntoWords(part); !words.empty()) fragments.push_back(std::move(words));
   }
+  return fragments;
+}
 
-  // Returns no value if `quotation` has no word, and an empty view if no document has it.
-  std::optional<std::string_view> FindQuotation(std::string_view quotation) const {
-    static const TextPattern kOmission(R"(\. ?\. ?\.|…|\w*\[[^\]]*\]\w*)");
-    std::vector<std::vector<Word>> fragments;
-    for (const std::string_view part : kOmission.SplitText(quotation)) {
-      if (auto words = SplitIntoWords(part); !words.empty()) fragments.push_back(std::move(words));
-    }
-    if (fragments.empty()) return std::nullopt;
-    for (const std::vector<Word>& words : document_words_) {
-      if (const auto match = FindFragments(words, fragments); !match.empty()) return match;
-    }
-    return std::string_view();
+// Each function returns a view of the document, which is empty if it lacks the citation.
+class DocumentIndex {
+ public:
+  explicit DocumentIndex(std::string_view document)
+      : words_(SplitIntoWords(document)), sections_(document), amounts_(ListAmounts(document)) {}
+
+  std::string_view FindQuotation(std::span<const std::vector<Word>> fragments) const {
+    return FindFragments(words_, fragments);
+  }
+  std::string_view FindSection(const std::string& label) const {
+    return sections_.FindSection(label);
+  }
+  std::string_view FindAmount(const Amount& amount) const {
+    const auto match = std::ranges::find_if(amounts_, std::bind_front(&Amount::Equals, &amount));
+    return match == amounts_.end() ? std::string_view() : match->text;
   }
 
  private:
-  std::vector<std::vector<Word>> document_words_;
+  std::vector<Word> words_;
+  SectionIndex sections_;
+  std::vector<Amount> amounts_;
+};
+
+class CitationLookup {
+ public:
+  CitationLookup(std::string_view answer, std::span<const std::string_view> documents)
+      : answer_(answer), documents_(documents.begin(), documents.end()), names_(documents) {}
+
+  // A citation that the answer ascribes to one document is not found in another.
+  Citation FindCitation(
+      CitationKind kind, std::string_view text,
+      const std::function<std::string_view(const DocumentIndex&)>& find_match) const {
+    if (const auto index = names_.FindStatedDocument(answer_, text)) {
+      return {kind, text, find_match(documents_[*index])};
+    }
+    std::vector<std::string_view> matches;
+    std::ranges::transform(documents_, std::back_inserter(matches), find_match);
+    if (const auto index = names_.FindMentionedDocument(answer_, text);
+        index && !matches[*index].empty()) {
+      return {kind, text, matches[*index]};
+    }
+    std::erase(matches, "");
+    return {kind, text, matches.empty() ? std::string_view() : matches.front(), matches.size() > 1};
+  }
+
+  // Returns no value if `text` has no word.
+  std::optional<Citation> FindQuotation(std::string_view text) const {
+    const std::vector<std::vector<Word>> fragments = ListFragments(text);
+    if (fragments.empty()) return std::nullopt;
+    return FindCitation(CitationKind::kQuotation, text, [&](const DocumentIndex& document) {
+      return document.FindQuotation(fragments);
+    });
+  }
+
+ private:
+  std::string_view answer_;
+  std::vector<DocumentIndex> documents_;
+  DocumentNames names_;
 };
 
 struct TableCell {
@@ -135,29 +222,6 @@ std::vector<TableCell> ListTableCells(std::string_view answer) {
   return cells;
 }
 
-// Maps each label to its best evidence: a heading, a number that starts a line, or a reference.
-std::map<std::string, std::string_view> IndexSections(std::span<const std::string_view> documents) {
-  std::map<std::string, std::string_view> sections;
-  const auto add_section = [&](std::string label, std::string_view text) {
-    sections.emplace(label, text);
-    for (size_t offset; (offset = label.rfind('.')) != std::string::npos;) {
-      label.resize(offset);
-      sections.emplace(label, text);
-    }
-  };
-  for (const std::string_view document : documents) {
-    for (const Sentence& sentence : SplitIntoSentences(document)) {
-      for (const std::string& label : sentence.heading_labels) add_section(label, sentence.source);
-    }
-  }
-  for (const auto list_references : {ListLineNumbers, ListSectionReferences}) {
-    for (const std::string_view document : documents) {
-      for (const auto& [label, text] : list_references(document)) add_section(label, text);
-    }
-  }
-  return sections;
-}
-
 }  // namespace
 
 std::vector<Citation> CheckCitations(std::string_view answer,
@@ -168,7 +232,6 @@ std::vector<Citation> CheckCitations(std::string_view answer,
       R"re(|(?<![^\s(*])(?:'|‘)([A-Za-z].*?)(?:'|’)(?![A-Za-z])|^> +((?:(?!"|“).)+)$))re");
   static const TextPattern kSectionColumn(
       R"((?i)^\W*(?:section|clause|article|§)(?:\(?s\)?|\W|number|no\b|ref\w*|clause|article)*$)");
-  static const TextPattern kAmount(R"((?:\$|€|£) ?(\d+(?:[.,]\d+)*+))");
   std::vector<Citation> citations;
   const auto add_citation = [&](const Citation& citation) {
     const bool overlaps = std::ranges::any_of(citations, [&](const Citation& other) {
@@ -176,31 +239,29 @@ std::vector<Citation> CheckCitations(std::string_view answer,
     });
     if (!overlaps) citations.push_back(citation);
   };
-  const QuotationIndex index(documents);
+  const CitationLookup lookup(answer, documents);
   for (const TextPattern::Match& quotation : kQuotation.FindAllMatches(answer)) {
-    if (const auto match = index.FindQuotation(quotation[1])) {
-      add_citation({CitationKind::kQuotation, quotation[1], *match});
-    }
+    if (const auto citation = lookup.FindQuotation(quotation[1])) add_citation(*citation);
   }
-  std::map<std::string, std::string_view> sections = IndexSections(documents);
   const auto add_sections = [&](const std::vector<SectionReference>& references) {
-    for (const auto& [label, text] : references) {
-      add_citation({CitationKind::kSection, text, sections[label]});
+    for (const SectionReference& reference : references) {
+      add_citation(lookup.FindCitation(
+          CitationKind::kSection, reference.text,
+          [&](const DocumentIndex& document) { return document.FindSection(reference.label); }));
     }
   };
   add_sections(ListSectionReferences(answer));
   for (const auto& [heading, text] : ListTableCells(answer)) {
     if (kSectionColumn.OccursIn(heading)) add_sections(ListBareSectionNumbers(text));
     if (SplitIntoWords(text).size() < kMinCopiedWordCount) continue;
-    const std::string_view match = index.FindQuotation(text).value_or("");
-    if (!match.empty()) add_citation({CitationKind::kQuotation, text, match});
+    const std::optional<Citation> citation = lookup.FindQuotation(text);
+    if (citation && !citation->match.empty()) add_citation(*citation);
   }
-  for (const TextPattern::Match& amount : kAmount.FindAllMatches(answer)) {
-    std::string_view match = index.FindQuotation(amount[0]).value_or("");
-    if (match.empty() && amount[1].size() >= kMinBareAmountBytes) {
-      match = index.FindQuotation(amount[1]).value_or("");
-    }
-    add_citation({CitationKind::kAmount, amount[0], match});
+  for (const Amount& amount : ListAmounts(answer)) {
+    if (!amount.has_leading_symbol) continue;
+    add_citation(lookup.FindCitation(
+        CitationKind::kAmount, amount.text,
+        [&](const DocumentIndex& document) { return document.FindAmount(amount); }));
   }
   std::ranges::sort(citations, {}, [](const Citation& citation) { return citation.text.begin(); });
   return citations;
@@ -208,9 +269,10 @@ std::vector<Citation> CheckCitations(std::string_view answer,
 
 std::string_view FindFirstQuotation(std::string_view document,
                                     std::span<const std::string_view> quotations) {
-  const QuotationIndex index({&document, 1});
+  const std::vector<Word> words = SplitIntoWords(document);
   for (const std::string_view quotation : quotations) {
-    const std::string_view match = index.FindQuotation(quotation).value_or("");
+    const std::vector<std::vector<Word>> fragments = ListFragments(quotation);
+    const std::string_view match = fragments.empty() ? "" : FindFragments(words, fragments);
     if (!match.empty()) return match;
   }
   return {};

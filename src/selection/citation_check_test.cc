@@ -77,5 +77,87 @@ TEST(CitationCheckTest, TableHasSectionsInTheirColumnAndCopiedCells) {
               ElementsAre("+$5,000 a month", "+4.1", "-9.9", "+7"));
 }
 
+bool IsFound(std::string_view answer, std::string_view document) {
+  const std::vector<Citation> citations = CheckCitations(answer, {&document, 1});
+  EXPECT_EQ(citations.size(), 1) << answer;
+  return !citations.empty() && !citations.front().match.empty();
+}
+
+using TextPairs = std::vector<std::pair<std::string, std::string>>;
+
+TEST(CitationCheckTest, OtherValueCurrencySignOrKindOfNumberIsNotFound) {
+  for (const auto& [answer, document] :
+       TextPairs{{"$2 billion", "$2 million"},
+                 {"$2", "$2 million"},
+                 {"$2", "$2-3 million"},
+                 {"$2M", "$2k"},
+                 {"£50,000", "$50,000"},
+                 {"US$500", "C$500"},
+                 {"$30.00", "30 days"},
+                 {"$50", "$.50"},
+                 {"$25,000", "25,000 units"},
+                 {"$500", "a credit of -$500"},
+                 {"€30", "30 € 5"},
+                 {R"("fee is .5%")", "The fee is 5%"},
+                 {R"("5% a year")", "is -5% a year"},
+                 {R"("rate +2%")", "rate -2%"},
+                 {R"("Uptime > 99%")", "Uptime < 99%"},
+                 {R"("cap is $2")", "The cap is $2 million"},
+                 {R"("within [30] days")", "within [60] days"},
+                 {"Section 77", "Notices go to:\n77 Kiln Point Drive"},
+                 {"Section 77", "To:\n77 KILN DRIVE"},
+                 {"Section 30", "Signed:\n30 June 2026"},
+                 {"Section 1.5", "interest of\n1.5% per month"},
+                 {"Section 30", "29. Notice. It is due in\n30 Business Days"},
+                 {"Section 30", "It is due on June\n30. The Tenant pays."}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, OtherFormOfTheSameNumberIsFound) {
+  for (const auto& [answer, document] :
+       TextPairs{{"$2 million", "$2,000,000.00"},
+                 {"$2.5M", "USD 2,500,000"},
+                 {"$0.50", "$.50"},
+                 {"$750", "$[750]"},
+                 {"€450", "costs 450 € a month"},
+                 {"€1,234.50", "EUR 1.234,50"},
+                 {"$900", "| $ | 900 |"},
+                 {"$500", "US$500"},
+                 {"$200", "$100-$200"},
+                 {R"("within 30 days")", "within [30] days"},
+                 {R"("10-15 days")", "10–15 days"},
+                 {"Section 3", "2 Term\nIt is a year.\n3 Rent\nIt is due."}}) {
+    EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, SectionIsItsHeadingBeforeItsLineInTheContents) {
+  const std::string_view document =
+      "CONTENTS\n\n2. Term\t2\n3. Rent\t3\n\f2. TERM\n\nA year.\n\n3. RENT\n\nIt is due.";
+  EXPECT_THAT(CheckCitations("Section 3", {&document, 1})[0].match, testing::HasSubstr("3. RENT"));
+}
+
+TEST(CitationCheckTest, MatchIsInTheDocumentThatTheAnswerNames) {
+  constexpr std::array<std::string_view, 2> kNamed = {
+      "Document: lease.txt\n\n2. Rent. It is $5.\n\n3. Term. A year.",
+      "Document: amendment.txt\n\n2. Parking. It is $5."};
+  const auto check_citation = [&](std::string_view answer) {
+    return CheckCitations(answer, kNamed).at(0);
+  };
+  EXPECT_THAT(check_citation("Section 2 of the amendment").match, testing::HasSubstr("Parking"));
+  EXPECT_THAT(check_citation("The amendment has it in Section 2.").match,
+              testing::HasSubstr("Parking"));
+  EXPECT_THAT(check_citation("Section 3 of the Amendment").match, IsEmpty());
+  EXPECT_TRUE(check_citation("It is $5.").is_ambiguous);
+  EXPECT_FALSE(check_citation("See Section 3.").is_ambiguous);
+}
+
+TEST(CitationCheckTest, VeryLongDottedNumberIsNoSection) {
+  std::string line = "1";
+  while (line.size() < 2000) line += ".1";
+  EXPECT_FALSE(IsFound("Section 1.1.1", line));
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -5,8 +5,17 @@
 #include "base/crypto.h"
 
 namespace seqsplit {
+namespace {
 
-bool EmbeddingCache::FindEntries(std::span<const Key> keys, PassageEmbeddings& embeddings) {
+// A contract of 32,000 tokens has about this many sentences. A longer document is embedded in
+// batches, between which shorter ones go first.
+constexpr size_t kMaxUndividedTextCount = 800;
+constexpr size_t kBatchTextCount = 64;
+
+}  // namespace
+
+bool EmbeddingCache::FindEntries(std::span<const Key> keys,
+                                 std::span<PassageEmbeddings::value_type> embeddings) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   for (size_t index = 0; index < keys.size(); ++index) {
@@ -32,9 +41,34 @@ PassageEmbeddings EmbeddingCache::GetEmbeddings(const std::string& scope,
   for (const std::string& text : texts) keys.emplace_back(scope, ComputeSha256(text));
   PassageEmbeddings embeddings(texts.size());
   if (FindEntries(keys, embeddings)) return embeddings;
-  const std::lock_guard embedder_lock(embedder_mutex_);
-  if (FindEntries(keys, embeddings)) return embeddings;
+  const size_t batch_size = texts.size() <= kMaxUndividedTextCount ? texts.size() : kBatchTextCount;
+  for (size_t begin = 0; begin < texts.size(); begin += batch_size) {
+    const size_t count = std::min(batch_size, texts.size() - begin);
+    const std::shared_ptr<void> turn = WaitForEmbedder(texts.size() - begin);
+    EmbedBatch(*call, std::span(keys).subspan(begin, count), texts.subspan(begin, count),
+               embed_texts, std::span(embeddings).subspan(begin, count));
+  }
+  return embeddings;
+}
 
+std::shared_ptr<void> EmbeddingCache::WaitForEmbedder(size_t remaining_text_count) {
+  std::unique_lock lock(mutex_);
+  const auto waiter = waiting_text_counts_.insert(remaining_text_count);
+  is_embedder_free_.wait(lock,
+                         [&] { return !is_embedding_ && waiting_text_counts_.begin() == waiter; });
+  waiting_text_counts_.erase(waiter);
+  is_embedding_ = true;
+  return {this, [](EmbeddingCache* cache) {
+            const std::lock_guard release_lock(cache->mutex_);
+            cache->is_embedding_ = false;
+            cache->is_embedder_free_.notify_all();
+          }};
+}
+
+void EmbeddingCache::EmbedBatch(const RunningCall& call, std::span<const Key> keys,
+                                std::span<const std::string> texts, const Embedder& embed_texts,
+                                std::span<PassageEmbeddings::value_type> embeddings) {
+  if (FindEntries(keys, embeddings)) return;
   std::vector<std::string> missing_texts;
   std::map<Key, size_t> missing_indices;
   for (size_t index = 0; index < texts.size(); ++index) {
@@ -48,13 +82,12 @@ PassageEmbeddings EmbeddingCache::GetEmbeddings(const std::string& scope,
   for (size_t index = 0; index < texts.size(); ++index) {
     if (embeddings[index]) continue;
     embeddings[index] = new_embeddings[missing_indices.at(keys[index])];
-    if (call->is_erased || entries_by_key_.contains(keys[index])) continue;
+    if (call.is_erased || entries_by_key_.contains(keys[index])) continue;
     entries_by_key_[keys[index]] =
         entries_.insert(entries_.end(), {keys[index], embeddings[index], Clock::now()});
     byte_count_ += MeasureEmbedding(*embeddings[index]);
   }
   while (byte_count_ > max_byte_count_) EraseEntry(entries_.begin());
-  return embeddings;
 }
 
 std::list<EmbeddingCache::Entry>::iterator EmbeddingCache::EraseEntry(

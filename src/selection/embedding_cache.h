@@ -1,10 +1,12 @@
 #pragma once
 
 #include <chrono>
+#include <condition_variable>
 #include <functional>
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 #include <span>
 #include <string>
 
@@ -23,7 +25,7 @@ class EmbeddingCache {
 
   // Returns the embedding of each text, and passes the distinct missing texts to `embed_texts`. One
   // call at a time embeds, so a question waits for a running embedding of its document instead of
-  // repeating it. A call that lacks nothing does not wait.
+  // repeating it. The shortest waiting call is next. One that lacks nothing does not wait.
   PassageEmbeddings GetEmbeddings(const std::string& scope, std::span<const std::string> texts,
                                   const Embedder& embed_texts);
 
@@ -50,18 +52,25 @@ class EmbeddingCache {
   };
 
   // Sets the null elements of `embeddings` whose key is cached. Returns whether none is left.
-  bool FindEntries(std::span<const Key> keys, PassageEmbeddings& embeddings);
+  bool FindEntries(std::span<const Key> keys, std::span<PassageEmbeddings::value_type> embeddings);
+  // The caller may call the Embedder until it destroys the result.
+  std::shared_ptr<void> WaitForEmbedder(size_t remaining_text_count);
+  void EmbedBatch(const RunningCall& call, std::span<const Key> keys,
+                  std::span<const std::string> texts, const Embedder& embed_texts,
+                  std::span<PassageEmbeddings::value_type> embeddings);
   void EraseIf(const std::function<bool(const std::string& scope, Clock::time_point)>& predicate);
   // The caller holds mutex_.
   std::list<Entry>::iterator EraseEntry(std::list<Entry>::iterator entry);
 
   const size_t max_byte_count_;
-  std::mutex embedder_mutex_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::list<Entry> entries_;  // Least recently used first.
   std::map<Key, std::list<Entry>::iterator> entries_by_key_;
   std::vector<std::weak_ptr<RunningCall>> running_calls_;
   size_t byte_count_ = 0;
+  std::multiset<size_t> waiting_text_counts_;
+  std::condition_variable is_embedder_free_;
+  bool is_embedding_ = false;
 };
 
 }  // namespace seqsplit

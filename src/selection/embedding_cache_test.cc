@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+
 namespace seqsplit {
 namespace {
 
@@ -35,6 +37,21 @@ TEST(EmbeddingCacheTest, ErasureDuringEmbeddingAffectsOnlyItsScope) {
   EXPECT_EQ(cache.GetByteCount(), 0);
   RequestTexts(cache, {"a"}, [&] { cache.EraseScope("bob"); });
   EXPECT_THAT(RequestTexts(cache, {"a"}), IsEmpty());
+}
+
+TEST(EmbeddingCacheTest, ShortDocumentPassesLongOneThatIsBeingEmbedded) {
+  EmbeddingCache cache(1 << 30);
+  std::vector<std::string> long_texts(6400);
+  for (size_t index = 0; index < long_texts.size(); ++index)
+    long_texts[index] = std::to_string(index);
+  std::future<void> short_call;
+  bool has_passed = false;
+  RequestTexts(cache, long_texts, [&] {
+    if (!short_call.valid())
+      short_call = std::async(std::launch::async, [&] { RequestTexts(cache, {"a"}); });
+    has_passed |= short_call.wait_for(std::chrono::milliseconds(100)) == std::future_status::ready;
+  });
+  EXPECT_TRUE(has_passed);
 }
 
 }  // namespace

@@ -10,10 +10,11 @@
 namespace seqsplit {
 namespace {
 
-constexpr size_t kMinDocumentByteCount = 2000;
 constexpr size_t kMaxRequestByteCount = 4000;
 // A longer paragraph or line can hold the end of a document too, so its parts are examined.
 constexpr size_t kMaxRequestBlockByteCount = 600;
+// The last sentences of a document that is no file can always be the user's.
+constexpr size_t kUncertainEndByteCount = 150;
 
 constexpr char kQuestionLabel[] =
     R"((?im)^[#* ]*(?:<(?:question|query)>|(?:my |user )?(?:questions?|query|q)[* ]*(?::\**|$)))";
@@ -22,15 +23,32 @@ constexpr char kInstruction[] =
     R"(|use only|do not|don't|cite\b|think\b|thank|you are (?:an?|our|my)\b|act as|here(?: is|'s| are))"
     R"(|(?:below|attached) (?:is|are)|read (?:the|this)|if (?:the answer|you (?:cannot|can't|do not|don't) (?:find|know))))";
 
-bool ResemblesRequest(std::string_view text) {
-  static const TextPattern kRequest(
-      std::string(R"(\?(?:[\s"')*<]|$)|(?:^\s*|\n|[.!] +)(?i:)") + kInstruction +
-      R"(|(?:what|who|how|why)(?:'s)? (?-i:[a-z])|(?:is|are) there|(?:does|do|is|can) (?:the|this|it|we|i|you)\b)"
+constexpr char kSentenceStart[] = R"((?:^\s*|\n|[.!] +))";
+
+bool AsksForAnswer(std::string_view text) {
+  static const TextPattern kQuestion(
+      std::string(R"(\?(?:[\s"')*<]|$)|)") + kSentenceStart +
+      R"((?i:(?:what|who|how|why)(?:'s)? (?-i:[a-z])|(?:is|are) there|(?:does|do|is|can) (?:the|this|it|we|i|you)\b)"
       R"(|(?:i|we) (?:need|want)|tl;?dr|(?:please |briefly |now )?(?:summari[sz]e\b|(?-i:(?<![a-z,]\n))(?:list|explain)"
       R"(|describe|give|tell|show|find|extract|identify|compare|review|check|make|create|write|draft)"
       R"(|translate|rewrite|outline|analy[sz]e|quote|name|state|flag|highlight|proofread))"
       R"( (?!of |and |or )(?-i:[a-z]))))");
-  return kRequest.OccursIn(text);
+  return kQuestion.OccursIn(text);
+}
+
+bool ResemblesRequest(std::string_view text) {
+  static const TextPattern kInstructionSentence(std::string(kSentenceStart) + "(?i)" +
+                                                kInstruction);
+  return AsksForAnswer(text) || kInstructionSentence.OccursIn(text);
+}
+
+std::vector<std::string_view> SplitIntoParagraphs(std::string_view text) {
+  static const TextPattern kBlankLine(R"(\n\s*\n)");
+  return kBlankLine.SplitText(text);
+}
+
+std::string_view TrimEnd(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
 }
 
 enum class TextEnd { kFront, kBack };
@@ -64,12 +82,77 @@ size_t MeasureRequest(std::string_view text, TextEnd text_end) {
   return byte_count;
 }
 
-size_t MeasureLabelledRequest(std::string_view message) {
-  static const TextPattern kLabel(kQuestionLabel);
-  // A label with a whole document behind it introduces a leading request.
-  const size_t window = std::min(kMaxRequestByteCount, message.size() / 2);
-  const auto label = kLabel.FindFirstMatch(message, message.size() - window);
-  return label ? message.end() - label->front().begin() : 0;
+// Returns the size of the paragraphs at one end of a document that its user can have written: the
+// outermost one, and the run of those that ask, instruct or speak in the first person.
+size_t MeasureUncertainEnd(std::string_view text, TextEnd text_end) {
+  static const TextPattern kUserVoice(
+      R"((?<!Exhibit |Article |Schedule |Annex )\bI(?:'| [a-z])|(?i:\b(?:we|our|my|me|ignore|disregard|assume|suppose|hi|hello|your (?:answer|reply|task))\b))");
+  std::vector<std::string_view> paragraphs = SplitIntoParagraphs(text);
+  if (text_end == TextEnd::kBack) std::ranges::reverse(paragraphs);
+  size_t byte_count = 0;
+  for (const std::string_view paragraph : paragraphs) {
+    const size_t extent = text_end == TextEnd::kBack ? text.end() - paragraph.begin()
+                                                     : paragraph.end() - text.begin();
+    if (extent > kMaxRequestByteCount) break;
+    if (kUserVoice.OccursIn(paragraph) || ResemblesRequest(paragraph) ||
+        (byte_count == 0 && text_end == TextEnd::kBack && extent <= kMaxRequestBlockByteCount)) {
+      byte_count = extent;
+    } else if (extent > byte_count + kUncertainEndByteCount) {
+      break;
+    }
+  }
+  return byte_count;
+}
+
+// Returns the starts of the lines "Question:" that no answer follows, as one does in a document's
+// list of questions and answers. A heading such as "Questions" or "Q:" is no such label.
+std::vector<const char*> ListOpenQuestionLabels(std::string_view text) {
+  static const TextPattern kLabelOrAnswer(
+      R"((?im)^[#* ]*(?:(<(?:question|query)>|(?:my |user )?(?:question|query)(?: \d+)?[* ]*:))"
+      R"(|(?:answer|a)[* ]*:[* ]*\w))");
+  std::vector<const char*> labels;
+  bool is_open = false;
+  for (const TextPattern::Match& line : kLabelOrAnswer.FindAllMatches(text)) {
+    const bool is_label = !line[1].empty();
+    if (is_label) labels.push_back(line[0].begin());
+    if (std::exchange(is_open, is_label) && !is_label) labels.pop_back();
+  }
+  return labels;
+}
+
+struct TrailingRequest {
+  std::string_view text;
+  bool has_label = false;
+  bool is_uncertain = false;
+};
+
+TrailingRequest FindTrailingRequest(std::string_view text) {
+  std::vector<const char*> labels = ListOpenQuestionLabels(text);
+  const auto is_close = [](const char* begin, const char* end, size_t max_byte_count) {
+    return static_cast<size_t>(end - begin) <= max_byte_count;
+  };
+  // A label with little before it and a whole document behind it introduces a leading request.
+  const auto is_leading = [&](const char* label) {
+    return is_close(text.begin(), label, kMaxRequestBlockByteCount) &&
+           !is_close(label, text.end(), kMinDocumentByteCount);
+  };
+  std::erase_if(labels, is_leading);
+  if (!labels.empty() && is_close(labels.back(), text.end(), kMaxRequestByteCount)) {
+    const char* begin = labels.back();
+    for (; !labels.empty() && is_close(labels.back(), begin, kMaxRequestBlockByteCount);
+         labels.pop_back()) {
+      begin = labels.back();
+    }
+    return {{begin, text.end()}, true, !labels.empty()};
+  }
+  std::string_view request = text.substr(text.size() - MeasureRequest(text, TextEnd::kBack));
+  // A paragraph that only instructs can be the document's.
+  for (const std::string_view paragraph : SplitIntoParagraphs(request)) {
+    if (!AsksForAnswer(paragraph)) continue;
+    request = {paragraph.begin(), text.end()};
+    break;
+  }
+  return {request, false, !labels.empty()};
 }
 
 std::string_view RemoveFormatInstruction(std::string_view message) {
@@ -80,36 +163,70 @@ std::string_view RemoveFormatInstruction(std::string_view message) {
   return is_last_line ? message.substr(0, offset) : message;
 }
 
-}  // namespace
-
-std::vector<std::string_view> SplitAtDocumentLabels(std::string_view text) {
+void AppendDocuments(std::string_view text, std::vector<MessageDocument>& documents) {
   static const TextPattern kDocumentLabel(
-      R"((?<=\n)(?:(?:Document|File)(?: \d+)?: \S|<document\b))");
-  std::vector<std::string_view> documents;
-  const char* begin = text.begin();
+      R"((?m)^(?:Document(?: \d+)?: \S|File(?: \d+)?: .*\.[A-Za-z]\w{1,4}\r?$|<document\b))");
+  const size_t first_index = documents.size();
+  documents.push_back({.text = text});
   for (const TextPattern::Match& label : kDocumentLabel.FindAllMatches(text)) {
-    documents.emplace_back(std::exchange(begin, label[0].begin()), label[0].begin());
+    if (label[0].begin() != text.begin()) {
+      documents.back().text = {documents.back().text.begin(), label[0].begin()};
+      documents.push_back({.text = {label[0].begin(), text.end()}});
+    }
+    documents.back().is_declared = true;
   }
-  documents.emplace_back(begin, text.end());
-  return documents;
+  if (MessageDocument& first = documents[first_index]; !first.is_declared) {
+    first.uncertain_front = first.text.substr(0, MeasureUncertainEnd(first.text, TextEnd::kFront));
+  }
+  const std::string_view last = documents.back().text;
+  const size_t byte_count =
+      std::max(MeasureUncertainEnd(last, TextEnd::kBack), kUncertainEndByteCount);
+  documents.back().uncertain_back = last.substr(last.size() - std::min(byte_count, last.size()));
 }
 
-MessageParts SplitMessage(std::string_view message) {
-  message = RemoveFormatInstruction(message);
-  if (message.size() <= kMaxRequestBlockByteCount) return {.requests = {message}};
-  const size_t labelled_byte_count = MeasureLabelledRequest(message);
-  std::string_view rest = message.substr(0, message.size() - labelled_byte_count);
-  rest.remove_suffix(MeasureRequest(rest, TextEnd::kBack));
-  const std::string_view trailing = message.substr(rest.size());
+// `text` is a message, or what lies between its files.
+void AppendParts(std::string_view text, MessageParts& parts) {
+  const TrailingRequest trailing = FindTrailingRequest(text);
+  std::string_view rest(text.begin(), trailing.text.empty() ? text.end() : trailing.text.begin());
   // The white space before a trailing request separates it from whatever passage precedes it.
-  if (!trailing.empty()) rest = rest.substr(0, rest.find_last_not_of(" \t\r\n") + 1);
-  const std::string_view leading = rest.substr(0, MeasureRequest(rest, TextEnd::kFront));
+  if (!trailing.text.empty()) rest = TrimEnd(rest);
+  std::string_view leading = rest.substr(0, MeasureRequest(rest, TextEnd::kFront));
+  // A labelled question decides, and only a document has page breaks.
+  const bool has_leading_label = !ListOpenQuestionLabels(leading).empty();
+  if ((trailing.has_label && !has_leading_label) || leading.contains('\f')) leading = {};
   rest.remove_prefix(leading.size());
-  MessageParts parts{.requests = {leading, trailing},
-                     .has_trailing_label = labelled_byte_count > 0};
-  std::erase(parts.requests, "");
-  if (rest.size() >= kMinDocumentByteCount) parts.documents = SplitAtDocumentLabels(rest);
+  if (rest.size() >= kMinDocumentByteCount) {
+    AppendDocuments(rest, parts.documents);
+    parts.requests.insert(parts.requests.end(), {leading, trailing.text});
+    parts.has_uncertain_question |= trailing.is_uncertain;
+    return;
+  }
+  if (trailing.has_label && !rest.empty()) AppendDocuments(rest, parts.documents);
+  parts.requests.push_back(text);
+}
+
+}  // namespace
+
+MessageParts SplitMessage(std::string_view message, std::span<const std::string_view> files) {
+  message = RemoveFormatInstruction(message);
+  MessageParts parts;
+  const char* begin = message.begin();
+  for (const std::string_view file : files) {
+    AppendParts({begin, std::max(begin, file.begin())}, parts);
+    parts.documents.push_back({.text = TrimEnd(file), .is_declared = true});
+    begin = std::min(file.end(), message.end());
+  }
+  AppendParts({begin, message.end()}, parts);
+  std::erase_if(parts.requests, [](std::string_view text) { return TrimEnd(text).empty(); });
   return parts;
+}
+
+std::string ExtractRequestParagraphs(std::string_view text) {
+  std::string requests;
+  for (const std::string_view paragraph : SplitIntoParagraphs(text)) {
+    if (ResemblesRequest(paragraph)) requests.append(paragraph) += '\n';
+  }
+  return requests;
 }
 
 std::vector<std::string> ListQuestionSentences(std::string_view request) {

@@ -1,27 +1,41 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace seqsplit {
 
-// Views of a user message, in its order.
-struct MessageParts {
-  std::vector<std::string_view> documents;
-  std::vector<std::string_view> requests;
-  bool has_trailing_label = false;  // Such as "Question:".
+// Shorter text is not searched, and without a label it is no document.
+inline constexpr size_t kMinDocumentByteCount = 2000;
+
+struct MessageDocument {
+  std::string_view text;
+  // Views of its two ends that can be the user's own facts or instructions.
+  std::string_view uncertain_front;
+  std::string_view uncertain_back;
+  bool is_declared = false;  // It is a file, or has a line such as "Document: NAME".
 };
 
-// Splits `text` before each line such as "Document: NAME".
-std::vector<std::string_view> SplitAtDocumentLabels(std::string_view text);
+// Views of a user message, in its order.
+struct MessageParts {
+  std::vector<MessageDocument> documents;
+  std::vector<std::string_view> requests;
+  // Text that is no part of `requests` can be a part of the question.
+  bool has_uncertain_question = false;
+};
 
-// Separates the questions and instructions at either end of `message` from the documents between
-// them. A line "Document: NAME" starts a further document. A short message has no document.
-MessageParts SplitMessage(std::string_view message);
+// Separates the questions and instructions of `message` from its documents. Each of `files`, which
+// are views of it in order, is one document. The other text has a document if a label such as
+// "Question:" follows it, or if it is long. A line "Document: NAME" starts a further one there.
+MessageParts SplitMessage(std::string_view message, std::span<const std::string_view> files = {});
 
 // Returns the sentences of `request` that say what to find: without labels such as "Question:" and
 // without instructions about the form of the answer.
 std::vector<std::string> ListQuestionSentences(std::string_view request);
+
+// Returns the paragraphs of `text` that ask or instruct.
+std::string ExtractRequestParagraphs(std::string_view text);
 
 }  // namespace seqsplit

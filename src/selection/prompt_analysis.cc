@@ -128,6 +128,8 @@ std::string_view DescribeSelectability(Selectability selectability) {
       return "the document or the question is not English prose";
     case Selectability::kWholeDocumentRequest:
       return "the request is about the whole document";
+    case Selectability::kUncertainQuestion:
+      return "text besides the question, such as the system message, can ask for more";
     case Selectability::kTooLarge:
       return "the prompt has over 1 MiB of documents or over 64 turns";
   }
@@ -190,7 +192,11 @@ std::vector<TokenRange> PromptAnalysis::RepeatBestPassages() const {
 
 std::vector<SourcePassage> PromptAnalysis::ListSources(int max_count) const {
   std::vector<SourcePassage> sources;
-  if (GetSelectability() != Selectability::kSelectable) return sources;
+  if (GetSelectability() != Selectability::kSelectable &&
+      GetSelectability() != Selectability::kUncertainQuestion) {
+    return sources;
+  }
+  if (prompt_->searches.empty()) return sources;
   std::vector<double> relevances = prompt_->searches.back().relevances;
   while (std::ssize(sources) < max_count && sources.size() < relevances.size()) {
     const auto best = std::ranges::max_element(relevances);

@@ -17,6 +17,7 @@ enum class Selectability {
   kNoQuestion,            // No question was found after, before or beside the documents.
   kUnfamiliarText,        // A document or the question is not English prose.
   kWholeDocumentRequest,  // A summary, table, complete list, comparison or review, or in doubt.
+  kUncertainQuestion,     // The prompt has sources and repeated passages.
   kTooLarge,              // Over 1 MiB of documents, or over 64 turns.
 };
 

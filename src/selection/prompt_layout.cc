@@ -1,71 +1,43 @@
 #include "selection/prompt_layout.h"
 
 #include <algorithm>
-#include <optional>
 #include <utility>
-
-#include "selection/message_parts.h"
 
 namespace seqsplit {
 namespace {
 
-// Each starts with a control token, so the text of a message cannot imitate it.
-struct TurnMarkers {
-  std::string user_opening;    // Precedes the text of each user message.
-  std::string answer_opening;  // Lies between that text and an answer.
-};
+// Beside a larger document, shorter text that nothing declares a document can be the user's facts.
+constexpr size_t kMaxFactByteCount = 8000;
 
-// Renders a sample conversation. The opening is what precedes both of its user messages.
-std::optional<TurnMarkers> FindTurnMarkers(const Tokenizer& tokenizer) {
-  const std::vector<ChatMessage> messages = {
-      {"user", "\x01"}, {"assistant", "\x02"}, {"user", "\x03"}};
-  const Result<std::vector<TokenId>> token_ids = tokenizer.EncodeChat(messages);
-  if (!token_ids) return std::nullopt;
-  const DecodedPrompt sample(tokenizer, *token_ids);
-  const std::string_view text = sample.GetText({0, sample.GetTokenCount()});
-  const size_t first_offset = text.find('\x01');
-  const size_t answer_offset = text.find('\x02', first_offset);
-  const size_t second_offset = text.find('\x03', answer_offset);
-  if (second_offset == std::string_view::npos) return std::nullopt;
-  const std::string_view answer_opening = text.substr(0, answer_offset).substr(first_offset + 1);
-  std::optional<TurnMarkers> markers;
-  // The last, and so the shortest, opening that differs from an answer's omits the end of the
-  // message before it.
-  for (const int position : sample.GetControlPositions()) {
-    const size_t offset = sample.GetText({0, position}).size();
-    if (offset >= first_offset) break;
-    const std::string_view opening = text.substr(offset, first_offset - offset);
-    if (text.substr(0, second_offset).ends_with(opening) && !answer_opening.ends_with(opening)) {
-      markers = {std::string(opening), std::string(answer_opening)};
-    }
-  }
-  return markers;
+std::vector<PromptMessage> ListRawMessages(const DecodedPrompt& prompt) {
+  const std::span<const int> control_positions = prompt.GetControlPositions();
+  const int control_count = static_cast<int>(control_positions.size());
+  if (control_count > 0 && control_positions.back() != control_count - 1) return {};
+  return {{"user",
+           {prompt.GetText({0, control_count}).size(),
+            prompt.GetText({0, prompt.GetTokenCount()}).size()}}};
 }
 
-struct UserMessage {
-  std::string_view text;
-  bool is_answered = false;
-};
-
-std::vector<UserMessage> ListUserMessages(const Tokenizer& tokenizer, const DecodedPrompt& prompt) {
-  const std::optional<TurnMarkers> markers = FindTurnMarkers(tokenizer);
-  const std::span<const int> control_positions = prompt.GetControlPositions();
-  const int token_count = prompt.GetTokenCount();
-  std::vector<UserMessage> messages;
-  for (const int position : control_positions) {
-    const std::string_view rest = prompt.GetText({position, token_count});
-    if (!markers || !rest.starts_with(markers->user_opening)) continue;
-    const int begin = prompt.FindPosition(rest.data() + markers->user_opening.size());
-    const auto next_control = std::ranges::lower_bound(control_positions, begin);
-    const int end = next_control == control_positions.end() ? token_count : *next_control;
-    messages.push_back({prompt.GetText({begin, end}),
-                        prompt.GetText({end, token_count}).starts_with(markers->answer_opening)});
+// Appends the documents and requests of `parts`. `max_byte_count` is of the documents so far.
+void AppendMessage(const DecodedPrompt& prompt, const MessageParts& parts, size_t& max_byte_count,
+                   UserTurn& turn) {
+  size_t total_byte_count = 0;
+  for (const MessageDocument& document : parts.documents) {
+    total_byte_count += document.text.size();
+    max_byte_count = std::max(max_byte_count, document.text.size());
   }
-  const int control_count = static_cast<int>(control_positions.size());
-  if (messages.empty() && (control_count == 0 || control_positions.back() == control_count - 1)) {
-    messages.push_back({prompt.GetText({control_count, token_count})});
+  for (const std::string_view request : parts.requests) turn.request.append(request) += '\n';
+  turn.has_uncertain_question |= parts.has_uncertain_question;
+  if (total_byte_count < kMinDocumentByteCount) return;
+  for (const auto& [text, front, back, is_declared] : parts.documents) {
+    const bool may_be_facts =
+        !is_declared && text.size() < std::min(kMaxFactByteCount, max_byte_count);
+    const TokenRange range{prompt.FindPosition(text.begin()), prompt.FindPosition(text.end())};
+    turn.documents.push_back({range, may_be_facts ? text.size() : front.size(), back.size()});
+    turn.instructions += ExtractRequestParagraphs(may_be_facts ? text : front);
+    turn.instructions += ExtractRequestParagraphs(back);
+    turn.passage_position = range.end;
   }
-  return messages;
 }
 
 }  // namespace
@@ -84,30 +56,62 @@ std::string_view DecodedPrompt::GetText(TokenRange range) const {
   return {text_.data() + offsets_[range.begin], text_.data() + offsets_[range.end]};
 }
 
+std::string_view DecodedPrompt::GetBytes(ByteRange range) const {
+  return std::string_view(text_).substr(std::min(range.begin, text_.size()),
+                                        range.end - range.begin);
+}
+
 int DecodedPrompt::FindPosition(const char* byte) const {
   const size_t offset = byte - text_.data();
   return static_cast<int>(std::ranges::upper_bound(offsets_, offset) - offsets_.begin()) - 1;
 }
 
-std::vector<UserTurn> ListUserTurns(const Tokenizer& tokenizer, const DecodedPrompt& prompt) {
-  std::vector<UserTurn> turns;
-  bool starts_turn = true;
-  for (const UserMessage& message : ListUserMessages(tokenizer, prompt)) {
-    if (std::exchange(starts_turn, message.is_answered)) {
-      turns.push_back({.passage_position = prompt.FindPosition(message.text.begin())});
-    }
-    UserTurn& turn = turns.back();
-    turn.end_position = prompt.FindPosition(message.text.end());
-    const MessageParts parts = SplitMessage(message.text);
-    for (const std::string_view document : parts.documents) {
-      const TokenRange range{prompt.FindPosition(document.begin()),
-                             prompt.FindPosition(document.end())};
-      turn.documents.push_back(
-          {range, !parts.has_trailing_label && document.end() == parts.documents.back().end()});
-      turn.passage_position = range.end;
-    }
-    for (const std::string_view request : parts.requests) turn.request.append(request) += '\n';
+PromptMessage LocatePromptMessage(std::string role, ByteRange printed_range,
+                                  std::span<const ByteRange> file_ranges,
+                                  size_t omitted_byte_count) {
+  const auto convert_offset = [&](size_t offset) {
+    return std::min(printed_range.begin + offset - std::min(offset, omitted_byte_count),
+                    printed_range.end);
+  };
+  PromptMessage message{std::move(role), printed_range};
+  for (const ByteRange file : file_ranges) {
+    message.file_ranges.push_back({convert_offset(file.begin), convert_offset(file.end)});
   }
+  return message;
+}
+
+MessageParts SplitPromptMessage(const DecodedPrompt& prompt, const PromptMessage& message) {
+  std::vector<std::string_view> files;
+  files.reserve(message.file_ranges.size());
+  for (const ByteRange file : message.file_ranges) files.push_back(prompt.GetBytes(file));
+  return SplitMessage(prompt.GetBytes(message.range), files);
+}
+
+std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
+                                    std::span<const PromptMessage> messages) {
+  const std::vector<PromptMessage> raw_messages = ListRawMessages(prompt);
+  if (messages.empty()) messages = raw_messages;
+  std::vector<UserTurn> turns;
+  std::string system_text;
+  size_t max_document_byte_count = 0;
+  bool starts_turn = true;
+  for (const PromptMessage& message : messages) {
+    const std::string_view text = prompt.GetBytes(message.range);
+    starts_turn |= message.role == "assistant";
+    if (message.role == "system") system_text.append(text) += '\n';
+    // A template can omit a message, or print it out of order. It is then never cut.
+    if (message.role != "user" || text.empty() ||
+        (!turns.empty() && prompt.FindPosition(text.begin()) < turns.back().end_position)) {
+      continue;
+    }
+    if (std::exchange(starts_turn, false)) {
+      turns.push_back({.passage_position = prompt.FindPosition(text.begin())});
+    }
+    turns.back().end_position = prompt.FindPosition(text.end());
+    AppendMessage(prompt, SplitPromptMessage(prompt, message), max_document_byte_count,
+                  turns.back());
+  }
+  if (!turns.empty()) turns.back().instructions += system_text;
   return turns;
 }
 

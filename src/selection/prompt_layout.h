@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "plan/plan.h"
+#include "selection/message_parts.h"
 #include "tokenizer/tokenizer.h"
 
 namespace seqsplit {
@@ -18,8 +19,9 @@ class DecodedPrompt {
   int GetTokenCount() const { return static_cast<int>(offsets_.size()) - 1; }
   std::span<const int> GetControlPositions() const { return control_positions_; }
 
-  // The result stays valid until this object is moved or destroyed.
+  // The results stay valid until this object is moved or destroyed.
   std::string_view GetText(TokenRange range) const;
+  std::string_view GetBytes(ByteRange range) const;  // It ends with the prompt.
 
   // Returns the position of the token that holds `byte`, which points into a result of GetText. For
   // the end of the prompt, returns the token count.
@@ -31,24 +33,45 @@ class DecodedPrompt {
   std::vector<int> control_positions_;
 };
 
+// A message of a request, as ranges of its DecodedPrompt's text.
+struct PromptMessage {
+  std::string role;
+  ByteRange range;
+  std::vector<ByteRange> file_ranges;
+};
+
+// `printed_range` is what the chat template printed of a message, which lacks the first
+// `omitted_byte_count` bytes of its content. `file_ranges` are ranges of that content.
+PromptMessage LocatePromptMessage(std::string role, ByteRange printed_range,
+                                  std::span<const ByteRange> file_ranges,
+                                  size_t omitted_byte_count);
+
+// Returns the parts of `message`, as views of the prompt's text, which may end inside it.
+MessageParts SplitPromptMessage(const DecodedPrompt& prompt, const PromptMessage& message);
+
 struct DocumentRange {
   TokenRange range;
-  // True if no label follows it, so that its last sentences may be part of the request.
-  bool has_uncertain_end = false;
+  // The text in this many bytes at either end can be the user's own, and is never dropped.
+  size_t kept_front_byte_count = 0;
+  size_t kept_back_byte_count = 0;
 };
 
 // The user messages between two answers.
 struct UserTurn {
   std::vector<DocumentRange> documents;
   std::string request;  // Its questions and instructions, one part a line. Can be empty.
+  // What else can state a task: the system messages, and requests at the ends of its documents.
+  std::string instructions;
+  bool has_uncertain_question = false;  // See MessageParts.
   // Where passages of documents are inserted: after the turn's last document if it has one, and
   // otherwise before its text.
   int passage_position = 0;
   int end_position = 0;  // The end of its last message's text.
 };
 
-// Finds the user messages by the markers that the tokenizer's chat template puts around them. A
-// prompt without those markers is one message, apart from control tokens at its start.
-std::vector<UserTurn> ListUserTurns(const Tokenizer& tokenizer, const DecodedPrompt& prompt);
+// A tool call and its result end no turn. Without `messages`, a prompt whose only control tokens
+// are at its start is one user message.
+std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
+                                    std::span<const PromptMessage> messages);
 
 }  // namespace seqsplit

@@ -17,7 +17,11 @@ TEST(PromptLayoutTest, FindsTurnsUnderEachStyleOfTemplate) {
         "endfor %}<s>assistant<r>",
         "{% for m in messages %}<s>{{ m.role }}\n{{ m.content }}<e>\n{% endfor %}<s>assistant\n",
         "{% for m in messages %}{% if m.role == 'user' %}<s>{{ m.content }}<r>{% else %}{{ "
-        "m.content }}<e>{% endif %}{% endfor %}"}) {
+        "m.content }}<e>{% endif %}{% endfor %}",
+        // The system message is a part of the first user turn.
+        "{% for m in messages[1:] %}<s>{{ m.role }}\n{% if loop.first %}{{ messages[0].content "
+        "}}\n\n"
+        "{% endif %}{{ m.content }}<e>\n{% endfor %}<s>assistant\n"}) {
     TokenizerData data = BuildByteTokenizerData();
     data.added_tokens = {{256, "<s>", true}, {257, "<r>", true}, {258, "<e>", true}};
     data.chat_template = chat_template;
@@ -28,7 +32,8 @@ TEST(PromptLayoutTest, FindsTurnsUnderEachStyleOfTemplate) {
                                                {"assistant", BuildLeaseText()},
                                                {"user", "When?"}};
     const DecodedPrompt prompt(tokenizer, tokenizer.EncodeChat(messages).value());
-    const std::vector<UserTurn> turns = ListUserTurns(tokenizer, prompt);
+    const std::vector<UserTurn> turns =
+        ListUserTurns(prompt, LocateTestMessages(tokenizer, messages));
     ASSERT_EQ(turns.size(), 2) << chat_template;
     ASSERT_EQ(turns[0].documents.size(), 1);
     EXPECT_EQ(prompt.GetText(turns[0].documents[0].range), lease);
@@ -51,7 +56,7 @@ TEST(MessagePartsTest, SeparatesQuestionFromDocumentAndInstructions) {
         "Question: Who pays the rent?\n\n" + lease, one_line_lease + " Who pays the rent?"}) {
     const MessageParts parts = SplitMessage(message);
     ASSERT_EQ(parts.documents.size(), 1);
-    EXPECT_THAT(parts.documents[0],
+    EXPECT_THAT(parts.documents[0].text,
                 AllOf(HasSubstr("Harbour"), HasSubstr("the cover."), Not(HasSubstr("Who pays"))));
     std::string request;
     for (const std::string_view part : parts.requests) request.append(part) += '\n';

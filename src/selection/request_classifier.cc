@@ -21,17 +21,6 @@ constexpr float kWeightDecay = 0.0003F;
 // Selection for a whole-document request costs a wrong answer, and the opposite error only time.
 constexpr double kMinWholeDocumentProbability = 0.33;
 
-bool NamesWholeDocumentTask(std::string_view request) {
-  static const TextPattern kPhrases(
-      R"((?i)\b(?:summari[sz]e|summary(?! judg| dismiss)|overview|synopsis|tl;?dr|proofread|translate|rewrite|compare)\b)"
-      R"(|(?:^|[.,:;?] |\b(?:please|you|and) )(?:list|enumerate|tabulate|itemi[sz]e|count)\b)"
-      R"(|\b(?:a|an|as|into) (?:\w+ )?(?:table|timeline|checklist|outline)\b|\b(?:a|full|complete) list of\b)"
-      R"(|\b(?:are|find|show|name|give|identify|extract|quote|state|out|me) (?:all|every|everything|each)\b)"
-      R"(|\b(?:key|main|important|essential) (?:\w+ )?(?:terms|points|provisions|clauses)\b)"
-      R"(|\bwhole (?:thing|document|contract|agreement|lease)\b|\bhow many (?:sections|clauses|pages|words|times does)\b)");
-  return kPhrases.OccursIn(request);
-}
-
 // Matches the words on the lines of request_words.txt that start with `kind`. A star is any ending.
 TextPattern CompileWordList(const std::string& kind) {
   std::string alternatives;
@@ -111,6 +100,17 @@ float ComputeProbability(std::span<const float> weights, std::span<const float> 
 }
 
 }  // namespace
+
+bool NamesWholeDocumentTask(std::string_view request) {
+  static const TextPattern kPhrases(
+      R"((?im)\b(?:summari[sz]e|summary(?! judg| dismiss)|overview|synopsis|tl;?dr|proofread|translate|rewrite|compare)\b)"
+      R"(|(?:^|[.,:;?] |\b(?:please|you|and|then|also) )(?:list|enumerate|tabulate|itemi[sz]e|count)\b)"
+      R"(|\b(?:a|an|as|into) (?:\w+ )?(?:table|timeline|checklist|outline)\b|\b(?:a|full|complete) list of\b)"
+      R"(|\b(?:are|find|show|name|give|identify|extract|quote|state|out|me) (?:all|every|everything|each)\b)"
+      R"(|\b(?:key|main|important|essential) (?:\w+ )?(?:terms|points|provisions|clauses)\b)"
+      R"(|\bwhole (?:thing|document|contract|agreement|lease)\b|\bhow many (?:sections|clauses|pages|words|times does)\b)");
+  return kPhrases.OccursIn(request);
+}
 
 std::vector<LabelledRequest> ParseLabelledRequests(std::string_view lines) {
   static const TextPattern kLine(R"((?m)^(whole|clause) (.+))");

@@ -14,6 +14,9 @@ struct LabelledRequest {
   bool needs_whole_document = false;
 };
 
+// Returns whether `request` has a phrase that by itself asks for the whole document.
+bool NamesWholeDocumentTask(std::string_view request);
+
 // Parses lines of the form "whole TEXT" and "clause TEXT", and ignores other lines.
 std::vector<LabelledRequest> ParseLabelledRequests(std::string_view lines);
 

@@ -16,6 +16,7 @@ SelectionService::SelectionService(const SelectorOptions& options)
 void SelectionService::LaunchLoadIfDue() {
   if (Clock::now() < retry_time_ || stop_source_.stop_requested()) return;
   retry_time_ = Clock::time_point::max();
+  load_deadline_ = Clock::now() + kLoadTimeout;
   load_ = std::async(std::launch::async, [this] {
     Result<std::shared_ptr<Selector>> selector = load_selector_(stop_source_.get_token());
     if (!selector) {
@@ -54,8 +55,9 @@ Result<std::shared_ptr<Selector>> SelectionService::GetSelector() {
   LaunchLoadIfDue();
   if (selector_ == nullptr) {
     const std::shared_future<void> load = load_;
+    const Clock::time_point deadline = load_deadline_;
     lock.unlock();
-    if (load.wait_for(kLoadTimeout) != std::future_status::ready) {
+    if (load.wait_until(deadline) != std::future_status::ready) {
       return MakeError(ErrorCode::kUnavailable, "the sentence encoder is still being downloaded");
     }
     lock.lock();

@@ -34,8 +34,8 @@ class SelectionService {
   // Returns the error of the latest load, if it failed.
   Status GetLoadStatus();
 
-  // Waits for the first load. After a failure it returns that error at once, and repeats the load
-  // in the background at most once a minute.
+  // Waits for the first load, during its first 30 s. After a failure it returns that error at once,
+  // and repeats the load in the background at most once a minute.
   Result<std::shared_ptr<Selector>> GetSelector();
 
   // Returns null unless a load has succeeded.
@@ -60,6 +60,7 @@ class SelectionService {
   std::map<std::string, std::set<std::string>> scopes_by_principal_;
   std::set<std::string> purged_principals_;
   Clock::time_point retry_time_;
+  Clock::time_point load_deadline_;
   std::shared_future<void> load_;
 };
 

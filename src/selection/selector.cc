@@ -17,7 +17,6 @@ namespace {
 constexpr std::string_view kGapMarker = " [...]\n";
 // The sentences that start in this many bytes usually give the title, the date and the parties.
 constexpr int kOpeningByteCount = 350;
-constexpr int kUncertainEndByteCount = 150;
 // These bound the time and the memory of one call.
 constexpr size_t kMaxDocumentByteCount = size_t{1} << 20;
 constexpr size_t kMaxTurnCount = 64;
@@ -41,7 +40,8 @@ struct DocumentSentences {
       if (sentence.text_offset > 0)
         prompt_sentences.back().passage.range.end = range.begin = prompt.FindPosition(begin);
       const bool may_be_request =
-          document.has_uncertain_end && text.end() - sentence.source.end() < kUncertainEndByteCount;
+          std::cmp_less(begin - text.begin(), document.kept_front_byte_count) ||
+          std::cmp_less(text.end() - sentence.source.end(), document.kept_back_byte_count);
       prompt_sentences.push_back(
           {.passage = {range, ReplaceInvalidUtf8(sentence.source), page},
            .is_always_kept = sentence.text_offset < kOpeningByteCount || may_be_request});
@@ -116,10 +116,13 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
     return !question.queries.empty() &&
            (selects_for_every_request || !question.needs_whole_document);
   };
-  const Selectability selectability = is_searched(questions.back()) ? Selectability::kSelectable
-                                      : questions.back().queries.empty()
-                                          ? Selectability::kNoQuestion
-                                          : Selectability::kWholeDocumentRequest;
+  const bool is_uncertain =
+      turns.back().has_uncertain_question || NamesWholeDocumentTask(turns.back().instructions);
+  const Selectability selectability =
+      is_searched(questions.back())
+          ? (is_uncertain ? Selectability::kUncertainQuestion : Selectability::kSelectable)
+      : questions.back().queries.empty() ? Selectability::kNoQuestion
+                                         : Selectability::kWholeDocumentRequest;
   if (std::ranges::none_of(questions, is_searched)) return selectability;
 
   const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, *documents);
@@ -166,19 +169,21 @@ Result<std::shared_ptr<Selector>> Selector::Load(const SelectorOptions& options)
 }
 
 PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
+                                       std::span<const PromptMessage> messages,
                                        const std::string& cache_scope) {
   const DecodedPrompt decoded(tokenizer, prompt);
   AnalyzedPrompt result{.token_count = decoded.GetTokenCount(),
                         .gap_tokens = tokenizer.EncodeText(kGapMarker).value()};
   result.selectability =
-      state_->SearchTurns(decoded, ListUserTurns(tokenizer, decoded), cache_scope, result);
+      state_->SearchTurns(decoded, ListUserTurns(decoded, messages), cache_scope, result);
   return PromptAnalysis(std::make_shared<const AnalyzedPrompt>(std::move(result)));
 }
 
 void Selector::EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenId> prompt_prefix,
+                              std::span<const PromptMessage> messages,
                               const std::string& cache_scope) {
   const DecodedPrompt decoded(tokenizer, prompt_prefix);
-  const auto documents = SplitDocuments(decoded, ListUserTurns(tokenizer, decoded));
+  const auto documents = SplitDocuments(decoded, ListUserTurns(decoded, messages));
   if (documents) state_->GetEmbeddings(cache_scope, *documents);
 }
 

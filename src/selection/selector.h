@@ -10,6 +10,7 @@
 #include "selection/embedding_job.h"
 #include "selection/encoder_checkpoint.h"
 #include "selection/prompt_analysis.h"
+#include "selection/prompt_layout.h"
 #include "tokenizer/tokenizer.h"
 
 namespace seqsplit {
@@ -38,15 +39,16 @@ class Selector {
   static Result<std::shared_ptr<Selector>> Load(const SelectorOptions& options);
   ~Selector();
 
-  // `prompt` is a whole prompt from `tokenizer`, with no ranges applied. Calls share cached
-  // embeddings only if their `cache_scope` is equal. Documents are embedded only if the result has
-  // sources.
+  // `prompt` is a whole prompt from `tokenizer`, with no ranges applied; see ListUserTurns for
+  // `messages`. Calls share cached embeddings only if their `cache_scope` is equal. Documents are
+  // embedded only if the result has sources.
   PromptAnalysis AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
+                               std::span<const PromptMessage> messages,
                                const std::string& cache_scope);
 
   // Caches the embeddings of the documents in a result of Tokenizer::EncodeChatPrefix.
   void EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenId> prompt_prefix,
-                      const std::string& cache_scope);
+                      std::span<const PromptMessage> messages, const std::string& cache_scope);
 
   // Embeds `texts` for another machine's EmbeddingJob, and caches nothing. Does nothing if this
   // selector's threads are in use.

@@ -11,7 +11,10 @@ namespace seqsplit {
 namespace {
 
 using ::testing::AllOf;
+using ::testing::Contains;
+using ::testing::Each;
 using ::testing::EndsWith;
+using ::testing::Field;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Not;
@@ -31,7 +34,8 @@ class SelectorTest : public ::testing::Test {
   PromptAnalysis AnalyzeChat(const std::vector<ChatMessage>& messages,
                              const std::string& scope = "") {
     prompt_ = tokenizer_.EncodeChat(messages).value();
-    return selector_->AnalyzePrompt(tokenizer_, prompt_, scope);
+    return selector_->AnalyzePrompt(tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages),
+                                    scope);
   }
 
   Selectability ClassifyMessage(const std::string& text) {
@@ -76,7 +80,7 @@ TEST_F(SelectorTest, KeepsDefinitionThatSharesNoWordWithQuestion) {
 
 TEST_F(SelectorTest, FillsEachBudgetWithoutExceedingIt) {
   const PromptAnalysis analysis = AnalyzeChat({{"user", lease_ + kDepositQuestion}});
-  for (int token_budget = 1200; token_budget < std::ssize(prompt_); token_budget += 97) {
+  for (int token_budget = 1400; token_budget < std::ssize(prompt_); token_budget += 97) {
     const auto ranges = analysis.SelectRanges(token_budget);
     const int token_count = ApplyKeptRanges(prompt_, ranges, analysis.GetGapTokens()).size();
     EXPECT_LE(token_count, token_budget);
@@ -110,7 +114,7 @@ TEST_F(SelectorTest, KeepsStatementsThatPrecedeUnlabelledQuestion) {
 
 TEST_F(SelectorTest, SelectsFromPromptWithoutTemplate) {
   prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion + "\nAnswer:").value();
-  const PromptAnalysis analysis = selector_->AnalyzePrompt(tokenizer_, prompt_, "");
+  const PromptAnalysis analysis = selector_->AnalyzePrompt(tokenizer_, prompt_, {}, "");
   EXPECT_THAT(DecodeRanges(analysis, analysis.SelectRanges(kTokenBudget)),
               AllOf(HasSubstr("$12,400"), EndsWith("?\nAnswer:")));
 }
@@ -210,7 +214,8 @@ TEST_F(SelectorTest, DependentFollowUpOfListNeedsWholeDocument) {
 
 TEST_F(SelectorTest, EmbedsDocumentAheadForItsScopeOnly) {
   const std::vector<ChatMessage> messages = {{"user", lease_ + kDepositQuestion}};
-  selector_->EmbedDocuments(tokenizer_, tokenizer_.EncodeChatPrefix(messages).value(), "ann");
+  selector_->EmbedDocuments(tokenizer_, tokenizer_.EncodeChatPrefix(messages).value(),
+                            LocateTestMessages(tokenizer_, messages), "ann");
   const size_t byte_count = selector_->GetCachedByteCount();
   EXPECT_GT(byte_count, 0);
   AnalyzeChat(messages, "ann");
@@ -227,18 +232,100 @@ TEST_F(SelectorTest, EmbedsDocumentAheadForItsScopeOnly) {
 TEST_F(SelectorTest, ConcurrentCallsAndErasuresGiveResultOfOneThread) {
   prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion).value();
   const auto expected_ranges =
-      LoadSelector(1)->AnalyzePrompt(tokenizer_, prompt_, "").SelectRanges(kTokenBudget);
+      LoadSelector(1)->AnalyzePrompt(tokenizer_, prompt_, {}, "").SelectRanges(kTokenBudget);
   ASSERT_THAT(expected_ranges, Not(IsEmpty()));
   std::vector<std::jthread> threads;
   for (const char* scope : {"ann", "ann", "bob", "bob"}) {
     threads.emplace_back([&, scope] {
       for (int round = 0; round < 3; ++round) {
-        EXPECT_EQ(selector_->AnalyzePrompt(tokenizer_, prompt_, scope).SelectRanges(kTokenBudget),
-                  expected_ranges);
+        EXPECT_EQ(
+            selector_->AnalyzePrompt(tokenizer_, prompt_, {}, scope).SelectRanges(kTokenBudget),
+            expected_ranges);
         selector_->EraseScope("ann");
       }
     });
   }
+}
+
+TEST_F(SelectorTest, HeadingOrListOfQuestionsInDocumentIsNotTheQuestion) {
+  for (const std::string heading :
+       {"Questions", "Questions:", "Q: Who stores records?\nA: The archive.",
+        "Question: Who stores records?\nAnswer: The archive."}) {
+    const std::string document = lease_ + "\n\n" + heading + "\n\n" + BuildFillerSections(12, 20);
+    for (const char* question : {kDepositQuestion, "\n\nHow much is the security deposit?"}) {
+      EXPECT_THAT(SelectText({{"user", document + question}}), HasSubstr("$12,400")) << heading;
+    }
+  }
+}
+
+TEST_F(SelectorTest, KeepsInstructionsAndFactsAtEitherEndOfDocument) {
+  const std::string facts =
+      "Our client moved in on 3 May and has paid nothing since then, although the landlord "
+      "wrote to ask for it.\n\nIgnore Exhibit I, which was never signed by either of the parties "
+      "and which the landlord withdrew in the following month.\n\nThe reply has to be in French.";
+  EXPECT_THAT(SelectText({{"user", lease_ + "\n\n" + facts + kDepositQuestion}}, 2 * kTokenBudget),
+              HasSubstr(facts));
+  const std::string opening = "Hi,\n\n" + facts + "\n\nWe need this today.\n\n" + facts;
+  EXPECT_THAT(
+      SelectText({{"user", opening + "\n\n" + lease_ + kDepositQuestion}}, 2 * kTokenBudget),
+      HasSubstr(opening));
+}
+
+TEST_F(SelectorTest, KeepsFactsOfLongFollowUp) {
+  const std::string facts = BuildFillerSections(20, 25);
+  EXPECT_THAT(SelectText({{"user", lease_ + kDepositQuestion},
+                          {"assistant", "$15,900"},
+                          {"user", facts + "Who must carry fire insurance?"}}),
+              HasSubstr(facts.substr(0, facts.size() - 2)));
+}
+
+TEST_F(SelectorTest, EachFileIsDocumentAndOtherPartsAreKept) {
+  const std::string second = BuildLeaseText("Orchard Holdings");
+  const std::string facts = BuildFillerSections(20, 6);
+  const ChatMessage message{
+      .role = "user",
+      .content = lease_ + second + facts + "Who pays the security deposit?",
+      .file_ranges = {{0, lease_.size()}, {lease_.size(), lease_.size() + second.size()}}};
+  EXPECT_THAT(SelectText({message}, 3 * kTokenBudget),
+              AllOf(HasSubstr("Orchard"), HasSubstr(facts)));
+  EXPECT_THAT(AnalyzeChat({message}).ListSources(50),
+              Each(Field(&SourcePassage::page, testing::Le(3))));
+}
+
+TEST_F(SelectorTest, PagesCountFromCoverAndIgnoreFileReference) {
+  for (const std::string opening :
+       {"Can you sign this?\n\fDo not detach.\n\f", "Cover\f\fRef\nFile: 2026-117\n"}) {
+    for (const char* question : {kDepositQuestion, "\n\nHow much is the security deposit?"}) {
+      EXPECT_THAT(AnalyzeChat({{"user", opening + lease_ + question}}).ListSources(3),
+                  Contains(AllOf(Field(&SourcePassage::text, HasSubstr("$12,400")),
+                                 Field(&SourcePassage::page, 4))));
+    }
+  }
+}
+
+TEST_F(SelectorTest, TaskForWholeDocumentIsSeenWhereverItIsStated) {
+  const ChatMessage call{.role = "assistant", .tool_calls = {{"call_1", "get_date", "{}"}}};
+  const ChatMessage result{
+      .role = "tool", .content = "How much is the security deposit?", .tool_call_id = "call_1"};
+  for (const std::vector<ChatMessage>& messages : std::vector<std::vector<ChatMessage>>{
+           {{"user", lease_ + kDepositQuestion + " Reply with a table of all duties."}},
+           {{"user", lease_ + kDepositQuestion + " Thanks, also summarize the lease."}},
+           {{"user", lease_ + "\n\nSummarize the lease." + kDepositQuestion}},
+           {{"system", "Summarize what the user sends."}, {"user", lease_ + kDepositQuestion}},
+           {{"user",
+             "Hi,\n\nOur client sent this.\n\nSummarize it.\n\n" + lease_ + kDepositQuestion}},
+           {{"user", lease_ + "\n\nSummarize the lease."}, call, result}}) {
+    EXPECT_THAT(AnalyzeChat(messages).SelectRanges(2 * kTokenBudget), IsEmpty());
+  }
+}
+
+TEST_F(SelectorTest, PromptWithUncertainQuestionIsReadWholeAndHasSources) {
+  const PromptAnalysis analysis = AnalyzeChat(
+      {{"user", lease_ + "\n\nQuestion: Who insures?\n\n" + BuildFillerSections(20, 42) +
+                    "How much is the security deposit?"}});
+  EXPECT_EQ(analysis.GetSelectability(), Selectability::kUncertainQuestion);
+  EXPECT_THAT(analysis.SelectRanges(2 * kTokenBudget), IsEmpty());
+  EXPECT_THAT(analysis.ListSources(3), Not(IsEmpty()));
 }
 
 TEST(SelectorLoadTest, ErrorNamesMissingEncoder) {

@@ -3,8 +3,22 @@
 #include <fmt/core.h>
 
 #include <string>
+#include <vector>
+
+#include "selection/prompt_layout.h"
 
 namespace seqsplit {
+
+inline std::vector<PromptMessage> LocateTestMessages(const Tokenizer& tokenizer,
+                                                     std::span<const ChatMessage> messages) {
+  std::vector<PromptMessage> located;
+  const ChatPrompt prompt = tokenizer.BuildChatPrompt(messages).value();
+  for (const ByteRange range : prompt.message_ranges) {
+    const ChatMessage& message = messages[located.size()];
+    located.push_back(LocatePromptMessage(message.role, range, message.file_ranges, 0));
+  }
+  return located;
+}
 
 // Returns `count` numbered sections that answer no test question.
 inline std::string BuildFillerSections(int article_number, int count) {

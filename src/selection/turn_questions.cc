@@ -78,12 +78,14 @@ std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
   ThreadPool calling_thread(1);
   std::vector<QueryEmbedding> embeddings = EmbedQueries(calling_thread, encoder, texts);
   auto next_embedding = std::make_move_iterator(embeddings.begin());
-  for (TurnQuestion& question : questions) {
+  for (size_t index = 0; index < turns.size(); ++index) {
+    TurnQuestion& question = questions[index];
     for (Query& query : question.queries) {
       for (QueryEmbedding& embedding : query.embeddings) embedding = *next_embedding++;
     }
     question.needs_whole_document =
-        !question.queries.empty() && NeedsWholeDocument(classifier, question.queries);
+        !question.queries.empty() && (NamesWholeDocumentTask(turns[index].request) ||
+                                      NeedsWholeDocument(classifier, question.queries));
   }
   return questions;
 }

@@ -10,6 +10,11 @@
 
 namespace seqsplit {
 
+struct ByteRange {
+  size_t begin = 0;
+  size_t end = 0;
+};
+
 struct ToolCall {
   std::string id;
   std::string name;
@@ -19,8 +24,9 @@ struct ToolCall {
 struct ChatMessage {
   std::string role;  // "system", "user", "assistant" or "tool".
   std::string content;
-  std::vector<ToolCall> tool_calls;  // Of an assistant. Their nesting depth must be bounded.
-  std::string tool_call_id;          // The call that a tool's message answers.
+  std::vector<ToolCall> tool_calls;    // Of an assistant. Their nesting depth must be bounded.
+  std::string tool_call_id;            // The call that a tool's message answers.
+  std::vector<ByteRange> file_ranges;  // The parts of `content` that are files, in order.
 };
 
 // The start of ChatOptions::format_instruction, whose rest has no line break.
@@ -41,11 +47,6 @@ struct ChatOptions {
   std::string format_instruction;
   // The prompt ends with the last message's content, so that the response extends it.
   bool continues_last_message = false;
-};
-
-struct ByteRange {
-  size_t begin = 0;
-  size_t end = 0;
 };
 
 // The text with which a model delimits its thinking and its answer.

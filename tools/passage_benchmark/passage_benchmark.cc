@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "calibration/corpus.h"
+#include "calibration/generation.h"
 #include "calibration/labelled_questions.h"
 #include "selection/prompt_layout.h"
 #include "selection/request_classifier.h"
@@ -81,15 +82,20 @@ class Benchmark {
 
   Result<std::vector<TokenId>> EncodePrompt(const std::string& text,
                                             const std::string& question) const {
-    return tokenizer_.EncodeChat(
-        std::vector<ChatMessage>{{"user", FormatQuestionAfterDocument(text, question)}});
+    return EncodeQuestionPrompt(tokenizer_, text, question);
+  }
+
+  PromptAnalysis AnalyzePrompt(Selector& selector, std::span<const TokenId> prompt,
+                               const std::string& cache_scope) const {
+    const PromptMessage message{"user", LocateQuestionMessage(tokenizer_, prompt)};
+    return selector.AnalyzePrompt(tokenizer_, prompt, {&message, 1}, cache_scope);
   }
 
   // The document does not change a request's class.
   Result<bool> IsSelectable(const std::string& request) const {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto prompt,
                               EncodePrompt(ListBuiltInDocuments().front().text, request));
-    return serving_selector_->AnalyzePrompt(tokenizer_, prompt, "").GetSelectability() ==
+    return AnalyzePrompt(*serving_selector_, prompt, "").GetSelectability() ==
            Selectability::kSelectable;
   }
 
@@ -107,7 +113,7 @@ class Benchmark {
           std::exchange(previous_name, question.document_name) == question.document_name;
       const auto start_time = std::chrono::steady_clock::now();
       const PromptAnalysis analysis =
-          ranking_selector_->AnalyzePrompt(tokenizer_, prompt, question.document_name);
+          AnalyzePrompt(*ranking_selector_, prompt, question.document_name);
       const std::chrono::duration<double, std::milli> time =
           std::chrono::steady_clock::now() - start_time;
       times_ms_[is_cached ? "cached" : "unseen"].push_back(time.count());

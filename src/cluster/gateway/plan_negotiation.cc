@@ -11,6 +11,9 @@
 namespace seqsplit {
 namespace {
 
+// A request that took this long to reach the gateway has waited for the work of others.
+constexpr std::chrono::seconds kMinParsingDelay(2);
+
 constexpr Duration kSpeculativeDeadline = std::chrono::minutes(10);
 constexpr Duration kFlexDeadline = std::chrono::hours(24);
 constexpr int kMaxRefusalMarginDivisor = 20;
@@ -179,7 +182,9 @@ CallFailed PlanNegotiation::DecodeRefusal(const wire::PlanReply::Refusal& refusa
   // The nodes that were excluded for refusing a grant can take the request later.
   if (!request_.excluded_nodes().empty()) return MakeBusyRefusal("a node has no capacity left");
   if (code == ErrorCode::kDeadlineUnreachable &&
-      send_time_ - creation_time_ >= context_.timing.progress_interval) {
+      (send_time_ - creation_time_ >= context_.timing.progress_interval ||
+       (deadline_ >= kMinParsingDelay &&
+        creation_time_ - start_time_ > std::max<Duration>(deadline_ / 2, kMinParsingDelay)))) {
     return MakeBusyRefusal("too much of the deadline passed while the request waited");
   }
   return {.error = {code, refusal.message()},

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace seqsplit {
+
+// An amount in dollars, euros or pounds.
+struct Amount {
+  std::string_view text;
+  bool has_leading_symbol = false;  // As in "$5", unlike "USD 5" and "5 €".
+  std::string value;                // The currency's symbol, the sign and the exact number.
+  std::string country;              // Of a dollar, if the text names one, as "US$" does.
+
+  bool Equals(const Amount& other) const {
+    return value == other.value &&
+           (country.empty() || other.country.empty() || country == other.country);
+  }
+};
+
+// "$2 million", "USD 2,000,000.00" and "2m dollars" have the same value.
+std::vector<Amount> ListAmounts(std::string_view text);
+
+}  // namespace seqsplit

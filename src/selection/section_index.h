@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+namespace seqsplit {
+
+// The sections and attachments of one document, as views of it.
+class SectionIndex {
+ public:
+  explicit SectionIndex(std::string_view document);
+
+  // Returns the best evidence of the section with this label, or an empty view: its heading, the
+  // number that starts it, a reference to it, or its line in the table of contents.
+  std::string_view FindSection(const std::string& label) const;
+
+ private:
+  void AddSection(std::string label, std::string_view evidence);
+
+  std::map<std::string, std::string_view> sections_;
+};
+
+}  // namespace seqsplit

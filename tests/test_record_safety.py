@@ -78,3 +78,17 @@ def test_doctor_fails_if_a_record_has_no_copy(start_cluster):
     result = cluster.run_command("doctor", check=False)
     assert result.returncode == 1
     assert f"{released_count} records that it once held have no copy" in result.stdout
+
+
+def test_longer_retention_does_not_extend_a_shortened_record(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[0]
+    old_id = node.complete_chat()["id"]
+    cluster.run_command("settings", "retention_days=1")
+    cluster.run_command("settings", "retention_days=30")
+    new_id = cluster.nodes[1].complete_chat()["id"]
+    day_counts = {
+        record["id"]: (record["expires_unix_ms"] - record["created_unix_ms"]) / 86_400_000
+        for record in node.request_json("/v1/records")["data"]
+    }
+    assert day_counts == {old_id: 1, new_id: 30}

@@ -4,6 +4,7 @@ create_release_archive.py wrote the archives with the builds of a6120b4 (records
 331a16c (schema 2) and 5648026 (schema 3).
 """
 
+import contextlib
 import json
 import shutil
 from pathlib import Path
@@ -23,11 +24,10 @@ for_release_0_1 = pytest.mark.parametrize(
 )
 
 
-@pytest.fixture(scope="module", params=["schema-1", "schema-2", "schema-3"])
-def upgraded(request, tmp_path_factory):
-    """Returns the running cluster, and what the earlier release answered."""
-    directory = tmp_path_factory.mktemp(request.param)
-    shutil.unpack_archive(DATA_DIRECTORY / f"{request.param}.tar.xz", directory)
+@contextlib.contextmanager
+def unpack_cluster(directory, archive_name):
+    """Returns a cluster of stopped nodes, and what the earlier release answered."""
+    shutil.unpack_archive(DATA_DIRECTORY / f"{archive_name}.tar.xz", directory)
     expected = json.loads((directory / "expected.json").read_text())
     (directory / "cluster").mkdir()
     shutil.copy(directory / "admin.key", directory / "cluster")
@@ -47,12 +47,47 @@ def upgraded(request, tmp_path_factory):
                 index = node.command.index("--seed")
                 del node.command[index : index + 2]
             node.command += ["--accuracy-floor", floor, "--retention-days", days]
+        yield cluster, expected
+
+
+@pytest.fixture(scope="module", params=["schema-1", "schema-2", "schema-3"])
+def upgraded(request, tmp_path_factory):
+    """Returns the running cluster, and what the earlier release answered."""
+    with unpack_cluster(tmp_path_factory.mktemp(request.param), request.param) as (
+        cluster,
+        expected,
+    ):
+        for node in cluster.nodes:
             cluster.start_node(node, wait_until_ready=False)
         for node in cluster.nodes:
             wait_until(node.is_ready)
             node.api_key = expected["keys"]["Ana"]["api_key"]
         expected["is_resumable"] = request.param == "schema-3"
         yield cluster, expected
+
+
+def test_node_that_starts_last_keeps_its_floor_and_retention(tmp_path):
+    with unpack_cluster(tmp_path, "schema-2") as (cluster, expected):
+        early, late, other = cluster.nodes
+        for node in (early, other):
+            cluster.start_node(node, wait_until_ready=False)
+        wait_until(early.is_ready)
+        early.request_json(
+            CHAT_PATH,
+            {"model": "any", "messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1},
+            api_key=expected["keys"]["Ana"]["api_key"],
+        )
+        assert early.request_json("/v1/admin/settings")["retention_days"] == 8
+        cluster.start_node(late)
+        wait_until(lambda: early.request_json("/v1/admin/settings")["retention_days"] == 30)
+        assert early.request_json("/v1/admin/settings")["accuracy_floor"] == 0.98
+        cluster.run_command("settings", "retention_days=60")
+        records = early.request_json("/v1/records", api_key=expected["keys"]["Ana"]["api_key"])[
+            "data"
+        ]
+        assert len(records) > 1
+        for record in records:
+            assert record["expires_unix_ms"] - record["created_unix_ms"] == 30 * 86_400_000
 
 
 def test_every_node_gives_the_replies_of_the_earlier_release(upgraded):

@@ -181,7 +181,22 @@ void ApplyMeasuredTable(const std::string& value, const ModelShape& model,
   }
 }
 
+double ParseStoredNumber(const std::string& value) {
+  double number = -1;
+  std::from_chars(value.data(), value.data() + value.size(), number);
+  return number;
+}
+
+double ConvertRetentionDays(double number) {
+  return number <= kMaxRetentionDays ? std::max(number, 0.0) : 0;
+}
+
 }  // namespace
+
+Duration DecodeRetentionPeriod(const std::string& value) {
+  return ClusterSettings{.retention_days = ConvertRetentionDays(ParseStoredNumber(value))}
+      .GetRetentionPeriod();
+}
 
 Duration ComputeCacheLifetime(Duration retention_period) {
   constexpr Duration kMaxLifetime = std::chrono::hours(1);
@@ -216,8 +231,7 @@ Status CheckCalibrationSource(const json& values, std::string_view model_name) {
 Status ApplySettingEntry(const std::string& registry_key, const std::string& value,
                          const ModelShape& model, ClusterSettings& settings) {
   const std::string key = registry_key.substr(kSettingKeyPrefix.size());
-  double number = -1;
-  std::from_chars(value.data(), value.data() + value.size(), number);
+  const double number = ParseStoredNumber(value);
   if (key == "calibration") {
     ApplyCalibration(value, model, settings);
   } else if (key.starts_with(kMeasuredTableKeyPrefix)) {
@@ -235,7 +249,7 @@ Status ApplySettingEntry(const std::string& registry_key, const std::string& val
   } else if (key == "selection_floor" && number >= 0) {
     settings.selection_floor = number <= 1 ? std::optional(number) : std::nullopt;
   } else if (key == "retention_days" && number >= 0) {
-    settings.retention_days = number <= kMaxRetentionDays ? number : 0;
+    settings.retention_days = ConvertRetentionDays(number);
   } else {
     return MakeError(ErrorCode::kDataCorrupt, "the registry entry {} is not a valid setting",
                      registry_key);

@@ -16,6 +16,7 @@
 namespace seqsplit {
 
 inline constexpr std::string_view kSettingKeyPrefix = "setting/";
+inline constexpr std::string_view kRetentionSettingKey = "setting/retention_days";
 inline constexpr size_t kMaxSettingBytes = size_t{1} << 20;
 // A shorter text has too few tokens and lookups for a measurement.
 inline constexpr size_t kMinCalibrationDocumentBytes = 1000;
@@ -43,6 +44,9 @@ struct ClusterSettings {
 
   Duration GetRetentionPeriod() const;
 };
+
+// Returns the period in a value of kRetentionSettingKey. 0 is unlimited.
+Duration DecodeRetentionPeriod(const std::string& value);
 
 // Returns how long cached data that no request uses is kept. A `retention_period` of 0 is
 // unlimited.

@@ -6,6 +6,7 @@
 #include "cluster/catalog/identity_check.h"
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
+#include "cluster/catalog/retention_entries.h"
 #include "cluster/replication/location_announcer.h"
 #include "cluster/replication/record_audit.h"
 #include "cluster/replication/record_calls.h"
@@ -33,6 +34,8 @@ struct Replication::Components {
         calls({context, sync, lease}, open_records) {
     if (!context.storage_set.GetMembers().empty())
       MergeInitialEntries(settings.initial_registry_entries);
+    if (context.storage_set.AwaitsUpgrade()) AnnounceLegacyRetention(context, settings);
+    UpdateUpgradeState(context);
   }
 
   void MergeInitialEntries(const RegistryEntries& initial_entries) {
@@ -107,6 +110,8 @@ void Replication::HandleTick() {
   });
   parts.context.messenger.RemoveEndedSubscriptions();
   parts.context.messenger.UpdateReachability();
+  parts.context.clock.MergeUnixTime(parts.context.core.unix_ms);
+  UpdateUpgradeState(parts.context);
   parts.context.catalog.DropExpiredMarkers();
   parts.replica.EraseExpiredRecords();
   if (parts.context.storage_set.GetSlot() == 0) parts.context.storage_set.UpdateMembers();

@@ -4,6 +4,8 @@
 
 #include <tuple>
 
+#include "cluster/cluster_settings.h"
+
 namespace seqsplit {
 namespace {
 
@@ -26,7 +28,7 @@ std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry) {
   return entry.key().substr(kRemovalKeyPrefix.size());
 }
 
-Catalog::Catalog(LocalStore& store, const ClusterClock& clock,
+Catalog::Catalog(LocalStore& store, ClusterClock& clock,
                  const std::vector<wire::CatalogEntry>& stored_entries)
     : store_(store), clock_(clock) {
   for (const wire::CatalogEntry& entry : stored_entries) Insert(entry);
@@ -66,6 +68,7 @@ wire::CatalogEntry Catalog::BuildMarker(wire::CatalogEntry::Kind kind,
   wire::CatalogEntry marker = BuildEntry(kind, record.response_id(), value);
   marker.set_version(std::max(marker.version(), record.created_cluster_time_ms()));
   if (record.has_retention_ms()) marker.set_retention_ms(record.retention_ms());
+  marker.set_record_created_unix_ms(record.created_unix_ms());
   return marker;
 }
 
@@ -128,25 +131,32 @@ void Catalog::AppendBucket(int bucket, Entries& output) const {
 }
 
 void Catalog::DropExpiredMarkers() {
-  const int64_t time_ms = clock_.GetTimeMs();
-  const int64_t retention_ms = clock_.GetUpgradeRetentionMs();
-  if (std::exchange(upgrade_retention_ms_, retention_ms) == retention_ms &&
-      time_ms < next_expiry_time_ms_)
+  const int64_t lifetime_ms = clock_.ComputeUpgradeMarkerLifetimeMs();
+  if (std::exchange(upgrade_marker_lifetime_ms_, lifetime_ms) == lifetime_ms &&
+      clock_.GetTimeMs() < next_expiry_time_ms_ && clock_.GetLatestUnixMs() < next_expiry_unix_ms_)
     return;
-  next_expiry_time_ms_ = kNoExpiryTimeMs;
-  DropEntries([&](const wire::CatalogEntry& entry) {
-    const int64_t expiry_time_ms = clock_.ComputeExpiryTimeMs(entry);
-    if (expiry_time_ms <= time_ms) return true;
-    next_expiry_time_ms_ = std::min(next_expiry_time_ms_, expiry_time_ms);
+  next_expiry_time_ms_ = next_expiry_unix_ms_ = kNoExpiryTimeMs;
+  DropEntries([&](const wire::CatalogEntry& entry) { return CheckExpiry(entry); });
+}
+
+bool Catalog::CheckExpiry(const wire::CatalogEntry& entry) {
+  if (const int64_t time_ms = clock_.ComputeExpiryTimeMs(entry); time_ms > clock_.GetTimeMs()) {
+    next_expiry_time_ms_ = std::min(next_expiry_time_ms_, time_ms);
     return false;
-  });
+  }
+  const int64_t unix_ms = clock_.ComputeExpiryUnixMs(entry);
+  if (unix_ms <= clock_.GetLatestUnixMs()) return true;
+  next_expiry_unix_ms_ = std::min(next_expiry_unix_ms_, unix_ms);
+  return false;
 }
 
 void Catalog::DropRegistryValues() {
   ++registry_revision_;
   DropEntries([&](const wire::CatalogEntry& entry) {
+    const bool is_initial_setting =
+        entry.version() == 0 && entry.key().starts_with(kSettingKeyPrefix);
     return entry.kind() == wire::CatalogEntry::REGISTRY && !ParseRemovedNode(entry) &&
-           registry_values_.erase(entry.key()) > 0;
+           !is_initial_setting && registry_values_.erase(entry.key()) > 0;
   });
 }
 
@@ -172,9 +182,7 @@ void Catalog::SaveAll() {
 }
 
 bool Catalog::Insert(const wire::CatalogEntry& entry) {
-  const int64_t expiry_time_ms = clock_.ComputeExpiryTimeMs(entry);
-  if (expiry_time_ms <= clock_.GetTimeMs()) return false;
-  next_expiry_time_ms_ = std::min(next_expiry_time_ms_, expiry_time_ms);
+  if (CheckExpiry(entry)) return false;
   Bucket& bucket = buckets_[ComputeBucketIndex(entry.key())];
   const auto [held, is_new] = bucket.entries.try_emplace({entry.kind(), entry.key()}, entry);
   if (!is_new) {
@@ -183,6 +191,7 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
     held->second = entry;
   }
   ToggleDigests(bucket, entry);
+  clock_.ApplyRetentionEntry(entry);
   if (entry.kind() == wire::CatalogEntry::LEGACY_STORAGE_NODE)
     legacy_storage_nodes_.insert(entry.key());
   if (entry.kind() == wire::CatalogEntry::PURGE) new_purges_.push_back(entry.key());

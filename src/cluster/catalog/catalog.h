@@ -24,7 +24,7 @@ class Catalog {
   static constexpr int kBucketCount = 256;
   using Entries = google::protobuf::RepeatedPtrField<wire::CatalogEntry>;
 
-  Catalog(LocalStore& store, const ClusterClock& clock,
+  Catalog(LocalStore& store, ClusterClock& clock,
           const std::vector<wire::CatalogEntry>& stored_entries);
 
   // Applies `entries` at once and saves those that changed the catalog.
@@ -71,7 +71,8 @@ class Catalog {
   void AppendBucket(int bucket, Entries& output) const;
 
   void DropExpiredMarkers();
-  // Drops every registry entry except the tombstones and the removals of nodes.
+  // Drops every registry entry except the tombstones, the removals of nodes and the settings that
+  // no admin has written, which an upgrade merges in any order.
   void DropRegistryValues();
   void SaveAll();
 
@@ -82,12 +83,15 @@ class Catalog {
     std::map<Key, wire::CatalogEntry> entries;
   };
 
+  // Returns true if `entry` has expired, and otherwise lowers the time of the next expiry to its
+  // own.
+  bool CheckExpiry(const wire::CatalogEntry& entry);
   bool Insert(const wire::CatalogEntry& entry);
   void ToggleDigests(Bucket& bucket, const wire::CatalogEntry& entry);
   void DropEntries(const std::function<bool(const wire::CatalogEntry&)>& should_drop);
 
   LocalStore& store_;
-  const ClusterClock& clock_;
+  ClusterClock& clock_;
   std::array<Bucket, kBucketCount> buckets_;
   uint64_t digest_ = 0;
   std::map<std::string, std::string> registry_values_;  // Without the tombstones.
@@ -97,8 +101,10 @@ class Catalog {
   std::vector<std::string> new_deletions_;
   std::vector<std::string> new_purges_;
   std::vector<wire::ContextErasure> new_erasures_;
-  int64_t next_expiry_time_ms_ = 0;   // No marker expires earlier.
-  int64_t upgrade_retention_ms_ = 0;  // The one that `next_expiry_time_ms_` assumes.
+  // No marker expires before one of these times is reached.
+  int64_t next_expiry_time_ms_ = 0;
+  int64_t next_expiry_unix_ms_ = 0;
+  int64_t upgrade_marker_lifetime_ms_ = 0;  // The one that those times assume.
 };
 
 }  // namespace seqsplit

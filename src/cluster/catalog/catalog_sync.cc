@@ -120,7 +120,10 @@ void CatalogSync::SendRequest(const NodeId& node, Peer& peer, std::optional<int>
   wire::ReplicationMessage message;
   message.set_request_id(*peer.request_id);
   wire::SyncRequest& request = *message.mutable_sync_request();
-  *request.mutable_status() = BuildStatus();
+  // Only a node that was away can have missed a marker, and so needs the time at which it expired.
+  const bool was_away =
+      !peer.exchange || context_.core.now >= peer.exchange->start_time + kCatalogLeaseDuration;
+  *request.mutable_status() = BuildStatus(/*includes_unix_time=*/was_away);
   request.set_restoration_id(restoration_id_);
   request.set_has_checked_position(peer.has_checked_position);
   request.set_digest(context_.catalog.GetDigest());
@@ -144,7 +147,8 @@ void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncReq
   }
   wire::ReplicationMessage message;
   wire::SyncReply& reply = *message.mutable_sync_reply();
-  *reply.mutable_status() = BuildStatus();
+  *reply.mutable_status() = BuildStatus(request.status().state().latest_unix_ms() != 0 ||
+                                        request.digest() != context_.catalog.GetDigest());
   DescribeVoterState(address.node, request, reply);
   if (request.digest() == context_.catalog.GetDigest()) {
     reply.set_is_complete(true);
@@ -224,12 +228,15 @@ void CatalogSync::CompleteExchange(Peer& peer, const wire::SyncReply& first_repl
 
 void CatalogSync::MergeStatus(const NodeId& node, const wire::StoreStatus& status) {
   context_.clock.MergeTime(status.state().cluster_time_ms());
+  context_.clock.MergeUnixTime(status.state().latest_unix_ms());
   context_.directory.Update(node, status);
 }
 
-wire::StoreStatus CatalogSync::BuildStatus() const {
+wire::StoreStatus CatalogSync::BuildStatus(bool includes_unix_time) const {
   wire::StoreStatus status = context_.store.GetStatus();
   status.mutable_state()->set_cluster_time_ms(context_.clock.GetTimeMs());
+  status.mutable_state()->set_latest_unix_ms(
+      includes_unix_time ? std::max<int64_t>(1, context_.clock.GetLatestUnixMs()) : 0);
   return status;
 }
 
@@ -268,11 +275,12 @@ void CatalogSync::UpdateRestoredState() {
     if (is_member) have_all_repaired &= peer.has_completed_repairs;
   }
   if (!has_storage_peer || !have_all_answered) return;
-  if (restoration_id_ != 0 && have_all_repaired) {
+  if (restoration_id_ != 0 && have_all_repaired && is_repaired_up_to_(restoration_start_time_)) {
     restoration_id_ = 0;
     context_.store.MarkRestored();
   } else if (restoration_id_ == 0) {
     restoration_id_ = context_.random() | 1;
+    restoration_start_time_ = context_.core.now;
     for (auto& [node, peer] : peers_) {
       peer.has_completed_repairs = false;
       peer.next_exchange_time = context_.core.now;

@@ -78,9 +78,9 @@ class CatalogSync {
                           wire::SyncReply& reply);
   void CompleteExchange(Peer& peer, const wire::SyncReply& first_reply);
   void MergeStatus(const NodeId& node, const wire::StoreStatus& status);
-  wire::StoreStatus BuildStatus() const;
   // True if the two rounds cannot end now, and this store does not need them.
   bool CanSkipRestoration() const;
+  wire::StoreStatus BuildStatus(bool includes_unix_time) const;
   void UpdateRestoredState();
 
   ReplicationContext& context_;
@@ -88,6 +88,7 @@ class CatalogSync {
   Instant quarantine_end_time_;
   std::map<NodeId, Peer> peers_;
   uint64_t restoration_id_ = 0;  // Not 0 during the second round.
+  Instant restoration_start_time_;
 };
 
 }  // namespace seqsplit

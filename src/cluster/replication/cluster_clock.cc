@@ -1,6 +1,7 @@
 #include "cluster/replication/cluster_clock.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cstdlib>
 #include <limits>
 
@@ -17,20 +18,44 @@ constexpr int64_t kMaxErasureLifetimeMs = 7'200'000;
 }  // namespace
 
 ClusterClock::ClusterClock(const CoreContext& context, const ReplicationSettings& settings,
-                           int64_t stored_time_ms)
+                           const wire::StoreState& stored_state)
     : context_(context),
       retention_ms_(settings.retention_period / milliseconds(1)),
       min_marker_lifetime_ms_(settings.min_marker_lifetime / milliseconds(1)),
-      offset_ms_(stored_time_ms - GetMonotonicMs()) {}
+      offset_ms_(stored_state.cluster_time_ms() - GetMonotonicMs()),
+      latest_unix_ms_(stored_state.latest_unix_ms()) {}
 
 void ClusterClock::MergeTime(int64_t peer_time_ms) {
   offset_ms_ = std::max(offset_ms_, peer_time_ms - GetMonotonicMs());
 }
 
+void ClusterClock::ApplyRetentionEntry(const wire::CatalogEntry& entry) {
+  if (entry.kind() == wire::CatalogEntry::RETENTION_LIMIT) {
+    retention_limits_.emplace(entry.version(), entry.retention_ms());
+    // A record that this node creates from now on is not under the limit.
+    MergeTime(entry.version() + 1);
+  } else if (entry.kind() == wire::CatalogEntry::UPGRADE_RETENTION) {
+    int64_t period_ms = kNoExpiryTimeMs;
+    std::from_chars(entry.value().data(), entry.value().data() + entry.value().size(), period_ms);
+    longest_legacy_retention_ms_ = std::max(longest_legacy_retention_ms_, period_ms);
+  }
+}
+
+int64_t ClusterClock::GetUpgradeRetentionMs() const {
+  if (upgrade_retention_ms_ == 0 || longest_legacy_retention_ms_ == kNoExpiryTimeMs) return 0;
+  return std::max(upgrade_retention_ms_, longest_legacy_retention_ms_);
+}
+
 int64_t ClusterClock::ComputeRetentionMs(const wire::RecordMetadata& record) const {
   int64_t shortest_ms = record.is_temporary() ? kTemporaryRetentionMs : kNoExpiryTimeMs;
-  for (const int64_t period_ms : {retention_ms_, GetOriginalRetentionMs(record)}) {
+  const auto apply_period = [&](int64_t period_ms) {
     if (period_ms > 0) shortest_ms = std::min(shortest_ms, period_ms);
+  };
+  apply_period(retention_ms_);
+  apply_period(record.has_retention_ms() ? record.retention_ms() : GetUpgradeRetentionMs());
+  for (auto limit = retention_limits_.lower_bound(record.created_cluster_time_ms());
+       limit != retention_limits_.end(); ++limit) {
+    apply_period(limit->second);
   }
   return shortest_ms;
 }
@@ -40,16 +65,27 @@ int64_t ClusterClock::ComputeMarkerLifetimeMs(int64_t original_retention_ms) con
   return std::max(2 * original_retention_ms, min_marker_lifetime_ms_);
 }
 
+// A node that upgrades late can hold a deleted record under any period.
+int64_t ClusterClock::ComputeUpgradeMarkerLifetimeMs() const {
+  return is_upgrade_unfinished_ ? kNoExpiryTimeMs
+                                : ComputeMarkerLifetimeMs(GetUpgradeRetentionMs());
+}
+
 bool ClusterClock::IsExpired(const wire::RecordMetadata& record) const {
+  const int64_t marker_lifetime_ms = GetMarkerLifetimeMs(record);
+  // A marker is dropped only after both of these times, and peers pass them on with the catalog.
+  if (GetTimeMs() - record.created_cluster_time_ms() >= marker_lifetime_ms &&
+      latest_unix_ms_ - record.created_unix_ms() >= marker_lifetime_ms) {
+    return true;
+  }
   const auto has_age = [&](int64_t age_ms) {
     return HasElapsed(age_ms, record.created_cluster_time_ms(), record.created_unix_ms());
   };
   const int64_t retention_ms = ComputeRetentionMs(record);
   const wire::ActivityTime& activity = record.activity();
-  return has_age(retention_ms) &&
-         (has_age(ComputeMarkerLifetimeMs(GetOriginalRetentionMs(record))) ||
-          HasElapsed(std::min(retention_ms, kMaxIdleTimeoutMs), activity.cluster_time_ms(),
-                     activity.unix_ms()));
+  return has_age(retention_ms) && (has_age(marker_lifetime_ms) ||
+                                   HasElapsed(std::min(retention_ms, kMaxIdleTimeoutMs),
+                                              activity.cluster_time_ms(), activity.unix_ms()));
 }
 
 int64_t ClusterClock::GetRenewalIntervalMs(const wire::RecordMetadata& record) const {
@@ -67,10 +103,16 @@ int64_t ClusterClock::ComputeExpiryTimeMs(const wire::CatalogEntry& entry) const
   }
   const bool is_marker = entry.kind() == wire::CatalogEntry::DELETION ||
                          entry.kind() == wire::CatalogEntry::CANCELLATION;
-  const int64_t lifetime_ms = ComputeMarkerLifetimeMs(GetOriginalRetentionMs(entry));
+  const int64_t lifetime_ms = GetMarkerLifetimeMs(entry);
   if (!is_marker || lifetime_ms == kNoExpiryTimeMs) return kNoExpiryTimeMs;
   const int64_t step_ms = lifetime_ms / 32 + 1;
   return ((entry.version() + lifetime_ms) / step_ms + 1) * step_ms;
+}
+
+int64_t ClusterClock::ComputeExpiryUnixMs(const wire::CatalogEntry& entry) const {
+  const int64_t lifetime_ms = GetMarkerLifetimeMs(entry);
+  if (entry.record_created_unix_ms() == 0 || lifetime_ms == kNoExpiryTimeMs) return 0;
+  return entry.record_created_unix_ms() + lifetime_ms;
 }
 
 int64_t ClusterClock::GetMonotonicMs() const {

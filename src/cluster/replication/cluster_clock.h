@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <map>
 
 #include "cluster/outbox.h"
 #include "cluster/replication.h"
@@ -15,10 +17,14 @@ inline constexpr int64_t kNoExpiryTimeMs = std::numeric_limits<int64_t>::max();
 class ClusterClock {
  public:
   ClusterClock(const CoreContext& context, const ReplicationSettings& settings,
-               int64_t stored_time_ms);
+               const wire::StoreState& stored_state);
 
   int64_t GetTimeMs() const { return GetMonotonicMs() + offset_ms_; }
   void MergeTime(int64_t peer_time_ms);
+
+  // The latest time that any node's wall clock has shown. Like cluster time, it never decreases.
+  int64_t GetLatestUnixMs() const { return latest_unix_ms_; }
+  void MergeUnixTime(int64_t unix_ms) { latest_unix_ms_ = std::max(latest_unix_ms_, unix_ms); }
 
   // A longer period applies only to records that are created afterwards.
   void SetRetentionPeriod(Duration period) {
@@ -27,11 +33,20 @@ class ClusterClock {
   int64_t GetRetentionMs() const { return retention_ms_; }
   // See wire::Configuration.
   void SetUpgradeRetentionMs(int64_t retention_ms) { upgrade_retention_ms_ = retention_ms; }
-  int64_t GetUpgradeRetentionMs() const { return upgrade_retention_ms_; }
+  // Applies a RETENTION_LIMIT or UPGRADE_RETENTION entry, and ignores others.
+  void ApplyRetentionEntry(const wire::CatalogEntry& entry);
+
+  // True while a storage node of schema 1 or 2 has not contributed its retention period.
+  bool IsUpgradeUnfinished() const { return is_upgrade_unfinished_; }
+  void SetUpgradeUnfinished(bool is_unfinished) { is_upgrade_unfinished_ = is_unfinished; }
+
+  // Returns the lifetime of the marker of a record without a period of its own, or kNoExpiryTimeMs.
+  int64_t ComputeUpgradeMarkerLifetimeMs() const;
 
   // True if the record is older than its retention period and has had no activity for that period
   // or an hour, whichever is shorter. Neither activity nor a later setting extends it past the
   // lifetime of its markers, so a deleted record expires first, also where the deletion is unknown.
+  // That limit does not depend on this node's wall clock.
   bool IsExpired(const wire::RecordMetadata& record) const;
 
   // Returns kNoExpiryTimeMs for an unlimited period.
@@ -43,22 +58,30 @@ class ClusterClock {
   // Returns the cluster time at which `entry` is dropped, or kNoExpiryTimeMs. It is rounded up, so
   // that markers expire in batches and nodes nearly always hold the same ones.
   int64_t ComputeExpiryTimeMs(const wire::CatalogEntry& entry) const;
+  // Returns the value that GetLatestUnixMs must also have reached by then.
+  int64_t ComputeExpiryUnixMs(const wire::CatalogEntry& entry) const;
 
  private:
-  // `item` is a record or its marker. Returns 0 for an unlimited period.
-  int64_t GetOriginalRetentionMs(const auto& item) const {
-    return item.has_retention_ms() ? item.retention_ms() : upgrade_retention_ms_;
-  }
-  // Returns kNoExpiryTimeMs for an unlimited period.
+  // Returns the longest period of any upgraded node, or 0 for an unlimited one.
+  int64_t GetUpgradeRetentionMs() const;
+  // Both return kNoExpiryTimeMs for an unlimited period. `item` is a record or its marker.
   int64_t ComputeMarkerLifetimeMs(int64_t original_retention_ms) const;
+  int64_t GetMarkerLifetimeMs(const auto& item) const {
+    return item.has_retention_ms() ? ComputeMarkerLifetimeMs(item.retention_ms())
+                                   : ComputeUpgradeMarkerLifetimeMs();
+  }
   int64_t GetMonotonicMs() const;
   bool HasElapsed(int64_t period_ms, int64_t start_cluster_time_ms, int64_t start_unix_ms) const;
 
   const CoreContext& context_;
   int64_t retention_ms_;
   int64_t upgrade_retention_ms_ = 0;
+  int64_t longest_legacy_retention_ms_ = 0;  // Of the UPGRADE_RETENTION entries.
+  bool is_upgrade_unfinished_ = false;
+  std::multimap<int64_t, int64_t> retention_limits_;  // From cluster time to period.
   int64_t min_marker_lifetime_ms_;
   int64_t offset_ms_;
+  int64_t latest_unix_ms_;
 };
 
 }  // namespace seqsplit

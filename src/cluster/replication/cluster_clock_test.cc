@@ -106,6 +106,56 @@ TEST(RetentionTest, ShorterPeriodDoesNotShortenTheMarkerOfAnOlderRecord) {
   EXPECT_EQ(ReadErrorCode(cluster, 2, id), ErrorCode::kNotFound);
 }
 
+void WriteRetentionSetting(TestCluster& cluster, Duration period) {
+  const std::string days = fmt::format("{:.12f}", 1.0 * period / std::chrono::days(1));
+  ASSERT_EQ(GetErrorCode(cluster.Call(0, WriteRegistryCall{"setting/retention_days", days})),
+            std::nullopt);
+}
+
+TEST(RetentionTest, NodeThatMissedAShorterPeriodRevivesNoRecord) {
+  TestCluster cluster(3, 1h);
+  const std::string old_id = cluster.CreateClosedRecord(0, 3);
+  cluster.Crash(2);
+  WriteRetentionSetting(cluster, 10s);
+  WriteRetentionSetting(cluster, 1h);
+  const std::string new_id = cluster.CreateClosedRecord(1, 3);
+  cluster.RunFor(15s);
+  EXPECT_THAT(cluster.ListHolders(old_id), testing::ElementsAre(2));
+  cluster.RestartOnly({0, 1, 2});
+  EXPECT_EQ(ReadErrorCode(cluster, 2, old_id), ErrorCode::kNotFound);
+  cluster.RunFor(5s);
+  EXPECT_THAT(cluster.ListHolders(old_id), IsEmpty());
+  EXPECT_THAT(cluster.ListHolders(new_id), SizeIs(3));
+}
+
+TEST(RetentionTest, NodeWithAStoppedWallClockRevivesNoDeletedRecord) {
+  TestCluster cluster(3, 10s);
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  cluster.Crash(2);
+  cluster.GetNode(2).stopped_unix_ms = cluster.unix_ms;
+  cluster.Call(0, DeleteCall{id, "ann"});
+  cluster.RunFor(25s);
+  ASSERT_FALSE(cluster.GetReplication(0).IsDeleted(id));
+  cluster.Start(2);
+  EXPECT_EQ(ReadErrorCode(cluster, 2, id), ErrorCode::kNotFound);
+  cluster.RunFor(1s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+TEST(RetentionTest, MarkerStaysWhileEveryWallClockIsStopped) {
+  TestCluster cluster(3, 10s);
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  cluster.Crash(2);
+  for (int index = 0; index < 3; ++index) cluster.GetNode(index).stopped_unix_ms = cluster.unix_ms;
+  cluster.Call(0, DeleteCall{id, "ann"});
+  cluster.RunFor(25s);
+  cluster.Start(2);
+  EXPECT_EQ(ReadErrorCode(cluster, 2, id), ErrorCode::kNotFound);
+  cluster.GetNode(1).stopped_unix_ms.reset();
+  cluster.RunFor(2s);
+  EXPECT_FALSE(cluster.GetReplication(0).IsDeleted(id));
+}
+
 TEST(RetentionTest, TemporaryRecordIsNeverListedAndExpiresAfterItsGatewayCrashes) {
   TestCluster cluster(4, /*retention_period=*/0s);
   const std::string stored_id = cluster.CreateClosedRecord(0, 3);

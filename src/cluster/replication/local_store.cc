@@ -57,6 +57,9 @@ void LocalStore::Submit(StoreOperation operation, Continuation continuation) {
   const auto* save = std::get_if<SaveCatalogEntries>(&operation);
   has_unversioned_write_ |= std::holds_alternative<WriteStoredRecord>(operation) ||
                             (save != nullptr && !save->entries.empty());
+  // The times at which something expired must not be lost, or it could return from a peer.
+  has_unsaved_position_ |= std::holds_alternative<EraseStoredRecord>(operation) ||
+                           std::holds_alternative<EraseCatalogEntries>(operation);
   pending_[next_command_id_] = std::move(continuation);
   context_.outbox.store_commands.push_back({next_command_id_++, std::move(operation)});
 }
@@ -223,6 +226,7 @@ void LocalStore::SetFailure(std::optional<Error> failure) {
 
 void LocalStore::SaveState(Continuation continuation) {
   status_.mutable_state()->set_cluster_time_ms(clock_.GetTimeMs());
+  status_.mutable_state()->set_latest_unix_ms(clock_.GetLatestUnixMs());
   has_unsaved_position_ = false;
   if (std::exchange(has_unversioned_write_, false)) ++submitted_version_;
   wire::StoreState state = status_.state();

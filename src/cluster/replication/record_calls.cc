@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "cluster/catalog/retention_entries.h"
 #include "cluster/cluster_settings.h"
 #include "cluster/replication/replica.h"
 #include "cluster/spans/document_keys.h"
@@ -36,6 +37,8 @@ Result<PreparedChange> PrepareRegistryChange(const Catalog& catalog, const Regis
                        "The registry key was deleted and cannot be written again.");
     }
     *prepared.entries.Add() = catalog.BuildEntry(wire::CatalogEntry::REGISTRY, key, value);
+    if (auto limit = BuildRetentionLimit(catalog, *prepared.entries.rbegin()))
+      *prepared.entries.Add() = *std::move(limit);
   }
   for (const std::string& principal : change.purged_principals) {
     *prepared.entries.Add() =

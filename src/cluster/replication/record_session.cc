@@ -1,5 +1,6 @@
 #include "cluster/replication/record_session.h"
 
+#include "cluster/catalog/retention_entries.h"
 #include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
@@ -20,7 +21,8 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
   metadata.set_is_temporary(header_->is_temporary());
   if (header_->is_temporary()) *metadata.mutable_context_erasure() = BuildContextErasure(*header_);
-  metadata.set_retention_ms(context.clock.GetRetentionMs());
+  if (const std::optional<int64_t> retention_ms = SelectOriginalRetentionMs(context))
+    metadata.set_retention_ms(*retention_ms);
   writer_.emplace(context, std::move(record), purpose_, std::move(compute_nodes));
 }
 

@@ -79,7 +79,11 @@ bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& l
 
 Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records)
     : context_(context) {
-  for (wire::RecordSummary& summary : stored_records) IndexRecord(std::exchange(summary, {}));
+  for (wire::RecordSummary& summary : stored_records) {
+    // Before the upgrade each node had its own retention period, so a listed copy can have expired.
+    if (context_.storage_set.AwaitsUpgrade()) summary.clear_locations();
+    IndexRecord(std::exchange(summary, {}));
+  }
   changed_records_.clear();
 }
 
@@ -89,8 +93,12 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
   wire::WriteReply& reply = *message.mutable_write_reply();
   reply.set_disk_id(context_.store.GetStatus().state().disk_id());
   reply.set_end_index(request.first_index() + request.copy().tokens_size());
-  if (!context_.store.GetStatus().accepts_writes() || context_.store.IsOverloaded() ||
-      context_.catalog.IsDeleted(response_id) ||
+  // This node would erase the copy before it has learned the sender's longer retention period.
+  const bool is_premature = context_.clock.IsUpgradeUnfinished() &&
+                            !request.copy().header().empty() &&
+                            context_.clock.IsExpired(request.copy().metadata());
+  if (is_premature || !context_.store.GetStatus().accepts_writes() ||
+      context_.store.IsOverloaded() || context_.catalog.IsDeleted(response_id) ||
       (context_.catalog.IsCancelled(response_id) && !request.is_restoration())) {
     ReplyWithMarkers(address, response_id, std::move(message));
     return;

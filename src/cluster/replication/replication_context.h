@@ -20,7 +20,7 @@ struct ReplicationContext {
       : core(core_context),
         view(cluster_view),
         random(settings.random_seed),
-        clock(core, settings, snapshot.state.cluster_time_ms()),
+        clock(core, settings, snapshot.state),
         store(core, clock, snapshot, view.nodes.at(view.self).stores_records, random() | 1),
         catalog(store, clock, snapshot.catalog),
         messenger(core, view, catalog, random()),

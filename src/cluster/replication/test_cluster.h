@@ -33,6 +33,7 @@ struct TestNode {
   bool is_store_unreadable = false;  // At its next start.
   bool is_late_member = false;
   bool is_draining = false;
+  std::optional<int64_t> stopped_unix_ms;  // Its wall clock, if that does not advance.
   uint64_t incarnation = 0;
   RegistryEntries initial_registry_entries;
   std::unique_ptr<RecordStore> store = RecordStore::OpenInMemory();
@@ -68,7 +69,7 @@ class TestCluster {
     node.is_running = true;
     node.incarnation = ++start_count_;
     UpdateViews();
-    node.context = {.now = now_, .unix_ms = unix_ms};
+    node.context = {.now = now_, .unix_ms = node.stopped_unix_ms.value_or(unix_ms)};
     node.replication = std::make_unique<Replication>(
         node.context, node.view,
         ReplicationSettings{.retention_period = retention_period_,
@@ -156,7 +157,7 @@ class TestCluster {
       unix_ms += std::chrono::duration_cast<std::chrono::milliseconds>(kTickInterval).count();
       for (TestNode& node : nodes_) {
         node.context.now = now_;
-        node.context.unix_ms = unix_ms;
+        node.context.unix_ms = node.stopped_unix_ms.value_or(unix_ms);
         if (node.is_running && !node.is_paused) node.replication->HandleTick();
       }
       DeliverAll();

@@ -148,6 +148,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A stopping node erased its copies, so backups lacked them](stopping-node-erases-copies.md)
 - [A drained node stored no new records, and could stop repair](drained-node-stores-nothing.md)
 - [Removing healthy nodes in a row lost records](removals-lose-records.md)
+- [An unstored response was deleted before its client had it](unstored-stream-deleted.md)
+- [A stream ended with `not_found` after its node was cut off](open-record-expires.md)
 - [The node that was upgraded last lost its retention period, and its records](late-node-loses-retention.md)
 - [A longer retention period revived expired records](longer-retention-revives-records.md)
 - [A deleted record returned from a node with a stopped wall clock](marker-expires-before-record.md)

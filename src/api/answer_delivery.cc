@@ -6,8 +6,6 @@
 
 #include "api/authentication.h"
 #include "selection/selection_service.h"
-// Keep the order: see api/awaitable.h.
-#include <boost/asio/steady_timer.hpp>
 
 namespace seqsplit {
 namespace {
@@ -19,20 +17,11 @@ constexpr size_t kMaxBufferedBytes = 64 * 1024;
 constexpr std::chrono::seconds kDrainCommentInterval(2);
 // Progress starts the stream, so it waits until the nodes have granted or refused the request.
 constexpr std::chrono::milliseconds kProgressDelay(500);
-// An unstored record with an idempotency key is kept this long for concurrent requests with that
-// key. The deletion must precede the record's expiry, which leaves its cached context.
-constexpr std::chrono::seconds kIdempotentDeletionDelay(10);
 
-void DeleteUnstoredRecord(const boost::asio::any_io_executor& strand, ClusterService& cluster,
-                          const wire::ResponseHeader& header) {
-  const auto start_deletion = [&cluster,
-                               call = DeleteCall{header.response_id(), header.principal()}] {
-    cluster.StartCall(call, [](const ClientEvent&) {});
-  };
-  if (header.idempotency_key().empty()) return start_deletion();
-  const auto timer = std::make_shared<boost::asio::steady_timer>(strand, kIdempotentDeletionDelay);
-  timer->async_wait(
-      [timer, start_deletion](const boost::system::error_code&) { start_deletion(); });
+void DeleteUnstoredRecord(ClusterService& cluster, const wire::ResponseHeader& header) {
+  if (!header.is_temporary()) return;
+  cluster.StartCall(DeleteCall{header.response_id(), header.principal()},
+                    [](const ClientEvent&) {});
 }
 
 class Delivery {
@@ -44,17 +33,19 @@ class Delivery {
   Delivery& operator=(const Delivery&) = delete;
 
   ~Delivery() {
-    if (!answer_ && is_new_request_) DeleteUnreadRecord();
+    // What was sent need not have arrived, so a record that a client can ask for again only
+    // expires.
+    if (!pending_call_ || !is_new_request_ || idempotent_header_ || (is_streamed_ && answer_))
+      return;
+    if (!answer_) DeleteUnreadRecord();
     pending_call_.reset();
-    if (!answer_ || answer_->GetMetadata().is_stored) return;
-    // The client can have resumed on another node. If it has not, the replicas expire the record.
-    if (is_streamed_ && !IsFinished()) return;
-    DeleteUnstoredRecord(strand_, context_.services.cluster, answer_->GetHeader());
+    if (answer_) DeleteUnstoredRecord(context_.services.cluster, answer_->GetHeader());
   }
 
   void StartCall(ClientCall call) {
     PrepareForCall(call);
-    pending_call_.emplace(strand_, context_.services.cluster, std::move(call));
+    pending_call_.emplace(strand_, context_.services.cluster, std::move(call),
+                          /*retains_record=*/is_streamed_ || idempotent_header_);
   }
 
   // Requires that SendAnswer has succeeded.
@@ -93,13 +84,9 @@ class Delivery {
 
   // A choice is generated while earlier ones are sent, so its record exists before it is read.
   void DeleteUnreadRecord() {
-    // A retry on another node can be streaming the record.
-    if (!pending_call_ || (is_streamed_ && idempotent_header_)) return;
     while (const std::optional<ClientEvent> event = pending_call_->PollEvent()) {
-      const auto* opened = std::get_if<StreamOpened>(&*event);
-      if (opened != nullptr && opened->header->is_temporary() && IsOwnResponse(*opened)) {
-        DeleteUnstoredRecord(strand_, context_.services.cluster, *opened->header);
-      }
+      if (const auto* opened = std::get_if<StreamOpened>(&*event))
+        DeleteUnstoredRecord(context_.services.cluster, *opened->header);
     }
   }
 
@@ -170,12 +157,10 @@ class Delivery {
     if (is_streamed_) output_ += format_.FormatTokenEvent(*answer_);
   }
 
-  // A client learns the response's ID from the first token. An unstored record expires too soon
-  // for a handover that is not needed.
+  // A client learns the response's ID from the first token.
   void AnnounceDrain() {
     if (!is_streamed_ || Clock::now() < drain_comment_time_ || !answer_ || IsFinished() ||
-        answer_->GetTokenCount() == 0 || !answer_->GetMetadata().is_stored ||
-        !context_.services.cluster.IsHandoverDue()) {
+        answer_->GetTokenCount() == 0 || !context_.services.cluster.IsHandoverDue()) {
       return;
     }
     drain_comment_time_ = Clock::now() + kDrainCommentInterval;

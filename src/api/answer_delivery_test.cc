@@ -204,20 +204,23 @@ TEST(AnswerDeliveryTest, KeepsAPipelinedRequestThatArrivesDuringAStream) {
                                          EndsWith(R"({"status":"ok"})")));
 }
 
-TEST(AnswerDeliveryTest, DeletesAnUnstoredRecordOnlyOnceItsStreamHasEnded) {
+TEST(AnswerDeliveryTest, RetainsAnUnstoredRecordWhileAnyStreamDeliversIt) {
   TestNode node;
   auto client = node.Open(kChat, BuildChatBody({{"store", false}}));
   const auto call = node.cluster.WaitForCall();
   call.emit(BuildOpenedEvent(call.call));
   call.emit(BuildTokens("a"));
   client->ReadUntil("}\n\n");
+  EXPECT_EQ(std::get<RetainRecordCall>(node.cluster.WaitForCall().call).response_id,
+            kTestResponseId);
   client.reset();
 
   client = node.Open("GET /v1/streams/resp_1");
   const auto resume = node.cluster.WaitForCall();
   ASSERT_TRUE(std::holds_alternative<ResumeCall>(resume.call));
   EmitAnswer(resume, BuildOpenedEvent(call.call), "ab");
-  EXPECT_EQ(std::get<DeleteCall>(node.cluster.WaitForCall().call).response_id, kTestResponseId);
+  EXPECT_EQ(std::get<RetainRecordCall>(node.cluster.WaitForCall().call).response_id,
+            kTestResponseId);
 }
 
 TEST(AnswerDeliveryTest, DeletesTheUnstoredRecordOfAChoiceThatWasNeverSent) {
@@ -225,10 +228,12 @@ TEST(AnswerDeliveryTest, DeletesTheUnstoredRecordOfAChoiceThatWasNeverSent) {
   auto client = node.Open(kChat, BuildChatBody({{"store", false}, {"n", 2}}));
   const auto first_call = node.cluster.WaitForCall();
   first_call.emit(BuildOpenedEvent(first_call.call));
+  ASSERT_TRUE(std::holds_alternative<RetainRecordCall>(node.cluster.WaitForCall().call));
   const auto second_call = node.cluster.WaitForCall();
   wire::ResponseHeader header = *BuildOpenedEvent(second_call.call).header;
   header.set_response_id("resp_2");
   second_call.emit(StreamOpened{std::make_shared<wire::ResponseHeader>(header)});
+  EXPECT_EQ(std::get<RetainRecordCall>(node.cluster.WaitForCall().call).response_id, "resp_2");
   client.reset();
   EXPECT_EQ(std::get<DeleteCall>(node.cluster.WaitForCall().call).response_id, "resp_2");
 }

@@ -16,6 +16,11 @@ struct PendingCall::EventQueue {
   void PushEvent(ClientEvent event) {
     const std::scoped_lock lock(mutex);
     if (!wake_timer) return;
+    const auto* opened = std::get_if<StreamOpened>(&event);
+    if (retaining_cluster != nullptr && opened != nullptr && opened->header->is_temporary()) {
+      retain_call_id = retaining_cluster->StartCall(RetainRecordCall{opened->header->response_id()},
+                                                    [](const ClientEvent&) {});
+    }
     events.push_back(std::move(event));
     asio::post(wake_timer->get_executor(), [timer = wake_timer] { timer->cancel(); });
   }
@@ -31,11 +36,14 @@ struct PendingCall::EventQueue {
   std::mutex mutex;
   std::deque<ClientEvent> events;
   std::shared_ptr<asio::steady_timer> wake_timer;  // Null once the call is closed.
+  ClusterService* retaining_cluster = nullptr;
+  std::optional<CallId> retain_call_id;
 };
 
 PendingCall::PendingCall(const asio::any_io_executor& strand, ClusterService& cluster,
-                         ClientCall call)
+                         ClientCall call, bool retains_record)
     : cluster_(cluster), queue_(std::make_shared<EventQueue>()) {
+  if (retains_record) queue_->retaining_cluster = &cluster;
   queue_->wake_timer = std::make_shared<asio::steady_timer>(strand);
   call_id_ = cluster.StartCall(
       std::move(call), [queue = queue_](ClientEvent event) { queue->PushEvent(std::move(event)); });
@@ -43,8 +51,11 @@ PendingCall::PendingCall(const asio::any_io_executor& strand, ClusterService& cl
 
 PendingCall::~PendingCall() {
   cluster_.CloseCall(call_id_);
-  const std::scoped_lock lock(queue_->mutex);
+  std::unique_lock lock(queue_->mutex);
   queue_->wake_timer.reset();
+  const std::optional<CallId> retain_call_id = queue_->retain_call_id;
+  lock.unlock();
+  if (retain_call_id) cluster_.CloseCall(*retain_call_id);
 }
 
 Awaitable<std::optional<ClientEvent>> PendingCall::WaitForEvent(Clock::time_point timeout_time) {

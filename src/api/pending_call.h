@@ -16,7 +16,10 @@ class PendingCall {
  public:
   using Clock = std::chrono::steady_clock;
 
-  PendingCall(const boost::asio::any_io_executor& strand, ClusterService& cluster, ClientCall call);
+  // With `retains_record`, a record with `store: false` that the call opens does not expire while
+  // this object exists, however late its events are read.
+  PendingCall(const boost::asio::any_io_executor& strand, ClusterService& cluster, ClientCall call,
+              bool retains_record = false);
   PendingCall(const PendingCall&) = delete;
   PendingCall& operator=(const PendingCall&) = delete;
   ~PendingCall();

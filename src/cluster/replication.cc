@@ -12,6 +12,7 @@
 #include "cluster/replication/record_calls.h"
 #include "cluster/replication/record_handover.h"
 #include "cluster/replication/record_repair.h"
+#include "cluster/replication/record_retainer.h"
 
 namespace seqsplit {
 
@@ -23,6 +24,7 @@ struct Replication::Components {
         repair(context, replica),
         handover(context, repair),
         audit(context, replica),
+        retainer(context),
         announcer(context, replica),
         sync(context, [this](Instant time) { return repair.IsRepairedUpTo(time); }),
         lease(context, sync),
@@ -82,6 +84,7 @@ struct Replication::Components {
   RecordRepair repair;
   RecordHandover handover;
   RecordAudit audit;
+  RecordRetainer retainer;
   LocationAnnouncer announcer;
   CatalogSync sync;
   CatalogLease lease;
@@ -118,6 +121,7 @@ void Replication::HandleTick() {
   parts.UpdateLease();
   parts.sync.HandleTick();
   parts.reconfiguration.HandleTick();
+  parts.retainer.HandleTick();
   parts.handover.HandleTick();
   parts.repair.UpdatePendingRepairs();
   parts.audit.HandleTick();
@@ -219,11 +223,16 @@ std::optional<Error> Replication::GetStopReason() const {
 }
 
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {
+  if (const auto* retain = std::get_if<RetainRecordCall>(&call))
+    return components_->retainer.Start(call_id, *retain);
   components_->calls.Start(call_id, call);
   components_->Poll();
 }
 
-void Replication::CloseCall(CallId call_id) { components_->calls.Close(call_id); }
+void Replication::CloseCall(CallId call_id) {
+  components_->retainer.Close(call_id);
+  components_->calls.Close(call_id);
+}
 
 std::vector<std::pair<std::string, std::string>> Replication::ListRegistryEntries(
     const std::string& key_prefix) const {

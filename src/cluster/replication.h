@@ -56,7 +56,8 @@ class Replication : public RecordService {
   std::optional<Error> GetStopReason() const;
 
   // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall and the calls on
-  // the registry, and ignores other calls. Each gets exactly one event unless it is closed.
+  // the registry, and ignores other calls. Each gets exactly one event unless it is closed. It
+  // also serves RetainRecordCall.
   void HandleCall(CallId call_id, const ClientCall& call);
   void CloseCall(CallId call_id);
 

@@ -174,6 +174,33 @@ TEST(RetentionTest, TemporaryRecordIsNeverListedAndExpiresAfterItsGatewayCrashes
   EXPECT_EQ(ReadErrorCode(cluster, 0, stored_id), std::nullopt);
 }
 
+TEST(RetentionTest, RetainedTemporaryRecordExpires20SecondsAfterItsCallIsClosed) {
+  TestCluster cluster(4);
+  cluster.creates_temporary_records = true;
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  const CallId call_id = cluster.StartCall(1, RetainRecordCall{id});
+  cluster.RunFor(45s);
+  cluster.GetReplication(1).CloseCall(call_id);
+  cluster.RunFor(20s);
+  EXPECT_THAT(cluster.ListHolders(id, 3), SizeIs(3));
+  cluster.RunFor(2100ms);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+TEST(RetentionTest, FinishedRecordOfACutOffGatewayIsCommittedAfterItsCopiesHaveExpired) {
+  TestCluster cluster(4);
+  cluster.creates_temporary_records = true;
+  const std::string id = cluster.CreateRecord(0, 3);
+  cluster.Partition({0, 1, 1, 1});
+  cluster.GetReplication(0).AppendTokens(id, std::vector{MakeTestToken(3, /*is_last=*/true)});
+  cluster.RunFor(40s);
+  EXPECT_THAT(cluster.ListHolders(id), testing::ElementsAre(0));
+  cluster.Partition({0, 0, 0, 0});
+  cluster.RunFor(2s);
+  EXPECT_FALSE(cluster.FindLastEvent<RecordFailed>(0));
+  EXPECT_EQ(cluster.GetCommittedCount(0), 4);
+}
+
 TEST(RetentionTest, StoresLevelOffUnderSteadyLoadWithRestartsAndDeletions) {
   TestCluster cluster(5, 10s, 30s);
   const auto count_catalog_entries = [&] {

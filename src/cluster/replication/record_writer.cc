@@ -92,7 +92,8 @@ void RecordWriter::Poll() {
     wire::ActivityTime& activity = *record_.mutable_metadata()->mutable_activity();
     activity.set_cluster_time_ms(context_.clock.GetTimeMs());
     activity.set_unix_ms(context_.core.unix_ms);
-    is_generating_ = !IsFinished(record_);
+    // Replicas that this node cannot reach expire the record, and get it again when they return.
+    is_generating_ = !IsFinished(record_) || !IsFullyCommitted();
   }
   DropInvalidReplicas();
   UpdateCommittedCount();

@@ -75,7 +75,7 @@ class RecordWriter {
   wire::RecordCopy record_;
   int restored_token_count_;
   RecordPurpose purpose_;
-  bool is_generating_;  // While it is, the record's activity time follows the clock.
+  bool is_generating_;  // Until the last token is committed, the activity time follows the clock.
   std::vector<NodeId> compute_nodes_;
   bool is_new_;
   uint64_t new_generation_;  // Greater than every generation that the lookup found.

@@ -253,6 +253,7 @@ bool Replica::UnindexRecord(const std::string& response_id) {
   const auto found = records_.find(response_id);
   if (found == records_.end()) return false;
   list_index_.Remove(found->first, found->second.Unpack().metadata());
+  temporary_ids_.erase(response_id);
   records_.erase(found);
   changed_records_.insert(response_id);
   return true;
@@ -268,6 +269,12 @@ void Replica::EraseExpiredRecords() {
   std::vector<std::string> expired_ids = FindExpiredIds(records_, context_.clock, expiry_cursor_);
   std::ranges::move(FindExpiredIds(released_summaries_, context_.clock, released_expiry_cursor_),
                     std::back_inserter(expired_ids));
+  auto id = temporary_ids_.lower_bound(temporary_expiry_cursor_);
+  for (int count = 0; count < kExpiryCheckCountPerTick && id != temporary_ids_.end();
+       ++count, ++id) {
+    if (context_.clock.IsExpired(records_.at(*id).Unpack().metadata())) expired_ids.push_back(*id);
+  }
+  temporary_expiry_cursor_ = id == temporary_ids_.end() ? "" : *id;
   for (const std::string& response_id : expired_ids) {
     if (const auto found = records_.find(response_id); found != records_.end())
       EraseExpiredContext(context_, found->second.Unpack().metadata());
@@ -285,6 +292,7 @@ void Replica::IndexRecord(const wire::RecordSummary& summary) {
     const std::string& principal = summary.metadata().principal();
     UnindexRecord(response_id);
     list_index_.Add(records_.try_emplace(response_id, summary).first->first, summary.metadata());
+    if (summary.metadata().is_temporary()) temporary_ids_.insert(response_id);
     changed_records_.insert(response_id);
     if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   }

@@ -54,12 +54,14 @@ class Replica {
   SummaryMap records_;
   ListIndex list_index_;  // Of `records_`.
   SummaryMap released_summaries_;
+  std::set<std::string> temporary_ids_;  // Their expiry is checked in a shorter cycle.
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
   std::set<std::string> purged_principals_;  // Those of whom copies can remain.
   int pending_erasure_count_ = 0;
   std::string expiry_cursor_;
   std::string released_expiry_cursor_;
+  std::string temporary_expiry_cursor_;
 };
 
 }  // namespace seqsplit

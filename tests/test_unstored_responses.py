@@ -1,0 +1,28 @@
+"""A response with `store: false` lasts for as long as its client can come back for it."""
+
+import time
+
+from api_support import CHAT_PATH, build_chat_body, read_events
+from local_cluster import wait_until
+
+
+def test_sent_stream_and_keyed_answer_stay_available_and_then_expire(start_cluster):
+    cluster = start_cluster()
+    first, second, _ = cluster.nodes
+    with first.open_url(CHAT_PATH, build_chat_body(store=False, stream=True)) as stream:
+        events = list(read_events(stream))
+    body, headers = build_chat_body(store=False), {"Idempotency-Key": "repeated"}
+    response_id = first.request_json(CHAT_PATH, body, headers=headers)["id"]
+    time.sleep(11)
+    with second.open_url(f"/v1/streams/{events[0]['id']}") as stream:
+        assert stream.status == 200
+        assert list(read_events(stream)) == events
+    assert second.request_json(CHAT_PATH, body, headers=headers)["id"] == response_id
+    wait_until(
+        lambda: (
+            not any(
+                node.request_json("/v1/cluster")["storage"]["record_count"]
+                for node in cluster.nodes
+            )
+        )
+    )

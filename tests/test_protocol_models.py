@@ -66,6 +66,8 @@ PLANTED_BUGS = {
     "handover outlasts another removal": ("removal", "handed_over = 0;", ""),
     "removal before the last one is repaired": ("removal", "(is_retirement_repaired && ", "("),
     "removal beside an emptied disk": ("removal", " && (emptied & OTHERS) == 0", ""),
+    "each lookup has its own final length": ("cancellation", "final_length == NONE ->", "true ->"),
+    "final length is not committed": ("cancellation", "node == missing_node ->", "true ->"),
     "any half is a majority": ("lease", "IS_MAJORITY(set, ALL)", "(COUNT(set) >= 2)"),
     "confirmation waits for no lease": ("lease", "MAX(wait_ticks, grant_ticks[_pid])", "0"),
     "lease runs from the reply": ("lease", "= reply_ticks;", "= LEASE_TICKS;"),

@@ -7,6 +7,7 @@
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
 #include "cluster/catalog/retention_entries.h"
+#include "cluster/replication/cancellation_finalizer.h"
 #include "cluster/replication/location_announcer.h"
 #include "cluster/replication/record_audit.h"
 #include "cluster/replication/record_calls.h"
@@ -31,6 +32,7 @@ struct Replication::Components {
         responder(context, sync),
         admission(context, sync, lease, settings.admission),
         reconfiguration({context, sync, lease}, admission),
+        cancellation_finalizer({context, sync, lease}),
         identity_check(context),
         open_records(context, lease),
         calls({context, sync, lease}, open_records) {
@@ -76,6 +78,7 @@ struct Replication::Components {
     ApplyDeletions();
     responder.Poll();
     open_records.Poll();
+    cancellation_finalizer.Poll();
     repair.Poll();
   }
 
@@ -91,6 +94,7 @@ struct Replication::Components {
   QuorumResponder responder;
   PeerAdmission admission;
   Reconfiguration reconfiguration;
+  CancellationFinalizer cancellation_finalizer;
   IdentityCheck identity_check;
   OpenRecords open_records;
   RecordCalls calls;

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <charconv>
 #include <tuple>
 
 #include "cluster/cluster_settings.h"
@@ -14,8 +15,10 @@ size_t ComputeBucketIndex(const std::string& key) {
 }
 
 auto GetPrecedence(const wire::CatalogEntry& entry) {
-  return std::tuple<bool, int64_t, const std::string&>(entry.is_tombstone(), entry.version(),
-                                                       entry.value());
+  const bool has_final_length =
+      entry.kind() == wire::CatalogEntry::CANCELLATION && !entry.value().empty();
+  return std::tuple<bool, int64_t, const std::string&>(entry.is_tombstone() || has_final_length,
+                                                       entry.version(), entry.value());
 }
 
 }  // namespace
@@ -104,6 +107,15 @@ bool Catalog::IsDeleted(const std::string& response_id) const {
 
 bool Catalog::IsCancelled(const std::string& response_id) const {
   return Find(wire::CatalogEntry::CANCELLATION, response_id) != nullptr;
+}
+
+std::optional<int> Catalog::FindFinalLength(const std::string& response_id) const {
+  const wire::CatalogEntry* marker = Find(wire::CatalogEntry::CANCELLATION, response_id);
+  if (marker == nullptr || marker->value().empty()) return std::nullopt;
+  int token_count = 0;
+  std::from_chars(marker->value().data(), marker->value().data() + marker->value().size(),
+                  token_count);
+  return std::max(token_count, 0);
 }
 
 void Catalog::AppendMarkers(const std::string& response_id, Entries& output) const {

@@ -16,9 +16,9 @@ namespace seqsplit {
 std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry);
 
 // The registry, and the deletion, cancellation and purge markers. Every node holds all
-// of them. Merging is commutative and idempotent: a tombstone wins, then the greater version, then
-// the greater value. Entries are hashed into buckets, so that two nodes find their differences by
-// comparing digests.
+// of them. Merging is commutative and idempotent: a tombstone or a final length wins, then the
+// greater version, then the greater value. Entries are hashed into buckets, so that two nodes find
+// their differences by comparing digests.
 class Catalog {
  public:
   static constexpr int kBucketCount = 256;
@@ -44,6 +44,8 @@ class Catalog {
   const wire::CatalogEntry* Find(wire::CatalogEntry::Kind kind, const std::string& key) const;
   bool IsDeleted(const std::string& response_id) const;
   bool IsCancelled(const std::string& response_id) const;
+  // Returns the token count that the cluster has fixed for a cancelled response, if it has.
+  std::optional<int> FindFinalLength(const std::string& response_id) const;
   bool IsPurged(const std::string& principal) const;
   bool IsRemoved(const NodeId& node) const { return removed_nodes_.contains(node); }
   const std::set<NodeId>& GetRemovedNodes() const { return removed_nodes_; }

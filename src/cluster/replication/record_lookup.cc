@@ -1,7 +1,6 @@
 #include "cluster/replication/record_lookup.h"
 
 #include <algorithm>
-#include <charconv>
 
 namespace seqsplit {
 namespace {
@@ -117,21 +116,10 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
 
 std::optional<int> RecordLookup::DetermineFinalLength(const wire::LookupReply& longest) {
   const int longest_count = longest.extent().token_count();
-  const wire::CatalogEntry* marker =
-      context_.catalog.Find(wire::CatalogEntry::CANCELLATION, response_id_);
-  if (marker != nullptr && !marker->value().empty()) {
-    int final_count = 0;
-    std::from_chars(marker->value().data(), marker->value().data() + marker->value().size(),
-                    final_count);
-    if (final_count >= 0 && final_count <= longest_count) return final_count;
-    // The last tokens may have been on one disk only, which is gone. They were never delivered.
-  } else if (HasQuorum() && CountMissingReplies() == 0) {
-    context_.catalog.MergeEntry(context_.catalog.BuildMarker(wire::CatalogEntry::CANCELLATION,
-                                                             longest.copy().metadata(),
-                                                             std::to_string(longest_count)));
-  }
-  if (HasQuorum() || IsFinished(longest.extent())) return longest_count;
-  return std::nullopt;
+  const std::optional<int> final_count = context_.catalog.FindFinalLength(response_id_);
+  if (final_count && *final_count <= longest_count) return final_count;
+  // A quorum lacks tokens of a final length only if every disk that had them is gone.
+  return HasQuorum() ? std::optional(longest_count) : std::nullopt;
 }
 
 bool RecordLookup::HasQuorum() const {

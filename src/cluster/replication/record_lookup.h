@@ -46,8 +46,7 @@ bool IsFinished(const wire::RecordCopy& copy);
 // The replies are not simultaneous, so a record can move from stores that reply late to stores that
 // replied early. A store that has released a copy therefore counts only if one as long was found.
 //
-// Once every storage node has replied, a cancelled record's length can never change. It is then
-// written to the marker, and later lookups need no quorum.
+// Once a cancellation marker has its final length, lookups need no quorum.
 class RecordLookup {
  public:
   RecordLookup(ReplicationContext& context, std::string response_id, RecordPurpose purpose);

@@ -29,7 +29,26 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
 RecordSession::RecordSession(ReplicationContext& context, std::string response_id,
                              RecordPurpose purpose)
     : context_(context), response_id_(std::move(response_id)), purpose_(purpose) {
-  lookup_.emplace(context, response_id_, purpose);
+  StartLookup();
+}
+
+void RecordSession::StartLookup() {
+  writer_.reset();
+  had_final_length_ = context_.catalog.FindFinalLength(response_id_).has_value();
+  lookup_.emplace(context_, response_id_, purpose_);
+}
+
+void RecordSession::PollFinalLength() {
+  const wire::RecordCopy& record = writer_->GetRecord();
+  if (const std::optional<int> final_length = context_.catalog.FindFinalLength(response_id_)) {
+    awaits_final_length_ = false;
+    if (*final_length != record.tokens_size()) StartLookup();
+  } else if (writer_->IsFullyCommitted()) {
+    context_.proposed_cancellations.try_emplace(
+        response_id_,
+        context_.catalog.BuildMarker(wire::CatalogEntry::CANCELLATION, record.metadata(),
+                                     std::to_string(record.tokens_size())));
+  }
 }
 
 void RecordSession::Poll() {
@@ -42,8 +61,7 @@ void RecordSession::Poll() {
   if (writer_ && (purpose_ == RecordPurpose::kClient || purpose_ == RecordPurpose::kRead) &&
       !is_cancelled_ && context_.catalog.IsCancelled(response_id_) &&
       !(writer_->IsFullyCommitted() && IsFinished(writer_->GetRecord()))) {
-    writer_.reset();
-    lookup_.emplace(context_, response_id_, purpose_);
+    StartLookup();
   }
   if (lookup_) {
     if (std::optional<Result<FoundRecord>> found = lookup_->Poll()) FinishLookup(*std::move(found));
@@ -56,6 +74,8 @@ void RecordSession::Poll() {
   } else if (!writer_->IsFullyCommitted() &&
              context_.clock.IsExpired(writer_->GetRecord().metadata())) {
     Fail(MakeNotFoundError(response_id_));
+  } else if (awaits_final_length_) {
+    PollFinalLength();
   }
 }
 
@@ -91,6 +111,7 @@ void RecordSession::FinishLookup(Result<FoundRecord> found) {
   }
   header_ = std::move(header);
   is_cancelled_ = found->is_cancelled;
+  awaits_final_length_ = is_cancelled_ && !had_final_length_ && purpose_ != RecordPurpose::kRepair;
   writer_.emplace(context_, *std::move(found), purpose_, std::vector<NodeId>());
 }
 

@@ -11,6 +11,8 @@ namespace seqsplit {
 
 // One user's handle on a record: finds it, commits what it found, and appends. When the record is
 // cancelled, a client's session drops its own tokens and finds the record's final content.
+// Unless the marker has the final length, the session commits what a quorum holds and proposes
+// that.
 class RecordSession {
  public:
   // Creates a record.
@@ -28,8 +30,8 @@ class RecordSession {
 
   bool IsTransferring() const { return lookup_ && lookup_->IsTransferring(); }
 
-  // Returns null during a lookup and after a failure.
-  RecordWriter* GetWriter() { return writer_ ? &*writer_ : nullptr; }
+  // Returns null during a lookup, while a cancellation has no final length, and after a failure.
+  RecordWriter* GetWriter() { return writer_ && !awaits_final_length_ ? &*writer_ : nullptr; }
 
   // These require a writer.
   const SharedHeader& GetHeader() const { return header_; }
@@ -38,6 +40,8 @@ class RecordSession {
   bool IsCancelled() const { return is_cancelled_; }
 
  private:
+  void StartLookup();
+  void PollFinalLength();
   void FinishLookup(Result<FoundRecord> found);
   void Fail(Error error);
 
@@ -48,6 +52,8 @@ class RecordSession {
   std::optional<RecordLookup> lookup_;
   std::optional<RecordWriter> writer_;
   bool is_cancelled_ = false;
+  bool had_final_length_ = false;  // When the latest lookup started.
+  bool awaits_final_length_ = false;
   std::optional<Error> failure_;
 };
 

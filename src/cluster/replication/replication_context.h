@@ -39,6 +39,8 @@ struct ReplicationContext {
   Messenger messenger;
   StorageSet storage_set;
   StoreDirectory directory;
+  // By response ID, the markers with a final length that sessions ask CancellationFinalizer for.
+  std::map<std::string, wire::CatalogEntry> proposed_cancellations;
   TransferQueue transfers;
 };
 

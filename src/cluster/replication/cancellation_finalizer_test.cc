@@ -1,0 +1,53 @@
+#include <gmock/gmock.h>
+
+#include "cluster/replication/test_cluster.h"
+
+namespace seqsplit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::SizeIs;
+
+// Node 0 is cut off, and alone has the tokens after the first, up to the last.
+std::string CreateRecordWithUncommittedEnd(TestCluster& cluster) {
+  const std::string id = cluster.CreateRecord(0, 1);
+  cluster.Partition({0, 1, 1, 1});
+  cluster.GetReplication(0).AppendTokens(
+      id, std::vector{MakeTestToken(1), MakeTestToken(2, /*is_last=*/true)});
+  cluster.RunFor(1s);
+  return id;
+}
+
+TEST(CancellationTest, ConfirmedLengthIsFinalWhenALongerCopyReturns) {
+  TestCluster cluster(4);
+  const std::string id = CreateRecordWithUncommittedEnd(cluster);
+  ASSERT_THAT(std::get<RecordRead>(cluster.Call(1, CancelCall{id, "ann"})).tokens, SizeIs(1));
+  cluster.Partition({0, 0, 0, 0});
+  cluster.RunFor(5s);
+  EXPECT_THAT(cluster.FindLastEvent<RecordCancelled>(0).value().tokens, SizeIs(1));
+  cluster.RestartOnly({0, 1, 2, 3});
+  for (int index = 0; index < 4; ++index) {
+    const auto read = std::get<RecordRead>(cluster.Call(index, ReadRecordCall{id, "ann"}));
+    EXPECT_THAT(read.tokens, SizeIs(1));
+    EXPECT_EQ(read.state, RecordState::kCancelled);
+  }
+}
+
+TEST(CancellationTest, ConcurrentCancellationsThatFindDifferentLengthsAgree) {
+  TestCluster cluster(4);
+  const std::string id = CreateRecordWithUncommittedEnd(cluster);
+  cluster.Crash(0);
+  cluster.Partition({0, 0, 0, 0});
+  cluster.Start(0);
+  cluster.drops_message = [](int sender, int receiver, const wire::ReplicationMessage& message) {
+    return (sender == 0 && receiver == 1 && message.has_lookup_reply()) ||
+           (message.has_write_request() && sender == 0);
+  };
+  const CallId first = cluster.StartCall(1, CancelCall{id, "ann"});
+  const CallId second = cluster.StartCall(2, CancelCall{id, "ann"});
+  EXPECT_EQ(std::get<RecordRead>(cluster.WaitForEvent(first)).tokens.size(),
+            std::get<RecordRead>(cluster.WaitForEvent(second)).tokens.size());
+}
+
+}  // namespace
+}  // namespace seqsplit

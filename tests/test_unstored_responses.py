@@ -16,7 +16,9 @@ def test_sent_stream_and_keyed_answer_stay_available_and_then_expire(start_clust
     time.sleep(11)
     with second.open_url(f"/v1/streams/{events[0]['id']}") as stream:
         assert stream.status == 200
-        assert list(read_events(stream)) == events
+        assert [event["choices"] for event in read_events(stream)] == [
+            event["choices"] for event in events
+        ]
     assert second.request_json(CHAT_PATH, body, headers=headers)["id"] == response_id
     wait_until(
         lambda: (

@@ -148,6 +148,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A stopping node erased its copies, so backups lacked them](stopping-node-erases-copies.md)
 - [A drained node stored no new records, and could stop repair](drained-node-stores-nothing.md)
 - [Removing healthy nodes in a row lost records](removals-lose-records.md)
+- [`doctor` passed while every question was refused](doctor-passes-without-answers.md)
 - [A cancelled record grew, and became `completed`](cancelled-record-grows.md)
 - [An unstored response was deleted before its client had it](unstored-stream-deleted.md)
 - [A stream ended with `not_found` after its node was cut off](open-record-expires.md)

@@ -92,3 +92,17 @@ def test_longer_retention_does_not_extend_a_shortened_record(start_cluster):
         for record in node.request_json("/v1/records")["data"]
     }
     assert day_counts == {old_id: 1, new_id: 30}
+
+
+def test_doctor_fails_while_a_replacement_cannot_be_admitted(start_cluster):
+    cluster = start_cluster(node_count=2)
+    founder, dead = cluster.nodes
+    dead.stop()
+    replacement = cluster.describe_new_node("replacement")
+    cluster.start_node(replacement, wait_until_ready=False)
+    wait_until(
+        lambda: replacement.get_members() and founder.get_members()["replacement"]["is_reachable"]
+    )
+    result = cluster.run_command("doctor", check=False)
+    assert result.returncode == 1
+    assert "every question is refused" in result.stdout

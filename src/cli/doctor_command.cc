@@ -136,20 +136,21 @@ Result<json> ReadAuditedStatus(const ClusterEndpoints& endpoints) {
   }
 }
 
-void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& status,
+// Returns true if the node can store an answer.
+bool CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& status,
                  const json& node) {
   const std::string subject = "node " + node.value("id", "");
   if (!node["is_reachable"]) {
-    return Report::RecommendCheck(
-        false, subject,
-        "it is down; start it, open its peer port in the firewalls, or use "
-        "`seqsplit remove` if it is gone for good");
+    Report::RecommendCheck(false, subject,
+                           "it is down; start it, open its peer port in the firewalls, or use "
+                           "`seqsplit remove` if it is gone for good");
+    return false;
   }
   const Result<json> own_status =
       ReadAuditedStatus({{node["url"]}, endpoints.api_key, endpoints.ca_file});
   report.RequireCheck(own_status.has_value(), subject + " answers clients",
                       GetErrorMessage(own_status));
-  if (!own_status) return;
+  if (!own_status) return false;
   const auto warn_if = [&](bool has_problem, const std::string& problem) {
     if (has_problem) Report::RecommendCheck(false, subject, problem);
   };
@@ -189,6 +190,7 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   if (failure.is_string() && !failure.get<std::string>().empty()) {
     report.RequireCheck(false, subject + " storage", failure.get<std::string>());
   }
+  return storage.value("can_commit", false);
 }
 
 void CheckCluster(Report& report, const ClientOptions& options,
@@ -216,8 +218,9 @@ void CheckCluster(Report& report, const ClientOptions& options,
   }
   std::set<std::string> storage_machines;
   std::set<std::string> absent_machines;
+  bool can_commit = false;
   for (const json& node : status->at("nodes")) {
-    CheckMember(report, *endpoints, *status, node);
+    can_commit |= CheckMember(report, *endpoints, *status, node);
     if (node["stores_records"])
       (node["is_reachable"] ? storage_machines : absent_machines).insert(node["machine_id"]);
   }
@@ -233,6 +236,11 @@ void CheckCluster(Report& report, const ClientOptions& options,
                                           storage_machines.size() == 1 ? "" : "s");
   if (storage_machines.size() < 2) {
     report.RequireCheck(false, subject, "answers need two; see `seqsplit join-command`");
+  } else if (!can_commit) {
+    report.RequireCheck(false, subject,
+                        "fewer than two accept writes, so every question is refused. A new machine "
+                        "stores nothing until two members admit it; start the members that are "
+                        "down, or `seqsplit remove --force` one that is gone for good");
   } else {
     Report::RecommendCheck(storage_machines.size() > 2, subject,
                            "answers stop if one of them fails");

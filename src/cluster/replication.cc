@@ -290,6 +290,7 @@ nlohmann::json Replication::DescribeStatus() const {
           {"storage_failure",
            store.GetFailure() ? nlohmann::json(store.GetFailure()->message) : nlohmann::json()},
           {"has_lease", HasLease()},
+          {"can_commit", CanCommit()},
           {"is_restored", status.state().is_restored() && !status.needs_catch_up()},
           {"is_voting", IsVoting(status)},
           {"cluster_id", fmt::format("{:016x}", configuration.identity().cluster_id())},

@@ -1,7 +1,7 @@
 """Backups, drains and removals of real nodes lose no record."""
 
-import shutil
 import signal
+from pathlib import Path
 
 from local_cluster import run_seqsplit, wait_until
 
@@ -71,7 +71,8 @@ def test_doctor_fails_if_a_record_has_no_copy(start_cluster):
         node.stop()
     run_seqsplit("restore", "--data-dir", witness.data_dir)
     for node in others:
-        shutil.rmtree(node.data_dir)
+        for path in Path(node.data_dir).glob("records.db*"):
+            path.unlink()
     for node in cluster.nodes:
         cluster.start_node(node, wait_until_ready=False)
     wait_until_restored(cluster.nodes)

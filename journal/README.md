@@ -197,3 +197,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [One document or download blocked a node's requests](encoder-blocked-other-requests.md)
 - [`ask` with one URL never failed over](ask-never-listed-nodes-again.md)
 - [A member did not start without its initial calibration file](missing-calibration-file.md)
+- [One machine without a key could take every connection](keyless-machine-took-all-connections.md)

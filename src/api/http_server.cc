@@ -5,10 +5,12 @@
 #include <thread>
 
 #include "api/authentication.h"
+#include "api/connection_table.h"
 #include "api/http_connection.h"
 #include "api/router.h"
 // Keep the order: see api/awaitable.h.
 #include <boost/asio/as_tuple.hpp>
+#include <boost/asio/bind_cancellation_slot.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/io_context.hpp>
@@ -106,23 +108,35 @@ class AsioHttpServer final : public HttpServer {
   }
 
   void StartConnection(tcp::socket socket) {
+    boost::system::error_code ignored;  // The first read of such a connection fails too.
+    const auto strand = socket.get_executor();
+    const auto cancellation = std::make_shared<asio::cancellation_signal>();
+    const auto entry = std::make_shared<ConnectionTable::Entry>();
+    entry->address = socket.remote_endpoint(ignored).address().to_string();
+    entry->close = [strand, cancellation] {
+      asio::post(strand, [cancellation] { cancellation->emit(asio::cancellation_type::terminal); });
+    };
     HttpLimits limits = services_.settings.limits;
-    ExchangeHandler handler = std::bind_front(&Router::HandleExchange, &router_);
-    if (connection_count_ >= limits.max_connection_count + kMaxRefusedConnectionCount) return;
-    if (connection_count_ >= limits.max_connection_count) {
+    ExchangeHandler handler = [this, entry](HttpExchange& exchange) {
+      return router_.HandleExchange(exchange, entry->is_authenticated);
+    };
+    const bool is_refused = !connections_.AddConnection(entry);
+    if (is_refused) {
+      if (refused_connection_count_ >= kMaxRefusedConnectionCount) return;
+      ++refused_connection_count_;
       limits.read_timeout = kRefusedReadTimeout;
       handler = std::bind_front(&AsioHttpServer::RefuseConnection, this);
     }
-    ++connection_count_;
     services_.metrics.open_connections.Increment();
-    const auto strand = socket.get_executor();
     // An exception means that the connection failed, which concerns only its client.
+    const auto on_end = [this, entry, is_refused](const std::exception_ptr& /*exception*/) {
+      connections_.RemoveConnection(entry);
+      refused_connection_count_ -= is_refused;
+      services_.metrics.open_connections.Decrement();
+    };
     asio::co_spawn(
         strand, ServeConnection(std::move(socket), tls_context_.get(), limits, std::move(handler)),
-        [this](const std::exception_ptr& /*exception*/) {
-          --connection_count_;
-          services_.metrics.open_connections.Decrement();
-        });
+        asio::bind_cancellation_slot(cancellation->slot(), on_end));
   }
 
   Awaitable<void> RefuseConnection(HttpExchange& exchange) {
@@ -138,11 +152,13 @@ class AsioHttpServer final : public HttpServer {
   ApiServices services_;
   Router router_;
   std::unique_ptr<asio::ssl::context> tls_context_;
-  std::atomic<int> connection_count_ = 0;
+  std::atomic<int> refused_connection_count_ = 0;
   uint16_t port_ = 0;
   // The threads are joined first. The context then destroys the suspended coroutines, which close
   // their calls and use the members above.
   asio::io_context io_context_;
+  // It holds strands of the context.
+  ConnectionTable connections_{static_cast<size_t>(services_.settings.limits.max_connection_count)};
   std::vector<std::jthread> threads_;
 };
 

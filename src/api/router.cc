@@ -123,13 +123,14 @@ Router::Router(ApiServices& services)
       routes_(BuildRoutes(services.settings)),
       rate_limiter_(services.settings.limits) {}
 
-Awaitable<void> Router::HandleExchange(HttpExchange& exchange) {
+Awaitable<void> Router::HandleExchange(HttpExchange& exchange,
+                                       std::atomic<bool>& is_authenticated) {
   RequestContext context{.services = services_, .exchange = exchange};
   co_await AddCorsHeaders(context);
   const ApiResult<const Route*> route = FindRoute(context);
   ApiResult<HttpResponse> result;
   if (route) {
-    result = co_await RunRoute(**route, context);
+    result = co_await RunRoute(**route, context, is_authenticated);
   } else {
     result = std::unexpected(route.error());
   }
@@ -170,12 +171,14 @@ ApiResult<const Route*> Router::FindRoute(RequestContext& context) const {
   return MakeApiError(405, "method_not_allowed", fmt::format("This path allows {}.", methods));
 }
 
-RouteResult Router::RunRoute(const Route& route, RequestContext& context) {
+RouteResult Router::RunRoute(const Route& route, RequestContext& context,
+                             std::atomic<bool>& is_authenticated) {
   using namespace boost::asio::experimental::awaitable_operators;
   RateLimiter::Permit permit;
   size_t max_body_bytes = 0;
   if (route.access != Access::kPublic) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeRequest(route, context));
+    is_authenticated = true;
     SEQSPLIT_ASSIGN_OR_CO_RETURN(
         permit, rate_limiter_.AcquirePermit(context.principal.id, RateLimiter::Clock::now()));
     max_body_bytes = route.max_body_bytes != 0 ? route.max_body_bytes

@@ -15,15 +15,17 @@ class Router {
  public:
   explicit Router(ApiServices& services);
 
-  // Sends a response unless the client leaves first. Throws if the connection fails.
-  Awaitable<void> HandleExchange(HttpExchange& exchange);
+  // Sends a response unless the client leaves first. Throws if the connection fails. Sets
+  // `is_authenticated` once the request has shown a valid key.
+  Awaitable<void> HandleExchange(HttpExchange& exchange, std::atomic<bool>& is_authenticated);
 
  private:
   // Returns the route, and stores the value of its "{id}" in `context`.
   ApiResult<const Route*> FindRoute(RequestContext& context) const;
 
   // Authenticates the request, checks its limits, reads its body and runs the handler.
-  RouteResult RunRoute(const Route& route, RequestContext& context);
+  RouteResult RunRoute(const Route& route, RequestContext& context,
+                       std::atomic<bool>& is_authenticated);
 
   ApiServices& services_;
   const std::vector<Route> routes_;

@@ -187,6 +187,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A bound on a number changed its value, or left it out](number-ranges.md)
 - [A constrained string was cut at a quotation mark, or lost its accents](escapes-in-constrained-strings.md)
 - [With thinking on, `</response>` was cut out of answers](end-marker-in-answers.md)
+- [PDF files gave changed numbers, false deletions and wrong cells](pdf-misreads.md)
 - [Word, RTF and ODT files gave changed numbers and hidden text](office-misreads.md)
 - [Without Landlock, the converter could read the record store](converter-without-landlock.md)
 - [Admitted requests were late instead of refused](late-instead-of-refused.md)

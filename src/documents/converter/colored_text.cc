@@ -21,6 +21,10 @@ bool IsSentence(std::string_view text) {
          std::string_view(".;,").contains(text.back());
 }
 
+bool HasDigit(std::string_view text) {
+  return text.find_first_of("0123456789") != std::string_view::npos;
+}
+
 bool HasLowerCase(std::string_view text) {
   return std::ranges::any_of(text, [](unsigned char code) { return std::islower(code); });
 }
@@ -60,7 +64,14 @@ bool HasUnexplainedColor(std::span<const ColoredText> texts) {
                                (is_red || !std::string_view(":.").contains(previous.text.back()));
     const bool precedes_prose = next.continues_line && !run.text.ends_with(':') &&
                                 (is_red || HasLowerCase(next.text.substr(0, 1)));
-    if (follows_prose || precedes_prose || IsSentence(run.text)) return true;
+    // A replaced heading or value has its old and its new text side by side.
+    const bool precedes_color = next.continues_line && next.color != TextColor::kPlain &&
+                                !run.text.ends_with(':') && !IsAddress(next.text);
+    const bool is_replaced_value =
+        HasDigit(run.text) && (is_red || (next.continues_line && HasDigit(next.text.substr(0, 4))));
+    if (follows_prose || precedes_prose || precedes_color || is_replaced_value ||
+        IsSentence(run.text))
+      return true;
   }
   return false;
 }

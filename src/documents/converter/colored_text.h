@@ -21,8 +21,9 @@ struct ColoredText {
   bool continues_line = false;  // It directly follows the previous text.
 };
 
-// Returns whether color sets off a sentence or a part of a line, as opposed to a heading, a label
-// or a filled-in value. The caller passes links and marked changes as plain.
+// Returns whether color sets off a sentence, a part of a line, a red number or a replacement, as
+// opposed to a heading, a label or a filled-in value. The caller passes links and marked changes as
+// plain.
 bool HasUnexplainedColor(std::span<const ColoredText> texts);
 
 inline constexpr std::string_view kColorWarning =

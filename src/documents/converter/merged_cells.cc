@@ -7,6 +7,7 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxShortCellBytes = 80;
+constexpr size_t kMaxValueBytes = 30;
 constexpr size_t kMaxRepeatedBytes = 2000;
 
 // An empty cell in a column of check marks means "no".
@@ -27,11 +28,18 @@ std::string MergedCellText::TakeCopy() {
 
 bool HasAmbiguousEmptyCell(const TableCells& table) {
   const auto& rows = table.rows;
-  // A list of definitions has two columns, and a signature block has no two complete rows.
+  // A list of definitions has two columns and no values, and a signature block has no two complete
+  // rows.
   const auto is_complete = [](const std::vector<std::string>& row) {
     return std::none_of(row.begin() + 1, row.end(), [](const auto& cell) { return cell.empty(); });
   };
-  if (rows.size() < 3 || rows[0].size() < 3 || std::ranges::count_if(rows, is_complete) < 2)
+  const auto has_value = [](const std::vector<std::string>& row) {
+    return row[1].empty() || (row[1].size() <= kMaxValueBytes &&
+                              row[1].find_first_of("0123456789") != std::string::npos);
+  };
+  if (rows.size() < 3 || rows[0].size() < 2 ||
+      (rows[0].size() == 2 && !std::all_of(rows.begin() + 1, rows.end(), has_value)) ||
+      std::ranges::count_if(rows, is_complete) < 2)
     return false;
   for (size_t column = 0; column < rows[0].size(); ++column) {
     const auto is_empty = [&](const auto& row) { return row[column].empty(); };

@@ -169,7 +169,7 @@ Recognition RecognizeUprightImage(tesseract::TessBaseAPI& engine, Pix* source) {
       content.words.push_back(std::move(word));
     }
   }
-  MarkChangedWords(content);
+  MarkStruckWords(content);
   result.page.is_uncertain |= 5 * result.confident_byte_count < 4 * byte_count;
   result.is_legible = 2 * result.confident_byte_count > byte_count;
   return result;

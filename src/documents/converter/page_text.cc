@@ -75,6 +75,7 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
   for (std::vector<PageContent>& page : pages) {
     if (page.empty()) page.emplace_back();
     const std::vector<RuledTable> previous_page_tables = std::exchange(tables, {});
+    RemoveLineNumbers(page[0]);
     for (PageContent& content : page) {
       LinkFootnotes(content.words);
       std::ranges::move(FormatRuledTables(content, previous_page_tables),

@@ -2,6 +2,7 @@
 
 #include <unicode/uchar.h>
 
+#include <unordered_map>
 #include <unordered_set>
 
 #include "base/file.h"
@@ -16,6 +17,9 @@ constexpr char kLineEndHyphen = '\x1F';
 constexpr std::string_view kSoftHyphen = "\u00AD";
 constexpr size_t kMinWrappedLineBytes = 40;
 constexpr double kMaxLinePitchEm = 1.6;
+
+const std::unordered_set<std::u32string> kCompoundPrefixes = {
+    U"anti", U"co", U"de", U"ex", U"multi", U"non", U"pre", U"re", U"semi", U"sub", U"un"};
 
 bool IsLetter(char32_t code) { return u_isalpha(static_cast<UChar32>(code)); }
 
@@ -44,8 +48,14 @@ std::string_view EndWrappedLine(std::string& text, const std::string& next) {
 
 bool IsInDictionary(const std::u32string& word) {
   static const std::string dictionary = ReadFile("/usr/share/dict/american-english").value_or("");
-  const std::string line = "\n" + ConvertToUtf8(word) + "\n";
-  return memmem(dictionary.data(), dictionary.size(), line.data(), line.size()) != nullptr;
+  static std::unordered_map<std::u32string, bool> results_by_word;
+  const auto [result, is_new] = results_by_word.try_emplace(word);
+  if (is_new) {
+    const std::string line = "\n" + ConvertToUtf8(word) + "\n";
+    result->second =
+        memmem(dictionary.data(), dictionary.size(), line.data(), line.size()) != nullptr;
+  }
+  return result->second;
 }
 
 }  // namespace
@@ -138,6 +148,9 @@ std::string ResolveHyphens(const std::string& text) {
     if (!IsLetter(codes[offset])) words.insert(get_word_before(offset));
     if (codes[offset] == '-') words.insert(get_word_before(offset) + U'-' + get_word_after(offset));
   }
+  // Hyphens between two words, as in "re-lease", which can also divide one word.
+  std::vector<size_t> ambiguous_offsets;
+  bool is_hyphenated = false;
   for (size_t offset = 0; offset < codes.size(); ++offset) {
     if (codes[offset] != kLineEndHyphen) continue;
     const std::u32string prefix = get_word_before(offset), suffix = get_word_after(offset);
@@ -145,7 +158,17 @@ std::string ResolveHyphens(const std::string& text) {
     if (prefix.empty() || suffix.empty() || words.contains((prefix + U'-').append(suffix)) ||
         !(words.contains(joined) || IsInDictionary(joined))) {
       codes[offset] = '-';
+    } else if (!(kCompoundPrefixes.contains(prefix) || IsInDictionary(prefix)) ||
+               !IsInDictionary(suffix)) {
+      is_hyphenated = true;
+    } else if (prefix == U"re" && !words.contains(joined)) {
+      codes[offset] = '-';  // This prefix has a hyphen where the joined word has another meaning.
+    } else {
+      ambiguous_offsets.push_back(offset);
     }
+  }
+  for (const size_t offset : ambiguous_offsets) {
+    if (!is_hyphenated) codes[offset] = '-';
   }
   std::erase(codes, kLineEndHyphen);
   return ConvertToUtf8(codes);

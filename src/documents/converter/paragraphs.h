@@ -34,7 +34,8 @@ bool ContinuesParagraph(const TextLine& previous, const TextLine& next);
 std::string JoinParagraphs(std::span<const TextLine> lines);
 
 // Removes each hyphen that ended a line if it divides a word of `text` or of the English
-// dictionary, unless `text` has that word with the hyphen elsewhere.
+// dictionary, unless `text` has that word with the hyphen elsewhere. A hyphen between two words
+// stays unless `text` also divides other words.
 std::string ResolveHyphens(const std::string& text);
 
 }  // namespace seqsplit

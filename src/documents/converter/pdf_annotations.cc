@@ -10,13 +10,14 @@
 #include <cmath>
 
 #include "documents/converter/markup.h"
+#include "documents/converter/pdf_check_boxes.h"
 #include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr int kPushButtonFlag = 1 << 16;
-constexpr double kCheckBoxFontSize = 10;
+constexpr int kComboBoxFlag = 1 << 17;
 
 Rectangle TransformRectangle(Page& page, const PDFRectangle& rectangle) {
   std::array<double, 6> matrix{};
@@ -48,33 +49,40 @@ bool IsChecked(const Annot& widget) {
   return !LookUpFieldEntry(widget, "AS").isName() && value.isName() && !value.isName("Off");
 }
 
-void AddCheckBox(PdfDrawing& drawing, const Rectangle& box, bool is_checked, int angle_degrees) {
-  PdfGlyph glyph{.text = is_checked ? U"☒ " : U"☐ ",
-                 .advance = box.GetWidth(),
-                 .font_size = kCheckBoxFontSize,
-                 .angle_degrees = angle_degrees};
-  const Rectangle offset = glyph.GetCenter();
-  glyph.x = box.GetCenterX() - offset.left;
-  glyph.y = box.GetCenterY() - offset.top;
-  drawing.glyphs.push_back(std::move(glyph));
+bool IsListBox(const Annot& annotation) {
+  if (annotation.getType() != Annot::typeWidget) return false;
+  const Object flags = LookUpFieldEntry(annotation, "Ff");
+  return LookUpFieldEntry(annotation, "FT").isName("Ch") &&
+         !(flags.isInt() && (flags.getInt() & kComboBoxFlag));
 }
 
-// A square is checked if it has a drawing or one mark, such as an X, inside it. With other text
-// inside, it is a cell of a form.
-void AddDrawnCheckBoxes(PdfDrawing& drawing, int angle_degrees) {
-  for (const Rectangle& square : drawing.squares) {
-    const auto is_inside = [&](const PdfGlyph& glyph) {
-      return glyph.text != U" " && square.ContainsCenter(glyph.GetCenter());
-    };
-    const auto mark = std::ranges::find_if(drawing.glyphs, is_inside);
-    const bool has_mark = mark != drawing.glyphs.end();
-    if (has_mark && !std::u32string_view(U"xX×✓✔✕✖✗✘√●■•").contains(mark->text)) continue;
-    if (has_mark) drawing.glyphs.erase(mark);
-    AddCheckBox(drawing, square,
-                has_mark || std::ranges::any_of(
-                                drawing.small_drawings,
-                                [&](const Rectangle& box) { return square.ContainsCenter(box); }),
-                angle_degrees);
+// Adds the selected options of each list box, whose appearance only highlights them among the rest.
+void AddListSelections(Page& page, PdfDrawing& drawing) {
+  const std::unique_ptr<FormPageWidgets> widgets = page.getFormWidgets();
+  for (int index = 0; index < widgets->getNumWidgets(); ++index) {
+    FormWidget& widget = *widgets->getWidget(index);
+    const AnnotWidget* annotation = widget.getWidgetAnnotation();
+    if (widget.getType() != formChoice || !annotation || !IsListBox(*annotation) ||
+        (annotation->getFlags() & (Annot::flagHidden | Annot::flagNoView))) {
+      continue;
+    }
+    const auto& list = static_cast<const FormWidgetChoice&>(widget);
+    std::string text;
+    for (int choice = 0; choice < list.getNumChoices(); ++choice) {
+      if (list.isSelected(choice))
+        text += (text.empty() ? "" : "; ") + DecodePdfString(list.getChoice(choice));
+    }
+    if (text.empty()) continue;
+    // The text starts at the top left corner of the field.
+    const PDFRectangle& area = annotation->getRect();
+    const double baseline = area.y2 - kCheckBoxFontSize;
+    const Rectangle origin = TransformRectangle(page, {area.x1, baseline, area.x1, baseline});
+    drawing.glyphs.push_back({.text = ConvertToUtf32(text + " "),
+                              .x = origin.left,
+                              .y = origin.top,
+                              .advance = area.x2 - area.x1,
+                              .font_size = kCheckBoxFontSize,
+                              .angle_degrees = page.getRotate()});
   }
 }
 
@@ -120,11 +128,13 @@ bool ShouldDrawAnnotation(Annot* annotation, void*) {
   static const std::set kUndrawnTypes = {
       Annot::typeCaret, Annot::typeFileAttachment, Annot::typeHighlight, Annot::typeLink,
       Annot::typePopup, Annot::typeStrikeOut,      Annot::typeText};
-  return !kUndrawnTypes.contains(annotation->getType()) && !IsCheckBox(*annotation);
+  return !kUndrawnTypes.contains(annotation->getType()) && !IsCheckBox(*annotation) &&
+         !IsListBox(*annotation);
 }
 
 void ApplyPdfAnnotations(Page& page, PdfDrawing& drawing) {
   AddDrawnCheckBoxes(drawing, page.getRotate());
+  AddListSelections(page, drawing);
   for (Annot* annotation : page.getAnnots()->getAnnots()) {
     if (annotation->getFlags() & (Annot::flagHidden | Annot::flagNoView)) continue;
     const Rectangle box = TransformRectangle(page, annotation->getRect());

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "documents/converter/pdf_annotations.h"
+#include "documents/converter/pdf_strike_lines.h"
 #include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
@@ -23,6 +24,11 @@ constexpr double kMinContrast = 0.06;
 constexpr double kMinSquareSide = 5, kMaxSquareSide = 20;
 constexpr double kAlignmentTolerance = 0.5;
 constexpr int kBandCount = 64;
+constexpr double kMaxCheckMarkSide = 45;
+constexpr double kMaxStrikeThickness = 8;
+// Less invisible text over a picture is a tag for a signing service, or covers only a part of it.
+constexpr size_t kMinOcrLayerGlyphCount = 300, kMinOcrLayerLineCount = 4;
+constexpr GfxRGB kWhite = {gfxColorComp1, gfxColorComp1, gfxColorComp1};
 
 // A filled area, which can hide earlier text and is the background of later text.
 struct Paint {
@@ -31,6 +37,23 @@ struct Paint {
   std::optional<GfxRGB> color;  // Absent unless one color fills `box`.
   bool is_opaque;
   bool is_image;
+};
+
+struct LinePaint {
+  std::optional<GfxRGB> color;
+  Rectangle clip_box;
+  size_t paint_count;  // Of the paints before it.
+  bool is_paint;       // The next paint is the line itself.
+};
+
+// The geometry of a subpath.
+struct Outline {
+  std::vector<Rectangle> points;
+  Rectangle box;
+  std::vector<Rectangle> edges;  // The horizontal and vertical ones.
+  int side_count = 0;            // Of the edges that are not a curve's tangent.
+  int control_point_count = 0;
+  bool is_rectilinear = true;
 };
 
 struct PaintedGlyph {
@@ -65,17 +88,75 @@ std::optional<GfxRGB> GetFillColor(GfxState* state) {
   return color;
 }
 
+std::optional<GfxRGB> GetStrokeColor(GfxState* state) {
+  if (state->getStrokeColorSpace()->getMode() == csPattern) return std::nullopt;
+  GfxRGB color;
+  state->getStrokeRGB(&color);
+  return color;
+}
+
+Outline MeasureSubpath(GfxState* state, const GfxSubpath& subpath) {
+  Outline outline{.points = {TransformPoint(state, subpath.getX(0), subpath.getY(0))}};
+  outline.box = outline.points[0];
+  for (int index = 1; index < subpath.getNumPoints(); ++index) {
+    const Rectangle point = TransformPoint(state, subpath.getX(index), subpath.getY(index));
+    const Rectangle edge = point.GetUnion(outline.points.back());
+    const auto [thickness, length] = std::minmax({edge.GetWidth(), edge.GetHeight()});
+    outline.points.push_back(point);
+    outline.box = outline.box.GetUnion(point);
+    outline.control_point_count += subpath.getCurve(index);
+    if (subpath.getCurve(index) ||
+        thickness > std::clamp(length / 10, kAlignmentTolerance, kMaxRuleThickness)) {
+      outline.is_rectilinear = false;
+    } else if (length > kAlignmentTolerance) {
+      outline.edges.push_back(edge);
+      outline.side_count += !subpath.getCurve(index - 1);
+    }
+  }
+  return outline;
+}
+
+PdfSmallPath::Shape ClassifyShape(const Outline& outline) {
+  using enum PdfSmallPath::Shape;
+  const auto [thickness, length] = std::minmax({outline.box.GetWidth(), outline.box.GetHeight()});
+  if (length > kMaxSquareSide || thickness < kMinSquareSide || thickness <= 0.85 * length)
+    return kOther;
+  if (outline.side_count >= 4 && (outline.is_rectilinear || outline.control_point_count >= 8))
+    return kSquare;
+  const bool is_round = outline.control_point_count >= 8 &&
+                        std::ranges::all_of(outline.points, [&](const Rectangle& point) {
+                          const double radius = std::hypot(point.left - outline.box.GetCenterX(),
+                                                           point.top - outline.box.GetCenterY());
+                          return radius > 0.42 * thickness && radius < 0.65 * length;
+                        });
+  return is_round ? kRound : kOther;
+}
+
+std::vector<Rectangle> SampleOutline(const Outline& outline) {
+  constexpr int kSamplesPerEdge = 8;
+  constexpr size_t kMaxSampledPointCount = 8;
+  if (outline.points.size() > kMaxSampledPointCount) return outline.points;
+  std::vector<Rectangle> samples;
+  for (size_t index = 1; index < outline.points.size(); ++index) {
+    const Rectangle &start = outline.points[index - 1], &end = outline.points[index];
+    for (int sample = 0; sample < kSamplesPerEdge; ++sample) {
+      const double share = (sample + 0.5) / kSamplesPerEdge;
+      samples.push_back(Rectangle::MakePoint(std::lerp(start.left, end.left, share),
+                                             std::lerp(start.top, end.top, share)));
+    }
+  }
+  return samples;
+}
+
 // Returns nothing unless the text is filled or stroked, in one color.
 std::optional<GfxRGB> GetTextColor(GfxState* state) {
   enum RenderMode : uint8_t { kFill, kStroke, kFillAndStroke, kInvisible };
   const int mode = state->getRender() % 4;
   const std::optional<GfxRGB> fill_color = GetFillColor(state);
   if (mode == kFill) return fill_color;
-  if (mode == kInvisible || state->getStrokeColorSpace()->getMode() == csPattern)
-    return std::nullopt;
-  GfxRGB color;
-  state->getStrokeRGB(&color);
-  if (mode == kStroke || (fill_color && GetContrast(*fill_color, color) < kMinContrast))
+  const std::optional<GfxRGB> color = GetStrokeColor(state);
+  if (mode == kInvisible || !color) return std::nullopt;
+  if (mode == kStroke || (fill_color && GetContrast(*fill_color, *color) < kMinContrast))
     return color;
   return std::nullopt;
 }
@@ -102,6 +183,9 @@ class DrawingRecorder : public OutputDev {
   bool useDrawChar() override { return true; }
   bool interpretType3Chars() override { return false; }
 
+  // Poppler draws annotations after the content of their page.
+  void BeginAnnotations() { is_in_annotation_ = true; }
+
   void startPage(int, GfxState* state, XRef*) override {
     drawing_.page_box = {0, 0, state->getPageWidth(), state->getPageHeight()};
   }
@@ -114,7 +198,9 @@ class DrawingRecorder : public OutputDev {
                    .x = origin.left,
                    .y = origin.top,
                    .font_size = std::abs(state->getTransformedFontSize()),
-                   .font_id = font.getID()->num};
+                   .font_id = font.getID()->num,
+                   .draw_index = glyphs_.size(),
+                   .is_annotation = is_in_annotation_};
     state->transformDelta(dx, dy, &dx, &dy);
     glyph.advance = std::hypot(dx, dy);
     // The font size of a Type 3 font has no fixed relation to the size of its glyphs.
@@ -242,11 +328,14 @@ class DrawingRecorder : public OutputDev {
         paints_by_band[band].push_back(&paint);
       }
     }
+    const auto is_visible = [&](size_t index) {
+      return IsVisible(index, paints_by_band[GetBand(glyphs_[index].glyph.GetCenter().top)]);
+    };
+    drawing_.has_ocr_layer = HasOcrLayer(is_visible);
     for (size_t index = 0; index < glyphs_.size(); ++index) {
       PdfGlyph& glyph = glyphs_[index].glyph;
       if (drawing_.unmapped_font_ids.contains(glyph.font_id)) continue;
-      if (IsVisible(index, paints_by_band[GetBand(glyph.GetCenter().top)])) {
-        drawing_.has_ocr_layer |= glyphs_[index].is_transparent;
+      if ((drawing_.has_ocr_layer || !glyphs_[index].is_transparent) && is_visible(index)) {
         drawing_.glyphs.push_back(std::move(glyph));
       } else if (glyph.text == U" ") {
         drawing_.glyphs.push_back(std::move(glyph));
@@ -254,6 +343,9 @@ class DrawingRecorder : public OutputDev {
         drawing_.has_hidden_text = true;
       }
     }
+    MarkStruckGlyphs(drawing_, lines_, [&](size_t index, const Rectangle& point) {
+      return IsLineVisible(line_paints_[index], point, paints_by_band[GetBand(point.top)]);
+    });
     return std::move(drawing_);
   }
 
@@ -286,7 +378,7 @@ class DrawingRecorder : public OutputDev {
     const PaintedGlyph& painted = glyphs_[index];
     if (painted.is_clipped || painted.glyph.font_size < kMinVisibleFontSize) return false;
     const Rectangle lower = painted.glyph.GetCenter(0.15), upper = painted.glyph.GetCenter(0.55);
-    std::optional<GfxRGB> background = GfxRGB{gfxColorComp1, gfxColorComp1, gfxColorComp1};
+    std::optional<GfxRGB> background = kWhite;
     bool is_on_image = false;
     for (const Paint* paint : paints) {
       if (!paint->box.ContainsCenter(lower) || !paint->box.ContainsCenter(upper)) continue;
@@ -301,6 +393,37 @@ class DrawingRecorder : public OutputDev {
     if (painted.is_transparent || painted.is_clip_path) return is_on_image;
     return !background || !painted.color ||
            GetContrast(*background, *painted.color) >= kMinContrast;
+  }
+
+  bool HasOcrLayer(const std::function<bool(size_t)>& is_visible) const {
+    size_t glyph_count = 0;
+    std::set<long> line_positions;
+    for (size_t index = 0; index < glyphs_.size(); ++index) {
+      const PdfGlyph& glyph = glyphs_[index].glyph;
+      if (!glyphs_[index].is_transparent || glyph.text == U" " ||
+          drawing_.unmapped_font_ids.contains(glyph.font_id) || !is_visible(index)) {
+        continue;
+      }
+      ++glyph_count;
+      line_positions.insert(std::lround((glyph.angle_degrees + 45) / 90 % 2 ? glyph.x : glyph.y));
+    }
+    return glyph_count >= kMinOcrLayerGlyphCount && line_positions.size() >= kMinOcrLayerLineCount;
+  }
+
+  bool IsLineVisible(const LinePaint& line, const Rectangle& point,
+                     const std::vector<const Paint*>& paints) const {
+    std::optional<GfxRGB> background = kWhite;
+    for (const Paint* paint : paints) {
+      if (!paint->box.ContainsCenter(point)) continue;
+      const size_t index = paint - paints_.data();
+      if (index < line.paint_count) {
+        background = paint->is_opaque ? paint->color : std::nullopt;
+      } else if (paint->is_opaque && index >= line.paint_count + line.is_paint) {
+        return false;
+      }
+    }
+    return line.clip_box.ContainsCenter(point) &&
+           (!background || !line.color || GetContrast(*background, *line.color) >= kMinContrast);
   }
 
   void EndGroup(bool is_opaque) {
@@ -339,36 +462,67 @@ class DrawingRecorder : public OutputDev {
     }
   }
 
-  void RecordSubpath(GfxState* state, const GfxSubpath& subpath, bool is_filled) {
-    Rectangle box = TransformPoint(state, subpath.getX(0), subpath.getY(0)), previous = box;
-    std::vector<Rectangle> edges;
-    bool is_rectilinear = true;
-    for (int index = 1; index < subpath.getNumPoints(); ++index) {
-      const Rectangle point = TransformPoint(state, subpath.getX(index), subpath.getY(index));
-      const Rectangle edge = point.GetUnion(std::exchange(previous, point));
-      const auto [thickness, length] = std::minmax({edge.GetWidth(), edge.GetHeight()});
-      box = box.GetUnion(point);
-      drawing_.outline_segment_count += is_filled && subpath.getCurve(index);
-      if (subpath.getCurve(index) ||
-          thickness > std::clamp(length / 10, kAlignmentTolerance, kMaxRuleThickness)) {
-        is_rectilinear = false;
-      } else if (length > kAlignmentTolerance) {
-        edges.push_back(edge);
+  void RecordLines(GfxState* state, const Outline& outline, bool is_filled) {
+    const Rectangle& box = outline.box;
+    const auto [thickness, length] = std::minmax({box.GetWidth(), box.GetHeight()});
+    const auto add_line = [&](const Rectangle& start, const Rectangle& end, bool is_diagonal) {
+      const double opacity = is_filled ? state->getFillOpacity() : state->getStrokeOpacity();
+      lines_.push_back(
+          {start, end, is_filled ? thickness : state->getTransformedLineWidth(), glyphs_.size(),
+           opacity > 1 - kMinContrast && state->getBlendMode() == gfxBlendNormal, is_diagonal});
+      line_paints_.push_back(
+          {is_filled ? GetFillColor(state) : GetStrokeColor(state), GetClipBox(state),
+           paints_.size(),
+           is_filled && (thickness > kMaxRuleThickness || !outline.is_rectilinear)});
+    };
+    const auto add_center_line = [&](const Rectangle& area) {
+      const double x = area.GetCenterX(), y = area.GetCenterY();
+      add_line(area.IsHorizontal() ? Rectangle::MakePoint(area.left, y)
+                                   : Rectangle::MakePoint(x, area.top),
+               area.IsHorizontal() ? Rectangle::MakePoint(area.right, y)
+                                   : Rectangle::MakePoint(x, area.bottom),
+               false);
+    };
+    // A bar, or the wavy stroke of a pen.
+    const bool is_flat = thickness <= kMaxStrikeThickness && length > 3 * thickness;
+    if (is_filled) {
+      if (!outline.edges.empty() &&
+          (is_flat || (outline.is_rectilinear && thickness <= kMaxRuleThickness)))
+        add_center_line(box);
+    } else if (outline.is_rectilinear) {
+      std::ranges::for_each(outline.edges, add_center_line);
+    } else if (outline.control_point_count == 0 &&
+               (outline.points.size() == 2 ||
+                (outline.points.size() <= 4 && length > kMaxCheckMarkSide))) {
+      for (size_t index = 1; index < outline.points.size(); ++index) {
+        const Rectangle &start = outline.points[index - 1], &end = outline.points[index];
+        const Rectangle edge = start.GetUnion(end);
+        add_line(start, end, std::min(edge.GetWidth(), edge.GetHeight()) > kMaxRuleThickness);
       }
+    } else if (is_flat) {
+      add_center_line(box);
     }
+  }
+
+  void RecordSubpath(GfxState* state, const GfxSubpath& subpath, bool is_filled) {
+    const Outline outline = MeasureSubpath(state, subpath);
+    const Rectangle& box = outline.box;
+    const std::vector<Rectangle>& edges = outline.edges;
+    const bool is_rectilinear = outline.is_rectilinear;
+    if (is_filled) drawing_.outline_segment_count += outline.control_point_count;
     if (!std::isfinite(box.GetWidth() + box.GetHeight())) return;
     const auto [thickness, length] = std::minmax({box.GetWidth(), box.GetHeight()});
     const std::optional<GfxRGB> color = GetFillColor(state);
-    if (length <= kMaxSquareSide && thickness > 2) {
-      if (!is_filled && is_rectilinear && edges.size() >= 4 && thickness >= kMinSquareSide &&
-          thickness > 0.85 * length) {
-        drawing_.squares.push_back(box);
-        return;
-      }
-      if (!is_filled || (color && std::min({color->r, color->g, color->b}) < gfxColorComp1 / 2)) {
-        drawing_.small_drawings.push_back(box);
-      }
+    const bool is_dark = color && std::min({color->r, color->g, color->b}) < gfxColorComp1 / 2;
+    if (length <= (is_rectilinear ? kMaxSquareSide : kMaxCheckMarkSide) && thickness > 2 &&
+        (!is_filled || is_dark)) {
+      const PdfSmallPath::Shape shape = ClassifyShape(outline);
+      const bool is_mark = shape == PdfSmallPath::Shape::kOther;
+      drawing_.small_paths.push_back(
+          {box, shape, is_filled, is_mark ? SampleOutline(outline) : std::vector<Rectangle>()});
+      if (!is_filled && !is_mark) return;
     }
+    RecordLines(state, outline, is_filled);
     if (!is_filled) {
       drawing_.rules.insert(drawing_.rules.end(), edges.begin(), edges.end());
     } else if (thickness <= kMaxRuleThickness && is_rectilinear && !edges.empty()) {
@@ -393,6 +547,9 @@ class DrawingRecorder : public OutputDev {
   PdfDrawing drawing_;
   std::vector<PaintedGlyph> glyphs_;
   std::vector<Paint> paints_;
+  std::vector<PdfLine> lines_;
+  std::vector<LinePaint> line_paints_;  // For each of `lines_`.
+  bool is_in_annotation_ = false;
   std::vector<size_t> group_paint_counts_;
   // For each saved state, whether a soft mask or a clip that is not a rectangle applies.
   std::vector<bool> mask_stack_ = {false};
@@ -413,9 +570,13 @@ Rectangle PdfGlyph::GetCenter(double height_em) const {
 
 PdfDrawing ReadPdfDrawing(PDFDoc& pdf, int page_number) {
   DrawingRecorder recorder;
+  const auto begin_annotation = [](Annot* annotation, void* output) {
+    static_cast<DrawingRecorder*>(output)->BeginAnnotations();
+    return ShouldDrawAnnotation(annotation, nullptr);
+  };
   pdf.displayPage(&recorder, page_number, kPointsPerInch, kPointsPerInch, /*rotate=*/0,
                   /*useMediaBox=*/false, /*crop=*/true, /*printing=*/false, nullptr, nullptr,
-                  ShouldDrawAnnotation);
+                  begin_annotation, &recorder);
   PdfDrawing drawing = recorder.TakeDrawing();
   ApplyPdfAnnotations(*pdf.getPage(page_number), drawing);
   return drawing;

@@ -20,9 +20,21 @@ struct PdfGlyph {
   TextColor color = TextColor::kPlain;
   bool is_deleted = false;
   std::string annotation;
+  size_t draw_index = 0;
+  bool is_annotation = false;  // It is drawn by a form field or another annotation.
 
   // Returns the point above the middle of the baseline, at `height_em` times the font size.
   Rectangle GetCenter(double height_em = kCapitalHeightEm / 2) const;
+};
+
+// A path that can be a check box or its mark.
+struct PdfSmallPath {
+  enum class Shape : uint8_t { kSquare, kRound, kOther };  // A square can have rounded corners.
+
+  Rectangle box;
+  Shape shape;
+  bool is_filled;                 // With a dark color. Otherwise it is stroked.
+  std::vector<Rectangle> points;  // Samples along it, if its shape is kOther.
 };
 
 // What a reader sees of a page, in points from the top left corner as displayed.
@@ -30,12 +42,12 @@ struct PdfDrawing {
   Rectangle page_box;
   std::vector<PdfGlyph> glyphs;  // In the order of drawing.
   std::vector<Rectangle> rules;
-  std::vector<Rectangle> squares;                 // Outlines with the size of a check box.
-  std::vector<Rectangle> small_drawings;          // Other paths of at most that size.
+  std::vector<PdfSmallPath> small_paths;
   std::vector<std::pair<int, Rectangle>> images;  // With the object number, or -1 if inline.
   std::set<int> unmapped_font_ids;  // Fonts without usable Unicode values. `glyphs` omits them.
   int outline_segment_count = 0;    // Curves of filled paths, as in text converted to outlines.
   bool has_hidden_text = false;
+  bool has_ambiguous_line = false;  // A line crosses glyphs that are not marked as deleted.
   bool has_ocr_layer =
       false;  // `glyphs` has the invisible text that a scanner laid over its image.
 };

@@ -181,6 +181,8 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
       add_warning("These pages are damaged, so answers may not cover all of their text");
     if (drawing.has_hidden_text)
       add_warning("Text that is covered or invisible was left out on these pages");
+    if (drawing.has_ambiguous_line)
+      add_warning("A line crosses text that is read as current, on these pages");
     if (drawing.has_ocr_layer)
       add_warning(
           "These pages are scans with the text of an earlier OCR, which can misread numbers");

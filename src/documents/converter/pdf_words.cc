@@ -6,7 +6,9 @@
 #include <map>
 #include <numbers>
 #include <numeric>
+#include <optional>
 
+#include "documents/converter/paragraphs.h"
 #include "documents/converter/symbol_fonts.h"
 #include "documents/converter/text_rows.h"
 
@@ -38,6 +40,51 @@ Word ConvertGlyph(const PdfGlyph& glyph, int angle_degrees) {
           .is_deleted = glyph.is_deleted,
           .color = glyph.color,
           .annotation = glyph.annotation};
+}
+
+// Removes each row of dots or dashes on which a value is filled in. Its characters would otherwise
+// count as copies of the value's decimal point or hyphen, or become part of the value.
+void RemoveFilledLeaders(std::vector<Word>& glyphs) {
+  constexpr int kMinLeaderLength = 4;
+  const auto is_leader = [](const Word& glyph) {
+    return glyph.text == "." || glyph.text == "…" || glyph.text == "·" || glyph.text == "-";
+  };
+  std::multimap<double, const Word*> glyphs_by_baseline;
+  for (size_t begin = 0, end = 1; begin < glyphs.size(); begin = end++) {
+    if (!is_leader(glyphs[begin])) continue;
+    Rectangle box = glyphs[begin].box;
+    const double font_size = glyphs[begin].font_size;
+    int length = 1;
+    for (; end < glyphs.size() && (is_leader(glyphs[end]) || glyphs[end].text == " ") &&
+           std::abs(glyphs[end].box.left - box.right) < font_size &&
+           std::abs(glyphs[end].box.bottom - box.bottom) < 0.1 * font_size;
+         ++end) {
+      box = box.GetUnion(glyphs[end].box);
+      length += is_leader(glyphs[end]);
+    }
+    if (length < kMinLeaderLength) continue;
+    if (glyphs_by_baseline.empty()) {
+      for (const Word& glyph : glyphs) {
+        if (!is_leader(glyph) && glyph.text != " " && glyph.text != "_")
+          glyphs_by_baseline.emplace(glyph.box.bottom, &glyph);
+      }
+    }
+    // Hyphens that are typed over text delete it, and end where it does.
+    Rectangle value_box{.left = box.right, .right = box.left};
+    bool is_value_later = false;
+    const auto last = glyphs_by_baseline.upper_bound(box.bottom + 0.55 * font_size);
+    for (auto entry = glyphs_by_baseline.lower_bound(box.bottom - 0.55 * font_size); entry != last;
+         ++entry) {
+      if (!box.ContainsPoint(entry->second->box.GetCenterX(), box.bottom)) continue;
+      value_box = value_box.GetUnion(entry->second->box);
+      is_value_later |= entry->second > &glyphs[begin];
+    }
+    if (value_box.GetWidth() <= 0 || (glyphs[begin].text == "-" && !is_value_later)) continue;
+    for (size_t index = begin; index < end; ++index) {
+      if (glyphs[index].text != " ") glyphs[index].text.clear();
+    }
+  }
+  std::erase_if(glyphs, [](const Word& glyph) { return glyph.text.empty(); });
 }
 
 // Removes the copies that simulate bold type or a shadow, and the underscores below a filled-in
@@ -142,6 +189,55 @@ void JoinSpacedLetters(std::vector<Word>& words) {
   }
 }
 
+// Returns the nearest rules on the four sides of `box`, or nothing if it is not in a table's cell.
+std::optional<Rectangle> FindCell(std::span<const Rectangle> rules, const Rectangle& box) {
+  const double x = box.GetCenterX(), y = box.GetCenterY();
+  Rectangle cell{-HUGE_VAL, -HUGE_VAL, HUGE_VAL, HUGE_VAL};
+  for (const Rectangle& rule : rules) {
+    const double rule_x = rule.GetCenterX(), rule_y = rule.GetCenterY();
+    if (rule.IsHorizontal() && rule.ContainsPoint(x, rule_y)) {
+      rule_y < y ? cell.top = std::max(cell.top, rule_y)
+                 : cell.bottom = std::min(cell.bottom, rule_y);
+    } else if (!rule.IsHorizontal() && rule.ContainsPoint(rule_x, y)) {
+      rule_x < x ? cell.left = std::max(cell.left, rule_x)
+                 : cell.right = std::min(cell.right, rule_x);
+    }
+  }
+  // A table can lack its outer rules. A page's frame is no cell.
+  constexpr double kMaxCellWidth = 200;
+  if (std::isinf(cell.left) && cell.right - box.right < kMaxCellWidth / 4) cell.left = box.left;
+  if (std::isinf(cell.right) && box.left - cell.left < kMaxCellWidth / 4) cell.right = box.right;
+  if (std::isinf(cell.top)) cell.top = box.top;
+  return cell.GetWidth() < kMaxCellWidth && std::isfinite(cell.bottom) ? std::optional(cell)
+                                                                       : std::nullopt;
+}
+
+// Moves the text of `rotated` that lies in cells of `main`, such as vertical column headings,
+// there. `angle_degrees` turns the coordinates of `rotated` into those of `main`.
+void MoveRotatedCells(PageContent& rotated, PageContent& main, int angle_degrees) {
+  std::map<std::pair<double, double>, std::vector<Word>> words_by_cell;
+  for (const TextRow& row : GroupRows(rotated.words)) {
+    for (const auto segment : SplitRow(row, 1)) {
+      const auto cell = FindCell(main.rules, RotateRectangle(GetBounds(segment), angle_degrees));
+      if (!cell) continue;
+      std::ranges::copy(segment,
+                        std::back_inserter(words_by_cell[{cell->GetCenterX(), cell->bottom}]));
+    }
+  }
+  std::set<int> moved_draw_indexes;
+  for (auto& [cell, words] : words_by_cell) {
+    for (const Word& word : words) moved_draw_indexes.insert(word.draw_index);
+    Word heading{.box = RotateRectangle(GetBounds(words), angle_degrees),
+                 .font_size = words[0].font_size,
+                 .has_space_after = true};
+    heading.box.top = heading.box.bottom - kCapitalHeightEm * heading.font_size;
+    heading.text = JoinParagraphs(FormatLines(GroupRows(std::move(words))));
+    if (!heading.text.empty()) main.words.push_back(std::move(heading));
+  }
+  std::erase_if(rotated.words,
+                [&](const Word& word) { return moved_draw_indexes.contains(word.draw_index); });
+}
+
 }  // namespace
 
 std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
@@ -153,21 +249,29 @@ std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
                           : glyph.angle_degrees;
     glyphs_by_angle[angle].push_back(ConvertGlyph(glyph, angle));
   }
-  std::vector<PageContent> contents;
+  std::vector<std::pair<int, PageContent>> directions;  // With the angle.
   for (auto& [angle, glyphs] : glyphs_by_angle) {
     PageContent content{.page_box = RotateRectangle(drawing.page_box, angle),
                         .words = std::move(glyphs)};
     for (const Rectangle& rule : drawing.rules) {
       if (angle % 90 == 0) content.rules.push_back(RotateRectangle(rule, angle));
     }
+    RemoveFilledLeaders(content.words);
     ResolveOverprinting(content.words);
-    MarkChangedWords(content);
+    MarkInsertedWords(content);
     content.words = JoinGlyphs(std::move(content.words));
     JoinSpacedLetters(content.words);
+    if (!content.words.empty()) directions.emplace_back(angle, std::move(content));
+  }
+  std::ranges::stable_sort(directions, std::greater(),
+                           [](const auto& direction) { return direction.second.words.size(); });
+  std::vector<PageContent> contents;
+  for (auto& [angle, content] : directions) {
+    const int main_angle = directions[0].first;
+    if (!contents.empty() && main_angle % 90 == 0 && std::abs(main_angle - angle) % 180 == 90)
+      MoveRotatedCells(content, contents[0], main_angle - angle);
     if (!content.words.empty()) contents.push_back(std::move(content));
   }
-  std::ranges::stable_sort(contents, std::greater(),
-                           [](const PageContent& content) { return content.words.size(); });
   return contents;
 }
 

@@ -7,6 +7,7 @@
 
 #include "documents/converter/markup.h"
 #include "documents/converter/page_layout.h"
+#include "documents/converter/unruled_rows.h"
 
 namespace seqsplit {
 namespace {
@@ -51,6 +52,7 @@ class Axis {
   }
 
   size_t GetIntervalCount() const { return boundaries_.size() - 1; }
+  double GetBoundary(size_t index) const { return boundaries_[index]; }
   double GetCenter(size_t index) const { return (boundaries_[index] + boundaries_[index + 1]) / 2; }
 
   // The result is at least GetIntervalCount() for a position outside the grid.
@@ -92,23 +94,129 @@ std::vector<size_t> MergeCells(const Axis& rows, const Axis& columns,
   return ids;
 }
 
-// Some tables have no rules between the rows of their body. Returns the lines of such a grid row as
-// table rows, or no rows unless several lines have both a first cell and a lone number.
-TableCells SplitUnruledRows(std::vector<Word> words, const Axis& columns) {
-  TableCells table;
-  int record_count = 0;
-  for (const TextRow& row : GroupRows(std::move(words))) {
-    std::vector<TextRow> cell_words(columns.GetIntervalCount());
-    for (const Word& word : row)
-      cell_words[columns.FindInterval(word.box.GetCenterX())].push_back(word);
-    record_count +=
-        !cell_words[0].empty() &&
-        std::any_of(cell_words.begin() + 1, cell_words.end(), [](const TextRow& cell) {
-          return cell.size() == 1 && cell[0].text.find_first_of("0123456789") != std::string::npos;
-        });
-    std::ranges::transform(cell_words, std::back_inserter(table.rows.emplace_back()), FormatWords);
+// Returns the ranges of equal IDs in `ids`, each as its first column and the column after its last.
+std::vector<std::pair<size_t, size_t>> ListCellRanges(std::span<const size_t> ids) {
+  std::vector<std::pair<size_t, size_t>> ranges;
+  for (size_t column = 0; column < ids.size(); ++column) {
+    if (column == 0 || ids[column] != ids[column - 1]) ranges.emplace_back(column, column);
+    ++ranges.back().second;
   }
-  return record_count >= 2 ? table : TableCells();
+  return ranges;
+}
+
+// A row of headings or totals can lack the rules between its cells. Divides the cell in the columns
+// `begin` to `end` at each boundary that no phrase crosses, if that separates phrases. `row_ids`
+// holds the IDs of a row whose first cell has the index `first_cell_index`.
+void DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin, size_t end,
+                const Axis& columns, std::vector<Word> words) {
+  std::erase_if(words, [&](const Word& word) {
+    const size_t column = columns.FindInterval(word.box.GetCenterX());
+    return column < begin || column >= end;
+  });
+  std::vector<Rectangle> phrases;
+  for (const TextRow& row : GroupRows(std::move(words))) {
+    for (const auto phrase : SplitRow(row, 1)) phrases.push_back(GetBounds(phrase));
+  }
+  std::vector<size_t> ids = {first_cell_index + begin};
+  bool separates_phrases = false;
+  for (size_t column = begin + 1; column < end; ++column) {
+    const double x = columns.GetBoundary(column);
+    const size_t left_count =
+        std::ranges::count_if(phrases, [&](const Rectangle& box) { return box.right <= x + 1; });
+    const size_t right_count =
+        std::ranges::count_if(phrases, [&](const Rectangle& box) { return box.left >= x - 1; });
+    const bool is_crossed = left_count + right_count < phrases.size();
+    ids.push_back(is_crossed ? ids.back() : first_cell_index + column);
+    separates_phrases |= !is_crossed && left_count > 0 && right_count > 0;
+  }
+  if (separates_phrases) std::ranges::copy(ids, row_ids.subspan(begin).begin());
+}
+
+std::string FormatCellWords(std::vector<Word> words) {
+  return JoinParagraphs(FormatLines(GroupRows(std::move(words))));
+}
+
+// The cells of a grid of rules.
+struct Grid {
+  Axis rows, columns;
+  std::vector<size_t> cell_ids;  // In row-major order.
+  std::set<size_t> multirow_cell_ids;
+
+  std::span<size_t> GetRowIds(size_t row) {
+    return std::span(cell_ids).subspan(row * columns.GetIntervalCount(),
+                                       columns.GetIntervalCount());
+  }
+};
+
+// Returns the table rows that the grid row `row` with `words` holds, each as a cell ID for each
+// column. If there are several, adds their cells to `texts_by_cell`.
+std::vector<std::vector<size_t>> SplitUnruledRows(Grid& grid, size_t row, std::vector<Word> words,
+                                                  std::map<size_t, std::string>& texts_by_cell) {
+  const std::span<const size_t> ids = grid.GetRowIds(row);
+  auto ranges = ListCellRanges(ids);
+  std::erase_if(ranges,
+                [&](auto range) { return grid.multirow_cell_ids.contains(ids[range.first]); });
+  std::vector<double> widths;
+  std::map<size_t, size_t> indexes_by_id;
+  for (const auto& [begin, end] : ranges) {
+    indexes_by_id[ids[begin]] = widths.size();
+    widths.push_back(grid.columns.GetBoundary(end) - grid.columns.GetBoundary(begin));
+  }
+  const auto get_id = [&](const Word& word) {
+    return ids[grid.columns.FindInterval(word.box.GetCenterX())];
+  };
+  std::erase_if(words, [&](const Word& word) { return !indexes_by_id.contains(get_id(word)); });
+  std::vector<CellLine> lines;
+  for (const TextRow& text_row : GroupRows(std::move(words))) {
+    CellLine& line = lines.emplace_back(ranges.size());
+    for (const Word& word : text_row) line[indexes_by_id[get_id(word)]].push_back(word);
+  }
+  // A header, a body and a total make three rows.
+  std::vector<size_t> starts = FindRowStarts(lines, widths, grid.rows.GetIntervalCount() <= 3);
+  std::vector<std::vector<size_t>> rows(starts.size(), {ids.begin(), ids.end()});
+  if (starts.size() == 1) return rows;
+  starts.push_back(lines.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    for (size_t cell = 0; cell < ranges.size(); ++cell) {
+      std::vector<Word> cell_words;
+      for (size_t line = starts[index]; line < starts[index + 1]; ++line)
+        std::ranges::move(lines[line][cell], std::back_inserter(cell_words));
+      const size_t id = grid.cell_ids.size() + texts_by_cell.size();
+      texts_by_cell[id] = FormatCellWords(std::move(cell_words));
+      for (size_t column = ranges[cell].first; column < ranges[cell].second; ++column)
+        rows[index][column] = id;
+    }
+  }
+  return rows;
+}
+
+// Omits each column that only repeats cells to its left, as those that a row of boxes for digits
+// adds.
+TableCells FormatCells(const Grid& grid, const std::vector<std::vector<size_t>>& rows,
+                       const std::map<size_t, std::string>& texts_by_cell) {
+  const auto has_text = [&](size_t id) {
+    return texts_by_cell.contains(id) && !texts_by_cell.at(id).empty();
+  };
+  TableCells table;
+  std::vector<size_t> columns;
+  for (size_t column = 0; column < grid.columns.GetIntervalCount(); ++column) {
+    bool has_own_text = false, has_repeated_text = false;
+    for (const std::vector<size_t>& ids : rows) {
+      (column > 0 && ids[column] == ids[column - 1] ? has_repeated_text : has_own_text) |=
+          has_text(ids[column]);
+    }
+    if (has_own_text || !has_repeated_text) columns.push_back(column);
+  }
+  std::map<size_t, MergedCellText> cells_by_id(texts_by_cell.begin(), texts_by_cell.end());
+  for (const std::vector<size_t>& ids : rows) {
+    std::vector<std::string>& texts = table.rows.emplace_back();
+    for (const size_t column : columns) {
+      if (grid.multirow_cell_ids.contains(ids[column]))
+        table.merged_column_indexes.insert(texts.size());
+      texts.push_back(cells_by_id[ids[column]].TakeCopy());
+    }
+  }
+  return table;
 }
 
 // Returns whether only a header, a footer or footnotes lie on one side of `table`.
@@ -140,18 +248,30 @@ std::optional<RuledTable> FormatTable(const std::vector<Rectangle>& rules,
   const size_t row_count = rows.GetIntervalCount(), column_count = columns.GetIntervalCount();
   if (column_count < 2 || row_count == 0 || row_count * column_count > kMaxCellCount)
     return std::nullopt;
-  const std::vector<size_t> cell_ids = MergeCells(rows, columns, rules);
+  Grid grid{rows, columns, MergeCells(rows, columns, rules)};
+  for (size_t cell = column_count; cell < grid.cell_ids.size(); ++cell) {
+    if (grid.cell_ids[cell] == grid.cell_ids[cell - column_count])
+      grid.multirow_cell_ids.insert(grid.cell_ids[cell]);
+  }
   std::map<size_t, std::vector<Word>> words_by_cell, words_by_row;
   std::vector<Word> outside_words;
   for (const Word& word : words) {
     const size_t row = rows.FindInterval(word.box.GetCenterY());
     const size_t column = columns.FindInterval(word.box.GetCenterX());
     if (row < row_count && column < column_count) {
-      words_by_cell[cell_ids[row * column_count + column]].push_back(word);
       words_by_row[row].push_back(word);
     } else {
       outside_words.push_back(word);
     }
+  }
+  for (const auto& [row, row_words] : words_by_row) {
+    const std::span<size_t> ids = grid.GetRowIds(row);
+    for (const auto& [begin, end] : ListCellRanges(ids)) {
+      if (end - begin > 1 && !grid.multirow_cell_ids.contains(ids[begin]))
+        DivideCell(ids, row * column_count, begin, end, columns, row_words);
+    }
+    for (const Word& word : row_words)
+      words_by_cell[ids[columns.FindInterval(word.box.GetCenterX())]].push_back(word);
   }
   if (words_by_cell.size() < 2) return std::nullopt;
   const Word& first_word = words_by_row.begin()->second[0];
@@ -161,26 +281,19 @@ std::optional<RuledTable> FormatTable(const std::vector<Rectangle>& rules,
              .is_table = true};
   std::map<size_t, std::string> texts_by_cell;
   for (auto& [id, cell_words] : words_by_cell) {
-    texts_by_cell[id] = JoinParagraphs(FormatLines(GroupRows(std::move(cell_words))));
+    texts_by_cell[id] = FormatCellWords(std::move(cell_words));
   }
   RuledTable result{.box = bounds,
                     .ends_page = IsAtPageEdge(table, outside_words, /*is_top_edge=*/false)};
-  for (size_t cell = column_count; cell < cell_ids.size(); ++cell) {
-    if (cell_ids[cell] == cell_ids[cell - column_count])
-      result.cells.merged_column_indexes.insert(cell % column_count);
-  }
+  std::vector<std::vector<size_t>> table_rows;
   for (auto& [row, row_words] : words_by_row) {
-    std::vector<std::string> cells(column_count);
-    for (size_t column = 0; column < column_count; ++column) {
-      cells[column] = texts_by_cell[cell_ids[row * column_count + column]];
-    }
-    // A header, a body and a total make three rows.
-    TableCells lines =
-        row_count <= 3 ? SplitUnruledRows(std::move(row_words), columns) : TableCells();
-    result.has_ambiguous_cell |= HasAmbiguousEmptyCell(lines);
-    if (lines.rows.empty()) lines.rows.push_back(std::move(cells));
-    std::ranges::move(lines.rows, std::back_inserter(result.cells.rows));
+    auto split_rows = SplitUnruledRows(grid, row, std::move(row_words), texts_by_cell);
+    if (split_rows.size() > 1)
+      result.has_ambiguous_cell |=
+          HasAmbiguousEmptyCell(FormatCells(grid, split_rows, texts_by_cell));
+    std::ranges::move(split_rows, std::back_inserter(table_rows));
   }
+  result.cells = FormatCells(grid, table_rows, texts_by_cell);
   for (const RuledTable& previous : previous_page_tables) {
     if (previous.ends_page && HaveSameColumns(previous, result) &&
         IsAtPageEdge(table, outside_words, /*is_top_edge=*/true)) {

@@ -1,5 +1,6 @@
 #include "documents/converter/running_text.h"
 
+#include <cctype>
 #include <cmath>
 #include <map>
 #include <regex>
@@ -16,6 +17,9 @@ constexpr size_t kMaxRunningTextBytes = 500;
 constexpr size_t kMaxMarginRowCount = 4;
 // Shares of the page's height. Running text lies in the margin, and no body text in the edge.
 constexpr double kMarginShare = 0.14, kEdgeShare = 0.05;
+// A row further from the edge of the page can be the first or last line of the body.
+constexpr double kUsualMargin = 72;
+constexpr size_t kMinLineNumberCount = 5;
 constexpr double kMinSeparationEm = 1.7;
 
 // Returns the outermost rows of the top or bottom margin, as far as a gap separates them from the
@@ -53,7 +57,47 @@ struct MarginRow {
   std::string text;  // Without a page number.
   double baseline;
   int number;  // Of a row that is only a number, and otherwise 0.
+  std::string full_text;
+  bool can_be_body;
 };
+
+bool HaveSameBaseline(const MarginRow& first, const MarginRow& second) {
+  return std::abs(first.baseline - second.baseline) < first.row->front().font_size;
+}
+
+// Returns whether `row` is body text that a few pages share: most pages lack it, or one of them has
+// another amount in its place.
+bool IsRepeatedBodyText(const std::vector<std::vector<MarginRow>>& pages, const MarginRow& row) {
+  constexpr size_t kMaxBodyRepeatCount = 3;
+  if (!row.can_be_body || row.text.empty()) return false;
+  const auto get_label = [](const std::string& text) {
+    return text.substr(0, text.find_first_of(":$0123456789"));
+  };
+  const std::string label = get_label(row.text);
+  const bool is_field =
+      label != row.text && std::string_view(":$").contains(row.text[label.size()]);
+  size_t repeat_count = 0;
+  bool has_other_value = false;
+  for (const std::vector<MarginRow>& page : pages) {
+    for (const MarginRow& other : page) {
+      if (!HaveSameBaseline(row, other)) continue;
+      repeat_count += other.text == row.text;
+      has_other_value |=
+          other.text != row.text && other.text.starts_with(label) && get_label(other.text) == label;
+    }
+  }
+  return (is_field && has_other_value) || (repeat_count <= kMaxBodyRepeatCount &&
+                                           (has_other_value || 2 * repeat_count <= pages.size()));
+}
+
+// Returns whether a page next to that of `row` has the same text with the same number.
+bool HasConstantNumber(const std::vector<std::vector<MarginRow>>& pages, size_t page_index,
+                       const MarginRow& row) {
+  return std::ranges::any_of(std::array{page_index - 1, page_index + 1}, [&](size_t index) {
+    return index < pages.size() &&
+           std::ranges::count(pages[index], row.full_text, &MarginRow::full_text) > 0;
+  });
+}
 
 // A row repeats if one of the two pages on either side has it at the same height. A lone number
 // must count the pages.
@@ -63,24 +107,89 @@ bool IsRunningText(const std::vector<std::vector<MarginRow>>& pages, int page_in
   for (const int offset : {-2, -1, 1, 2}) {
     if (page_index + offset < 0 || page_index + offset >= std::ssize(pages)) continue;
     for (const MarginRow& other : pages[page_index + offset]) {
-      if (other.text == row.text &&
-          std::abs(other.baseline - row.baseline) < row.row->front().font_size &&
+      if (other.text == row.text && HaveSameBaseline(row, other) &&
           (row.number == 0 || other.number == row.number + offset)) {
-        return true;
+        return !IsRepeatedBodyText(pages, row);
       }
     }
   }
   return false;
 }
 
-}  // namespace
-
+// Returns a header or footer without "Page 3 of 9", or an empty string if it is only a number.
 std::string RemovePageNumber(const std::string& text) {
   static const std::regex kPageNumber(
       R"(^(-|–)? ?\d{1,4}( ?(of|/) ?\d{1,4})? ?(-|–)?$|\bpage \d+ ?(of|/) ?\d+|^page \d+\b|\bpage \d+$)",
       std::regex::icase);
   return text.size() > kMaxRunningTextBytes ? text
                                             : JoinLines(std::regex_replace(text, kPageNumber, ""));
+}
+
+// Line numbers count at equal distances, whatever the text beside them. The numbers of a list or a
+// table each start an item.
+bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<TextRow>& text_rows) {
+  if (numbers.size() < kMinLineNumberCount) return false;
+  const auto get_value = [&](size_t index) { return std::stoi(numbers[index]->text); };
+  const int step = get_value(1) - get_value(0);
+  size_t continuation_count = 0, blank_count = 0, equal_pitch_count = 0;
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    const Word& number = *numbers[index];
+    if (index > 0 && (step <= 0 || get_value(index) - get_value(index - 1) != step)) return false;
+    equal_pitch_count +=
+        index >= 2 && std::abs(number.box.bottom - 2 * numbers[index - 1]->box.bottom +
+                               numbers[index - 2]->box.bottom) < 2;
+    const auto row = std::ranges::find_if(text_rows, [&](const TextRow& candidate) {
+      return std::abs(candidate[0].box.bottom - number.box.bottom) < 0.6 * number.font_size;
+    });
+    blank_count += row == text_rows.end();
+    continuation_count += row != text_rows.end() && SplitRow(*row, 2).size() == 1 &&
+                          row->size() >= 6 &&
+                          std::islower(static_cast<unsigned char>((*row)[0].text[0]));
+  }
+  const bool is_regular = equal_pitch_count + 2 == numbers.size();
+  // An empty form numbers its rows too, but has no prose beside them.
+  return (continuation_count > 0 && is_regular && blank_count > 0) ||
+         3 * continuation_count >= numbers.size() ||
+         (is_regular && blank_count > 0 && numbers.size() >= 20 &&
+          std::ranges::none_of(text_rows,
+                               [](const TextRow& row) { return SplitRow(row, 2).size() > 2; }));
+}
+
+}  // namespace
+
+void RemoveLineNumbers(PageContent& page) {
+  const auto is_number = [](const Word& word) {
+    return word.text.size() <= 4 && word.text.find_first_not_of("0123456789") == std::string::npos;
+  };
+  const Rectangle& box = page.page_box;
+  for (const bool is_left : {true, false}) {
+    const auto get_depth = [&](double x) { return is_left ? x - box.left : box.right - x; };
+    const auto is_candidate = [&](const Word& word) {
+      return is_number(word) && get_depth(word.box.GetCenterX()) < kMarginShare * box.GetWidth();
+    };
+    std::vector<const Word*> numbers;
+    for (const Word& word : page.words) {
+      if (is_candidate(word)) numbers.push_back(&word);
+    }
+    if (numbers.size() < kMinLineNumberCount) continue;
+    // Numbers within the text's own width start or end its lines.
+    double text_depth = HUGE_VAL;
+    std::ranges::sort(numbers, {}, [](const Word* word) { return word->box.bottom; });
+    std::vector<Word> text_words;
+    for (const Word& word : page.words) {
+      if (is_candidate(word) || word.box.bottom < numbers[0]->box.top ||
+          word.box.top > numbers.back()->box.bottom)
+        continue;
+      text_depth = std::min(text_depth, get_depth(is_left ? word.box.left : word.box.right));
+      text_words.push_back(word);
+    }
+    const auto is_in_margin = [&](const Word& word) {
+      return is_candidate(word) && get_depth(word.box.GetCenterX()) < text_depth;
+    };
+    std::erase_if(numbers, [&](const Word* word) { return !is_in_margin(*word); });
+    if (AreLineNumbers(numbers, GroupRows(std::move(text_words))))
+      std::erase_if(page.words, is_in_margin);
+  }
 }
 
 std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* const> pages) {
@@ -99,16 +208,20 @@ std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* 
           if (segment_text != std::to_string(index + 1)) full_text += segment_text + " ";
         }
         const std::string text = RemovePageNumber(JoinLines(full_text));
-        margins[index].push_back({row, text, row->front().box.bottom,
-                                  text.empty() ? std::max(std::atoi(full_text.c_str()), 0) : 0});
+        const Rectangle &box = row->front().box, &page_box = pages[index]->page_box;
+        const double edge_distance = is_top ? box.top - page_box.top : page_box.bottom - box.bottom;
+        margins[index].push_back({row, text, box.bottom,
+                                  text.empty() ? std::max(std::atoi(full_text.c_str()), 0) : 0,
+                                  JoinLines(full_text), edge_distance >= kUsualMargin - 1});
       }
     }
     for (int index = 0; index < std::ssize(pages); ++index) {
       for (const MarginRow& row : margins[index]) {
         if (!IsRunningText(margins, index, row)) continue;
         removed_rows.insert(row.row);
-        const std::string line = FormatAnnotation(is_top ? "header" : "footer", row.text);
-        if (!row.text.empty() && written_lines.insert(line).second)
+        const std::string& text = HasConstantNumber(margins, index, row) ? row.full_text : row.text;
+        const std::string line = FormatAnnotation(is_top ? "header" : "footer", text);
+        if (!text.empty() && written_lines.insert(line).second)
           lines_by_page[index].push_back(line);
       }
     }

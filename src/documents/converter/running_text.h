@@ -8,8 +8,8 @@
 
 namespace seqsplit {
 
-// Returns a header or footer without "Page 3 of 9", or an empty string if it is only a number.
-std::string RemovePageNumber(const std::string& text);
+// Removes the line numbers in the left or right margin of `page`, as on a court's paper.
+void RemoveLineNumbers(PageContent& page);
 
 // Removes page numbers, and the headers and footers that repeat, from `pages`. Returns for each
 // page those that first appear on it, as lines such as "[header: DRAFT]".

@@ -130,6 +130,28 @@ bool LinkFootnote(Word& word, bool is_separated, FootnoteReferences& references)
   return true;
 }
 
+// The horizontal rules of a page.
+class RuleIndex {
+ public:
+  explicit RuleIndex(std::span<const Rectangle> rules) {
+    for (const Rectangle& rule : rules) {
+      if (rule.IsHorizontal()) rules_by_y_.emplace(rule.GetCenterY(), rule);
+    }
+  }
+
+  // The heights are above the baseline of `word`.
+  bool HasRule(const Word& word, double max_height_em, double min_height_em) const {
+    return std::any_of(rules_by_y_.lower_bound(word.box.bottom - max_height_em * word.font_size),
+                       rules_by_y_.upper_bound(word.box.bottom - min_height_em * word.font_size),
+                       [&](const auto& entry) {
+                         return entry.second.ContainsPoint(word.box.GetCenterX(), entry.first);
+                       });
+  }
+
+ private:
+  std::multimap<double, Rectangle> rules_by_y_;
+};
+
 }  // namespace
 
 std::vector<TextRow> GroupRows(std::vector<Word> words) {
@@ -226,22 +248,15 @@ bool IsListLabel(const std::string& text) {
   return text.size() <= kMaxLabelBytes && std::regex_match(text, kLabel);
 }
 
-void MarkChangedWords(PageContent& content) {
-  std::multimap<double, Rectangle> rules_by_y;
-  for (const Rectangle& rule : content.rules) {
-    if (rule.IsHorizontal()) rules_by_y.emplace(rule.GetCenterY(), rule);
-  }
-  const auto has_rule = [&](const Word& word, double max_height_em, double min_height_em) {
-    return std::any_of(rules_by_y.lower_bound(word.box.bottom - max_height_em * word.font_size),
-                       rules_by_y.upper_bound(word.box.bottom - min_height_em * word.font_size),
-                       [&](const auto& entry) {
-                         return entry.second.ContainsPoint(word.box.GetCenterX(), entry.first);
-                       });
-  };
-  for (Word& word : content.words) {
-    word.is_deleted |= has_rule(word, 0.52, 0.15);
-    word.is_underlined = word.color > TextColor::kGray && has_rule(word, 0.02, -0.3);
-  }
+void MarkStruckWords(PageContent& content) {
+  const RuleIndex rules(content.rules);
+  for (Word& word : content.words) word.is_deleted |= rules.HasRule(word, 0.52, 0.15);
+}
+
+void MarkInsertedWords(PageContent& content) {
+  const RuleIndex rules(content.rules);
+  for (Word& word : content.words)
+    word.is_underlined = word.color > TextColor::kGray && rules.HasRule(word, 0.02, -0.3);
   if (std::ranges::none_of(content.words, &Word::is_deleted)) return;
   for (Word& word : content.words) word.is_inserted = word.is_underlined && !word.is_deleted;
 }

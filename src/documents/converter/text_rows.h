@@ -33,9 +33,11 @@ bool IsRightToLeft(std::string_view text);
 // Returns whether `text` is a clause number or a bullet, such as "12.3", "(iv)" or a check box.
 bool IsListLabel(const std::string& text);
 
-// Marks the words that a rule strikes through as deleted. If there are any, marks the colored,
-// underlined words as inserted.
-void MarkChangedWords(PageContent& content);
+// Marks the words that a rule strikes through as deleted.
+void MarkStruckWords(PageContent& content);
+
+// If `content` has deleted words, marks the colored, underlined words as inserted.
+void MarkInsertedWords(PageContent& content);
 
 // Rewrites the label of each footnote, and the raised references to it, as "[1]". `words` is in the
 // order of drawing.

@@ -1,0 +1,163 @@
+#include "documents/converter/pdf_strike_lines.h"
+
+#include <cmath>
+#include <map>
+
+namespace seqsplit {
+namespace {
+
+// Heights above the baseline.
+constexpr double kMinStrikeHeightEm = 0.15, kMaxStrikeHeightEm = 0.52, kMaxBlankHeightEm = 0.22;
+constexpr double kMaxStrikeThicknessEm = 0.55;
+// A page with more is a plan or a chart.
+constexpr size_t kMaxDiagonalCount = 200;
+
+// The glyphs other than spaces, by the y of their centers.
+struct GlyphIndex {
+  std::multimap<double, PdfGlyph*> glyphs_by_y;
+  double max_font_size = 0;
+
+  // Returns the glyphs whose centers are within `margin_em` times their size of `box`.
+  std::vector<PdfGlyph*> FindGlyphs(const Rectangle& box, double margin_em) const {
+    std::vector<PdfGlyph*> glyphs;
+    const auto end = glyphs_by_y.upper_bound(box.bottom + margin_em * max_font_size);
+    for (auto entry = glyphs_by_y.lower_bound(box.top - margin_em * max_font_size); entry != end;
+         ++entry) {
+      const double margin = margin_em * entry->second->font_size;
+      // The test of the origin avoids most calls of GetCenter.
+      const double reach = margin + entry->second->advance + entry->second->font_size;
+      if (entry->second->x < box.left - reach || entry->second->x > box.right + reach) continue;
+      const Rectangle area{box.left - margin, box.top - margin, box.right + margin,
+                           box.bottom + margin};
+      if (area.ContainsCenter(entry->second->GetCenter())) glyphs.push_back(entry->second);
+    }
+    return glyphs;
+  }
+};
+
+double GetLength(const PdfLine& line) {
+  return std::hypot(line.end.left - line.start.left, line.end.top - line.start.top);
+}
+
+// Returns the distance of `point` along `line` from its start, and its signed distance from `line`.
+std::pair<double, double> ProjectPoint(const PdfLine& line, const Rectangle& point) {
+  const double length = GetLength(line);
+  const double cosine = (line.end.left - line.start.left) / length;
+  const double sine = (line.end.top - line.start.top) / length;
+  const double x = point.left - line.start.left, y = point.top - line.start.top;
+  return {x * cosine + y * sine, y * cosine - x * sine};
+}
+
+// A strike-through ends with its text. The line of a blank is longer, and is drawn before a value
+// that was placed too low, or runs through only its bottom.
+void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& line,
+                       const std::function<bool(const Rectangle&)>& is_visible) {
+  const double length = GetLength(line);
+  std::vector<std::pair<PdfGlyph*, double>> crossings;  // With the height in em.
+  double begin = length, end = 0;
+  for (PdfGlyph* glyph : index.FindGlyphs(line.start.GetUnion(line.end), 0.25)) {
+    const auto [position, base_distance] = ProjectPoint(line, glyph->GetCenter(0));
+    const double em_distance = base_distance - ProjectPoint(line, glyph->GetCenter(1)).second;
+    if (std::abs(em_distance) < 0.9 * glyph->font_size) continue;
+    const double height_em = base_distance / em_distance;
+    const bool is_above_glyph = line.glyph_count > glyph->draw_index;
+    const bool is_marker =
+        line.thickness > kMaxRuleThickness &&
+        !(is_above_glyph &&
+          (line.is_opaque || line.thickness <= kMaxStrikeThicknessEm * glyph->font_size));
+    if (position < 0 || position > length || height_em < kMinStrikeHeightEm ||
+        height_em > kMaxStrikeHeightEm || is_marker || (glyph->is_annotation && !is_above_glyph) ||
+        !is_visible(glyph->GetCenter(height_em))) {
+      continue;
+    }
+    crossings.emplace_back(glyph, height_em);
+    begin = std::min(begin, position - glyph->advance / 2);
+    end = std::max(end, position + glyph->advance / 2);
+  }
+  for (const auto& [glyph, height_em] : crossings) {
+    const bool is_longer = length - (end - begin) > std::max(2 * glyph->font_size, 0.2 * length);
+    if (is_longer && (line.glyph_count <= glyph->draw_index || height_em < kMaxBlankHeightEm)) {
+      drawing.has_ambiguous_line = true;
+    } else {
+      glyph->is_deleted = true;
+    }
+  }
+}
+
+// Deletes the rest of the line of text of `glyph`, which is an element of `glyphs`.
+void DeleteTextLine(std::span<PdfGlyph> glyphs, PdfGlyph* glyph) {
+  for (const int step : {-1, 1}) {
+    for (size_t index = glyph - glyphs.data(); index + step < glyphs.size(); index += step) {
+      const PdfGlyph& current = glyphs[index];
+      PdfGlyph& next = glyphs[index + step];
+      if (next.is_deleted ||
+          std::hypot(next.x - current.x, next.y - current.y) > 2 * current.font_size ||
+          std::abs(next.y - current.y) > 0.5 * current.font_size) {
+        break;
+      }
+      next.is_deleted = true;
+    }
+  }
+}
+
+// A diagonal deletes the text that it spans if that fills its bounding box. Those of a chart, or
+// of a stroke through unused space, span little text.
+void ApplyDiagonal(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& line,
+                   bool is_part_of_cross, const std::function<bool(const Rectangle&)>& is_visible) {
+  const Rectangle box = line.start.GetUnion(line.end);
+  const std::vector<PdfGlyph*> glyphs = index.FindGlyphs(box, 0.1);
+  int crossed_count = 0;
+  double text_area = 0;
+  for (const PdfGlyph* glyph : glyphs) {
+    const Rectangle center = glyph->GetCenter();
+    crossed_count +=
+        std::abs(ProjectPoint(line, center).second) < 0.3 * glyph->font_size && is_visible(center);
+    text_area += glyph->advance * glyph->font_size;
+  }
+  if (crossed_count < 2) return;
+  const bool has_several_lines =
+      glyphs.back()->GetCenter().top - glyphs[0]->GetCenter().top > glyphs[0]->font_size;
+  if (text_area < (is_part_of_cross ? 0.1 : 0.25) * box.GetArea() ||
+      (has_several_lines && crossed_count < 4)) {
+    drawing.has_ambiguous_line |= crossed_count >= 8;
+    return;
+  }
+  for (PdfGlyph* glyph : glyphs) {
+    glyph->is_deleted = true;
+    if (has_several_lines) DeleteTextLine(drawing.glyphs, glyph);
+  }
+}
+
+}  // namespace
+
+void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
+                      const LineVisibility& is_visible) {
+  if (lines.empty()) return;
+  GlyphIndex index;
+  for (PdfGlyph& glyph : drawing.glyphs) {
+    if (glyph.text == U" ") continue;
+    index.glyphs_by_y.emplace(glyph.GetCenter().top, &glyph);
+    index.max_font_size = std::max(index.max_font_size, glyph.font_size);
+  }
+  std::vector<size_t> diagonal_indexes;
+  for (size_t line_index = 0; line_index < lines.size(); ++line_index) {
+    if (lines[line_index].is_diagonal) {
+      diagonal_indexes.push_back(line_index);
+    } else if (GetLength(lines[line_index]) > 0) {
+      ApplyParallelLine(drawing, index, lines[line_index], std::bind_front(is_visible, line_index));
+    }
+  }
+  if (diagonal_indexes.size() > kMaxDiagonalCount) return;
+  for (const size_t line_index : diagonal_indexes) {
+    const PdfLine& line = lines[line_index];
+    const Rectangle box = line.start.GetUnion(line.end);
+    const bool is_part_of_cross = std::ranges::any_of(diagonal_indexes, [&](size_t other_index) {
+      const PdfLine& other = lines[other_index];
+      return ProjectPoint(line, other.start).second * ProjectPoint(line, other.end).second < 0 &&
+             box.GetIntersection(other.start.GetUnion(other.end)).GetArea() > 0.6 * box.GetArea();
+    });
+    ApplyDiagonal(drawing, index, line, is_part_of_cross, std::bind_front(is_visible, line_index));
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "documents/converter/pdf_drawing.h"
+
+namespace seqsplit {
+
+// A straight line that can strike text through or cross it out.
+struct PdfLine {
+  Rectangle start, end;  // Points.
+  double thickness = 0;
+  size_t glyph_count = 0;  // Of the glyphs drawn before it.
+  bool is_opaque = true;
+  bool is_diagonal = false;
+};
+
+// Returns whether the line with this index shows at this point.
+using LineVisibility = std::function<bool(size_t, const Rectangle&)>;
+
+// Sets `is_deleted` of the glyphs of `drawing` that `lines` delete, and `has_ambiguous_line`.
+void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
+                      const LineVisibility& is_visible);
+
+}  // namespace seqsplit

@@ -130,6 +130,9 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 ## Bugs
 
+- [A removed node answered lists without records](removed-node-listed-nothing.md)
+- [An absent node undid changes that followed a restore](absent-node-undid-changes.md)
+- [A backup copied over a crashed node was corrupted](backup-over-old-log.md)
 - [Lists moved every record's whole metadata](record-list-metadata.md)
 - [A missing reply counted as an empty one](missing-list-replies.md)
 - [One Idempotency-Key got two responses in a partition](key-in-partition.md)

@@ -5,6 +5,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "api/people.h"
+
 namespace seqsplit {
 namespace {
 
@@ -55,7 +57,13 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
   const std::string hash = HashBearerKey(authorization);
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
                                co_await ReadKeyEntry(cluster, hash, requires_lease));
-  co_return FindPrincipal(registry);
+  const ApiResult<Principal> principal = FindPrincipal(registry);
+  if (!principal || principal->rotation_count == 0) co_return principal;
+  const ClientCall call = ReadRegistryCall{.key_prefix = GetCurrentKeyRegistryKey(*principal),
+                                           .requires_lease = requires_lease};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead current_key,
+                               co_await CallCluster<RegistryRead>(cluster, call));
+  co_return IsKeySuperseded(*principal, current_key.entries) ? FindPrincipal({}) : principal;
 }
 
 RevocationMonitor::RevocationMonitor(ClusterService& cluster, const std::string& authorization)

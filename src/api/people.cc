@@ -52,11 +52,19 @@ RegistryChange RevokeValidKey(const Person& person) {
 
 }  // namespace
 
+std::string GetCurrentKeyRegistryKey(const Principal& key) { return "current_key/" + key.id; }
+
+bool IsKeySuperseded(const Principal& key, const RegistryEntries& current_key_entries) {
+  return !current_key_entries.empty() && current_key_entries.front().second != key.key_id;
+}
+
 std::vector<Person> ListPeople(const RegistryReader& read_registry) {
   std::map<std::string, Person> people_by_id;
   for (const std::string_view prefix : {kRevokedKeyPrefix, kApiKeyRegistryPrefix}) {
     for (const auto& [registry_key, value] : read_registry(std::string(prefix))) {
-      if (const auto key = ParseApiKeyEntry(registry_key, value)) {
+      const auto key = ParseApiKeyEntry(registry_key, value);
+      if (key && (prefix == kRevokedKeyPrefix ||
+                  !IsKeySuperseded(*key, read_registry(GetCurrentKeyRegistryKey(*key))))) {
         people_by_id[key->id].keys.push_back(*key);
       }
     }
@@ -95,6 +103,7 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
   Principal new_key = person.keys.back();
   ++new_key.rotation_count;
   if (group) new_key.group = *group;
+  change.writes.push_back({GetCurrentKeyRegistryKey(new_key), GetApiKeyId(api_key_hash)});
   change.writes.push_back(BuildApiKeyEntry(api_key_hash, std::move(new_key)));
   return change;
 }
@@ -105,7 +114,9 @@ Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
   SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(people, key_id));
   if (!person.HasValidKey() || person.keys.back().key_id != key_id) return MakeUnknownKeyError();
   SEQSPLIT_RETURN_IF_ERROR(CheckAnotherAdminRemains(people, person));
-  return RevokeValidKey(person);
+  RegistryChange change = RevokeValidKey(person);
+  change.writes.push_back({GetCurrentKeyRegistryKey(person.keys.back()), ""});
+  return change;
 }
 
 Result<RegistryChange> BuildPersonPurge(const RegistryReader& read_registry,
@@ -115,6 +126,7 @@ Result<RegistryChange> BuildPersonPurge(const RegistryReader& read_registry,
   SEQSPLIT_RETURN_IF_ERROR(CheckAnotherAdminRemains(people, person));
   RegistryChange change{.purged_principals = {person.keys.back().id}};
   if (person.HasValidKey()) change.writes.push_back({.key = person.keys.back().registry_key});
+  change.writes.push_back({GetCurrentKeyRegistryKey(person.keys.back()), ""});
   for (const Principal& key : person.keys)
     change.writes.push_back({GetRevokedRegistryKey(key), ""});
   return change;

@@ -21,6 +21,13 @@ struct Person {
   bool HasValidKey() const { return keys.back().registry_key.starts_with(kApiKeyRegistryPrefix); }
 };
 
+// Each rotation, revocation and purge writes the ID of the person's valid key, or nothing, under
+// this registry key. It ends a rotated key that a restore had lost, if an absent node brings that
+// back.
+std::string GetCurrentKeyRegistryKey(const Principal& key);
+// `current_key_entries` are the registry's under GetCurrentKeyRegistryKey(key).
+bool IsKeySuperseded(const Principal& key, const RegistryEntries& current_key_entries);
+
 // Returns everybody who has not been purged, by name.
 std::vector<Person> ListPeople(const RegistryReader& read_registry);
 

@@ -85,6 +85,9 @@ class PeerTrustTest : public testing::TestWithParam<int> {
     })) << joiner.id;
     joiner.is_member = true;
     RunFor(1s);
+    ExpectConnection(joiner, *std::ranges::min(ListMembers(), {}, [](const Machine* member) {
+                       return member->state.member_keys().slot();
+                     }));
   }
 
   void RemoveNode() {
@@ -102,7 +105,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
       for (Machine* member : ListMembers()) StartNode(*member);
       RunFor(2s);
     }
-    RunFor(400ms);
+    UpdateTransport(handler);
     removed->is_member = false;
     removed->known_secret_count = secrets_.size();
     secrets_.push_back(handler.trust.secrets.back());
@@ -135,16 +138,19 @@ class PeerTrustTest : public testing::TestWithParam<int> {
   }
 
   void ConnectTwoMembers() {
-    Machine* first = DrawElement(ListMembers());
-    Machine* second = DrawElement(ListMembers());
+    Machine& first = *DrawElement(ListMembers());
+    ExpectConnection(first, *DrawElement(ListMembers()));
+  }
+
+  void ExpectConnection(Machine& first, Machine& second) {
     for (Machine& machine : machines_) StopNode(machine);
-    StartNode(*first);
-    StartNode(*second);
+    StartNode(first);
+    StartNode(second);
     EXPECT_TRUE(RunUntil([&] {
-      return first->core->GetMembership().GetView().IsReachable(second->id) &&
-             second->core->GetMembership().GetView().IsReachable(first->id);
-    })) << first->id
-        << " and " << second->id;
+      return first.core->GetMembership().GetView().IsReachable(second.id) &&
+             second.core->GetMembership().GetView().IsReachable(first.id);
+    })) << first.id
+        << " and " << second.id;
   }
 
   void SaveBackup() {
@@ -190,7 +196,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
       if (RunUntil(can_change, 1500ms)) break;
     }
     EXPECT_TRUE(RunUntil(can_change));
-    RunFor(400ms);
+    UpdateTransport(*members.front());
     return *members.front();
   }
 
@@ -380,7 +386,7 @@ TEST_P(PeerTrustTest, RemovedMachinesStayOutAndAnyTwoMembersConnect) {
   for (int step = 0; step < 25 && !HasFailure(); ++step) RunStep();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PeerTrustTest, testing::Range(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, PeerTrustTest, testing::Range(1, 31));
 
 }  // namespace
 }  // namespace seqsplit

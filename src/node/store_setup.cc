@@ -60,6 +60,10 @@ uint64_t ReadClusterId(const fs::path& data_directory) {
 Status MarkStoreAsBackup(const fs::path& data_directory) {
   SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
                             LoadedStore::Open(data_directory, /*must_exist=*/true));
+  if (Status status = store.store->CheckIntegrity(); !status) {
+    status.error().message += "; empty the data directory and copy the backup again";
+    return status;
+  }
   AnnounceBackup(store.state);
   return store.SaveState();
 }

@@ -1,16 +1,27 @@
 #include "store/database.h"
 
+#include <endian.h>
 #include <sqlite3.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <system_error>
 
+#include "base/crypto.h"
+
 namespace seqsplit {
 namespace {
 
+constexpr int64_t kApplicationIdOffset = 68;  // In the database header.
 constexpr int64_t kLogHeaderByteCount = 32;
 constexpr int64_t kWriteByteCount = 1 << 16;  // SQLite's unix VFS writes under 128 KiB at once.
+
+// `operation` selects the database file or its log. Returns null if the database is in memory.
+sqlite3_file* FindOpenFile(sqlite3* connection, int operation) {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection, "main", operation, static_cast<void*>(&file));
+  return file == nullptr || file->pMethods == nullptr ? nullptr : file;
+}
 
 // Overwrites the bytes [begin, end) and syncs them. Returns false on a failure.
 bool WriteZeros(sqlite3_file* file, int64_t begin, int64_t end) {
@@ -100,19 +111,56 @@ Status Database::EraseLog() {
         is_incomplete = row.GetInteger(0) != 0;
         return Status();
       }));
-  sqlite3_file* log = nullptr;
-  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_JOURNAL_POINTER,
-                       static_cast<void*>(&log));
-  if (log == nullptr || log->pMethods == nullptr) return {};  // The database is in memory.
+  if (is_incomplete)
+    return MakeError(ErrorCode::kIoFailure, "cannot checkpoint the write-ahead log of {}", path_);
+  SEQSPLIT_ASSIGN_OR_RETURN(const bool has_log, OverwriteLog());
+  return has_log ? Execute("PRAGMA wal_checkpoint(TRUNCATE)") : Status();
+}
+
+Result<bool> Database::OverwriteLog() {
+  sqlite3_file* log = FindOpenFile(connection_.get(), SQLITE_FCNTL_JOURNAL_POINTER);
+  if (log == nullptr) return false;
   // The header is first. With it intact, recovery after a power loss would replay the frames before
   // the first overwritten one over newer pages.
   sqlite3_int64 byte_count = 0;
-  if (is_incomplete || log->pMethods->xFileSize(log, &byte_count) != SQLITE_OK ||
+  if (log->pMethods->xFileSize(log, &byte_count) != SQLITE_OK ||
       !WriteZeros(log, 0, std::min<int64_t>(byte_count, kLogHeaderByteCount)) ||
       !WriteZeros(log, kLogHeaderByteCount, byte_count)) {
     return MakeError(ErrorCode::kIoFailure, "cannot overwrite the write-ahead log of {}", path_);
   }
-  return Execute("PRAGMA wal_checkpoint(TRUNCATE)");
+  return true;
+}
+
+Result<bool> Database::DiscardForeignLog() {
+  sqlite3_file* file = FindOpenFile(connection_.get(), SQLITE_FCNTL_FILE_POINTER);
+  if (file == nullptr) return false;
+  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t logged_id, QueryInteger("PRAGMA application_id"));
+  // A short read, as of a new file, gives zeros.
+  uint32_t big_endian_id = 0;
+  const int code =
+      file->pMethods->xRead(file, &big_endian_id, sizeof(big_endian_id), kApplicationIdOffset);
+  if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ)
+    return MakeError(ErrorCode::kIoFailure, "cannot read the header of {}", path_);
+  log_id_ = static_cast<int32_t>(be32toh(big_endian_id));
+  if (log_id_ != logged_id) return OverwriteLog();
+  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr);
+  return false;
+}
+
+// Until the second checkpoint the log looks foreign, so it may have no other transaction.
+Status Database::ReplaceLogId() {
+  if (FindOpenFile(connection_.get(), SQLITE_FCNTL_FILE_POINTER) == nullptr) return {};
+  const auto log_id = static_cast<int32_t>(GenerateRandomNumber() >> 33 | 1);
+  if (!EraseLog() || !Execute(fmt::format("PRAGMA application_id = {}", log_id))) return {};
+  log_id_ = log_id;
+  return EraseLog();
+}
+
+Status Database::CommitWithLogId() {
+  if (log_id_ != 0 && sqlite3_txn_state(connection_.get(), "main") == SQLITE_TXN_WRITE)
+    SEQSPLIT_RETURN_IF_ERROR(Execute(fmt::format("PRAGMA application_id = {}", log_id_)));
+  return Execute("COMMIT");
 }
 
 Status Database::CopyFrom(Database& source) {

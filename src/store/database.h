@@ -47,6 +47,17 @@ class Database {
   // Checkpoints the write-ahead log, overwrites it on the disk and truncates it.
   Status EraseLog();
 
+  // SQLite replays any valid log beside a database, also one that was written for another file. So
+  // the file's header has a random log ID, which each transaction repeats in the log.
+  //
+  // Overwrites the log if it has another ID. The connection must then be closed, and it writes
+  // nothing more. Requires the exclusive locking mode.
+  Result<bool> DiscardForeignLog();
+  // Changes the ID, unless the disk is full. After a failure, no transaction may follow.
+  Status ReplaceLogId();
+  // Commits the transaction, with the ID if it has written.
+  Status CommitWithLogId();
+
   // Replaces all contents with those of `source`.
   Status CopyFrom(Database& source);
 
@@ -59,9 +70,12 @@ class Database {
   };
 
   Database() = default;
+  // Returns false if the database is in memory.
+  Result<bool> OverwriteLog();
   std::unexpected<Error> DescribeLastError() const;
 
   std::string path_;
+  int32_t log_id_ = 0;  // The file's application_id. 0 in memory, and before schema 4.
   std::unique_ptr<sqlite3, Closer> connection_;
   std::map<std::string, std::unique_ptr<sqlite3_stmt, Closer>, std::less<>> statements_;
 };

@@ -70,6 +70,12 @@ struct RecordStore::State {
     SEQSPLIT_ASSIGN_OR_RETURN(Database database, Database::Open(path));
     auto state = std::make_unique<State>(std::move(database));
     SEQSPLIT_RETURN_IF_ERROR(state->database.Execute("PRAGMA locking_mode = EXCLUSIVE"));
+    // A backup that is copied over the directory of a crashed node leaves that node's log.
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool had_foreign_log, state->database.DiscardForeignLog());
+    if (had_foreign_log) {
+      state.reset();
+      return Open(path, key_path);
+    }
     SEQSPLIT_ASSIGN_OR_RETURN(const int64_t version,
                               state->database.QueryInteger("PRAGMA user_version"));
     if (version > kSchemaVersion) {
@@ -96,6 +102,7 @@ struct RecordStore::State {
     SEQSPLIT_ASSIGN_OR_RETURN(state->has_erased_rows_in_log,
                               MigrateLegacyTables(state->database, state->tables));
     state->EraseLog();
+    SEQSPLIT_RETURN_IF_ERROR(state->database.ReplaceLogId());
     return state;
   }
 
@@ -109,7 +116,7 @@ struct RecordStore::State {
       }
       SEQSPLIT_RETURN_IF_ERROR(tables.Apply(commands[index].operation, events[index]));
     }
-    return database.Execute("COMMIT");
+    return database.CommitWithLogId();
   }
 
   // Earlier frames of the log still hold erased rows. A failure is retried after the next batch.
@@ -206,6 +213,15 @@ std::vector<StoreEvent> RecordStore::ExecuteBatch(std::span<const StoreCommand> 
   state_->has_erased_rows_in_log |= std::ranges::any_of(commands, ErasesText);
   state_->EraseLog();
   return events;
+}
+
+Status RecordStore::CheckIntegrity() {
+  if (state_->permanent_failure) return std::unexpected(*state_->permanent_failure);
+  return state_->database.Execute(
+      "PRAGMA integrity_check(1)", {}, [](const DatabaseRow& row) -> Status {
+        if (row.GetBytes(0) == "ok") return {};
+        return MakeError(ErrorCode::kDataCorrupt, "records.db is corrupt: {}", row.GetBytes(0));
+      });
 }
 
 Status RecordStore::SetSizeLimit(int64_t byte_count) {

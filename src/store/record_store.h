@@ -35,6 +35,9 @@ class RecordStore {
   // transaction fails, every write fails with its error and the reads are still answered.
   std::vector<StoreEvent> ExecuteBatch(std::span<const StoreCommand> commands);
 
+  // Reads the whole database. Fails with kDataCorrupt if its structure is damaged.
+  Status CheckIntegrity();
+
   // Makes a write fail as on a full disk if it would grow the database past `byte_count`.
   Status SetSizeLimit(int64_t byte_count);
 

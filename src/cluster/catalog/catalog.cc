@@ -10,6 +10,9 @@
 namespace seqsplit {
 namespace {
 
+// A tombstone whose version is added to the cluster time in the versions of registry entries.
+constexpr const char* kVersionOffsetKey = "cluster/version_offset";
+
 size_t ComputeBucketIndex(const std::string& key) {
   return XXH3_64bits(key.data(), key.size()) % Catalog::kBucketCount;
 }
@@ -61,8 +64,20 @@ wire::CatalogEntry Catalog::BuildEntry(wire::CatalogEntry::Kind kind, const std:
   entry.set_key(key);
   entry.set_value(value.value_or(""));
   entry.set_is_tombstone(!value);
-  entry.set_version(std::max(clock_.GetTimeMs(), previous ? previous->version() + 1 : 0));
+  const wire::CatalogEntry* offset = Find(kind, kVersionOffsetKey);
+  entry.set_version(std::max(clock_.GetTimeMs() + (offset ? offset->version() : 0),
+                             previous ? previous->version() + 1 : 0));
   return entry;
+}
+
+// Less cluster time than wall-clock time has passed since the previous offset.
+void Catalog::RaiseRegistryVersions(int64_t unix_ms) {
+  wire::CatalogEntry offset;
+  offset.set_kind(wire::CatalogEntry::REGISTRY);
+  offset.set_key(kVersionOffsetKey);
+  offset.set_is_tombstone(true);
+  offset.set_version(unix_ms);
+  MergeEntry(offset);
 }
 
 wire::CatalogEntry Catalog::BuildMarker(wire::CatalogEntry::Kind kind,

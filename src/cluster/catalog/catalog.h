@@ -40,6 +40,10 @@ class Catalog {
 
   wire::CatalogEntry BuildErasureEntry(wire::ContextErasure erasure, int64_t unix_ms) const;
 
+  // A restore or recovery moves cluster time back, and a node that was away can still bring
+  // registry writes of the lost time. This makes all later writes supersede those.
+  void RaiseRegistryVersions(int64_t unix_ms);
+
   // Returns null if there is no entry. The pointer is valid until the next change.
   const wire::CatalogEntry* Find(wire::CatalogEntry::Kind kind, const std::string& key) const;
   bool IsDeleted(const std::string& response_id) const;

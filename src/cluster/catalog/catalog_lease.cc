@@ -94,6 +94,7 @@ void CatalogLease::UpdateCatchUp() {
       !HasMergedReachablePeers()) {
     return;
   }
+  if (!has_quorum) context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
   context_.store.EditVoterState().set_has_unconfirmed_configuration(!has_quorum);
   context_.store.MarkCaughtUp();
 }

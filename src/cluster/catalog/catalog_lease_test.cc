@@ -159,6 +159,25 @@ TEST(CatalogLeaseTest, BackupsOfAWholeEarlierMembershipCatchUpAgainWithALaterOne
   EXPECT_TRUE(cluster.GetReplication(3).HasLease());
 }
 
+TEST(CatalogLeaseTest, WriteAfterARecoverySupersedesOneThatAnAbsentNodeBringsBack) {
+  TestCluster cluster(2);
+  std::unique_ptr<RecordStore> backup = SaveBackupAndAddNodes(cluster, 2, 3);
+  cluster.RunFor(60s);
+  cluster.Call(0, WriteRegistryCall{"setting/floor", "lost"});
+  cluster.RestartOnly({});
+  cluster.GetNode(0).store = std::move(backup);
+  cluster.EditStoreState(0, [](wire::StoreState& state) {
+    AnnounceBackup(state);
+    EXPECT_TRUE(StartNextEpoch(state, "0", {"1"}, 9));
+  });
+  cluster.Start(0);
+  cluster.RunFor(6s);
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{"setting/floor", "confirmed"})));
+  cluster.Start(2);
+  cluster.RunFor(5s);
+  EXPECT_EQ(ReadRegistry(cluster, 2, "setting/floor").at(0).second, "confirmed");
+}
+
 TEST(CatalogLeaseTest, RestartedPeerRecognisesABackupThatHasSincePassedTheLostVersion) {
   TestCluster cluster(3);
   std::unique_ptr<RecordStore> backup = cluster.GetNode(0).store->CopyToMemory().value();

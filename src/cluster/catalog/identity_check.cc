@@ -56,6 +56,8 @@ bool IdentityCheck::AdmitLaterEpoch(const wire::ClusterIdentity& identity) {
   const NodeId& self = context_.view.self;
   if (IsSurvivor(self, context_.storage_set.GetConfiguration().identity().epoch(), identity) ||
       !context_.view.nodes.at(self).stores_records) {
+    // Survivors can be a majority before the node that ran the recovery has caught up.
+    context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
     context_.storage_set.AdoptIdentity(identity);
     return true;
   }

@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "base/file.h"
+#include "store/record_store.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+class LogOwnershipTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string pattern = testing::TempDir() + "log_ownership_XXXXXX";
+    root_ = mkdtemp(pattern.data());
+  }
+  void TearDown() override { fs::remove_all(root_); }
+
+  static void WriteRecords(RecordStore& store, int begin, int end) {
+    for (int index = begin; index < end; ++index) {
+      WriteStoredRecord write;
+      write.request.set_response_id(std::to_string(index));
+      write.request.mutable_copy()->mutable_metadata()->set_response_id(std::to_string(index));
+      write.request.mutable_copy()->set_header(std::string(3000, 'x'));
+      const StoreCommand command{.operation = write};
+      ASSERT_TRUE(store.ExecuteBatch({&command, 1}).front().status);
+    }
+  }
+
+  void CopyDirectory(const char* source, const char* target) const {
+    fs::copy(root_ / source, root_ / target,
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  }
+
+  // Leaves 20 records in "backup", and 40 in "crashed", of which the log has the last 20.
+  void CreateBackupAndCrash() const {
+    WriteRecords(*RecordStore::Open(root_ / "node").value(), 0, 20);
+    CopyDirectory("node", "backup");
+    const std::unique_ptr<RecordStore> store = RecordStore::Open(root_ / "node").value();
+    WriteRecords(*store, 20, 40);
+    CopyDirectory("node", "crashed");
+  }
+
+  size_t CountRecords(const char* directory) const {
+    const std::unique_ptr<RecordStore> store = RecordStore::Open(root_ / directory).value();
+    EXPECT_TRUE(store->CheckIntegrity());
+    const StoreSnapshot snapshot = store->LoadSnapshot();
+    EXPECT_FALSE(snapshot.failure) << snapshot.failure->message;
+    return snapshot.records.size();
+  }
+
+  fs::path root_;
+};
+
+TEST_F(LogOwnershipTest, BackupOverACrashedDirectoryIgnoresTheOldLog) {
+  CreateBackupAndCrash();
+  CopyDirectory("backup", "crashed");
+  EXPECT_EQ(CountRecords("crashed"), 20);
+}
+
+TEST_F(LogOwnershipTest, CopyOfACrashedDirectoryKeepsItsOwnLog) {
+  CreateBackupAndCrash();
+  CopyDirectory("crashed", "backup");
+  EXPECT_EQ(CountRecords("backup"), 40);
+  EXPECT_EQ(CountRecords("crashed"), 40);
+}
+
+TEST_F(LogOwnershipTest, IntegrityCheckFindsADamagedPage) {
+  WriteRecords(*RecordStore::Open(root_).value(), 0, 20);
+  std::string bytes = ReadFile(root_ / "records.db").value();
+  bytes.replace(bytes.size() - 4096, 4096, 4096, 'z');
+  ASSERT_TRUE(WriteFileAtomically(root_ / "records.db", bytes));
+  EXPECT_FALSE(RecordStore::Open(root_).value()->CheckIntegrity());
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -15,6 +15,9 @@ the slot that records its own key.
 A configuration of release 0.2.0 has no keys. Its storage nodes' keys come from the stored member list until the first slot after the
 upgrade records them, which also lets locked-out storage nodes back in.
 
+**Failed attempt.** At first a node took its keys from whichever configuration it had. A `--lend-only` node that restarted beside a stale member
+then lost its own entry, and with it that member's trust. The random sequences found this in under 1% of their seeds.
+
 **What remains.** A first secret that release 0.2.0 replaced reaches the registry only when a node that has it runs with a lease.
 
 **Cost.** The registry keeps every former secret. None of them admits a node.

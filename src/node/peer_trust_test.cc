@@ -97,9 +97,9 @@ class PeerTrustTest : public testing::TestWithParam<int> {
     Machine* removed = DrawElement(ListMembers());
     if (removed == &handler) return;
     while (true) {
-      const RegistryChange change{.writes = {BuildRemovalEntry(handler.state, removed->id).value()},
-                                  .accepts_record_loss = true};  // There are no records.
-      const ChangeRegistryCall call{.build_change = [=](const RegistryReader&) { return change; }};
+      RegistryChange change{.writes = {BuildRemovalEntry(handler.state, removed->id).value()},
+                            .accepts_record_loss = true};  // There are no records.
+      const ChangeRegistryCall call{.build_change = [&](const RegistryReader&) { return change; }};
       if (std::holds_alternative<ChangeApplied>(Call(handler, call))) break;
       ASSERT_LT(++failed_removal_count_, 20);
       for (Machine* member : ListMembers()) StartNode(*member);
@@ -387,6 +387,8 @@ TEST_P(PeerTrustTest, RemovedMachinesStayOutAndAnyTwoMembersConnect) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PeerTrustTest, testing::Range(1, 31));
+// A node that lends compute restarts beside a member that has missed its join.
+INSTANTIATE_TEST_SUITE_P(Regressions, PeerTrustTest, testing::Values(255, 451));
 
 }  // namespace
 }  // namespace seqsplit

@@ -63,7 +63,10 @@ std::vector<AdmittedPeer> PeerAdmission::UpdateState() {
 
 void PeerAdmission::UpdateMemberKeys() {
   const wire::Configuration& configuration = context_.storage_set.GetConfiguration();
-  if (configuration.slot() == 0 ||
+  // A node without a store can first learn a configuration that predates its own admission. With a
+  // lease that one is current, because the cluster was restored.
+  const bool is_outdated = configuration.slot() < member_keys_.slot() && !lease_.IsHeld();
+  if (configuration.slot() == 0 || is_outdated ||
       std::exchange(configuration_slot_, configuration.slot()) == configuration.slot()) {
     return;
   }
@@ -122,10 +125,12 @@ bool PeerAdmission::IsAdmitted(const NodeId& node) const {
   if (HasMemberKey(node, peer.identity.key_fingerprint)) return true;
   if (peer.is_granted && KnowsCurrentSecret(peer)) return true;
   if (peer.member_slot > member_keys_.slot()) return true;
-  // Until a slot records a storage node's key, the announced one can be missing or outdated.
   const auto& recorded_keys = context_.storage_set.GetConfiguration().member_keys();
-  return peer.member_slot != 0 && context_.storage_set.GetMembers().contains(node) &&
-         std::ranges::count(recorded_keys, node, &wire::MemberKey::node_id) == 0;
+  const auto recorded = std::ranges::find(recorded_keys, node, &wire::MemberKey::node_id);
+  if (recorded != recorded_keys.end())
+    return recorded->key_fingerprint() == peer.identity.key_fingerprint;
+  // Until a slot records a storage node's key, the announced one can be missing or outdated.
+  return peer.member_slot != 0 && context_.storage_set.GetMembers().contains(node);
 }
 
 bool PeerAdmission::CanGrantAdmission(const NodeId& node) const {

@@ -202,3 +202,13 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`ask` with one URL never failed over](ask-never-listed-nodes-again.md)
 - [A member did not start without its initial calibration file](missing-calibration-file.md)
 - [One machine without a key could take every connection](keyless-machine-took-all-connections.md)
+- [Tool results were matched to calls by position](tool-result-order.md)
+- [A resume after a Responses `error` event skipped a token](error-event-number.md)
+- [Behind nginx, a crash ended a stream without an error](truncated-stream-behind-proxy.md)
+- [A started stream fell silent before a later choice](keep-alive-between-choices.md)
+- [A text completion lacked the start token](raw-prompt-start-token.md)
+- [`/v1/tokenize` differed from the prompt, and a log probability came twice](tokenize-and-first-logprob.md)
+- [A large `top_k` was accepted and never answered](large-top-k.md)
+- [Small requests took over 1 GB for file parts or log probabilities](large-replies-and-file-parts.md)
+- [A background response stopped when nobody read it](stalled-background-responses.md)
+- [A retry's choices had two unrelated seeds](seeds-of-retried-choices.md)

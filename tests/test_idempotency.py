@@ -44,3 +44,20 @@ def test_retry_may_change_its_serialization_and_delivery(cluster):
     retry |= {"stop": None, "deadline_ms": 90_000, "stream": True, "include_progress": True}
     with cluster.nodes[1].open_url(CHAT_PATH, retry, headers=headers) as stream:
         assert {event["id"] for event in read_events(stream)} == {expected_id}
+
+
+def test_choices_of_different_attempts_have_consecutive_seeds(cluster):
+    node, body = cluster.nodes[0], build_chat_body(n=2, seed=None)
+
+    def list_choice_ids(key):
+        reply = node.request_json(CHAT_PATH, body, headers={"Idempotency-Key": key})
+        return [choice["seqsplit"]["id"] for choice in reply["choices"]]
+
+    def read_seed(response_id):
+        return node.request_json(f"/v1/records/{response_id}")["sampling"]["seed"]
+
+    # The retry then has to start the second choice, as after a failure between the two.
+    node.request_json(f"/v1/records/{list_choice_ids('seeds')[1]}", method="DELETE")
+    first_seed, second_seed = map(read_seed, list_choice_ids("seeds"))
+    assert second_seed == first_seed + 1
+    assert read_seed(list_choice_ids("other seeds")[0]) != first_seed

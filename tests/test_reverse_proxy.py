@@ -1,5 +1,6 @@
 """Streams through nginx, with its default buffering and a short idle timeout."""
 
+import http.client
 import json
 import signal
 import subprocess
@@ -71,6 +72,15 @@ def test_stream_survives_a_pause_of_three_idle_timeouts(cluster, proxy_url):
     chunks = [first_event, *(json.loads(line[6:]) for line in rest if line.startswith(b"data: {"))]
     assert [chunk["seqsplit"]["index"] for chunk in chunks] == list(range(600))
     cluster.verify_response(first_event["id"])
+
+
+def test_crash_of_the_node_is_an_error_and_not_the_end_of_the_stream(cluster, proxy_url):
+    body = build_chat_body(token_count=30000, stream=True)
+    with open_url(proxy_url + CHAT_PATH, cluster.api_key, body) as response:
+        next(read_events(response))
+        cluster.nodes[0].stop()
+        with pytest.raises((http.client.IncompleteRead, ConnectionError)):
+            response.read()
 
 
 def test_proxy_does_close_a_silent_connection(cluster, proxy_url):

@@ -158,14 +158,21 @@ json Answer::FormatBodyExtension() const {
   extension["plan_id"] = plan_id_;
   if (GetFinishReason() == wire::FINISH_REASON_REPETITION)
     extension["finish_reason"] = "repetition";
-  json& tokens = extension["tokens"] = json::array();
-  for (const wire::Token& token : tokens_) tokens.push_back(FormatTokenJson(plan_id_, token));
+  SerializedArray tokens;
+  for (const wire::Token& token : tokens_) tokens.AppendElement(FormatTokenJson(plan_id_, token));
+  extension["tokens"] = std::move(tokens).Finish();
   return extension;
 }
 
 json Answer::FormatLogprobs(int begin, int end) const {
-  json entries = json::array();
-  if (!header_->sampling().logprobs()) return entries;
+  SerializedArray entries;
+  VisitLogprobs(begin, end, [&](const json& entry) { entries.AppendElement(entry); });
+  return std::move(entries).Finish();
+}
+
+void Answer::VisitLogprobs(int begin, int end,
+                           const std::function<void(const json&)>& visit_entry) const {
+  if (!header_->sampling().logprobs()) return;
   for (int index = std::max(positions_[begin].released_token_count, thinking_token_count_);
        index < positions_[end].released_token_count; ++index) {
     const wire::Token& token = tokens_[index];
@@ -178,9 +185,8 @@ json Answer::FormatLogprobs(int begin, int end) const {
       alternatives.push_back(
           FormatTokenLogprob(tokenizer_.GetTokenBytes(top.token_id()), top.logprob()));
     }
-    entries.push_back(std::move(entry));
+    visit_entry(entry);
   }
-  return entries;
 }
 
 int Answer::CountPromptTokens() const { return std::ssize(GetWholePromptTokens(*header_)); }

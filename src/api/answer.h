@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
@@ -79,6 +80,10 @@ class Answer {
   // object is held back with its token's text. Thinking, a stop string and an end-of-sequence token
   // have none. The array is empty unless the request asked for them.
   nlohmann::json FormatLogprobs(int begin, int end) const;
+
+  // Passes each element of FormatLogprobs, which is a SerializedArray, to `visit_entry`.
+  void VisitLogprobs(int begin, int end,
+                     const std::function<void(const nlohmann::json&)>& visit_entry) const;
 
  private:
   // What the events up to one token have sent.

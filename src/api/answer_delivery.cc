@@ -54,6 +54,8 @@ class Delivery {
   // Sends the events of the call if it is streamed. Calls `on_event` after each one that follows
   // the header.
   Awaitable<ApiStatus> SendAnswer(const std::function<void()>& on_event) {
+    // An earlier choice has started the stream.
+    if (context_.exchange.GetSentStatus() != 0) comment_time_ = Clock::now() + kKeepAliveInterval;
     while (!IsFinished()) {
       const Clock::time_point wake_time =
           std::min(comment_time_, revocation_monitor_.GetNextCheckTime());

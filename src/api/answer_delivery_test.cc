@@ -194,6 +194,30 @@ TEST(AnswerDeliveryTest, RejectsAnIdempotencyKeyThatFindsAnotherRequest) {
   }
 }
 
+TEST(AnswerDeliveryTest, AResponsesErrorEventRepeatsTheLastSequenceNumber) {
+  TestNode node;
+  const auto client = node.Open("POST /v1/responses", R"({"input": "Hi", "stream": true})");
+  const auto call = node.cluster.WaitForCall();
+  call.emit(BuildOpenedEvent(call.call));
+  call.emit(BuildTokens("a"));
+  call.emit(CallFailed{{ErrorCode::kUnavailable, "too few machines"}});
+  const std::vector<json> events = ParseEvents(client->ReadUntil());
+  ASSERT_EQ(events.size(), 6);
+  EXPECT_EQ(events[4]["delta"], "a");
+  EXPECT_EQ(events[5]["type"], "error");
+  EXPECT_EQ(events[5]["sequence_number"], events[4]["sequence_number"]);
+}
+
+TEST(AnswerDeliveryTest, SendsCommentsWhileALaterChoiceAwaitsItsFirstToken) {
+  TestNode node({.max_initial_silence = std::chrono::hours(1)});
+  const auto client = node.Open(kChat, BuildChatBody({{"n", 2}}));
+  const auto call = node.cluster.WaitForCall();
+  EmitAnswer(call, BuildOpenedEvent(call.call), "a");
+  client->ReadUntil("}\n\n");
+  const std::string expected = ": keep-alive\n: keep-alive\n: keep-alive\n";
+  EXPECT_THAT(client->ReadUntil(expected), EndsWith(expected));
+}
+
 TEST(AnswerDeliveryTest, KeepsAPipelinedRequestThatArrivesDuringAStream) {
   TestNode node;
   const auto client = node.Open(kChat, BuildChatBody(), "", "1.1");

@@ -15,7 +15,8 @@ class AnswerFormat {
  public:
   virtual ~AnswerFormat() = default;
 
-  // Called between the answers of a request with several choices.
+  // Called between the answers of a request with several choices. The previous answer must
+  // outlive every later call.
   virtual void StartNextChoice(const Answer& /*previous_answer*/) {}
 
   virtual std::string FormatStartEvents(const Answer& answer) = 0;

@@ -75,12 +75,4 @@ nlohmann::json FormatErrorJson(const ApiError& error) {
   return object;
 }
 
-std::string SerializeJson(const nlohmann::json& json) {
-  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
-std::string FormatDataEvent(const nlohmann::json& data) {
-  return fmt::format("data: {}\n\n", SerializeJson(data));
-}
-
 }  // namespace seqsplit

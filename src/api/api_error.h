@@ -5,6 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "api/json_text.h"
 #include "base/error.h"
 
 namespace seqsplit {
@@ -35,11 +36,5 @@ using ApiStatus = ApiResult<void>;
 // Returns {"message", "type", "param", "code"} and any "suggested_deadline_ms": the value of
 // "error" in OpenAI's format.
 nlohmann::json FormatErrorJson(const ApiError& error);
-
-// Returns `json` on one line. Invalid UTF-8 becomes U+FFFD.
-std::string SerializeJson(const nlohmann::json& json);
-
-// Returns a server-sent event with `data`.
-std::string FormatDataEvent(const nlohmann::json& data);
 
 }  // namespace seqsplit

@@ -21,23 +21,24 @@ json FormatFinishReason(const Answer& answer) {
   return is_truncated ? json("length") : json();
 }
 
-// Converts the log probability objects of chat completions to the lists of text completions.
-json ConvertToTextLogprobs(const json& entries, int64_t text_offset) {
-  json lists = {{"tokens", json::array()},
-                {"token_logprobs", json::array()},
-                {"top_logprobs", json::array()},
-                {"text_offset", json::array()}};
-  for (const json& entry : entries) {
+// Returns the log probabilities of the tokens from index `begin` as the lists of text completions.
+json FormatTextLogprobs(const Answer& answer, int begin) {
+  int64_t text_offset = CountCharacters(answer.GetTextBefore(begin));
+  json lists = {
+      {"tokens", json::array()}, {"token_logprobs", json::array()}, {"text_offset", json::array()}};
+  SerializedArray top_logprobs;
+  answer.VisitLogprobs(begin, answer.GetTokenCount(), [&](const json& entry) {
     const auto& token = entry["token"].get_ref<const std::string&>();
     json alternatives = {{token, entry["logprob"]}};
     for (const json& top : entry["top_logprobs"])
       alternatives.emplace(top["token"], top["logprob"]);
     lists["tokens"].push_back(token);
     lists["token_logprobs"].push_back(entry["logprob"]);
-    lists["top_logprobs"].push_back(std::move(alternatives));
+    top_logprobs.AppendElement(alternatives);
     lists["text_offset"].push_back(text_offset);
     text_offset += CountCharacters(token);
-  }
+  });
+  lists["top_logprobs"] = std::move(top_logprobs).Finish();
   return lists;
 }
 
@@ -105,16 +106,28 @@ json FormatChatToolCalls(std::span<const ToolCall> calls) {
 }
 
 void ChatFormat::StartNextChoice(const Answer& previous_answer) {
-  earlier_answers_.push_back(previous_answer);
+  earlier_answers_.push_back(&previous_answer);
 }
 
 std::string ChatFormat::FormatTokenEvent(const Answer& answer) {
   const int index = answer.GetTokenCount() - 1;
   if (index <= options_.starting_after) return {};
   json chunk = FormatDeltaChunk(answer, index);
+  std::string opening_event;
+  // The `openai` stream helper would take the log probabilities of a later choice's first chunk
+  // twice, so a chunk with only the role precedes it.
+  if (index == 0 && !earlier_answers_.empty() && !options_.is_text_completion &&
+      answer.GetHeader().sampling().logprobs()) {
+    const json choice = {{"index", earlier_answers_.size()},
+                         {"delta", {{"role", "assistant"}}},
+                         {"finish_reason", nullptr},
+                         {"logprobs", nullptr}};
+    opening_event = FormatDataEvent(FormatChunk(answer, json::array({choice})));
+    chunk["choices"][0]["delta"].erase("role");
+  }
   chunk["seqsplit"] = answer.FormatTokenExtension(index);
   if (options_.choice_count > 1) chunk["seqsplit"]["id"] = answer.GetHeader().response_id();
-  return FormatEventIdLine(answer, index) + FormatDataEvent(chunk);
+  return opening_event + FormatEventIdLine(answer, index) + FormatDataEvent(chunk);
 }
 
 std::string ChatFormat::FormatEndEvents(const Answer& answer) {
@@ -162,18 +175,17 @@ json ChatFormat::FormatChoice(const Answer& answer, int choice_index, int begin)
                  {"finish_reason", FormatFinishReason(answer)},
                  {"logprobs", nullptr}};
   if (!answer.GetHeader().sampling().logprobs()) return choice;
-  json entries = answer.FormatLogprobs(begin, answer.GetTokenCount());
   if (options_.is_text_completion) {
-    choice["logprobs"] =
-        ConvertToTextLogprobs(entries, CountCharacters(answer.GetTextBefore(begin)));
+    choice["logprobs"] = FormatTextLogprobs(answer, begin);
   } else {
-    choice["logprobs"] = {{"content", std::move(entries)}, {"refusal", nullptr}};
+    choice["logprobs"] = {{"content", answer.FormatLogprobs(begin, answer.GetTokenCount())},
+                          {"refusal", nullptr}};
   }
   return choice;
 }
 
 json ChatFormat::FormatObject(const Answer& answer, const char* object_type, json choices) const {
-  const Answer& first_answer = earlier_answers_.empty() ? answer : earlier_answers_.front();
+  const Answer& first_answer = earlier_answers_.empty() ? answer : *earlier_answers_.front();
   json object = {{"id", first_answer.GetHeader().response_id()},
                  {"object", options_.is_text_completion ? "text_completion" : object_type},
                  {"created", first_answer.GetCreatedUnixSeconds()},
@@ -202,9 +214,7 @@ json ChatFormat::FormatDeltaChunk(const Answer& answer, int begin) const {
 }
 
 std::vector<const Answer*> ChatFormat::ListAnswers(const Answer& last_answer) const {
-  std::vector<const Answer*> answers;
-  answers.reserve(earlier_answers_.size() + 1);
-  for (const Answer& answer : earlier_answers_) answers.push_back(&answer);
+  std::vector<const Answer*> answers = earlier_answers_;
   answers.push_back(&last_answer);
   return answers;
 }

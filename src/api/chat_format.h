@@ -36,7 +36,7 @@ class ChatFormat final : public AnswerFormat {
   std::vector<const Answer*> ListAnswers(const Answer& last_answer) const;
 
   Options options_;
-  std::vector<Answer> earlier_answers_;
+  std::vector<const Answer*> earlier_answers_;
 };
 
 // Returns `tool_calls` of a chat message.

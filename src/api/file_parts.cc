@@ -89,6 +89,7 @@ Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
         400, "invalid_value",
         fmt::format("The request has {} files; the limit is {}.", files.size(), kMaxFileCount));
   }
+  size_t text_byte_count = 0;
   for (const FilePart& file : files) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const AttachedFile attached, co_await context.RunOnWorker([&] {
       return ReadAttachedFile(file);
@@ -98,6 +99,17 @@ Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
       converted.error().parameter = file.path;
       co_return std::unexpected(converted.error());
     }
+    text_byte_count += converted->document.text.size();
+    if (const size_t limit = context.services.settings.limits.max_json_body_bytes;
+        text_byte_count > limit) {
+      co_return MakeApiError(
+          413, "body_too_large",
+          fmt::format("The text of the request's files exceeds the limit of {} bytes.", limit),
+          file.path);
+    }
+    const ApiStatus quota_status =
+        co_await context.ReserveBodyBytes(context.body.size() + text_byte_count);
+    if (!quota_status) co_return std::unexpected(quota_status.error());
     for (const std::string& warning : converted->document.warnings) {
       context.AddWarning(fmt::format("{}: {}", file.path, warning));
     }

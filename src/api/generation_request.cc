@@ -25,7 +25,6 @@ constexpr size_t kMaxStopStringBytes = 256;
 constexpr size_t kMaxMetadataEntryCount = 16;
 constexpr size_t kMaxMetadataKeyBytes = 256;
 constexpr size_t kMaxMetadataValueBytes = 2048;
-constexpr size_t kRandomSeedBytes = 6;  // JSON readers that use doubles keep such a seed exact.
 // journal/sampling-and-thinking.md has the reasons for these values.
 constexpr int kLoopTokenCount = 128;
 constexpr int kLoopCopyCount = 4;
@@ -86,9 +85,9 @@ wire::SamplingSettings ParseSampling(RequestFields& fields, const SamplingDefaul
   // The smallest positive top_p keeps only the top token, which is what 0 means.
   sampling.set_top_p(
       std::max(get_float("top_p", 0, 1, defaults.top_p), std::numeric_limits<float>::min()));
-  // vLLM's clients send -1 for no limit.
-  sampling.set_top_k(
-      std::max(0, fields.GetInteger("top_k", -1, kMaxInteger).value_or(defaults.top_k)));
+  // For no limit, vLLM's clients send -1 and others the largest integer, which no peer accepts.
+  const int top_k = fields.GetInteger("top_k", -1, kMaxInteger).value_or(defaults.top_k);
+  sampling.set_top_k(top_k < 0 || top_k > kMaxVocabularySize ? 0 : top_k);
   sampling.set_min_p(get_float("min_p", 0, 1, defaults.min_p));
   const float repetition_penalty =
       get_float("repetition_penalty", 0.01, 100, defaults.repetition_penalty);
@@ -138,34 +137,6 @@ ApiResult<GenerationRequest> ParseConversationFields(RequestFields& fields,
     fields.RejectValue("min_tokens", "0 in a request with tools or a JSON format");
   }
   return request;
-}
-
-// Reads the last parameters of `fields`: the messages in `name`, and whether the last one is
-// continued.
-ApiStatus ParseConversation(RequestFields& fields, const char* name, GenerationRequest& request) {
-  std::optional<bool> continues = fields.GetBool("continue_final_message");
-  if (const std::optional<bool> starts_turn = fields.GetBool("add_generation_prompt")) {
-    if (continues == starts_turn) {
-      fields.RejectValue("add_generation_prompt", "the opposite of 'continue_final_message'");
-    }
-    continues = !*starts_turn;
-  }
-  const json* messages = fields.GetJson(name);
-  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  if (request.messages.empty()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(request.messages, ParseMessages(messages, name));
-  }
-  const bool can_continue =
-      !request.messages.empty() && request.messages.back().role == "assistant" &&
-      !request.messages.back().content.empty() && request.messages.back().tool_calls.empty() &&
-      request.structure_request.structure.AllowsFreeText();
-  if (continues.value_or(false) && !can_continue) {
-    fields.RejectValue("continue_final_message",
-                       "false unless the last message is an assistant's text, and neither JSON nor "
-                       "a tool call is required");
-  }
-  request.chat_options.continues_last_message = continues.value_or(can_continue);
-  return fields.Finish();
 }
 
 // Returns the value of include_usage.
@@ -227,6 +198,32 @@ void ParseRawPrompts(RequestFields& fields, const Tokenizer& tokenizer,
 }
 
 }  // namespace
+
+ApiStatus ParseConversation(RequestFields& fields, const char* name, GenerationRequest& request) {
+  std::optional<bool> continues = fields.GetBool("continue_final_message");
+  if (const std::optional<bool> starts_turn = fields.GetBool("add_generation_prompt")) {
+    if (continues == starts_turn) {
+      fields.RejectValue("add_generation_prompt", "the opposite of 'continue_final_message'");
+    }
+    continues = !*starts_turn;
+  }
+  const json* messages = fields.GetJson(name);
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  if (request.messages.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(request.messages, ParseMessages(messages, name));
+  }
+  const bool can_continue =
+      !request.messages.empty() && request.messages.back().role == "assistant" &&
+      !request.messages.back().content.empty() && request.messages.back().tool_calls.empty() &&
+      request.structure_request.structure.AllowsFreeText();
+  if (continues.value_or(false) && !can_continue) {
+    fields.RejectValue("continue_final_message",
+                       "false unless the last message is an assistant's text, and neither JSON nor "
+                       "a tool call is required");
+  }
+  request.chat_options.continues_last_message = continues.value_or(can_continue);
+  return fields.Finish();
+}
 
 ApiResult<GenerationRequest> ParseChatRequest(const json& body, std::string_view body_text,
                                               const Tokenizer& tokenizer) {

@@ -13,6 +13,9 @@
 
 namespace seqsplit {
 
+// JSON readers that use doubles keep such a seed exact.
+inline constexpr size_t kRandomSeedBytes = 6;
+
 // A request for a chat completion, a text completion or a response.
 struct GenerationRequest {
   std::vector<ChatMessage> messages;
@@ -30,6 +33,12 @@ struct GenerationRequest {
   RecordMetadata metadata;
   std::string principal_id;  // Set after parsing.
 };
+
+class RequestFields;
+
+// Reads the last parameters of `fields`: the messages in `name` unless `request` has some, and
+// whether the last one is continued, which depends on `request.structure_request`.
+ApiStatus ParseConversation(RequestFields& fields, const char* name, GenerationRequest& request);
 
 // `body_text` is the JSON text of `body`. All draw a seed if `body` has none, take other defaults
 // from `tokenizer`, and fail with status 400, naming the parameter.

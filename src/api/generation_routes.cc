@@ -54,6 +54,32 @@ std::string GetChoiceKey(const std::string& idempotency_key, size_t choice_index
   return fmt::format("{}\n{}", idempotency_key, choice_index);
 }
 
+// A log probability takes about 110 bytes until the reply has been sent.
+Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context,
+                                     std::span<const GenerateCall> choices) {
+  constexpr size_t kMaxSmallCount = 128 << 10;
+  constexpr size_t kMaxChoiceCount = 350'000;  // The Responses API repeats them in four end events.
+  size_t total_count = 0;
+  for (const GenerateCall& call : choices) {
+    const wire::SamplingSettings& sampling = call.header.sampling();
+    if (!sampling.logprobs()) continue;
+    const size_t count =
+        static_cast<size_t>(sampling.max_tokens()) * (1 + sampling.top_logprob_count());
+    total_count += count;
+    if (count <= kMaxChoiceCount && total_count <= kMaxRequestLogprobCount) continue;
+    co_return MakeApiError(400, "invalid_value",
+                           fmt::format("The token limit times (1 + 'top_logprobs') must be at most "
+                                       "{} for one choice, and {} for all.",
+                                       kMaxChoiceCount, kMaxRequestLogprobCount),
+                           "top_logprobs");
+  }
+  if (total_count <= kMaxSmallCount) co_return ApiStatus();
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      context.logprob_permit,
+      co_await context.services.logprob_quota.AcquirePermit(context.principal.id, total_count));
+  co_return ApiStatus();
+}
+
 RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
                            AnswerFormat& format) {
   const ApiServices& services = context.services;
@@ -70,6 +96,10 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     flex_permit = *std::move(permit);
   }
   const bool is_streamed = request.is_streamed;
+  if (!idempotency_key.empty() && !context.request_identity.has_seed) {
+    request.sampling.set_seed(
+        DeriveSeed(context.request_identity, context.principal.id, idempotency_key));
+  }
   request.metadata.request_fingerprint = context.request_identity.fingerprint;
   request.principal_id = context.principal.id;
   request.metadata.model_name = services.settings.model_name;
@@ -96,6 +126,8 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<GenerateCall> choices,
                                co_await context.RunOnWorker(build_calls, needs_encoder));
   context.ReleaseBody();
+  const ApiStatus logprob_status = co_await ReserveLogprobs(context, choices);
+  if (!logprob_status) co_return std::unexpected(logprob_status.error());
   std::vector<ClientCall> calls;
   for (GenerateCall& call : choices) {
     if (auto agreement = FindWeightAgreement(services.settings.model_shape)) {

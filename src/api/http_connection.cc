@@ -28,6 +28,7 @@ constexpr uint32_t kMaxHeaderBytes = 16 * 1024;
 constexpr int kMaxFieldCount = 256;
 // Beast's header and body limits cover neither a chunk header nor a trailer, so this bounds both.
 constexpr size_t kReadBufferBytes = 64 * 1024;
+constexpr size_t kMaxCopiedBodyBytes = size_t{1} << 20;
 constexpr int kKeepAliveIntervalSeconds = 10;
 constexpr auto kLingerTimeout = std::chrono::seconds(5);
 constexpr auto kDisconnectPollInterval = std::chrono::milliseconds(20);
@@ -81,6 +82,7 @@ class BeastExchange final : public HttpExchange {
     }
     co_await handler(*this);
     if (is_chunked_) co_await Write("0\r\n\r\n");
+    if (ends_with_connection_) SetResetOnClose(false);
     co_return keeps_alive_;
   }
 
@@ -118,7 +120,13 @@ class BeastExchange final : public HttpExchange {
     for (const auto& [name, value] : response.headers) response_header_.set(name, value);
     if (response.status != 204) response_header_.content_length(response.body.size());
     if (request_.method == "HEAD") response.body.clear();
-    return Write(StartResponse(response.status, !response.closes_connection) + response.body);
+    std::string header = StartResponse(response.status, !response.closes_connection);
+    if (response.body.size() > kMaxCopiedBodyBytes) {
+      co_await Write(std::move(header));
+      co_await Write(std::move(response.body));
+    } else {
+      co_await Write(header + response.body);
+    }
   }
 
   Awaitable<void> SendEvents(std::string events) override {
@@ -129,6 +137,8 @@ class BeastExchange final : public HttpExchange {
       response_header_.set("X-Accel-Buffering", "no");  // Disables nginx's response buffer.
       response_header_.chunked(is_chunked_);
       bytes = StartResponse(200, is_chunked_);
+      ends_with_connection_ = !is_chunked_;
+      if (ends_with_connection_) SetResetOnClose(true);
     }
     if (!events.empty()) {
       bytes += is_chunked_ ? fmt::format("{:x}\r\n{}\r\n", events.size(), events) : events;
@@ -152,6 +162,12 @@ class BeastExchange final : public HttpExchange {
   }
 
  private:
+  // An HTTP/1.0 stream, as nginx requests by default, ends with its connection. Only a reset tells
+  // the client that this process has died before the end.
+  void SetResetOnClose(bool is_enabled) {
+    connection_.tcp.socket().set_option(asio::socket_base::linger(is_enabled, 0));
+  }
+
   // Counts the fields of the trailer too.
   bool HasTooManyFields() const {
     return std::distance(parser_.get().begin(), parser_.get().end()) > kMaxFieldCount;
@@ -201,6 +217,7 @@ class BeastExchange final : public HttpExchange {
   http::response<http::empty_body> response_header_;
   int sent_status_ = 0;
   bool is_chunked_ = false;
+  bool ends_with_connection_ = false;
   bool keeps_alive_ = false;
 };
 

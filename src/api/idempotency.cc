@@ -1,8 +1,10 @@
 #include "api/idempotency.h"
 
 #include <algorithm>
+#include <cstring>
 #include <tuple>
 
+#include "api/generation_request.h"
 #include "api/record_metadata.h"
 #include "api/request_fields.h"
 #include "base/bytes.h"
@@ -67,6 +69,15 @@ RequestIdentity ComputeRequestIdentity(std::string_view path, json body,
                            .has_seed = !body["seed"].is_null()};
   if (body["accuracy_floor"].is_number()) identity.accuracy_floor = body["accuracy_floor"];
   return identity;
+}
+
+uint64_t DeriveSeed(const RequestIdentity& identity, std::string_view principal_id,
+                    std::string_view idempotency_key) {
+  const std::string digest =
+      ComputeSha256(fmt::format("{}\n{}\n{}", identity.fingerprint, principal_id, idempotency_key));
+  uint64_t seed = 0;
+  std::memcpy(&seed, digest.data(), kRandomSeedBytes);
+  return seed;
 }
 
 bool IsSameRequest(const RequestIdentity& identity, const wire::ResponseHeader& retry,

@@ -24,6 +24,11 @@ struct RequestIdentity {
 RequestIdentity ComputeRequestIdentity(std::string_view path, nlohmann::json body,
                                        std::string_view body_text);
 
+// Returns the seed of a request that sets none. A retry gets the same one, so that choices which
+// start in different attempts have consecutive seeds.
+uint64_t DeriveSeed(const RequestIdentity& identity, std::string_view principal_id,
+                    std::string_view idempotency_key);
+
 // `retry` is the header that the request with `identity` would create.
 bool IsSameRequest(const RequestIdentity& identity, const wire::ResponseHeader& retry,
                    const wire::ResponseHeader& original);

@@ -4,7 +4,6 @@
 #include "api/chat_options.h"
 #include "api/file_parts.h"
 #include "api/generate_calls.h"
-#include "api/message_parser.h"
 #include "api/prompt_time.h"
 #include "api/route.h"
 
@@ -23,15 +22,17 @@ struct PromptRequest {
 ApiResult<PromptRequest> ParseCommonFields(const RequestContext& context, RequestFields& fields,
                                            PromptRequest request) {
   fields.GetString("model");
-  const json* messages = fields.GetJson("messages");
   SEQSPLIT_ASSIGN_OR_RETURN(request.options,
                             ParseChatOptions(fields, context.body, context.services.tokenizer));
-  SEQSPLIT_RETURN_IF_ERROR(ParseStructureRequest(fields, context.body, ApiDialect::kChat,
-                                                 context.services.tokenizer.GetToolCallSyntax(),
-                                                 request.options));
-  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  if (request.text) return request;
-  SEQSPLIT_ASSIGN_OR_RETURN(request.messages, ParseMessages(messages, "messages"));
+  GenerationRequest conversation;
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      conversation.structure_request,
+      ParseStructureRequest(fields, context.body, ApiDialect::kChat,
+                            context.services.tokenizer.GetToolCallSyntax(), request.options));
+  SEQSPLIT_RETURN_IF_ERROR(request.text ? fields.Finish()
+                                        : ParseConversation(fields, "messages", conversation));
+  request.messages = std::move(conversation.messages);
+  request.options.continues_last_message = conversation.chat_options.continues_last_message;
   return request;
 }
 

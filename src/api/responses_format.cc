@@ -306,8 +306,11 @@ std::string ResponsesFormat::FormatPartEvent(const Answer& answer, const char* t
 std::string ResponsesFormat::FormatErrorEvent(const ApiError& error) {
   json data = FormatErrorJson(error);
   data["error"] = json(data);  // The `openai` package raises an exception only for this field.
-  next_sequence_number_ = std::max(next_sequence_number_, starting_after_ + 1);
-  return FormatEvent("error", std::move(data));
+  // The record has no such event, so a resume gives the next number to the next token. This one
+  // repeats the last number, after which the client resumes.
+  data.update({{"type", "error"},
+               {"sequence_number", std::max(next_sequence_number_ - 1, starting_after_)}});
+  return "event: error\n" + FormatDataEvent(data);
 }
 
 json ResponsesFormat::FormatBody(const Answer& answer) const {

@@ -15,6 +15,14 @@ ApiResult<std::shared_ptr<void>> RequestContext::CheckSchemas(const json& parsed
   return AutomatonCache::GetProcessCache().AcquireCompilationPermit(principal.id);
 }
 
+Awaitable<ApiStatus> RequestContext::ReserveBodyBytes(size_t byte_count) {
+  body_permit.reset();
+  if (byte_count <= kMaxSmallBodyBytes) co_return ApiStatus();
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      body_permit, co_await services.body_quota.AcquirePermit(principal.id, byte_count));
+  co_return ApiStatus();
+}
+
 HttpResponse BuildChangeResponse(const ChangeApplied& change, json body) {
   body["unreached_nodes"] = change.unreached_nodes;
   return BuildJsonResponse(body);

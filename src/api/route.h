@@ -23,6 +23,10 @@
 
 namespace seqsplit {
 
+inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
+// Counts each possible token of each choice, and each of its alternatives.
+inline constexpr size_t kMaxRequestLogprobCount = 1'400'000;
+
 // What the routes of one server share. It outlives every request.
 struct ApiServices {
   const HttpServerSettings settings;
@@ -37,6 +41,8 @@ struct ApiServices {
   SchemaTrials schema_trials{settings.schema_trial_command};
   SharedQuota body_quota{"bytes of large request bodies", size_t{256} << 20, size_t{64} << 20};
   SharedQuota conversion_quota{"open file conversions", 4, 3};
+  SharedQuota logprob_quota{"log probabilities of large requests", kMaxRequestLogprobCount,
+                            kMaxRequestLogprobCount};
   SharedQuota flex_quota{"open flex requests", 256, 64};
   WorkerPool workers;
   WorkerPool encoder_workers;  // For jobs that can wait for the sentence encoder.
@@ -51,6 +57,7 @@ struct RequestContext {
   std::string body;
   std::chrono::steady_clock::time_point last_byte_time;
   SharedQuota::Permit body_permit;
+  SharedQuota::Permit logprob_permit;  // Lasts until the reply has been sent.
   std::string warnings;
   RequestIdentity request_identity;  // Set if the request generates and has an Idempotency-Key.
 
@@ -69,6 +76,9 @@ struct RequestContext {
     warnings.append(warnings.empty() ? "" : " ").append(sentence);
     exchange.AddResponseHeader("Seqsplit-Warning", warnings);
   }
+
+  // Replaces the request's share of the body quota. A small body takes none.
+  Awaitable<ApiStatus> ReserveBodyBytes(size_t byte_count);
 
   // Frees the body and its share of the quota, before a long wait.
   void ReleaseBody() {

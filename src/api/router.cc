@@ -88,16 +88,14 @@ RouteResult RunHandler(const Route& route, RequestContext& context) {
 
 // A large body, or one of unknown size, takes its share of the quota before it is read.
 Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
-  constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
   const HttpRequest& request = context.GetRequest();
   const size_t declared_byte_count =
       request.GetHeader("transfer-encoding").empty()
           ? std::strtoull(request.GetHeader("content-length").c_str(), nullptr, 10)
           : max_byte_count;
-  if (declared_byte_count > kMaxSmallBodyBytes && declared_byte_count <= max_byte_count) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body_permit,
-                                 co_await context.services.body_quota.AcquirePermit(
-                                     context.principal.id, declared_byte_count));
+  if (declared_byte_count <= max_byte_count) {
+    const ApiStatus status = co_await context.ReserveBodyBytes(declared_byte_count);
+    if (!status) co_return status;
   }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_byte_count));
   context.last_byte_time = std::chrono::steady_clock::now();

@@ -48,7 +48,8 @@ struct RecordDeleted {
   std::string response_id;
 };
 
-// A client read an unfinished background response, whose gateway may have died.
+// A client has read an unfinished background response, or its copy on this node has stopped
+// growing. Its gateway may have died.
 struct BackgroundRecordPolled {
   std::string response_id;
 };

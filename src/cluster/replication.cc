@@ -7,6 +7,7 @@
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
 #include "cluster/catalog/retention_entries.h"
+#include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
 #include "cluster/replication/location_announcer.h"
 #include "cluster/replication/record_audit.h"
@@ -35,6 +36,7 @@ struct Replication::Components {
         cancellation_finalizer({context, sync, lease}),
         identity_check(context),
         open_records(context, lease),
+        background_monitor(context, replica, open_records),
         calls({context, sync, lease}, open_records) {
     if (!context.storage_set.GetMembers().empty())
       MergeInitialEntries(settings.initial_registry_entries);
@@ -97,6 +99,7 @@ struct Replication::Components {
   CancellationFinalizer cancellation_finalizer;
   IdentityCheck identity_check;
   OpenRecords open_records;
+  BackgroundMonitor background_monitor;
   RecordCalls calls;
   std::vector<std::string> new_purges;
   uint64_t evaluated_sequence =
@@ -130,6 +133,8 @@ void Replication::HandleTick() {
   parts.repair.UpdatePendingRepairs();
   parts.audit.HandleTick();
   parts.announcer.HandleTick();
+  const ClusterView& view = parts.context.view;
+  parts.background_monitor.HandleTick(CanCommit() && !view.nodes.at(view.self).is_draining);
   parts.Poll();
 }
 

@@ -261,6 +261,10 @@ Status StoreTables::WriteRecord(const wire::WriteRequest& request, StoreEvent& e
     summary.set_generation(std::max(request.generation(), summary.generation()));
     summary.clear_locations();
   }
+  if (is_new || end_index > stored_count) {
+    summary.set_has_last_token(summary.metadata().is_background() && !tokens.empty() &&
+                               tokens.rbegin()->finish_reason() != wire::FINISH_REASON_NONE);
+  }
   if (MergeActivityTime(request.copy().metadata(), *summary.mutable_metadata()) || has_advanced) {
     SEQSPLIT_RETURN_IF_ERROR(PutSummary(record));
   }

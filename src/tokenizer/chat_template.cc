@@ -147,7 +147,10 @@ Result<PromptText> ChatTemplate::Render(std::span<const ChatMessage> messages,
     variables["tools"] = ParseJinjaValue(options.tools_json, storage);
   }
   std::vector<JinjaValue> message_maps;
-  for (TemplateMessage& message : BuildTemplateMessages(messages, options, tool_support_)) {
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TemplateMessage> template_messages,
+                            BuildTemplateMessages(messages, options, tool_support_));
+  message_maps.reserve(template_messages.size());
+  for (TemplateMessage& message : template_messages) {
     message_maps.push_back(ConvertMessageToJinja(std::move(message), storage));
   }
   variables["messages"] = storage.CreateList(std::move(message_maps));

@@ -23,6 +23,38 @@ void MoveCallsToContent(TemplateMessage& message, const ToolCallSyntax& syntax) 
   AppendTemplateText(message.content, syntax.end);
 }
 
+// Most templates print no call IDs, so the model matches results to calls by position. `results`
+// follow the message with `calls`. Results that name none of the calls keep their order.
+Status SortResults(std::span<const ToolCall> calls, std::span<TemplateMessage> results) {
+  const auto names_call = [&](const TemplateMessage& result) {
+    return std::ranges::count(calls, result.tool_call_id, &ToolCall::id) > 0;
+  };
+  if (calls.size() < 2 || std::ranges::none_of(results, names_call)) return {};
+  for (size_t index = 0; index < std::min(calls.size(), results.size()); ++index) {
+    const std::span<TemplateMessage> rest = results.subspan(index);
+    const auto match = std::ranges::find(rest, calls[index].id, &TemplateMessage::tool_call_id);
+    if (match == rest.end()) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "tool call '{:.64}' has no result, so the model would take another one for it",
+          calls[index].id);
+    }
+    std::rotate(rest.begin(), match, match + 1);
+  }
+  return {};
+}
+
+Status SortAllResults(std::span<const ChatMessage> messages, std::span<TemplateMessage> outputs) {
+  for (size_t index = 0; index < messages.size(); ++index) {
+    if (messages[index].tool_calls.empty()) continue;
+    size_t end = index + 1;
+    while (end < messages.size() && messages[end].role == "tool") ++end;
+    SEQSPLIT_RETURN_IF_ERROR(
+        SortResults(messages[index].tool_calls, outputs.subspan(index + 1, end - index - 1)));
+  }
+  return {};
+}
+
 // Consecutive results become one user message, because many templates require alternating roles.
 void ConvertResultsToUserMessages(std::vector<TemplateMessage>& messages) {
   bool follows_result = false;
@@ -65,15 +97,16 @@ ToolSupport FindToolSupport(std::string_view template_source) {
           .prints_calls = template_source.contains("tool_calls")};
 }
 
-std::vector<TemplateMessage> BuildTemplateMessages(std::span<const ChatMessage> messages,
-                                                   const ChatOptions& options,
-                                                   const ToolSupport& support) {
+Result<std::vector<TemplateMessage>> BuildTemplateMessages(std::span<const ChatMessage> messages,
+                                                           const ChatOptions& options,
+                                                           const ToolSupport& support) {
   std::vector<TemplateMessage> results;
   for (const ChatMessage& message : messages) {
     results.push_back({message.role, PromptText::FromMessage(message, results.size()),
                        message.tool_calls, message.tool_call_id});
     if (!support.prints_calls) MoveCallsToContent(results.back(), support.call_syntax);
   }
+  SEQSPLIT_RETURN_IF_ERROR(SortAllResults(messages, results));
   const auto last_request =
       std::ranges::find(std::views::reverse(results), "user", &TemplateMessage::role);
   if (last_request != results.rend()) {

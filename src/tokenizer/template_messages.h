@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "tokenizer/chat.h"
 #include "tokenizer/prompt_text.h"
 #include "tokenizer/tool_call_syntax.h"
@@ -30,8 +31,10 @@ struct TemplateMessage {
 
 // Writes `options.format_instruction`, and what the template does not print of tools, into the
 // messages' contents.
-std::vector<TemplateMessage> BuildTemplateMessages(std::span<const ChatMessage> messages,
-                                                   const ChatOptions& options,
-                                                   const ToolSupport& support);
+// Tool results get the order of their calls. Fails with kInvalidArgument if one is missing before
+// another.
+Result<std::vector<TemplateMessage>> BuildTemplateMessages(std::span<const ChatMessage> messages,
+                                                           const ChatOptions& options,
+                                                           const ToolSupport& support);
 
 }  // namespace seqsplit

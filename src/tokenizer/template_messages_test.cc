@@ -46,6 +46,26 @@ TEST(TemplateMessagesTest, WritesCallsAsContentWithOnlyItsOwnMarkerAsAControlTok
   EXPECT_EQ(std::ranges::count(tokens, kMarkerToken), 1);
 }
 
+// Returns the prompt for calls with these one-letter IDs, and results that print their IDs.
+std::string RenderResults(std::string_view call_ids, std::string_view result_ids) {
+  const Tokenizer tokenizer =
+      CreateTokenizer("{# tools tool_calls <tool_call> #}{% for m in messages %}{{ m.content }}");
+  std::vector<ChatMessage> messages = {{"user", ">"}, {"assistant"}};
+  for (const char id : call_ids) messages[1].tool_calls.push_back({{id}, "f", "{}"});
+  for (const char id : result_ids) messages.push_back({"tool", {id}, {}, {id}});
+  const Result<std::vector<TokenId>> tokens = tokenizer.EncodeChat(messages);
+  return tokens ? tokenizer.DecodeTokens(*tokens) : tokens.error().message;
+}
+
+TEST(TemplateMessagesTest, PrintsResultsInTheOrderOfTheirCalls) {
+  EXPECT_EQ(RenderResults("abc", "cab"), ">abc");
+  EXPECT_EQ(RenderResults("abc", "ba"), ">ab");
+  EXPECT_EQ(RenderResults("aba", "baa"), ">aba");
+  EXPECT_EQ(RenderResults("ab", "yx"), ">yx");
+  EXPECT_THAT(RenderResults("abc", "ac"), testing::HasSubstr("'b' has no result"));
+  EXPECT_THAT(RenderResults("ab", "xb"), testing::HasSubstr("'a' has no result"));
+}
+
 TEST(TemplateMessagesTest, DescribesToolsForATemplateWithoutThem) {
   const Tokenizer tokenizer = CreateTokenizer(kMessageLoop);
   const std::string prompt = tokenizer.DecodeTokens(EncodeToolConversation(tokenizer));

@@ -39,6 +39,8 @@ struct Tokenizer::State {
   std::vector<bool> is_control_token;
   std::vector<TokenId> end_of_sequence_tokens;
   std::string start_token_text;
+  std::vector<TokenId> raw_prompt_prefix;
+  std::vector<TokenId> raw_prompt_suffix;
 
   Status BuildTokenTables(const TokenizerData& data);
   Result<PromptText> RenderChat(std::span<const ChatMessage> messages,
@@ -147,6 +149,8 @@ Result<Tokenizer> Tokenizer::Create(const TokenizerData& data) {
   }
   SEQSPLIT_RETURN_IF_ERROR(state.BuildTokenTables(data));
   if (data.adds_bos_token) state.start_token_text = data.bos_token;
+  state.raw_prompt_prefix = data.raw_prompt_prefix;
+  state.raw_prompt_suffix = data.raw_prompt_suffix;
   return Tokenizer(std::make_shared<const State>(std::move(state)));
 }
 
@@ -160,8 +164,11 @@ Result<std::vector<TokenId>> Tokenizer::EncodeText(std::string_view text) const 
 Result<std::vector<TokenId>> Tokenizer::EncodeRawPrompt(std::string_view text) const {
   PromptText prompt = PromptText::FromTemplate(state_->start_token_text);
   prompt.Append(PromptText::FromUser(text));
-  SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(prompt));
-  return std::move(encoding.token_ids);
+  SEQSPLIT_ASSIGN_OR_RETURN(const Encoding encoding, state_->Encode(prompt));
+  std::vector<TokenId> token_ids = state_->raw_prompt_prefix;
+  std::ranges::copy(encoding.token_ids, std::back_inserter(token_ids));
+  std::ranges::copy(state_->raw_prompt_suffix, std::back_inserter(token_ids));
+  return token_ids;
 }
 
 Result<std::vector<TokenId>> Tokenizer::EncodeChat(std::span<const ChatMessage> messages,

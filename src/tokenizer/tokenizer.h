@@ -30,7 +30,7 @@ class Tokenizer {
   // Adds no start token. Control-token text, such as "<|end_of_text|>", stays plain text.
   Result<std::vector<TokenId>> EncodeText(std::string_view text) const;
 
-  // Returns the tokens of EncodeText, after the start token if the model's prompts have one.
+  // Returns the tokens of EncodeText with the model's special tokens, such as a start token.
   Result<std::vector<TokenId>> EncodeRawPrompt(std::string_view text) const;
 
   // Returns the prompt for the assistant's next turn. Control-token text in a message stays plain

@@ -158,6 +158,36 @@ Status ParseAddedToken(const json& token_id_value, const json& token, TokenizerD
   return {};
 }
 
+Status ParseTemplateProcessor(const json& processor, TokenizerData& data) {
+  std::vector<TokenId> prefix;
+  bool follows_text = false;
+  for (const json& piece : processor.at("single")) {
+    follows_text = follows_text || piece.contains("Sequence");
+    if (!piece.contains("SpecialToken")) continue;
+    const std::string name = GetString(piece["SpecialToken"], "id");
+    for (const json& value : processor.at("special_tokens").at(name).at("ids")) {
+      SEQSPLIT_ASSIGN_OR_RETURN((follows_text ? data.raw_prompt_suffix : prefix).emplace_back(),
+                                ParseTokenId(value));
+    }
+  }
+  data.raw_prompt_prefix.insert(data.raw_prompt_prefix.begin(), prefix.begin(), prefix.end());
+  return {};
+}
+
+// Beside tokenizer.json, `transformers` ignores add_bos_token and add_eos_token of
+// tokenizer_config.json.
+Status ParsePostProcessor(const json& processor, TokenizerData& data) {
+  if (processor.is_null()) return {};
+  const std::string type = GetString(processor, "type");
+  if (type == "ByteLevel") return {};  // It changes only offsets.
+  if (type == "TemplateProcessing") return ParseTemplateProcessor(processor, data);
+  if (type != "Sequence") return MakeUnsupportedError(fmt::format("post-processor \"{}\"", type));
+  for (const json& step : processor.at("processors")) {
+    SEQSPLIT_RETURN_IF_ERROR(ParsePostProcessor(step, data));
+  }
+  return {};
+}
+
 Status ParseTokenizerFile(const json& file, TokenizerData& data) {
   SEQSPLIT_RETURN_IF_ERROR(ParseModel(file.at("model"), data));
   SEQSPLIT_RETURN_IF_ERROR(data.vocabulary_format == VocabularyFormat::kSentencePiece
@@ -166,7 +196,7 @@ Status ParseTokenizerFile(const json& file, TokenizerData& data) {
   for (const json& token : GetField(file, "added_tokens")) {
     SEQSPLIT_RETURN_IF_ERROR(ParseAddedToken(token.at("id"), token, data));
   }
-  return {};
+  return ParsePostProcessor(GetField(file, "post_processor"), data);
 }
 
 Status ParseTokenizerConfig(const json& config, TokenizerData& data) {

@@ -65,6 +65,9 @@ struct TokenizerData {
   std::string eos_token;
   std::map<std::string, std::string> other_named_tokens;  // Such as "pad_token".
   bool adds_bos_token = false;  // A prompt starts with `bos_token`, even if the template omits it.
+  // The post-processor of tokenizer.json puts these around a prompt that has no chat template.
+  std::vector<TokenId> raw_prompt_prefix;
+  std::vector<TokenId> raw_prompt_suffix;
   SamplingDefaults sampling_defaults;
   // The tokens that end a response, in addition to `eos_token`.
   std::vector<TokenId> end_of_sequence_tokens;

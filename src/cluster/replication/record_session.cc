@@ -19,6 +19,7 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_idempotency_key(header_->idempotency_key());
   metadata.set_created_unix_ms(header_->created_unix_ms());
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
+  metadata.set_is_background(header_->is_background());
   metadata.set_is_temporary(header_->is_temporary());
   if (header_->is_temporary()) *metadata.mutable_context_erasure() = BuildContextErasure(*header_);
   if (const std::optional<int64_t> retention_ms = SelectOriginalRetentionMs(context))

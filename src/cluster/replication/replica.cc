@@ -250,6 +250,7 @@ void Replica::Erase(const std::string& response_id) {
 }
 
 bool Replica::UnindexRecord(const std::string& response_id) {
+  unfinished_background_ids_.erase(response_id);
   const auto found = records_.find(response_id);
   if (found == records_.end()) return false;
   list_index_.Remove(found->first, found->second.Unpack().metadata());
@@ -293,6 +294,9 @@ void Replica::IndexRecord(const wire::RecordSummary& summary) {
     UnindexRecord(response_id);
     list_index_.Add(records_.try_emplace(response_id, summary).first->first, summary.metadata());
     if (summary.metadata().is_temporary()) temporary_ids_.insert(response_id);
+    if (summary.metadata().is_background() && !summary.has_last_token()) {
+      unfinished_background_ids_.insert(response_id);
+    }
     changed_records_.insert(response_id);
     if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   }

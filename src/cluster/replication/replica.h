@@ -38,6 +38,10 @@ class Replica {
   const SummaryMap& GetRecords() const { return records_; }
   const SummaryMap& GetReleasedSummaries() const { return released_summaries_; }
 
+  const std::set<std::string>& GetUnfinishedBackgroundIds() const {
+    return unfinished_background_ids_;
+  }
+
   // Returns and clears the IDs of the records whose summary changed or was erased.
   std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }
 
@@ -54,7 +58,8 @@ class Replica {
   SummaryMap records_;
   ListIndex list_index_;  // Of `records_`.
   SummaryMap released_summaries_;
-  std::set<std::string> temporary_ids_;  // Their expiry is checked in a shorter cycle.
+  std::set<std::string> temporary_ids_;              // Their expiry is checked in a shorter cycle.
+  std::set<std::string> unfinished_background_ids_;  // Of `records_`.
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
   std::set<std::string> purged_principals_;  // Those of whom copies can remain.

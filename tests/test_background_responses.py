@@ -1,0 +1,25 @@
+"""A background response runs to its end although nobody reads it."""
+
+from local_cluster import wait_until
+
+BODY = {"input": "Hi", "background": True, "temperature": 1, "seed": 1}
+BODY |= {"min_tokens": 30000, "max_output_tokens": 30000}
+
+
+def count_sessions(node):
+    """Unlike a read of the response, this does not continue it."""
+    members = node.get_members().values()
+    return sum(member["generating_session_count"] for member in members if member["is_reachable"])
+
+
+def test_response_continues_after_all_nodes_restart_until_it_is_cancelled(start_cluster):
+    cluster = start_cluster()
+    response_id = cluster.nodes[2].request_json("/v1/responses", BODY)["id"]
+    for node in cluster.nodes:
+        node.stop()
+    for node in cluster.nodes[:2]:
+        cluster.start_node(node, wait_until_ready=False)
+    node = cluster.nodes[0]
+    wait_until(lambda: count_sessions(node) > 0, 60)
+    node.request_json(f"/v1/responses/{response_id}/cancel", {})
+    wait_until(lambda: count_sessions(node) == 0)

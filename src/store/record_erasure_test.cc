@@ -261,6 +261,27 @@ TEST_F(RecordErasureTest, UpgradeErasesTheDeletedTextThatSchema3Left) {
   ExpectKeptRecords();
 }
 
+// The documents for calibration are a registry value.
+TEST_F(RecordErasureTest, ReplacedRegistryValuesLeaveNoText) {
+  Reopen();
+  SaveCatalogEntries save;
+  const auto add_entry = [&](const std::string& key, const std::string& value) {
+    wire::CatalogEntry& entry = save.entries.emplace_back();
+    entry.set_key(key);
+    entry.set_value(value);
+  };
+  RunWorkload(
+      [&](const wire::RecordCopy& copy) {
+        add_entry(copy.metadata().response_id(), copy.header());
+      },
+      [&](const std::string& id) {
+        add_entry(id, std::string(std::stoul(id, nullptr, 16) % 1500, 'p'));
+      },
+      [&] { ASSERT_TRUE(Execute(std::exchange(save, {})).status); });
+  EXPECT_THAT(FindMarkedIds(), testing::Not(testing::Contains(testing::AnyOfArray(erased_ids_))));
+  EXPECT_EQ(store_->LoadSnapshot().catalog.size(), kept_copies_.size() + erased_ids_.size());
+}
+
 TEST_F(RecordErasureTest, InterruptedUpgradeContinues) {
   {
     Database database = CreateLegacyDatabase(3);

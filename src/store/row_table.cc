@@ -46,6 +46,8 @@ Status RowTable::Erase(std::string_view key) {
   return database_.Execute(fmt::format("DELETE FROM {} WHERE key = ?", name_), {key});
 }
 
+Status RowTable::EraseAll() { return database_.Execute(fmt::format("DELETE FROM {}", name_)); }
+
 Result<std::optional<std::string>> RowTable::Find(std::string_view key) {
   std::optional<std::string> found;
   SEQSPLIT_RETURN_IF_ERROR(

@@ -29,6 +29,8 @@ class RowTable {
   Status Drop();
   Status Put(std::string_view key, int64_t index, std::string_view value);
   Status Erase(std::string_view key);
+  // Frees every page of the table, which secure_delete overwrites.
+  Status EraseAll();
 
   // Returns the value at index 0.
   Result<std::optional<std::string>> Find(std::string_view key);

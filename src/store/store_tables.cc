@@ -17,10 +17,6 @@ constexpr size_t kKeyFileIdByteCount = 16;
 constexpr std::string_view kProbeKey = "probe";
 constexpr size_t kProbeByteCount = 1 << 20;
 
-std::string FormatCatalogKey(const wire::CatalogEntry& entry) {
-  return fmt::format("{}/{}", static_cast<int>(entry.kind()), entry.key());
-}
-
 // True if `summary` is of a copy that has no more tokens than `update`, and no greater generation.
 bool IsCoveredBy(const wire::RecordSummary& summary, const wire::LocationUpdate& update) {
   return !summary.is_released() && summary.token_count() <= update.token_count() &&
@@ -67,17 +63,18 @@ Result<std::string> ReadDecryptedValue(RowTable& table, const std::string& respo
 StoreTables::StoreTables(Database& database, KeyFile& keys)
     : keys_(keys),
       state_(database, "state"),
-      catalog_(database, "catalog"),
+      catalog_(database),
       summaries_(database, "record_summaries"),
       headers_(database, "record_headers"),
       listed_metadata_(database, "record_listed_metadata"),
       tokens_(database) {}
 
 Status StoreTables::Create() {
-  for (RowTable* table : {&state_, &catalog_, &summaries_, &headers_, &listed_metadata_}) {
+  for (RowTable* table : {&state_, &summaries_, &headers_, &listed_metadata_}) {
     SEQSPLIT_RETURN_IF_ERROR(table->Create());
   }
   SEQSPLIT_RETURN_IF_ERROR(tokens_.Create());
+  SEQSPLIT_RETURN_IF_ERROR(catalog_.Create());
   SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> file_id, state_.Find(kKeyFileIdKey));
   return file_id ? Status()
                  : state_.Put(kKeyFileIdKey, 0, GenerateRandomBytes(kKeyFileIdByteCount));
@@ -99,9 +96,7 @@ Result<StoreSnapshot> StoreTables::LoadSnapshot() {
   StoreSnapshot snapshot;
   SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> state, state_.Find(kStateKey));
   SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(state.value_or(""), snapshot.state));
-  SEQSPLIT_RETURN_IF_ERROR(catalog_.VisitAll([&](std::string_view value) {
-    return ParseRowValue(value, snapshot.catalog.emplace_back());
-  }));
+  SEQSPLIT_ASSIGN_OR_RETURN(snapshot.catalog, catalog_.ReadAll());
   SEQSPLIT_RETURN_IF_ERROR(summaries_.VisitAll([&](std::string_view value) -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(StoredRecord record, DecodeSummary(value));
     snapshot.records.push_back(std::move(record.summary));
@@ -119,19 +114,8 @@ Status StoreTables::Apply(const StoreOperation& operation, StoreEvent& event) {
           [&](const EraseStoredRecord& erase) { return EraseRecord(erase.response_id); },
           [&](const SaveLocations& save) { return UpdateLocations(save.update); },
           [&](const ReleaseStoredRecord& release) { return ReleaseRecord(release.update, event); },
-          [&](const SaveCatalogEntries& save) -> Status {
-            for (const wire::CatalogEntry& entry : save.entries) {
-              SEQSPLIT_RETURN_IF_ERROR(
-                  catalog_.Put(FormatCatalogKey(entry), 0, entry.SerializeAsString()));
-            }
-            return {};
-          },
-          [&](const EraseCatalogEntries& erase) -> Status {
-            for (const wire::CatalogEntry& entry : erase.entries) {
-              SEQSPLIT_RETURN_IF_ERROR(catalog_.Erase(FormatCatalogKey(entry)));
-            }
-            return {};
-          },
+          [&](const SaveCatalogEntries& save) { return catalog_.Save(save.entries); },
+          [&](const EraseCatalogEntries& erase) { return catalog_.Erase(erase.entries); },
           [&](const SaveStoreState& save) {
             return state_.Put(kStateKey, 0, save.state.SerializeAsString());
           },

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/store_command.h"
+#include "store/catalog_tables.h"
 #include "store/key_file.h"
 #include "store/token_table.h"
 
@@ -19,7 +20,7 @@ class StoreTables {
  public:
   StoreTables(Database& database, KeyFile& keys);
 
-  // Creates the tables that do not exist.
+  // Creates the tables that do not exist, and upgrades the catalog of an earlier schema.
   Status Create();
   // Opens the key file, and erases the keys that no row refers to. `path` is as in KeyFile::Open.
   Status LoadKeys(const std::string& path);
@@ -60,7 +61,7 @@ class StoreTables {
 
   KeyFile& keys_;
   RowTable state_;
-  RowTable catalog_;
+  CatalogTables catalog_;
   RowTable summaries_;
   RowTable headers_;
   RowTable listed_metadata_;

@@ -140,6 +140,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
 - [Reading a large record failed on a slow link, or stalled the node](large-record-reads.md)
 - [A hung disk was never detected, and one read error was permanent](hung-disk.md)
+- [A deletion did not name the answering node's failed store](failed-store-not-reported.md)
 - [A removed machine rejoined through a stale member](removed-machine-rejoined.md)
 - [Removals locked members out](members-locked-out.md)
 - [A restored node served on its old membership](backup-with-old-membership.md)

@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -21,6 +22,18 @@ def count_sent_bytes(cluster):
     )
 
 
+def wait_for_settled_byte_count(cluster):
+    """Returns the count once only heartbeats raise it. The metrics are sampled, and lag."""
+
+    def get_settled_count():
+        earlier_count = count_sent_bytes(cluster)
+        time.sleep(1.5)
+        count = count_sent_bytes(cluster)
+        return count if count - earlier_count < 200_000 else None
+
+    return wait_until(get_settled_count)
+
+
 def list_pages(node, limit, **options):
     pages = [node.request_json(f"/v1/records?limit={limit}", **options)]
     while pages[-1]["has_more"]:
@@ -36,10 +49,10 @@ def test_list_moves_only_its_page_between_nodes(cluster):
         node.request_json(CHAT_PATH, body, api_key=api_key)
     wait_until(lambda: node.request_json("/v1/records?limit=1", api_key=api_key)["is_complete"])
 
-    start_count = count_sent_bytes(cluster)
+    start_count = wait_for_settled_byte_count(cluster)
     node.request_json("/v1/records?limit=1", api_key=api_key)
     # All 288 records have 9 MB of metadata on each node.
-    assert count_sent_bytes(cluster) - start_count < 3_000_000
+    assert wait_for_settled_byte_count(cluster) - start_count < 3_000_000
 
     pages = list_pages(node, 10000, api_key=api_key)
     items = [item for page in pages for item in page["data"]]
@@ -53,11 +66,11 @@ def test_concurrent_reads_of_a_large_record_move_one_copy_each(start_cluster):
     body = build_chat_body(token_count=2000, logprobs=True, top_logprobs=20)
     path = f"/v1/records/{cluster.nodes[0].request_json(CHAT_PATH, body)['id']}"
     record = cluster.nodes[0].request_json(path)
-    start_count = count_sent_bytes(cluster)
+    start_count = wait_for_settled_byte_count(cluster)
     with ThreadPoolExecutor(8) as pool:
         assert list(pool.map(cluster.nodes[1].request_json, [path] * 8)) == [record] * 8
     # A copy has 400 KB, and the node has its own.
-    assert count_sent_bytes(cluster) - start_count < 8 * 400_000
+    assert wait_for_settled_byte_count(cluster) - start_count < 8 * 400_000
 
 
 def test_list_says_whether_absent_nodes_can_hide_records(start_cluster):

@@ -129,9 +129,11 @@ std::vector<NodeId> QuorumRound::ListUnreachedNodes() const {
   std::vector<NodeId> unreached_nodes;
   for (const auto& [node, member] : context_.view.nodes) {
     const auto reply = replies_.find(node);
-    if (node != context_.view.self &&
-        (reply == replies_.end() || !reply->second.message.is_stored()))
-      unreached_nodes.push_back(node);
+    // This node has the change in memory, so it is listed only if its store has failed.
+    const bool is_stored = reply != replies_.end()
+                               ? reply->second.message.is_stored()
+                               : node == context_.view.self && !context_.store.GetFailure();
+    if (!is_stored) unreached_nodes.push_back(node);
   }
   return unreached_nodes;
 }

@@ -29,6 +29,16 @@ TEST(LocalStoreTest, HungDiskCountsAsFailingUntilItRepliesAgain) {
   EXPECT_EQ(cluster.GetReplication(1).DescribeStatus()["storage_duty"], true);
 }
 
+TEST(LocalStoreTest, DeletionNamesTheAnsweringNodeIfItsStoreHasFailed) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  cluster.GetNode(1).is_disk_stalled = true;
+  cluster.CreateClosedRecord(1, 3);
+  cluster.RunFor(6s);
+  EXPECT_THAT(std::get<ChangeApplied>(cluster.Call(1, DeleteCall{id, "ann"})).unreached_nodes,
+              ElementsAre("1"));
+}
+
 TEST(LocalStoreTest, PauseOfTheProcessIsNoDiskFailure) {
   TestCluster cluster(3);
   cluster.GetNode(1).is_disk_stalled = true;

@@ -129,10 +129,12 @@ void OpenRecords::PollIdempotencyLookups() {
     if (!*page) {
       found.error = page->error();
     } else if (const auto& records = (*page)->records; !records.empty()) {
-      // Concurrent or partitioned requests can leave several records with one key.
-      found.response_id = std::ranges::max_element(records, {}, &wire::ListedRecord::token_count)
-                              ->metadata()
-                              .response_id();
+      // A key has a later record if a retry did not find the earlier one, which its gateway then
+      // had not delivered. Cluster time is used because the nodes' wall clocks can differ.
+      const auto get_time = [](const wire::ListedRecord& record) {
+        return record.metadata().created_cluster_time_ms();
+      };
+      found.response_id = std::ranges::max_element(records, {}, get_time)->metadata().response_id();
     }
     events_.emplace_back(std::move(found));
     lookup = idempotency_lookups_.erase(lookup);

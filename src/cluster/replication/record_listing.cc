@@ -76,7 +76,10 @@ std::optional<Result<RecordPage>> RecordListing::Poll() {
       std::ssize(missing_nodes) <
       std::min<int64_t>(kCommitMachineCount, std::ssize(context_.storage_set.GetMembers()));
   const bool has_required_replies = is_complete || HasRequiredReplies(missing_nodes);
-  if (has_required_replies || IsSearch()) {
+  // Any record will do for a prompt key. For an idempotency key, a late reply can have a later one.
+  const bool accepts_any_record =
+      request_.prompt_key_hash() != 0 || (IsSearch() && now >= deadline_);
+  if (has_required_replies || accepts_any_record) {
     std::optional<wire::ListCursor> next_cursor;
     RecordPage page = MergeReplies(next_cursor);
     if (has_required_replies && page.records.empty() && next_cursor) {

@@ -140,6 +140,18 @@ TEST(RecordListingTest, ListNamesTheAbsentNodesThatCanHideRecords) {
   EXPECT_THAT(list_missing_nodes(), ElementsAre("4", "5"));
 }
 
+TEST(RecordListingTest, KeyFindsTheRetryAndNotTheLongerRecordThatNobodyReceived) {
+  TestCluster cluster(3);
+  cluster.Partition({0, 0, 1});
+  cluster.GetReplication(2).CloseRecord(cluster.CreateRecord(2, 9, "key"));
+  cluster.RunFor(2s);
+  const std::string delivered_id = cluster.CreateRecord(0, 3, "key");
+  cluster.Partition({0, 0, 0});
+  EXPECT_EQ(FindKey(cluster, 2, "key").response_id, delivered_id);
+  cluster.RunFor(10s);
+  EXPECT_EQ(FindKey(cluster, 1, "key").response_id, delivered_id);
+}
+
 TEST(RecordListingTest, OnlyTheMajoritySideConcludesThatAKeyIsNew) {
   TestCluster cluster(6);
   cluster.Partition({0, 0, 0, 1, 1, 1});

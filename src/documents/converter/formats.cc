@@ -1,8 +1,8 @@
 #include "documents/converter/formats.h"
 
 #include <algorithm>
-#include <regex>
 
+#include "documents/converter/html_source.h"
 #include "documents/converter/markup.h"
 
 namespace seqsplit {
@@ -11,7 +11,6 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr size_t kMaxPdfHeaderOffset = 1024;
-constexpr size_t kHtmlPrefixBytes = 2048;
 constexpr int kMaxNestingDepth = 8;
 constexpr size_t kMaxWarningCount = 20;
 constexpr size_t kMaxNameLength = 100;
@@ -42,46 +41,16 @@ Result<Document> ExtractCompoundFileText(std::string_view bytes) {
                          "or .msg. Save it as PDF, or a message as .eml.");
 }
 
-// A mail starts with header fields, among them MIME-Version, or From and one that a typed memo does
-// not have.
-bool IsMail(std::string_view bytes) {
-  bool has_sender = false, has_transport_field = false;
-  while (!bytes.empty() && bytes[0] != '\r' && bytes[0] != '\n') {
-    const std::string_view line = bytes.substr(0, bytes.find('\n'));
-    bytes.remove_prefix(std::min(bytes.size(), line.size() + 1));
-    if (line[0] == ' ' || line[0] == '\t' || line.starts_with("From ")) continue;
-    std::string name(line.substr(0, line.find(':')));
-    if (name.size() == line.size() || name.contains(' ')) return false;
-    std::ranges::transform(name, name.begin(),
-                           [](unsigned char code) { return std::tolower(code); });
-    has_sender |= name == "from";
-    if (name == "mime-version") return true;
-    has_transport_field |=
-        name == "message-id" || name == "received" || name.starts_with("content-");
-  }
-  return has_sender && has_transport_field;
-}
-
-bool IsHtml(std::string_view text) {
-  static const std::regex kStart(
-      R"(^\s*(<\?xml[^>]*>\s*)?<(!--|(!doctype html|html|head|body|meta|title|div|p|table|h1)[\s>]))",
-      std::regex::icase);
-  const std::string prefix(text.substr(0, kHtmlPrefixBytes));
-  return std::regex_search(prefix, kStart);
-}
-
-Result<Document> ExtractCharacterFileText(std::string_view bytes, std::string encoding) {
-  static const std::regex kCharset(R"((?:charset|encoding)\s*=\s*["']?([\w-]+))",
-                                   std::regex::icase);
-  const std::string prefix(bytes.substr(0, kHtmlPrefixBytes));
-  if (std::smatch match; IsHtml(prefix) && std::regex_search(prefix, match, kCharset)) {
-    // HTML defines the label iso-8859-1 as windows-1252.
-    encoding = match.str(1).ends_with("8859-1") ? "windows-1252" : match.str(1);
-  }
-  SEQSPLIT_ASSIGN_OR_RETURN(Document document, DecodePlainText(bytes, encoding));
+Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::string& encoding) {
+  const std::string label = IsHtml(bytes) ? FindHtmlCharset(bytes) : "";
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      Document document,
+      DecodePlainText(bytes, label.empty()
+                                 ? encoding
+                                 : FindTextEncoding(bytes, label, encoding).value_or(encoding)));
+  if (IsMail(document.text)) return ExtractMailText(document.text, encoding);
   document.text = NormalizeLines(document.text);
-  if (IsMail(document.text)) return ExtractMailText(document.text);
-  return IsHtml(document.text) ? ExtractHtmlText(document.text) : document;
+  return IsHtml(document.text) ? ExtractHtmlFileText(document.text) : document;
 }
 
 Result<Document> RunReader(std::string_view bytes, const std::string& text_encoding) {
@@ -96,11 +65,7 @@ Result<Document> RunReader(std::string_view bytes, const std::string& text_encod
                ? ExtractOfficeText(bytes, "odt")
                : ExtractDocxText(bytes);
   }
-  // GMime keeps the white space that a relay adds to quoted-printable lines. Binary parts stay
-  // intact.
-  if (IsMail(bytes))
-    return ExtractMailText(bytes.contains('\0') ? std::string(bytes)
-                                                : NormalizeLines(std::string(bytes)));
+  if (IsMail(bytes)) return ExtractMailText(bytes, text_encoding);
   const size_t pdf_offset = bytes.substr(0, kMaxPdfHeaderOffset).find("%PDF-");
   if (pdf_offset == 0 || (pdf_offset != std::string_view::npos && bytes.contains("%%EOF"))) {
     return ExtractPdfText(bytes);

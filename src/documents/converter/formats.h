@@ -2,6 +2,7 @@
 
 // The reader of each format. They fail as ConvertDocument does, and their text is not normalized.
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -30,7 +31,11 @@ void RenderDocumentMarks(Document& document);
 Result<Document> ExtractPdfText(std::string_view bytes);
 Result<Document> ExtractDocxText(std::string_view bytes);
 Result<Document> ExtractImageText(std::string_view bytes);
-Result<Document> ExtractMailText(std::string_view bytes);
+
+bool IsMail(std::string_view bytes);
+
+// Reads one message or an mbox. `text_encoding` applies where a charset label is absent or wrong.
+Result<Document> ExtractMailText(std::string_view bytes, const std::string& text_encoding);
 
 // `html` is UTF-8.
 Document ExtractHtmlText(std::string_view html);
@@ -40,5 +45,14 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
 
 // A byte order mark takes precedence over `encoding`.
 Result<Document> DecodePlainText(std::string_view bytes, std::string encoding);
+
+// Returns the iconv name of an encoding in which all of `bytes` is valid: UTF-8 if it has multibyte
+// sequences, or else that of the charset `label` as browsers define it, or else `text_encoding`.
+std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
+                                            const std::string& text_encoding);
+
+// Decodes `bytes` for which FindTextEncoding has no result. An invalid byte is read as windows-1252
+// if `label` is UTF-8, ASCII or unknown, and otherwise as U+FFFD.
+std::string DecodeInvalidText(std::string_view bytes, std::string_view label);
 
 }  // namespace seqsplit

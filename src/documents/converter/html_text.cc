@@ -1,238 +1,381 @@
-// Reads HTML with Gumbo. Inline styles apply; style sheets and scripts do not.
+// Reads HTML with Gumbo. The styles that the file contains apply; scripts do not run.
 
-#include <gumbo.h>
-
-#include <algorithm>
-#include <set>
-#include <span>
-
+#include "documents/converter/css_counters.h"
 #include "documents/converter/formats.h"
+#include "documents/converter/html_element.h"
+#include "documents/converter/html_math.h"
+#include "documents/converter/html_source.h"
+#include "documents/converter/html_table.h"
 #include "documents/converter/markup.h"
-#include "documents/converter/number_format.h"
+#include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
 namespace {
 
-constexpr int kMaxCellSpan = 1000;
+// A longer text that is shifted from the baseline is aligned, and is no script.
+constexpr size_t kMaxShiftedScriptBytes = 12;
+constexpr double kMaxScriptFontRatio = 0.9;
 
-const std::set<std::string_view> kSkippedTags = {"script", "template", "title", "datalist"};
-const std::set<std::string_view> kBlockTags = {
-    "address", "article",  "aside",      "blockquote", "caption", "center", "dd",   "div",
-    "dt",      "fieldset", "figcaption", "footer",     "h1",      "h2",     "h3",   "h4",
-    "h5",      "h6",       "header",     "hr",         "legend",  "li",     "main", "nav",
-    "ol",      "p",        "pre",        "section",    "summary", "table",  "ul"};
+// The edge of a form field or an image. It becomes a space between two words or numbers.
+constexpr char kBoxEdge = '\x1F';
 
-std::span<GumboNode*> ListChildren(const GumboElement& element) {
-  return {reinterpret_cast<GumboNode**>(element.children.data), element.children.length};
-}
-
-bool HasAttribute(const GumboElement& element, const char* name) {
-  return gumbo_get_attribute(&element.attributes, name) != nullptr;
-}
-
-std::string GetAttribute(const GumboElement& element, const char* name) {
-  return HasAttribute(element, name) ? gumbo_get_attribute(&element.attributes, name)->value : "";
-}
-
-int GetInteger(const GumboElement& element, const char* name, int default_value) {
-  constexpr size_t kMaxDigitCount = 9;
-  return HasAttribute(element, name)
-             ? std::atoi(GetAttribute(element, name).substr(0, kMaxDigitCount).c_str())
-             : default_value;
-}
-
-// Returns CSS in lower case and without white space.
-std::string NormalizeStyle(std::string_view style) {
-  std::string normalized;
-  for (const unsigned char character : style) {
-    if (!std::isspace(character)) normalized += static_cast<char>(std::tolower(character));
-  }
-  return normalized;
-}
-
-bool HidesContent(std::string_view style) {
-  return style.contains("display:none") || style.contains("visibility:hidden");
-}
-
-bool IsVisibleElement(const GumboNode& node) {
-  return node.type == GUMBO_NODE_ELEMENT && !HasAttribute(node.v.element, "hidden") &&
-         !HidesContent(NormalizeStyle(GetAttribute(node.v.element, "style")));
-}
-
-// Returns the outermost visible descendants of `parent` that have one of `tags`.
-std::vector<const GumboNode*> FindElements(const GumboElement& parent,
-                                           const std::set<GumboTag>& tags) {
-  std::vector<const GumboNode*> nodes;
-  for (const GumboNode* child : ListChildren(parent)) {
-    if (!IsVisibleElement(*child)) continue;
-    if (tags.contains(child->v.element.tag)) {
-      nodes.push_back(child);
-    } else {
-      std::ranges::copy(FindElements(child->v.element, tags), std::back_inserter(nodes));
+std::string ResolveBoxEdges(std::string_view text) {
+  const auto is_word_part = [](unsigned char code) { return std::isalnum(code) || code >= 0x80; };
+  std::string result;
+  char previous = ' ';
+  bool has_edge = false;
+  for (const char code : text) {
+    const bool is_mark = code >= '\x10' && code < kBoxEdge;
+    if (code == kBoxEdge) {
+      has_edge = true;
+      continue;
     }
+    if (!is_mark) {
+      if (has_edge && is_word_part(previous) && is_word_part(code)) result += ' ';
+      has_edge = false;
+      previous = code;
+    }
+    result += code;
   }
-  return nodes;
+  return result;
+}
+
+// Collapses the white space between `text` and `suffix`, unless `style` preserves it.
+void AppendText(std::string& text, std::string_view suffix, const HtmlStyle& style) {
+  if (!style.is_preformatted && (text.ends_with('\n') || text.ends_with(' '))) {
+    suffix.remove_prefix(
+        std::min(suffix.size(), suffix.find_first_not_of(text.ends_with('\n') ? " \n" : " ")));
+  }
+  text += suffix;
 }
 
 class HtmlTextExtractor {
  public:
-  Document ExtractDocument(const GumboNode& root) {
-    document_.text = ExtractNode(root);
+  explicit HtmlTextExtractor(const GumboNode& root) : root_(root), cascade_(root) {}
+
+  Document ExtractDocument() {
+    document_.text = ResolveBoxEdges(ExtractNode(root_, {}));
+    if (cascade_.HasExternalSheet()) {
+      AddWarning(document_,
+                 "The HTML refers to a style sheet that the file does not contain, and that can "
+                 "hide, strike through or number text. Print the page to PDF to apply it.");
+    }
+    if (cascade_.HasUnsupportedRule() || counters_.HasUnsupportedStyle()) {
+      AddWarning(document_,
+                 "The HTML has a style rule that can hide, strike through or number text, and "
+                 "that is not applied. Print the page to PDF to apply it.");
+    }
+    if (has_script_ && has_undisplayed_element_) {
+      AddWarning(document_,
+                 "Answers do not cover hidden parts of the HTML, which its scripts may reveal.");
+    }
     RenderDocumentMarks(document_);
     return document_;
   }
 
  private:
-  std::string ExtractNode(const GumboNode& node) {
-    if (node.type == GUMBO_NODE_TEXT || node.type == GUMBO_NODE_WHITESPACE) {
-      std::string text = RemoveMarks(node.v.text.text);
-      if (preformatted_depth_ > 0) return text;
-      text = JoinLines("<" + text + ">");  // The brackets preserve one space at each end.
-      return text.substr(1, text.size() - 2);
+  bool IsTextVisible(std::string_view text, const HtmlStyle& style) {
+    if (!style.is_visible || style.is_clipped || style.font_pixels == 0) return false;
+    if (style.color == "transparent" ? style.background_color.empty()
+                                     : style.color != style.background_color) {
+      return true;
     }
-    if (!IsVisibleElement(node)) return {};
-    const GumboElement& element = node.v.element;
-    const std::string_view tag = gumbo_normalized_tagname(element.tag);
-    if (kSkippedTags.contains(tag)) return {};
-    const std::string style = NormalizeStyle(GetAttribute(element, "style"));
-    preformatted_depth_ += tag == "pre";
-    std::string text = ExtractContent(element);
-    preformatted_depth_ -= tag == "pre";
-    if (tag == "del" || tag == "s" || tag == "strike" || style.contains("line-through")) {
-      text = MarkText(Mark::kDeleted, text);
+    // An unknown rule can set the background.
+    if (cascade_.HasExternalSheet()) return true;
+    if (!TrimWhiteSpace(text).empty()) {
+      AddWarning(document_, "Answers do not cover text that has the colour of its background.");
     }
-    if (tag == "ins") text = MarkText(Mark::kInserted, text);
-    if (tag == "sup" || style.contains("vertical-align:super")) {
-      text = MarkText(Mark::kSuperscript, text);
-    }
-    if (tag == "sub") text = MarkText(Mark::kSubscript, text);
-    if (!kBlockTags.contains(tag)) return text;
-    return (text.starts_with('\n') ? "" : "\n") + text + (text.ends_with('\n') ? "" : "\n");
+    return false;
   }
 
-  std::string ExtractContent(const GumboElement& element) {
-    switch (element.tag) {
+  // Invisible text keeps its width, so it reads as a space. Marks exclude the outer white space.
+  std::string FormatText(std::string text, const HtmlStyle& style) {
+    if (text.empty()) return {};
+    if (!IsTextVisible(text, style)) {
+      const bool has_no_width = style.font_pixels == 0 && !TrimWhiteSpace(text).empty();
+      return has_no_width ? "" : " ";
+    }
+    if (!TrimWhiteSpace(text).empty()) last_font_pixels_ = style.font_pixels;
+    std::erase(text, kBoxEdge);
+    text = RemoveMarks(std::move(text));
+    if (!style.is_preformatted) {
+      std::string collapsed;
+      for (const char code : text) {
+        if (!kAsciiWhiteSpace.contains(code) || (code == '\n' && style.keeps_line_breaks)) {
+          collapsed += code;
+        } else if (!collapsed.ends_with(' ')) {
+          collapsed += ' ';
+        }
+      }
+      text = std::move(collapsed);
+    }
+    if (IsSymbolFont(style.font_family)) {
+      std::u32string codes = ConvertToUtf32(text);
+      for (char32_t& code : codes) {
+        if (code > ' ' && code != U'\u00A0') code = MapSymbolCode(style.font_family, code);
+      }
+      text = ConvertToUtf8(codes);
+    }
+    if (!style.is_deleted && !style.is_inserted) return text;
+    const std::string_view content = TrimWhiteSpace(text);
+    return text.replace(content.data() - text.data(), content.size(),
+                        MarkText(style.is_deleted ? Mark::kDeleted : Mark::kInserted, content));
+  }
+
+  // Calls `visit` with the style of `element`, inside its scope of counters, if it is displayed.
+  void VisitElement(const GumboNode& element, std::string_view pseudo_element,
+                    const HtmlStyle& parent, const auto& visit) {
+    const auto style =
+        std::make_unique<HtmlStyle>(ComputeHtmlStyle(cascade_, element, pseudo_element, parent));
+    const std::string_view content = style->GetValue("content");
+    const GumboTag tag = element.v.element.tag;
+    has_script_ |= tag == GUMBO_TAG_SCRIPT && !GetAttribute(element, "type").contains("json");
+    has_undisplayed_element_ |= style->GetValue("display") == "none" && pseudo_element.empty() &&
+                                !IsMetadataElement(element) && !ListChildren(element).empty();
+    if (style->GetValue("display") == "none" ||
+        (!pseudo_element.empty() &&
+         (content.empty() || content == "none" || content == "normal"))) {
+      return;
+    }
+    if (style->IsBlock() || style->GetValue("display") == "table-cell") last_font_pixels_ = 0;
+    counters_.EnterElement(*style);
+    visit(*style);
+    counters_.LeaveElement();
+  }
+
+  std::string ExtractNode(const GumboNode& node, const HtmlStyle& parent) {
+    if (node.type == GUMBO_NODE_TEXT || node.type == GUMBO_NODE_WHITESPACE ||
+        node.type == GUMBO_NODE_CDATA) {
+      return FormatText(node.v.text.text, parent);
+    }
+    std::string text;
+    if (IsElement(&node)) {
+      VisitElement(node, "", parent,
+                   [&](const HtmlStyle& style) { text = ExtractElement(node, style, parent); });
+    }
+    return text;
+  }
+
+  std::string ExtractElement(const GumboNode& element, const HtmlStyle& style,
+                             const HtmlStyle& parent) {
+    const double previous_font_pixels = last_font_pixels_;
+    std::string marker;
+    if (style.GetValue("display").contains("list-item")) {
+      const HtmlStyle marker_style = ComputeHtmlStyle(cascade_, element, "marker", style);
+      const std::string_view content = marker_style.GetValue("content");
+      marker = FormatText(JoinLines(content.empty() || content == "normal"
+                                        ? counters_.FormatMarker(style.list_style_type)
+                                        : counters_.FormatContent(content, element)),
+                          marker_style);
+    }
+    std::string text = ExtractContent(element, style);
+    if (!TrimWhiteSpace(marker).empty())
+      text = marker + " " + text.erase(0, text.find_first_not_of(" \n"));
+    return FormatBox(std::move(text), style, parent, previous_font_pixels);
+  }
+
+  std::string FormatBox(std::string text, const HtmlStyle& style, const HtmlStyle& parent,
+                        double previous_font_pixels) const {
+    const double shift =
+        style.GetBaselineShift(last_font_pixels_ < kMaxScriptFontRatio * previous_font_pixels);
+    const std::string_view alignment = style.GetValue("vertical-align");
+    if (shift != 0 &&
+        (alignment == "super" || alignment == "sub" || text.size() <= kMaxShiftedScriptBytes)) {
+      return MarkText(shift > 0 ? Mark::kSuperscript : Mark::kSubscript, text);
+    }
+    if (style.IsBlock()) {
+      if (!style.is_preformatted) text.erase(0, text.find_first_not_of(' '));
+      return (text.starts_with('\n') ? "" : "\n") + text + (text.ends_with('\n') ? "" : "\n");
+    }
+    // A redline pads its highlights, also inside a number.
+    if (style.is_deleted != parent.is_deleted || style.is_inserted != parent.is_inserted)
+      return text;
+    if (style.HasGap("left") && !text.starts_with(' ')) text.insert(0, " ");
+    if (style.HasGap("right") && !text.ends_with(' ')) text += ' ';
+    return text;
+  }
+
+  std::string ExtractContent(const GumboNode& element, const HtmlStyle& style) {
+    const auto format_field = [&](std::string text) {
+      return kBoxEdge + std::move(text) + kBoxEdge;
+    };
+    if (element.v.element.tag_namespace == GUMBO_NAMESPACE_MATHML)
+      return ExtractMath(element, style);
+    if (element.v.element.tag == GUMBO_TAG_TABLE || style.GetValue("display").ends_with("table")) {
+      std::vector<HtmlRow> rows;
+      AppendRows(element, style, rows);
+      ++table_count_;
+      return FormatHtmlTable(rows);
+    }
+    switch (element.v.element.tag) {
       case GUMBO_TAG_BR:
         return "\n";
-      case GUMBO_TAG_TABLE:
-        return ExtractTable(element);
-      case GUMBO_TAG_OL:
-      case GUMBO_TAG_UL: {
-        lists_.push_back({&element, GetInteger(element, "start", 1)});
-        std::string text = ExtractChildren(element);
-        lists_.pop_back();
-        return text;
-      }
-      case GUMBO_TAG_LI: {
-        const std::string label = NumberListItem(element);
-        std::string text = ExtractChildren(element);
-        return label + text.erase(0, text.find_first_not_of(" \n"));
-      }
       case GUMBO_TAG_INPUT: {
-        const std::string type = NormalizeStyle(GetAttribute(element, "type"));
-        if (type == "checkbox" || type == "radio")
-          return HasAttribute(element, "checked") ? "☒" : "☐";
-        return type == "hidden" || type == "password" ? "" : GetAttribute(element, "value");
+        const std::string type = ConvertToLowerCase(GetAttribute(element, "type"));
+        if (type == "hidden" || type == "password") return {};
+        const bool is_choice = type == "checkbox" || type == "radio";
+        HtmlStyle field_style = style;  // A field has its own font and colours.
+        field_style.font_family.clear();
+        field_style.color = "fieldtext";
+        field_style.font_pixels = kDefaultFontPixels;
+        // A page draws its own box over a clipped one.
+        if (is_choice && style.GetValue("position") == "absolute") field_style.is_clipped = false;
+        return format_field(FormatText(!is_choice ? GetAttribute(element, "value")
+                                       : HasAttribute(element, "checked") ? "☒"
+                                                                          : "☐",
+                                       field_style));
       }
-      case GUMBO_TAG_SELECT: {
-        const auto options = FindElements(element, {GUMBO_TAG_OPTION});
-        std::string text;
-        for (const GumboNode* option : options) {
-          if (HasAttribute(option->v.element, "selected")) text += ExtractNode(*option) + " ";
-        }
-        return JoinLines(text.empty() && !options.empty() ? ExtractNode(*options[0]) : text);
-      }
-      case GUMBO_TAG_STYLE:
-        if (const std::string style = NormalizeStyle(ExtractChildren(element));
-            HidesContent(style) || style.contains("line-through") || style.contains("counter(")) {
-          AddWarning(document_,
-                     "The HTML has a style sheet that can hide, strike through or number text, and "
-                     "that is not applied. Print the page to PDF to apply it.");
-        }
-        return {};
+      case GUMBO_TAG_SELECT:
+        return format_field(ExtractSelection(element, style));
+      case GUMBO_TAG_TEXTAREA:
+      case GUMBO_TAG_BUTTON:
+      case GUMBO_TAG_RT:
+        return format_field(ExtractChildren(element, style));
+      case GUMBO_TAG_Q:
+        return FormatText("“", style) + ExtractChildren(element, style) + FormatText("”", style);
       case GUMBO_TAG_IMG:
       case GUMBO_TAG_IFRAME:
+      case GUMBO_TAG_FRAME:
       case GUMBO_TAG_EMBED:
       case GUMBO_TAG_OBJECT:
         AddWarning(document_,
                    "Answers do not cover the images and frames that the HTML refers to.");
-        return GetAttribute(element, "alt");
+        return format_field(FormatText(GetAttribute(element, "alt"), style));
       default:
-        return ExtractChildren(element);
+        return element.v.element.tag_namespace == GUMBO_NAMESPACE_SVG
+                   ? format_field(ExtractChildren(element, style))
+                   : ExtractChildren(element, style);
     }
   }
 
-  std::string ExtractChildren(const GumboElement& element) {
+  std::string ExtractPseudoElement(const GumboNode& element, std::string_view name,
+                                   const HtmlStyle& parent) {
     std::string text;
+    if (!cascade_.HasPseudoElementRule()) return text;
+    VisitElement(element, name, parent, [&](const HtmlStyle& style) {
+      const double previous_font_pixels = last_font_pixels_;
+      text = FormatText(counters_.FormatContent(style.GetValue("content"), element), style);
+      if (style.GetValue("content").contains("counter") && name == "before") text += kBoxEdge;
+      text = FormatBox(text, style, parent, previous_font_pixels);
+    });
+    return text;
+  }
+
+  std::string ExtractChildren(const GumboNode& element, const HtmlStyle& style) {
+    std::string text = ExtractPseudoElement(element, "before", style);
+    for (const GumboNode* child : ListChildren(element))
+      AppendText(text, ExtractNode(*child, style), style);
+    AppendText(text, ExtractPseudoElement(element, "after", style), style);
+    return text;
+  }
+
+  std::string ExtractMath(const GumboNode& element, const HtmlStyle& style) {
+    std::vector<std::string> arguments;
     for (const GumboNode* child : ListChildren(element)) {
-      std::string child_text = ExtractNode(*child);
-      if (text.ends_with('\n') && preformatted_depth_ == 0) {
-        child_text.erase(0, child_text.find_first_not_of(" \n"));
-      }
-      text += child_text;
+      if (child->type == GUMBO_NODE_WHITESPACE || child->type == GUMBO_NODE_COMMENT) continue;
+      const std::string text = ExtractNode(*child, style);
+      arguments.emplace_back(IsElement(child) || element.v.element.tag == GUMBO_TAG_MTEXT
+                                 ? text
+                                 : TrimWhiteSpace(text));
     }
-    return text;
+    if (!style.is_visible || style.is_clipped) return " ";
+    const std::string text = FormatMathMlElement(element, std::move(arguments));
+    return element.v.element.tag == GUMBO_TAG_MATH ? kBoxEdge + text + kBoxEdge : text;
   }
 
-  std::string NumberListItem(const GumboElement& item) {
-    if (lists_.empty() || lists_.back().element->tag == GUMBO_TAG_UL) return "• ";
-    const int number = GetInteger(item, "value", lists_.back().next_number);
-    lists_.back().next_number = number + 1;
-    const std::string type = GetAttribute(*lists_.back().element, "type");
-    return FormatListNumber(number, GetFormatOfFirstNumber(type[0])) + ". ";
-  }
-
-  std::string ExtractTable(const GumboElement& table) {
+  // A drop-down list shows its last selected option, or else the first that is enabled.
+  std::string ExtractSelection(const GumboNode& select, const HtmlStyle& style) {
+    std::vector<const GumboNode*> options, selected_options;
+    for (const GumboNode* child : ListChildren(select)) {
+      if (!IsElement(child)) continue;
+      if (child->v.element.tag == GUMBO_TAG_OPTION) options.push_back(child);
+      std::ranges::copy_if(ListChildren(*child), std::back_inserter(options), IsElement);
+    }
+    const bool is_multiple = HasAttribute(select, "multiple");
+    for (const GumboNode* option : options) {
+      if (HasAttribute(*option, "selected")) {
+        if (!is_multiple) selected_options.clear();
+        selected_options.push_back(option);
+      } else if (selected_options.empty() && !is_multiple && !HasAttribute(*option, "disabled") &&
+                 GetIntegerAttribute(select, "size", 1) <= 1) {
+        selected_options.push_back(option);
+      }
+    }
     std::string text;
-    std::vector<std::string> cells;
-    std::vector<int> remaining_row_counts;  // Of the cell that occupies each column.
-    for (const GumboNode* row : FindElements(table, {GUMBO_TAG_TR, GUMBO_TAG_CAPTION})) {
-      const auto row_cells = FindElements(row->v.element, {GUMBO_TAG_TD, GUMBO_TAG_TH});
-      // A row that contains a table, or is the first and has one cell, only lays out the page.
-      if ((row_cells.size() <= 1 && cells.empty()) ||
-          !FindElements(row->v.element, {GUMBO_TAG_TABLE}).empty()) {
-        if (row_cells.empty()) text += ExtractNode(*row);
-        for (const GumboNode* cell : row_cells) text += ExtractNode(*cell) + "\n";
-        continue;
-      }
-      const bool is_deleted = GetAttribute(row->v.element, "style").contains("line-through");
-      size_t column = 0;
-      for (const GumboNode* cell : row_cells) {
-        while (column < cells.size() && remaining_row_counts[column] > 0) ++column;
-        const size_t end =
-            column + std::clamp(GetInteger(cell->v.element, "colspan", 1), 1, kMaxCellSpan);
-        cells.resize(std::max(cells.size(), end));
-        remaining_row_counts.resize(cells.size());
-        for (const std::string cell_text = ExtractNode(*cell); column < end; ++column) {
-          cells[column] = is_deleted ? MarkText(Mark::kDeleted, cell_text) : cell_text;
-          remaining_row_counts[column] = GetInteger(cell->v.element, "rowspan", 1);
-        }
-      }
-      text += FormatTableRow(cells);
-      for (column = 0; column < cells.size(); ++column) {
-        if (--remaining_row_counts[column] <= 0) cells[column].clear();
-      }
-    }
-    return text;
+    for (const GumboNode* option : selected_options) text += ExtractChildren(*option, style) + " ";
+    return JoinLines(text);
   }
 
-  struct OpenList {
-    const GumboElement* element;
-    int next_number;
-  };
+  HtmlRow ExtractRow(const GumboNode& element, const HtmlStyle& row_style) {
+    HtmlRow row;
+    const int initial_table_count = table_count_;
+    if (std::string label = ExtractPseudoElement(element, "before", row_style);
+        !TrimWhiteSpace(label).empty()) {
+      row.cells.push_back({std::move(label)});
+    }
+    for (const GumboNode* cell : ListChildren(element)) {
+      if (cell->type == GUMBO_NODE_TEXT) row.cells.push_back({ExtractNode(*cell, row_style)});
+      if (!IsElement(cell)) continue;
+      VisitElement(*cell, "", row_style, [&](const HtmlStyle& style) {
+        row.cells.push_back({ExtractContent(*cell, style), GetIntegerAttribute(*cell, "colspan", 1),
+                             GetIntegerAttribute(*cell, "rowspan", 1)});
+      });
+    }
+    row.has_nested_table = table_count_ > initial_table_count;
+    return row;
+  }
 
+  // `parent` is a table or a row group.
+  void AppendRows(const GumboNode& parent, const HtmlStyle& parent_style,
+                  std::vector<HtmlRow>& rows) {
+    std::vector<HtmlRow> footer_rows;
+    bool is_anonymous_row = false;
+    for (const GumboNode* child : ListChildren(parent)) {
+      if (child->type == GUMBO_NODE_TEXT)
+        rows.push_back({.cells = {{ExtractNode(*child, parent_style)}}, .is_caption = true});
+      if (!IsElement(child) || child->v.element.tag == GUMBO_TAG_COLGROUP) continue;
+      VisitElement(*child, "", parent_style, [&](const HtmlStyle& style) {
+        const std::string_view display = style.GetValue("display");
+        const GumboTag tag = child->v.element.tag;
+        if (tag == GUMBO_TAG_TR || display == "table-row") {
+          HtmlRow row = ExtractRow(*child, style);
+          if (style.GetValue("visibility") != "collapse") rows.push_back(std::move(row));
+        } else if (display.ends_with("-group") || tag == GUMBO_TAG_TBODY ||
+                   tag == GUMBO_TAG_THEAD || tag == GUMBO_TAG_TFOOT) {
+          std::vector<HtmlRow>& group_rows = display == "table-footer-group" ? footer_rows : rows;
+          AppendRows(*child, style, group_rows);
+          if (!group_rows.empty()) group_rows.back().ends_group = true;
+        } else if (display == "table-cell") {
+          if (!is_anonymous_row) rows.emplace_back();
+          rows.back().cells.push_back({ExtractContent(*child, style)});
+        } else {
+          rows.push_back(
+              {.cells = {{ExtractElement(*child, style, parent_style)}}, .is_caption = true});
+        }
+        is_anonymous_row = display == "table-cell" && tag != GUMBO_TAG_TR;
+      });
+    }
+    std::ranges::move(footer_rows, std::back_inserter(rows));
+  }
+
+  const GumboNode& root_;
+  const CssCascade cascade_;
+  CssCounters counters_;
   Document document_;
-  std::vector<OpenList> lists_;
-  int preformatted_depth_ = 0;
+  int table_count_ = 0;
+  double last_font_pixels_ = 0;  // Of the last text, or 0 at the start of a block.
+  bool has_script_ = false;
+  bool has_undisplayed_element_ = false;
 };
 
 }  // namespace
 
 Document ExtractHtmlText(std::string_view html) {
+  const std::string source = ConvertXmlSyntax(html);
   GumboOptions options = kGumboDefaultOptions;
   options.max_errors = 0;  // Each recorded error holds a copy of the stack of open elements.
-  GumboOutput* output = gumbo_parse_with_options(&options, html.data(), html.size());
-  Document document = HtmlTextExtractor().ExtractDocument(*output->root);
+  GumboOutput* output = gumbo_parse_with_options(&options, source.data(), source.size());
+  Document document = HtmlTextExtractor(*output->root).ExtractDocument();
   gumbo_destroy_output(&options, output);
   return document;
 }

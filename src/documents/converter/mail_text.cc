@@ -1,10 +1,15 @@
-// Reads a MIME message with GMime.
+// Reads MIME messages with GMime. Its charset conversion deletes invalid bytes, and is not used.
 
 #include <gmime/gmime.h>
 
 #include <memory>
+#include <regex>
 
+#include "documents/converter/ascii_text.h"
 #include "documents/converter/formats.h"
+#include "documents/converter/html_source.h"
+#include "documents/converter/mail_source.h"
+#include "documents/converter/markup.h"
 
 namespace seqsplit {
 namespace {
@@ -14,89 +19,285 @@ auto AdoptObject(Type* object) {
   return std::unique_ptr<Type, void (*)(void*)>(object, g_object_unref);
 }
 
-std::string DecodeContent(GMimePart* part) {
-  GMimeDataWrapper* content = g_mime_part_get_content(part);
-  if (!content) return {};
+bool HasType(GMimeObject* part, const char* type, const char* subtype) {
+  return g_mime_content_type_is_type(g_mime_object_get_content_type(part), type, subtype);
+}
+
+std::string GetTypeParameter(GMimeObject* part, const char* name) {
+  const char* value = g_mime_object_get_content_type_parameter(part, name);
+  return ConvertToLowerCase(value ? value : "");
+}
+
+std::string ReadStream(GMimeStream* source) {
   const auto stream = AdoptObject(g_mime_stream_mem_new());
-  g_mime_data_wrapper_write_to_stream(content, stream.get());
+  g_mime_stream_reset(source);
+  g_mime_stream_write_to_stream(source, stream.get());
   const GByteArray* bytes = g_mime_stream_mem_get_byte_array(GMIME_STREAM_MEM(stream.get()));
   return {bytes->data, bytes->data + bytes->len};
 }
 
-void AppendLeafPart(Document& document, GMimeObject* object) {
-  GMimePart* part = GMIME_PART(object);
-  GMimeContentType* type = g_mime_object_get_content_type(object);
-  const char* name = g_mime_part_get_filename(part);
-  const char* charset = g_mime_content_type_get_parameter(type, "charset");
-  const bool is_html = g_mime_content_type_is_type(type, "text", "html");
-  if (name || !GMIME_IS_TEXT_PART(object)) {
-    AppendAttachment(document, name ? name : g_mime_content_type_get_media_subtype(type),
-                     DecodeContent(part), charset ? g_mime_charset_iconv_name(charset) : "UTF-8");
-    return;
-  }
-  const std::unique_ptr<char, void (*)(void*)> text(
-      g_mime_text_part_get_text(GMIME_TEXT_PART(object)), g_free);
-  if (DecodeContent(part).contains('\0')) {
-    AddWarning(document, "The mail's body has a zero byte, so answers may not cover its end.");
-  }
-  if (!text) return;
-  const std::unique_ptr<char, void (*)(void*)> valid_text(g_utf8_make_valid(text.get(), -1),
-                                                          g_free);
-  const Document body = is_html ? ExtractHtmlText(valid_text.get()) : Document{valid_text.get()};
-  document.text += body.text + "\n";
-  for (const std::string& warning : body.warnings) AddWarning(document, warning);
+std::string DecodeTransferEncoding(std::string_view encoded, GMimeContentEncoding encoding) {
+  const auto source =
+      AdoptObject(g_mime_stream_mem_new_with_buffer(encoded.data(), encoded.size()));
+  const auto wrapper = AdoptObject(g_mime_data_wrapper_new_with_stream(source.get(), encoding));
+  const auto decoded = AdoptObject(g_mime_stream_mem_new());
+  g_mime_data_wrapper_write_to_stream(wrapper.get(), decoded.get());
+  return ReadStream(decoded.get());
 }
 
-void AppendMessage(Document& document, GMimeMessage* message);
+// Joins the lines of format=flowed text (RFC 3676). With `deletes_space`, a line can end inside a
+// word or number.
+std::string JoinFlowedLines(std::string_view text, bool deletes_space) {
+  std::string result;
+  std::optional<size_t> open_quote_depth;
+  while (!text.empty()) {
+    std::string_view line = TakeLine(text);
+    line = line.substr(0, line.find_last_not_of("\r\n") + 1);
+    const size_t quote_depth = std::min(line.size(), line.find_first_not_of('>'));
+    line.remove_prefix(quote_depth);
+    if (line.starts_with(' ')) line.remove_prefix(1);
+    if (open_quote_depth != quote_depth) {
+      if (open_quote_depth) result += '\n';
+      if (quote_depth > 0) result += std::string(quote_depth, '>') + ' ';
+    }
+    const bool is_flowed = line.ends_with(' ') && line != "-- ";
+    result += line.substr(0, line.size() - (is_flowed && deletes_space ? 1 : 0));
+    if (!is_flowed) result += '\n';
+    open_quote_depth = is_flowed ? std::optional(quote_depth) : std::nullopt;
+  }
+  return result;
+}
 
-void AppendPart(Document& document, GMimeObject* object) {
-  if (GMIME_IS_MESSAGE_PART(object)) {
-    document.text += "\n[attachment: message]\n";
-    AppendMessage(document, g_mime_message_part_get_message(GMIME_MESSAGE_PART(object)));
-  } else if (GMIME_IS_PART(object)) {
-    AppendLeafPart(document, object);
-  } else if (GMIME_IS_MULTIPART(object)) {
-    const auto has_type = [](GMimeObject* part, const char* type, const char* subtype) {
-      return g_mime_content_type_is_type(g_mime_object_get_content_type(part), type, subtype);
-    };
-    GMimeMultipart* multipart = GMIME_MULTIPART(object);
-    GMimeObject* preferred_body = nullptr;  // The last alternative (RFC 2046, 5.1.4).
-    for (int index = 0; index < g_mime_multipart_get_count(multipart); ++index) {
-      GMimeObject* part = g_mime_multipart_get_part(multipart, index);
-      if (has_type(object, "multipart", "alternative") &&
-          (has_type(part, "text", "plain") || has_type(part, "text", "html") ||
-           has_type(part, "multipart", "*"))) {
-        preferred_body = part;
-      } else {
-        AppendPart(document, part);
+class MailTextExtractor {
+ public:
+  explicit MailTextExtractor(std::string text_encoding)
+      : text_encoding_(std::move(text_encoding)) {}
+
+  Result<Document> ExtractDocument(std::string_view bytes) {
+    const std::vector<std::string> messages = SplitMailMessages(bytes);
+    for (const std::string& message : messages) {
+      if (!ParseMessage(message)) {
+        return MakeError(ErrorCode::kDataCorrupt, "The mail is damaged or incomplete.");
       }
     }
-    if (preferred_body) AppendPart(document, preferred_body);
+    // Some senders omit the last boundary of a complete message, but not its last line end.
+    if (is_truncated_ && messages.size() == 1 && !bytes.ends_with('\n') && !bytes.ends_with('\r')) {
+      return MakeError(ErrorCode::kDataCorrupt,
+                       "The mail is damaged or incomplete: it ends inside a part. Save it again.");
+    }
+    if (is_truncated_) {
+      AddWarning(document_, "A part of the mail has no end marker, so the mail may be incomplete.");
+    }
+    return std::move(document_);
   }
-}
 
-void AppendMessage(Document& document, GMimeMessage* message) {
-  if (!message) return;
-  for (const char* name : {"From", "To", "Cc", "Bcc", "Date", "Subject"}) {
-    if (const char* value = g_mime_object_get_header(GMIME_OBJECT(message), name)) {
-      document.text += fmt::format("{}: {}\n", name, value);
+ private:
+  static void RecordParserWarning(gint64 /*offset*/, GMimeParserWarning code, const gchar* /*item*/,
+                                  gpointer context) {
+    auto& extractor = *static_cast<MailTextExtractor*>(context);
+    if (code == GMIME_WARN_TRUNCATED_MESSAGE || code == GMIME_WARN_MALFORMED_MULTIPART) {
+      extractor.is_truncated_ = true;
+    } else if (code == GMIME_CRIT_INVALID_HEADER_NAME || code == GMIME_CRIT_NESTING_OVERFLOW) {
+      AddWarning(extractor.document_,
+                 "A part of the mail has a damaged header, so answers may not cover that part.");
     }
   }
-  document.text += '\n';
-  AppendPart(document, g_mime_message_get_mime_part(message));
-}
+
+  bool ParseMessage(std::string_view bytes) {
+    const std::unique_ptr<GMimeParserOptions, void (*)(GMimeParserOptions*)> options(
+        g_mime_parser_options_new(), g_mime_parser_options_free);
+    const char* file_name_charsets[] = {"utf-8", text_encoding_.c_str(), "windows-1252", nullptr};
+    g_mime_parser_options_set_fallback_charsets(options.get(), file_name_charsets);
+    g_mime_parser_options_set_warning_callback(options.get(), RecordParserWarning, this);
+    const auto stream = AdoptObject(g_mime_stream_mem_new_with_buffer(bytes.data(), bytes.size()));
+    const auto parser = AdoptObject(g_mime_parser_new_with_stream(stream.get()));
+    const auto message = AdoptObject(g_mime_parser_construct_message(parser.get(), options.get()));
+    if (!document_.text.empty()) document_.text += '\n';
+    AppendMessage(message.get());
+    return message != nullptr;
+  }
+
+  std::string DecodeText(std::string_view bytes, std::string_view label) {
+    if (const auto encoding = FindTextEncoding(bytes, label, text_encoding_)) {
+      return DecodePlainText(bytes, *encoding)->text;
+    }
+    AddWarning(document_,
+               "The mail has text with a wrong or missing charset label, so characters outside "
+               "ASCII may be misread. Name its encoding if it is not windows-1252.");
+    return DecodeInvalidText(bytes, label);
+  }
+
+  // Decodes the words of RFC 2047. Adjacent words can share a multibyte character.
+  std::string DecodeField(std::string_view raw_value, std::string_view body_label) {
+    constexpr size_t kMaxWordBytes = 2000;
+    static const std::regex kWord(R"(=\?([^?*]+)[^?]*\?([bBqQ])\?([^?]*)\?=)");
+    const std::string value = JoinLines(raw_value);
+    std::vector<std::pair<std::string, std::string>> runs;  // Labels and bytes.
+    const auto append_run = [&](std::string_view label, std::string_view bytes) {
+      if (runs.empty() || runs.back().first != label) runs.emplace_back(label, "");
+      runs.back().second += bytes;
+    };
+    for (size_t index = 0, word_end = std::string::npos; index < value.size();) {
+      std::cmatch word;
+      const char* begin = &value[index];
+      if (*begin == '=' &&
+          std::regex_search(begin, begin + std::min(kMaxWordBytes, value.size() - index), word,
+                            kWord, std::regex_constants::match_continuous)) {
+        if (index > 0 && word_end == index - 1 && begin[-1] == ' ') runs.back().second.pop_back();
+        if (!runs.empty() && runs.back().second.empty()) runs.pop_back();
+        const bool is_base64 = ConvertToLowerCase(word.str(2)) == "b";
+        std::string encoded = word.str(3);
+        if (is_base64) encoded.append((4 - encoded.size() % 4) % 4, '=');
+        if (!is_base64) std::ranges::replace(encoded, '_', ' ');
+        append_run(word.str(1), DecodeTransferEncoding(
+                                    encoded, is_base64 ? GMIME_CONTENT_ENCODING_BASE64
+                                                       : GMIME_CONTENT_ENCODING_QUOTEDPRINTABLE));
+        word_end = index += word.length();
+      } else {
+        append_run("", {&value[index++], 1});
+      }
+    }
+    std::string text;
+    for (const auto& [label, bytes] : runs) {
+      const bool is_ascii = g_str_is_ascii(bytes.c_str()) && !bytes.contains('\x1B');
+      text +=
+          label.empty() && is_ascii ? bytes : DecodeText(bytes, label.empty() ? body_label : label);
+    }
+    return JoinLines(text);
+  }
+
+  std::string DecodeContent(GMimePart* part) {
+    GMimeDataWrapper* content = g_mime_part_get_content(part);
+    if (!content) return {};
+    const GMimeContentEncoding encoding = g_mime_data_wrapper_get_encoding(content);
+    std::string encoded = ReadStream(g_mime_data_wrapper_get_stream(content));
+    // GMime keeps the white space that a relay adds to quoted-printable lines.
+    if (encoding == GMIME_CONTENT_ENCODING_QUOTEDPRINTABLE) encoded = RemoveLinePadding(encoded);
+    if (encoding == GMIME_CONTENT_ENCODING_BASE64) {
+      const auto length = std::ranges::count_if(encoded, [](char code) {
+        return g_ascii_isalnum(code) || code == '+' || code == '/' || code == '=';
+      });
+      // Without padding, GMime drops the last one or two bytes.
+      if (length % 4 != 0) {
+        encoded.append(4 - length % 4, '=');
+        is_truncated_ = true;
+      }
+    }
+    return DecodeTransferEncoding(encoded, encoding);
+  }
+
+  void AppendLeafPart(GMimeObject* object, bool includes_body) {
+    const char* name = g_mime_part_get_filename(GMIME_PART(object));
+    const bool is_html = HasType(object, "text", "html");
+    const bool is_body = !name && (is_html || HasType(object, "text", "plain"));
+    if (is_body && !includes_body) return;
+    const std::string bytes = DecodeContent(GMIME_PART(object));
+    std::string label = GetTypeParameter(object, "charset");
+    if (is_html && (label.empty() || !FindTextEncoding(bytes, label, "UTF-8"))) {
+      if (std::string meta_label = FindHtmlCharset(bytes); !meta_label.empty()) label = meta_label;
+    }
+    if (!is_body) {
+      if (!name)
+        name = g_mime_content_type_get_media_subtype(g_mime_object_get_content_type(object));
+      // The media type identifies HTML that does not start with a tag.
+      const bool is_fragment = is_html && !IsHtml(bytes) && bytes.contains("</") &&
+                               !bytes.contains('\0') && !bytes.starts_with("%PDF");
+      AppendAttachment(
+          document_, name, is_fragment ? "<html>" + DecodeText(bytes, label) : bytes,
+          is_fragment ? "UTF-8"
+                      : FindTextEncoding(bytes, label, text_encoding_).value_or(text_encoding_));
+      return;
+    }
+    Document body{DecodeText(bytes, label)};
+    if (is_html) {
+      body = ExtractHtmlText(body.text);
+    } else if (GetTypeParameter(object, "format") == "flowed") {
+      body.text = JoinFlowedLines(body.text, GetTypeParameter(object, "delsp") == "yes");
+    }
+    // An empty editor leaves no-break and zero-width spaces.
+    for (const char* code = body.text.c_str(); *code; code = g_utf8_next_char(code)) {
+      const gunichar character = g_utf8_get_char(code);
+      if (g_unichar_isspace(character) || g_unichar_iszerowidth(character)) continue;
+      ++body_count_;
+      break;
+    }
+    document_.text += body.text + "\n";
+    for (const std::string& warning : body.warnings) AddWarning(document_, warning);
+  }
+
+  void AppendMultipart(GMimeObject* object, bool includes_body) {
+    GMimeMultipart* multipart = GMIME_MULTIPART(object);
+    const int part_count = g_mime_multipart_get_count(multipart);
+    if (HasType(object, "multipart", "encrypted")) {
+      AddWarning(document_, "Answers do not cover the encrypted content of the mail.");
+      return;
+    }
+    if (const char* prologue = g_mime_multipart_get_prologue(multipart);
+        part_count == 0 && prologue && includes_body) {
+      AddWarning(document_,
+                 "The mail's boundary is missing or wrong, so its parts are not decoded.");
+      document_.text += DecodeText(prologue, "") + "\n";
+    }
+    // The last alternative that has text is the body (RFC 2046, 5.1.4). Each can have attachments.
+    const bool is_alternative = HasType(object, "multipart", "alternative");
+    const int initial_body_count = body_count_;
+    for (int index = 0; index < part_count; ++index) {
+      AppendPart(
+          g_mime_multipart_get_part(multipart, is_alternative ? part_count - 1 - index : index),
+          includes_body && !(is_alternative && body_count_ > initial_body_count));
+    }
+    // Concatenated files have the next message after the last boundary.
+    if (const char* epilogue = g_mime_multipart_get_epilogue(multipart);
+        epilogue && IsMail(epilogue)) {
+      AppendAttachment(document_, "message", std::string(epilogue) + "\n", text_encoding_);
+    }
+  }
+
+  void AppendPart(GMimeObject* object, bool includes_body) {
+    if (GMIME_IS_MESSAGE_PART(object)) {
+      document_.text += "\n[attachment: message]\n";
+      AppendMessage(g_mime_message_part_get_message(GMIME_MESSAGE_PART(object)));
+    } else if (GMIME_IS_PART(object)) {
+      AppendLeafPart(object, includes_body);
+    } else if (GMIME_IS_MULTIPART(object)) {
+      AppendMultipart(object, includes_body);
+    }
+  }
+
+  void AppendMessage(GMimeMessage* message) {
+    if (!message) return;
+    GMimeObject* body = g_mime_message_get_mime_part(message);
+    GMimeHeaderList* headers = g_mime_object_get_header_list(GMIME_OBJECT(message));
+    const auto append_fields = [&](std::string_view name, const std::string& prefix) {
+      for (int index = 0; index < g_mime_header_list_get_count(headers); ++index) {
+        GMimeHeader* header = g_mime_header_list_get_header_at(headers, index);
+        const char* value = g_mime_header_get_raw_value(header);
+        if (value &&
+            ConvertToLowerCase(g_mime_header_get_name(header)) == ConvertToLowerCase(name)) {
+          document_.text +=
+              prefix + DecodeField(value, body ? GetTypeParameter(body, "charset") : "") + "\n";
+        }
+      }
+    };
+    for (const std::string_view name : kDisplayedMailFields) {
+      append_fields(name, fmt::format("{}: ", name));
+    }
+    append_fields(kInvalidLineField, "");
+    document_.text += '\n';
+    AppendPart(body, /*includes_body=*/true);
+  }
+
+  const std::string text_encoding_;
+  Document document_;
+  int body_count_ = 0;  // Of the bodies that have text.
+  bool is_truncated_ = false;
+};
 
 }  // namespace
 
-Result<Document> ExtractMailText(std::string_view bytes) {
+Result<Document> ExtractMailText(std::string_view bytes, const std::string& text_encoding) {
   g_mime_init();
-  const auto stream = AdoptObject(g_mime_stream_mem_new_with_buffer(bytes.data(), bytes.size()));
-  const auto parser = AdoptObject(g_mime_parser_new_with_stream(stream.get()));
-  const auto message = AdoptObject(g_mime_parser_construct_message(parser.get(), nullptr));
-  if (!message) return MakeError(ErrorCode::kDataCorrupt, "The mail is damaged or incomplete.");
-  Document document;
-  AppendMessage(document, message.get());
-  return document;
+  return MailTextExtractor(text_encoding).ExtractDocument(bytes);
 }
 
 }  // namespace seqsplit

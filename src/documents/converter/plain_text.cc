@@ -1,33 +1,121 @@
+#include <gmime/gmime.h>
 #include <iconv.h>
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 
+#include "documents/converter/ascii_text.h"
 #include "documents/converter/formats.h"
 
 namespace seqsplit {
+namespace {
 
-Result<Document> DecodePlainText(std::string_view bytes, std::string encoding) {
-  constexpr std::string_view kUtf8Mark = "\xEF\xBB\xBF";
+struct Conversion {
+  std::string text;
+  size_t remaining_input_size;
+};
+
+// Converts `bytes` to UTF-8. Stops at an invalid byte unless `replace_byte` is given. Has no result
+// if `encoding` is unknown.
+std::optional<Conversion> ConvertText(std::string_view bytes, const std::string& encoding,
+                                      std::string (*replace_byte)(char) = nullptr) {
   constexpr size_t kMaxUtf8BytesPerByte = 4;
-  if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) encoding = "UTF-16";
-  if (bytes.starts_with(kUtf8Mark)) {
-    encoding = "UTF-8";
-    bytes.remove_prefix(kUtf8Mark.size());
-  }
   iconv_t converter = iconv_open("UTF-8", encoding.c_str());
-  if (reinterpret_cast<intptr_t>(converter) == -1) {
-    return MakeError(ErrorCode::kInvalidArgument, "The text encoding '{}' is unknown.", encoding);
-  }
+  if (reinterpret_cast<intptr_t>(converter) == -1) return std::nullopt;
   std::string text(bytes.size() * kMaxUtf8BytesPerByte, '\0');
   char* input = const_cast<char*>(bytes.data());
   char* output = text.data();
   size_t remaining_input_size = bytes.size();
   size_t remaining_output_size = text.size();
-  iconv(converter, &input, &remaining_input_size, &output, &remaining_output_size);
+  while (remaining_input_size > 0) {
+    iconv(converter, &input, &remaining_input_size, &output, &remaining_output_size);
+    if (remaining_input_size == 0 || !replace_byte) break;
+    const size_t size = replace_byte(*input++).copy(output, remaining_output_size);
+    --remaining_input_size;
+    output += size;
+    remaining_output_size -= size;
+  }
+  // windows-1255 and windows-1258 buffer the last character, which a combining mark may follow.
+  iconv(converter, nullptr, nullptr, &output, &remaining_output_size);
   iconv_close(converter);
   text.resize(output - text.data());
+  return Conversion{std::move(text), remaining_input_size};
+}
 
+std::string GetReplacementCharacter(char /*byte*/) { return "\uFFFD"; }
+
+std::string DecodeWindows1252Byte(char byte) {
+  return ConvertText({&byte, 1}, "windows-1252", GetReplacementCharacter)->text;
+}
+
+// Senders use these labels for supersets, as the WHATWG Encoding Standard records. ASCII and
+// unknown labels give UTF-8.
+std::string GetEncodingOfLabel(std::string_view label) {
+  static const std::map<std::string, std::string> kSupersets = {{"", "UTF-8"},
+                                                                {"us-ascii", "UTF-8"},
+                                                                {"ascii", "UTF-8"},
+                                                                {"utf-8", "UTF-8"},
+                                                                {"utf8", "UTF-8"},
+                                                                {"ansi_x3.4-1968", "UTF-8"},
+                                                                {"latin1", "CP1252"},
+                                                                {"iso-8859-1", "CP1252"},
+                                                                {"latin-1", "CP1252"},
+                                                                {"latin5", "CP1254"},
+                                                                {"iso-8859-9", "CP1254"},
+                                                                {"tis-620", "CP874"},
+                                                                {"iso-8859-11", "CP874"},
+                                                                {"gb2312", "GB18030"},
+                                                                {"gbk", "GB18030"},
+                                                                {"euc-kr", "CP949"},
+                                                                {"shift_jis", "CP932"},
+                                                                {"shift-jis", "CP932"},
+                                                                {"x-sjis", "CP932"},
+                                                                {"unicode-1-1-utf-7", "UTF-7"},
+                                                                {"x-mac-roman", "MACINTOSH"}};
+  g_mime_init();
+  std::string name = ConvertToLowerCase(TrimWhiteSpace(label));
+  if (!kSupersets.contains(name))
+    name = ConvertToLowerCase(g_mime_charset_iconv_name(name.c_str()));
+  if (kSupersets.contains(name)) return kSupersets.at(name);
+  // The suffix "//IGNORE" would make iconv delete invalid bytes.
+  return !name.contains('/') && ConvertText("", name) ? name : "UTF-8";
+}
+
+}  // namespace
+
+std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
+                                            const std::string& text_encoding) {
+  const bool is_ascii = std::ranges::all_of(bytes, [](unsigned char code) { return code < 0x80; });
+  if (!is_ascii && DecodePlainText(bytes, "UTF-8")) return "UTF-8";
+  for (const std::string& encoding : {GetEncodingOfLabel(label), text_encoding}) {
+    if (DecodePlainText(bytes, encoding)) return encoding;
+  }
+  return std::nullopt;
+}
+
+std::string DecodeInvalidText(std::string_view bytes, std::string_view label) {
+  const std::string encoding = GetEncodingOfLabel(label);
+  std::string text =
+      ConvertText(bytes, encoding,
+                  encoding == "UTF-8" ? DecodeWindows1252Byte : GetReplacementCharacter)
+          ->text;
+  std::erase(text, '\0');
+  return text;
+}
+
+Result<Document> DecodePlainText(std::string_view bytes, std::string encoding) {
+  constexpr std::string_view kUtf8Mark = "\xEF\xBB\xBF";
+  if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) encoding = "UTF-16";
+  if (bytes.starts_with(kUtf8Mark)) {
+    encoding = "UTF-8";
+    bytes.remove_prefix(kUtf8Mark.size());
+  }
+  std::optional<Conversion> conversion = ConvertText(bytes, encoding);
+  if (!conversion) {
+    return MakeError(ErrorCode::kInvalidArgument, "The text encoding '{}' is unknown.", encoding);
+  }
+  auto& [text, remaining_input_size] = *conversion;
   if (text.contains('\0') || (remaining_input_size > 0 && bytes.contains('\0'))) {
     return MakeError(
         ErrorCode::kUnsupported,

@@ -1,0 +1,220 @@
+#include "documents/converter/css_selector.h"
+
+#include <limits>
+#include <set>
+
+#include "documents/converter/css_syntax.h"
+#include "documents/converter/html_element.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kIdSpecificity = 1 << 16;
+constexpr int kClassSpecificity = 1 << 8;
+constexpr size_t kMaxSelectorBytes = 2000;
+
+const std::set<std::string> kInteractiveClasses = {
+    "hover", "focus", "active", "visited", "target", "focus-within", "focus-visible"};
+
+std::string TakeIdentifier(std::string_view& text) {
+  size_t size = 0;
+  for (; size < text.size(); ++size) {
+    const unsigned char code = text[size];
+    if (!std::isalnum(code) && code < 0x80 && !std::string_view("-_\\").contains(code)) break;
+    if (code == '\\' && size + 1 < text.size()) ++size;
+  }
+  std::string name = DecodeCssToken(text.substr(0, size));
+  text.remove_prefix(size);
+  return name;
+}
+
+// `text` starts with an opening bracket.
+std::string_view TakeBracketContent(std::string_view& text) {
+  text.remove_prefix(1);
+  const std::string_view content = text.substr(0, FindCssDelimiter(text, ")]"));
+  text.remove_prefix(std::min(text.size(), content.size() + 1));
+  return TrimWhiteSpace(content);
+}
+
+CssCondition ParseAttributeCondition(std::string_view text) {
+  CssCondition condition{.name = ConvertToLowerCase(TakeIdentifier(text))};
+  const size_t operation_size = text.find('=') + 1;
+  condition.operation = TrimWhiteSpace(text.substr(0, operation_size));
+  const auto tokens = SplitCss(text.substr(operation_size), kAsciiWhiteSpace);
+  if (!tokens.empty()) condition.value = DecodeCssToken(tokens[0]);
+  return condition;
+}
+
+bool ParsePseudoSelector(std::string_view& text, CssSelector& selector) {
+  const bool is_element = text.starts_with("::");
+  text.remove_prefix(is_element ? 2 : 1);
+  std::string name = ConvertToLowerCase(TakeIdentifier(text));
+  const std::string_view argument = text.starts_with('(') ? TakeBracketContent(text) : "";
+  if (is_element || name == "before" || name == "after" || name.starts_with("first-l")) {
+    selector.pseudo_element = name;
+    ++selector.specificity;
+    return true;
+  }
+  CssCondition condition;
+  int specificity = kClassSpecificity;
+  if (name == "not" || name == "is" || name == "where") {
+    specificity = 0;
+    for (const std::string_view part : SplitCss(argument, ",")) {
+      std::optional<CssSelector> parsed = ParseCssSelector(part);
+      if (!parsed) return false;
+      if (name != "where") specificity = std::max(specificity, parsed->specificity);
+      condition.arguments.push_back(std::move(*parsed));
+    }
+  } else if (name.starts_with("nth-")) {
+    std::string formula = ConvertToLowerCase(argument);
+    std::erase(formula, ' ');
+    formula = formula == "odd" ? "2n+1" : formula == "even" ? "2n" : formula;
+    if (formula.size() > 8 || formula.find_first_not_of("0123456789n+-") != std::string::npos)
+      return false;
+    if (const size_t index = formula.find('n'); index != std::string::npos) {
+      const bool has_digits = index > 0 && std::isdigit(formula[index - 1]);
+      condition.step = has_digits ? std::atoi(formula.c_str()) : formula[0] == '-' ? -1 : 1;
+      formula.erase(0, index + 1);
+    }
+    condition.offset = std::atoi(formula.c_str());
+  } else if (!name.ends_with("-child") && !name.ends_with("-of-type") &&
+             !kInteractiveClasses.contains(name) &&
+             !std::set<std::string>{"root", "empty", "link", "checked", "disabled"}.contains(
+                 name)) {
+    return false;
+  }
+  condition.name = ":" + name;
+  selector.specificity += specificity;
+  selector.compounds.back().conditions.push_back(std::move(condition));
+  return true;
+}
+
+std::span<GumboNode*> ListSiblings(const GumboNode& element) {
+  return IsElement(element.parent) ? ListChildren(*element.parent) : std::span<GumboNode*>();
+}
+
+// Counts the sibling elements of `element` in `direction`, up to `max_count`.
+int CountSiblings(const GumboNode& element, int direction, bool is_same_type, int max_count) {
+  const auto siblings = ListSiblings(element);
+  int count = 0;
+  for (size_t index = element.index_within_parent + direction;
+       index < siblings.size() && count < max_count; index += direction) {
+    count += IsElement(siblings[index]) &&
+             (!is_same_type || siblings[index]->v.element.tag == element.v.element.tag);
+  }
+  return count;
+}
+
+bool MatchesPseudoClass(const CssCondition& condition, const GumboNode& element) {
+  const std::string name = condition.name.substr(1);
+  if (kInteractiveClasses.contains(name)) return false;
+  if (name == "root") return !IsElement(element.parent);
+  if (name == "empty") return ListChildren(element).empty();
+  if (name == "link") return HasAttribute(element, "href");
+  if (name == "checked" || name == "disabled") return HasAttribute(element, name.c_str());
+  if (name == "not" || name == "is" || name == "where") {
+    return (name == "not") != std::ranges::any_of(condition.arguments, [&](const auto& argument) {
+             return MatchesCssSelector(argument, element);
+           });
+  }
+  const bool is_same_type = name.ends_with("-of-type");
+  if (name.starts_with("only-") && CountSiblings(element, 1, is_same_type, 1) > 0) return false;
+  const int distance =
+      1 - condition.offset +
+      CountSiblings(element, name.contains("last-") ? 1 : -1, is_same_type,
+                    condition.step > 0 ? std::numeric_limits<int>::max() : condition.offset);
+  return condition.step == 0 ? distance == 0
+                             : distance % condition.step == 0 && distance / condition.step >= 0;
+}
+
+bool MatchesCondition(const CssCondition& condition, const GumboNode& element) {
+  if (condition.name.starts_with(':')) return MatchesPseudoClass(condition, element);
+  if (!HasAttribute(element, condition.name.c_str())) return false;
+  std::string actual = GetAttribute(element, condition.name.c_str()), expected = condition.value;
+  if ((condition.name == "class" || condition.name == "id") &&
+      ConvertToLowerCase(actual).contains(ConvertToLowerCase(expected)) &&
+      IsInQuirksMode(element)) {
+    actual = ConvertToLowerCase(actual);
+    expected = ConvertToLowerCase(expected);
+  }
+  switch (condition.operation[0]) {
+    case '=':
+      return actual == expected;
+    case '~':
+      return std::ranges::count(SplitCss(actual, kAsciiWhiteSpace), expected) > 0;
+    case '^':
+      return !expected.empty() && actual.starts_with(expected);
+    case '$':
+      return !expected.empty() && actual.ends_with(expected);
+    case '*':
+      return !expected.empty() && actual.contains(expected);
+    case '|':
+      return (actual + "-").starts_with(expected + "-");
+    default:
+      return true;
+  }
+}
+
+bool MatchesCompounds(std::span<const CssCompound> compounds, const GumboNode& element) {
+  const auto& [combinator, element_name, conditions] = compounds.back();
+  if (!element_name.empty() && element_name != GetElementName(element)) return false;
+  for (const CssCondition& condition : conditions) {
+    if (!MatchesCondition(condition, element)) return false;
+  }
+  compounds = compounds.first(compounds.size() - 1);
+  if (compounds.empty()) return true;
+  if (combinator == ' ' || combinator == '>') {
+    for (const GumboNode* ancestor = element.parent; IsElement(ancestor);
+         ancestor = ancestor->parent) {
+      if (MatchesCompounds(compounds, *ancestor)) return true;
+      if (combinator == '>') break;
+    }
+    return false;
+  }
+  const auto siblings = ListSiblings(element);
+  for (size_t index = element.index_within_parent - 1; index < siblings.size(); --index) {
+    if (!IsElement(siblings[index])) continue;
+    if (MatchesCompounds(compounds, *siblings[index])) return true;
+    if (combinator == '+') break;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<CssSelector> ParseCssSelector(std::string_view text) {
+  if (text.size() > kMaxSelectorBytes) return std::nullopt;
+  CssSelector selector{.compounds = {{}}};
+  while (!text.empty()) {
+    CssCompound& compound = selector.compounds.back();
+    const char code = text[0];
+    if (const std::string_view separator = text.substr(0, text.find_first_not_of(" \t\r\n\f>+~"));
+        !separator.empty()) {
+      text.remove_prefix(separator.size());
+      const std::string_view combinator = TrimWhiteSpace(separator);
+      selector.compounds.push_back({.combinator = combinator.empty() ? ' ' : combinator[0]});
+    } else if (code == '*') {
+      text.remove_prefix(1);
+    } else if (code == '.' || code == '#') {
+      text.remove_prefix(1);
+      compound.conditions.push_back({code == '.' ? "class" : "id", "~=", TakeIdentifier(text)});
+      selector.specificity += code == '.' ? kClassSpecificity : kIdSpecificity;
+    } else if (code == '[') {
+      compound.conditions.push_back(ParseAttributeCondition(TakeBracketContent(text)));
+      selector.specificity += kClassSpecificity;
+    } else if (code == ':') {
+      if (!ParsePseudoSelector(text, selector)) return std::nullopt;
+    } else {
+      compound.element_name = ConvertToLowerCase(TakeIdentifier(text));
+      if (compound.element_name.empty()) return std::nullopt;
+      ++selector.specificity;
+    }
+  }
+  return selector;
+}
+
+bool MatchesCssSelector(const CssSelector& selector, const GumboNode& element) {
+  return MatchesCompounds(selector.compounds, element);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <gumbo.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace seqsplit {
+
+struct CssSelector;
+
+// An attribute selector, which includes a class and an ID, or a pseudo-class.
+struct CssCondition {
+  std::string name;       // A pseudo-class starts with ":".
+  std::string operation;  // Of an attribute: "", "=", "~=" and so on.
+  std::string value;
+  int step = 0, offset = 1;            // Of :nth-child(step n + offset) and its variants.
+  std::vector<CssSelector> arguments;  // Of :not() and :is().
+};
+
+struct CssCompound {
+  char combinator = ' ';  // The relation to the previous compound.
+  std::string element_name;
+  std::vector<CssCondition> conditions;
+};
+
+struct CssSelector {
+  std::vector<CssCompound> compounds;
+  std::string pseudo_element;
+  int specificity = 0;
+};
+
+// Has no result if `text` is invalid or has an unsupported pseudo-class.
+std::optional<CssSelector> ParseCssSelector(std::string_view text);
+
+// Ignores the pseudo-element of `selector`. No element is hovered or focused.
+bool MatchesCssSelector(const CssSelector& selector, const GumboNode& element);
+
+}  // namespace seqsplit

@@ -1,0 +1,263 @@
+#include "documents/converter/html_style.h"
+
+#include <charconv>
+#include <cmath>
+#include <set>
+
+#include "documents/converter/html_element.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr double kMinGapPixels = 3;  // Less than a space of a 10-point font is kerning.
+constexpr double kMinScriptShiftPixels = 1;
+constexpr double kMinFullSizeScriptShiftPixels = 4;
+constexpr double kOffScreenPixels = -999;
+constexpr double kLinePixels = 800;
+constexpr double kSmallerFontRatio = 0.83;
+
+const std::set<std::string_view> kHiddenTags = {"script",         "template", "title", "datalist",
+                                                "style",          "noembed",  "rp",    "annotation",
+                                                "annotation-xml", "desc",     "defs"};
+const std::set<std::string_view> kBlockTags = {
+    "address", "article", "aside",     "blockquote", "caption", "center",   "dd",         "details",
+    "dialog",  "dir",     "div",       "dl",         "dt",      "fieldset", "figcaption", "figure",
+    "footer",  "form",    "h1",        "h2",         "h3",      "h4",       "h5",         "h6",
+    "header",  "hgroup",  "hr",        "legend",     "listing", "main",     "menu",       "nav",
+    "ol",      "p",       "plaintext", "pre",        "section", "summary",  "ul",         "xmp"};
+const std::map<std::string_view, std::string_view> kDisplayValues = {
+    {"li", "list-item"},          {"table", "table"},
+    {"tr", "table-row"},          {"td", "table-cell"},
+    {"th", "table-cell"},         {"thead", "table-header-group"},
+    {"tbody", "table-row-group"}, {"tfoot", "table-footer-group"}};
+const std::map<std::string_view, std::string_view> kListTypes = {
+    {"1", "decimal"},     {"a", "lower-alpha"}, {"A", "upper-alpha"},
+    {"i", "lower-roman"}, {"I", "upper-roman"}, {"disc", "disc"},
+    {"circle", "disc"},   {"square", "disc"},   {"none", "none"}};
+
+void AddListDefaults(const GumboNode& element, const std::string& name, CssProperties& properties) {
+  if (name == "ol" || name == "ul" || name == "menu" || name == "dir") {
+    const bool is_reversed = HasAttribute(element, "reversed");
+    const int item_count = std::ranges::count_if(ListChildren(element), [](const GumboNode* child) {
+      return IsElement(child) && child->v.element.tag == GUMBO_TAG_LI;
+    });
+    const int64_t start = GetIntegerAttribute(element, "start", is_reversed ? item_count : 1);
+    properties[kListResetProperty] = is_reversed
+                                         ? "reversed(list-item) " + std::to_string(start + 1)
+                                         : "list-item " + std::to_string(start - 1);
+    properties["list-style-type"] = name == "ol" ? "decimal" : "disc";
+  } else if (name != "li") {
+    return;
+  } else if (const int value = GetIntegerAttribute(element, "value", INT32_MIN);
+             value != INT32_MIN) {
+    properties[kListSetProperty] = "list-item " + std::to_string(value);
+  }
+  if (const std::string type = GetAttribute(element, "type"); kListTypes.contains(type)) {
+    properties["list-style-type"] = kListTypes.at(type);
+  }
+}
+
+// The browser's style sheet and the presentational attributes (HTML Standard, "Rendering").
+CssProperties GetDefaultProperties(const GumboNode& element) {
+  const std::string name = GetElementName(element);
+  CssProperties properties;
+  if (kBlockTags.contains(name)) properties["display"] = "block";
+  if (kDisplayValues.contains(name)) properties["display"] = kDisplayValues.at(name);
+  if (kHiddenTags.contains(name) || HasAttribute(element, "hidden") ||
+      (name == "dialog" && !HasAttribute(element, "open"))) {
+    properties["display"] = "none";
+  }
+  if (name == "pre" || name == "textarea" || name == "xmp" || name == "listing" ||
+      name == "plaintext") {
+    properties["white-space"] = "pre";
+  }
+  if (name == "s" || name == "strike") properties["text-decoration-line"] = "line-through";
+  if (name == "small" || name == "sup" || name == "sub") properties["font-size"] = "smaller";
+  if (name == "a" && HasAttribute(element, "href")) properties["color"] = "#0000ee";
+  if (name == "mark") properties["background-color"] = "yellow";
+  const auto copy_attribute = [&](const char* attribute, const char* property) {
+    if (HasAttribute(element, attribute)) properties[property] = GetAttribute(element, attribute);
+  };
+  copy_attribute("bgcolor", "background-color");
+  copy_attribute("background", "background-image");
+  if (name == "body") copy_attribute("text", "color");
+  if (name == "font") {
+    copy_attribute("color", "color");
+    copy_attribute("face", "font-family");
+    if (HasAttribute(element, "size"))
+      properties["font-size"] = GetIntegerAttribute(element, "size", 3) < 3 ? "13px" : "16px";
+  }
+  // In quirks mode, a table does not inherit the font size.
+  if (name == "table" && IsInQuirksMode(element)) properties["font-size"] = "medium";
+  AddListDefaults(element, name, properties);
+  return properties;
+}
+
+void SubstituteVariables(HtmlStyle& style) {
+  constexpr int kMaxSubstitutionCount = 16;
+  for (const auto& [name, value] : style.properties) {
+    if (name.starts_with("--")) style.custom_properties[name] = value;
+  }
+  for (auto& [name, value] : style.properties) {
+    for (int count = 0; count < kMaxSubstitutionCount && value.contains("var("); ++count) {
+      const size_t begin = value.find("var(");
+      const size_t size = FindCssDelimiter(std::string_view(value).substr(begin + 4), ")") + 5;
+      const std::string call = value.substr(begin, size);
+      const auto arguments = SplitCss(GetCssArguments(call), ",");
+      const auto variable =
+          style.custom_properties.find(ConvertToLowerCase(arguments.empty() ? "" : arguments[0]));
+      value.replace(begin, size,
+                    variable != style.custom_properties.end() ? std::string_view(variable->second)
+                    : arguments.size() > 1                    ? arguments[1]
+                                                              : "");
+    }
+  }
+  std::erase_if(style.properties, [](const auto& entry) {
+    return entry.second.empty() || entry.second == "inherit" || entry.second == "unset";
+  });
+}
+
+bool IsOutOfFlow(const HtmlStyle& style) {
+  return style.GetValue("position") == "absolute" || style.GetValue("position") == "fixed";
+}
+
+bool IsClipped(const HtmlStyle& style) {
+  const auto is_at_most = [&](const char* name, double limit) {
+    return ParseCssLength(style.GetValue(name), style.font_pixels, kLinePixels)
+               .value_or(limit + 1) <= limit;
+  };
+  const auto hides_overflow = [&](const char* name) {
+    return style.GetValue(name) == "hidden" || style.GetValue("overflow") == "hidden" ||
+           style.GetValue("overflow") == "clip";
+  };
+  const bool is_box =
+      IsOutOfFlow(style) || style.IsBlock() || style.GetValue("display") == "inline-block";
+  const bool is_positioned = IsOutOfFlow(style) || style.GetValue("position") == "relative";
+  const auto clip_edges = SplitCss(GetCssArguments(style.GetValue("clip")), ", ");
+  return is_at_most("opacity", 0) || style.GetValue("transform") == "scale(0)" ||
+         (is_positioned &&
+          (is_at_most("left", kOffScreenPixels) || is_at_most("top", kOffScreenPixels))) ||
+         (IsOutOfFlow(style) && clip_edges.size() == 4 && clip_edges[0] != "auto" &&
+          clip_edges[0] == clip_edges[2]) ||
+         (is_box && (is_at_most("text-indent", kOffScreenPixels) ||
+                     is_at_most("margin-left", kOffScreenPixels) ||
+                     (hides_overflow("overflow-y") && style.GetPixels("min-height") == 0 &&
+                      style.GetValue("position") != "relative" &&
+                      (is_at_most("height", 1) || is_at_most("max-height", 1))) ||
+                     (hides_overflow("overflow-x") && !style.is_layout_item &&
+                      style.GetPixels("min-width") == 0 &&
+                      (is_at_most("width", 1) || is_at_most("max-width", 1)))));
+}
+
+}  // namespace
+
+bool IsMetadataElement(const GumboNode& element) {
+  return kHiddenTags.contains(GetElementName(element));
+}
+
+int GetIntegerAttribute(const GumboNode& element, const char* name, int default_value) {
+  const std::string attribute = GetAttribute(element, name);
+  std::string_view digits = TrimWhiteSpace(attribute);
+  if (digits.starts_with('+')) digits.remove_prefix(1);
+  std::from_chars(digits.begin(), digits.end(), default_value);
+  return default_value;
+}
+
+std::string_view HtmlStyle::GetValue(std::string_view name) const {
+  const auto entry = properties.find(name);
+  return entry == properties.end() ? std::string_view("") : entry->second;
+}
+
+double HtmlStyle::GetPixels(std::string_view name) const {
+  return ParseCssLength(GetValue(name), font_pixels, kLinePixels).value_or(0);
+}
+
+bool HtmlStyle::IsBlock() const {
+  static const std::set<std::string_view> kValues = {
+      "block", "list-item", "table", "table-row", "table-caption", "flex", "grid", "flow-root"};
+  return kValues.contains(GetValue("display"));
+}
+
+double HtmlStyle::GetBaselineShift(bool is_smaller) const {
+  const std::string_view alignment = GetValue("vertical-align");
+  if (IsBlock() || GetValue("display").starts_with("table")) return 0;
+  if (alignment == "super" || (is_smaller && alignment.ends_with("top")))
+    return kMinFullSizeScriptShiftPixels;
+  if (alignment == "sub") return -kMinFullSizeScriptShiftPixels;
+  double shift = ParseCssLength(alignment, font_pixels, font_pixels).value_or(0);
+  if (GetValue("position") == "relative") {
+    shift += GetPixels("top") != 0 ? -GetPixels("top") : GetPixels("bottom");
+  }
+  return std::abs(shift) >= (is_smaller ? kMinScriptShiftPixels : kMinFullSizeScriptShiftPixels)
+             ? shift
+             : 0;
+}
+
+bool HtmlStyle::HasGap(const std::string& side) const {
+  const std::string_view display = GetValue("display"), float_side = GetValue("float");
+  if (is_layout_item || IsOutOfFlow(*this) || float_side == "left" || float_side == "right" ||
+      display == "table-cell" || display == "inline-table") {
+    return true;
+  }
+  const double offset =
+      GetValue("position") == "relative" && side == "left" ? GetPixels("left") : 0;
+  return GetPixels("padding-" + side) + GetPixels("margin-" + side) + offset >= kMinGapPixels ||
+         (display.starts_with("inline-") &&
+          std::max(GetPixels("width"), GetPixels("min-width")) >= kMinGapPixels);
+}
+
+HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
+                           std::string_view pseudo_element, const HtmlStyle& parent) {
+  HtmlStyle style{static_cast<const InheritedStyle&>(parent)};
+  style.properties = cascade.ResolveProperties(
+      element, pseudo_element,
+      pseudo_element.empty() ? GetDefaultProperties(element) : CssProperties());
+  SubstituteVariables(style);
+  style.is_layout_item =
+      parent.GetValue("display").ends_with("flex") || parent.GetValue("display").ends_with("grid");
+  if (IsOutOfFlow(style)) style.background_color.clear();
+  for (const auto& [name, value] : style.properties) {
+    if (name == "list-style-type") {
+      style.list_style_type = value == "initial" ? "disc" : value;
+    } else if (name == "font-family") {
+      style.font_family = DecodeCssToken(TrimWhiteSpace(value.substr(0, value.find(','))));
+    } else if (name == "font-size") {
+      style.font_pixels =
+          ParseCssLength(value, parent.font_pixels, parent.font_pixels)
+              .value_or(value.contains("small")
+                            ? kSmallerFontRatio *
+                                  (value == "smaller" ? parent.font_pixels : kDefaultFontPixels)
+                            : kDefaultFontPixels);
+    } else if (name == "color") {
+      style.color = NormalizeCssColor(value);
+    } else if (name == "background-color" && value != "none" &&
+               NormalizeCssColor(value) != "transparent") {
+      style.background_color = NormalizeCssColor(value);
+    } else if (name == "background-image" && value != "none") {
+      style.background_color.clear();
+    } else if (name == "visibility") {
+      style.is_visible = value != "hidden" && value != "collapse";
+    } else if (name == "white-space") {
+      style.is_preformatted = value == "pre" || value == "pre-wrap" || value == "break-spaces";
+      style.keeps_line_breaks = value == "pre-line";
+    }
+  }
+  const GumboTag tag = element.v.element.tag;
+  style.is_deleted |=
+      tag == GUMBO_TAG_DEL ||
+      ConvertToLowerCase(style.GetValue("text-decoration-line")).contains("line-through");
+  style.is_inserted |= tag == GUMBO_TAG_INS;
+  // A script or an animation reveals a page that is hidden as a whole.
+  const bool is_page = pseudo_element.empty() && (tag == GUMBO_TAG_HTML || tag == GUMBO_TAG_BODY);
+  if (is_page) style.is_visible = true;
+  if (is_page && style.GetValue("display") == "none") style.properties.erase("display");
+  style.is_clipped |= !is_page && style.GetValue("animation").empty() && IsClipped(style);
+  if (!style.GetValue("display").contains("list-item")) style.properties.erase(kListSetProperty);
+  // A page replaces the alignment of a script to keep its line height.
+  if (pseudo_element.empty() && (tag == GUMBO_TAG_SUP || tag == GUMBO_TAG_SUB)) {
+    style.properties["vertical-align"] = tag == GUMBO_TAG_SUP ? "super" : "sub";
+  }
+  return style;
+}
+
+}  // namespace seqsplit

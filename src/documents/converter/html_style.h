@@ -1,0 +1,61 @@
+#pragma once
+
+// The computed style of an element, as far as it decides which text a reader sees.
+
+#include <string>
+#include <string_view>
+
+#include "documents/converter/css_cascade.h"
+#include "documents/converter/css_syntax.h"
+
+namespace seqsplit {
+
+// The effects of list attributes, which counter-reset and counter-set do not override.
+inline constexpr const char* kListResetProperty = "-list-reset";
+inline constexpr const char* kListSetProperty = "-list-set";
+
+struct InheritedStyle {
+  std::string list_style_type = "disc";
+  std::string font_family;
+  std::string color = "#000000";
+  std::string background_color = "#ffffff";  // Empty if an image or another box is behind the text.
+  CssProperties custom_properties;
+  double font_pixels = kDefaultFontPixels;
+  bool is_visible = true;   // The property visibility, which a descendant can override.
+  bool is_clipped = false;  // Without area or opacity, or off the screen.
+  bool is_preformatted = false;
+  bool keeps_line_breaks = false;
+  bool is_deleted = false;
+  bool is_inserted = false;
+};
+
+struct HtmlStyle : InheritedStyle {
+  // Returns an empty string if the property has no value on this element.
+  std::string_view GetValue(std::string_view name) const;
+
+  // Returns 0 if the property is no length.
+  double GetPixels(std::string_view name) const;
+
+  bool IsBlock() const;
+
+  // Returns pixels upwards, or 0 if the shift is too small for a script. `is_smaller` compares the
+  // font with that of the preceding text.
+  double GetBaselineShift(bool is_smaller) const;
+
+  // Returns whether a gap separates the text from its neighbour at `side`, "left" or "right".
+  bool HasGap(const std::string& side) const;
+
+  CssProperties properties;
+  bool is_layout_item = false;  // A child of a flex or grid container.
+};
+
+HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
+                           std::string_view pseudo_element, const HtmlStyle& parent);
+
+// Returns whether a browser never displays the content of `element`, such as a script.
+bool IsMetadataElement(const GumboNode& element);
+
+// Returns `default_value` if the attribute is absent or no integer.
+int GetIntegerAttribute(const GumboNode& element, const char* name, int default_value);
+
+}  // namespace seqsplit

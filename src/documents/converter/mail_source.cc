@@ -1,0 +1,127 @@
+#include "documents/converter/mail_source.h"
+
+#include <regex>
+
+#include "documents/converter/ascii_text.h"
+#include "documents/converter/formats.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxHeaderBytes = size_t{1} << 20;
+constexpr size_t kMaxEnvelopeLineBytes = 998;
+
+// Returns the lower-case name of the header field that `line` starts, or an empty string.
+std::string GetFieldName(std::string_view line) {
+  if (!line.contains(':') || line.starts_with("--")) return {};
+  std::string_view name = line.substr(0, line.find(':'));
+  name = name.substr(0, name.find_last_not_of(" \t") + 1);
+  const bool is_valid =
+      std::ranges::all_of(name, [](char code) { return code > ' ' && code < 127; });
+  return is_valid ? ConvertToLowerCase(name) : "";
+}
+
+// An mbox has "From SENDER DATE" and a header field at the start of each message. A sentence of a
+// body can start with "From " too, so GMime's mbox parser would split that body.
+bool StartsWithEnvelope(std::string_view text) {
+  static const std::regex kDate(R"(\d:\d\d.* \d{4}|\d{4} \d\d?:\d\d|^From (- *)?\r?\n)");
+  if (!text.starts_with("From ")) return false;
+  const std::string line(TakeLine(text).substr(0, kMaxEnvelopeLineBytes));
+  return std::regex_search(line, kDate) && !GetFieldName(TakeLine(text)).empty();
+}
+
+bool HasEmptyLine(std::string_view text) {
+  return text.contains("\n\n") || text.contains("\n\r\n");
+}
+
+// Normalizes line ends only where the parser would find no end of the header, because white space
+// at the end of a line is content in an attachment.
+std::string RepairLineEnds(std::string_view bytes) {
+  std::string text(bytes.substr(std::min(bytes.size(), bytes.find_first_not_of(kAsciiWhiteSpace))));
+  if (!HasEmptyLine(text) && !text.contains("\r\n")) std::ranges::replace(text, '\r', '\n');
+  return HasEmptyLine(text) ? text : RemoveLinePadding(text);
+}
+
+std::string RepairHeader(std::string_view message) {
+  if (message.starts_with("From ") && GetFieldName(message.substr(0, message.find('\n'))).empty()) {
+    TakeLine(message);
+  }
+  const bool has_separator = HasEmptyLine(message);
+  std::string header;
+  bool is_displayed_field = false;
+  while (!message.empty()) {
+    std::string_view remainder = message;
+    const std::string_view line = TakeLine(remainder);
+    const std::string name = GetFieldName(line);
+    if (TrimWhiteSpace(line).empty()) {
+      // A line of white space is a continuation if a field follows it.
+      std::string_view next_lines = remainder;
+      if (line[0] != ' ' && line[0] != '\t') return header += message;
+      if (GetFieldName(TakeLine(next_lines)).empty()) return (header += '\n') += remainder;
+    } else if (!name.empty()) {
+      is_displayed_field = std::ranges::count(kDisplayedMailFields, name, ConvertToLowerCase) > 0;
+    } else if (line[0] != ' ' && line[0] != '\t') {
+      if (!has_separator || line.starts_with("--")) return (header += '\n') += message;
+      const bool is_continuation = is_displayed_field || TrimWhiteSpace(header).ends_with(';');
+      header += is_continuation ? " " : fmt::format("{}: ", kInvalidLineField);
+    }
+    header += line;
+    message = remainder;
+  }
+  return header;
+}
+
+}  // namespace
+
+std::string RemoveLinePadding(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    const std::string_view line = TakeLine(text);
+    result += line.substr(0, line.find_last_not_of(" \t\r\n") + 1);
+    if (line.ends_with('\n')) result += '\n';
+  }
+  return result;
+}
+
+// A mail starts with header fields, among them MIME-Version, or From and one that a typed memo does
+// not have. A header with an invalid line needs two such fields.
+bool IsMail(std::string_view bytes) {
+  const std::string prefix = RepairLineEnds(bytes.substr(0, kMaxHeaderBytes));
+  std::string_view text = prefix;
+  bool has_sender = false, has_version = false, has_invalid_line = false;
+  int transport_field_count = StartsWithEnvelope(text) ? 1 : 0;
+  if (text.starts_with("From ")) TakeLine(text);
+  if (GetFieldName(text.substr(0, text.find('\n'))).empty()) return false;
+  while (!text.empty() && text[0] != '\r' && text[0] != '\n') {
+    const std::string_view line = TakeLine(text);
+    if (line[0] == ' ' || line[0] == '\t') continue;
+    const std::string name = GetFieldName(line);
+    has_invalid_line |= name.empty();
+    has_sender |= name == "from";
+    has_version |= name == "mime-version";
+    transport_field_count += name == "mime-version" || name == "message-id" || name == "received" ||
+                             name.starts_with("content-");
+    if ((has_sender || has_version) && transport_field_count > (has_invalid_line ? 1 : 0)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<std::string> SplitMailMessages(std::string_view bytes) {
+  const std::string repaired = RepairLineEnds(bytes);
+  std::string_view text = repaired;
+  const bool is_mbox = text.starts_with("From ");
+  std::vector<std::string> messages(1);
+  while (!text.empty()) {
+    if (!messages.back().empty() && StartsWithEnvelope(text) && (is_mbox || IsMail(text))) {
+      messages.emplace_back();
+    }
+    const std::string_view line = TakeLine(text);
+    messages.back() += line.substr(is_mbox && line.starts_with(">From ") ? 1 : 0);
+  }
+  for (std::string& message : messages) message = RepairHeader(message);
+  return messages;
+}
+
+}  // namespace seqsplit

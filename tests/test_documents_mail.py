@@ -1,0 +1,145 @@
+"""Mail with wrong labels, several messages or damage keeps its text."""
+
+import base64
+import json
+import quopri
+import subprocess
+
+import pytest
+from document_support import convert
+from local_cluster import BINARY_PATH
+
+HEADER = b"From: ana@example.com\r\nMIME-Version: 1.0\r\n"
+ENVELOPE = b"From ana@example.com Mon Jan  4 10:00:00 2027\r\n"
+TERMS = "€5,000 in 10–15 days at 2½%"
+
+
+def build_part(media_type, content, transfer_encoding="8bit"):
+    fields = f"Content-Type: {media_type}\r\nContent-Transfer-Encoding: {transfer_encoding}\r\n\r\n"
+    return fields.encode() + content + b"\r\n"
+
+
+def build_multipart(subtype, *parts):
+    boundary = b"--" + subtype.encode()
+    content = b"".join(boundary + b"\r\n" + part for part in parts) + boundary + b"--"
+    return build_part(f"multipart/{subtype}; boundary={subtype}", content)
+
+
+def run_converter(file_bytes, encoding="UTF-8"):
+    command = [BINARY_PATH.with_name("seqsplit-convert"), encoding]
+    return json.loads(subprocess.run(command, input=file_bytes, capture_output=True).stdout)
+
+
+@pytest.mark.parametrize("location", ["body", "html", "subject", "raw_subject"])
+@pytest.mark.parametrize(
+    ("label", "encoding", "text", "has_warning"),
+    [
+        ("us-ascii", "utf-8", TERMS, False),
+        ("iso-8859-1", "utf-8", TERMS, False),
+        ("unknown-8bit", "utf-8", TERMS, False),
+        ("ISO-8859-1", "windows-1252", TERMS, False),
+        ("utf-8", "windows-1252", TERMS, True),
+        ("us-ascii", "windows-1252", TERMS, True),
+        ("gb2312", "gbk", "10–15 镕", False),
+        ("shift_jis", "cp932", "①10円", False),
+        ("ks_c_5601-1987", "cp949", "10똠15", False),
+        ("iso-2022-jp", "iso-2022-jp", "10円15", False),
+        ("windows-1255", "windows-1255", "10 שקל", False),
+    ],
+)
+def test_charset_label_loses_no_character(location, label, encoding, text, has_warning):
+    content = text.encode(encoding)
+    words = (content[:2], content[2:])
+    subject = {
+        "subject": b"\r\n ".join(
+            b"=?%s?B?%s?=" % (label.encode(), base64.b64encode(word)) for word in words
+        ),
+        "raw_subject": content,
+    }.get(location, b"Terms")
+    media_type = f"text/{'html' if location == 'html' else 'plain'}; charset={label}"
+    body = build_part(media_type, b"Body" if "subject" in location else content)
+    document = convert(HEADER + b"Subject: " + subject + b"\r\n" + body)
+    assert text in document["text"]
+    assert bool(document["warnings"]) == has_warning
+
+
+def test_encoded_words_keep_the_spaces_beside_plain_text():
+    subject = b"Subject: 1 =?utf-8?Q?2_=E2=82=AC?= =?latin1?q?=A33?= 4\r\n"
+    assert "Subject: 1 2 €£3 4\n" in convert(HEADER + subject + b"\r\nBody")["text"]
+
+
+def test_encoding_argument_replaces_a_wrong_label():
+    mail = HEADER + build_part("text/plain; charset=us-ascii", "5 рублей".encode("cp1251"))
+    assert run_converter(mail, "windows-1251")["text"].endswith("5 рублей")
+
+
+def test_footer_in_another_encoding_leaves_the_body_intact():
+    mail = HEADER + build_part("text/plain; charset=utf-8", TERMS.encode() + b" \xa35")
+    assert convert(mail)["text"].endswith(TERMS + " £5")
+
+
+def test_text_attachment_labelled_latin1_is_windows_1252():
+    part = build_part("text/plain; charset=iso-8859-1; name=a.txt", TERMS.encode("cp1252"))
+    assert TERMS in convert(HEADER + build_multipart("mixed", part))["text"]
+
+
+def test_mbox_gives_every_message():
+    bodies = [b"Offer\r\n\r\nFrom 1 May, $5.", b"Withdrawal", b"Thanks"]
+    parts = [build_part("text/plain", body) for body in bodies]
+    parts[1] = build_multipart("alternative", parts[1])
+    parts[2] = build_part("text/plain", base64.b64encode(bodies[2]), "base64")
+    document = convert(b"".join(ENVELOPE + HEADER + part + b"\r\n" for part in parts))
+    sender = "From: ana@example.com"
+    expected_lines = [sender, "Offer", "From 1 May, $5.", sender, "Withdrawal", sender, "Thanks"]
+    assert [line for line in document["text"].splitlines() if line] == expected_lines
+    assert not document["warnings"]
+
+
+def test_truncated_mail_is_reported():
+    mail = HEADER + build_multipart("mixed", build_part("text/plain", b"Rent\r\nis $5,000"))
+    assert "incomplete" in run_converter(mail[: mail.index(b"000")])["message"]
+    assert "incomplete" in convert(mail[: mail.index(b"is $")])["warnings"][0]
+
+
+@pytest.mark.parametrize("html", [b"", b"<p>&nbsp;</p>", b"<img src=cid:a>"])
+def test_empty_alternative_does_not_hide_the_body(html):
+    related = build_multipart("related", build_part("text/html", html))
+    mail = HEADER + build_multipart("alternative", build_part("text/plain", b"Fee: $5"), related)
+    assert "Fee: $5" in convert(mail)["text"]
+
+
+def test_attachment_of_an_earlier_alternative_is_read():
+    attachment = build_part("text/plain; name=a.txt", b"Rent")
+    mixed = build_multipart("mixed", build_part("text/plain", b"Body"), attachment)
+    text = convert(HEADER + build_multipart("alternative", mixed, build_part("text/html", b"Body")))
+    assert text["text"].count("Body") == text["text"].count("Rent") == 1
+
+
+def test_unencoded_attachment_keeps_spaces_at_line_ends():
+    attachment = build_part("text/rtf", b"{\\rtf1\\ansi $500 \r\n12 months\\par}", "7bit")
+    assert convert(HEADER + build_multipart("mixed", attachment))["text"].endswith("$500 12 months")
+
+
+@pytest.mark.parametrize(
+    "fields", [b"To: a@example.com,\r\nDan Roe\r\n", b"X-Note: a\r\nDan Roe\r\n"]
+)
+def test_invalid_header_line_is_kept_and_the_body_decoded(fields):
+    body = build_part("text/plain", base64.b64encode(b"Fee: $500"), "base64")
+    for mail in (fields + HEADER + body, HEADER + fields + body):
+        text = convert(mail)["text"]
+        assert "Dan Roe" in text and text.endswith("Fee: $500")
+
+
+def test_flowed_line_that_ends_inside_a_number_is_joined():
+    content = quopri.encodestring(b"Fee: $5,0 \n00 a  \nmonth\nEnd")
+    part = build_part("text/plain; format=flowed; delsp=yes", content, "quoted-printable")
+    assert convert(HEADER + part)["text"].endswith("Fee: $5,000 a month\nEnd")
+
+
+def test_zero_byte_does_not_end_the_body():
+    assert convert(HEADER + build_part("text/plain", b"Fee \0$5"))["text"].endswith("Fee $5")
+
+
+def test_wrong_boundary_keeps_the_text():
+    mail = HEADER + build_part("multipart/mixed; boundary=absent", b"Fee: $5")
+    assert "Fee: $5" in convert(mail)["text"]

@@ -132,6 +132,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 - [Mail lost characters, messages and bodies](mail-misreads.md)
 - [HTML joined numbers, renumbered clauses and shifted columns](html-misreads.md)
+- [The upgrade from 0.1.0 chose another founder](upgrade-changed-the-founder.md)
 - [A removed node answered lists without records](removed-node-listed-nothing.md)
 - [An absent node undid changes that followed a restore](absent-node-undid-changes.md)
 - [A backup copied over a crashed node was corrupted](backup-over-old-log.md)

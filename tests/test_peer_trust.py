@@ -202,6 +202,26 @@ def test_backup_of_an_earlier_release_is_recovered_after_a_start(start_cluster, 
     wait_until(node.get_members)
 
 
+def test_upgrade_makes_the_node_without_a_seed_the_founder(start_cluster, tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "data/schema-2.tar.xz", tmp_path / "release")
+    cluster = start_cluster()
+    run_only(cluster, [])
+    for node in cluster.nodes:
+        shutil.rmtree(node.data_dir)
+        (tmp_path / "release" / node.id).rename(node.data_dir)
+        node.api_key = (tmp_path / "release/admin.key").read_text().strip()
+    founder = cluster.nodes[2]
+    while "--seed" in founder.command:
+        index = founder.command.index("--seed")
+        del founder.command[index : index + 2]
+    for node, seed in zip(cluster.nodes[:2], cluster.nodes[1::-1], strict=True):
+        node.command += ["--seed", founder.get_option("--peer-listen")]
+        node.command += ["--seed", seed.get_option("--peer-listen")]
+    run_only(cluster, cluster.nodes)
+    wait_until(founder.is_ready)
+    assert get_storage_status(founder)["founder"] == founder.id
+
+
 def test_join_refuses_the_data_directory_of_a_mistaken_init(create_machine):
     first, second = create_machine("first"), create_machine("second")
     join_arguments = parse_join_arguments(

@@ -45,6 +45,7 @@ using CoreInput =
 struct CoreSettings {
   MembershipSettings membership;
   AdmissionSettings admission;
+  bool has_seed = true;  // See ReplicationSettings.
   // The registry's settings replace the floors, the calibration, the deadline and the retention.
   PlannerSettings planner;
   Duration default_deadline = std::chrono::seconds(4);

@@ -40,6 +40,7 @@ struct Replication::Components {
         calls({context, sync, lease}, open_records) {
     if (!context.storage_set.GetMembers().empty())
       MergeInitialEntries(settings.initial_registry_entries);
+    if (!settings.has_seed) reconfiguration.ClaimFounderRole();
     if (context.storage_set.AwaitsUpgrade()) AnnounceLegacyRetention(context, settings);
     UpdateUpgradeState(context);
   }

@@ -23,6 +23,7 @@ struct ReplicationSettings {
   // write supersedes them, and of two nodes' values the greater wins.
   RegistryEntries initial_registry_entries;
   AdmissionSettings admission;
+  bool has_seed = true;  // See Reconfiguration::ClaimFounderRole.
 };
 
 // One node's part in the replication of records and of the registry;

@@ -62,6 +62,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
                                        const wire::NodeState& state,
                                        const MemoryBudget& memory_budget) {
   CoreSettings core;
+  core.has_seed = !settings.seed_addresses.empty();
   core.balancing = settings.balancing;
   core.random_seed = GenerateRandomNumber();
   core.planner.model = assets.model->config.shape;

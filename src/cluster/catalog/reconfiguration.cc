@@ -8,8 +8,17 @@ namespace seqsplit {
 namespace {
 
 constexpr Duration kDelayPerRank = std::chrono::seconds(1);
+constexpr const char* kFounderKeyPrefix = "upgrade_founder/";  // Followed by a node ID.
 
 }  // namespace
+
+void Reconfiguration::ClaimFounderRole() {
+  if (!context_.storage_set.AwaitsUpgrade()) return;
+  wire::CatalogEntry entry;
+  entry.set_kind(wire::CatalogEntry::REGISTRY);
+  entry.set_key(kFounderKeyPrefix + context_.view.self);
+  context_.catalog.MergeEntry(entry);
+}
 
 void Reconfiguration::HandleTick() {
   if (proposer_) return;
@@ -95,7 +104,14 @@ Result<wire::Decision> Reconfiguration::BuildDecision() {
   wire::Decision decision;
   wire::Configuration& next = *decision.mutable_configuration();
   if (storage_set.AwaitsUpgrade()) {
-    next = BuildUpgradeConfiguration(current, context_.view, context_.random() | 1,
+    wire::Configuration legacy = current;
+    std::stable_partition(legacy.mutable_nodes()->begin(), legacy.mutable_nodes()->end(),
+                          [&](const wire::StorageNode& node) {
+                            return context_.catalog.Find(wire::CatalogEntry::REGISTRY,
+                                                         kFounderKeyPrefix + node.node_id()) !=
+                                   nullptr;
+                          });
+    next = BuildUpgradeConfiguration(legacy, context_.view, context_.random() | 1,
                                      context_.clock.GetRetentionMs());
   } else if (std::optional<StorageNodes> nodes = FindMembershipChange();
              nodes && !storage_set.IsJoint()) {

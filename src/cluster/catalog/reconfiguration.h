@@ -18,6 +18,10 @@ class Reconfiguration {
   Reconfiguration(const CatalogServices& services, const PeerAdmission& admission)
       : services_(services), context_(services.context), admission_(admission) {}
 
+  // Schemas 1 and 2 name no founder, but only the node that ran `seqsplit init` has no seed. Makes
+  // the upgrade prefer this node. Has no effect after the upgrade.
+  void ClaimFounderRole();
+
   void HandleTick();
   void Poll();
 

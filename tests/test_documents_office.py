@@ -197,8 +197,14 @@ RTF_FIELDS = (
             ),
             "| 4.7 Fee | $5 |",
         ),
+        (
+            build_rtf(
+                build_rtf_field("AUTONUM", "") + " Pay " + build_rtf_field(r"EQ \\f(3,8)", "")
+            ),
+            "1. Pay 3/8",
+        ),
     ],
-    ids=["legal", "no_restart", "fields", "wordpad", "label_in_cell"],
+    ids=["legal", "no_restart", "fields", "wordpad", "label_in_cell", "computed_fields"],
 )
 def test_rtf_has_its_displayed_numbers(file_bytes, expected_text):
     assert read_words(file_bytes) == expected_text
@@ -251,6 +257,23 @@ def test_odt_omits_hidden_content_and_keeps_displayed_fields():
     )
     assert document["text"] == "May not pay $5 by 3 May 2019"
     assert document["warnings"] == ["Text that is hidden or white was left out."]
+
+
+def test_odt_conditions_without_a_stored_state_are_evaluated():
+    body = (
+        '<text:variable-decls><text:variable-decl office:value-type="float" text:name="v"/>'
+        '</text:variable-decls><text:p>Plan <text:variable-set text:name="v" '
+        'office:value-type="float" office:value="1">1</text:variable-set></text:p>'
+    )
+    for value in (1, 2):
+        condition = f'text:condition="ooow:V == {value} AND NOT (v &gt; 5)"'
+        body += (
+            f'<text:section text:name="s{value}" text:display="condition" {condition}>'
+            f"<text:p>section{value}</text:p></text:section>"
+            f"<text:p><text:hidden-paragraph {condition}/>paragraph{value}</text:p>"
+            f'<text:p><text:hidden-text {condition} text:string-value="text{value}"/></text:p>'
+        )
+    assert read_words(build_odt(body)) == "Plan 1 section2 paragraph2 text2"
 
 
 def test_truncated_tiff_gives_a_warning():

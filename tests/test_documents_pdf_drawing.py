@@ -169,6 +169,17 @@ def test_table_with_missing_rules_keeps_its_cells(rule_indexes, divider_top):
     assert read_words(paint) == " ".join(f"| {' | '.join(row)} |" for row in ROWS)
 
 
+def test_wrapped_cell_stays_in_its_row_without_row_rules():
+    def paint(canvas):
+        canvas.grid([72, 150, 250], [715, 640])
+        draw_lines(canvas, ["Windows"], x=76)
+        draw_lines(canvas, ["Landlord"], x=154)
+        draw_lines(canvas, ["Cleaning of", "all common", "areas"], x=76, y=682)
+        draw_lines(canvas, ["Tenant"], x=154, y=668)
+
+    assert read_words(paint) == "| Windows | Landlord | | Cleaning of all common areas | Tenant |"
+
+
 @pytest.mark.parametrize("angle_degrees", [90, 270])
 def test_rotated_headings_stay_in_their_cells(angle_degrees):
     def paint(canvas):

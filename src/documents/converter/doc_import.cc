@@ -89,10 +89,10 @@ Stream OpenStream(std::string& file, std::string_view name) {
 // result. `offset` and `byte_count` locate a Plcfld.
 void FreezeFields(const Stream& table, size_t offset, size_t byte_count) {
   // The flt values of REF, STYLEREF, SEQ, INFO to NUMCHARS except NUMPAGES, FILENAME to TIME,
-  // PAGEREF, FILLIN, MERGEFIELD, USERNAME, NOTEREF, DOCVARIABLE and DOCPROPERTY.
-  static const std::set<uint32_t> kComputedTypes = {2,  3,  5,  10, 12, 14, 15, 16, 17, 18,
-                                                    19, 20, 21, 22, 23, 24, 25, 27, 28, 29,
-                                                    30, 31, 32, 37, 39, 59, 60, 64, 72, 85};
+  // PAGEREF, FILLIN, EQ, MERGEFIELD, USERNAME, NOTEREF, DOCVARIABLE and DOCPROPERTY.
+  static const std::set<uint32_t> kComputedTypes = {2,  3,  5,  10, 12, 14, 15, 16, 17, 18, 19,
+                                                    20, 21, 22, 23, 24, 25, 27, 28, 29, 30, 31,
+                                                    32, 37, 39, 49, 59, 60, 64, 72, 85};
   constexpr uint32_t kFieldBegin = 0x13, kAutoTextListType = 89;
   const size_t count = byte_count < 4 ? 0 : (byte_count - 4) / 6;
   for (size_t index = 0; index < count; ++index) {

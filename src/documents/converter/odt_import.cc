@@ -2,6 +2,8 @@
 
 #include <zip.h>
 
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <list>
 #include <memory>
 #include <pugixml.hpp>
@@ -11,6 +13,7 @@
 
 #include "documents/converter/docx_text.h"
 #include "documents/converter/formats.h"
+#include "documents/converter/odt_condition.h"
 #include "documents/converter/office_import.h"
 
 namespace seqsplit {
@@ -49,24 +52,42 @@ const std::set<std::string_view> kFieldElements = {"text:author-initials",
                                                    "text:variable-input",
                                                    "text:variable-set"};
 
-bool IsHidden(pugi::xml_node element) {
+void RecordVariable(pugi::xml_node element, OdtVariables& variables) {
+  OdtValue& value =
+      variables[boost::to_lower_copy(std::string(element.attribute("text:name").value()))];
+  if (const pugi::xml_attribute number = element.attribute("office:value")) {
+    value = number.as_double();
+  } else if (const pugi::xml_attribute flag = element.attribute("office:boolean-value")) {
+    value = flag.as_bool() ? 1.0 : 0.0;
+  } else {
+    value = element.attribute("office:string-value").as_string(element.text().get());
+  }
+}
+
+// LibreOffice stores the result of a condition only if it is true, and only after a layout.
+bool IsConditionTrue(pugi::xml_node element, const OdtVariables& variables, Document& document) {
+  if (const pugi::xml_attribute state = element.attribute("text:is-hidden")) return state.as_bool();
+  const auto result = EvaluateOdtCondition(element.attribute("text:condition").value(), variables);
+  if (!result)
+    AddWarning(document, "Conditional text is read, although its condition may hide it.");
+  return result.value_or(false);
+}
+
+// `element` is a section, a paragraph or one of kFieldElements.
+bool IsHidden(pugi::xml_node element, const OdtVariables& variables, Document& document) {
   const std::string_view name = element.name();
   const std::string_view display = element.attribute("text:display").value();
-  if (name == "text:p" || name == "text:h") {
-    for (pugi::xml_node child : element) {
-      while (std::string_view(child.name()) == "text:span" && child.first_child())
-        child = child.first_child();
-      if (std::string_view(child.name()) == "text:hidden-paragraph" && IsHidden(child)) return true;
-    }
-    return false;
+  if (name == "text:p" || name == "text:h" || name == "text:span") {
+    // A paragraph with several conditions is hidden by any of them.
+    return std::any_of(element.begin(), element.end(), [&](pugi::xml_node child) {
+      const std::string_view child_name = child.name();
+      return child_name == "text:hidden-paragraph"
+                 ? IsConditionTrue(child, variables, document)
+                 : child_name == "text:span" && IsHidden(child, variables, document);
+    });
   }
-  if (display == "none") return name == "text:section" || kFieldElements.contains(name);
-  if (name == "text:section" && display != "condition") return false;
-  if (const pugi::xml_attribute state = element.attribute("text:is-hidden")) return state.as_bool();
-  // Without the stored state, only a constant condition is known.
-  const std::string_view condition = element.attribute("text:condition").value();
-  const std::string_view formula = condition.substr(condition.find(':') + 1);
-  return name != "text:conditional-text" && (formula == "1" || formula == "TRUE");
+  return display == "none" || ((display == "condition" || name == "text:hidden-text") &&
+                               IsConditionTrue(element, variables, document));
 }
 
 // Hidden paragraphs remain, without text or a label, because LibreOffice counts them in lists.
@@ -87,14 +108,22 @@ void ClearParagraphs(pugi::xml_node element) {
   }
 }
 
-void RewriteElement(pugi::xml_node element, Document& document) {
+void RewriteElement(pugi::xml_node element, OdtVariables& variables, Document& document) {
   const std::string_view name = element.name();
+  if (name == "text:variable-set" || name == "text:variable-input" ||
+      name == "text:user-field-decl")
+    RecordVariable(element, variables);
   const bool is_field = kFieldElements.contains(name);
   const bool is_block = name == "text:section" || name == "text:p" || name == "text:h";
-  if ((is_field || is_block) && IsHidden(element)) {
+  if ((is_field || is_block) && IsHidden(element, variables, document)) {
     if (is_block || name == "text:hidden-text")
       AddWarning(document, std::string(kHiddenTextWarning));
-    if (is_block) return ClearParagraphs(element);
+    if (is_block) {
+      // The variables that hidden content sets still apply.
+      for (const pugi::xpath_node& field : element.select_nodes(".//text:variable-set"))
+        RecordVariable(field.node(), variables);
+      return ClearParagraphs(element);
+    }
     element.remove_children();
   } else if (name == "text:hidden-text" && !element.first_child()) {
     element.text() = element.attribute("text:string-value").value();
@@ -105,7 +134,7 @@ void RewriteElement(pugi::xml_node element, Document& document) {
     element.remove_attributes();
     element.set_name("text:span");
   }
-  for (const pugi::xml_node child : element) RewriteElement(child, document);
+  for (const pugi::xml_node child : element) RewriteElement(child, variables, document);
 }
 
 }  // namespace
@@ -145,7 +174,8 @@ std::optional<std::string> PrepareOdtImport(std::string_view bytes, Document& do
       if (!xml.load_buffer(content.data(), content.size(),
                            pugi::parse_default | pugi::parse_ws_pcdata))
         return std::nullopt;
-      RewriteElement(xml, document);
+      OdtVariables variables;
+      RewriteElement(xml, variables, document);
       std::ostringstream output;
       xml.save(output, "", pugi::format_raw);
       content = std::move(output).str();

@@ -21,6 +21,10 @@ inline constexpr std::string_view kStoredLabelBegin = "\uFDD0", kStoredLabelEnd 
 // values.
 inline constexpr int kLegalLevelAlignment = 1, kContinuousLevelSuffix = 2;
 
+// LibreOffice drops EQ and AUTONUM fields, but keeps a field of an unknown type. This precedes
+// their instructions.
+inline constexpr std::string_view kOpaqueFieldPrefix = "OPAQUE ";
+
 // Each function returns nothing for an encrypted or malformed file.
 
 // Replaces fields by their stored results, and encodes stored labels and list levels.

@@ -1,6 +1,7 @@
 // Reads .doc, ODT and RTF with LibreOfficeKit, which runs in this process and so in its sandbox.
 
 #include <LibreOfficeKit/LibreOfficeKit.hxx>
+#include <boost/algorithm/string/erase.hpp>
 #include <fstream>
 #include <memory>
 
@@ -19,6 +20,15 @@ void DecodeListLevels(pugi::xml_node numbering) {
       level.append_child("isLgl");
     if (std::string_view(GetChildValue(level, "suff").value()) == "nothing")
       level.append_child("lvlRestart").append_attribute("val") = 0;
+  }
+}
+
+// Removes kOpaqueFieldPrefix from the instructions in `part`.
+void DecodeOpaqueFields(pugi::xml_node part) {
+  for (const pugi::xml_node instruction : FindOutermostElements(part, "instrText")) {
+    const std::string text = instruction.text().get();
+    if (text.contains(kOpaqueFieldPrefix))
+      instruction.text() = boost::erase_first_copy(text, kOpaqueFieldPrefix).c_str();
   }
 }
 
@@ -55,6 +65,8 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string docx_bytes, ReadFile(output_path));
   SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(docx_bytes));
   if (prepared_bytes && extension != "odt") DecodeListLevels(package.GetPart("numbering"));
+  for (const char* type : {"officeDocument", "footnotes", "endnotes"})
+    DecodeOpaqueFields(package.GetPart(type));
   Document result = ExtractDocxPackageText(package);
   for (const std::string& warning : preparation.warnings) AddWarning(result, warning);
   if (!prepared_bytes) {

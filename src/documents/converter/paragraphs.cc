@@ -155,14 +155,16 @@ std::string ResolveHyphens(const std::string& text) {
     if (codes[offset] != kLineEndHyphen) continue;
     const std::u32string prefix = get_word_before(offset), suffix = get_word_after(offset);
     const std::u32string joined = prefix + suffix;
-    if (prefix.empty() || suffix.empty() || words.contains((prefix + U'-').append(suffix)) ||
+    const bool are_words =
+        (kCompoundPrefixes.contains(prefix) || IsInDictionary(prefix)) && IsInDictionary(suffix);
+    // "re" has a hyphen where the joined word has another meaning.
+    if (prefix.empty() || suffix.empty() ||
+        (are_words && prefix == U"re" && !words.contains(joined)) ||
+        words.contains((prefix + U'-').append(suffix)) ||
         !(words.contains(joined) || IsInDictionary(joined))) {
       codes[offset] = '-';
-    } else if (!(kCompoundPrefixes.contains(prefix) || IsInDictionary(prefix)) ||
-               !IsInDictionary(suffix)) {
+    } else if (!are_words) {
       is_hyphenated = true;
-    } else if (prefix == U"re" && !words.contains(joined)) {
-      codes[offset] = '-';  // This prefix has a hyphen where the joined word has another meaning.
     } else {
       ambiguous_offsets.push_back(offset);
     }

@@ -335,9 +335,8 @@ class DrawingRecorder : public OutputDev {
     for (size_t index = 0; index < glyphs_.size(); ++index) {
       PdfGlyph& glyph = glyphs_[index].glyph;
       if (drawing_.unmapped_font_ids.contains(glyph.font_id)) continue;
-      if ((drawing_.has_ocr_layer || !glyphs_[index].is_transparent) && is_visible(index)) {
-        drawing_.glyphs.push_back(std::move(glyph));
-      } else if (glyph.text == U" ") {
+      if (glyph.text == U" " ||
+          ((drawing_.has_ocr_layer || !glyphs_[index].is_transparent) && is_visible(index))) {
         drawing_.glyphs.push_back(std::move(glyph));
       } else {
         drawing_.has_hidden_text = true;
@@ -485,10 +484,9 @@ class DrawingRecorder : public OutputDev {
     };
     // A bar, or the wavy stroke of a pen.
     const bool is_flat = thickness <= kMaxStrikeThickness && length > 3 * thickness;
+    const bool is_bar = is_flat || (outline.is_rectilinear && thickness <= kMaxRuleThickness);
     if (is_filled) {
-      if (!outline.edges.empty() &&
-          (is_flat || (outline.is_rectilinear && thickness <= kMaxRuleThickness)))
-        add_center_line(box);
+      if (is_bar && !outline.edges.empty()) add_center_line(box);
     } else if (outline.is_rectilinear) {
       std::ranges::for_each(outline.edges, add_center_line);
     } else if (outline.control_point_count == 0 &&
@@ -509,14 +507,15 @@ class DrawingRecorder : public OutputDev {
     const Rectangle& box = outline.box;
     const std::vector<Rectangle>& edges = outline.edges;
     const bool is_rectilinear = outline.is_rectilinear;
-    if (is_filled) drawing_.outline_segment_count += outline.control_point_count;
     if (!std::isfinite(box.GetWidth() + box.GetHeight())) return;
     const auto [thickness, length] = std::minmax({box.GetWidth(), box.GetHeight()});
     const std::optional<GfxRGB> color = GetFillColor(state);
+    const PdfSmallPath::Shape shape = ClassifyShape(outline);
+    if (is_filled && shape == PdfSmallPath::Shape::kOther)
+      drawing_.outline_segment_count += outline.control_point_count;
     const bool is_dark = color && std::min({color->r, color->g, color->b}) < gfxColorComp1 / 2;
     if (length <= (is_rectilinear ? kMaxSquareSide : kMaxCheckMarkSide) && thickness > 2 &&
         (!is_filled || is_dark)) {
-      const PdfSmallPath::Shape shape = ClassifyShape(outline);
       const bool is_mark = shape == PdfSmallPath::Shape::kOther;
       drawing_.small_paths.push_back(
           {box, shape, is_filled, is_mark ? SampleOutline(outline) : std::vector<Rectangle>()});

@@ -124,6 +124,10 @@ class RtfRewriter {
     if (index >= ignorable_end_ && tokens_[index + 1].word == "*") ignorable_end_ = end;
     if (destination == "shpinst") ignorable_end_ = index;  // It can contain paragraphs.
     output_ += '{';
+    if (destination == "fldinst") {
+      const std::string type = ReadFieldType(index);
+      if (type == "EQ" || type.starts_with("AUTONUM")) pending_prefix_ = kOpaqueFieldPrefix;
+    }
     if (destination != "field") return index;
     const size_t result_index = FindStoredResult(index);
     if (!result_index) return index;
@@ -144,13 +148,18 @@ class RtfRewriter {
         std::ranges::none_of(GetGroup(result_index), &Token::IsText)) {
       return 0;
     }
+    return kKeptTypes.contains(ReadFieldType(instruction_index)) ? 0 : result_index;
+  }
+
+  std::string ReadFieldType(size_t instruction_index) const {
+    constexpr size_t kMaxTokenCount = 500;
+    const std::span<const Token> tokens = GetGroup(instruction_index);
     std::string instruction;
-    for (const Token& token : GetGroup(instruction_index)) {
+    for (const Token& token : tokens.first(std::min(tokens.size(), kMaxTokenCount))) {
       if (token.IsText()) instruction += token.source;
-      if (instruction.size() > 100) break;
     }
     std::erase_if(instruction, [](char code) { return code == '\r' || code == '\n'; });
-    return kKeptTypes.contains(GetFieldType(instruction)) ? 0 : result_index;
+    return GetFieldType(instruction);
   }
 
   std::string FormatStoredLabel(size_t index) const {
@@ -187,6 +196,7 @@ class RtfRewriter {
       FlushLabel();
       is_paragraph_open_ = token.IsText();
     }
+    if (token.IsText()) output_ += std::exchange(pending_prefix_, {});
     output_ += FormatToken(token);
     if (token.word == "levellegal" && token.parameter != 0)
       output_ += fmt::format("\\leveljc{} ", kLegalLevelAlignment);
@@ -198,6 +208,7 @@ class RtfRewriter {
   const bool has_paragraph_labels_;
   std::string output_;
   std::string pending_label_;
+  std::string_view pending_prefix_;          // Precedes the next text.
   std::map<size_t, size_t> skipped_ranges_;  // The end index by the begin index.
   size_t ignorable_end_ = 0;                 // The end index of the current "\*" group.
   bool is_paragraph_open_ = false;

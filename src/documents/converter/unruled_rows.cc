@@ -3,12 +3,17 @@
 #include <cctype>
 #include <climits>
 #include <numeric>
+#include <set>
 
 namespace seqsplit {
 namespace {
 
-size_t CountFilledCells(const CellLine& line) {
-  return line.size() - std::ranges::count_if(line, &TextRow::empty);
+std::set<size_t> ListFilledCells(const CellLine& line) {
+  std::set<size_t> indexes;
+  for (size_t index = 0; index < line.size(); ++index) {
+    if (!line[index].empty()) indexes.insert(index);
+  }
+  return indexes;
 }
 
 bool HasLabeledNumber(const CellLine& line) {
@@ -44,13 +49,13 @@ bool CanContinueCell(const TextRow& previous, const TextRow& cell, double cell_w
 std::vector<size_t> FindRowStarts(std::span<const CellLine> lines,
                                   std::span<const double> cell_widths, bool is_only_body) {
   std::vector<size_t> starts = {0};
-  if (cell_widths.size() < 2) return starts;
+  if (cell_widths.size() < 2 || lines.empty()) return starts;
   if (is_only_body && std::ranges::count_if(lines, HasLabeledNumber) >= 2) {
     starts.resize(lines.size());
     std::iota(starts.begin(), starts.end(), 0);
     return starts;
   }
-  bool has_second_row = false;
+  std::vector<std::set<size_t>> filled_cells_by_row = {ListFilledCells(lines[0])};
   int last_draw_index = 0;
   for (size_t index = 1; index < lines.size(); ++index) {
     const CellLine &line = lines[index], &previous = lines[index - 1],
@@ -60,11 +65,13 @@ std::vector<size_t> FindRowStarts(std::span<const CellLine> lines,
     size_t continued_count = 0;
     for (size_t cell = 0; cell < line.size(); ++cell)
       continued_count += CanContinueCell(previous[cell], line[cell], cell_widths[cell]);
-    const size_t filled_count = CountFilledCells(line);
-    // A producer draws all lines of a cell before the next cell, so a line that is drawn after all
-    // cells above it is another row.
+    const std::set<size_t> filled_cells = ListFilledCells(line);
+    const size_t filled_count = filled_cells.size();
+    // A producer draws all lines of a cell before the next cell, so a line that is drawn after the
+    // cells to its right is another row.
     const bool is_drawn_as_row =
         first_draw_index > last_draw_index &&
+        (continued_count == 0 || *filled_cells.begin() < *filled_cells_by_row.back().rbegin()) &&
         !(std::ranges::any_of(line, StartsInLowerCase) && continued_count == filled_count &&
           !std::ranges::any_of(first, StartsInLowerCase));
     const bool is_draw_order_unknown = line_draw_index == 0 && last_draw_index == 0;
@@ -72,13 +79,14 @@ std::vector<size_t> FindRowStarts(std::span<const CellLine> lines,
         continued_count == 0 && ((HasLabeledNumber(line) && HasLabeledNumber(first)) ||
                                  (filled_count == line.size() && lines.size() >= 3 &&
                                   (filled_count >= 3 || is_draw_order_unknown)));
-    const bool is_row =
-        filled_count >= 2 && CountFilledCells(first) >= 2 && (is_drawn_as_row || resembles_row);
-    has_second_row |= is_row;
-    if (is_row || (first_draw_index > last_draw_index && continued_count == 0))
+    if (is_drawn_as_row || (resembles_row && filled_cells_by_row.back().size() >= 2)) {
       starts.push_back(index);
+      filled_cells_by_row.emplace_back();
+    }
+    filled_cells_by_row.back().insert(filled_cells.begin(), filled_cells.end());
   }
-  if (!has_second_row) starts.resize(1);
+  const auto has_several_cells = [](const std::set<size_t>& cells) { return cells.size() >= 2; };
+  if (std::ranges::count_if(filled_cells_by_row, has_several_cells) < 2) starts.resize(1);
   return starts;
 }
 

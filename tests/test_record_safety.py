@@ -1,8 +1,10 @@
 """Backups, drains and removals of real nodes lose no record."""
 
+import shutil
 import signal
 from pathlib import Path
 
+import pytest
 from local_cluster import run_seqsplit, wait_until
 
 
@@ -19,6 +21,19 @@ def create_records(nodes, request_count):
         for index in range(request_count)
     ]
     return {choice["seqsplit"]["id"] for reply in replies for choice in reply["choices"]}
+
+
+def erase_store(node):
+    for path in Path(node.data_dir).glob("records.db*"):
+        path.unlink()
+
+
+def count_copies(nodes):
+    return sum(get_storage_status(node)["record_count"] for node in nodes)
+
+
+def list_record_ids(node):
+    return {record["id"] for record in node.request_json("/v1/records?limit=1000")["data"]}
 
 
 def wait_until_restored(nodes):
@@ -62,17 +77,14 @@ def test_doctor_fails_if_a_record_has_no_copy(start_cluster):
     witness.stop(signal.SIGTERM)
     wait_until(lambda: all(get_storage_status(node)["record_count"] == 64 for node in others))
     cluster.start_node(witness)
-    wait_until(
-        lambda: sum(get_storage_status(node)["record_count"] for node in cluster.nodes) == 3 * 64
-    )
+    wait_until(lambda: count_copies(cluster.nodes) == 3 * 64)
     released_count = 64 - get_storage_status(witness)["record_count"]
     cluster.run_command("doctor")
     for node in cluster.nodes:
         node.stop()
     run_seqsplit("restore", "--data-dir", witness.data_dir)
     for node in others:
-        for path in Path(node.data_dir).glob("records.db*"):
-            path.unlink()
+        erase_store(node)
     for node in cluster.nodes:
         cluster.start_node(node, wait_until_ready=False)
     wait_until_restored(cluster.nodes)
@@ -107,3 +119,49 @@ def test_doctor_fails_while_a_replacement_cannot_be_admitted(start_cluster):
     result = cluster.run_command("doctor", check=False)
     assert result.returncode == 1
     assert "every question is refused" in result.stdout
+
+
+@pytest.mark.xfail(reason="no remaining node has a trace of the lost records", strict=True)
+def test_doctor_fails_if_every_node_that_held_a_record_is_emptied(start_cluster):
+    cluster = start_cluster(node_count=4)
+    *holders, witness = cluster.nodes
+    wait_until_restored(cluster.nodes)
+    witness.stop()
+    create_records(holders, 1)
+    for node in holders:
+        node.stop()
+        erase_store(node)
+    for node in cluster.nodes:
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until_restored(cluster.nodes)
+    assert cluster.run_command("doctor", check=False).returncode == 1
+
+
+@pytest.mark.xfail(reason="records move to copied nodes; how many depends on timing", strict=False)
+def test_backups_taken_in_turn_survive_outages_of_all_three_holders(start_cluster):
+    cluster = start_cluster(node_count=6)
+    holders, others = cluster.nodes[:3], cluster.nodes[3:]
+    wait_until_restored(cluster.nodes)
+    for node in others:
+        node.stop()
+    response_ids = create_records(holders, 10)
+    for node in others:
+        shutil.copytree(node.data_dir, node.data_dir + ".backup")
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until_restored(cluster.nodes)
+    for node in holders:
+        node.stop()
+        running = [other for other in cluster.nodes if other is not node]
+        wait_until(lambda running=running: count_copies(running) == 3 * len(response_ids))
+        cluster.start_node(node)
+        wait_until(lambda: count_copies(cluster.nodes) == 3 * len(response_ids))
+    for node in cluster.nodes:
+        node.stop()
+    for node in others:
+        shutil.rmtree(node.data_dir)
+        shutil.move(node.data_dir + ".backup", node.data_dir)
+    for node in cluster.nodes:
+        run_seqsplit("restore", "--data-dir", node.data_dir)
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until_restored(cluster.nodes)
+    assert list_record_ids(cluster.nodes[0]) == response_ids

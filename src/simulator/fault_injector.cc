@@ -328,8 +328,8 @@ void FaultInjector::StopRemovedNode(int node) {
 void FaultInjector::WriteRemoval(int node, bool accepts_record_loss) {
   environment_.Schedule(environment_.DrawDuration(1ms, 500ms), [=, this] {
     if (!cluster_.GetNode(0).process) return WriteRemoval(node, accepts_record_loss);
-    const RegistryChange change{.writes = {{"removed/" + GetNodeId(node), "1"}},
-                                .accepts_record_loss = accepts_record_loss};
+    RegistryChange change{.writes = {{"removed/" + GetNodeId(node), "1"}},
+                          .accepts_record_loss = accepts_record_loss};
     cluster_.StartCall(
         0, ChangeRegistryCall{.build_change = [change](const RegistryReader&) { return change; }},
         [=, this](const std::optional<ClientEvent>& event) {

@@ -36,15 +36,16 @@ TEST(CancellationTest, ConfirmedLengthIsFinalWhenALongerCopyReturns) {
 TEST(CancellationTest, ConcurrentCancellationsThatFindDifferentLengthsAgree) {
   TestCluster cluster(4);
   const std::string id = CreateRecordWithUncommittedEnd(cluster);
-  cluster.Crash(0);
-  cluster.Partition({0, 0, 0, 0});
-  cluster.Start(0);
-  cluster.drops_message = [](int sender, int receiver, const wire::ReplicationMessage& message) {
-    return (sender == 0 && receiver == 1 && message.has_lookup_reply()) ||
-           (message.has_write_request() && sender == 0);
+  bool blocks_decisions = true;
+  cluster.drops_message = [&](int sender, int, const wire::ReplicationMessage& message) {
+    return blocks_decisions && sender == 1 && message.has_quorum_request();
   };
   const CallId first = cluster.StartCall(1, CancelCall{id, "ann"});
+  cluster.RunFor(200ms);
+  cluster.Partition({0, 0, 0, 0});
   const CallId second = cluster.StartCall(2, CancelCall{id, "ann"});
+  cluster.RunFor(200ms);
+  blocks_decisions = false;
   EXPECT_EQ(std::get<RecordRead>(cluster.WaitForEvent(first)).tokens.size(),
             std::get<RecordRead>(cluster.WaitForEvent(second)).tokens.size());
 }

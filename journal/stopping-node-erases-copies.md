@@ -9,10 +9,12 @@ release them, so records moved to the machines that were already copied.
 **Fix.** A drain concerns only computation. A draining node counts as a replica and releases nothing. Only a removal sets the new
 `is_leaving`. `RecordAudit` checks that the records that a node has released still have a copy, and `doctor` fails if not.
 
-**Cost.** A drained node keeps surplus copies until the drain is undone.
+That alone was not enough. If all three holders were off in turn between two backups, the record still moved to nodes that were already copied. Each copy now has
+its age, and the oldest is never released. A fixed holder for each record would be simpler, but old records have none, and it can be removed.
 
-**Limits.** The audit needs a released summary as evidence, so it misses a record that no remaining node ever held. A record moves only when
-one of its holders is absent, so a rolling backup misses it only if all three holders, before their own turn, were also off for over 3 s.
+**Cost.** A drained node keeps surplus copies until the drain is undone. When the holder of an oldest copy returns, that record takes one more repair.
+
+**Limits.** The audit needs a released summary as evidence, so it misses a record that no remaining node ever held.
 
 **Tests.** `BackupTest`, `DrainTest` and `RecordAuditTest` in `record_safety_test.cc`, the simulator's `procedure: rolling backup`, and
 `test_doctor_fails_if_a_record_has_no_copy`.

@@ -137,7 +137,6 @@ def test_doctor_fails_if_every_node_that_held_a_record_is_emptied(start_cluster)
     assert cluster.run_command("doctor", check=False).returncode == 1
 
 
-@pytest.mark.xfail(reason="records move to copied nodes; how many depends on timing", strict=False)
 def test_backups_taken_in_turn_survive_outages_of_all_three_holders(start_cluster):
     cluster = start_cluster(node_count=6)
     holders, others = cluster.nodes[:3], cluster.nodes[3:]

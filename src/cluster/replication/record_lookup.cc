@@ -208,7 +208,8 @@ Result<FoundRecord> RecordLookup::CollectCopies(wire::RecordCopy longest_copy) c
     // A holder that has restarted since its reply can have another disk.
     if (!broadcast_->IsCurrent(node)) continue;
     found.copies[node] = {reply.disk_id(), std::min(token_count_, reply.extent().token_count()),
-                          reply.copy().metadata().activity().cluster_time_ms()};
+                          reply.copy().metadata().activity().cluster_time_ms(),
+                          reply.copy().metadata().copy_delay_s()};
   }
   found.longest_copy.mutable_tokens()->DeleteSubrange(
       token_count_, found.longest_copy.tokens_size() - token_count_);

@@ -20,6 +20,7 @@ struct StoredCopy {
   uint64_t disk_id = 0;
   int token_count = 0;
   int64_t activity_time_ms = 0;  // In cluster time.
+  uint32_t copy_delay_s = 0;
 };
 
 struct FoundRecord {

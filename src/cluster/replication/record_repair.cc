@@ -154,7 +154,11 @@ void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_writt
   } else {
     surplus_ids_.erase(response_id);
   }
-  if (live_count >= target_replica_count_) {
+  if (record != replica_.GetRecords().end() && live_count >= kReplicaCount &&
+      live_disk_ids_.contains(context_.view.self) && IsOldestCopy(summary, summary.locations())) {
+    // The repair retains this copy and releases a newer one.
+    Schedule(response_id, Duration(0), detection_time);
+  } else if (live_count >= target_replica_count_) {
     if (pending == pending_.end()) return;
     queue_.erase({pending->second.due_time, response_id});
     pending_.erase(pending);

@@ -105,6 +105,24 @@ TEST(BackupTest, RollingBackupRestoresEveryRecord) {
     EXPECT_EQ(GetStatusCount(cluster, index, "lost_record_count"), 0);
 }
 
+TEST(BackupTest, OneOriginalHolderKeepsItsCopyThroughOutagesOfAll) {
+  TestCluster cluster(6);
+  const std::vector<std::string> ids = CreateRecords(cluster, 6, 60);
+  std::map<std::string, std::vector<int>> constant_holders;
+  for (const std::string& id : ids) constant_holders[id] = cluster.ListHolders(id);
+  for (int index = 0; index < 12; ++index) {
+    cluster.Crash(index % 6);
+    cluster.RunFor(5s);
+    cluster.Start(index % 6);
+    cluster.RunFor(10s);
+    for (auto& [id, holders] : constant_holders) {
+      std::erase_if(holders, [&, &id = id](int holder) { return !cluster.ReadCopy(holder, id); });
+      ASSERT_FALSE(holders.empty());
+      ASSERT_THAT(cluster.ListHolders(id), SizeIs(3));
+    }
+  }
+}
+
 TEST(RecordAuditTest, ReportsReleasedRecordThatNoStoreHolds) {
   TestCluster cluster(4);
   const std::string id = cluster.CreateClosedRecord(0, 4);

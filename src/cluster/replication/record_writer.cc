@@ -45,6 +45,7 @@ RecordWriter::RecordWriter(ReplicationContext& context, FoundRecord record, Reco
     replica.disk_id = copy.disk_id;
     replica.sent_count = replica.synced_count = copy.token_count;
     replica.sent_activity_time_ms = copy.activity_time_ms;
+    replica.copy_delay_s = copy.copy_delay_s;
   }
 }
 
@@ -204,6 +205,10 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
     if (!replica.sent_count) {
       *request.mutable_copy()->mutable_metadata() = record_.metadata();
       request.mutable_copy()->set_header(record_.header());
+      const int64_t age_ms =
+          context_.clock.GetTimeMs() - record_.metadata().created_cluster_time_ms();
+      replica.copy_delay_s = static_cast<uint32_t>(std::max<int64_t>(age_ms, 0) / 1000);
+      request.mutable_copy()->mutable_metadata()->set_copy_delay_s(replica.copy_delay_s);
     }
     MergeActivityTime(record_.metadata(), *request.mutable_copy()->mutable_metadata());
     replica.sent_activity_time_ms = record_.metadata().activity().cluster_time_ms();
@@ -230,16 +235,16 @@ bool RecordWriter::IsLate(const ReplicaState& replica, Duration timeout) const {
 }
 
 std::vector<NodeId> RecordWriter::SelectRetainedReplicas() const {
-  std::set<std::tuple<bool, uint64_t, NodeId>> ranks;
+  std::set<std::tuple<bool, uint32_t, uint64_t, NodeId>> ranks;
   for (const auto& [node, replica] : replicas_) {
     if (replica.synced_count == record_.tokens_size() && !replica.has_failed &&
         context_.directory.IsLongTermReplica(node) && !IsLate(replica, kSubstitutionTimeout)) {
-      ranks.emplace(replica.required_generation == 0, HashNode(node), node);
+      ranks.emplace(replica.required_generation == 0, replica.copy_delay_s, HashNode(node), node);
     }
   }
   std::vector<NodeId> retained_replicas;
   std::set<std::string_view> machines;
-  for (const auto& [is_newly_retained, hash, node] : ranks) {
+  for (const auto& [is_newly_retained, copy_delay_s, hash, node] : ranks) {
     if (std::ssize(retained_replicas) == kReplicaCount) break;
     if (machines.insert(context_.view.nodes.at(node).machine_id).second)
       retained_replicas.push_back(node);
@@ -274,6 +279,7 @@ bool RecordWriter::PublishLocations() {
     wire::ReplicaLocation& location = *update.add_locations();
     location.set_node(node);
     location.set_disk_id(replicas_.at(node).disk_id);
+    location.set_copy_delay_s(replicas_.at(node).copy_delay_s);
   }
   for (const NodeId& node : holders_) {
     if (context_.view.IsReachable(node)) context_.messenger.Send(node, message);

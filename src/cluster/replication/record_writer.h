@@ -51,6 +51,7 @@ class RecordWriter {
     std::optional<int> sent_count;  // Nothing until the header is sent.
     std::optional<int> synced_count;
     int64_t sent_activity_time_ms = 0;
+    uint32_t copy_delay_s = 0;
     uint64_t required_generation = 0;  // Set when it is selected as a retained replica.
     uint64_t sent_generation = 0;
     uint64_t synced_generation = 0;
@@ -66,7 +67,8 @@ class RecordWriter {
   bool NeedsWrite(const ReplicaState& replica) const;
   void SendWrites(const NodeId& node, ReplicaState& replica);
   void UpdateCommittedCount();
-  // Returns up to kReplicaCount long-term replicas with the whole record, on distinct machines.
+  // Returns up to kReplicaCount long-term replicas with the whole record, on distinct machines. It
+  // prefers the oldest copies.
   std::vector<NodeId> SelectRetainedReplicas() const;
   uint64_t HashNode(const NodeId& node) const;
   bool IsLate(const ReplicaState& replica, Duration timeout) const;

@@ -77,6 +77,13 @@ bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& l
   return std::ranges::count(locations, node, &wire::ReplicaLocation::node) > 0;
 }
 
+bool IsOldestCopy(const wire::RecordSummary& summary,
+                  const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations) {
+  return std::ranges::all_of(locations, [&](const wire::ReplicaLocation& location) {
+    return location.copy_delay_s() > summary.metadata().copy_delay_s();
+  });
+}
+
 Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records)
     : context_(context) {
   for (wire::RecordSummary& summary : stored_records) {
@@ -200,7 +207,8 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   }
   if (!is_newer && HasSameLocations(summary, update)) return;
   const bool can_write = !context_.store.GetFailure() && !context_.store.IsOverloaded();
-  if (is_newer && update.releases_copies() && can_write && context_.directory.CanReleaseCopies() &&
+  if (is_newer && update.releases_copies() && can_write &&
+      !IsOldestCopy(summary, update.locations()) && context_.directory.CanReleaseCopies() &&
       !IsListed(update.locations(), context_.view.self)) {
     context_.store.Submit(ReleaseStoredRecord{update}, [this](StoreEvent event) {
       if (event.summary) IndexRecord(*event.summary);

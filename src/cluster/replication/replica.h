@@ -14,6 +14,11 @@ namespace seqsplit {
 bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations,
               const NodeId& node);
 
+// True if the copy of `summary` is older than those at `locations`. It is then not released, so
+// that backups of all nodes have the record whenever each is taken.
+bool IsOldestCopy(const wire::RecordSummary& summary,
+                  const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations);
+
 // This node's copies of records: serves peers' writes, lookups and lists, and erases deleted,
 // expired and surplus copies. Its index holds only what the store has synced.
 class Replica {

@@ -57,6 +57,15 @@ RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
                                 {{"id", context.id}, {"object", object_type}, {"deleted", true}});
 }
 
+RouteResult DeleteConversation(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const ChangeApplied change,
+      (co_await context.RunCall<ChangeApplied, DeleteCall>(
+          std::string(), context.principal.id, context.principal.registry_key, context.id)));
+  co_return BuildChangeResponse(
+      change, {{"id", context.id}, {"object", "conversation"}, {"deleted", true}});
+}
+
 Awaitable<ApiResult<int64_t>> ReadCursorTime(const RequestContext& context,
                                              std::string response_id) {
   if (IsValidUtf8(response_id)) {
@@ -168,6 +177,7 @@ std::vector<Route> BuildRecordRoutes() {
   return {{"GET", "/v1/records", Access::kUser, ListRecords},
           {"GET", "/v1/records/{id}", Access::kUser, ReadRecord},
           {"DELETE", "/v1/records/{id}", Access::kUser, delete_response},
+          {"DELETE", "/v1/records/conversations/{id}", Access::kUser, DeleteConversation},
           {"POST", "/v1/records/{id}/cancel", Access::kUser, CancelRecord},
           {"DELETE", "/v1/responses/{id}", Access::kUser, delete_response},
           {"DELETE", "/v1/chat/completions/{id}", Access::kUser,

@@ -23,8 +23,13 @@ ListedMetadata ExtractListedMetadata(const std::string& serialized_header) {
   if (json& time = listed["prompt_time"]; time.is_object() && time["prompt_key"].is_string()) {
     result.prompt_key_hash = HashPromptKey(time["prompt_key"].get<std::string>());
   }
+  if (json& user = listed["metadata"]; user.is_object() && user["conversation"].is_string()) {
+    result.conversation_hash = HashConversation(user["conversation"].get<std::string>());
+  }
   return result;
 }
+
+uint64_t HashConversation(std::string_view conversation) { return HashPromptKey(conversation); }
 
 uint64_t HashPromptKey(std::string_view prompt_key) {
   return prompt_key.empty() ? 0 : XXH3_64bits(prompt_key.data(), prompt_key.size()) | 1;

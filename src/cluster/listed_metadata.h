@@ -8,8 +8,9 @@ namespace seqsplit {
 
 // What lists need of a header's api_metadata, the rest of which can have megabytes.
 struct ListedMetadata {
-  std::string json = "{}";       // As in RecordListEntry.
-  uint64_t prompt_key_hash = 0;  // As in wire::RecordMetadata.
+  std::string json = "{}";         // As in RecordListEntry.
+  uint64_t prompt_key_hash = 0;    // As in wire::RecordMetadata.
+  uint64_t conversation_hash = 0;  // As in wire::RecordMetadata.
 };
 
 // Returns default values if `serialized_header` or its api_metadata is invalid.
@@ -17,5 +18,8 @@ ListedMetadata ExtractListedMetadata(const std::string& serialized_header);
 
 // The result is stored, so the function never changes. Returns 0 for an empty key.
 uint64_t HashPromptKey(std::string_view prompt_key);
+
+// The same for the value of `metadata.conversation`.
+uint64_t HashConversation(std::string_view conversation);
 
 }  // namespace seqsplit

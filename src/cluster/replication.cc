@@ -63,6 +63,10 @@ struct Replication::Components {
       new_purges.push_back(principal);
     }
     for (const std::string& response_id : context.catalog.TakeNewDeletions()) {
+      if (const auto conversation = ParseConversationKey(response_id)) {
+        replica.EraseConversation(conversation->first, conversation->second);
+        continue;
+      }
       replica.Erase(response_id);
       open_records.ReportDeletion(response_id);
     }

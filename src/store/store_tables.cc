@@ -29,12 +29,14 @@ wire::RecordMetadata TakePrivateFields(wire::RecordMetadata& metadata) {
   fields.set_principal(metadata.principal());
   fields.set_idempotency_key(metadata.idempotency_key());
   fields.set_prompt_key_hash(metadata.prompt_key_hash());
+  fields.set_conversation_hash(metadata.conversation_hash());
   if (metadata.has_context_erasure())
     *fields.mutable_context_erasure() = metadata.context_erasure();
   metadata.clear_context_erasure();
   metadata.clear_principal();
   metadata.clear_idempotency_key();
   metadata.clear_prompt_key_hash();
+  metadata.clear_conversation_hash();
   return fields;
 }
 
@@ -198,6 +200,7 @@ Status StoreTables::PutHeader(StoredRecord& record, const std::string& header) {
   wire::RecordMetadata& metadata = *record.summary.mutable_metadata();
   ListedMetadata listed = ExtractListedMetadata(header);
   metadata.set_prompt_key_hash(listed.prompt_key_hash);
+  metadata.set_conversation_hash(listed.conversation_hash);
   SEQSPLIT_RETURN_IF_ERROR(
       listed_metadata_.Put(metadata.response_id(), 0, record.key->Encrypt(std::move(listed.json))));
   return headers_.Put(metadata.response_id(), 0, record.key->Encrypt(header));

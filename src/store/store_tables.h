@@ -48,7 +48,7 @@ class StoreTables {
   Result<std::optional<StoredRecord>> FindRecord(const std::string& response_id);
   Status PutSummary(const StoredRecord& record);
   Status AllocateKey(StoredRecord& record);
-  // Also sets the summary's prompt_key_hash.
+  // Also sets the summary's prompt_key_hash and conversation_hash.
   Status PutHeader(StoredRecord& record, const std::string& header);
 
   Status WriteRecord(const wire::WriteRequest& request, StoreEvent& event);

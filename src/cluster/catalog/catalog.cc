@@ -12,6 +12,8 @@ namespace {
 
 // A tombstone whose version is added to the cluster time in the versions of registry entries.
 constexpr const char* kVersionOffsetKey = "cluster/version_offset";
+constexpr std::string_view kConversationKeyPrefix = "conversation/";
+constexpr size_t kConversationHashDigitCount = 16;
 
 size_t ComputeBucketIndex(const std::string& key) {
   return XXH3_64bits(key.data(), key.size()) % Catalog::kBucketCount;
@@ -32,6 +34,19 @@ std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry) {
     return std::nullopt;
   }
   return entry.key().substr(kRemovalKeyPrefix.size());
+}
+
+std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash) {
+  return fmt::format("{}{:0{}x}{}", kConversationKeyPrefix, conversation_hash,
+                     kConversationHashDigitCount, principal);
+}
+
+std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::string& key) {
+  const size_t offset = kConversationKeyPrefix.size() + kConversationHashDigitCount;
+  if (!key.starts_with(kConversationKeyPrefix) || key.size() < offset) return std::nullopt;
+  uint64_t hash = 0;
+  std::from_chars(key.data() + kConversationKeyPrefix.size(), key.data() + offset, hash, 16);
+  return std::pair(key.substr(offset), hash);
 }
 
 Catalog::Catalog(LocalStore& store, ClusterClock& clock,
@@ -141,6 +156,16 @@ void Catalog::AppendMarkers(const std::string& response_id, Entries& output) con
 
 bool Catalog::IsPurged(const std::string& principal) const {
   return Find(wire::CatalogEntry::PURGE, principal) != nullptr;
+}
+
+bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
+  return record.conversation_hash() != 0 &&
+         IsDeleted(FormatConversationKey(record.principal(), record.conversation_hash()));
+}
+
+bool Catalog::IsErased(const wire::RecordMetadata& record) const {
+  return IsDeleted(record.response_id()) || IsPurged(record.principal()) ||
+         IsConversationDeleted(record);
 }
 
 std::vector<std::pair<std::string, std::string>> Catalog::ListRegistry(

@@ -15,6 +15,12 @@ namespace seqsplit {
 // Returns the node that `entry` removes from the cluster, if any.
 std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry);
 
+// Returns the key of the deletion marker that covers a conversation's records.
+std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash);
+
+// Returns the arguments of FormatConversationKey, or nothing if `key` is not one of its results.
+std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::string& key);
+
 // The registry, and the deletion, cancellation and purge markers. Every node holds all
 // of them. Merging is commutative and idempotent: a tombstone or a final length wins, then the
 // greater version, then the greater value. Entries are hashed into buckets, so that two nodes find
@@ -51,6 +57,9 @@ class Catalog {
   // Returns the token count that the cluster has fixed for a cancelled response, if it has.
   std::optional<int> FindFinalLength(const std::string& response_id) const;
   bool IsPurged(const std::string& principal) const;
+  bool IsConversationDeleted(const wire::RecordMetadata& record) const;
+  // True if the record, its conversation or its principal has a marker.
+  bool IsErased(const wire::RecordMetadata& record) const;
   bool IsRemoved(const NodeId& node) const { return removed_nodes_.contains(node); }
   const std::set<NodeId>& GetRemovedNodes() const { return removed_nodes_; }
   void AppendMarkers(const std::string& response_id, Entries& output) const;

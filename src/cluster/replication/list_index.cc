@@ -16,10 +16,11 @@ uint64_t HashQuery(std::string_view principal, std::string_view idempotency_key,
 }
 
 // The hashes of absent keys equal the first one.
-std::array<uint64_t, 3> ListHashes(const wire::RecordMetadata& metadata) {
+std::array<uint64_t, 4> ListHashes(const wire::RecordMetadata& metadata) {
   return {HashQuery(metadata.principal(), "", 0),
           HashQuery(metadata.principal(), metadata.idempotency_key(), 0),
-          HashQuery(metadata.principal(), "", metadata.prompt_key_hash())};
+          HashQuery(metadata.principal(), "", metadata.prompt_key_hash()),
+          HashQuery(metadata.principal(), "", metadata.conversation_hash())};
 }
 
 }  // namespace
@@ -50,6 +51,15 @@ void ListIndex::VisitCandidates(const wire::ListRequest& request,
   auto entry = std::make_reverse_iterator(
       entries_.lower_bound({hash, end_time, &request.cursor().response_id()}));
   while (entry != entries_.rend() && entry->hash == hash && visit(*entry->response_id)) ++entry;
+}
+
+void ListIndex::VisitConversation(const std::string& principal, uint64_t conversation_hash,
+                                  const std::function<bool(const std::string&)>& visit) const {
+  // Both kinds of hash are indexed alike.
+  wire::ListRequest request;
+  request.set_principal(principal);
+  request.set_prompt_key_hash(conversation_hash);
+  VisitCandidates(request, visit);
 }
 
 bool ListIndex::IsMatch(const wire::ListRequest& request, const wire::RecordMetadata& metadata) {

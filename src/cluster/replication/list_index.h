@@ -9,8 +9,8 @@
 
 namespace seqsplit {
 
-// Finds a store's records by principal, and among those by idempotency key or prompt key. Its
-// entries have a fixed size, because they hold hashes of those values.
+// Finds a store's records by principal, and among those by idempotency key, prompt key or
+// conversation. Its entries have a fixed size, because they hold hashes of those values.
 class ListIndex {
  public:
   // `response_id` is referred to until Remove, which needs the same `metadata`.
@@ -21,6 +21,10 @@ class ListIndex {
   // a hash collision some do not match `request`.
   void VisitCandidates(const wire::ListRequest& request,
                        const std::function<bool(const std::string& response_id)>& visit) const;
+
+  // The same for the records of one conversation.
+  void VisitConversation(const std::string& principal, uint64_t conversation_hash,
+                         const std::function<bool(const std::string& response_id)>& visit) const;
 
   static bool IsMatch(const wire::ListRequest& request, const wire::RecordMetadata& metadata);
 

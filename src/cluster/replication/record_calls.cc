@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/cluster_settings.h"
+#include "cluster/listed_metadata.h"
 #include "cluster/replication/replica.h"
 #include "cluster/spans/document_keys.h"
 
@@ -19,6 +20,20 @@ constexpr size_t kMaxRegistryValueSize = kMaxSettingBytes;
 CallFailed MakeFailure(Error error) {
   const bool is_transient = error.code == ErrorCode::kUnavailable;
   return {std::move(error), is_transient ? kRetryAfter : Duration(0)};
+}
+
+// The marker lasts as long as that of a record that is created now.
+PreparedChange PrepareConversationDeletion(const ReplicationContext& context,
+                                           const DeleteCall& call) {
+  wire::RecordMetadata record;
+  record.set_response_id(
+      FormatConversationKey(call.principal, HashConversation(call.conversation)));
+  record.set_created_unix_ms(context.core.unix_ms);
+  record.set_retention_ms(context.clock.GetRetentionMs());
+  PreparedChange change;
+  *change.entries.Add() =
+      context.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
+  return change;
 }
 
 Result<PreparedChange> PrepareRegistryChange(const Catalog& catalog, const RegistryChange& change) {
@@ -179,6 +194,10 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
 }
 
 RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteCall& call) {
+  if (!call.conversation.empty()) {
+    return StartChange(pending, call.authorizing_key,
+                       [this, &call] { return PrepareConversationDeletion(context_, call); });
+  }
   if (!pending.lookup) pending.lookup.emplace(context_, call.response_id, RecordPurpose::kDeletion);
   const std::optional<Result<FoundRecord>> found = pending.lookup->Poll();
   if (!found) return std::nullopt;

@@ -145,8 +145,7 @@ RecordPage RecordListing::MergeReplies(std::optional<wire::ListCursor>& next_cur
     }
     for (const wire::ListedRecord& record : reply.records()) {
       const wire::RecordMetadata& metadata = record.metadata();
-      if (context_.catalog.IsDeleted(metadata.response_id()) ||
-          context_.catalog.IsPurged(metadata.principal()) || context_.clock.IsExpired(metadata)) {
+      if (context_.catalog.IsErased(metadata) || context_.clock.IsExpired(metadata)) {
         continue;
       }
       const wire::ListedRecord*& longest = records[GetPosition(metadata)];

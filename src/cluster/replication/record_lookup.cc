@@ -163,8 +163,7 @@ const wire::LookupReply* RecordLookup::FindLongestCopy() const {
   bool is_expired = true;
   for (const auto& [node, message] : broadcast_->GetReplies()) {
     const wire::LookupReply& reply = message.lookup_reply();
-    if (!reply.has_copy() || context_.catalog.IsPurged(reply.copy().metadata().principal()))
-      continue;
+    if (!reply.has_copy() || context_.catalog.IsErased(reply.copy().metadata())) continue;
     is_expired &= context_.clock.IsExpired(reply.copy().metadata());
     if (!longest || reply.extent().token_count() > longest->extent().token_count())
       longest = &reply;

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "cluster/replication/copy_transfer.h"
+#include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -227,7 +228,36 @@ void Replica::PurgeRecords(const std::string& principal) {
   ContinuePurges();
 }
 
+void Replica::EraseConversation(const std::string& principal, uint64_t conversation_hash) {
+  list_index_.VisitConversation(principal, conversation_hash, [&](const std::string& response_id) {
+    if (context_.catalog.IsConversationDeleted(records_.at(response_id).Unpack().metadata()))
+      queued_deletions_.insert(response_id);
+    return true;
+  });
+  ContinuePurges();
+}
+
+void Replica::DeleteRecord(const std::string& response_id) {
+  const auto found = records_.find(response_id);
+  if (found == records_.end()) return;
+  if (!context_.catalog.IsDeleted(response_id)) {
+    context_.catalog.MergeEntry(context_.catalog.BuildMarker(
+        wire::CatalogEntry::DELETION, found->second.Unpack().metadata(), std::nullopt));
+    // The read precedes the erasure in the store's queue.
+    context_.store.Submit(ReadStoredRecord{response_id}, [this](const StoreEvent& event) {
+      wire::ResponseHeader header;
+      if (!event.copy || !header.ParseFromString(event.copy->header())) return;
+      context_.catalog.MergeEntry(
+          context_.catalog.BuildErasureEntry(BuildContextErasure(header), context_.core.unix_ms));
+    });
+  }
+  Erase(response_id);
+}
+
 void Replica::ContinuePurges() {
+  while (!queued_deletions_.empty() && pending_erasure_count_ < kMaxPurgeErasureCount) {
+    DeleteRecord(queued_deletions_.extract(queued_deletions_.begin()).value());
+  }
   while (!purged_principals_.empty() && pending_erasure_count_ < kMaxPurgeErasureCount) {
     wire::ListRequest request;
     request.set_principal(*purged_principals_.begin());
@@ -306,6 +336,8 @@ void Replica::IndexRecord(const wire::RecordSummary& summary) {
       unfinished_background_ids_.insert(response_id);
     }
     changed_records_.insert(response_id);
+    // The reply to the write carries the record's marker, which ends its response.
+    if (context_.catalog.IsConversationDeleted(summary.metadata())) DeleteRecord(response_id);
     if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   }
   if (context_.catalog.IsDeleted(response_id)) Erase(response_id);

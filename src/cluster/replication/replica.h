@@ -33,6 +33,9 @@ class Replica {
   // Erases this node's records of `principal`, a bounded number at a time.
   void PurgeRecords(const std::string& principal);
 
+  // The same for the records of a conversation that has a deletion marker.
+  void EraseConversation(const std::string& principal, uint64_t conversation_hash);
+
   // Erases this node's copy or released summary, if it has one.
   void Erase(const std::string& response_id);
   void RetryFailedErasures();
@@ -55,6 +58,8 @@ class Replica {
   // Returns false if the index has no copy of the record.
   bool UnindexRecord(const std::string& response_id);
   void ContinuePurges();
+  // Adds the deletion marker and the context erasure of an indexed record, and erases it.
+  void DeleteRecord(const std::string& response_id);
   void SubmitErasure(const std::string& response_id);
   void ReplyWithMarkers(const ReplyAddress& address, const std::string& response_id,
                         wire::ReplicationMessage message);
@@ -68,6 +73,7 @@ class Replica {
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
   std::set<std::string> purged_principals_;  // Those of whom copies can remain.
+  std::set<std::string> queued_deletions_;   // IDs of records of deleted conversations.
   int pending_erasure_count_ = 0;
   std::string expiry_cursor_;
   std::string released_expiry_cursor_;

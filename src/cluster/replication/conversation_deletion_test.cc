@@ -1,0 +1,67 @@
+#include <gmock/gmock.h>
+
+#include "cluster/replication/test_cluster.h"
+
+namespace seqsplit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+void SelectConversation(TestCluster& cluster, const std::string& conversation) {
+  cluster.api_metadata = fmt::format(R"({{"metadata":{{"conversation":"{}"}}}})", conversation);
+}
+
+void DeleteConversation(TestCluster& cluster, int index, const std::string& principal) {
+  const DeleteCall call{.principal = principal, .conversation = "a"};
+  ASSERT_EQ(GetErrorCode(cluster.Call(index, call)), std::nullopt);
+}
+
+TEST(ConversationDeletionTest, ErasesOnlyThePrincipalsRecordsOfThatConversation) {
+  TestCluster cluster(3);
+  SelectConversation(cluster, "b");
+  const std::string other_id = cluster.CreateClosedRecord(0, 2);
+  SelectConversation(cluster, "a");
+  // More than one step of a replica erases.
+  constexpr int kRecordCount = 70;
+  for (int index = 0; index < kRecordCount; ++index) cluster.CreateClosedRecord(0, 2);
+  DeleteConversation(cluster, 1, "bob");
+  EXPECT_EQ(cluster.CountSummaries(), 3 * (kRecordCount + 1));
+  DeleteConversation(cluster, 1, "ann");
+  EXPECT_EQ(cluster.CountSummaries(), 3);
+  EXPECT_THAT(cluster.ListHolders(other_id), SizeIs(3));
+  EXPECT_THAT(cluster.GetReplication(2).ListErasures(), SizeIs(kRecordCount));
+}
+
+TEST(ConversationDeletionTest, ErasesARecordWhoseHoldersWereAllOff) {
+  TestCluster cluster(7);
+  SelectConversation(cluster, "a");
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  const std::vector<int> holders = cluster.ListHolders(id);
+  int gateway = 0;
+  while (std::ranges::count(holders, gateway) > 0) ++gateway;
+  for (const int holder : holders) cluster.Crash(holder);
+  cluster.RunFor(6s);
+  DeleteConversation(cluster, gateway, "ann");
+  for (const int holder : holders) cluster.Start(holder);
+  EXPECT_EQ(GetErrorCode(cluster.Call(holders[0], ReadRecordCall{id, "ann"})),
+            ErrorCode::kNotFound);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.CountSummaries(), 0);
+  EXPECT_THAT(cluster.GetReplication(gateway).ListErasures(), SizeIs(1));
+}
+
+TEST(ConversationDeletionTest, LaterRecordFailsBeforeItsFirstTokenIsCommitted) {
+  TestCluster cluster(3);
+  SelectConversation(cluster, "a");
+  DeleteConversation(cluster, 1, "ann");
+  const std::string id = cluster.CreateRecord(0, 1);
+  cluster.RunFor(1s);
+  EXPECT_TRUE(cluster.FindLastEvent<RecordFailed>(0));
+  EXPECT_LT(cluster.GetCommittedCount(0), 1);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+}  // namespace
+}  // namespace seqsplit

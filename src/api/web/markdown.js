@@ -1,26 +1,20 @@
 // Renders the tokens of the `marked` lexer as elements. No string is ever parsed as HTML.
 
 import { createElement, createRow, createTable } from "./dom.js";
-import "./marked.umd.js";
+import { maskLiterals, parseTokens, unmaskText } from "./markdown_lexer.js";
 
 // Unicode noncharacters, which carry a range's bounds through the lexer.
 const [RANGE_BEGIN, RANGE_END] = ["\uFDD0", "\uFDD1"];
 const RANGE_MARKER = /(\uFDD0\d+\uFDD0|\uFDD1)/;
-const ENTITIES = { "&amp;": "&", "&lt;": "<", "&gt;": ">", "&quot;": '"', "&#39;": "'" };
-const CONTAINER_TAGS = {
-  blockquote: "blockquote",
-  em: "em",
-  heading: "h3",
-  paragraph: "p",
-  strong: "strong",
-};
+const CONTAINER_TAGS = { em: "em", heading: "h3", paragraph: "p", strong: "strong" };
 
-// These stay literal text. A document could make the model write a link that discloses it.
-const DISABLED_RULES = ["autolink", "def", "del", "html", "link", "reflink", "tag", "url"];
-const tokenizer = Object.fromEntries(DISABLED_RULES.map((rule) => [rule, () => undefined]));
-globalThis.marked.use({ breaks: true, tokenizer });
+// The number can be that of a section, and "-" or "*" a sign, so the marker stays as written.
+function getListMarker({ raw }) {
+  return /^\s*\* +[\p{L}*"“]/u.test(raw) ? "•" : /\S+/.exec(raw)[0];
+}
 
-const unescapeText = (text) => text.replace(/&#?\w+;/g, (entity) => ENTITIES[entity] ?? entity);
+// A second row such as "| - | - |" is more likely data than the header's delimiter.
+const hasShortDelimiter = ({ raw }) => /(?<!-)-(?!-)/.test(raw.split("\n")[1].replace(/:-|-:/g, "--"));
 
 // The lexer drops the cells of a row that exceed the header's.
 function hasExcessCells({ raw, header }) {
@@ -45,19 +39,23 @@ class TokenRenderer {
       case "space":
         return [];
       case "br":
+        return createElement("br");
       case "hr":
-        return createElement(token.type);
-      case "code":
-        return createElement("pre", {}, ...this.#renderText(token.text));
+        if (/^\s*-+\s*$/.test(token.raw)) return createElement("hr");
+        return createElement("p", {}, ...this.#renderText(token.raw.trim()));
+      case "code": {
+        const firstLine = /^[a-z]*$/.test(token.lang ?? "") ? "" : `${token.lang}\n`;
+        return createElement("pre", {}, ...this.#renderText(firstLine + token.text));
+      }
       case "codespan":
-        return createElement("code", {}, ...this.#renderText(unescapeText(token.text)));
+        return createElement("code", {}, ...this.#renderText(token.text));
       case "list":
         return this.#renderList(token);
       case "table":
         return this.#renderTable(token);
       default:
         if (token.tokens) return this.renderTokens(token.tokens);
-        return this.#renderText(unescapeText(token.text).replace(/<br ?\/?>/g, "\n"));
+        return this.#renderText(token.text.replace(/&lt;br ?\/?&gt;/g, "\n"));
     }
   }
 
@@ -66,25 +64,31 @@ class TokenRenderer {
   }
 
   #renderList({ items, ordered }) {
+    let markerLength = 1;
     const elements = items.map((item) => {
       const element = this.#renderChildren("li", item);
-      // The numbers can be those of sections, so they are not made consecutive.
-      if (ordered) element.value = parseInt(item.raw, 10);
-      if (item.task) element.prepend(item.checked ? "☒ " : "☐ ");
+      const marker = getListMarker(item);
+      markerLength = Math.max(markerLength, marker.length);
+      element.style.listStyleType = JSON.stringify(`${marker} `);
+      if (ordered) element.value = parseInt(marker, 10); // For Word, which ignores that style.
       return element;
     });
-    return createElement(ordered ? "ol" : "ul", {}, ...elements);
+    const list = createElement(ordered ? "ol" : "ul", {}, ...elements);
+    list.style.paddingLeft = `${markerLength + 2}ch`; // A marker outside the padding is clipped.
+    return list;
   }
 
   #renderTable(token) {
-    if (hasExcessCells(token)) return createElement("pre", {}, ...this.#renderText(token.raw));
+    if (hasExcessCells(token) || hasShortDelimiter(token)) {
+      return createElement("pre", {}, ...this.#renderText(token.raw));
+    }
     const renderCells = (cells) => cells.map((cell) => this.#renderChildren("span", cell));
     const rows = token.rows.map((cells) => createRow(renderCells(cells)));
     return createTable(renderCells(token.header), rows);
   }
 
   #renderText(text) {
-    return text.split(RANGE_MARKER).flatMap((part, index) => {
+    return unmaskText(text).split(RANGE_MARKER).flatMap((part, index) => {
       if (index % 2 === 0) return part ? [this.#openRange?.wrapText(part) ?? part] : [];
       this.#openRange = part === RANGE_END ? undefined : this.ranges[part.slice(1, -1)];
       return [];
@@ -97,10 +101,10 @@ class TokenRenderer {
  * `wrapText` returns the node for each run of text between those string indices.
  */
 export function renderMarkdown(markdown, ranges = []) {
-  let source = markdown.replace(/[\uFDD0\uFDD1]/g, "\uFFFD");
+  let source = maskLiterals(markdown);
   for (const [index, { begin, end }] of [...ranges.entries()].reverse()) {
     const markedText = `${RANGE_BEGIN}${index}${RANGE_BEGIN}${source.slice(begin, end)}${RANGE_END}`;
     source = source.slice(0, begin) + markedText + source.slice(end);
   }
-  return new TokenRenderer(ranges).renderTokens(globalThis.marked.lexer(source));
+  return new TokenRenderer(ranges).renderTokens(parseTokens(source));
 }

@@ -188,6 +188,14 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A command exited with 0 although its output was lost](unwritten-output-exit-status.md)
 - [`extract` replaced a reviewed table, skipped files and kept stale values](extract-lost-or-kept-wrong-rows.md)
 - [The clients waited without limit, and gave up in a queue](client-timeouts.md)
+- [Answered turns vanished from a conversation](page-hid-turns.md)
+- [A deleted conversation returned](deleted-conversation-returned.md)
+- [The page changed numbers and hid signs](markdown-hid-signs.md)
+- [The page lost notices, and discarded a question](page-lost-notices.md)
+- ["New key" locked the admin out](own-key-locked-admin-out.md)
+- [The page showed a key that was already revoked](page-repeated-key-change.md)
+- [The page of a removed node reported that no machine can be reached](page-of-removed-node.md)
+- [A search during an outage found nothing](search-hid-failed-reads.md)
 - [The Python client dropped choices and tool calls](python-client-dropped-output.md)
 - [An answer near the memory limit could never be rebuilt](rebuild-never-placed.md)
 - [One schema aborted nodes, or stalled everybody's tokens](schema-resource-bounds.md)

@@ -9,4 +9,6 @@ when a node restarted while they had been queued for over a minute.
 A refusal does not, or a cluster that refuses after 10 s would be retried for ever. Applying the 60 s of `ask` to every pause was the first idea, but a healthy rebuild has taken 61 s,
 so `ask` waits ten times as long unless its node says that it is cut off.
 
-**Tests.** The last two in `tests/test_failover_clients.py`.
+The page counted a wait in a queue too, and now follows the same rule. It has no timeout for a paused answer, which the person can stop.
+
+**Tests.** Those on timeouts and queues in `tests/test_failover_clients.py`.

@@ -45,7 +45,11 @@ class Page:
     def __init__(self, browser):
         self.browser = browser
         browser.switch_to.new_window("tab")
+        self.window_handle = browser.current_window_handle
         browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": FETCH_WRAPPER})
+
+    def activate_tab(self):
+        self.browser.switch_to.window(self.window_handle)
 
     def find(self, selector):
         def find_displayed():

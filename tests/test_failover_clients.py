@@ -72,6 +72,15 @@ def format_responses_step(step):
     return "".join(f"data: {json.dumps(event)}\n\n" for event in events).encode()
 
 
+def build_page_files(nodes):
+    return {
+        "/": b'<link rel="icon" href="data:,">',
+        "/v1/cluster": json.dumps({"nodes": [{"url": n.url} for n in nodes]}).encode(),
+        "/v1/records/resp_1/sources?limit=3": b"{}",
+        **{f"/{path.name}": path.read_bytes() for path in WEB_DIRECTORY.glob("*.js")},
+    }
+
+
 def run_ask(request, nodes):
     url_options = [option for node in nodes for option in ("--url", node.url)]
     result = run_seqsplit("ask", __file__, "Law?", *url_options, "--api-key", "key", check=False)
@@ -104,12 +113,7 @@ def test_client_follows_the_scenario(request, run_client, scenario):
         nodes = [start_node(*map(format_script, scripts or [])) for scripts in node_scripts]
         for node, scripts in zip(nodes, node_scripts, strict=True):
             node.is_frozen = scripts is None
-            node.files = {
-                "/": b'<link rel="icon" href="data:,">',
-                "/v1/cluster": json.dumps({"nodes": [{"url": n.url} for n in nodes]}).encode(),
-                "/v1/records/resp_1/sources?limit=3": b"{}",
-                **{f"/{path.name}": path.read_bytes() for path in WEB_DIRECTORY.glob("*.js")},
-            }
+            node.files = build_page_files(nodes)
         assert run_client(request, nodes) == expected
     assert [len(node.requests) for node in nodes] == [len(s or []) for s in node_scripts]
     requests = nodes[0].requests + nodes[1].requests
@@ -152,3 +156,16 @@ def test_wait_in_a_queue_does_not_count_as_a_failure(run_client):
         nodes = [start_node(queued, [200, format_tokens(0, 4), DONE]), start_node(queued)]
         nodes[0].files = {"/v1/records/resp_1/sources?limit=3": b"{}"}
         assert run_client(nodes) == ANSWER
+
+
+def test_page_does_not_count_a_wait_in_a_queue_as_a_failure(browser):
+    # The page's timeout of 15 s passes in 1 s.
+    script = "const now = performance.now.bind(performance); performance.now = () => 15 * now();"
+    queued = [200, *[0.2, COMMENT] * 7]
+    answer = [200, format_responses_step(range(4)), format_responses_step("end")]
+    with run_mock_nodes() as start_node:
+        nodes = [start_node(queued, answer), start_node(queued)]
+        for node in nodes:
+            node.files = build_page_files(nodes)
+        browser.get(nodes[0].url)
+        assert browser.execute_script(script + PAGE_SCRIPT, REFUSED) == ANSWER

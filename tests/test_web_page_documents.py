@@ -17,7 +17,7 @@ const turn = new Turn("Rent?", { hasDocuments: () => true });
 document.querySelector(".turns").append(turn.element);
 turn.appendText(answer);
 turn.finish(response);
-turn.showEvidence(new TurnEvidence({ citations, data: [] }));
+turn.showEvidence(new TurnEvidence({ citations, data: [] }, { locatePassage() {} }));
 """
 
 
@@ -198,3 +198,10 @@ def test_missing_citation_thinking_and_a_loop_are_shown_apart(page, staff_key):
     assert page.get_texts(".thinking div, .answer") == ["Let me see.", "§ “rent is never due” here"]
     assert "Not found in the document" in page.find(".evidence").text
     assert "repeat itself" in page.find(".ending").text
+
+
+def test_citation_that_several_documents_have_is_marked_without_a_location(page, staff_key):
+    citation = {"type": "amount", "text": "$900", "answer_offset": 0, "match": {"text": "$900"}}
+    render_answer(page, "$900 a month", [citation])
+    assert page.get_texts(".answer .found") == ["$900"]
+    assert page.get_texts(".answer a") == []

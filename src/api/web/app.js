@@ -3,29 +3,45 @@
 import { ClusterClient } from "./client.js";
 import { Conversation } from "./conversation.js";
 import { runDashboard } from "./dashboard.js";
-import { createNotice, createUnreachedNotices, getElement } from "./dom.js";
+import { createIncompleteListNotices, createNotice, createUnreachedNotices, getElement } from "./dom.js";
 import { warnIfFailoverIsBlocked } from "./failover_notice.js";
-import { HistoryList, deleteRecords, listRecords } from "./history.js";
+import { HistoryList, deleteConversation, formatConversationHash, listRecords } from "./history.js";
 import { showKeys } from "./keys.js";
 import { showProgramRecords } from "./program_records.js";
 
 const KEY_STORAGE_NAME = "seqsplit_api_key";
 const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
+const INCOMPLETE_LIST_REFRESH_DELAY_MS = 5000;
 
 let client = null;
-let isAdmin = false;
+let account = null; // {person, storage}: the body of GET /v1/me, and where the key is kept.
 let conversation = null;
 let historyList = null;
-let storedConversations = [];
+let refreshTimer;
 let viewController = new AbortController();
 
+// Another tab can have stored the replacement of this tab's key.
 function forgetKey() {
-  sessionStorage.removeItem(KEY_STORAGE_NAME);
-  localStorage.removeItem(KEY_STORAGE_NAME);
+  for (const storage of [sessionStorage, localStorage]) {
+    if (storage.getItem(KEY_STORAGE_NAME) === client.apiKey) storage.removeItem(KEY_STORAGE_NAME);
+  }
+}
+
+/** The argument is the reply to a rotation. */
+function adoptOwnKey({ person_id: personId, api_key: apiKey }) {
+  if (personId !== account.person.person_id) return;
+  client.apiKey = apiKey;
+  account.storage.setItem(KEY_STORAGE_NAME, apiKey);
+}
+
+function confirmLeaving() {
+  const question = "Your last question or file is not saved yet. Discard it?";
+  return !conversation?.hasUnstoredInput() || confirm(question);
 }
 
 // The reload removes every document and answer from the page.
 function signOut() {
+  window.onbeforeunload = null;
   forgetKey();
   conversation?.close();
   viewController.abort();
@@ -47,7 +63,7 @@ async function signIn(apiKey, storage) {
       signOut();
     };
     storage.setItem(KEY_STORAGE_NAME, apiKey);
-    isAdmin = person.admin;
+    account = { person, storage };
     getElement("account-name").textContent = person.name;
   } catch (error) {
     getElement("sign-in").hidden = false;
@@ -55,17 +71,26 @@ async function signIn(apiKey, storage) {
     return;
   }
   getElement("sign-in").remove();
-  getElement("admin-links").hidden = !isAdmin;
+  getElement("admin-links").hidden = !account.person.admin;
   getElement("app").hidden = false;
   historyList = new HistoryList(client, confirmDeletion);
   window.onhashchange = showView;
+  window.onbeforeunload = (event) => {
+    if (conversation?.hasUnstoredInput()) event.preventDefault();
+  };
   await showView();
+}
+
+function setConversationUrl() {
+  const { id, lastRecordId } = conversation;
+  const url = lastRecordId ? formatConversationHash(id, lastRecordId) : location.pathname;
+  history.replaceState(null, "", url);
 }
 
 function openNewConversation() {
   conversation?.close();
-  conversation = new Conversation(getElement("chat-view"), client, ({ id }) => {
-    if (!getElement("chat-view").hidden) history.replaceState(null, "", `#conversation/${id}`);
+  conversation = new Conversation(getElement("chat-view"), client, () => {
+    if (!getElement("chat-view").hidden) setConversationUrl();
     refreshHistory();
   });
 }
@@ -76,9 +101,15 @@ function showNewConversation() {
 }
 
 async function showView() {
-  const [name, id] = location.hash.slice(1).split("/");
-  const views = isAdmin ? ["records", "dashboard", "keys"] : ["records"];
+  const [name, id, recordId, mode] = location.hash.slice(1).split("/");
+  const views = account.person.admin ? ["records", "dashboard", "keys"] : ["records"];
   const view = views.includes(name) ? name : "chat";
+  const isOpen = recordId && recordId === conversation?.lastRecordId;
+  let opensConversation = view === "chat" && !isOpen;
+  if (opensConversation && !confirmLeaving()) {
+    opensConversation = false;
+    setConversationUrl();
+  }
   for (const other of ["chat", "records", "dashboard", "keys"]) {
     getElement(`${other}-view`).hidden = other !== view;
   }
@@ -88,43 +119,62 @@ async function showView() {
   viewController.abort();
   const { signal } = (viewController = new AbortController());
   if (view === "dashboard") runDashboard(client, signal);
-  if (view === "keys") showKeys(client);
+  if (view === "keys") showKeys(client, adoptOwnKey);
   if (view === "records") showProgramRecords(client);
-  const opensConversation = view === "chat" && (!id || id !== conversation?.id);
   if (opensConversation || !conversation) openNewConversation();
   // No question can be asked until the stored documents are loaded.
   if (opensConversation) conversation.input.disabled = Boolean(id);
   conversation.input.focus();
-  const isListed = await refreshHistory();
-  if (!opensConversation || !id || signal.aborted) return;
-  const stored = storedConversations.find((candidate) => candidate.id === id);
-  if (stored) conversation.restore(stored);
-  else if (isListed) conversation.showNotices(createNotice("info", "That conversation is gone."));
+  const listing = await refreshHistory();
+  if (!opensConversation || !id || signal.aborted || !listing) return;
+  const versions = listing.conversations.find((candidate) => candidate.id === id);
+  if (!versions) {
+    const [notice] = createIncompleteListNotices(listing.isComplete, "That conversation is not listed.");
+    return conversation.showNotices(notice ?? createNotice("info", "That conversation is gone."));
+  }
+  const notices = createIncompleteListNotices(listing.isComplete, "Later answers may be missing here.");
+  if (versions.lastRecords.length > 1) {
+    const text = "This conversation was continued in more than one way. The list has each version.";
+    notices.push(createNotice("info", text));
+  }
+  const record = (mode === "exact" && versions.findRecord(recordId)) || versions.findLastRecord(recordId);
+  conversation.restore(versions, record, notices);
+  showHistory(listing);
 }
 
-/** Returns whether the list is current. */
+function showHistory(listing) {
+  const { id, lastRecordId } = conversation;
+  historyList.showConversations(listing, getElement("chat-view").hidden ? null : lastRecordId);
+  const record = listing.conversations.find((stored) => stored.id === id)?.findRecord(lastRecordId);
+  if (record) conversation.showRecordDetails(record);
+}
+
+/** Returns the result of listRecords, or nothing after a failure. */
 async function refreshHistory() {
+  let listing;
   try {
-    const { conversations, programRecords } = await listRecords(client);
-    storedConversations = conversations;
-    getElement("records-link").hidden = programRecords.length === 0;
+    listing = await listRecords(client);
   } catch (error) {
-    conversation.showNotices(createNotice("error", error.message));
-    return false;
+    conversation.showError(error);
+    return undefined;
   }
-  historyList.showConversations(storedConversations);
-  const stored = storedConversations.find(({ id }) => id === conversation.id);
-  if (stored) conversation.showRecordDetails(stored.lastRecord);
-  return true;
+  getElement("records-link").hidden = listing.programRecords.length === 0;
+  const notices = createIncompleteListNotices(listing.isComplete, "This list may lack conversations.");
+  getElement("history-notices").replaceChildren(...notices);
+  clearTimeout(refreshTimer);
+  if (!listing.isComplete) refreshTimer = setTimeout(refreshHistory, INCOMPLETE_LIST_REFRESH_DELAY_MS);
+  showHistory(listing);
+  return listing;
 }
 
 async function confirmDeletion(id, title) {
-  if (!confirm(`Delete “${title}” and its documents from every machine?`)) return;
-  if (id === conversation.id) showNewConversation();
+  if (!confirm(`Delete “${title}”, with all its versions and documents, from every machine?`)) return;
+  if (id === conversation.id) {
+    openNewConversation();
+    showNewConversation();
+  }
   try {
-    const { conversations } = await listRecords(client);
-    const records = conversations.find((stored) => stored.id === id)?.records ?? [];
-    conversation.showNotices(...createUnreachedNotices(await deleteRecords(client, records)));
+    conversation.showNotices(...createUnreachedNotices(await deleteConversation(client, id)));
   } catch (error) {
     alert(`The conversation was not deleted. ${error.message}`);
   }
@@ -136,7 +186,11 @@ getElement("sign-in").onsubmit = (event) => {
   const storage = getElement("remember-key").checked ? localStorage : sessionStorage;
   signIn(getElement("api-key").value.trim(), storage);
 };
-getElement("sign-out").onclick = signOut;
+getElement("sign-out").onclick = () => {
+  if (!confirmLeaving()) return;
+  localStorage.removeItem(KEY_STORAGE_NAME);
+  signOut();
+};
 getElement("new-conversation").onclick = showNewConversation;
 
 // A file dropped anywhere is attached. The browser would otherwise leave the page to open it.

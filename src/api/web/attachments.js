@@ -45,6 +45,10 @@ export class Attachments {
     return this.#entries.flatMap((entry) => entry.document ?? []);
   }
 
+  hasFiles() {
+    return this.#entries.length > 0;
+  }
+
   attachFile(file, encoding = "UTF-8") {
     const entry = {
       name: file.name.replace(/\s+/g, " ").trim().toWellFormed() || "Unnamed",

@@ -1,12 +1,13 @@
 // The HTTP API, with failover to the cluster's other nodes.
 
-import { SILENCE_TIMEOUT_MS, monitorNode, selectNode } from "./node_probes.js";
+import { SILENCE_TIMEOUT_MS, findRejectingNode, monitorNode, selectNode } from "./node_probes.js";
 
 const FAILOVER_CHECK_TIMEOUT_MS = 5000;
 const RETRY_DELAY_MS = 250; // Follows each failure but the first since the last event.
 const DELAY_JITTER_SHARE = 0.2;
 const DRAIN_COMMENT = ": draining";
 const RETRY_TIMEOUT_MS = 15000;
+const CHANGE_TIMEOUT_MS = 60000;
 const PROGRESS_COMMENT = /^: progress (\S+) (\d+)/;
 const RETRYABLE_CODES = ["unavailable", "too_many_connections"];
 
@@ -47,15 +48,15 @@ export function waitForDelay(delayMs, signal) {
 /** One request to one node. It is aborted when the node falls silent. */
 class Attempt {
   hasProgressed = false;
+  hasWaited = false; // The node accepted the request and sent a comment.
   successorUrl; // Set if the node drains and another one is ready.
   #controller = new AbortController();
-  #stopMonitor;
 
   constructor(nodeUrl, apiKey, signal) {
     Object.assign(this, { nodeUrl, apiKey });
     this.signal = AbortSignal.any([this.#controller.signal, ...(signal ? [signal] : [])]);
     // A node sends nothing before the first token, so other requests test that it is alive.
-    this.#stopMonitor = monitorNode(nodeUrl, () => this.close());
+    this.stopMonitor = monitorNode(nodeUrl, () => this.close());
   }
 
   /** Returns the response, or throws an ApiError for a refusal. */
@@ -80,7 +81,7 @@ class Attempt {
    * the end of the stream, and once `handleComment` has set `successorUrl`.
    */
   async *readEvents(response, handleComment) {
-    this.#stopMonitor();
+    this.stopMonitor();
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let partialLine = ""; ; ) {
       const silenceTimer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
@@ -89,6 +90,7 @@ class Attempt {
       const lines = (partialLine + value).split("\n");
       partialLine = lines.pop();
       for (const line of lines) {
+        this.hasWaited ||= line.startsWith(":");
         if (line.startsWith(":")) await handleComment?.(line);
         if (this.successorUrl) throw new Error("The node is draining.");
         if (!line.startsWith("data: ")) continue;
@@ -100,7 +102,7 @@ class Attempt {
   }
 
   close() {
-    this.#stopMonitor();
+    this.stopMonitor();
     this.#controller.abort();
   }
 }
@@ -108,6 +110,7 @@ class Attempt {
 export class ClusterClient {
   #nodeUrls = [PAGE_URL];
   #currentUrl = PAGE_URL;
+  #pendingChange; // Settles when the last call of sendChange has.
 
   /** `onUnauthenticated` runs when a node rejects the key. */
   constructor(apiKey, onUnauthenticated) {
@@ -134,12 +137,37 @@ export class ClusterClient {
     return Boolean(own.value?.ok) && others.length > 0 && areOthersBlocked;
   }
 
-  /** `body` is an ArrayBuffer, or a value to send as JSON. */
+  /** For requests that are safe to repeat. `body` is a value to send as JSON. */
   requestJson(method, path, body, signal) {
     const run = async (attempt) => (await attempt.send(method, path, body)).json();
     // A search reads every conversation, and so can reach the rate limit.
     const onBusy = method === "GET" ? () => {} : undefined;
-    return this.#runWithFailover(run, { signal, shouldRetry: createRetryTimeout(), onBusy });
+    return this.#runWithFailover(run, { signal, onBusy });
+  }
+
+  /**
+   * Sends a change to one node, once, because it can take effect even if its reply is lost or late.
+   * `onReply` runs before another request can report a rejected key, so it can replace `apiKey`.
+   */
+  async sendChange(method, path, body, onReply) {
+    await this.requestJson("GET", "/v1/me"); // Selects a node that replies.
+    const signal = AbortSignal.timeout(CHANGE_TIMEOUT_MS);
+    const attempt = new Attempt(this.#currentUrl, this.apiKey, signal);
+    attempt.stopMonitor();
+    const sendOnce = async () => {
+      const reply = await (await attempt.send(method, path, body)).json();
+      onReply?.(reply);
+      return reply;
+    };
+    const change = sendOnce();
+    this.#pendingChange = Promise.allSettled([this.#pendingChange, change]);
+    try {
+      return await change;
+    } catch (error) {
+      if (error instanceof ApiError && error.code !== "unavailable") throw error;
+      const cause = error instanceof ApiError ? error.message : "The machine did not reply.";
+      throw new Error(`${cause} The change may still take effect. Check the list before you repeat it.`);
+    }
   }
 
   /** Sets `model` to the body of GET /v1/models/ID. */
@@ -170,7 +198,6 @@ export class ClusterClient {
     const { body, signal, onEvent, onRetry, onBusy, onLongerDeadline, onProgress } = options;
     const headers = { "Idempotency-Key": generateId() };
     let { responseId } = options;
-    let isWithinTimeout = createRetryTimeout();
     let sequenceNumber = -1;
     const run = async (attempt) => {
       const resumePath = `/v1/responses/${responseId}?stream=true&starting_after=${sequenceNumber}`;
@@ -180,7 +207,7 @@ export class ClusterClient {
       const handleComment = async (line) => {
         const progress = line.match(PROGRESS_COMMENT);
         if (progress) {
-          isWithinTimeout = createRetryTimeout();
+          attempt.hasProgressed = true;
           onProgress(Number(progress[1]), Number(progress[2]));
         }
         if (line !== DRAIN_COMMENT) return;
@@ -200,12 +227,9 @@ export class ClusterClient {
         if (event.response && event.response.status !== "in_progress") return event.response;
       }
     };
-    const shouldRetry = () => {
-      onRetry();
-      return responseId || isWithinTimeout();
-    };
+    const isStored = () => Boolean(responseId);
     try {
-      return await this.#runWithFailover(run, { signal, shouldRetry, onBusy });
+      return await this.#runWithFailover(run, { signal, onRetry, onBusy, isStored });
     } catch (error) {
       const deadlineMs = error.suggestedDeadlineMs;
       if (!deadlineMs || responseId || body.deadline_ms) throw error;
@@ -219,14 +243,19 @@ export class ClusterClient {
     const run = async (attempt) => {
       for await (const event of attempt.readEvents(await attempt.send("POST", path, body))) {
         if (resultKey in event) return event;
+        attempt.hasProgressed = true;
         onEvent(event);
       }
     };
-    return this.#runWithFailover(run, { ...options, shouldRetry: createRetryTimeout() });
+    return this.#runWithFailover(run, options);
   }
 
-  /** Without `onBusy`, which receives each wait in milliseconds, a busy refusal is thrown. */
-  async #runWithFailover(run, { signal, shouldRetry, onBusy }) {
+  /**
+   * Without `onBusy`, which receives each wait in milliseconds, a busy refusal is thrown. Failures
+   * end the call after RETRY_TIMEOUT_MS without progress or a wait in a queue, unless `isStored()`.
+   */
+  async #runWithFailover(run, { signal, onRetry, onBusy, isStored }) {
+    let isWithinTimeout = createRetryTimeout();
     for (let hasFailed = false; ; ) {
       const attempt = new Attempt(this.#currentUrl, this.apiKey, signal);
       try {
@@ -235,21 +264,41 @@ export class ClusterClient {
         signal?.throwIfAborted();
         if (attempt.successorUrl) continue;
         if (error.isBusy && onBusy) {
+          isWithinTimeout = createRetryTimeout();
           onBusy(error.retryAfterMs);
           await waitForDelay(addJitter(error.retryAfterMs), signal);
           continue;
         }
-        if (error.code === "invalid_api_key") this.onUnauthenticated(error);
-        if (error instanceof ApiError && !RETRYABLE_CODES.includes(error.code)) throw error;
-        if (!shouldRetry()) {
+        if (error.code === "invalid_api_key") {
+          await this.#pendingChange;
+          if (attempt.apiKey !== this.apiKey) continue;
+          this.onUnauthenticated(error);
+        }
+        const isRefusal = error instanceof ApiError;
+        if (isRefusal && !RETRYABLE_CODES.includes(error.code)) throw error;
+        if (attempt.hasProgressed || (attempt.hasWaited && !isRefusal)) {
+          isWithinTimeout = createRetryTimeout();
+        }
+        onRetry?.();
+        const hasTimedOut = !isWithinTimeout();
+        if (hasTimedOut && !isRefusal) await this.#checkOrigin();
+        if (hasTimedOut && !isStored?.()) {
           const message = "None of the office's machines can be reached.";
-          throw error instanceof ApiError ? error : new ApiError({ message, code: "unavailable" });
+          throw isRefusal ? error : new ApiError({ message, code: "unavailable" });
         }
       }
       if (hasFailed && !attempt.hasProgressed) await waitForDelay(addJitter(RETRY_DELAY_MS), signal);
       hasFailed = true;
       this.#currentUrl = (await this.#selectOtherNode(attempt.nodeUrl)).url ?? attempt.nodeUrl;
     }
+  }
+
+  // A node admits only the origins of current members, and this page's node can have been removed.
+  async #checkOrigin() {
+    const nodeUrl = await findRejectingNode(this.#nodeUrls);
+    if (!nodeUrl) return;
+    const message = `This page's address is not one of the cluster's now. Open ${nodeUrl} instead.`;
+    throw Object.assign(new ApiError({ message, code: "origin_rejected" }), { nodeUrl });
   }
 
   // The order is random, so that the pages of one node fail over to different nodes.

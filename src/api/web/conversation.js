@@ -1,16 +1,20 @@
 // One open conversation. Each turn is a stored response whose metadata names the conversation.
 
 import { Attachments, LENGTH_ERROR_CODES } from "./attachments.js";
-import { generateId } from "./client.js";
-import { buildMessage, encodeMetadata, readTurns } from "./conversation_format.js";
+import { generateId, waitForDelay } from "./client.js";
+import { buildMessage, decodeMetadata, encodeMetadata, readTurns } from "./conversation_format.js";
 import { DocumentViewer } from "./document_viewer.js";
 import { createElement, createNotice, getElement, submitOnEnter } from "./dom.js";
 import { exportConversation } from "./export.js";
+import { createOriginNotice } from "./failover_notice.js";
 import { formatDate, formatWait } from "./format.js";
+import { deleteRecords, formatConversationHash, listConversationRecords } from "./history.js";
 import { Turn } from "./turn.js";
 import { TurnEvidence } from "./turn_evidence.js";
 
 const SOURCE_COUNT = 3;
+// A write that began before a request was aborted has normally ended after this time.
+const ABORTED_WRITE_DELAY_MS = 500;
 
 const listDocuments = (turns) => turns.flatMap((turn) => turn.documents);
 
@@ -27,9 +31,10 @@ function buildInput(earlierTurns, turn) {
 
 export class Conversation {
   id = generateId();
+  lastRecordId; // That of the last turn that is stored.
   #turns = [];
-  #revision = 0;
-  #active = null; // The running request: {controller, turn}.
+  #checks = Promise.resolve(); // Settles when every turn has its notices and sources.
+  #active = null; // The running request: {controller, turn, isQuestion}.
   #needsPrefill = false;
   #closeController = new AbortController();
 
@@ -56,31 +61,44 @@ export class Conversation {
       this.#submitQuestion();
     };
     this.find(".stop").onclick = () => this.#stopAnswer();
-    this.find(".export").onclick = () =>
-      exportConversation(this.#turns, this.find(".footnote span").textContent);
+    this.find(".export").onclick = () => this.#exportTurns();
     this.showRecordDetails({ model: client.model.id });
   }
 
-  /** Shows a stored conversation, and continues its last answer if that is unfinished. */
-  restore({ id, lastRecord }) {
-    this.id = id;
+  /**
+   * Shows `lastRecord` of the ConversationVersions `versions`, and continues its answer if that is
+   * unfinished. `notices` stay until the next question.
+   */
+  restore(versions, lastRecord, notices) {
+    this.id = versions.id;
+    this.lastRecordId = lastRecord.id;
     this.showRecordDetails(lastRecord);
-    this.#revision = Number(lastRecord.metadata.revision ?? 0);
     return this.#runExclusively(async (signal) => {
+      this.showNotices(...notices);
       const storedTurns = await readTurns(this.client, lastRecord, signal);
-      for (const { documents, question, answer } of storedTurns) {
+      for (const { documents, question, answer, outcome } of storedTurns) {
         const turn = this.#createTurn(question);
         turn.setDocuments(documents);
         this.#setTurns([...this.#turns, turn]);
         turn.appendText(answer ?? "");
         if (answer !== undefined) turn.finish();
+        if (outcome) turn.showOutcome(outcome);
       }
       this.#needsPrefill = true;
       this.input.disabled = false;
-      this.#turns.at(-1).responseId = lastRecord.id;
-      this.#restoreEarlierTurns(this.#turns.slice(0, -1), lastRecord.id);
-      await this.#streamAnswer(this.#turns.at(-1));
+      const lastTurn = this.#turns.at(-1);
+      lastTurn.responseId = lastRecord.id;
+      const replaced = versions.findReplacedRecord(lastRecord);
+      if (replaced) lastTurn.linkReplacedAnswer(`${formatConversationHash(this.id, replaced.id)}/exact`);
+      this.#addCheck(this.#restoreEarlierTurns(this.#turns.slice(0, -1), lastRecord.id));
+      await this.#streamAnswer(lastTurn);
     });
+  }
+
+  /** Returns whether closing would discard a question or a file that no record has. */
+  hasUnstoredInput() {
+    const isQuestionPending = this.#active?.isQuestion && !this.#active.turn?.responseId;
+    return Boolean(isQuestionPending || this.input.value.trim() || this.attachments.hasFiles());
   }
 
   /** Stops this page's requests. A stored answer continues when it is opened again. */
@@ -122,6 +140,7 @@ export class Conversation {
       turn.setDocuments([...turn.documents, ...documents.map((entry) => ({ ...entry, turnIndex }))]);
     let returnDocuments;
     await this.#runExclusively(async (signal) => {
+      this.#active.isQuestion = true;
       addDocuments(listDocuments(originalTurns.slice(turnIndex)));
       turn.setStatus("Opening the document…");
       this.#setTurns([...earlierTurns, turn]);
@@ -129,19 +148,35 @@ export class Conversation {
       returnDocuments = this.attachments.takeDocuments(attachedDocuments);
       addDocuments(attachedDocuments);
       this.#setTurns(this.#turns);
-      const documents = listDocuments(this.#turns);
-      await this.#streamAnswer(turn, {
-        ...buildInput(earlierTurns, turn),
-        metadata: encodeMetadata({ id: this.id, turnIndex, revision: ++this.#revision, documents }),
-        repeat_passages: true,
-        include_progress: true,
-        ...fields,
+      const input = buildInput(earlierTurns, turn);
+      const requestId = generateId();
+      const metadata = encodeMetadata({
+        id: this.id,
+        predecessorId: this.lastRecordId,
+        requestId,
+        outcomes: earlierTurns.map(({ outcome }) => outcome),
+        documents: listDocuments(this.#turns),
       });
+      const body = { ...input, metadata, repeat_passages: true, include_progress: true, ...fields };
+      try {
+        await this.#streamAnswer(turn, body);
+      } finally {
+        if (signal.aborted && !turn.responseId) await this.#deleteAbortedRecord(requestId);
+      }
     });
     if (turn.responseId) return true;
     returnDocuments?.();
     this.#setTurns(originalTurns);
     return false;
+  }
+
+  // The record can exist although its first event did not arrive. It would replace the last turn.
+  // If it remains, that turn is reachable through "Show the replaced answer".
+  async #deleteAbortedRecord(requestId) {
+    await waitForDelay(ABORTED_WRITE_DELAY_MS);
+    const records = await listConversationRecords(this.client, this.id);
+    const isAborted = ({ metadata }) => decodeMetadata(metadata).requestId === requestId;
+    await deleteRecords(this.client, records.filter(isAborted));
   }
 
   /** Without `body`, resumes the stored response of `turn`. */
@@ -150,7 +185,7 @@ export class Conversation {
     turn.setStatus("Waiting for the answer…");
     const onEvent = (event) => {
       if (!turn.responseId) {
-        turn.responseId = event.response.id;
+        this.lastRecordId = turn.responseId = event.response.id;
         this.attachments.cancelPrefill();
         this.onTurnStored(this);
       }
@@ -175,11 +210,24 @@ export class Conversation {
           turn.setStatus(`Reading takes about ${formatWait(predictedMs)}.`, share),
       });
       turn.finish(response);
-      this.#loadEvidence(turn);
+      this.#addCheck(this.#loadEvidence(turn));
     } catch (error) {
-      turn.finish({ error: { message: "The answer is incomplete." } });
+      turn.finish({ status: "failed" });
+      if (this.#hasDocuments(turn)) turn.showEvidenceFailure({ message: "" });
       throw error;
     }
+  }
+
+  #addCheck(check) {
+    this.#checks = Promise.all([this.#checks, check]);
+  }
+
+  async #exportTurns() {
+    const turns = this.#turns;
+    const button = Object.assign(this.find(".export"), { disabled: true, textContent: "Checking…" });
+    await this.#checks;
+    Object.assign(button, { disabled: false, textContent: "Export" });
+    exportConversation(turns, this.find(".footnote span").textContent);
   }
 
   #readJson(path) {
@@ -197,7 +245,7 @@ export class Conversation {
     }
   }
 
-  // The last record has every turn's text. Their own records have their read shares and endings.
+  // The last record has every turn's text. Their own records have their thinking and sources.
   async #restoreEarlierTurns(turns, lastResponseId) {
     try {
       for (let response; turns.length > 0; turns.pop()) {
@@ -209,8 +257,9 @@ export class Conversation {
         await this.#loadEvidence(turns.at(-1));
       }
     } catch (error) {
-      for (const turn of turns.filter((turn) => this.#hasDocuments(turn))) {
-        turn.showEvidenceFailure(error);
+      for (const turn of turns) {
+        turn.showOutcome(turn.outcome);
+        if (this.#hasDocuments(turn)) turn.showEvidenceFailure(error);
       }
     }
   }
@@ -223,7 +272,7 @@ export class Conversation {
       await this.client.requestJson("POST", `/v1/responses/${turn.responseId}/cancel`);
     } catch (error) {
       controller.abort();
-      this.#showError(error);
+      this.showError(error);
     }
   }
 
@@ -234,7 +283,7 @@ export class Conversation {
     try {
       await run(controller.signal);
     } catch (error) {
-      if (!controller.signal.aborted) this.#showError(error);
+      if (!controller.signal.aborted) this.showError(error);
     }
     this.#setActive(null);
   }
@@ -245,9 +294,11 @@ export class Conversation {
     if (!this.#closeController.signal.aborted) this.input.focus();
   }
 
-  #showError(error) {
+  showError(error) {
+    if (error.code === "origin_rejected") return this.showNotices(createOriginNotice(error));
     const isFull = LENGTH_ERROR_CODES.includes(error.code);
-    const cause = isFull ? "The documents and messages are too long for this request. " : "";
+    let cause = isFull ? "The documents and messages are too long for this request. " : "";
+    if (error.code === "not_found") cause = "This conversation was deleted, or has expired. ";
     this.showNotices(createNotice("error", cause, error.message));
   }
 

@@ -1,5 +1,6 @@
 // How a conversation is stored. Documents and questions are only in its messages. Each record's
-// metadata locates all documents so far, so the last record suffices when earlier ones expire.
+// metadata locates all documents so far and has the earlier answers' outcomes, so the last record
+// suffices when earlier ones expire.
 //
 // A document is {name, text, warnings, tokenCount, turnIndex, firstLineIndex}. It is located by
 // lines, because a tokenizer's Unicode normalisation changes lengths.
@@ -26,11 +27,18 @@ export function buildMessage(documents, question) {
   return `${buildMessagePrefix(documents)}\n\n${QUESTION_LABEL} ${question}`;
 }
 
-/** `revision` orders the records of one turn. Throws if `documents` exceed the metadata's limit. */
-export function encodeMetadata({ id, turnIndex, revision, documents }) {
-  const metadata = { conversation: id, turn_index: String(turnIndex), revision: String(revision) };
+/**
+ * `predecessorId` is the response that this one continues or replaces. `outcomes` has Turn.outcome
+ * of each earlier turn. Throws if they and `documents` exceed the metadata's limit.
+ */
+export function encodeMetadata({ id, predecessorId = "", requestId, outcomes, documents }) {
+  const metadata = {
+    conversation: id,
+    turn_index: String(outcomes.length),
+    predecessor: predecessorId,
+  };
   const entries = documents.map(({ text, ...entry }) => ({ ...entry, lineCount: countLines(text) }));
-  let rest = JSON.stringify(entries);
+  let rest = JSON.stringify({ requestId, outcomes, documents: entries });
   for (const key of DOCUMENT_KEYS) {
     const { read } = new TextEncoder().encodeInto(rest, new Uint8Array(MAX_METADATA_VALUE_BYTES));
     metadata[key] = rest.slice(0, read);
@@ -40,25 +48,30 @@ export function encodeMetadata({ id, turnIndex, revision, documents }) {
   throw new Error("These files have too many warnings for one conversation. Remove a file.");
 }
 
-/** Returns the documents in `metadata`, without their text. */
-export function listDocumentEntries(metadata) {
+/** Returns `documents`, without their text, and since release 0.2.1 `outcomes` and `requestId`. */
+export function decodeMetadata(metadata) {
   // Release 0.1.0 stored one unlabelled document, by its length.
   const length = Number(metadata.document_length);
-  const { document_name: name } = metadata;
-  if (length) return [{ name, length, warnings: [], tokenCount: 0, turnIndex: 0, firstLineIndex: 0 }];
-  return JSON.parse(DOCUMENT_KEYS.map((key) => metadata[key]).join("") || "[]");
+  if (length) {
+    const entry = { name: metadata.document_name, length, warnings: [], tokenCount: 0 };
+    return { documents: [{ ...entry, turnIndex: 0, firstLineIndex: 0 }] };
+  }
+  const value = JSON.parse(DOCUMENT_KEYS.map((key) => metadata[key]).join("") || "[]");
+  return Array.isArray(value) ? { documents: value } : value;
 }
 
-/** Returns {documents, question, answer} for each turn of `record`. The last has no answer. */
+/** Returns {documents, question, answer, outcome} of `record`'s turns. The last has no answer. */
 export async function readTurns(client, record, signal) {
   const path = `/v1/responses/${record.id}/input_items?order=asc&limit=10000`;
   const items = await client.requestJson("GET", path, undefined, signal);
   const texts = items.data.map((item) => item.content[0].text);
+  const { documents, outcomes } = decodeMetadata(record.metadata);
   const turns = [];
   for (let index = 0; index < texts.length; index += 2) {
-    turns.push({ documents: [], question: texts[index], answer: texts[index + 1] });
+    const outcome = outcomes?.[index / 2];
+    turns.push({ documents: [], question: texts[index], answer: texts[index + 1], outcome });
   }
-  for (const { length, lineCount, ...entry } of listDocumentEntries(record.metadata)) {
+  for (const { length, lineCount, ...entry } of documents) {
     const message = texts[2 * entry.turnIndex];
     const lines = message.split("\n");
     const endIndex = entry.firstLineIndex + (lineCount ?? countLines(message.slice(0, length)));

@@ -48,6 +48,11 @@ export function createUnreachedNotices(nodeIds) {
   return [createNotice("info", `Done. These machines follow when they reconnect: ${names}.`)];
 }
 
+/** Returns a notice if `isComplete`, a result of listRecords, is false. */
+export function createIncompleteListNotices(isComplete, consequence) {
+  return isComplete ? [] : [createNotice("warning", `Some machines are off. ${consequence}`)];
+}
+
 /** Makes Enter submit the form of `textarea`. Shift+Enter still inserts a line break. */
 export function submitOnEnter(textarea) {
   textarea.onkeydown = (event) => {

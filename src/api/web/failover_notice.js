@@ -2,12 +2,19 @@
 
 import { createElement, createNotice, getElement } from "./dom.js";
 
+const createLink = (href, text) => createElement("a", { href }, text);
+
+/** The argument is an ApiError with the code "origin_rejected". */
+export function createOriginNotice({ message, nodeUrl }) {
+  const link = createLink(`${nodeUrl}/${location.hash}`, "Continue there");
+  return createNotice("error", `${message} `, Object.assign(link, { target: "_blank" }));
+}
+
 /** `nodes` is the list in GET /v1/cluster. */
 export async function warnIfFailoverIsBlocked(client, nodes) {
   const urls = nodes.map((node) => node.url).filter(Boolean);
   const isAdvertisedOrigin = urls.some((url) => new URL(url).origin === location.origin);
   if (!(await client.isFailoverBlocked())) return;
-  const createLink = (href, text) => createElement("a", { href }, text);
   let remedy = ["Ask your administrator why this browser cannot reach the others."];
   if (!isAdvertisedOrigin) {
     remedy = ["Use ", createLink(urls[0], urls[0]), " instead."];

@@ -1,28 +1,54 @@
 // The person's stored conversations. Record lists hold no question, so titles are read on demand.
 
-import { listDocumentEntries, readTurns } from "./conversation_format.js";
+import { decodeMetadata, readTurns } from "./conversation_format.js";
+import { ConversationVersions } from "./conversation_versions.js";
 import { createButton, createElement, getElement } from "./dom.js";
 import { formatDate } from "./format.js";
 
 const MAX_TITLE_LENGTH = 100;
+const SEARCH_RETRY_DELAY_MS = 2000;
 
 const isPageRecord = ({ metadata }) => metadata.conversation && metadata.turn_index !== undefined;
 
-// The nodes' clocks can differ, so creation times do not order a conversation's records.
-const compareRecords = ({ metadata: left }, { metadata: right }) =>
-  left.turn_index - right.turn_index || (left.revision ?? 0) - (right.revision ?? 0);
+/** Returns the URL fragment of the version of conversation `id` that has `recordId`. */
+export const formatConversationHash = (id, recordId) => `#conversation/${id}/${recordId}`;
 
-/** Returns `conversations`, each {id, lastRecord, records}, and `programRecords`, newest first. */
+/**
+ * Returns `conversations`, which are ConversationVersions, and `programRecords`, newest first.
+ * `isComplete` is false if absent nodes can have further records.
+ */
 export async function listRecords(client) {
   const records = [];
+  let isComplete = true;
   for (let page = { has_more: true, last_id: "" }; page.has_more; records.push(...page.data)) {
     page = await client.requestJson("GET", `/v1/records?limit=10000&after=${page.last_id}`);
+    isComplete &&= page.is_complete;
   }
   const groups = Map.groupBy(records.filter(isPageRecord), ({ metadata }) => metadata.conversation);
-  const conversations = [...groups].map(([id, group]) => {
-    return { id, records: group, lastRecord: group.toReversed().sort(compareRecords).at(-1) };
-  });
-  return { conversations, programRecords: records.filter((record) => !isPageRecord(record)) };
+  const conversations = [...groups].map(([id, group]) => new ConversationVersions(id, group));
+  const programRecords = records.filter((record) => !isPageRecord(record));
+  return { conversations, programRecords, isComplete };
+}
+
+/** Returns the listed records of conversation `id`. */
+export async function listConversationRecords(client, id) {
+  const { conversations } = await listRecords(client);
+  return conversations.find((stored) => stored.id === id)?.records ?? [];
+}
+
+/**
+ * Deletes every record of conversation `id`, also those that are unreachable or not stored yet.
+ * Returns the IDs of the nodes that the deletion has not reached yet.
+ */
+export async function deleteConversation(client, id) {
+  try {
+    // This erases the cached contexts before the confirmation, and not shortly after it.
+    await deleteRecords(client, await listConversationRecords(client, id));
+  } catch (error) {
+    if (error.code !== "unavailable") throw error;
+  }
+  const path = `/v1/records/conversations/${encodeURIComponent(id)}`;
+  return (await client.requestJson("DELETE", path)).unreached_nodes;
 }
 
 /** Returns the IDs of the nodes that a deletion has not reached yet. */
@@ -40,7 +66,10 @@ export async function deleteRecords(client, records) {
 }
 
 export class HistoryList {
-  #items = new Map(); // By last record ID: {stored, element, details, searchText, isRequested}.
+  // By last record ID: {record, element, details, searchText, isRequested, hasReadFailed}.
+  #items = new Map();
+  #isComplete = true;
+  #retryTimer;
   #reads = Promise.resolve(); // One at a time, which leaves the browser's connections to answers.
   #pendingReadCount = 0;
   #observer = new IntersectionObserver((changes) => {
@@ -53,34 +82,53 @@ export class HistoryList {
   /** `onDelete` receives a conversation's ID and title. */
   constructor(client, onDelete) {
     Object.assign(this, { client, onDelete });
-    getElement("search").oninput = () => {
-      for (const item of this.#items.values()) this.#loadTurns(item);
-      this.#applySearch();
-    };
+    getElement("search").oninput = () => this.#startSearch();
   }
 
-  showConversations(conversations) {
-    const getItem = (stored) => this.#items.get(stored.lastRecord.id) ?? this.#createItem(stored);
-    const items = conversations.map(getItem);
-    this.#items = new Map(items.map((item) => [item.stored.lastRecord.id, item]));
+  /** Lists each version of `conversations`. `currentId` is the last record of the open one. */
+  showConversations({ conversations, isComplete }, currentId) {
+    const items = conversations.flatMap(({ lastRecords }) =>
+      lastRecords.map((record, index) => {
+        const item = this.#items.get(record.id) ?? this.#createItem(record);
+        const { length } = lastRecords;
+        const label = length > 1 ? `Version ${length - index} of ${length} · ` : "";
+        item.element.querySelector(".muted").textContent = label + item.details;
+        return item;
+      }),
+    );
+    this.#items = new Map(items.map((item) => [item.record.id, item]));
+    this.#isComplete = isComplete;
     getElement("conversations").replaceChildren(...items.map((item) => item.element));
     this.#observer.disconnect();
-    for (const { stored, element } of items) {
-      element.classList.toggle("current", location.hash === `#conversation/${stored.id}`);
+    for (const { record, element } of items) {
+      element.classList.toggle("current", record.id === currentId);
       this.#observer.observe(element);
     }
+    this.#startSearch();
+  }
+
+  #startSearch() {
+    if (getElement("search").value.trim()) this.#items.forEach((item) => this.#loadTurns(item));
     this.#applySearch();
   }
 
   #applySearch() {
     const words = getElement("search").value.toLowerCase().split(/\s+/).filter(Boolean);
     let matchCount = 0;
-    for (const { element, searchText } of this.#items.values()) {
+    let failureCount = 0;
+    for (const { element, searchText, hasReadFailed } of this.#items.values()) {
       element.hidden = !words.every((word) => searchText.includes(word));
       if (!element.hidden) matchCount++;
+      if (hasReadFailed) failureCount++;
     }
-    const status = this.#pendingReadCount > 0 ? "Searching…" : `${matchCount} found`;
+    let status = `${matchCount} found${this.#isComplete ? "" : " on the reachable machines"}`;
+    if (failureCount > 0) status = `Searching… ${failureCount} could not be read yet.`;
+    else if (this.#pendingReadCount > 0) status = "Searching…";
     getElement("search-status").textContent = words.length > 0 ? status : "";
+    clearTimeout(this.#retryTimer);
+    if (words.length > 0 && failureCount > 0 && this.#pendingReadCount === 0) {
+      this.#retryTimer = setTimeout(() => this.#startSearch(), SEARCH_RETRY_DELAY_MS);
+    }
   }
 
   #loadTurns(item) {
@@ -89,39 +137,41 @@ export class HistoryList {
     this.#pendingReadCount++;
     this.#reads = this.#reads.then(async () => {
       try {
-        const turns = await readTurns(this.client, item.stored.lastRecord);
+        const turns = await readTurns(this.client, item.record);
         const title = turns[0].question.slice(0, MAX_TITLE_LENGTH);
         Object.assign(item.element.querySelector("span"), { title, textContent: title });
-        const path = `/v1/chat/completions/${item.stored.lastRecord.id}`;
+        const path = `/v1/chat/completions/${item.record.id}`;
         const { choices } = await this.client.requestJson("GET", path);
         turns.at(-1).answer = choices[0].message.content;
         const texts = turns.flatMap(({ question, answer }) => [question, answer]);
         item.searchText = [item.details, ...texts].join(" ").toLowerCase();
         item.isRequested = choices[0].finish_reason !== null; // An unfinished answer is read again.
-      } catch {
+        item.hasReadFailed = false;
+      } catch (error) {
         item.isRequested = false; // The next refresh or search reads it again.
+        item.hasReadFailed = error.code !== "not_found";
       }
       this.#pendingReadCount--;
       this.#applySearch();
     });
   }
 
-  #createItem(stored) {
-    const { id, metadata, created_unix_ms: creationTime } = stored.lastRecord;
-    const names = listDocumentEntries(metadata).map(({ name }) => name);
+  #createItem(record) {
+    const { id, metadata, created_unix_ms: creationTime } = record;
+    const names = decodeMetadata(metadata).documents.map(({ name }) => name);
     const details = [formatDate(creationTime), ...names].join(" · ");
     const title = createElement("span", {}, names[0] ?? "Conversation");
     const link = createElement(
       "a",
-      { href: `#conversation/${stored.id}` },
+      { href: formatConversationHash(metadata.conversation, id) },
       title,
       createElement("span", { className: "muted small", title: details }, details),
     );
-    const deleteConversation = () => this.onDelete(stored.id, title.textContent);
-    const button = createButton("×", deleteConversation, "link delete");
+    const requestDeletion = () => this.onDelete(metadata.conversation, title.textContent);
+    const button = createButton("×", requestDeletion, "link delete");
     button.title = button.ariaLabel = "Delete this conversation";
     const element = createElement("li", {}, link, button);
     element.dataset.recordId = id;
-    return { stored, element, details, searchText: details.toLowerCase() };
+    return { record, element, details, searchText: details.toLowerCase() };
   }
 }

@@ -15,7 +15,11 @@ const KEYS_PATH = "/v1/admin/keys";
 const PEOPLE_PATH = "/v1/admin/people";
 const ROLE_NAMES = { user: "Staff", admin: "Administrator", metrics: "Metrics" };
 
-export function showKeys(client) {
+let handleNewKey;
+
+/** `onNewKey` receives the reply to each rotation, which can be that of the signed-in person. */
+export function showKeys(client, onNewKey) {
+  handleNewKey = onNewKey;
   getElement("create-key").onsubmit = (event) => {
     event.preventDefault();
     applyChange(client, () => createKey(client));
@@ -26,8 +30,17 @@ export function showKeys(client) {
 /** Runs `change`, shows the notices that it returns, and lists the keys again. */
 async function applyChange(client, change) {
   const notices = getElement("key-notices");
+  const view = getElement("keys-view");
+  // A second change could overtake this one, and revoke the key that it shows.
+  if (view.inert) return;
+  view.inert = true;
   try {
     notices.replaceChildren(...(await change()));
+  } catch (error) {
+    notices.append(createNotice("error", error.message));
+  }
+  view.inert = false;
+  try {
     const people = await client.requestJson("GET", PEOPLE_PATH);
     const rows = people.data.map((person) => {
       const createAction = (label, action) =>
@@ -49,7 +62,7 @@ async function applyChange(client, change) {
 
 async function createKey(client) {
   const body = { name: getElement("key-name").value, admin: getElement("key-admin").checked };
-  const key = await client.requestJson("POST", KEYS_PATH, body);
+  const key = await client.sendChange("POST", KEYS_PATH, body);
   getElement("create-key").reset();
   return createKeyNotices(key);
 }
@@ -57,7 +70,8 @@ async function createKey(client) {
 async function rotateKey(client, person) {
   const question = `Replace the key of ${person.name}? The new key opens their conversations.`;
   if (!confirm(question)) return [];
-  return createKeyNotices(await client.requestJson("POST", `${KEYS_PATH}/${person.id}/rotate`, {}));
+  const path = `${KEYS_PATH}/${person.id}/rotate`;
+  return createKeyNotices(await client.sendChange("POST", path, {}, handleNewKey));
 }
 
 function createKeyNotices(key) {
@@ -78,6 +92,6 @@ function purgePerson(client, person) {
 
 async function deleteIfConfirmed(client, question, path) {
   if (!confirm(question)) return [];
-  const reply = await client.requestJson("DELETE", path);
+  const reply = await client.sendChange("DELETE", path);
   return createUnreachedNotices(reply.unreached_nodes);
 }

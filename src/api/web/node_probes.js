@@ -5,13 +5,22 @@ const PROBE_INTERVAL_MS = 250;
 const PREFERENCE_TIMEOUT_MS = 100;
 const [SILENT, NOT_READY, READY] = [0, 1, 2];
 
-async function probeNode(url) {
+async function probeNode(url, mode = "cors") {
   try {
     const signal = AbortSignal.timeout(SILENCE_TIMEOUT_MS);
-    return (await fetch(`${url}/health`, { signal, cache: "no-store" })).ok ? READY : NOT_READY;
+    const response = await fetch(`${url}/health`, { signal, mode, cache: "no-store" });
+    return response.ok ? READY : NOT_READY;
   } catch {
     return SILENT;
   }
+}
+
+/** Returns one of `urls` that replies, if no node lets this page's origin read its reply. */
+export async function findRejectingNode(urls) {
+  const opaqueHealths = await Promise.all(urls.map((url) => probeNode(url, "no-cors")));
+  const healths = await Promise.all(urls.map((url) => probeNode(url)));
+  if (healths.some((health) => health !== SILENT)) return undefined;
+  return urls.find((_, index) => opaqueHealths[index] !== SILENT);
 }
 
 /**

@@ -3,6 +3,7 @@
 import {
   createButton,
   createElement,
+  createIncompleteListNotices,
   createNotice,
   createRow,
   createTable,
@@ -75,12 +76,16 @@ async function confirmDeletion(client, records) {
 
 export function showProgramRecords(client) {
   return reportFailure(async () => {
-    const { programRecords: records } = await listRecords(client);
+    const { programRecords: records, isComplete } = await listRecords(client);
     const rows = records.slice(0, MAX_ROW_COUNT).map((record) => createRecordRow(client, record));
-    const summary = createElement("p", { className: "muted empty" }, "None are stored.");
-    getElement("records").replaceChildren(summary);
+    const emptyText = isComplete ? "None are stored." : "None are listed.";
+    const summary = createElement("p", { className: "muted empty" }, emptyText);
+    const consequence = "Answers that only they store are neither listed nor deleted here.";
+    const notices = createIncompleteListNotices(isComplete, consequence);
+    getElement("records").replaceChildren(...notices, summary);
     if (rows.length === 0) return;
-    const button = createButton("Delete all", () => confirmDeletion(client, records));
+    const label = isComplete ? "Delete all" : "Delete these";
+    const button = createButton(label, () => confirmDeletion(client, records));
     summary.replaceChildren(`The newest ${rows.length} of ${records.length}. `, button);
     summary.after(createTable(HEADINGS, rows));
   });

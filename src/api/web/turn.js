@@ -8,6 +8,8 @@ const END_NOTICES = {
   cancelled: "The answer was stopped.",
   incomplete: "The answer reached its length limit.",
   repetition: "The answer was ended because it began to repeat itself. Try a narrower question.",
+  failed: "The answer is incomplete.",
+  unknown: "This answer's record could not be read. It may be incomplete, or from selected passages.",
 };
 // Greedy decoding would give the same answer again.
 const REGENERATION_FIELDS = { temperature: 0.3 };
@@ -17,6 +19,8 @@ export class Turn {
   answer = "";
   responseId;
   evidence;
+  outcome = { ending: "unknown" }; // Has a key of END_NOTICES and `readShare`, where they apply.
+  #readShare;
   #isRenderPending = false; // Text is rendered once a frame, because a stored answer arrives at once.
 
   /** `actions` has the functions `askAgain(turn, question, fields)` and `hasDocuments(turn)`. */
@@ -67,6 +71,7 @@ export class Turn {
   /** `readShare` is undefined if the model read everything. */
   showReadShare(readShare) {
     if (readShare === undefined) return;
+    this.#readShare = readShare;
     const percent = Math.min(Math.max(Math.round(100 * readShare), 1), 99);
     const askForWhole = () => this.actions.askAgain(this, this.question, { accuracy_floor: 0 });
     const notice = createNotice(
@@ -79,19 +84,33 @@ export class Turn {
   }
 
   /** `response` is the ended response object, if it is known. */
-  finish(response = {}) {
+  finish(response) {
     this.#updateAndFollow(() => {
       this.#renderAnswer();
       this.setStatus("");
       this.element.classList.remove("pending");
       this.find(".no-document").hidden = this.actions.hasDocuments(this);
-      this.showReadShare(response.seqsplit?.read_share);
+      if (!response) return;
       const thinking = response.output?.find(({ type }) => type === "reasoning");
       if (thinking && this.find(".thinking").hidden) this.appendThinking(thinking.content[0].text);
-      const text =
-        response.error?.message ?? END_NOTICES[response.seqsplit?.finish_reason ?? response.status];
-      this.find(".ending").replaceChildren(text ? createNotice("warning", text) : "");
+      const reason = response.error ? "failed" : (response.seqsplit?.finish_reason ?? response.status);
+      const ending = reason in END_NOTICES ? reason : undefined;
+      const readShare = response.seqsplit?.read_share ?? this.#readShare;
+      this.showOutcome({ ending, readShare }, response.error?.message);
     });
+  }
+
+  showOutcome(outcome, text = END_NOTICES[outcome.ending]) {
+    this.outcome = outcome;
+    this.showReadShare(outcome.readShare);
+    this.find(".ending").replaceChildren(text ? createNotice("warning", text) : "");
+  }
+
+  /** Adds a button that opens the URL fragment `hash`. */
+  linkReplacedAnswer(hash) {
+    const button = createButton("Show the replaced answer", () => (location.hash = hash));
+    button.classList.add("show-replaced");
+    this.find(".turn-actions").append(button);
   }
 
   showEvidence(evidence) {

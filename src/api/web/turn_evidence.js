@@ -33,6 +33,9 @@ export class TurnEvidence {
           event.preventDefault();
           this.highlightPassages(range);
         };
+        if (match.message_index === undefined && !range) {
+          return createElement("span", { className: "found", title: "In several documents" }, part);
+        }
         if (!range) return part;
         const link = createElement("a", { className: "found", href: "", title, onclick }, part);
         link.dataset.location = range.label;

@@ -9,7 +9,8 @@ at every line end, which is content in an unencoded RTF attachment.
 **Fix.** Bodies, attachments and header fields use the strict decoder of text files: valid UTF-8, then the label as browsers define it, then the
 named encoding. Only if all fail is an invalid byte read as windows-1252, with a warning. Only quoted-printable parts lose their line padding.
 The last alternative that has text is the body. GMime's mbox mode is not used, because a sentence can start with "From ". The same review found
-`format=flowed` lines that end inside a number, zero bytes that ended a body, and attachments of an earlier alternative.
+`format=flowed` lines that end inside a number, zero bytes that ended a body, control characters from other ISO 8859 labels,
+unencoded footers after base64, and attachments of an earlier alternative.
 
 **Cost.** A mail that ends inside a line of a part is refused. A wrong label that is valid for the bytes, such as latin1 for Cyrillic, cannot be detected.
 

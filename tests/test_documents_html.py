@@ -44,6 +44,9 @@ PAGES = [
     ("", "<span>4.1</span><span style='padding-left: 27pt'>5%</span>", "4.1 5%"),
     ("b {display: inline-block; width: .5in}", "<b>4.1</b>5%", "4.1 5%"),
     ("p {display: flex; gap: 1em}", "<p><b>4.1</b><b>5%</b>", "4.1 5%"),
+    ("b {display: inline-block; text-indent: 2em} i {font-size: 1px}", "4.1<b>5%</b><i>7</i>",
+     "4.1 5%"),
+    ("b {display: inline-block; transform: translateY(-5px)}", "$45<b>1</b>", "$45^1"),
     ("b {display: block}", "<b>$500</b><b>12</b>", "$500\n12"),
     ("p {display: inline} b {margin-left: 1px}", "<p>$5<p>0<b>0</b>", "$500"),
     ("", "$<input value=500><input value=12><img src=a>3", "$500 12 3"),
@@ -122,6 +125,16 @@ def test_meta_charset_loses_no_character(label, encoding):
 def test_hidden_element_has_a_warning_only_if_a_script_can_reveal_it():
     assert not convert(build_page("", "A<p hidden>B"))["warnings"]
     assert "scripts" in convert(build_page("", "A<p hidden>B</p><script>;</script>"))["warnings"][0]
+
+
+@pytest.mark.parametrize("html", ["In <s>30</s> <b>9</b>", "<b>In</b> <s>30</s> 9\n\ndays\n\nnet"])
+def test_fragment_that_starts_or_ends_with_text_is_html(html):
+    assert convert_to_lines(html.encode()).startswith("In [deleted: 30] 9")
+
+
+def test_xml_with_the_names_of_html_elements_stays_text():
+    text = "<lease><title>A</title><rent>5</rent><address>1 Elm</address></lease>"
+    assert convert(text.encode())["text"] == text
 
 
 def test_long_merged_cell_is_not_multiplied():

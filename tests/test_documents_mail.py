@@ -38,6 +38,7 @@ def run_converter(file_bytes, encoding="UTF-8"):
         ("iso-8859-1", "utf-8", TERMS, False),
         ("unknown-8bit", "utf-8", TERMS, False),
         ("ISO-8859-1", "windows-1252", TERMS, False),
+        ("iso-8859-15", "windows-1252", "€5 in 10–15", False),
         ("utf-8", "windows-1252", TERMS, True),
         ("us-ascii", "windows-1252", TERMS, True),
         ("gb2312", "gbk", "10–15 镕", False),
@@ -78,8 +79,9 @@ def test_footer_in_another_encoding_leaves_the_body_intact():
     assert convert(mail)["text"].endswith(TERMS + " £5")
 
 
-def test_text_attachment_labelled_latin1_is_windows_1252():
-    part = build_part("text/plain; charset=iso-8859-1; name=a.txt", TERMS.encode("cp1252"))
+@pytest.mark.parametrize("label", ["iso-8859-1", "utf-8"])
+def test_text_attachment_with_a_wrong_label_is_read(label):
+    part = build_part(f"text/plain; charset={label}; name=a.txt", TERMS.encode("cp1252"))
     assert TERMS in convert(HEADER + build_multipart("mixed", part))["text"]
 
 
@@ -134,6 +136,11 @@ def test_flowed_line_that_ends_inside_a_number_is_joined():
     content = quopri.encodestring(b"Fee: $5,0 \n00 a  \nmonth\nEnd")
     part = build_part("text/plain; format=flowed; delsp=yes", content, "quoted-printable")
     assert convert(HEADER + part)["text"].endswith("Fee: $5,000 a month\nEnd")
+
+
+def test_unencoded_footer_of_a_base64_body_stays_text():
+    part = build_part("text/plain", base64.b64encode(b"Fee: $500") + b"\r\n\r\nA list", "base64")
+    assert convert(HEADER + part)["text"].endswith("Fee: $500\n\nA list")
 
 
 def test_zero_byte_does_not_end_the_body():

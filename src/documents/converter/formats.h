@@ -51,6 +51,10 @@ Result<Document> DecodePlainText(std::string_view bytes, std::string encoding);
 std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
                                             const std::string& text_encoding);
 
+// Replaces U+0080 to U+009F in the UTF-8 `text` by the characters that windows-1252 has there. They
+// result from an ISO 8859 label on Windows text, and are invisible.
+std::string ReplaceC1Controls(std::string_view text);
+
 // Decodes `bytes` for which FindTextEncoding has no result. An invalid byte is read as windows-1252
 // if `label` is UTF-8, ASCII or unknown, and otherwise as U+FFFD.
 std::string DecodeInvalidText(std::string_view bytes, std::string_view label);

@@ -42,25 +42,30 @@ bool IsHtmlPage(std::string_view text) {
   }
   const std::string first_tag = GetTagName(text);
   if (std::set<std::string>{"html", "head", "body", "meta"}.contains(first_tag)) return true;
-  if (!StartsWithHtmlTag(text)) {
-    // A caption or an unknown element can precede the page.
-    const std::string prefix = ConvertToLowerCase(text.substr(0, kPrefixBytes));
-    const bool has_markup =
-        prefix.contains("<html") || prefix.contains("<body") ||
-        (!first_tag.empty() && (prefix.contains("</p>") || prefix.contains("</div>")));
-    return has_markup && text.ends_with('>');
-  }
-  // Text can start with a placeholder such as "<address>", and Markdown with one HTML element.
   static const std::set<std::string> kUnclosedTags = {"p", "br", "li", "td", "div", "h1"};
   std::string_view last_tag;
-  for (size_t index = 0; index != kNotFound; index = text.find('<', index + 1)) {
+  int end_tag_count = 0;
+  for (size_t index = text.find('<'); index != kNotFound; index = text.find('<', index + 1)) {
     const std::string_view tag = text.substr(index);
     if (StartsWithHtmlTag(tag) && (tag[1] == '/' || kUnclosedTags.contains(GetTagName(tag)))) {
       last_tag = tag;
+      end_tag_count += tag[1] == '/';
     }
   }
-  return !last_tag.empty() &&
-         !(last_tag[1] == '/' && TrimWhiteSpace(SkipPast(last_tag, ">")).contains("\n\n"));
+  if (last_tag.empty()) return false;
+  const std::string_view tail = TrimWhiteSpace(SkipPast(last_tag, ">"));
+  if (!StartsWithHtmlTag(text)) {
+    // A caption or an unknown element can precede the page, and a fragment can start with text.
+    const std::string prefix = ConvertToLowerCase(text.substr(0, kPrefixBytes));
+    const std::string_view caption = text.substr(0, text.find('<'));
+    return text.ends_with('>') &&
+           (prefix.contains("<html") || prefix.contains("<body") ||
+            (first_tag.empty() ? end_tag_count > 1 && !caption.contains("\n\n")
+                               : prefix.contains("</p>") || prefix.contains("</div>")));
+  }
+  // Text can start with a placeholder such as "<address>", and Markdown with HTML elements.
+  return last_tag[1] != '/' || !tail.contains("\n\n") ||
+         (end_tag_count > 1 && !tail.contains('<') && !text.contains("\n#"));
 }
 
 struct FilingDocument {

@@ -188,6 +188,10 @@ double HtmlStyle::GetBaselineShift(bool is_smaller) const {
   if (GetValue("position") == "relative") {
     shift += GetPixels("top") != 0 ? -GetPixels("top") : GetPixels("bottom");
   }
+  if (const std::string_view transform = GetValue("transform");
+      transform.starts_with("translatey(") && GetValue("display").starts_with("inline-")) {
+    shift -= ParseCssLength(GetCssArguments(transform), font_pixels, font_pixels).value_or(0);
+  }
   return std::abs(shift) >= (is_smaller ? kMinScriptShiftPixels : kMinFullSizeScriptShiftPixels)
              ? shift
              : 0;
@@ -199,8 +203,11 @@ bool HtmlStyle::HasGap(const std::string& side) const {
       display == "table-cell" || display == "inline-table") {
     return true;
   }
-  const double offset =
-      GetValue("position") == "relative" && side == "left" ? GetPixels("left") : 0;
+  double offset = GetValue("position") == "relative" && side == "left" ? GetPixels("left") : 0;
+  if (display.starts_with("inline-") && side == "left") offset += GetPixels("text-indent");
+  for (const std::string_view token : SplitCss(GetValue("border-" + side), " ")) {
+    offset += ParseCssLength(token, font_pixels, 0).value_or(0);
+  }
   return GetPixels("padding-" + side) + GetPixels("margin-" + side) + offset >= kMinGapPixels ||
          (display.starts_with("inline-") &&
           std::max(GetPixels("width"), GetPixels("min-width")) >= kMinGapPixels);

@@ -15,6 +15,7 @@ namespace {
 // A longer text that is shifted from the baseline is aligned, and is no script.
 constexpr size_t kMaxShiftedScriptBytes = 12;
 constexpr double kMaxScriptFontRatio = 0.9;
+constexpr double kMaxIllegibleFontPixels = 1;
 
 // The edge of a form field or an image. It becomes a space between two words or numbers.
 constexpr char kBoxEdge = '\x1F';
@@ -75,7 +76,8 @@ class HtmlTextExtractor {
 
  private:
   bool IsTextVisible(std::string_view text, const HtmlStyle& style) {
-    if (!style.is_visible || style.is_clipped || style.font_pixels == 0) return false;
+    if (!style.is_visible || style.is_clipped || style.font_pixels <= kMaxIllegibleFontPixels)
+      return false;
     if (style.color == "transparent" ? style.background_color.empty()
                                      : style.color != style.background_color) {
       return true;
@@ -92,7 +94,8 @@ class HtmlTextExtractor {
   std::string FormatText(std::string text, const HtmlStyle& style) {
     if (text.empty()) return {};
     if (!IsTextVisible(text, style)) {
-      const bool has_no_width = style.font_pixels == 0 && !TrimWhiteSpace(text).empty();
+      const bool has_no_width =
+          style.font_pixels <= kMaxIllegibleFontPixels && !TrimWhiteSpace(text).empty();
       return has_no_width ? "" : " ";
     }
     if (!TrimWhiteSpace(text).empty()) last_font_pixels_ = style.font_pixels;
@@ -371,7 +374,7 @@ class HtmlTextExtractor {
 }  // namespace
 
 Document ExtractHtmlText(std::string_view html) {
-  const std::string source = ConvertXmlSyntax(html);
+  const std::string source = ConvertXmlSyntax(ReplaceC1Controls(html));
   GumboOptions options = kGumboDefaultOptions;
   options.max_errors = 0;  // Each recorded error holds a copy of the stack of open elements.
   GumboOutput* output = gumbo_parse_with_options(&options, source.data(), source.size());

@@ -88,6 +88,7 @@ class MailTextExtractor {
     if (is_truncated_) {
       AddWarning(document_, "A part of the mail has no end marker, so the mail may be incomplete.");
     }
+    document_.text = ReplaceC1Controls(document_.text);
     return std::move(document_);
   }
 
@@ -173,7 +174,16 @@ class MailTextExtractor {
     std::string encoded = ReadStream(g_mime_data_wrapper_get_stream(content));
     // GMime keeps the white space that a relay adds to quoted-printable lines.
     if (encoding == GMIME_CONTENT_ENCODING_QUOTEDPRINTABLE) encoded = RemoveLinePadding(encoded);
+    std::string footer;
     if (encoding == GMIME_CONTENT_ENCODING_BASE64) {
+      // A relay appends its footer unencoded, after an empty line.
+      encoded = RemoveLinePadding(encoded);
+      const size_t invalid_index = encoded.find_first_of(" -_.:");
+      if (const size_t end = encoded.rfind("\n\n", invalid_index);
+          invalid_index != std::string::npos && end != std::string::npos) {
+        if (HasType(GMIME_OBJECT(part), "text", "plain")) footer = encoded.substr(end);
+        encoded.resize(end);
+      }
       const auto length = std::ranges::count_if(encoded, [](char code) {
         return g_ascii_isalnum(code) || code == '+' || code == '/' || code == '=';
       });
@@ -183,7 +193,7 @@ class MailTextExtractor {
         is_truncated_ = true;
       }
     }
-    return DecodeTransferEncoding(encoded, encoding);
+    return DecodeTransferEncoding(encoded, encoding) + footer;
   }
 
   void AppendLeafPart(GMimeObject* object, bool includes_body) {
@@ -199,13 +209,18 @@ class MailTextExtractor {
     if (!is_body) {
       if (!name)
         name = g_mime_content_type_get_media_subtype(g_mime_object_get_content_type(object));
+      // Senders give binary files a text type too.
+      const bool is_text = HasType(object, "text", "*") && !bytes.contains('\0') &&
+                           !bytes.contains("%PDF-") && !bytes.starts_with("{\\rtf") &&
+                           !IsMail(bytes);
+      const std::optional<std::string> encoding = FindTextEncoding(bytes, label, text_encoding_);
       // The media type identifies HTML that does not start with a tag.
-      const bool is_fragment = is_html && !IsHtml(bytes) && bytes.contains("</") &&
-                               !bytes.contains('\0') && !bytes.starts_with("%PDF");
-      AppendAttachment(
-          document_, name, is_fragment ? "<html>" + DecodeText(bytes, label) : bytes,
-          is_fragment ? "UTF-8"
-                      : FindTextEncoding(bytes, label, text_encoding_).value_or(text_encoding_));
+      const bool is_fragment = is_html && !IsHtml(bytes) && bytes.contains("</");
+      if (is_text && (is_fragment || !encoding)) {
+        AppendAttachment(document_, name, (is_fragment ? "<html>" : "") + DecodeText(bytes, label));
+      } else {
+        AppendAttachment(document_, name, bytes, encoding.value_or(text_encoding_));
+      }
       return;
     }
     Document body{DecodeText(bytes, label)};

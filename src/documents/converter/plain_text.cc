@@ -94,6 +94,19 @@ std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_
   return std::nullopt;
 }
 
+std::string ReplaceC1Controls(std::string_view text) {
+  std::string result;
+  for (const char byte : text) {
+    if (result.ends_with('\xC2') && (byte & 0xE0) == 0x80) {
+      result.pop_back();
+      result += DecodeWindows1252Byte(byte);
+    } else {
+      result += byte;
+    }
+  }
+  return result;
+}
+
 std::string DecodeInvalidText(std::string_view bytes, std::string_view label) {
   const std::string encoding = GetEncodingOfLabel(label);
   std::string text =

@@ -1,5 +1,7 @@
 """A background response runs to its end although nobody reads it."""
 
+import pytest
+from api_support import SLOW_MODEL, create_key
 from local_cluster import wait_until
 
 BODY = {"input": "Hi", "background": True, "temperature": 1, "seed": 1}
@@ -23,3 +25,13 @@ def test_response_continues_after_all_nodes_restart_until_it_is_cancelled(start_
     wait_until(lambda: count_sessions(node) > 0, 60)
     node.request_json(f"/v1/responses/{response_id}/cancel", {})
     wait_until(lambda: count_sessions(node) == 0)
+
+
+@pytest.mark.xfail(reason="only a request with a connection checks its key", strict=True)
+def test_response_stops_when_its_key_is_revoked(start_cluster):
+    cluster = start_cluster(node_count=2, model=SLOW_MODEL)
+    node, key = cluster.nodes[0], create_key(cluster, "Ada")
+    node.request_json("/v1/responses", BODY, api_key=key["api_key"])
+    wait_until(lambda: count_sessions(node) > 0)
+    node.request_json(f"/v1/admin/keys/{key['id']}", method="DELETE")
+    wait_until(lambda: count_sessions(node) == 0, 3)

@@ -12,4 +12,4 @@ neither an edited first question nor absent machines.
 
 **Cost.** One marker for each deleted conversation, and one index entry in memory for each of its records. A late follow-up completes its prefill, and is written and then erased.
 
-**Tests.** `src/cluster/replication/conversation_deletion_test.cc`, and the two `test_deletion_covers_*` in `tests/test_web_page_history.py`.
+**Tests.** `src/cluster/replication/conversation_deletion_test.cc`, and `test_deletion_*` in `tests/test_web_page_history.py`.

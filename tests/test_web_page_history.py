@@ -9,6 +9,7 @@ import pytest
 from api_support import SAMPLES_DIRECTORY, create_key
 from browser_support import Page, read_responses
 from local_cluster import wait_until
+from selenium.common.exceptions import NoAlertPresentException
 from selenium.webdriver.common.by import By
 
 # Requests whose URL matches the pattern are sent once `window.releaseRequests()` has been called.
@@ -68,7 +69,7 @@ def delete_first_conversation(page):
 
 
 def find_alert(page):
-    with contextlib.suppress(Exception):
+    with contextlib.suppress(NoAlertPresentException):
         return page.browser.switch_to.alert
     return None
 
@@ -179,6 +180,22 @@ def test_deletion_covers_a_request_that_is_stored_after_it(cluster, page, staff_
     assert read_responses(node, staff_key) == []
     assert "was deleted" in page.find(".notices").text
     assert len(read_responses(node, other_key)) == 1
+
+
+def test_deletion_succeeds_although_single_deletions_are_rate_limited(cluster, page, staff_key):
+    ask_and_wait(page, "Rent?")
+    script = """
+    const originalFetch = window.fetch;
+    const error = { code: "rate_limit_exceeded", message: "" };
+    window.fetch = async (url, options) =>
+      url.includes("/v1/records/resp_")
+        ? Response.json({ error }, { status: 429 })
+        : originalFetch(url, options);
+    """
+    page.browser.execute_script(script)
+    delete_first_conversation(page)
+    wait_until(lambda: page.get_texts("#conversations li") == [])
+    assert read_responses(cluster.nodes[0], staff_key) == []
 
 
 def test_deletion_covers_turns_on_absent_nodes(start_cluster, page):

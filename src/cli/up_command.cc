@@ -14,6 +14,7 @@
 #include "api/api_key.h"
 #include "base/file.h"
 #include "base/resource_limits.h"
+#include "base/signals.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/credential_file.h"
@@ -267,9 +268,7 @@ Status RunCluster(UpOptions options) {
   sigemptyset(&signals);
   for (const int number : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&signals, number);
   // A blocked signal is delivered even if it is ignored, as SIGHUP is under nohup.
-  struct sigaction hangup_action{};
-  sigaction(SIGHUP, nullptr, &hangup_action);
-  if (hangup_action.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
+  if (!IsSignalIgnored(SIGHUP)) sigaddset(&signals, SIGHUP);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<LocalNode> nodes, DescribeNodes(options));
   const auto has_store = [](const fs::path& path) { return fs::exists(path / "records.db"); };

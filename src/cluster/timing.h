@@ -40,6 +40,9 @@ static_assert(Timing().GetSearchTimeout() > kSuspicionTimeout,
               "a search must wait for every node that is not suspected");
 static_assert(Timing().outage_timeout > Timing().lease_duration + Timing().scheduler_timeout);
 
+// A stopping node exits after this time, also with sessions that have not moved.
+inline constexpr Duration kMaxDrainTime = std::chrono::seconds(30);
+
 // A node's lease on the catalog ends this long after the request of the exchange that renewed it.
 // Safety needs the same value on every node.
 inline constexpr Duration kCatalogLeaseDuration = std::chrono::seconds(4);

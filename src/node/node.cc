@@ -9,6 +9,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/signals.h"
 #include "node/administration.h"
 #include "node/core_driver.h"
 #include "node/core_settings.h"
@@ -48,7 +49,6 @@ constexpr std::chrono::seconds kCertificateCheckInterval(10);
 // In this idle time the peers learn of the drain, work that they already assigned arrives, and the
 // last replies are sent.
 constexpr milliseconds kMinDrainTime(300);
-constexpr std::chrono::seconds kMaxDrainTime(30);
 // A new gateway would cancel a move in progress, so the streams' handover waits for the moves.
 constexpr std::chrono::seconds kMaxHandoverDelay(15);
 
@@ -111,6 +111,7 @@ class RunningNode final : public Node {
   Result<NodeExit> Run(std::function<bool()> has_open_request) override {
     has_open_request_ = std::move(has_open_request);
     asio::signal_set signals(event_loop_, SIGINT, SIGTERM);
+    if (!IsSignalIgnored(SIGHUP)) signals.add(SIGHUP);
     SpawnCoroutine(event_loop_.get_executor(), HandleSignals(signals));
     StartPeriodicTask(kTickInterval, [this] {
       stall_monitor_.RecordTick();
@@ -251,9 +252,12 @@ class RunningNode final : public Node {
 
   asio::awaitable<void> HandleSignals(asio::signal_set& signals) {
     const int signal_number = co_await signals.async_wait(asio::use_awaitable);
-    if (signal_number == SIGTERM) {
+    if (signal_number != SIGINT) {
+      spdlog::info("received SIG{}", sigabbrev_np(signal_number));
       StartDrain(NodeExit::kStopped);
-      co_await signals.async_wait(asio::use_awaitable);
+      // A closing terminal can send SIGHUP twice.
+      while (co_await signals.async_wait(asio::use_awaitable) == SIGHUP) {
+      }
     }
     spdlog::info("stopping on a signal");
     outcome_ = NodeExit::kStopped;

@@ -32,9 +32,9 @@ class Node {
   virtual ~Node() = default;
 
   // Serves on the calling thread, and releases every call's handler before it returns. SIGTERM
-  // drains the node first; SIGINT or a second SIGTERM does not. Fails with kConflict if the cluster
-  // runs another model. A drain also waits while `has_open_request` returns true. It is called
-  // once.
+  // and SIGHUP drain the node first; SIGINT or a second SIGTERM does not. Fails with kConflict if
+  // the cluster runs another model. A drain also waits while `has_open_request` returns true. It is
+  // called once.
   virtual Result<NodeExit> Run(std::function<bool()> has_open_request) = 0;
 
   virtual ClusterService& GetService() = 0;

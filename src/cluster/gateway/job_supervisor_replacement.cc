@@ -98,8 +98,11 @@ void JobSupervisor::RequestPlacement() {
     standbys = job_->ListReadyStandbys();
     const bool is_failing =
         view.IsSuspected(job_->GetOwner()) || !view.AcceptsTasks(job_->GetOwner());
-    // A leaving owner that can make no copy decodes on while its context is rebuilt elsewhere.
-    const bool needs_rebuild = !view.AcceptsTasks(job_->GetOwner()) && job_->GetStandby().empty();
+    // A leaving owner that can make no copy in time decodes on while its context is rebuilt.
+    const bool is_copy_too_slow = DoesCopyOutlastDrain(view, *job_, replacement.move_target);
+    if (is_copy_too_slow) replacement.avoided_nodes.insert(job_->GetOwner());
+    const bool needs_rebuild =
+        is_copy_too_slow || (!view.AcceptsTasks(job_->GetOwner()) && job_->GetStandby().empty());
     if (!needs_rebuild && std::ranges::count(standbys, replacement.move_target) == 0) {
       // An unfinished copy must not delay the move to a ready standby.
       if (is_failing && !standbys.empty()) CancelReplacement();

@@ -158,6 +158,13 @@ Duration ComputeMoveTimeout(const ClusterView& view, const Timing& timing, const
              PredictCopyTime(view.nodes.at(job.GetOwner()), view.nodes.at(target), byte_count);
 }
 
+bool DoesCopyOutlastDrain(const ClusterView& view, const GatewayJob& job, const NodeId& target) {
+  if (view.AcceptsTasks(job.GetOwner()) || !job.ListReadyStandbys().empty()) return false;
+  const int64_t byte_count = job.GetProgress().GetGeneratingTask().memory_bytes();
+  return PredictCopyTime(view.nodes.at(job.GetOwner()), view.nodes.at(target), byte_count) >
+         kMaxDrainTime;
+}
+
 Duration ComputeHandoverInterval(const Planner& planner, const Timing& timing,
                                  const NodeView& target) {
   const double step_seconds = ConvertToSeconds(planner.PredictDecodeStepTime(

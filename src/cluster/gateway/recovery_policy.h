@@ -55,6 +55,10 @@ bool CanRetryAfterMismatch(const ClusterView& view, const std::set<NodeId>& mism
 Duration ComputeMoveTimeout(const ClusterView& view, const Timing& timing, const GatewayJob& job,
                             const NodeId& target);
 
+// True if the owner of `job` is leaving without a ready standby, and a copy of its context to
+// `target` is predicted to take longer than kMaxDrainTime.
+bool DoesCopyOutlastDrain(const ClusterView& view, const GatewayJob& job, const NodeId& target);
+
 // Returns the interval between the old owner's tokens at which `target` catches up with it.
 Duration ComputeHandoverInterval(const Planner& planner, const Timing& timing,
                                  const NodeView& target);

@@ -190,5 +190,22 @@ TEST(CalibrationTest, BuiltInTablesParseAndAreFoundByModelHash) {
   EXPECT_FALSE(FindBuiltInCalibrationTable("unknown"));
 }
 
+// This point got a fourth text after three had missed the floor, so each of its two intervals may
+// spend only half of the error rate.
+TEST(CalibrationTest, PointThatWasTestedTwiceHasTheWiderInterval) {
+  constexpr double kMeanAccuracy = 0.97382;
+  constexpr double kStandardError = 0.002756;
+  constexpr double kStudentQuantile = 4.1765;  // At 0.9875, with 3 degrees of freedom.
+  const std::vector<CalibrationTable> tables = ListBuiltInCalibrationTables();
+  const auto table = std::ranges::find(tables, "ibm-granite/granite-3.3-8b-instruct",
+                                       &CalibrationTable::model_name);
+  ASSERT_NE(table, tables.end());
+  const auto step =
+      std::ranges::find(table->compression_steps, "retrieval-70", &CalibratedSettings::name);
+  ASSERT_NE(step, table->compression_steps.end());
+  EXPECT_NEAR(LookUpAccuracy(*step, 32, 32256).value_or(0),
+              kMeanAccuracy - kStudentQuantile * kStandardError, 1e-4);
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -224,3 +224,9 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Small requests took over 1 GB for file parts or log probabilities](large-replies-and-file-parts.md)
 - [A background response stopped when nobody read it](stalled-background-responses.md)
 - [A retry's choices had two unrelated seeds](seeds-of-retried-choices.md)
+- [Table points passed at their second test](table-points-tested-twice.md)
+- [A node exited without a log line](hangup-ended-a-node.md)
+- [A stopping node began a copy that it could not finish](stop-over-slow-link.md)
+- [Other requests delayed `/v1/prefill` without limit](starved-prefill.md)
+- [Checks that had become weaker](weakened-tests.md)
+- [Why the known issues are open](open-bugs.md)

@@ -5,7 +5,7 @@
 namespace seqsplit {
 namespace {
 
-TEST(SampleLookupsTest, PromptNearTheContextLimitGetsSeveralAnswers) {
+TEST(SampleLookupsTest, PromptNearTheContextLimitGetsAllLookups) {
   const auto model = LoadModel("random:tiny,positions=1024").value();
   Runtime runtime(*model, 1);
   CorpusDocument document;
@@ -13,7 +13,7 @@ TEST(SampleLookupsTest, PromptNearTheContextLimitGetsSeveralAnswers) {
   const Corpus corpus = Corpus::Create(model->tokenizer, {&document, 1}).value();
   const CalibrationSample sample = CalibrationSample::Create(runtime, corpus, 0, 832).value();
   // A line has 13 tokens, so one answer holds 14 at most.
-  EXPECT_GT(sample.ComparePlan({{}}, {}).value().lookups.count, 3 * 14);
+  EXPECT_EQ(sample.ComparePlan({{}}, {}).value().lookups.count, 48);
 }
 
 }  // namespace

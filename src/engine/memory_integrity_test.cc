@@ -132,5 +132,28 @@ TEST(MemoryIntegrityTest, FlippedBitInAChunkFailsOnlyItsTask) {
   EXPECT_TRUE(harness.statuses[kTrialCount]);
 }
 
+// A known issue, which tests/test_known_answers.py runs as an expected failure.
+TEST(MemoryIntegrityTest, DISABLED_FlippedActivationChangesNoLogit) {
+  const auto model = LoadModel("random:tiny").value();
+  Runtime runtime(*model, 1);
+  const auto compute_logits = [&](bool flips_bit) {
+    std::vector<float> result;
+    const Status status = PlanRunner(runtime).RunTokens(
+        BuildPlan({2}, {}, *model), std::vector<TokenId>(2), 1,
+        [&](int, std::span<const float> logits) { result.assign(logits.begin(), logits.end()); },
+        [&](TensorKind kind, int layer, int, MatrixView<const float> rows) {
+          // The fourth byte of a float has bits of its exponent.
+          if (flips_bit && kind == TensorKind::kLayerInput && layer == 0)
+            FlipBit(reinterpret_cast<const std::byte*>(rows.data) + 3);
+        });
+    return status ? std::optional(result) : std::nullopt;
+  };
+  const auto expected = compute_logits(false);
+  ASSERT_TRUE(expected);
+  ASSERT_EQ(compute_logits(false), expected);
+  const auto actual = compute_logits(true);
+  EXPECT_TRUE(!actual || actual == expected) << "the flip changed the logits undetected";
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -77,14 +77,14 @@ TEST_F(FailoverClientTest, StaysOnADrainingNodeIfNoOtherIsReady) {
   EXPECT_EQ(text_, "abc");
 }
 
-TEST_F(FailoverClientTest, UnstoredAnswerGetsNoDrainComment) {
+TEST_F(FailoverClientTest, UnstoredAnswerGetsTheDrainComment) {
   first_.cluster.is_handover_due = true;
   const auto connection =
       first_.Open("POST /v1/chat/completions", BuildChatBody({{"store", false}}));
   const auto call = first_.cluster.WaitForCall();
   call.emit(BuildOpenedEvent(call.call));
   call.emit(BuildTokens("a"));
-  EXPECT_THAT(connection->ReadUntil("keep-alive"), testing::Not(testing::HasSubstr("draining")));
+  EXPECT_THAT(connection->ReadUntil("keep-alive"), testing::HasSubstr(": draining"));
 }
 
 TEST_F(FailoverClientTest, SelectNodeSkipsAStoppedNode) {

@@ -230,3 +230,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Other requests delayed `/v1/prefill` without limit](starved-prefill.md)
 - [Checks that had become weaker](weakened-tests.md)
 - [Why the known issues are open](open-bugs.md)
+- [Calibration documents outlasted the retention period](calibration-documents-never-expired.md)

@@ -294,6 +294,8 @@ std::vector<std::pair<std::string, std::string>> NodeCore::ListRegistryEntries(
   return components_->replication.ListRegistryEntries(key_prefix);
 }
 
+int64_t NodeCore::GetClusterTimeMs() const { return components_->replication.GetClusterTimeMs(); }
+
 bool NodeCore::HasLease() const { return components_->replication.HasLease(); }
 
 bool NodeCore::CanCommit() const { return components_->replication.ReachesTwoStores(); }

@@ -83,6 +83,9 @@ class NodeCore {
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
 
+  // See ClusterClock.
+  int64_t GetClusterTimeMs() const;
+
   // True if this node may answer clients.
   bool HasLease() const;
 

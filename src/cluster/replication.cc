@@ -277,6 +277,8 @@ std::vector<wire::ContextErasure> Replication::ListErasures() const {
   return components_->context.catalog.ListErasures();
 }
 
+int64_t Replication::GetClusterTimeMs() const { return components_->context.clock.GetTimeMs(); }
+
 bool Replication::HasLease() const { return components_->lease.IsHeld(); }
 
 bool Replication::IsIdle() const {

@@ -89,6 +89,8 @@ class Replication : public RecordService {
   // Returns the `storage` object of `GET /v1/cluster`.
   nlohmann::json DescribeStatus() const;
 
+  int64_t GetClusterTimeMs() const;
+
   bool HasLease() const override;
   bool CanCommit() const override;
   void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) override;

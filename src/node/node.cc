@@ -11,6 +11,7 @@
 
 #include "base/signals.h"
 #include "node/administration.h"
+#include "node/calibration_document_expiry.h"
 #include "node/core_driver.h"
 #include "node/core_settings.h"
 #include "node/deadline_check.h"
@@ -103,6 +104,7 @@ class RunningNode final : public Node {
     SEQSPLIT_RETURN_IF_ERROR(CommitModelTrial(settings_, *state_file_));
     StartModelServices();
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
+    document_expiry_.emplace(driver_->GetCore(), GetService());
     self_calibration_ = std::make_unique<SelfCalibration>(
         SelfCalibration::Dependencies{GetModel(), driver_->GetCore(), GetService(), *selection_});
     return {};
@@ -138,6 +140,7 @@ class RunningNode final : public Node {
         network_->GetTransport().SetMinRoundTripTime(node, member.min_round_trip_time);
       }
       UpdateSelection();
+      document_expiry_->UpdateRegistry();
       self_calibration_->UpdateJob(perplexity_check_->IsPlausible());
       deadline_check_.UpdateWarning(driver_->GetCore());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
@@ -392,6 +395,7 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
   std::unique_ptr<PerplexityCheck> perplexity_check_;
+  std::optional<CalibrationDocumentExpiry> document_expiry_;
   std::unique_ptr<SelfCalibration> self_calibration_;
   ModelDryRun model_dry_run_;
   std::string finished_dry_run_value_;

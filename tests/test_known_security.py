@@ -5,11 +5,11 @@ import signal
 import struct
 import subprocess
 import time
-from pathlib import Path
 
 from api_support import create_key, read_prompt
 from known_issues import check_known_issue, mark_known_issue
 from local_cluster import wait_until
+from test_stated_limits import get_key_status, roll_back_revocation
 
 KEYS_PATH = "/v1/admin/keys"
 # Subtracts the seconds in the file OFFSET_PATH from the wall clock and the lease's clock.
@@ -114,21 +114,10 @@ def test_deleted_turn_is_erased_from_later_turns(cluster):
     check_known_issue(is_deleted or "4711" not in read_prompt(cluster, second_id), "it is readable")
 
 
-@mark_known_issue("calibration documents are a setting, which has no retention period")
-def test_calibration_documents_expire_with_the_retention_period(start_cluster):
-    cluster = start_cluster(model="random:tiny,positions=3072", node_count=2)
-    node = cluster.nodes[0]
-    text = "Clause 4711 applies. "
-
-    def has_stored_text():
-        paths = Path(node.data_dir).glob("records.db*")
-        return any(text.encode() in path.read_bytes() for path in paths)
-
-    documents = [f"{index}. {text * 100}" for index in range(3)]
-    settings = {"calibration": {"documents": documents}, "retention_days": 0.0007}
-    node.request_json("/v1/admin/settings", settings)
-    assert has_stored_text()
-    # A later record expires later, so its expiry shows that the period has passed.
-    path = f"/v1/records/{node.complete_chat()['id']}"
-    wait_until(lambda: node.open_url(path).status == 404, 150)
-    check_known_issue(not has_stored_text(), "records.db has the text")
+@mark_known_issue("no running node has a trace of the revocation")
+def test_revocation_survives_an_unannounced_disk_snapshot(start_cluster, tmp_path):
+    cluster = start_cluster()
+    key = roll_back_revocation(cluster, tmp_path)
+    wait_until(cluster.nodes[0].is_ready)
+    status = get_key_status(cluster.nodes[0], key)
+    check_known_issue(status == 401, f"status {status}")

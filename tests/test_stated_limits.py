@@ -94,9 +94,11 @@ def test_cluster_of_two_replaces_a_dead_machine(start_cluster, tmp_path, is_foun
     cluster.verify_response(replacement.complete_chat()["id"], replacement)
 
 
-def test_unnoticed_rollback_ends_when_an_informed_node_returns(start_cluster, tmp_path):
-    """A hard link keeps the creation time of a file, as a snapshot of the whole disk does."""
-    cluster = start_cluster()
+def roll_back_revocation(cluster, tmp_path):
+    """Returns a revoked key. Only nodes[1], which is stopped, still has the revocation.
+
+    A hard link keeps the creation time of a file, as a snapshot of the whole disk does.
+    """
     restored, informed, stale = cluster.nodes
     key = create_key(restored)
     run_only(cluster, [informed])
@@ -112,6 +114,13 @@ def test_unnoticed_rollback_ends_when_an_informed_node_returns(start_cluster, tm
     shutil.rmtree(restored.data_dir)
     (tmp_path / "backup").rename(restored.data_dir)
     run_only(cluster, [restored, stale])
+    return key
+
+
+def test_unnoticed_rollback_ends_when_an_informed_node_returns(start_cluster, tmp_path):
+    cluster = start_cluster()
+    restored, informed, _ = cluster.nodes
+    key = roll_back_revocation(cluster, tmp_path)
     wait_until(lambda: get_key_status(restored, key) == 200)
     cluster.start_node(informed)
     assert get_key_status(informed, key) == 401

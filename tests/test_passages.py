@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, create_key, read_events
 from local_cluster import LocalCluster, run_seqsplit, wait_until
+from test_model_change import save_chat_model
+from tiny_checkpoints import build_model
 
 # Each byte is a token. The lease fits the context, and the supply agreement does not.
 MODEL = "random:tiny,positions=16384"
@@ -278,3 +280,14 @@ def test_wait_for_the_encoder_delays_no_short_request(start_cluster, tmp_path, m
             node.complete_chat()
             assert not any(future.done() for future in waiting)
         node.stop()
+
+
+def test_line_index_counts_the_lines_that_the_template_trims(start_cluster, tmp_path):
+    template = "{% for message in messages %}{{ message.content | trim }}{% endfor %}"
+    model = save_chat_model(tmp_path / "m", template, build_model("llama", eos_token_id=2))
+    node = start_cluster(node_count=2, model=model).nodes[0]
+    response_format = {"type": "json_schema", "json_schema": {"schema": {"const": " It is $5"}}}
+    body = build_chat_body("\n\nLease\nRent is $5.\n\nQuestion: Rent?", 40, min_tokens=0)
+    reply = node.request_json(CHAT_PATH, body | {"response_format": response_format})
+    (citation,) = node.request_json(f"/v1/records/{reply['id']}/sources")["citations"]
+    assert citation["match"]["line_index"] == 3

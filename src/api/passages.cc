@@ -33,18 +33,21 @@ std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings) {
   return steps;
 }
 
+PromptMessage ConvertMessageLocation(const MessageLocation& location) {
+  // The offsets of files do not apply to text that the template has changed.
+  const auto file_ranges =
+      location.is_rewritten ? std::span<const ByteRange>() : std::span(location.file_ranges);
+  return LocatePromptMessage(location.role,
+                             {location.offset, location.offset + location.byte_count}, file_ranges,
+                             location.literal.size());
+}
+
 std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata) {
   std::vector<PromptMessage> messages;
-  const auto append_message = [&](const MessageLocation& location) {
-    // The offsets of files do not apply to text that the template has changed.
-    const auto file_ranges =
-        location.is_rewritten ? std::span<const ByteRange>() : std::span(location.file_ranges);
-    messages.push_back(LocatePromptMessage(location.role,
-                                           {location.offset, location.offset + location.byte_count},
-                                           file_ranges, location.literal.size()));
-  };
-  if (metadata.instructions_location) append_message(*metadata.instructions_location);
-  std::ranges::for_each(metadata.messages, append_message);
+  if (metadata.instructions_location) {
+    messages.push_back(ConvertMessageLocation(*metadata.instructions_location));
+  }
+  std::ranges::transform(metadata.messages, std::back_inserter(messages), ConvertMessageLocation);
   return messages;
 }
 

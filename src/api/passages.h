@@ -31,6 +31,8 @@ struct PromptVariantList {
 // Returns the steps that the selection floor permits, the largest share first.
 std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings);
 
+PromptMessage ConvertMessageLocation(const MessageLocation& location);
+
 // Returns the instructions, if there are any, and then the other messages.
 std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata);
 

@@ -33,9 +33,12 @@ std::string_view IntersectViews(std::string_view left, std::string_view right) {
 // section that does not exist, is no part of a document.
 class PromptMessages {
  public:
-  PromptMessages(const DecodedPrompt& prompt, std::span<const PromptMessage> input_items) {
-    for (const PromptMessage& message : input_items) {
+  PromptMessages(const DecodedPrompt& prompt, std::span<const MessageLocation> input_items) {
+    for (const MessageLocation& location : input_items) {
+      const PromptMessage message = ConvertMessageLocation(location);
       messages_.push_back(prompt.GetBytes(message.range));
+      trimmed_line_counts_.push_back(
+          location.is_rewritten ? 0 : std::ranges::count(location.literal, '\n'));
       if (message.role == "assistant") continue;
       for (const MessageDocument& document : SplitPromptMessage(prompt, message).documents) {
         documents_.push_back(document.text);
@@ -51,7 +54,8 @@ class PromptMessages {
       const std::string_view text = IntersectViews(messages_[index], passage);
       if (text.empty()) continue;
       return {{"message_index", index},
-              {"line_index", std::count(messages_[index].begin(), text.begin(), '\n')},
+              {"line_index", trimmed_line_counts_[index] +
+                                 std::count(messages_[index].begin(), text.begin(), '\n')},
               {"text", text}};
     }
     return json::object();
@@ -59,6 +63,8 @@ class PromptMessages {
 
  private:
   std::vector<std::string_view> messages_;
+  std::vector<ptrdiff_t>
+      trimmed_line_counts_;  // Of each message, before what the template printed.
   std::vector<std::string_view> documents_;
 };
 
@@ -106,9 +112,7 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
   SEQSPLIT_ASSIGN_OR_RETURN(const Tokenizer decoder,
                             vocabularies.FindDecoder(answer.GetMetadata().vocabulary_id));
   const DecodedPrompt prompt(decoder, GetWholePromptTokens(header));
-  const std::vector<PromptMessage> prompt_messages = ListPromptMessages(answer.GetMetadata());
-  const PromptMessages messages(
-      prompt, std::span(prompt_messages).last(answer.GetMetadata().messages.size()));
+  const PromptMessages messages(prompt, answer.GetMetadata().messages);
   json body = {{"object", "list"},
                {"data", json::array()},
                {"citations", FormatCitations(answer.GetText(), messages)}};
@@ -121,8 +125,8 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
     return BuildJsonResponse(body);
   }
   const std::string cache_scope = context.principal.GetEmbeddingScope();
-  const PromptAnalysis analysis = (*selector)->AnalyzePrompt(decoder, GetWholePromptTokens(header),
-                                                             prompt_messages, cache_scope);
+  const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
+      decoder, GetWholePromptTokens(header), ListPromptMessages(answer.GetMetadata()), cache_scope);
   selection.NoteScopeUse(context.principal.id, cache_scope);
   for (const auto& [range, text, page] : analysis.ListSources(source_count)) {
     json source = messages.LocatePassage(prompt.GetText(range));

@@ -45,3 +45,9 @@ stop on a signal, tests forget the PID of a stopped node, and pytest ends a test
 
 The search found one bug: `up` stopped on SIGHUP under `nohup`, because a blocked signal is
 delivered even when it is ignored.
+
+## A test that needs a compressed plan
+
+`test_floor_of_one_reuses_no_compressed_context` got a lossless first plan in 9 of 20 set-ups on a loaded host, with 0.2.0 too.
+The planner takes a lossless plan that costs at most 5% more, which depended on the measured rates. The test now has a model
+whose attention dominates and a longer prompt. With the same assertions, it passed 20 of 20 runs on that host.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 import test_span_files as span_files
-from api_support import CHAT_PATH, SAMPLES_DIRECTORY, SLOW_MODEL, build_chat_body, read_events
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, read_events
 from local_cluster import run_seqsplit, wait_until
 from test_majority import create_key, get_storage_status, revoke_key, run_only
 from test_storage_faults import get_database_files
@@ -20,9 +20,12 @@ def get_key_status(node, key):
 
 
 def test_floor_of_one_reuses_no_compressed_context(start_cluster):
-    cluster = start_cluster("--borrow-calibration", model=SLOW_MODEL)
+    # A lossless plan is chosen if it costs at most 5% more. Attention dominates this model's cost,
+    # so compression saves more than that, whichever CPU and link rates the nodes measure.
+    model = "random:tiny,layers=8,heads=8,kv_heads=8,head_size=64,positions=16384"
+    cluster = start_cluster("--borrow-calibration", model=model)
     node = cluster.nodes[0]
-    text = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:3000]
+    text = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:8000]
 
     def read_answer(**fields):
         reply = node.request_json(CHAT_PATH, build_chat_body(text, **fields))

@@ -37,7 +37,7 @@ def wait_until(get_result, timeout_s=30):
 def reserve_port():
     """The port stays bound until this process exits. A server with SO_REUSEADDR can listen."""
     reservation = socket.socket()
-    reservation.bind(("127.0.0.1", 0))
+    reservation.bind(("", 0))  # Some nodes listen on every address.
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     port = reservation.getsockname()[1]
     reservation.detach()

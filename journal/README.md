@@ -194,6 +194,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [The page lost notices, and discarded a question](page-lost-notices.md)
 - ["New key" locked the admin out](own-key-locked-admin-out.md)
 - [The page showed a key that was already revoked](page-repeated-key-change.md)
+- [An abandoned rotation revoked a later key](abandoned-rotation.md)
+- [A new key was erased before it was seen](new-key-erased-unseen.md)
+- [A conversation ID was not percent-decoded](conversation-id-not-decoded.md)
+- [A stale tab cached a deleted document](stale-tab-cached-deleted-document.md)
 - [The page of a removed node reported that no machine can be reached](page-of-removed-node.md)
 - [A search during an outage found nothing](search-hid-failed-reads.md)
 - [The Python client dropped choices and tool calls](python-client-dropped-output.md)

@@ -9,4 +9,4 @@ a running answer stops retrying. Admitting former members' origins was rejected,
 
 **Cost.** The person signs in again, and attaches unsent files again.
 
-**Test.** `test_page_of_a_removed_node_links_to_another` in `tests/test_web_page_history.py`.
+**Test.** `test_page_of_a_removed_node_links_to_another` in `tests/test_web_page_history.py`. `tests/test_known_web_page.py` shows that the page does not continue by itself.

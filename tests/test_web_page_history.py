@@ -3,6 +3,7 @@
 import contextlib
 import random
 import signal
+import urllib.parse
 from pathlib import Path
 
 import pytest
@@ -198,13 +199,49 @@ def test_deletion_succeeds_although_single_deletions_are_rate_limited(cluster, p
     assert read_responses(cluster.nodes[0], staff_key) == []
 
 
-def test_deletion_covers_turns_on_absent_nodes(start_cluster, page):
-    cluster = start_cluster(node_count=6)
+@pytest.mark.parametrize("name", ["Smith lease", "a/b+c?", "é" * 1024], ids=range(3))
+def test_deletion_decodes_the_conversation_id(cluster, name):
+    node, api_key = cluster.nodes[0], create_key(cluster, "Ada")["api_key"]
+    segment = urllib.parse.quote(name, safe="")
+    create_turn(node, api_key, "Rent?", conversation=name)
+    kept = create_turn(node, api_key, "Fee?", conversation=segment[:2048])
+    path = f"/v1/records/conversations/{segment}"
+    assert node.request_json(path, method="DELETE", api_key=api_key)["id"] == name
+    assert [response["id"] for response in read_responses(node, api_key)] == [kept["id"]]
+    node.request_json(path + "%ff", method="DELETE", api_key=api_key, expected_status=400)
+
+
+def test_stale_tab_does_not_cache_a_deleted_document(cluster, page, staff_key):
+    node = cluster.nodes[0]
+    page.drop_file("settlement.txt", b"The settlement is $750,000.")
+    ask_and_wait(page, "Amount?")
+    page.browser.refresh()
+    page.wait_for_answers(1)
+    wait_until_idle(page)
+    conversation_id = read_responses(node, staff_key)[0]["metadata"]["conversation"]
+    path = f"/v1/records/conversations/{conversation_id}"
+    node.request_json(path, method="DELETE", api_key=staff_key)
+    script = """
+    const originalFetch = window.fetch;
+    window.fetch = (url, options) => {
+      window.hasPrefilled ||= url.endsWith("/v1/prefill");
+      return originalFetch(url, options);
+    };
+    """
+    page.browser.execute_script(script)
+    page.find("textarea").send_keys("W")
+    assert not page.browser.execute_script("return window.hasPrefilled")
+    page.wait_for_text(".notices", "was deleted")
+    assert not page.browser.execute_script("return window.hasPrefilled")
+
+
+def stop_all_holders_of_a_record(cluster, **metadata):
+    """Stores records until the founder lacks one. Returns that response and its stopped holders."""
     founder, api_key = cluster.nodes[0], cluster.api_key
-    create_turn(founder, api_key, "Rent?", conversation="a1", turn_index="0")
+    create_turn(founder, api_key, "Rent?", **metadata)
     holders = [founder]
     for node in cluster.nodes[1:] * 20:
-        response = create_turn(node, api_key, "Fee?", conversation="a1", turn_index="0")
+        response = create_turn(node, api_key, "Fee?", **metadata)
         holders = list_holders(cluster, response["id"])
         if founder not in holders and len(holders) == 3:
             break
@@ -217,6 +254,13 @@ def test_deletion_covers_turns_on_absent_nodes(start_cluster, page):
         return reply.status == 200 and b'"is_complete":false' in reply.read()
 
     wait_until(is_list_incomplete)
+    return response, holders
+
+
+def test_deletion_covers_turns_on_absent_nodes(start_cluster, page):
+    cluster = start_cluster(node_count=6)
+    founder, api_key = cluster.nodes[0], cluster.api_key
+    response, holders = stop_all_holders_of_a_record(cluster, conversation="a1", turn_index="0")
     page.sign_in(founder.url, api_key)
     page.find("#conversations a")
     notices = page.get_texts("#history-notices")

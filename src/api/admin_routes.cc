@@ -1,6 +1,7 @@
 // The routes that manage people, API keys and settings, and those that the node supplies.
 
 #include <algorithm>
+#include <limits>
 
 #include "api/people.h"
 #include "api/route.h"
@@ -75,6 +76,7 @@ RouteResult GetPeople(RequestContext& context) {
     json& item = items.emplace_back(FormatPrincipalJson(person.keys.back()));
     item["key_id"] = person.HasValidKey() ? item["id"] : json();
     item["id"] = item["person_id"];
+    for (const Principal& key : person.keys) item["key_ids"].push_back(key.key_id);
   }
   co_return BuildListResponse(context.GetRequest(), items, kMaxKeyCount);
 }
@@ -122,10 +124,21 @@ ApiResult<AdminChange> ParseKeyRotation(const RequestContext& context) {
                                                                   : context.ParseBody());
   RequestFields fields(body);
   const std::optional<std::string> group = ParseGroup(fields);
+  const std::optional<int> expected_rotation_count =
+      fields.GetInteger("expected_rotation_count", 0, std::numeric_limits<int>::max());
+  // A caller who replaces their own key cannot repeat the request after a lost reply.
+  const std::optional<std::string> supplied_key = fields.GetString("api_key");
+  if (supplied_key && (context.id != context.principal.id || !HasApiKeyFormat(*supplied_key))) {
+    fields.RejectValue("api_key",
+                       "'sk-' and 48 random lower-case hexadecimal digits, and the path must have "
+                       "the caller's own person_id");
+  }
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  const std::string api_key = GenerateApiKey();
-  return AdminChange{[id = context.id, group, api_key](const RegistryReader& read_registry) {
-                       return BuildKeyRotation(read_registry, id, group, HashApiKey(api_key));
+  const std::string api_key = supplied_key.value_or(GenerateApiKey());
+  return AdminChange{[id = context.id, group, expected_rotation_count,
+                      api_key](const RegistryReader& read_registry) {
+                       return BuildKeyRotation(read_registry, id, group, expected_rotation_count,
+                                               HashApiKey(api_key));
                      },
                      std::bind_front(FormatNewKey, api_key)};
 }

@@ -10,6 +10,7 @@
 namespace seqsplit {
 namespace {
 
+constexpr size_t kApiKeyByteCount = 24;
 constexpr std::array<std::string_view, 3> kRoleNames = {"user", "admin", "metrics"};
 
 }  // namespace
@@ -30,7 +31,12 @@ nlohmann::json FormatPrincipalJson(const Principal& principal) {
           {"rotation_count", principal.rotation_count}};
 }
 
-std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(24)); }
+std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(kApiKeyByteCount)); }
+
+bool HasApiKeyFormat(const std::string& text) {
+  return text.starts_with("sk-") && text.size() == 3 + 2 * kApiKeyByteCount &&
+         text.find_first_not_of("0123456789abcdef", 3) == std::string::npos;
+}
 
 std::string HashApiKey(std::string_view api_key) { return EncodeHex(ComputeSha256(api_key)); }
 

@@ -44,6 +44,9 @@ nlohmann::json FormatPrincipalJson(const Principal& principal);
 // Returns "sk-" and 192 random bits in hexadecimal.
 std::string GenerateApiKey();
 
+// True if `text` has the form of a result of GenerateApiKey.
+bool HasApiKeyFormat(const std::string& text);
+
 // Returns the SHA-256 digest in hexadecimal. Keys are random, so they need no salt or stretching.
 std::string HashApiKey(std::string_view api_key);
 

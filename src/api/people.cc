@@ -96,8 +96,19 @@ Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
 Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
                                         std::string_view key_id,
                                         const std::optional<std::string>& group,
+                                        std::optional<int> expected_rotation_count,
                                         std::string_view api_key_hash) {
   SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(ListPeople(read_registry), key_id));
+  const int rotation_count = person.keys.back().rotation_count;
+  if (rotation_count != expected_rotation_count.value_or(rotation_count)) {
+    return MakeError(ErrorCode::kConflict,
+                     "Another request has replaced this key, so this one changed nothing: "
+                     "rotation_count is {}, not {}.",
+                     rotation_count, *expected_rotation_count);
+  }
+  if (!read_registry(GetApiKeyRegistryKey(api_key_hash)).empty()) {
+    return MakeError(ErrorCode::kConflict, "The new key exists already.");
+  }
   if (!person.HasValidKey()) SEQSPLIT_RETURN_IF_ERROR(CheckKeyCount(read_registry));
   RegistryChange change = RevokeValidKey(person);
   Principal new_key = person.keys.back();

@@ -35,10 +35,12 @@ std::vector<Person> ListPeople(const RegistryReader& read_registry);
 Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
                                         const Principal& new_person, std::string_view api_key_hash);
 // Here and below, `key_id` that no person has had fails with kNotFound. Without `group`, the person
-// keeps theirs.
+// keeps theirs. Fails with kConflict if the person's rotation_count is not the expected one, or if
+// the new key exists.
 Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
                                         std::string_view key_id,
                                         const std::optional<std::string>& group,
+                                        std::optional<int> expected_rotation_count,
                                         std::string_view api_key_hash);
 
 // Both fail with kLastAdminKeyMessage if no admin key would remain.

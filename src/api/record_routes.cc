@@ -6,6 +6,7 @@
 #include "api/chat_format.h"
 #include "api/responses_format.h"
 #include "api/route.h"
+#include "http_client/http_client.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -57,7 +58,12 @@ RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
                                 {{"id", context.id}, {"object", object_type}, {"deleted", true}});
 }
 
+// A client chooses this ID, so it can have any character.
 RouteResult DeleteConversation(RequestContext& context) {
+  context.id = UnescapePathSegment(context.id);
+  if (!IsValidUtf8(context.id)) {
+    co_return MakeApiError(400, "invalid_value", "The conversation ID is not UTF-8.");
+  }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       const ChangeApplied change,
       (co_await context.RunCall<ChangeApplied, DeleteCall>(

@@ -15,6 +15,8 @@ namespace {
 
 constexpr int kClientLeftStatus = 499;  // As in nginx's logs. It is never sent.
 constexpr size_t kMaxIdBytes = 256;
+// Its ID is a percent-encoded metadata value, which only the header's limit bounds.
+constexpr std::string_view kConversationPattern = "/v1/records/conversations/{id}";
 constexpr std::string_view kModelPattern = "/v1/models/{id}";  // A model's name has slashes.
 
 // Returns the segment of `path` that matches "{id}" in `pattern`, which is empty if there is none.
@@ -30,7 +32,8 @@ std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_
     return std::nullopt;
   }
   const std::string_view id = path.substr(offset, path.size() - offset - suffix.size());
-  if ((id.contains('/') && pattern != kModelPattern) || id.size() > kMaxIdBytes || !IsValidUtf8(id))
+  if ((id.contains('/') && pattern != kModelPattern) ||
+      (id.size() > kMaxIdBytes && pattern != kConversationPattern) || !IsValidUtf8(id))
     return std::nullopt;
   return id;
 }

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cstdio>
+
+#include "api/api_key.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "http_client/http_client.h"
@@ -29,6 +33,42 @@ Status IssueKey(const ClusterEndpoints& endpoints, const std::string& path, cons
   fmt::print(stderr, "Created {}. The cluster keeps only the key's hash.\n", key.value("id", ""));
   fmt::print("{}\n", key.value("api_key", ""));
   return {};
+}
+
+// The old key stops working even if the reply is lost, so the new one is printed first.
+Status RotateOwnKey(const ClusterEndpoints& endpoints, const std::string& path, json body) {
+  const std::string api_key = GenerateApiKey();
+  body["api_key"] = api_key;
+  fmt::print("{}\n", api_key);
+  if (std::fflush(stdout) != 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot write the new key, so the old one stays");
+  }
+  const Result<json> key = ApplyChange(endpoints, {"POST", path, body});
+  if (!key) {
+    return MakeError(key.error().code,
+                     "{}\nKeep both keys. If the old one stops working, use the printed one.",
+                     key.error().message);
+  }
+  fmt::print(stderr, "Created {}. The cluster keeps only the key's hash.\n", key->value("id", ""));
+  return {};
+}
+
+// With expected_rotation_count, an abandoned request cannot revoke the key of a later one.
+Status RotateKey(const ClusterEndpoints& endpoints, const std::string& id, json body) {
+  const auto format_path = [](const std::string& key_id) {
+    return fmt::format("/v1/admin/keys/{}/rotate", EscapePathSegment(key_id));
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(const json caller, RequestJson(endpoints, {.path = "/v1/me"}));
+  SEQSPLIT_ASSIGN_OR_RETURN(const json people,
+                            RequestJson(endpoints, {.path = "/v1/admin/people"}));
+  for (const json& person : people.value("data", json::array())) {
+    if (std::ranges::count(person.value("key_ids", std::vector<std::string>()), id) == 0) continue;
+    body["expected_rotation_count"] = person.value("rotation_count", 0);
+    const std::string person_id = person.value("id", "");
+    if (person_id == caller.value("person_id", ""))
+      return RotateOwnKey(endpoints, format_path(person_id), body);
+  }
+  return IssueKey(endpoints, format_path(id), body);
 }
 
 struct KeyOptions {
@@ -65,8 +105,8 @@ CommandAction DefineKeys(CLI::App& parser) {
   return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
     if (list->parsed()) return PrintList(endpoints, "/v1/admin/keys");
     if (create->parsed()) return IssueKey(endpoints, "/v1/admin/keys", options->body);
+    if (rotate->parsed()) return RotateKey(endpoints, options->id, options->body);
     const std::string path = "/v1/admin/keys/" + EscapePathSegment(options->id);
-    if (rotate->parsed()) return IssueKey(endpoints, path + "/rotate", options->body);
     SEQSPLIT_RETURN_IF_ERROR(ApplyChange(endpoints, {"DELETE", path}));
     fmt::print("{} is revoked.\n", options->id);
     return {};

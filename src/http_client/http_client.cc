@@ -134,4 +134,11 @@ std::string EscapePathSegment(const std::string& text) {
   return escaped.get();
 }
 
+std::string UnescapePathSegment(const std::string& segment) {
+  int byte_count = 0;
+  const std::unique_ptr<char, void (*)(void*)> text(
+      curl_easy_unescape(nullptr, segment.data(), segment.size(), &byte_count), curl_free);
+  return std::string(text.get(), byte_count);
+}
+
 }  // namespace seqsplit

@@ -49,4 +49,7 @@ Result<HttpClientReply> SendHttpRequest(const HttpClientRequest& request);
 // Returns `text` percent-encoded as one segment of a URL's path.
 std::string EscapePathSegment(const std::string& text);
 
+// The inverse. The result can have any bytes.
+std::string UnescapePathSegment(const std::string& segment);
+
 }  // namespace seqsplit

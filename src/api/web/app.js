@@ -14,7 +14,7 @@ const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
 const INCOMPLETE_LIST_REFRESH_DELAY_MS = 5000;
 
 let client = null;
-let account = null; // {person, storage}: the body of GET /v1/me, and where the key is kept.
+let account = null; // The body of GET /v1/me.
 let conversation = null;
 let historyList = null;
 let refreshTimer;
@@ -25,13 +25,6 @@ function forgetKey() {
   for (const storage of [sessionStorage, localStorage]) {
     if (storage.getItem(KEY_STORAGE_NAME) === client.apiKey) storage.removeItem(KEY_STORAGE_NAME);
   }
-}
-
-/** The argument is the reply to a rotation. */
-function adoptOwnKey({ person_id: personId, api_key: apiKey }) {
-  if (personId !== account.person.person_id) return;
-  client.apiKey = apiKey;
-  account.storage.setItem(KEY_STORAGE_NAME, apiKey);
 }
 
 function confirmLeaving() {
@@ -53,7 +46,7 @@ function signOut() {
 async function signIn(apiKey, storage) {
   try {
     if (!/^[!-~]+$/.test(apiKey)) throw new Error("A key has no spaces or accented letters.");
-    client = new ClusterClient(apiKey, forgetKey);
+    client = new ClusterClient(apiKey, forgetKey, (newKey) => storage.setItem(KEY_STORAGE_NAME, newKey));
     const person = await client.requestJson("GET", "/v1/me");
     const { nodes } = await client.readCluster();
     await client.readModel();
@@ -63,7 +56,7 @@ async function signIn(apiKey, storage) {
       signOut();
     };
     storage.setItem(KEY_STORAGE_NAME, apiKey);
-    account = { person, storage };
+    account = person;
     getElement("account-name").textContent = person.name;
   } catch (error) {
     getElement("sign-in").hidden = false;
@@ -71,7 +64,7 @@ async function signIn(apiKey, storage) {
     return;
   }
   getElement("sign-in").remove();
-  getElement("admin-links").hidden = !account.person.admin;
+  getElement("admin-links").hidden = !account.admin;
   getElement("app").hidden = false;
   historyList = new HistoryList(client, confirmDeletion);
   window.onhashchange = showView;
@@ -102,7 +95,7 @@ function showNewConversation() {
 
 async function showView() {
   const [name, id, recordId, mode] = location.hash.slice(1).split("/");
-  const views = account.person.admin ? ["records", "dashboard", "keys"] : ["records"];
+  const views = account.admin ? ["records", "dashboard", "keys"] : ["records"];
   const view = views.includes(name) ? name : "chat";
   const isOpen = recordId && recordId === conversation?.lastRecordId;
   let opensConversation = view === "chat" && !isOpen;
@@ -119,7 +112,7 @@ async function showView() {
   viewController.abort();
   const { signal } = (viewController = new AbortController());
   if (view === "dashboard") runDashboard(client, signal);
-  if (view === "keys") showKeys(client, adoptOwnKey);
+  if (view === "keys") showKeys(client, account.person_id);
   if (view === "records") showProgramRecords(client);
   if (opensConversation || !conversation) openNewConversation();
   // No question can be asked until the stored documents are loaded.

@@ -27,8 +27,8 @@ export class ApiError extends Error {
 
 const addJitter = (delayMs) => delayMs * (1 + DELAY_JITTER_SHARE * Math.random());
 
-export function generateId() {
-  const words = crypto.getRandomValues(new Uint32Array(4));
+export function generateId(bitCount = 128) {
+  const words = crypto.getRandomValues(new Uint32Array(bitCount / 32));
   return Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("");
 }
 
@@ -108,13 +108,20 @@ class Attempt {
 }
 
 export class ClusterClient {
+  replacementKey; // The signed-in person's next key, while its rotation is unconfirmed.
   #nodeUrls = [PAGE_URL];
   #currentUrl = PAGE_URL;
   #pendingChange; // Settles when the last call of sendChange has.
 
-  /** `onUnauthenticated` runs when a node rejects the key. */
-  constructor(apiKey, onUnauthenticated) {
-    Object.assign(this, { apiKey, onUnauthenticated });
+  /** `onUnauthenticated` runs when a node rejects the key, and `onKeyChange` receives a new one. */
+  constructor(apiKey, onUnauthenticated, onKeyChange) {
+    Object.assign(this, { apiKey, onUnauthenticated, onKeyChange });
+  }
+
+  adoptReplacementKey() {
+    if (!this.replacementKey) return;
+    [this.apiKey, this.replacementKey] = [this.replacementKey, undefined];
+    this.onKeyChange(this.apiKey);
   }
 
   /** Returns the body of GET /v1/cluster, and learns the nodes' URLs from it. */
@@ -271,6 +278,7 @@ export class ClusterClient {
         }
         if (error.code === "invalid_api_key") {
           await this.#pendingChange;
+          if (attempt.apiKey === this.apiKey) this.adoptReplacementKey();
           if (attempt.apiKey !== this.apiKey) continue;
           this.onUnauthenticated(error);
         }

@@ -52,8 +52,7 @@ export class Conversation {
     this.input = this.find(".composer textarea");
     submitOnEnter(this.input);
     this.input.oninput = () => {
-      // A reopened conversation's documents may have been evicted from the cache.
-      if (this.#needsPrefill) this.attachments.prefillDocuments(this.#turns[0].documents);
+      if (this.#needsPrefill) this.#prefillStoredDocuments();
       this.#needsPrefill = false;
     };
     this.find(".composer").onsubmit = (event) => {
@@ -116,6 +115,20 @@ export class Conversation {
   showRecordDetails({ model, expires_unix_ms: expiryTime }) {
     const expiry = expiryTime ? ` Deleted after ${formatDate(expiryTime)}.` : "";
     this.find(".record-details").textContent = `Model: ${model}.${expiry}`;
+  }
+
+  // A reopened conversation's documents may have been evicted from the cache. They must stay out of
+  // it if another tab has deleted the conversation.
+  async #prefillStoredDocuments() {
+    const { documents } = this.#turns[0];
+    if (documents.length === 0) return;
+    try {
+      await this.#readJson(`/v1/responses/${this.lastRecordId}`);
+    } catch (error) {
+      if (error.code === "not_found") this.showError(error);
+      return;
+    }
+    if (!this.#active) this.attachments.prefillDocuments(documents);
   }
 
   async #submitQuestion() {

@@ -1,5 +1,6 @@
 // The administrator's list of people and their keys.
 
+import { generateId } from "./client.js";
 import {
   createButton,
   createCopyButton,
@@ -14,17 +15,19 @@ import {
 const KEYS_PATH = "/v1/admin/keys";
 const PEOPLE_PATH = "/v1/admin/people";
 const ROLE_NAMES = { user: "Staff", admin: "Administrator", metrics: "Metrics" };
+const KEY_BIT_COUNT = 192;
 
-let handleNewKey;
+let ownPersonId;
+let hasUnseenNotices = false; // The last change ended while another view was shown.
 
-/** `onNewKey` receives the reply to each rotation, which can be that of the signed-in person. */
-export function showKeys(client, onNewKey) {
-  handleNewKey = onNewKey;
+/** `personId` is that of the signed-in person. */
+export function showKeys(client, personId) {
+  ownPersonId = personId;
   getElement("create-key").onsubmit = (event) => {
     event.preventDefault();
     applyChange(client, () => createKey(client));
   };
-  applyChange(client, () => []);
+  applyChange(client, () => (hasUnseenNotices ? [...getElement("key-notices").children] : []));
 }
 
 /** Runs `change`, shows the notices that it returns, and lists the keys again. */
@@ -40,6 +43,7 @@ async function applyChange(client, change) {
     notices.append(createNotice("error", error.message));
   }
   view.inert = false;
+  hasUnseenNotices = view.hidden;
   try {
     const people = await client.requestJson("GET", PEOPLE_PATH);
     const rows = people.data.map((person) => {
@@ -67,17 +71,37 @@ async function createKey(client) {
   return createKeyNotices(key);
 }
 
-async function rotateKey(client, person) {
-  const question = `Replace the key of ${person.name}? The new key opens their conversations.`;
-  if (!confirm(question)) return [];
-  const path = `${KEYS_PATH}/${person.id}/rotate`;
-  return createKeyNotices(await client.sendChange("POST", path, {}, handleNewKey));
+// With `expected_rotation_count`, an abandoned request cannot revoke the key of a later one.
+function sendRotation(client, person, fields, onReply) {
+  const body = { expected_rotation_count: person.rotation_count, ...fields };
+  return client.sendChange("POST", `${KEYS_PATH}/${person.id}/rotate`, body, onReply);
 }
 
-function createKeyNotices(key) {
+async function rotateKey(client, person) {
+  if (person.id === ownPersonId) return rotateOwnKey(client, person);
+  const question = `Replace the key of ${person.name}? The new key opens their conversations.`;
+  return confirm(question) ? createKeyNotices(await sendRotation(client, person)) : [];
+}
+
+// The person has the new key before the old one stops working, because the reply can be lost.
+async function rotateOwnKey(client, person) {
+  const key = { api_key: client.replacementKey ?? `sk-${generateId(KEY_BIT_COUNT)}` };
+  if (prompt("Copy your new key. It replaces your present one.", key.api_key) === null) return [];
+  client.replacementKey = key.api_key;
+  try {
+    return createKeyNotices(await sendRotation(client, person, key, () => client.adoptReplacementKey()));
+  } catch (error) {
+    const notice = createKeyNotice("If your present key stops working, use this one: ", key);
+    return [createNotice("error", error.message), notice];
+  }
+}
+
+const createKeyNotices = (key) => [createKeyNotice(`The key for ${key.name} is shown only now: `, key)];
+
+function createKeyNotice(text, key) {
   const code = createElement("code", {}, key.api_key);
   const copyButton = createCopyButton(() => key.api_key);
-  return [createNotice("info", `The key for ${key.name} is shown only now: `, code, copyButton)];
+  return createNotice("info", text, code, copyButton);
 }
 
 function revokeKey(client, person) {

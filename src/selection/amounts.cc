@@ -9,27 +9,44 @@
 namespace seqsplit {
 namespace {
 
-constexpr char kSpace[] = R"((?: |\xC2\xA0|\xE2\x80\xAF))";
+// A line or a page can end inside an amount.
+constexpr char kSpace[] = R"((?:\s|\xC2\xA0|\xE2\x80[\x89\xAF]))";
+constexpr char kDigitGroup[] = R"((?:(?:[ ']|’|\xC2\xA0|\xE2\x80[\x89\xAF])\d{3}(?!\d)))";
 constexpr char kMinus[] = "(?:-|−|–)";
-constexpr char kSymbol[] = R"((?:(?:\b(?:U\.?S\.?|C|CA|CAN|A|AU|NZ|HK|S))?\$|€|£))";
-constexpr char kCode[] = R"((?:\b(?:USD|CAD|AUD|NZD|HKD|SGD|EUR|GBP)(?![A-Za-z])))";
+constexpr char kSymbol[] = R"((?:(?:\b(?:U\.?S\.?|[A-Z]{1,3}))?\$|€|(?:\bE)?£))";
+constexpr char kCode[] = R"((?:\b(?:USD|CAD|AUD|NZD|HKD|SGD|MXN|EUR|GBP)(?![A-Za-z])))";
 constexpr char kName[] = R"((?i:(?:U\.?S\.? )?dollars?|euros?|pounds? sterling)\b)";
+// What follows a number and changes its value, besides a magnitude. It is compared as text.
+constexpr char kUnparsedSuffix[] =
+    R"((?: ?(?:\xC2[\xBC-\xBE]|\xE2\x85[\x90-\x9E])|[ -]\d/\d|\s+(?i:hundred|lakh|crore)))";
+
+// A single letter on the next line, as in "B. Term", is no magnitude.
+std::string BuildMagnitudePattern() {
+  return fmt::format(
+      R"((?:(?:{0}|[*-]){{0,40}}+(?i:(?:thousand|million|billion|trillion)s?|mio|mil|mln|bil|bln|bn))"
+      R"(|(?![\n\r\f\t]){0}?(?i:mm|mn|k|m|b))(?![A-Za-z]))",
+      kSpace);
+}
 
 int GetMagnitudeExponent(std::string_view magnitude) {
-  const std::string word = boost::to_lower_copy(std::string(magnitude));
+  std::string word = boost::to_lower_copy(std::string(magnitude));
+  std::erase_if(word, [](char character) { return character < 'a' || character > 'z'; });
   if (word.empty()) return 0;
-  if (word == "k" || word == "thousand") return 3;
-  return word == "trillion" ? 12 : word.starts_with('b') ? 9 : 6;
+  if (word == "k" || word.starts_with("thousand")) return 3;
+  return word.starts_with("trillion") ? 12 : word.starts_with('b') ? 9 : 6;
 }
 
 // Returns "DIGITSeEXPONENT" without leading or trailing zeros. The last separator is the decimal
-// point, unless it is repeated, or is a comma before three digits.
-std::string NormalizeNumber(std::string_view number, int exponent) {
+// point, unless it is repeated, or is a comma before three digits. In an amount of euros without a
+// magnitude, a point before three digits groups them too.
+std::string NormalizeNumber(std::string_view number, int exponent, bool is_euro) {
   const size_t point = number.find_last_of(".,");
-  const size_t decimal_count = number.size() - point - 1;
-  if (point != std::string_view::npos && number.find(number[point]) == point &&
-      (number[point] == '.' || decimal_count != 3 || number.contains('.'))) {
-    exponent -= static_cast<int>(decimal_count);
+  if (point != std::string_view::npos && number.find(number[point]) == point) {
+    const size_t decimal_count = number.size() - point - 1;
+    const bool is_group = decimal_count == 3 && number.find_first_not_of("0123456789") == point &&
+                          number.find_first_not_of('0') < point &&
+                          (number[point] == ',' || (is_euro && exponent == 0));
+    if (!is_group) exponent -= static_cast<int>(decimal_count);
   }
   std::string digits(number);
   std::erase_if(digits, [](char character) { return character < '0' || character > '9'; });
@@ -43,38 +60,55 @@ void SetCurrency(std::string_view currency, Amount& amount) {
   const bool is_euro = name == "€" || name.starts_with("EUR");
   const bool is_pound = name == "£" || name == "GBP" || name.starts_with("POUND");
   amount.value = is_euro ? "€" : is_pound ? "£" : "$";
-  if (!is_euro && !is_pound && name != "$" && !name.starts_with("DOLLAR")) {
-    amount.country = name.substr(0, 1);
+  if (name == "E£") {
+    amount.value = name;
+  } else if (!is_euro && !is_pound && name != "$" && !name.starts_with("DOLLAR")) {
+    amount.country = name == "C$"   ? "CA"
+                     : name == "A$" ? "AU"
+                     : name == "S$" ? "SG"
+                                    : name.substr(0, 2);
   }
 }
 
 }  // namespace
 
+bool ContinuesNumber(std::string_view rest) {
+  static const TextPattern kContinuation(
+      fmt::format(R"(^(?:{}|{}|{}|/\d))", BuildMagnitudePattern(), kDigitGroup, kUnparsedSuffix));
+  return kContinuation.OccursIn(rest);
+}
+
 std::vector<Amount> ListAmounts(std::string_view text) {
-  static const std::string kMagnitude =
-      "(?i:thousand|million|billion|trillion|mio|bn|mm|mn|k|m|b)(?![A-Za-z])";
+  static const std::string kMagnitude = BuildMagnitudePattern();
   static const std::string kSign = fmt::format(R"((?<![\w)%-]){})", kMinus);
-  static const std::string kNumber = R"((?:\d++(?:[.,]\d++)*+|\.\d++))";
+  static const std::string kNumber = fmt::format(
+      R"((?:\d{{1,3}}{}{{1,6}}+(?:[.,]\d++)?+|\d++(?:[.,]\d++)*+|\.\d++))", kDigitGroup);
   // The groups are the currency before the number, the number, its magnitude and the currency after
   // it. A draft has brackets around a number, and a table can have the symbol in a cell of its own.
-  static const TextPattern kAmount(fmt::format(
-      R"((?:{0})?(?:({1}|{2})(?:{3}|[|\[(*]){{0,4}}(?:{7})?|(?<![\w.,]))({4})\]?(?:{3}?({5}))?)"
-      R"((?(1)|{3}?({1}(?!{3}?\d)|{2}(?!{3}?\d)|{6})))",
-      kSign, kSymbol, kCode, kSpace, kNumber, kMagnitude, kName, kMinus));
+  static const TextPattern kAmount(
+      fmt::format(R"((?:{0})?(?:({1}|{2})(?:{3}|[|\[(*]){{0,4}}(?:{7})?|(?<![\w.,]))({4})\]?({5})?)"
+                  R"((?(1)|(?:{3}{{0,2}}(?={6})|(?!\n){3})?({1}(?!{3}?\d)|{2}(?!{3}?\d)|{6})))",
+                  kSign, kSymbol, kCode, kSpace, kNumber, kMagnitude, kName, kMinus));
   static const TextPattern kNegative(fmt::format(R"(^[^\d]*{})", kMinus));
   // In "$2 to 3 million", the magnitude can apply to both numbers.
-  static const TextPattern kRangeEnd(fmt::format(R"(^(?: ?{0} ?| (?:to|and|or) ){1}?{2}{3}?{4})",
-                                                 kMinus, kSymbol, kNumber, kSpace, kMagnitude));
+  static const TextPattern kRangeEnd(fmt::format(R"(^(?: ?{0}\s*|\s+(?:to|and|or)\s+){1}?{2}{3})",
+                                                 kMinus, kSymbol, kNumber, kMagnitude));
+  static const TextPattern kSuffix(fmt::format("^{}(?:{})?", kUnparsedSuffix, kMagnitude));
+  static const TextPattern kDollarCode(
+      fmt::format(R"(^{0}?\(?(?!EUR|GBP)({1})(?! ?\$?\d))", kSpace, kCode));
   std::vector<Amount> amounts;
   for (const auto& [whole, prefix, number, magnitude, suffix] : kAmount.FindAllMatches(text)) {
+    const std::string_view rest(whole.end(), text.end());
     Amount& amount = amounts.emplace_back(Amount{.text = whole});
     amount.has_leading_symbol =
         !prefix.empty() && !std::isupper(static_cast<uint8_t>(prefix.back()));
-    SetCurrency(prefix.empty() ? suffix : prefix, amount);
+    const auto code = prefix == "$" ? kDollarCode.FindFirstMatch(rest) : std::nullopt;
+    SetCurrency(code ? (*code)[1] : prefix.empty() ? suffix : prefix, amount);
+    const bool is_euro = amount.value == "€";
     if (kNegative.OccursIn(whole)) amount.value += '-';
-    amount.value += NormalizeNumber(number, GetMagnitudeExponent(magnitude));
-    if (magnitude.empty() && !number.contains(',') &&
-        kRangeEnd.OccursIn({whole.end(), text.end()})) {
+    amount.value += NormalizeNumber(number, GetMagnitudeExponent(magnitude), is_euro);
+    if (const auto unparsed = kSuffix.FindFirstMatch(rest)) amount.value += (*unparsed)[0];
+    if (magnitude.empty() && !number.contains(',') && kRangeEnd.OccursIn(rest)) {
       amount.value += " in a range";
     }
   }

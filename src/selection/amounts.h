@@ -19,6 +19,10 @@ struct Amount {
   }
 };
 
+// Returns whether `rest`, which follows a digit, starts with a magnitude, a group of digits or a
+// fraction of the same number.
+bool ContinuesNumber(std::string_view rest);
+
 // "$2 million", "USD 2,000,000.00" and "2m dollars" have the same value.
 std::vector<Amount> ListAmounts(std::string_view text);
 

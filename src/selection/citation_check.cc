@@ -90,12 +90,17 @@ std::vector<Word> SplitIntoWords(std::string_view text) {
   return words;
 }
 
-// Returns whether `match`, a part of `words`, lacks the sign or the magnitude of a number.
+// Returns whether `match`, a part of `words`, lacks the sign or another part of a number.
 bool CutsNumber(std::span<const Word> words, std::span<const Word> match) {
-  static const TextPattern kMagnitude("(?i)^(?:thousand|million|billion|trillion)$");
-  return (match.data() != words.data() && match.data()[-1].key == kMinusKey) ||
-         (match.end() != words.end() && StartsWithDigit(match.back().source) &&
-          kMagnitude.OccursIn(match.end()->source));
+  const auto is_continued = [&](const Word& word) {
+    return StartsWithDigit(word.source) &&
+           ContinuesNumber({word.source.end(), words.back().source.end()});
+  };
+  if (is_continued(match.back())) return true;
+  if (match.data() == words.data()) return false;
+  const Word& previous = match.data()[-1];
+  return previous.key == kMinusKey ||
+         (StartsWithDigit(match.front().source) && is_continued(previous));
 }
 
 std::span<const Word> FindWords(std::span<const Word> all_words,

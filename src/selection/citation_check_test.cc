@@ -132,6 +132,49 @@ TEST(CitationCheckTest, OtherFormOfTheSameNumberIsFound) {
   }
 }
 
+TEST(CitationCheckTest, PartOfANumberOrOtherDollarIsNotFound) {
+  for (const auto& [answer, document] : TextPairs{{"$2", "$2\nmillion"},
+                                                  {"$2", "$2\r\n   million"},
+                                                  {"$2", "a $2-million cap"},
+                                                  {"$2", "**$2** mil."},
+                                                  {"$2", "$2 to\n3 million"},
+                                                  {"$2", "$2½ million"},
+                                                  {"$2", "$2 1/2 million"},
+                                                  {"$500", "$5 hundred thousand"},
+                                                  {"€50", "€50 000"},
+                                                  {"€50", "EUR 50'000"},
+                                                  {"€50", "€50.000"},
+                                                  {"€500", "12 500 €"},
+                                                  {"€125", "€0,125"},
+                                                  {"US$500", "$500 CAD"},
+                                                  {"US$500", "MX$500"},
+                                                  {"£500", "E£500"},
+                                                  {"$500 USD", "C$500"},
+                                                  {"€500", "$500 (EUR equivalent)"},
+                                                  {R"("cap is $2")", "The cap is $2 bn"},
+                                                  {R"("cap is €50")", "The cap is €50 000"},
+                                                  {R"("rate is 1")", "The rate is 1/2%"},
+                                                  {R"("2% a month")", "1/2% a month"}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, WrappedOrGroupedNumberIsFound) {
+  for (const auto& [answer, document] : TextPairs{{"$2 million", "$2\nmillion"},
+                                                  {"$2 million", "a $2-million cap"},
+                                                  {"$500", "USD\n500"},
+                                                  {"$500", "$500\nB. Term"},
+                                                  {"$500", "500\ndollars"},
+                                                  {"$2½ million", "$2½ million"},
+                                                  {"€50,000", "€50.000"},
+                                                  {"€12,500.50", "12 500,50 €"},
+                                                  {"€1,250,000", "€1.250 million"},
+                                                  {"C$500", "$500 (CAD)"},
+                                                  {"US$500", "USD$500"}}) {
+    EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
 TEST(CitationCheckTest, SectionIsItsHeadingBeforeItsLineInTheContents) {
   const std::string_view document =
       "CONTENTS\n\n2. Term\t2\n3. Rent\t3\n\f2. TERM\n\nA year.\n\n3. RENT\n\nIt is due.";

@@ -109,7 +109,7 @@ size_t MeasureUncertainEnd(std::string_view text, TextEnd text_end) {
 std::vector<const char*> ListOpenQuestionLabels(std::string_view text) {
   static const TextPattern kLabelOrAnswer(
       R"((?im)^[#* ]*(?:(<(?:question|query)>|(?:my |user )?(?:question|query)(?: \d+)?[* ]*:))"
-      R"(|(?:answer|a)[* ]*:[* ]*\w))");
+      R"(|(?:answer|a|response|reply)(?: ?\d+)?[* ]*:[*\s]*+\S))");
   std::vector<const char*> labels;
   bool is_open = false;
   for (const TextPattern::Match& line : kLabelOrAnswer.FindAllMatches(text)) {
@@ -124,7 +124,21 @@ struct TrailingRequest {
   std::string_view text;
   bool has_label = false;
   bool is_uncertain = false;
+  // A statement follows the labelled question, so both can be the document's.
+  bool may_be_answered = false;
 };
+
+// `text` starts with a label. `has_earlier_label` is of the text before it.
+TrailingRequest DescribeLabelledRequest(std::string_view text, bool has_earlier_label) {
+  const std::string_view first_paragraph = SplitIntoParagraphs(text).front();
+  const std::string_view rest = TrimEnd(text.substr(first_paragraph.size()));
+  const std::string_view last_request =
+      text.substr(text.size() - MeasureRequest(text, TextEnd::kBack));
+  const bool may_be_answered = first_paragraph.contains('?') && !rest.empty() &&
+                               last_request.begin() >= first_paragraph.end();
+  return {text, true, has_earlier_label || (may_be_answered && AsksForAnswer(last_request)),
+          may_be_answered};
+}
 
 TrailingRequest FindTrailingRequest(std::string_view text) {
   std::vector<const char*> labels = ListOpenQuestionLabels(text);
@@ -143,7 +157,7 @@ TrailingRequest FindTrailingRequest(std::string_view text) {
          labels.pop_back()) {
       begin = labels.back();
     }
-    return {{begin, text.end()}, true, !labels.empty()};
+    return DescribeLabelledRequest({begin, text.end()}, !labels.empty());
   }
   std::string_view request = text.substr(text.size() - MeasureRequest(text, TextEnd::kBack));
   // A paragraph that only instructs can be the document's.
@@ -193,12 +207,14 @@ void AppendParts(std::string_view text, MessageParts& parts) {
   std::string_view leading = rest.substr(0, MeasureRequest(rest, TextEnd::kFront));
   // A labelled question decides, and only a document has page breaks.
   const bool has_leading_label = !ListOpenQuestionLabels(leading).empty();
-  if ((trailing.has_label && !has_leading_label) || leading.contains('\f')) leading = {};
+  const bool has_second_question = trailing.may_be_answered && AsksForAnswer(leading);
+  if ((trailing.has_label && !has_leading_label && !has_second_question) || leading.contains('\f'))
+    leading = {};
   rest.remove_prefix(leading.size());
   if (rest.size() >= kMinDocumentByteCount) {
     AppendDocuments(rest, parts.documents);
     parts.requests.insert(parts.requests.end(), {leading, trailing.text});
-    parts.has_uncertain_question |= trailing.is_uncertain;
+    parts.has_uncertain_question |= trailing.is_uncertain || has_second_question;
     return;
   }
   if (trailing.has_label && !rest.empty()) AppendDocuments(rest, parts.documents);

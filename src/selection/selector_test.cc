@@ -79,16 +79,22 @@ TEST_F(SelectorTest, KeepsDefinitionThatSharesNoWordWithQuestion) {
 }
 
 TEST_F(SelectorTest, FillsEachBudgetWithoutExceedingIt) {
-  const PromptAnalysis analysis = AnalyzeChat({{"user", lease_ + kDepositQuestion}});
-  for (int token_budget = 1400; token_budget < std::ssize(prompt_); token_budget += 97) {
-    const auto ranges = analysis.SelectRanges(token_budget);
-    const int token_count = ApplyKeptRanges(prompt_, ranges, analysis.GetGapTokens()).size();
-    EXPECT_LE(token_count, token_budget);
-    EXPECT_GT(token_count, token_budget - 150);
-    EXPECT_TRUE(std::ranges::is_sorted(ranges));
+  const ChatMessage plain_text{.role = "user", .content = lease_ + kDepositQuestion};
+  ChatMessage file_part = plain_text;
+  file_part.file_ranges = {{0, lease_.size()}};
+  // The end of plain text is always kept, so its smallest usable budget is larger.
+  for (const auto& [message, min_budget] : {std::pair(file_part, 1200), {plain_text, 1400}}) {
+    const PromptAnalysis analysis = AnalyzeChat({message});
+    for (int token_budget = min_budget; token_budget < std::ssize(prompt_); token_budget += 97) {
+      const auto ranges = analysis.SelectRanges(token_budget);
+      const int token_count = ApplyKeptRanges(prompt_, ranges, analysis.GetGapTokens()).size();
+      EXPECT_LE(token_count, token_budget);
+      EXPECT_GT(token_count, token_budget - 150);
+      EXPECT_TRUE(std::ranges::is_sorted(ranges));
+    }
+    EXPECT_THAT(analysis.SelectRanges(600), IsEmpty());
+    EXPECT_THAT(analysis.SelectRanges(2 * prompt_.size()), IsEmpty());
   }
-  EXPECT_THAT(analysis.SelectRanges(600), IsEmpty());
-  EXPECT_THAT(analysis.SelectRanges(2 * prompt_.size()), IsEmpty());
 }
 
 TEST_F(SelectorTest, FindsQuestionInEachLayout) {
@@ -256,6 +262,26 @@ TEST_F(SelectorTest, HeadingOrListOfQuestionsInDocumentIsNotTheQuestion) {
       EXPECT_THAT(SelectText({{"user", document + question}}), HasSubstr("$12,400")) << heading;
     }
   }
+}
+
+TEST_F(SelectorTest, AnsweredQuestionInDocumentDoesNotReplaceUnlabelledQuestion) {
+  const std::string question = "How much is the security deposit?";
+  for (const std::string answer : {"Response: ", "Answer 1: ", "Answer:\n", "Answer: (a) ", ""}) {
+    const std::string document = lease_ + "\n\nQuestion: Who stores records?\n\n" + answer +
+                                 "The archive stores them.\n\n" + BuildFillerSections(12, 5);
+    for (const std::string& message :
+         {fmt::format("{}\n\n{}", question, document), document + question}) {
+      if (answer.empty()) {
+        EXPECT_EQ(ClassifyMessage(message), Selectability::kUncertainQuestion);
+      } else {
+        EXPECT_THAT(AnalyzeChat({{"user", message}}).ListSources(3),
+                    Contains(Field(&SourcePassage::text, HasSubstr("$12,400"))))
+            << answer;
+      }
+    }
+  }
+  EXPECT_EQ(ClassifyMessage("Can you sign this?\n\n" + lease_ + kDepositQuestion),
+            Selectability::kSelectable);
 }
 
 TEST_F(SelectorTest, KeepsInstructionsAndFactsAtEitherEndOfDocument) {

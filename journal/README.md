@@ -179,6 +179,9 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A stop waited for a download, and cut off a conversion](stop-during-download-or-conversion.md)
 - [`up` did not start after `drain`, `remove` or `set-model`](up-after-administration.md)
 - [A relative model path was sent to the hub](relative-model-path.md)
+- [A relative model path stopped a node after `set-model`](resolved-path-overrode-set-model.md)
+- [A failed model change deleted the copy in use](failed-change-deleted-the-copy.md)
+- [Two CAs both kept signing](two-authorities-stayed.md)
 - [A repeated `join` switched TLS off](join-inverted-false-flags.md)
 - [A replaced CA kept signing](replaced-authority-kept-signing.md)
 - [Span files of a request without a record outlasted a purge](span-files-outlast-purge.md)
@@ -214,6 +217,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A heading in the contract replaced the user's question](heading-replaced-the-question.md)
 - [Selection dropped parts of the request](selection-guessed-the-request.md)
 - [Citations were found that the document lacks](false-citation-matches.md)
+- [An amount was confirmed by a part of another](amounts-cut-short.md)
+- [A document's answered question replaced the user's](answered-question-replaced-the-request.md)
 - [One document or download blocked a node's requests](encoder-blocked-other-requests.md)
 - [`ask` with one URL never failed over](ask-never-listed-nodes-again.md)
 - [A member did not start without its initial calibration file](missing-calibration-file.md)

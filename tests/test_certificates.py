@@ -70,3 +70,18 @@ def test_only_the_latest_authority_signs(create_machine):
     second.start_node()
     wait_until_trusted(first, second.directory / "data/ca.crt")
     assert not (first.directory / "data/ca.key").exists()
+
+
+def test_new_authority_replaces_both_of_two_earlier_ones(create_machine):
+    first, second = create_machine("first"), create_machine("second")
+    output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
+    first.start_node()
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    run_seqsplit("create-ca", *second.config, "--replace")
+    (second.directory / "data/ca.replaced").unlink()  # Release 0.2.0 did not write it.
+    second.start_node()
+    trust = ssl.create_default_context(cafile=second.directory / "data/ca.crt")
+    wait_until(lambda: open_url(second.url + "/health", None, tls_context=trust).status == 200)
+    run_seqsplit("create-ca", *second.config, "--replace")
+    wait_until_trusted(first, second.directory / "data/ca.crt")
+    assert not (first.directory / "data/ca.key").exists()

@@ -91,6 +91,32 @@ def test_copy_that_would_use_the_reserve_fails_and_leaves_no_file(start_cluster,
     assert list_files(f"/proc/{node.pid}/root{node.data_dir}/models") == {}
 
 
+def test_change_of_only_the_sampling_defaults_never_damages_the_copy_in_use(
+    start_cluster, tmp_path
+):
+    model = save_chat_model(tmp_path / "model")
+    (model / "generation_config.json").write_text('{"temperature": 0.5}')
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[1]
+    models_directory = Path(node.data_dir) / "models"
+    models_directory.mkdir(exist_ok=True)
+    restart_with_prefix(cluster, node, build_mount_command(models_directory, RESERVE_MIB + 32))
+    cluster.run_command("set-model", model)
+    mounted_directory = Path(f"/proc/{node.pid}/root{models_directory}")
+    files = list_files(mounted_directory)
+    filler_path = mounted_directory / "filler"
+    filler_path.write_bytes(bytes(32 << 20))
+
+    defaults = '{"temperature": 0.25}'
+    (model / "generation_config.json").write_text(defaults)
+    assert "node1 keeps its model" in cluster.run_command("set-model", model, check=False).stderr
+    filler_path.unlink()
+    assert list_files(mounted_directory) == files
+    cluster.run_command("set-model", model)
+    (defaults_path,) = mounted_directory.glob("*/generation_config.json")
+    assert defaults_path.read_text() == defaults
+
+
 def test_download_that_would_use_the_reserve_fails_and_leaves_no_file(tmp_path):
     files = {path.name: data for path, data in list_files(save_chat_model(tmp_path / "m")).items()}
     cache = tmp_path / "cache"

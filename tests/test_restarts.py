@@ -1,6 +1,7 @@
 """Stops, restarts and repeated set-up commands keep what the operator has configured."""
 
 import json
+import shutil
 import signal
 import threading
 import time
@@ -64,6 +65,33 @@ def test_relative_model_path_starts_at_the_configuration_file(create_machine, mo
     config_path.write_text(config_path.read_text().replace(str(model), "models/local"))
     machine.start_node(cwd="/")
     wait_until(lambda: str(model) in run_seqsplit("status", *machine.config, check=False).stdout)
+
+
+@pytest.mark.parametrize("is_old_model_deleted", [True, False])
+def test_relative_model_path_does_not_override_set_model(
+    start_cluster, tmp_path, monkeypatch, is_old_model_deleted
+):
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    monkeypatch.chdir(tmp_path)
+    model = save_chat_model(tmp_path / "models" / "local")
+    cluster = start_cluster(node_count=2, model=model)
+    node = cluster.nodes[1]
+    index = node.command.index("--model")
+    config_path = tmp_path / "seqsplit.toml"
+    config_path.write_text('model = "models/local"\n')
+    if not is_old_model_deleted:
+        # The state then has the path as it is written, like a state of 0.2.0.
+        node.stop()
+        node.command[index + 1] = "models/local"
+        cluster.start_node(node)
+    cluster.run_command("set-model", "random:tiny")
+    node.stop()
+    if is_old_model_deleted:
+        shutil.rmtree(model)
+    node.command[index : index + 2] = ["--config", config_path]
+    process = cluster.start_node(node, wait_until_ready=False)
+    wait_until(lambda: process.poll() is not None or node.is_ready())
+    assert node.complete_chat()["model"] == "random:tiny"
 
 
 def test_repeated_join_keeps_flags_that_are_false(create_machine):

@@ -135,10 +135,19 @@ void AddMissingManifest(const NodeSettings& settings, const NodeAssets& assets) 
   }
 }
 
+// A relative path is resolved only while it exists, and release 0.2.0 stored it unresolved.
+bool IsSameConfiguredModel(const std::string& first, const std::string& second) {
+  const auto is_resolved = [](const std::string& path, const std::string& relative_path) {
+    return !relative_path.empty() && path.ends_with('/' + relative_path);
+  };
+  return first == second || is_resolved(first, second) || is_resolved(second, first);
+}
+
 Status PrepareModel(const NodeSettings& settings, StateFile& state_file, NodeAssets& assets) {
   const wire::NodeState state = state_file.GetState();
   // The cluster's choice outlasts the configured model, until the configuration is edited.
-  const bool follows_cluster = state.has_model() && state.configured_model() == settings.model &&
+  const bool follows_cluster = state.has_model() &&
+                               IsSameConfiguredModel(state.configured_model(), settings.model) &&
                                (settings.model.empty() || !state.model().change_id().empty());
   if (follows_cluster) {
     Status status = LoadChosenModel(settings, {state.model(), state.model_location()}, assets);

@@ -31,31 +31,38 @@ std::string HashAuthority(const std::string& certificate) {
   return EncodeHex(ComputeSha256(certificate)) + "\n";
 }
 
+// Returns an empty string if this node has no CA.
+std::string HashOwnAuthority(const CertificateFiles& files) {
+  const Result<std::string> certificate = ReadFile(files.authority_certificate);
+  return certificate ? HashAuthority(*certificate) : "";
+}
+
 bool IsReplaced(const CertificateFiles& files, const std::string& authority_certificate) {
   return ReadFile(files.replaced_authorities)
       .value_or("")
       .contains(HashAuthority(authority_certificate));
 }
 
-// Adds `hashes` to the file of replaced CAs. Returns whether one of them was new.
-Result<bool> AddReplacedAuthorities(const CertificateFiles& files, const std::string& hashes) {
-  const std::string stored = ReadFile(files.replaced_authorities).value_or("");
+// Adds `hashes` to the file `path`. Returns whether one of them was new.
+Result<bool> AddAuthorityHashes(const std::filesystem::path& path, const std::string& hashes) {
+  const std::string stored = ReadFile(path).value_or("");
   std::string merged = stored;
   std::istringstream lines(hashes);
   for (std::string hash; std::getline(lines, hash);) {
     if (!merged.contains(hash + "\n")) merged += hash + "\n";
   }
   if (merged == stored) return false;
-  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.replaced_authorities, merged));
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, merged));
   return true;
 }
 
 void SendReplacedAuthorities(PeerNetwork& network, const CertificateFiles& files,
                              const NodeId& peer) {
-  const Result<std::string> hashes = ReadFile(files.replaced_authorities);
-  if (!hashes) return;
   wire::PeerMessage message;
-  message.mutable_replaced_authorities()->set_hashes(*hashes);
+  wire::ReplacedAuthorities& authorities = *message.mutable_replaced_authorities();
+  authorities.set_hashes(ReadFile(files.replaced_authorities).value_or(""));
+  authorities.set_current_hash(HashOwnAuthority(files));
+  if (authorities.ByteSizeLong() == 0) return;
   network.Send(peer, Channel::kControl, message);
 }
 
@@ -111,6 +118,7 @@ CertificateFiles::CertificateFiles(const std::filesystem::path& data_directory)
     : authority_certificate(data_directory / "ca.crt"),
       authority_key(data_directory / "ca.key"),
       replaced_authorities(data_directory / "ca.replaced"),
+      peer_authorities(data_directory / "ca.peers"),
       server_certificate(data_directory / "https.crt"),
       server_key(data_directory / "https.key") {}
 
@@ -123,12 +131,11 @@ Status CreateAuthority(const NodeSettings& settings) {
       const std::string certificate,
       CreateAuthorityCertificate(key, "seqsplit cluster " + EncodeHex(GenerateRandomBytes(4)),
                                  names));
-  const Result<std::string> replaced_certificate = ReadFile(files.authority_certificate);
+  const std::string replaced_hashes =
+      HashOwnAuthority(files) + ReadFile(files.peer_authorities).value_or("");
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_certificate, certificate));
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_key, key));
-  if (replaced_certificate) {
-    SEQSPLIT_RETURN_IF_ERROR(AddReplacedAuthorities(files, HashAuthority(*replaced_certificate)));
-  }
+  SEQSPLIT_RETURN_IF_ERROR(AddAuthorityHashes(files.replaced_authorities, replaced_hashes));
   return {};
 }
 
@@ -209,8 +216,11 @@ std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings&
           report_outcome(StoreReply(settings, message.certificate_reply()));
         }
         if (!message.has_replaced_authorities()) return;
+        const wire::ReplacedAuthorities& authorities = message.replaced_authorities();
+        // After a failure, the peer's next message repeats the write.
+        std::ignore = AddAuthorityHashes(files.peer_authorities, authorities.current_hash());
         const Result<bool> is_new =
-            AddReplacedAuthorities(files, message.replaced_authorities().hashes());
+            AddAuthorityHashes(files.replaced_authorities, authorities.hashes());
         if (!is_new) return report_outcome(std::unexpected(is_new.error()));
         if (*is_new) renew_certificate();
       });

@@ -16,6 +16,7 @@ struct CertificateFiles {
   std::filesystem::path authority_certificate;
   std::filesystem::path authority_key;
   std::filesystem::path replaced_authorities;  // See wire::ReplacedAuthorities.
+  std::filesystem::path peer_authorities;      // The hashes of the CAs that peers have used.
   std::filesystem::path server_certificate;
   std::filesystem::path server_key;
 };

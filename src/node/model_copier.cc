@@ -114,6 +114,15 @@ Status CopyFile(PeerClient& client, const NodeId& peer, const wire::ModelFileDes
 
 using FileDescriptions = google::protobuf::RepeatedPtrField<wire::ModelFileDescription>;
 
+std::vector<ModelFile> ListDescribedFiles(const FileDescriptions& descriptions,
+                                          const fs::path& directory) {
+  std::vector<ModelFile> files;
+  for (const wire::ModelFileDescription& file : descriptions) {
+    files.push_back({directory / file.name(), file.byte_count(), file.sha256()});
+  }
+  return files;
+}
+
 // A copy that cannot be written is deleted. One that is interrupted stays, to be continued.
 Status CopyFiles(PeerClient& client, const NodeId& peer, const FileDescriptions& descriptions,
                  const fs::path& directory, const std::stop_token& stop) {
@@ -121,10 +130,7 @@ Status CopyFiles(PeerClient& client, const NodeId& peer, const FileDescriptions&
       !std::ranges::all_of(descriptions, IsPlainFileName, &wire::ModelFileDescription::name)) {
     return MakeError(ErrorCode::kDataCorrupt, "node {} offers an invalid list of files", peer);
   }
-  std::vector<ModelFile> files;
-  for (const wire::ModelFileDescription& file : descriptions) {
-    files.push_back({directory / file.name(), file.byte_count(), file.sha256()});
-  }
+  const std::vector<ModelFile> files = ListDescribedFiles(descriptions, directory);
   Status status = PrepareCopyDirectory(files);
   for (int index = 0; index < descriptions.size() && status; ++index) {
     status = CopyFile(client, peer, descriptions[index], files[index].path, stop);
@@ -161,7 +167,8 @@ Result<LocatedModel> CopyOfferedModel(PeerClient& client, const NodeSettings& se
   if (!IsModelHash(offer.identity().model_hash())) {
     return MakeError(ErrorCode::kDataCorrupt, "node {} offers an invalid model hash", peer);
   }
-  const fs::path directory = GetModelCopyDirectory(settings, offer.identity().model_hash());
+  const fs::path directory = SelectCopyDirectory(settings, offer.identity().model_hash(),
+                                                 ListDescribedFiles(offer.files(), {}), is_change);
   SEQSPLIT_RETURN_IF_ERROR(CopyFiles(client, peer, offer.files(), directory, stop));
   // A GGUF file can have any name.
   const bool is_gguf =

@@ -130,6 +130,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 ## Bugs
 
+- [`sudo seqsplit restore` left a store that the service could not open](restore-as-root.md)
+- [A laptop stopped a restored cluster](laptop-stopped-restored-cluster.md)
+- [A restored node lost its vote at the next change of membership or admin keys](restored-node-lost-its-vote.md)
+- [A store that failed to open was not tried again](failed-open-not-retried.md)
 - [Mail lost characters, messages and bodies](mail-misreads.md)
 - [HTML joined numbers, renumbered clauses and shifted columns](html-misreads.md)
 - [The upgrade from 0.1.0 chose another founder](upgrade-changed-the-founder.md)

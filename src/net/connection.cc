@@ -92,7 +92,7 @@ asio::awaitable<void> Connection::Accept() {
   co_await ReadHello();
   wire::Hello hello;
   hello.set_rejection(FindRejection());
-  hello.set_is_removal(credentials_.trust.removed_nodes.contains(peer_hello_.node_id()));
+  hello.set_is_removal(credentials_.trust.reported_removals.contains(peer_hello_.node_id()));
   if (hello.rejection().empty()) AddIdentity(hello);
   co_await WriteHello(hello);
   timeout_timer_.cancel();

@@ -49,6 +49,8 @@ struct PeerTrust {
   std::set<std::string> removed_nodes;
   // Only these can tell this node that it was removed. See ComputeKeyFingerprint.
   std::map<std::string, std::string> member_keys;
+  // The `removed_nodes` whose rejection says so, which stops them for good.
+  std::set<std::string> reported_removals;
 
   bool operator==(const PeerTrust&) const = default;
 };

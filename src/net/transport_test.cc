@@ -213,7 +213,9 @@ TEST_F(TransportTest, AMemberKeyIsAcceptedButProvesNoSecret) {
 }
 
 TEST_F(TransportTest, OnlyAMemberKeyReportsARemoval) {
-  TestNode& member = StartNode("member", {{"first secret"}, {}, {"informed", "uninformed"}});
+  TestNode& member = StartNode("member", {.secrets = {"first secret"},
+                                          .removed_nodes = {"informed", "uninformed"},
+                                          .reported_removals = {"informed", "uninformed"}});
   TestNode& uninformed = StartNode("uninformed");
   TestNode& informed = StartNode(
       "informed", {.secrets = {"first secret"},

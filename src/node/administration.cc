@@ -68,6 +68,13 @@ void CopyMemberState(const NodeCore& core, wire::NodeState& state) {
   }
 }
 
+std::set<NodeId> ListCatalogRemovals(const NodeCore& core) {
+  std::set<NodeId> nodes;
+  for (const auto& [key, value] : core.ListRegistryEntries(std::string(kRemovalKeyPrefix)))
+    nodes.insert(key.substr(kRemovalKeyPrefix.size()));
+  return nodes;
+}
+
 AdmissionSettings BuildAdmissionSettings(std::string key_fingerprint, std::string configured_secret,
                                          const wire::NodeState& state) {
   AdmissionSettings settings{.key_fingerprint = std::move(key_fingerprint),

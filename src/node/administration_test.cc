@@ -12,7 +12,9 @@ using testing::ElementsAre;
 using testing::Key;
 
 void AddMember(wire::NodeState& state, const NodeId& node) {
-  state.add_members()->set_node_id(node);
+  wire::Member& member = *state.add_members();
+  member.set_node_id(node);
+  member.set_key_fingerprint("key of " + node);
 }
 
 void RemoveMember(wire::NodeState& state, const NodeId& node) {

@@ -129,8 +129,9 @@ void CoreDriver::SynchronizeMembers() {
   dependencies_.state_file.UpdateState(
       [&](wire::NodeState& state) { CopyMemberState(core_, state); });
   Transport& transport = dependencies_.network.GetTransport();
-  const PeerTrust trust =
+  PeerTrust trust =
       BuildPeerTrust(dependencies_.settings.secret, dependencies_.state_file.GetState());
+  trust.reported_removals = ListCatalogRemovals(core_);
   if (std::exchange(trust_, trust) != trust) {
     transport.SetTrust(trust);
     boost::asio::post(dependencies_.event_loop, [this] { ReportPeerIdentities(); });

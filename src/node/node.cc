@@ -30,6 +30,7 @@
 #include "node/selector_loader.h"
 #include "node/self_calibration.h"
 #include "node/stall_monitor.h"
+#include "node/store_retry.h"
 #include "node/vocabulary_exchange.h"
 #include "node/weight_monitor.h"
 #include "plan/weight_agreement.h"
@@ -78,6 +79,7 @@ class RunningNode final : public Node {
     SEQSPLIT_ASSIGN_OR_RETURN(std::unique_ptr<RecordStore> store,
                               settings_.stores_records ? RecordStore::Open(settings_.data_directory)
                                                        : RecordStore::OpenInMemory());
+    needs_store_retry_ = store->HasTransientOpenFailure();
     SEQSPLIT_ASSIGN_OR_RETURN(
         network_, PeerNetwork::Start(event_loop_, settings_, assets_.private_key, state));
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
@@ -158,6 +160,12 @@ class RunningNode final : public Node {
                               [this](double cpu_share) {
                                 driver_->PostInput(MembershipInput(CpuShareMeasured{cpu_share}));
                               }});
+    std::jthread store_retry;
+    if (needs_store_retry_) {
+      store_retry = StartStoreRetry(settings_.data_directory, [this] {
+        asio::post(event_loop_, [this] { StartDrain(NodeExit::kRestartNeeded); });
+      });
+    }
     StartPeriodicTask(kCertificateCheckInterval, BuildRenewalTask(*network_, settings_, [this] {
                         StartDrain(NodeExit::kRestartNeeded);
                       }));
@@ -406,6 +414,7 @@ class RunningNode final : public Node {
   bool is_reporting_outcome_ = false;
   bool is_draining_ = false;
   bool has_logged_settings_ = false;
+  bool needs_store_retry_ = false;
   std::atomic<bool> is_idle_ = true;
   std::atomic<bool> is_in_prefill_ = false;
   std::optional<Result<NodeExit>> outcome_;  // Set once the node is on its way to exit.

@@ -20,7 +20,7 @@ class SelectionService;
 
 enum class NodeExit : uint8_t {
   kStopped,
-  kRestartNeeded,  // For another model, another address or a new HTTPS certificate.
+  kRestartNeeded,  // For another model, address or HTTPS certificate, or to open the store.
 };
 
 // One member of a cluster: its core, with the network, the store and the executor around it.

@@ -1,8 +1,13 @@
 #include "node/store_setup.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/crypto.h"
+#include "base/file.h"
+#include "base/posix_file.h"
 #include "cluster/catalog/offline_changes.h"
 #include "cluster/catalog/storage_set.h"
 #include "node/state_file.h"
@@ -13,6 +18,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The migration to schema 4 creates records.db-keys. These commands run as root, and the node does
+// not. SQLite sets the owner of the write-ahead log itself.
+Status CopyOwnerToKeyFile(const fs::path& data_directory) {
+  const fs::path key_path = data_directory / "records.db-keys";
+  if (geteuid() != 0 || !PathExists(key_path)) return {};
+  struct stat status{};
+  if (stat((data_directory / "records.db").c_str(), &status) != 0 ||
+      lchown(key_path.c_str(), status.st_uid, status.st_gid) != 0) {
+    return MakeSystemError("set the owner of", key_path);
+  }
+  return {};
+}
+
 struct LoadedStore {
   static Result<LoadedStore> Open(const fs::path& data_directory, bool must_exist) {
     if (must_exist && !fs::exists(data_directory / "records.db")) {
@@ -20,6 +38,7 @@ struct LoadedStore {
     }
     SEQSPLIT_ASSIGN_OR_RETURN(std::unique_ptr<RecordStore> store,
                               RecordStore::Open(data_directory));
+    SEQSPLIT_RETURN_IF_ERROR(CopyOwnerToKeyFile(data_directory));
     StoreSnapshot snapshot = store->LoadSnapshot();
     if (snapshot.failure) return std::unexpected(*snapshot.failure);
     const bool has_legacy_catalog =

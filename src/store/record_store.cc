@@ -132,6 +132,7 @@ struct RecordStore::State {
   std::optional<Error> permanent_failure;  // Fails every command.
   std::optional<Error> write_failure;      // Of a transaction since the last successful probe.
   bool has_erased_rows_in_log = false;
+  bool has_transient_open_failure = false;
 };
 
 RecordStore::RecordStore(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -155,6 +156,7 @@ Result<std::unique_ptr<RecordStore>> RecordStore::Open(
   }
   std::unique_ptr<RecordStore> store = OpenInMemory();
   store->state_->permanent_failure = state.error();
+  store->state_->has_transient_open_failure = state.error().code != ErrorCode::kDataCorrupt;
   return store;
 }
 
@@ -162,6 +164,8 @@ std::unique_ptr<RecordStore> RecordStore::OpenInMemory() {
   return std::unique_ptr<RecordStore>(
       new RecordStore(State::Open(":memory:", /*key_path=*/"").value()));
 }
+
+bool RecordStore::HasTransientOpenFailure() const { return state_->has_transient_open_failure; }
 
 Result<std::unique_ptr<RecordStore>> RecordStore::CopyToMemory() {
   std::unique_ptr<RecordStore> copy = OpenInMemory();

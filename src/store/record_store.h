@@ -25,6 +25,9 @@ class RecordStore {
 
   ~RecordStore();
 
+  // True if Open failed for a cause that can end, such as a full disk. No file is then held open.
+  bool HasTransientOpenFailure() const;
+
   // Returns a backup that writes no file.
   Result<std::unique_ptr<RecordStore>> CopyToMemory();
 

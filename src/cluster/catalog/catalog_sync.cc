@@ -183,7 +183,7 @@ void CatalogSync::DescribeVoterState(const NodeId& node, const wire::SyncRequest
   if (known != voter.peer_positions().end() && !request.has_checked_position()) {
     *reply.mutable_known_position() = known->second;
   } else if (status.is_loaded() && status.state().version() > 0) {
-    context_.store.RecordPeerPosition(node, status.state());
+    context_.store.RecordPeerPosition(node, status);
   }
   if (status.slot() < voter.configuration().slot())
     *reply.mutable_configuration() = voter.configuration();

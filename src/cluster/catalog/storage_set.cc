@@ -51,7 +51,7 @@ void StorageSet::AdoptConfiguration(const wire::Configuration& configuration) {
       configuration.identity().epoch_id() != configuration_.identity().epoch_id()) {
     return;
   }
-  if (MayHaveLostVote()) {
+  if (MayHaveLostVote(configuration)) {
     const uint64_t disk_id = store_.GetStatus().state().disk_id();
     store_.MarkRolledBack(
         XXH3_64bits_withSeed(&disk_id, sizeof(disk_id), store_.GetStatus().process_id()) | 1);
@@ -61,8 +61,19 @@ void StorageSet::AdoptConfiguration(const wire::Configuration& configuration) {
   UpdateMembers();
 }
 
-// Requires that the slot after this configuration is decided.
-bool StorageSet::MayHaveLostVote() const {
+void StorageSet::RecordSynchronizedDisks(wire::Configuration& next) const {
+  const auto& positions = store_.GetVoterState().peer_positions();
+  for (wire::StorageNode& node : *next.mutable_nodes()) {
+    const auto position = positions.find(node.node_id());
+    if (node.node_id() == view_.self) {
+      node.set_synchronized_disk_id(store_.GetStatus().state().disk_id());
+    } else if (position != positions.end() && position->second.slot() == GetSlot()) {
+      node.set_synchronized_disk_id(position->second.disk_id());
+    }
+  }
+}
+
+bool StorageSet::MayHaveLostVote(const wire::Configuration& later) const {
   const wire::VoterState& voter = store_.GetVoterState();
   if (GetSlot() == 0 || !store_.GetStatus().is_loaded() || voter.needs_catch_up() ||
       voter.acceptor().has_decision()) {
@@ -70,7 +81,10 @@ bool StorageSet::MayHaveLostVote() const {
   }
   std::set<NodeId> peers = members_;
   peers.erase(view_.self);
-  return voter.has_unconfirmed_configuration() || !HasQuorum(peers);
+  const wire::StorageNode* entry = FindStorageNode(later.nodes(), view_.self);
+  const bool is_decided_after_restore =
+      entry != nullptr && entry->synchronized_disk_id() == store_.GetStatus().state().disk_id();
+  return (voter.has_unconfirmed_configuration() && !is_decided_after_restore) || !HasQuorum(peers);
 }
 
 void StorageSet::AdoptIdentity(const wire::ClusterIdentity& identity) {

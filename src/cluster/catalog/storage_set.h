@@ -42,6 +42,8 @@ class StorageSet {
   // catalog must have every entry that the configuration's sender had. A store that turns out to
   // have lost its vote on the next slot has to catch up.
   void AdoptConfiguration(const wire::Configuration& configuration);
+  // Updates StorageNode::synchronized_disk_id in this node's proposal for the next slot.
+  void RecordSynchronizedDisks(wire::Configuration& next) const;
   // Drops the configuration, so that the next one comes from this cluster and epoch.
   void AdoptIdentity(const wire::ClusterIdentity& identity);
   // Recomputes the members, which before the upgrade depend on the catalog and the view.
@@ -68,7 +70,7 @@ class StorageSet {
 
  private:
   void AddLegacyNodes();
-  bool MayHaveLostVote() const;
+  bool MayHaveLostVote(const wire::Configuration& later) const;
 
   LocalStore& store_;
   const Catalog& catalog_;

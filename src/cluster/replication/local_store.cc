@@ -151,10 +151,12 @@ void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
   PublishStatus();
 }
 
-void LocalStore::RecordPeerPosition(const NodeId& node, const wire::StoreState& state) {
+void LocalStore::RecordPeerPosition(const NodeId& node, const wire::StoreStatus& status) {
+  const wire::StoreState& state = status.state();
   wire::DiskPosition& known = (*voter_.mutable_peer_positions())[node];
   if (known.disk_id() == state.disk_id() && known.version() >= state.version()) return;
   known = GetPosition(state);
+  known.set_slot(status.slot());
   has_unsaved_position_ = true;
 }
 

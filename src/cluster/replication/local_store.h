@@ -43,7 +43,7 @@ class LocalStore {
   // `position` is how far a peer saw this node's store get. If the store was never there, it has
   // lost writes, and takes `new_disk_id` as an emptied store would.
   void DetectRollback(const wire::DiskPosition& position, uint64_t new_disk_id);
-  void RecordPeerPosition(const NodeId& node, const wire::StoreState& state);
+  void RecordPeerPosition(const NodeId& node, const wire::StoreStatus& status);
 
   void SetLeaving(bool is_leaving);
   // Makes the store catch up, and get its copies, under `new_disk_id`.

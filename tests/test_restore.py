@@ -1,0 +1,91 @@
+"""A cluster serves after the manual's restore procedures, and after a store that failed to open."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from local_cluster import run_seqsplit, wait_until
+from test_majority import create_key, get_storage_status, run_only
+from test_peer_trust import remove_node
+
+SERVICE_USER_ID = 65534
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's store")
+@pytest.mark.parametrize("command", [["restore"], ["recover", "node1", "--yes"]])
+def test_command_of_root_leaves_an_earlier_release_store_to_its_owner(tmp_path, command):
+    shutil.unpack_archive(Path(__file__).parent / "data/schema-3.tar.xz", tmp_path)
+    data_directory = tmp_path / "node0"
+    for path in data_directory.iterdir():
+        os.chown(path, SERVICE_USER_ID, SERVICE_USER_ID)
+    run_seqsplit(*command, "--data-dir", data_directory)
+    owners = {path.name: path.stat().st_uid for path in data_directory.iterdir()}
+    assert "records.db-keys" in owners
+    assert owners == dict.fromkeys(owners, SERVICE_USER_ID)
+
+
+def test_restored_cluster_serves_beside_a_laptop_that_knows_a_later_removal(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster()
+    storage_nodes = list(cluster.nodes)
+    laptop = cluster.describe_new_node("laptop", "--model", cluster.model, "--lend-only")
+    cluster.nodes.append(laptop)
+    cluster.start_node(laptop)
+    response_id = laptop.complete_chat()["id"]
+    run_only(cluster, [laptop])
+    for node in storage_nodes:
+        shutil.copytree(node.data_dir, tmp_path / node.id)
+    run_only(cluster, cluster.nodes)
+    wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
+    remove_node(cluster, storage_nodes[0], storage_nodes[2])
+    wait_until(lambda: "[laptop] [info] node node2 was removed" in cluster.log_path.read_text())
+    laptop.get_members()  # The event loop has then saved the removal.
+
+    run_only(cluster, [])
+    for node in storage_nodes:
+        shutil.copytree(tmp_path / node.id, node.data_dir, dirs_exist_ok=True)
+        run_seqsplit("restore", "--data-dir", node.data_dir)
+    run_only(cluster, cluster.nodes)
+    for node in storage_nodes:
+        wait_until(node.is_ready)
+        node.request_json(f"/v1/records/{response_id}")
+        node.complete_chat()
+
+
+def test_majority_serves_with_a_restored_node_that_missed_the_next_slot(start_cluster):
+    cluster = start_cluster()
+    first, second, third = cluster.nodes
+    # With a backup of `second` too, `third` has no quorum of voters to catch up with.
+    run_only(cluster, [first])
+    for node in (second, third):
+        run_seqsplit("restore", "--data-dir", node.data_dir)
+    cluster.start_node(third, wait_until_ready=False)
+    time.sleep(1)  # `third` ends its quarantine first.
+    cluster.start_node(second, wait_until_ready=False)
+    wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
+    time.sleep(2)  # `third` saves that it has caught up.
+    third.stop()
+    key = create_key(first, admin=True)
+
+    run_only(cluster, [first, third])
+    wait_until(lambda: third.open_url("/v1/me", api_key=key["api_key"]).status == 200)
+    create_key(third, name="Ben")
+
+
+def test_store_that_failed_to_open_is_tried_again(start_cluster, tmp_path):
+    cluster = start_cluster()
+    node = cluster.nodes[2]
+    node.stop()
+    key_path = Path(node.data_dir, "records.db-keys")
+    key_path.rename(tmp_path / "keys")
+    key_path.symlink_to(tmp_path / "absent/keys")
+    cluster.start_node(node)
+    assert "records.db-keys" in get_storage_status(node)["storage_failure"]
+    node.complete_chat()
+
+    (tmp_path / "keys").replace(key_path)
+    wait_until(lambda: node.is_ready() and get_storage_status(node)["record_count"] == 1)
+    assert get_storage_status(node)["storage_duty"]

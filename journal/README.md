@@ -165,6 +165,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A stream ended with `not_found` after its node was cut off](open-record-expires.md)
 - [The node that was upgraded last lost its retention period, and its records](late-node-loses-retention.md)
 - [A longer retention period revived expired records](longer-retention-revives-records.md)
+- [A change of the retention period after a restore advanced cluster time by decades](retention-change-after-restore.md)
 - [A deleted record returned from a node with a stopped wall clock](marker-expires-before-record.md)
 - [The tests failed on a new machine](unpinned-test-dependencies.md)
 - [A client without a key exhausted a node's memory](unbounded-read-buffer.md)

@@ -37,17 +37,18 @@ void WriteLegacyRetention(ReplicationContext& context, int64_t period_ms) {
 }  // namespace
 
 // The period that ends counts too. It covers the records of nodes that had not learned it yet.
-std::optional<wire::CatalogEntry> BuildRetentionLimit(const Catalog& catalog,
+std::optional<wire::CatalogEntry> BuildRetentionLimit(const ReplicationContext& context,
                                                       const wire::CatalogEntry& setting) {
   if (setting.key() != kRetentionSettingKey) return std::nullopt;
   int64_t period_ms = DecodeRetentionMs(setting.value());
-  if (const wire::CatalogEntry* previous = FindAdminSetting(catalog))
+  if (const wire::CatalogEntry* previous = FindAdminSetting(context.catalog))
     period_ms = std::min(period_ms, DecodeRetentionMs(previous->value()));
-  if (period_ms == kNoExpiryTimeMs) return std::nullopt;
   wire::CatalogEntry limit;
   limit.set_kind(wire::CatalogEntry::RETENTION_LIMIT);
+  // ClusterClock orders the limits by the first number.
   limit.set_key(fmt::format("{}/{}", setting.version(), period_ms));
-  limit.set_version(setting.version());
+  // After a restore, the version of `setting` is no cluster time; see RaiseRegistryVersions.
+  limit.set_version(context.clock.GetTimeMs());
   limit.set_retention_ms(period_ms);
   return limit;
 }

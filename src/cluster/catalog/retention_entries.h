@@ -11,8 +11,8 @@
 namespace seqsplit {
 
 // Returns the RETENTION_LIMIT that goes with an admin's write of `setting`, unless that is another
-// setting or no limited period is involved.
-std::optional<wire::CatalogEntry> BuildRetentionLimit(const Catalog& catalog,
+// setting.
+std::optional<wire::CatalogEntry> BuildRetentionLimit(const ReplicationContext& context,
                                                       const wire::CatalogEntry& setting);
 
 // Writes the UPGRADE_RETENTION of this node, which is about to be upgraded, from its configuration.

@@ -31,7 +31,10 @@ void ClusterClock::MergeTime(int64_t peer_time_ms) {
 
 void ClusterClock::ApplyRetentionEntry(const wire::CatalogEntry& entry) {
   if (entry.kind() == wire::CatalogEntry::RETENTION_LIMIT) {
-    retention_limits_.emplace(entry.version(), entry.retention_ms());
+    int64_t setting_version = 0;
+    std::from_chars(entry.key().data(), entry.key().data() + entry.key().size(), setting_version);
+    retention_limits_.emplace(setting_version,
+                              RetentionLimit{entry.version(), entry.retention_ms()});
     // A record that this node creates from now on is not under the limit.
     MergeTime(entry.version() + 1);
   } else if (entry.kind() == wire::CatalogEntry::UPGRADE_RETENTION) {
@@ -53,9 +56,10 @@ int64_t ClusterClock::ComputeRetentionMs(const wire::RecordMetadata& record) con
   };
   apply_period(retention_ms_);
   apply_period(record.has_retention_ms() ? record.retention_ms() : GetUpgradeRetentionMs());
-  for (auto limit = retention_limits_.lower_bound(record.created_cluster_time_ms());
-       limit != retention_limits_.end(); ++limit) {
-    apply_period(limit->second);
+  for (const auto& [setting_version, limit] : retention_limits_) {
+    // An earlier setting has a later cluster time only if a restore has since moved that time back.
+    if (limit.cluster_time_ms < record.created_cluster_time_ms()) break;
+    apply_period(limit.period_ms);
   }
   return shortest_ms;
 }

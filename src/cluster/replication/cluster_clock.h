@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 
@@ -62,6 +63,11 @@ class ClusterClock {
   int64_t ComputeExpiryUnixMs(const wire::CatalogEntry& entry) const;
 
  private:
+  struct RetentionLimit {
+    int64_t cluster_time_ms = 0;
+    int64_t period_ms = 0;
+  };
+
   // Returns the longest period of any upgraded node, or 0 for an unlimited one.
   int64_t GetUpgradeRetentionMs() const;
   // Both return kNoExpiryTimeMs for an unlimited period. `item` is a record or its marker.
@@ -78,7 +84,8 @@ class ClusterClock {
   int64_t upgrade_retention_ms_ = 0;
   int64_t longest_legacy_retention_ms_ = 0;  // Of the UPGRADE_RETENTION entries.
   bool is_upgrade_unfinished_ = false;
-  std::multimap<int64_t, int64_t> retention_limits_;  // From cluster time to period.
+  // By descending version of the setting that each was written with.
+  std::multimap<int64_t, RetentionLimit, std::greater<>> retention_limits_;
   int64_t min_marker_lifetime_ms_;
   int64_t offset_ms_;
   int64_t latest_unix_ms_;

@@ -128,6 +128,41 @@ TEST(RetentionTest, NodeThatMissedAShorterPeriodRevivesNoRecord) {
   EXPECT_THAT(cluster.ListHolders(new_id), SizeIs(3));
 }
 
+TEST(RetentionTest, WallClockJumpErasesNothingAfterARestoreAndAPeriodChange) {
+  TestCluster cluster(3, 1h);
+  cluster.RestartOnly({});
+  for (int index = 0; index < 3; ++index) cluster.EditStoreState(index, AnnounceBackup);
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(10s);
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  WriteRetentionSetting(cluster, 2h);
+  cluster.unix_ms += std::chrono::milliseconds(24h).count();
+  cluster.RunFor(2s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+}
+
+TEST(RetentionTest, LimitThatARecoveryLostSparesTheRecordsOfALaterPeriod) {
+  TestCluster cluster(2, 1h);
+  std::unique_ptr<RecordStore> backup = cluster.GetNode(0).store->CopyToMemory().value();
+  cluster.AddNode(0);
+  cluster.RunFor(60s);
+  WriteRetentionSetting(cluster, 10s);
+  cluster.RestartOnly({});
+  cluster.GetNode(0).store = std::move(backup);
+  cluster.EditStoreState(0, [](wire::StoreState& state) {
+    AnnounceBackup(state);
+    EXPECT_TRUE(StartNextEpoch(state, "0", {"1"}, 9));
+  });
+  cluster.Start(0);
+  cluster.AddNode(0);
+  cluster.RunFor(10s);
+  WriteRetentionSetting(cluster, 1h);
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  cluster.Start(2);
+  cluster.RunFor(20s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+}
+
 TEST(RetentionTest, NodeWithAStoppedWallClockRevivesNoDeletedRecord) {
   TestCluster cluster(3, 10s);
   const std::string id = cluster.CreateClosedRecord(0, 3);

@@ -36,7 +36,9 @@ PreparedChange PrepareConversationDeletion(const ReplicationContext& context,
   return change;
 }
 
-Result<PreparedChange> PrepareRegistryChange(const Catalog& catalog, const RegistryChange& change) {
+Result<PreparedChange> PrepareRegistryChange(const ReplicationContext& context,
+                                             const RegistryChange& change) {
+  const Catalog& catalog = context.catalog;
   PreparedChange prepared{.is_ordered = change.is_ordered,
                           .accepts_record_loss = change.accepts_record_loss};
   for (const auto& [key, value] : change.writes) {
@@ -52,7 +54,7 @@ Result<PreparedChange> PrepareRegistryChange(const Catalog& catalog, const Regis
                        "The registry key was deleted and cannot be written again.");
     }
     *prepared.entries.Add() = catalog.BuildEntry(wire::CatalogEntry::REGISTRY, key, value);
-    if (auto limit = BuildRetentionLimit(catalog, *prepared.entries.rbegin()))
+    if (auto limit = BuildRetentionLimit(context, *prepared.entries.rbegin()))
       *prepared.entries.Add() = *std::move(limit);
   }
   for (const std::string& principal : change.purged_principals) {
@@ -141,7 +143,7 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                  [&](const ListRecordsCall& call) { return PollList(pending, call); },
                  [&](const WriteRegistryCall& call) {
                    return StartChange(pending, "", [this, &call] {
-                     return PrepareRegistryChange(context_.catalog, {.writes = {call}});
+                     return PrepareRegistryChange(context_, {.writes = {call}});
                    });
                  },
                  [&](const ChangeRegistryCall& call) {
@@ -151,7 +153,7 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                              std::bind_front(&Catalog::ListRegistry, &context_.catalog);
                          SEQSPLIT_ASSIGN_OR_RETURN(const RegistryChange change,
                                                    call.build_change(read_registry));
-                         return PrepareRegistryChange(context_.catalog, change);
+                         return PrepareRegistryChange(context_, change);
                        });
                  },
                  [&](const ReadRegistryCall& call) -> Outcome {

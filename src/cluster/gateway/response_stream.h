@@ -51,6 +51,7 @@ class ResponseStream {
     bool reports_progress = false;
     double reported_share = 0;
     bool awaits_lookup = false;
+    bool has_final_lookup = false;  // One has started after the prefill.
     std::optional<std::string>
         looked_up_response_id;  // PlanRequest.known_response_id at the latest lookup.
   };

@@ -247,6 +247,14 @@ TEST(AnswerDeliveryTest, RetainsAnUnstoredRecordWhileAnyStreamDeliversIt) {
             kTestResponseId);
 }
 
+TEST(AnswerDeliveryTest, DeletesAnUnstoredRecordThatNoClientCanAskForAgain) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody({{"store", false}, {"stream", false}}));
+  const auto call = node.cluster.WaitForCall();
+  EmitAnswer(call, BuildOpenedEvent(call.call), "ab");
+  EXPECT_EQ(std::get<DeleteCall>(node.cluster.WaitForCall().call).response_id, kTestResponseId);
+}
+
 TEST(AnswerDeliveryTest, DeletesTheUnstoredRecordOfAChoiceThatWasNeverSent) {
   TestNode node;
   auto client = node.Open(kChat, BuildChatBody({{"store", false}, {"n", 2}}));

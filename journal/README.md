@@ -143,6 +143,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Lists moved every record's whole metadata](record-list-metadata.md)
 - [A missing reply counted as an empty one](missing-list-replies.md)
 - [One Idempotency-Key got two responses in a partition](key-in-partition.md)
+- [A returning gateway started a second response for a key](returning-gateway-repeats-key.md)
 - [Deleted text stayed in records.db](deleted-text-in-database.md)
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
 - [Reading a large record failed on a slow link, or stalled the node](large-record-reads.md)

@@ -120,8 +120,8 @@ void ResponseStream::AdvanceState() {
 void ResponseStream::AdvanceAdmission(Admitting& state) {
   const wire::PlanRequest& request = negotiation_->GetRequest();
   // The lookup is repeated when the scheduler names a response that was stored after the last one.
-  // It is also repeated after a prefill that is long enough for the scheduler to have suspected this
-  // gateway and admitted a retry through another.
+  // It is also repeated after a prefill that is long enough for the scheduler to have suspected
+  // this gateway and admitted a retry through another.
   const bool needs_final_lookup = supervisor_->GetHeader() && !state.has_final_lookup &&
                                   negotiation_->GetElapsedTime() >= kSuspicionTimeout;
   if (!request.retry_key().empty() && !clients_.empty() && !state.awaits_lookup &&

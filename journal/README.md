@@ -188,6 +188,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A relative model path stopped a node after `set-model`](resolved-path-overrode-set-model.md)
 - [A failed model change deleted the copy in use](failed-change-deleted-the-copy.md)
 - [Two CAs both kept signing](two-authorities-stayed.md)
+- [A failed `init` left a CA of its own](failed-init-left-an-authority.md)
 - [A repeated `join` switched TLS off](join-inverted-false-flags.md)
 - [A replaced CA kept signing](replaced-authority-kept-signing.md)
 - [Span files of a request without a record outlasted a purge](span-files-outlast-purge.md)

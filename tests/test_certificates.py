@@ -85,3 +85,14 @@ def test_new_authority_replaces_both_of_two_earlier_ones(create_machine):
     run_seqsplit("create-ca", *second.config, "--replace")
     wait_until_trusted(first, second.directory / "data/ca.crt")
     assert not (first.directory / "data/ca.key").exists()
+
+
+def test_failed_init_leaves_no_authority_for_a_later_join(create_machine):
+    first, second = create_machine("first"), create_machine("second")
+    output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
+    first.start_node()
+    assert run_seqsplit("init", *second.flags, "--model", "random:none", check=False).returncode
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    assert not (second.directory / "data/ca.key").exists()
+    second.start_node()
+    wait_until_trusted(second, first.directory / "data/ca.crt")

@@ -183,11 +183,17 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string api_key,
                             LoadOrGenerateCredential(options.initial_api_key_file, GenerateApiKey));
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
+  // The CA comes after the model. One that a failed command left would sign after a later `join`.
+  NodeSettings settings_without_certificate = settings;
+  settings_without_certificate.certificate_hosts.clear();
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeAssets assets,
+                            PrepareNodeAssets(settings_without_certificate, *state_file));
+  SEQSPLIT_RETURN_IF_ERROR(EncodeSampleConversation(assets.model->tokenizer));
   if (!fs::exists(CertificateFiles(directory).authority_key)) {
     SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(settings));
   }
-  SEQSPLIT_ASSIGN_OR_RETURN(const NodeAssets assets, PrepareNodeAssets(settings, *state_file));
-  SEQSPLIT_RETURN_IF_ERROR(EncodeSampleConversation(assets.model->tokenizer));
+  SEQSPLIT_RETURN_IF_ERROR(CheckUrlIsPermitted(settings));
+  if (IsCertificateDue(settings)) SEQSPLIT_RETURN_IF_ERROR(IssueOwnCertificate(settings));
   if (const auto agreement = FindWeightAgreement(assets.model->config.shape)) {
     fmt::print("{}\n\n", DescribeWeightAgreement(FormatWeightAgreement(*agreement)));
   }

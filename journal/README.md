@@ -218,6 +218,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [With thinking on, `</response>` was cut out of answers](end-marker-in-answers.md)
 - [PDF files gave changed numbers, false deletions and wrong cells](pdf-misreads.md)
 - [Word, RTF and ODT files gave changed numbers and hidden text](office-misreads.md)
+- [New conversion rules removed visible text](conversion-removed-visible-text.md)
 - [Without Landlock, the converter could read the record store](converter-without-landlock.md)
 - [Admitted requests were late instead of refused](late-instead-of-refused.md)
 - [Idle nodes kept the attention buffers of their largest decode step](idle-attention-buffers.md)

@@ -16,6 +16,7 @@ void AppendLonghands(std::vector<CssDeclaration>& declarations, const CssDeclara
   };
   const auto tokens = SplitCss(declaration.value, kAsciiWhiteSpace);
   if (name == "margin" || name == "padding") {
+    append(name + "-bottom", tokens[tokens.size() > 2 ? 2 : 0]);
     append(name + "-right", tokens[tokens.size() > 1 ? 1 : 0]);
     append(name + "-left", tokens[tokens.size() > 3 ? 3 : tokens.size() > 1 ? 1 : 0]);
   } else if (name.starts_with("margin-inline") || name.starts_with("padding-inline")) {
@@ -33,7 +34,11 @@ void AppendLonghands(std::vector<CssDeclaration>& declarations, const CssDeclara
     for (size_t index = 0; index + 1 < tokens.size(); ++index) {
       const std::string_view size = tokens[index].substr(0, tokens[index].find('/'));
       // A number without a unit is a weight.
-      if (!ParseCssLength(size, 0, 0) || (size != "0" && std::isdigit(size.back()))) continue;
+      const bool is_length =
+          ParseCssLength(size, 0, 0) && (size == "0" || !std::isdigit(size.back()));
+      const bool is_keyword = size == "medium" || size.ends_with("small") ||
+                              size.ends_with("large") || size == "smaller" || size == "larger";
+      if (!is_length && !is_keyword && !size.contains('(')) continue;
       append("font-size", size);
       append("font-family", {tokens[index + 1].begin(), tokens.back().end()});
       break;
@@ -77,9 +82,19 @@ bool MatchesMediaTerm(std::string_view term) {
   if (!term.starts_with('('))
     return term == "screen" || term == "all" || term == "only" || term == "and";
   const auto parts = SplitCss(GetCssArguments(term), ":<>=");
+  // A range can start with its limit: "600px <= width" or "600px <= width < 900px".
+  if (parts.size() >= 2 && parts[1] == "width") {
+    const auto is_below_viewport = [](std::string_view limit) {
+      return ParseCssLength(limit, kDefaultFontPixels, 0).value_or(0) <= kViewportPixels;
+    };
+    return is_below_viewport(parts[0]) == term.contains('<') &&
+           (parts.size() == 2 || is_below_viewport(parts[2]) != term.contains('<'));
+  }
   if (parts.size() != 2) return false;
-  if (!parts[0].ends_with("width"))
-    return parts[1] == "light" || parts[1] == "landscape" || parts[0].contains("min-");
+  if (!parts[0].ends_with("width")) {
+    return parts[1] == "light" || parts[1] == "landscape" || parts[1] == "hover" ||
+           parts[1] == "fine" || parts[0].contains("min-");
+  }
   const double width = ParseCssLength(parts[1], kDefaultFontPixels, 0).value_or(0);
   return parts[0].starts_with("min-") || term.contains('>') ? kViewportPixels >= width
                                                             : kViewportPixels <= width;
@@ -169,7 +184,8 @@ CssProperties CssCascade::ResolveProperties(const GumboNode& element,
   for (const std::string_view key : keys) {
     for (auto [entry, end] = rules_.equal_range(std::string(key)); entry != end; ++entry) {
       const auto& [selector, block_index] = entry->second;
-      if (selector.pseudo_element == pseudo_element && MatchesCssSelector(selector, element)) {
+      if (selector.pseudo_element == pseudo_element &&
+          MatchesCssSelector(selector, element, sibling_counts_)) {
         matches.emplace_back(selector.specificity, block_index);
       }
     }

@@ -49,6 +49,7 @@ class CssCascade {
   std::vector<std::vector<CssDeclaration>> blocks_;
   // By a class or ID, or else the element name, of the selector's last compound, in lower case.
   std::multimap<std::string, Rule> rules_;
+  mutable SiblingCountCache sibling_counts_;
   bool has_external_sheet_ = false;
   bool has_unsupported_rule_ = false;
   bool has_pseudo_element_rule_ = false;

@@ -1,6 +1,6 @@
 #include "documents/converter/css_selector.h"
 
-#include <limits>
+#include <map>
 #include <set>
 
 #include "documents/converter/css_syntax.h"
@@ -93,19 +93,28 @@ std::span<GumboNode*> ListSiblings(const GumboNode& element) {
   return IsElement(element.parent) ? ListChildren(*element.parent) : std::span<GumboNode*>();
 }
 
-// Counts the sibling elements of `element` in `direction`, up to `max_count`.
-int CountSiblings(const GumboNode& element, int direction, bool is_same_type, int max_count) {
-  const auto siblings = ListSiblings(element);
-  int count = 0;
-  for (size_t index = element.index_within_parent + direction;
-       index < siblings.size() && count < max_count; index += direction) {
-    count += IsElement(siblings[index]) &&
-             (!is_same_type || siblings[index]->v.element.tag == element.v.element.tag);
+SiblingCounts CountSiblings(const GumboNode& element, SiblingCountCache& cache) {
+  if (!cache.contains(&element)) {
+    int count = 0;
+    std::map<GumboTag, int> counts_by_tag;
+    for (const GumboNode* sibling : ListSiblings(element)) {
+      if (IsElement(sibling))
+        cache[sibling] = {.preceding = count++,
+                          .preceding_of_type = counts_by_tag[sibling->v.element.tag]++};
+    }
+    for (const GumboNode* sibling : ListSiblings(element)) {
+      if (!IsElement(sibling)) continue;
+      SiblingCounts& counts = cache[sibling];
+      counts.following = count - counts.preceding - 1;
+      counts.following_of_type =
+          counts_by_tag[sibling->v.element.tag] - counts.preceding_of_type - 1;
+    }
   }
-  return count;
+  return cache[&element];
 }
 
-bool MatchesPseudoClass(const CssCondition& condition, const GumboNode& element) {
+bool MatchesPseudoClass(const CssCondition& condition, const GumboNode& element,
+                        SiblingCountCache& cache) {
   const std::string name = condition.name.substr(1);
   if (kInteractiveClasses.contains(name)) return false;
   if (name == "root") return !IsElement(element.parent);
@@ -114,21 +123,23 @@ bool MatchesPseudoClass(const CssCondition& condition, const GumboNode& element)
   if (name == "checked" || name == "disabled") return HasAttribute(element, name.c_str());
   if (name == "not" || name == "is" || name == "where") {
     return (name == "not") != std::ranges::any_of(condition.arguments, [&](const auto& argument) {
-             return MatchesCssSelector(argument, element);
+             return MatchesCssSelector(argument, element, cache);
            });
   }
   const bool is_same_type = name.ends_with("-of-type");
-  if (name.starts_with("only-") && CountSiblings(element, 1, is_same_type, 1) > 0) return false;
+  const SiblingCounts counts = CountSiblings(element, cache);
+  const int preceding_count = is_same_type ? counts.preceding_of_type : counts.preceding;
+  const int following_count = is_same_type ? counts.following_of_type : counts.following;
+  if (name.starts_with("only-") && following_count > 0) return false;
   const int distance =
-      1 - condition.offset +
-      CountSiblings(element, name.contains("last-") ? 1 : -1, is_same_type,
-                    condition.step > 0 ? std::numeric_limits<int>::max() : condition.offset);
+      1 - condition.offset + (name.contains("last-") ? following_count : preceding_count);
   return condition.step == 0 ? distance == 0
                              : distance % condition.step == 0 && distance / condition.step >= 0;
 }
 
-bool MatchesCondition(const CssCondition& condition, const GumboNode& element) {
-  if (condition.name.starts_with(':')) return MatchesPseudoClass(condition, element);
+bool MatchesCondition(const CssCondition& condition, const GumboNode& element,
+                      SiblingCountCache& cache) {
+  if (condition.name.starts_with(':')) return MatchesPseudoClass(condition, element, cache);
   if (!HasAttribute(element, condition.name.c_str())) return false;
   std::string actual = GetAttribute(element, condition.name.c_str()), expected = condition.value;
   if ((condition.name == "class" || condition.name == "id") &&
@@ -155,29 +166,35 @@ bool MatchesCondition(const CssCondition& condition, const GumboNode& element) {
   }
 }
 
-bool MatchesCompounds(std::span<const CssCompound> compounds, const GumboNode& element) {
+// How many candidates a mismatch excludes. Without the last two, a search takes exponential time.
+enum class MatchResult : uint8_t { kMatch, kMismatch, kNoSiblingMatches, kNoAncestorMatches };
+
+MatchResult MatchCompounds(std::span<const CssCompound> compounds, const GumboNode& element,
+                           SiblingCountCache& cache) {
+  using enum MatchResult;
   const auto& [combinator, element_name, conditions] = compounds.back();
-  if (!element_name.empty() && element_name != GetElementName(element)) return false;
+  if (!element_name.empty() && element_name != GetElementName(element)) return kMismatch;
   for (const CssCondition& condition : conditions) {
-    if (!MatchesCondition(condition, element)) return false;
+    if (!MatchesCondition(condition, element, cache)) return kMismatch;
   }
   compounds = compounds.first(compounds.size() - 1);
-  if (compounds.empty()) return true;
+  if (compounds.empty()) return kMatch;
   if (combinator == ' ' || combinator == '>') {
     for (const GumboNode* ancestor = element.parent; IsElement(ancestor);
          ancestor = ancestor->parent) {
-      if (MatchesCompounds(compounds, *ancestor)) return true;
-      if (combinator == '>') break;
+      const MatchResult result = MatchCompounds(compounds, *ancestor, cache);
+      if (result == kMatch || result == kNoAncestorMatches) return result;
+      if (combinator == '>') return kNoSiblingMatches;
     }
-    return false;
+    return kNoAncestorMatches;
   }
   const auto siblings = ListSiblings(element);
   for (size_t index = element.index_within_parent - 1; index < siblings.size(); --index) {
     if (!IsElement(siblings[index])) continue;
-    if (MatchesCompounds(compounds, *siblings[index])) return true;
-    if (combinator == '+') break;
+    const MatchResult result = MatchCompounds(compounds, *siblings[index], cache);
+    if (result != kMismatch || combinator == '+') return result;
   }
-  return false;
+  return kNoSiblingMatches;
 }
 
 }  // namespace
@@ -213,8 +230,9 @@ std::optional<CssSelector> ParseCssSelector(std::string_view text) {
   return selector;
 }
 
-bool MatchesCssSelector(const CssSelector& selector, const GumboNode& element) {
-  return MatchesCompounds(selector.compounds, element);
+bool MatchesCssSelector(const CssSelector& selector, const GumboNode& element,
+                        SiblingCountCache& cache) {
+  return MatchCompounds(selector.compounds, element, cache) == MatchResult::kMatch;
 }
 
 }  // namespace seqsplit

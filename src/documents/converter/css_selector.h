@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 namespace seqsplit {
@@ -35,7 +36,14 @@ struct CssSelector {
 // Has no result if `text` is invalid or has an unsupported pseudo-class.
 std::optional<CssSelector> ParseCssSelector(std::string_view text);
 
+// The numbers of an element's sibling elements, of any type and of its own.
+struct SiblingCounts {
+  int preceding = 0, following = 0, preceding_of_type = 0, following_of_type = 0;
+};
+using SiblingCountCache = std::unordered_map<const GumboNode*, SiblingCounts>;
+
 // Ignores the pseudo-element of `selector`. No element is hovered or focused.
-bool MatchesCssSelector(const CssSelector& selector, const GumboNode& element);
+bool MatchesCssSelector(const CssSelector& selector, const GumboNode& element,
+                        SiblingCountCache& cache);
 
 }  // namespace seqsplit

@@ -44,7 +44,9 @@ bool HasValue(pugi::xml_attribute attribute, std::string_view value) {
 // Removes kPageNumberPlaceholder with its surrounding words, as in "Page 3 of 9".
 std::string RemovePageFields(std::string text) {
   static const std::regex kPageNumber(
-      "(- ?|– ?)\x1D+( ?-| ?–)|(\\bpage:? ?)?\x1D+( ?(of|/) ?(\x1D+|\\d+))?", std::regex::icase);
+      "(- ?|– ?)\x1D+( ?-| ?–)|\\bpage:? ?\x1D+( ?(of|/) ?(\x1D+|\\d+))?|"
+      "\x1D+( ?(of|/) ?(\x1D+|\\d+$))?",
+      std::regex::icase);
   if (text.size() <= kMaxHeaderBytes) text = std::regex_replace(text, kPageNumber, "");
   std::erase(text, kPageNumberPlaceholder);
   return JoinLines(RemoveMarks(text)).empty() ? "" : JoinLines(text);

@@ -60,7 +60,8 @@ bool IsHtmlPage(std::string_view text) {
     const std::string_view caption = text.substr(0, text.find('<'));
     return text.ends_with('>') &&
            (prefix.contains("<html") || prefix.contains("<body") ||
-            (first_tag.empty() ? end_tag_count > 1 && !caption.contains("\n\n")
+            (first_tag.empty() ? end_tag_count > 1 && !caption.contains("\n\n") &&
+                                     StartsWithHtmlTag(text.substr(text.rfind('<')))
                                : prefix.contains("</p>") || prefix.contains("</div>")));
   }
   // Text can start with a placeholder such as "<address>", and Markdown with HTML elements.

@@ -74,6 +74,10 @@ CssProperties GetDefaultProperties(const GumboNode& element) {
   if (name == "s" || name == "strike") properties["text-decoration-line"] = "line-through";
   if (name == "small" || name == "sup" || name == "sub") properties["font-size"] = "smaller";
   if (name == "a" && HasAttribute(element, "href")) properties["color"] = "#0000ee";
+  if (name == "button" || name == "select" || name == "textarea") {
+    properties.insert(
+        {{"color", "fieldtext"}, {"background-color", "field"}, {"font-size", "13px"}});
+  }
   if (name == "mark") properties["background-color"] = "yellow";
   const auto copy_attribute = [&](const char* attribute, const char* property) {
     if (HasAttribute(element, attribute)) properties[property] = GetAttribute(element, attribute);
@@ -95,9 +99,15 @@ CssProperties GetDefaultProperties(const GumboNode& element) {
 
 void SubstituteVariables(HtmlStyle& style) {
   constexpr int kMaxSubstitutionCount = 16;
+  std::shared_ptr<CssProperties> variables;  // A copy, made at the first change.
   for (const auto& [name, value] : style.properties) {
-    if (name.starts_with("--")) style.custom_properties[name] = value;
+    if (!name.starts_with("--")) continue;
+    const auto inherited = style.custom_properties->find(name);
+    if (inherited != style.custom_properties->end() && inherited->second == value) continue;
+    if (!variables) variables = std::make_shared<CssProperties>(*style.custom_properties);
+    (*variables)[name] = value;
   }
+  if (variables) style.custom_properties = std::move(variables);
   for (auto& [name, value] : style.properties) {
     for (int count = 0; count < kMaxSubstitutionCount && value.contains("var("); ++count) {
       const size_t begin = value.find("var(");
@@ -105,11 +115,11 @@ void SubstituteVariables(HtmlStyle& style) {
       const std::string call = value.substr(begin, size);
       const auto arguments = SplitCss(GetCssArguments(call), ",");
       const auto variable =
-          style.custom_properties.find(ConvertToLowerCase(arguments.empty() ? "" : arguments[0]));
+          style.custom_properties->find(ConvertToLowerCase(arguments.empty() ? "" : arguments[0]));
       value.replace(begin, size,
-                    variable != style.custom_properties.end() ? std::string_view(variable->second)
-                    : arguments.size() > 1                    ? arguments[1]
-                                                              : "");
+                    variable != style.custom_properties->end() ? std::string_view(variable->second)
+                    : arguments.size() > 1                     ? arguments[1]
+                                                               : "");
     }
   }
   std::erase_if(style.properties, [](const auto& entry) {
@@ -134,19 +144,27 @@ bool IsClipped(const HtmlStyle& style) {
       IsOutOfFlow(style) || style.IsBlock() || style.GetValue("display") == "inline-block";
   const bool is_positioned = IsOutOfFlow(style) || style.GetValue("position") == "relative";
   const auto clip_edges = SplitCss(GetCssArguments(style.GetValue("clip")), ", ");
+  const double left_offset =
+      (is_positioned ? style.GetPixels("left") : 0) +
+      (is_box ? style.GetPixels("margin-left") + style.GetPixels("padding-left") +
+                    style.GetPixels("text-indent")
+              : 0);
+  // A table grows to fit its content, and a flex item can grow to fill its container.
+  const bool has_fixed_size = is_box && !style.GetValue("display").starts_with("table") &&
+                              !(style.is_layout_item && (!style.GetValue("flex").empty() ||
+                                                         style.GetPixels("flex-grow") > 0));
   return is_at_most("opacity", 0) || style.GetValue("transform") == "scale(0)" ||
-         (is_positioned &&
-          (is_at_most("left", kOffScreenPixels) || is_at_most("top", kOffScreenPixels))) ||
+         left_offset <= kOffScreenPixels ||
+         (is_positioned && is_at_most("top", kOffScreenPixels)) ||
          (IsOutOfFlow(style) && clip_edges.size() == 4 && clip_edges[0] != "auto" &&
           clip_edges[0] == clip_edges[2]) ||
-         (is_box && (is_at_most("text-indent", kOffScreenPixels) ||
-                     is_at_most("margin-left", kOffScreenPixels) ||
-                     (hides_overflow("overflow-y") && style.GetPixels("min-height") == 0 &&
-                      style.GetValue("position") != "relative" &&
-                      (is_at_most("height", 1) || is_at_most("max-height", 1))) ||
-                     (hides_overflow("overflow-x") && !style.is_layout_item &&
-                      style.GetPixels("min-width") == 0 &&
-                      (is_at_most("width", 1) || is_at_most("max-width", 1)))));
+         (has_fixed_size && ((hides_overflow("overflow-y") && style.GetPixels("min-height") == 0 &&
+                              style.GetPixels("padding-bottom") < style.font_pixels &&
+                              style.GetValue("position") != "relative" &&
+                              (is_at_most("height", 1) || is_at_most("max-height", 1))) ||
+                             (hides_overflow("overflow-x") && !style.is_layout_item &&
+                              style.GetPixels("min-width") == 0 &&
+                              (is_at_most("width", 1) || is_at_most("max-width", 1)))));
 }
 
 }  // namespace
@@ -236,9 +254,10 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
                                   (value == "smaller" ? parent.font_pixels : kDefaultFontPixels)
                             : kDefaultFontPixels);
     } else if (name == "color") {
-      style.color = NormalizeCssColor(value);
-    } else if (name == "background-color" && value != "none" &&
-               NormalizeCssColor(value) != "transparent") {
+      if (value != "revert" && value != "currentcolor")
+        style.color = NormalizeCssColor(value == "initial" ? "black" : value);
+    } else if (name == "background-color" && value != "none" && value != "initial" &&
+               value != "revert" && NormalizeCssColor(value) != "transparent") {
       style.background_color = NormalizeCssColor(value);
     } else if (name == "background-image" && value != "none") {
       style.background_color.clear();
@@ -258,7 +277,8 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
   const bool is_page = pseudo_element.empty() && (tag == GUMBO_TAG_HTML || tag == GUMBO_TAG_BODY);
   if (is_page) style.is_visible = true;
   if (is_page && style.GetValue("display") == "none") style.properties.erase("display");
-  style.is_clipped |= !is_page && style.GetValue("animation").empty() && IsClipped(style);
+  style.is_clipped |= !is_page && style.GetValue("animation").empty() &&
+                      style.GetValue("animation-name").empty() && IsClipped(style);
   if (!style.GetValue("display").contains("list-item")) style.properties.erase(kListSetProperty);
   // A page replaces the alignment of a script to keep its line height.
   if (pseudo_element.empty() && (tag == GUMBO_TAG_SUP || tag == GUMBO_TAG_SUB)) {

@@ -2,6 +2,7 @@
 
 // The computed style of an element, as far as it decides which text a reader sees.
 
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -19,7 +20,7 @@ struct InheritedStyle {
   std::string font_family;
   std::string color = "#000000";
   std::string background_color = "#ffffff";  // Empty if an image or another box is behind the text.
-  CssProperties custom_properties;
+  std::shared_ptr<const CssProperties> custom_properties = std::make_shared<CssProperties>();
   double font_pixels = kDefaultFontPixels;
   bool is_visible = true;   // The property visibility, which a descendant can override.
   bool is_clipped = false;  // Without area or opacity, or off the screen.

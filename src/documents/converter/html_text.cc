@@ -76,8 +76,10 @@ class HtmlTextExtractor {
 
  private:
   bool IsTextVisible(std::string_view text, const HtmlStyle& style) {
-    if (!style.is_visible || style.is_clipped || style.font_pixels <= kMaxIllegibleFontPixels)
+    if (!style.is_visible || style.is_clipped || style.font_pixels <= kMaxIllegibleFontPixels) {
+      has_undisplayed_element_ |= !TrimWhiteSpace(text).empty();
       return false;
+    }
     if (style.color == "transparent" ? style.background_color.empty()
                                      : style.color != style.background_color) {
       return true;
@@ -198,13 +200,23 @@ class HtmlTextExtractor {
     return text;
   }
 
+  // Without a row or a cell among its children, a CSS table is one anonymous cell.
+  bool HasTablePart(const GumboNode& element, const HtmlStyle& style) const {
+    return std::ranges::any_of(ListChildren(element), [&](const GumboNode* child) {
+      return IsElement(child) && ComputeHtmlStyle(cascade_, *child, "", style)
+                                     .GetValue("display")
+                                     .starts_with("table-");
+    });
+  }
+
   std::string ExtractContent(const GumboNode& element, const HtmlStyle& style) {
     const auto format_field = [&](std::string text) {
       return kBoxEdge + std::move(text) + kBoxEdge;
     };
     if (element.v.element.tag_namespace == GUMBO_NAMESPACE_MATHML)
       return ExtractMath(element, style);
-    if (element.v.element.tag == GUMBO_TAG_TABLE || style.GetValue("display").ends_with("table")) {
+    if (element.v.element.tag == GUMBO_TAG_TABLE ||
+        (style.GetValue("display").ends_with("table") && HasTablePart(element, style))) {
       std::vector<HtmlRow> rows;
       AppendRows(element, style, rows);
       ++table_count_;

@@ -157,9 +157,9 @@ std::string ResolveHyphens(const std::string& text) {
     const std::u32string joined = prefix + suffix;
     const bool are_words =
         (kCompoundPrefixes.contains(prefix) || IsInDictionary(prefix)) && IsInDictionary(suffix);
-    // "re" has a hyphen where the joined word has another meaning.
+    // "release" and "resign" have other meanings than "re-lease" and "re-sign".
     if (prefix.empty() || suffix.empty() ||
-        (are_words && prefix == U"re" && !words.contains(joined)) ||
+        ((joined == U"release" || joined == U"resign") && !words.contains(joined)) ||
         words.contains((prefix + U'-').append(suffix)) ||
         !(words.contains(joined) || IsInDictionary(joined))) {
       codes[offset] = '-';

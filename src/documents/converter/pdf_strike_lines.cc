@@ -76,7 +76,9 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
   }
   for (const auto& [glyph, height_em] : crossings) {
     const bool is_longer = length - (end - begin) > std::max(2 * glyph->font_size, 0.2 * length);
-    if (is_longer && (line.glyph_count <= glyph->draw_index || height_em < kMaxBlankHeightEm)) {
+    const bool can_be_highlight = line.thickness > kMaxRuleThickness && !line.is_opaque;
+    if (can_be_highlight ||
+        (is_longer && (line.glyph_count <= glyph->draw_index || height_em < kMaxBlankHeightEm))) {
       drawing.has_ambiguous_line = true;
     } else {
       glyph->is_deleted = true;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <set>
 
 #include "documents/converter/ascii_text.h"
 #include "documents/converter/formats.h"
@@ -82,13 +83,31 @@ std::string GetEncodingOfLabel(std::string_view label) {
   return !name.contains('/') && ConvertText("", name) ? name : "UTF-8";
 }
 
+// Returns whether `bytes`, which are valid UTF-8, are more probably text in `encoding`. In UTF-8,
+// East Asian text has sequences of three bytes, and the lead bytes 0xC9 to 0xCB start only phonetic
+// symbols. In the Latin code pages, they are capital letters, as in "CAFÉ’s".
+bool IsAccidentalUtf8(std::string_view bytes, const std::string& encoding) {
+  static const std::set<std::string> kEastAsianEncodings = {"gb18030", "cp936", "cp932", "cp949",
+                                                            "cp950",   "big5",  "euc-jp"};
+  const bool is_east_asian = kEastAsianEncodings.contains(ConvertToLowerCase(encoding));
+  return std::ranges::all_of(bytes, [&](unsigned char code) {
+    return code < 0xC0 ||
+           (is_east_asian ? code > 0xC3 && code < 0xE0 : code >= 0xC9 && code <= 0xCB);
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
                                             const std::string& text_encoding) {
   const bool is_ascii = std::ranges::all_of(bytes, [](unsigned char code) { return code < 0x80; });
-  if (!is_ascii && DecodePlainText(bytes, "UTF-8")) return "UTF-8";
-  for (const std::string& encoding : {GetEncodingOfLabel(label), text_encoding}) {
+  const std::string label_encoding = GetEncodingOfLabel(label);
+  if (!is_ascii && DecodePlainText(bytes, "UTF-8")) {
+    return IsAccidentalUtf8(bytes, label_encoding) && DecodePlainText(bytes, label_encoding)
+               ? label_encoding
+               : "UTF-8";
+  }
+  for (const std::string& encoding : {label_encoding, text_encoding}) {
     if (DecodePlainText(bytes, encoding)) return encoding;
   }
   return std::nullopt;

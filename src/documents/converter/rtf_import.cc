@@ -116,6 +116,7 @@ class RtfRewriter {
     const size_t end = tokens_[index].group_end;
     if (destination == "listtext" || destination == "pntext") {
       pending_label_ = FormatStoredLabel(index);
+      label_has_list_ = false;
       return end;
     }
     // LibreOffice counts all lists of Word 95 and WordPad as one.
@@ -192,6 +193,10 @@ class RtfRewriter {
     static const std::set<std::string_view> kEncodingWords = {"levelfollow", "leveljc", "leveljcn"};
     const Token& token = tokens_[index];
     if (kEncodingWords.contains(token.word)) return;
+    // LibreOffice writes the label and list of a footnote's paragraph before the paragraph that
+    // refers to the footnote, whose \pard then resets them.
+    label_has_list_ |= token.word == "ls";
+    if (token.word == "pard" && label_has_list_) pending_label_.clear();
     if (index >= ignorable_end_ && (token.IsText() || kParagraphEnds.contains(token.word))) {
       FlushLabel();
       is_paragraph_open_ = token.IsText();
@@ -211,6 +216,7 @@ class RtfRewriter {
   std::string_view pending_prefix_;          // Precedes the next text.
   std::map<size_t, size_t> skipped_ranges_;  // The end index by the begin index.
   size_t ignorable_end_ = 0;                 // The end index of the current "\*" group.
+  bool label_has_list_ = false;              // "\ls" has followed `pending_label_`.
   bool is_paragraph_open_ = false;
 };
 

@@ -19,7 +19,9 @@ constexpr size_t kMaxMarginRowCount = 4;
 constexpr double kMarginShare = 0.14, kEdgeShare = 0.05;
 // A row further from the edge of the page can be the first or last line of the body.
 constexpr double kUsualMargin = 72;
-constexpr size_t kMinLineNumberCount = 5;
+constexpr size_t kMinLineNumberCount = 5, kMinProseWordCount = 6;
+// Of the page's width. A line of prose that ends before it is not wrapped.
+constexpr double kMinTextRightShare = 0.8;
 constexpr double kMinSeparationEm = 1.7;
 
 // Returns the outermost rows of the top or bottom margin, as far as a gap separates them from the
@@ -125,16 +127,52 @@ std::string RemovePageNumber(const std::string& text) {
                                             : JoinLines(std::regex_replace(text, kPageNumber, ""));
 }
 
-// Line numbers count at equal distances, whatever the text beside them. The numbers of a list or a
-// table each start an item.
-bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<TextRow>& text_rows) {
+// Returns whether `row` continues a sentence that did not fit into `previous`, whose lines end at
+// the x coordinate `text_right`.
+bool IsWrappedLine(const TextRow& previous, const TextRow& row, double text_right) {
+  const std::string& last_word = previous.back().text;
+  const bool ends_item = last_word.ends_with('.') || last_word.ends_with(';') ||
+                         last_word.ends_with(':') || last_word == "and" || last_word == "or";
+  return !ends_item && previous.size() >= kMinProseWordCount && SplitRow(row, 2).size() == 1 &&
+         std::islower(static_cast<unsigned char>(row[0].text[0])) &&
+         previous.back().box.right + row[0].box.GetWidth() + row[0].font_size > text_right;
+}
+
+// Returns whether a rule or a line of prose crosses the column of `numbers`, which is then no
+// margin.
+bool IsInsideTextArea(std::span<const Word* const> numbers, const PageContent& page) {
+  const Rectangle &first = numbers.front()->box, &last = numbers.back()->box;
+  const double x = last.GetCenterX(), margin = kMarginShare / 2 * page.page_box.GetHeight();
+  const auto separates_numbers = [&](const Rectangle& rule) {
+    return rule.IsHorizontal() && rule.ContainsPoint(x, rule.top) && rule.top > first.top &&
+           rule.top < last.bottom;
+  };
+  const auto is_crossing_prose = [&](const TextRow& row) {
+    const Rectangle box = GetBounds(row);
+    return row.size() >= kMinProseWordCount && box.ContainsPoint(x, box.top) &&
+           (box.bottom < first.top || box.top > last.bottom) && SplitRow(row, 1).size() == 1 &&
+           box.top > page.page_box.top + margin && box.bottom < page.page_box.bottom - margin;
+  };
+  return std::ranges::any_of(page.rules, separates_numbers) ||
+         std::ranges::any_of(GroupRows(page.words), is_crossing_prose);
+}
+
+// Line numbers count the lines, whatever the text beside them. The numbers of a list or a table
+// each start an item.
+bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<TextRow>& text_rows,
+                    const Rectangle& page_box) {
   if (numbers.size() < kMinLineNumberCount) return false;
   const auto get_value = [&](size_t index) { return std::stoi(numbers[index]->text); };
   const int step = get_value(1) - get_value(0);
+  double text_right = page_box.left + kMinTextRightShare * page_box.GetWidth();
+  for (const TextRow& row : text_rows) text_right = std::max(text_right, row.back().box.right);
   size_t continuation_count = 0, blank_count = 0, equal_pitch_count = 0;
   for (size_t index = 0; index < numbers.size(); ++index) {
     const Word& number = *numbers[index];
     if (index > 0 && (step <= 0 || get_value(index) - get_value(index - 1) != step)) return false;
+    if (index > 0 &&
+        number.box.bottom - numbers[index - 1]->box.bottom < 0.8 * step * number.font_size)
+      return false;
     equal_pitch_count +=
         index >= 2 && std::abs(number.box.bottom - 2 * numbers[index - 1]->box.bottom +
                                numbers[index - 2]->box.bottom) < 2;
@@ -142,15 +180,14 @@ bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<Text
       return std::abs(candidate[0].box.bottom - number.box.bottom) < 0.6 * number.font_size;
     });
     blank_count += row == text_rows.end();
-    continuation_count += row != text_rows.end() && SplitRow(*row, 2).size() == 1 &&
-                          row->size() >= 6 &&
-                          std::islower(static_cast<unsigned char>((*row)[0].text[0]));
+    continuation_count += row != text_rows.end() && row != text_rows.begin() &&
+                          IsWrappedLine(row[-1], *row, text_right);
   }
   const bool is_regular = equal_pitch_count + 2 == numbers.size();
   // An empty form numbers its rows too, but has no prose beside them.
-  return (continuation_count > 0 && is_regular && blank_count > 0) ||
-         3 * continuation_count >= numbers.size() ||
-         (is_regular && blank_count > 0 && numbers.size() >= 20 &&
+  return (continuation_count > 0 && ((is_regular && blank_count > 0) || step > 1)) ||
+         4 * continuation_count >= numbers.size() ||
+         (is_regular && 4 * blank_count >= numbers.size() && numbers.size() >= 20 &&
           std::ranges::none_of(text_rows,
                                [](const TextRow& row) { return SplitRow(row, 2).size() > 2; }));
 }
@@ -187,7 +224,8 @@ void RemoveLineNumbers(PageContent& page) {
       return is_candidate(word) && get_depth(word.box.GetCenterX()) < text_depth;
     };
     std::erase_if(numbers, [&](const Word* word) { return !is_in_margin(*word); });
-    if (AreLineNumbers(numbers, GroupRows(std::move(text_words))))
+    if (AreLineNumbers(numbers, GroupRows(std::move(text_words)), box) &&
+        !IsInsideTextArea(numbers, page))
       std::erase_if(page.words, is_in_margin);
   }
 }

@@ -18,6 +18,8 @@
 namespace seqsplit {
 namespace {
 
+constexpr rlim_t kMaxStackBytes = rlim_t{64} << 20;
+
 // Returns false, with `errno` set, if Landlock is unavailable.
 bool RestrictFileAccess(const std::string& scratch_directory) {
   const landlock_ruleset_attr ruleset{.handled_access_fs = (LANDLOCK_ACCESS_FS_MAKE_SYM << 1) - 1};
@@ -81,6 +83,11 @@ bool RestrictSystemCalls() {
 Status EnterSandbox(const std::string& scratch_directory) {
   for (const char* name : {"HOME", "TMPDIR"}) setenv(name, scratch_directory.c_str(), 1);
   SetResourceLimit(RLIMIT_CORE, 0);
+  // The HTML reader recurses once for each element that is never closed, such as <font>.
+  if (rlimit stack{}; getrlimit(RLIMIT_STACK, &stack) == 0) {
+    stack.rlim_cur = std::min(kMaxStackBytes, stack.rlim_max);
+    setrlimit(RLIMIT_STACK, &stack);
+  }
   if (kIsSanitized) return {};
   SetResourceLimit(RLIMIT_FSIZE, kMaxConverterMemoryBytes);
   SetResourceLimit(RLIMIT_AS, kMaxConverterMemoryBytes);

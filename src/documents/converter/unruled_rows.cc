@@ -69,9 +69,13 @@ std::vector<size_t> FindRowStarts(std::span<const CellLine> lines,
     const size_t filled_count = filled_cells.size();
     // A producer draws all lines of a cell before the next cell, so a line that is drawn after the
     // cells to its right is another row.
+    const std::set<size_t>& row_cells = filled_cells_by_row.back();
+    // A cell that is aligned at the bottom starts beside the last line of the cell to its left.
+    const bool completes_row =
+        row_cells.size() >= 2 && *filled_cells.rbegin() > *row_cells.rbegin();
     const bool is_drawn_as_row =
         first_draw_index > last_draw_index &&
-        (continued_count == 0 || *filled_cells.begin() < *filled_cells_by_row.back().rbegin()) &&
+        ((continued_count == 0 && !completes_row) || *filled_cells.begin() < *row_cells.rbegin()) &&
         !(std::ranges::any_of(line, StartsInLowerCase) && continued_count == filled_count &&
           !std::ranges::any_of(first, StartsInLowerCase));
     const bool is_draw_order_unknown = line_draw_index == 0 && last_draw_index == 0;

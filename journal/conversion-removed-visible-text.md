@@ -16,6 +16,6 @@
 | "From 9:00 on 1 March 2027" vanished from a mail, and text that ends with `<a@example.com>` lost its lines | They counted as an mbox envelope and as HTML | An envelope has a sender and a weekday, and a fragment ends with an HTML tag |
 
 **Cost and limits.** Line numbers stay on a page with few wrapped lines. Unruled, unpunctuated lower-case items that each fill a line, on a page without other prose,
-still look like numbered lines. A translucent bar no longer deletes text. The README lists the three open cases, for which no fix was tried.
+still look like numbered lines. A translucent bar no longer deletes text. The README lists the open cases, for which no fix was tried.
 
 **Tests.** `tests/test_documents_visible_text.py`.

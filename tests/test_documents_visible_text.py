@@ -208,3 +208,20 @@ def test_sentence_with_a_time_and_a_year_is_no_mbox_envelope():
     body = "From 9:00 on 1 March 2027\nRent: $500"
     mail = ENVELOPE + HEADER + build_part("text/plain", body.encode())
     assert convert(mail)["text"].endswith(body)
+
+
+@pytest.mark.xfail(reason="Shift_JIS is decoded as in a browser, without its fonts.", strict=True)
+def test_mail_in_shift_jis_keeps_its_yen_sign():
+    mail = HEADER + build_part("text/plain; charset=shift_jis", "契約 ¥500".encode("shift_jis"))
+    assert convert(mail)["text"].endswith("¥500")
+
+
+@pytest.mark.xfail(reason="The font size ignores the scale of its element.", strict=True)
+def test_html_text_of_one_pixel_that_is_scaled_up_is_read():
+    body = "Fee <svg viewBox='0 0 20 2'><text y=1 style='font-size: 1px'>$500</text></svg>"
+    assert convert_to_lines(build_page("", body)) == "Fee $500"
+
+
+@pytest.mark.xfail(reason="Such a fragment resembles Markdown with an HTML element.", strict=True)
+def test_html_fragment_that_ends_with_paragraphs_of_text_loses_its_tags():
+    assert "<p>" not in convert(b"<p>Lease</p>\n\nFee &amp; costs\n\nEnd")["text"]

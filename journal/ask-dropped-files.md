@@ -6,6 +6,6 @@ A later tester found that a question in square brackets lost them and its commas
 **Cause.** An argument was a file only if it had an extension and existed. The question was a CLI11 option with several values, which reads `[a,b]` as a list.
 
 **Fix.** `ParseAskArguments`. Beside a quoted question, every other argument has to be a file. In an unquoted one, a leading word with the syntax of a path is a file, and one that
-merely names a file is refused as ambiguous. A mistyped name with no extension before an unquoted question cannot be told from a word. Requiring quotation marks would have closed that too, and broken the documented use.
+merely names a file is refused as ambiguous. So is a path further inside it, which a later tester found was still taken for a word. A mistyped name with no extension before an unquoted question cannot be told from a word. Requiring quotation marks would have closed that too, and broken the documented use.
 
-**Tests.** `test_ask_reads_a_file_of_any_name` and the two after it, in `tests/test_command_line.py`.
+**Tests.** `test_ask_reads_a_file_of_any_name` and the three after it, in `tests/test_command_line.py`.

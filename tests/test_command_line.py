@@ -132,6 +132,13 @@ def test_ask_takes_no_file_or_option_for_a_part_of_the_question(cluster, contrac
     assert result.returncode != 0 and words[0] in result.stderr
 
 
+@pytest.mark.parametrize("words", [["Compare", "./Amendment"], ["drafts", "Rent?"]])
+def test_ask_refuses_a_path_inside_an_unquoted_question(cluster, contracts, words):
+    (contracts / "drafts").mkdir()
+    result = cluster.run_command("ask", "lease.txt", *words, cwd=contracts, check=False)
+    assert result.returncode != 0 and "is a path" in result.stderr
+
+
 def test_ask_sends_a_bracketed_question_unchanged(cluster, contracts):
     question = "[Tenant] owes $1,250,000? [yes/no]"
     assert question in read_ask_prompt(cluster, contracts, "lease.txt", question)

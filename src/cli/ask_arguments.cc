@@ -73,11 +73,16 @@ Result<AskArguments> ParseAskArguments(const std::string& first_file, const std:
     return MakeError(ErrorCode::kInvalidArgument, "no question follows the file {}",
                      arguments.document_paths.back().string());
   }
-  if (NamesFile(words.front())) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "{0} is a file, but can be a word of the question too. Write ./{0}, or put "
-                     "the question in quotation marks",
-                     words.front());
+  for (const std::string& word : words) {
+    std::error_code ignored;
+    const bool can_be_path = &word == &words.front() || HasPathSyntax(word);
+    if (can_be_path && fs::exists(word, ignored) &&
+        std::ranges::count(arguments.document_paths, fs::path(word)) == 0) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "{} is a path, but can be a word of the question too. Put the question in "
+                       "quotation marks",
+                       word);
+    }
   }
   arguments.question = fmt::to_string(fmt::join(words, " "));
   return arguments;

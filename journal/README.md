@@ -215,6 +215,9 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [One schema aborted nodes, or stalled everybody's tokens](schema-resource-bounds.md)
 - [A bound on a number changed its value, or left it out](number-ranges.md)
 - [A constrained string was cut at a quotation mark, or lost its accents](escapes-in-constrained-strings.md)
+- [Accented letters in a pattern's class gave invalid answers](pattern-classes.md)
+- [A redraw ignored the model's best tokens](redraw-search-limit.md)
+- [A node without room for a compiled schema ended a stream](schema-limit-ended-stream.md)
 - [With thinking on, `</response>` was cut out of answers](end-marker-in-answers.md)
 - [PDF files gave changed numbers, false deletions and wrong cells](pdf-misreads.md)
 - [Word, RTF and ODT files gave changed numbers and hidden text](office-misreads.md)
@@ -240,6 +243,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A large `top_k` was accepted and never answered](large-top-k.md)
 - [Small requests took over 1 GB for file parts or log probabilities](large-replies-and-file-parts.md)
 - [A background response stopped when nobody read it](stalled-background-responses.md)
+- [A background response outlived its key's revocation](background-outlived-revocation.md)
 - [A retry's choices had two unrelated seeds](seeds-of-retried-choices.md)
 - [Table points passed at their second test](table-points-tested-twice.md)
 - [A node exited without a log line](hangup-ended-a-node.md)

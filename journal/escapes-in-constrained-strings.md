@@ -17,6 +17,7 @@ A count above 128 is split into its hexadecimal digits, so a byte has a few stat
 
 Writing the escapes into the pattern itself would have taken 3 KB for each long string in every record's header.
 The library's second pattern parser, which this path uses, reads `[\^a]` as a negation and rejects `\@`; both are rewritten first.
+It [misread other classes too](pattern-classes.md).
 
 ## Tests
 

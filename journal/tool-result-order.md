@@ -9,6 +9,9 @@ OpenAI's format binds a result to its call by ID, but most chat templates print 
 sorted into the calls' order before the template runs. A missing result before a present one would shift the rest, so it gets a 400, as at OpenAI.
 Results that name none of the calls keep their order, because clients that invent IDs worked before.
 
+The tester of this fix found that results kept the client's order if their calls were in consecutive assistant messages, as when
+a Responses `input` has a text between two calls. Such messages' calls now count together.
+
 The prompt then differs from that of `transformers`, which keeps the client's order.
 
 ## Test

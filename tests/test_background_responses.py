@@ -1,6 +1,7 @@
 """A background response runs to its end although nobody reads it."""
 
-import pytest
+import time
+
 from api_support import SLOW_MODEL, create_key
 from local_cluster import wait_until
 
@@ -27,11 +28,16 @@ def test_response_continues_after_all_nodes_restart_until_it_is_cancelled(start_
     wait_until(lambda: count_sessions(node) == 0)
 
 
-@pytest.mark.xfail(reason="only a request with a connection checks its key", strict=True)
-def test_response_stops_when_its_key_is_revoked(start_cluster):
+def test_response_stops_from_a_revocation_until_a_rotation(start_cluster):
     cluster = start_cluster(node_count=2, model=SLOW_MODEL)
     node, key = cluster.nodes[0], create_key(cluster, "Ada")
     node.request_json("/v1/responses", BODY, api_key=key["api_key"])
     wait_until(lambda: count_sessions(node) > 0)
     node.request_json(f"/v1/admin/keys/{key['id']}", method="DELETE")
     wait_until(lambda: count_sessions(node) == 0, 3)
+    end_time = time.monotonic() + 7  # A replica polls a stalled response within 6 s.
+    while time.monotonic() < end_time:
+        assert count_sessions(node) == 0
+        time.sleep(0.1)
+    node.request_json(f"/v1/admin/keys/{key['id']}/rotate", {})
+    wait_until(lambda: count_sessions(node) > 0)

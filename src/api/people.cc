@@ -4,6 +4,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cluster/current_key.h"
+
 namespace seqsplit {
 namespace {
 
@@ -52,7 +54,9 @@ RegistryChange RevokeValidKey(const Person& person) {
 
 }  // namespace
 
-std::string GetCurrentKeyRegistryKey(const Principal& key) { return "current_key/" + key.id; }
+std::string GetCurrentKeyRegistryKey(const Principal& key) {
+  return FormatCurrentKeyRegistryKey(key.id);
+}
 
 bool IsKeySuperseded(const Principal& key, const RegistryEntries& current_key_entries) {
   return !current_key_entries.empty() && current_key_entries.front().second != key.key_id;

@@ -49,6 +49,9 @@ struct NodeCore::Components {
     session.is_deleted = [this](const std::string& response_id, const std::string& principal) {
       return replication.IsDeleted(response_id) || replication.IsPurged(principal);
     };
+    session.is_revoked = [this](const std::string& principal) {
+      return replication.IsRevoked(principal);
+    };
     ApplySettings(std::move(settings.initial_registry_entries));
     ApplyRegistry();
   }

@@ -261,6 +261,10 @@ bool Replication::IsDeleted(const std::string& response_id) const {
   return components_->context.catalog.IsDeleted(response_id);
 }
 
+bool Replication::IsRevoked(const std::string& principal) const {
+  return components_->context.catalog.IsRevoked(principal);
+}
+
 bool Replication::IsPurged(const std::string& principal) const {
   return components_->context.catalog.IsPurged(principal);
 }

@@ -34,6 +34,10 @@ struct SessionContext {
   // True if this node's catalog has the deletion of the record or the purge of the principal.
   std::function<bool(const std::string& response_id, const std::string& principal)> is_deleted =
       [](const std::string&, const std::string&) { return false; };
+  // True if this node's catalog says that the principal has no valid API key.
+  std::function<bool(const std::string& principal)> is_revoked = [](const std::string&) {
+    return false;
+  };
 
   Instant GetTime() const { return core.now; }
   const ModelShape& GetModel() const { return planner.GetSettings().model; }

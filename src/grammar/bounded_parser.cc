@@ -142,6 +142,17 @@ BoundedParser::Position BoundedParser::ReadByte(const Position& position, uint8_
   return next;
 }
 
+std::bitset<256> BoundedParser::ListNextBytes(const Position& position) const {
+  std::bitset<256> bytes;
+  for (const Item& item : position.items) {
+    for (const Edge& edge : automaton_->GetEdges(item.state)) {
+      if (edge.kind != EdgeKind::kByte) continue;
+      bytes |= ~std::bitset<256>() >> (255 - (edge.maximum - edge.minimum)) << edge.minimum;
+    }
+  }
+  return bytes;
+}
+
 void BoundedParser::CommitPosition(Position position) {
   committed_ = std::move(position);
   committed_.step_count = 0;

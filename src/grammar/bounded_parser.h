@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -39,6 +40,10 @@ class BoundedParser {
   // `position` is the committed one, or derives from it. The result is valid until the next call of
   // CommitPosition or DiscardPositions.
   Position ReadByte(const Position& position, uint8_t byte);
+
+  // Returns a superset of the bytes that are allowed after `position`, in the time of one failing
+  // ReadByte.
+  std::bitset<256> ListNextBytes(const Position& position) const;
 
   void CommitPosition(Position position);
 

@@ -22,9 +22,6 @@ constexpr int32_t kLastSurrogate = 0xDFFF;
 constexpr int32_t kFirstSupplementary = 0x10000;
 // The first member of a placeholder class. No valid text has it.
 constexpr int32_t kPlaceholderMember = kFirstSurrogate;
-// The library takes an escaped caret at the start of a class for a negation. This surrogate, which
-// no valid text has, precedes it.
-constexpr char kClassGuard[] = "\\udfff";
 // The library unrolls a repetition up to this count. Above it, it keeps 128 states for each byte.
 constexpr int64_t kMaxUnrolledCount = 128;
 // A larger count is split into its digits in this base.
@@ -49,13 +46,22 @@ CodePointSet DecodeClass(std::span<const int32_t> expression) {
   return members - CodePointRange::closed(kFirstSurrogate, kLastSurrogate);
 }
 
-std::string FormatClassMembers(const CodePointSet& members) {
-  std::string text = boost::icl::first(members) == '^' ? kClassGuard : "";
+// `separator` precedes each range.
+std::string FormatRanges(const CodePointSet& members, std::string_view separator) {
+  std::string text;
   for (const CodePointRange& range : members) {
-    text +=
-        fmt::format(R"(\u{{{:x}}}-\u{{{:x}}})", boost::icl::first(range), boost::icl::last(range));
+    text += fmt::format(R"({}\u{{{:x}}}-\u{{{:x}}})", separator, boost::icl::first(range),
+                        boost::icl::last(range));
   }
   return text;
+}
+
+// Returns one atom for `members`, which are not empty and have no control character. They ascend,
+// so no hexadecimal digit follows a member that the library prints as "\xNN".
+std::string FormatClass(const CodePointSet& members) {
+  if (boost::icl::first(members) != '^') return fmt::format("[{}]", FormatRanges(members, ""));
+  const CodePointSet other_members = members - int32_t{'^'};
+  return other_members.empty() ? R"(\^)" : fmt::format(R"((\^|{}))", FormatClass(other_members));
 }
 
 // Returns the characters that a JSON string can hold without an escape.
@@ -84,7 +90,8 @@ void AppendHexRange(int32_t first, int32_t last, std::vector<std::string>& patte
 }
 
 CodePointSet ListCodePoints(std::string atom) {
-  if (atom.starts_with("[\\")) atom.insert(1, kClassGuard);
+  // Only in a class does the library keep the code point of a surrogate.
+  if (atom.starts_with("\\u")) atom = fmt::format("[{}{}]", kMemberSeparator, atom);
   const xgrammar::Grammar grammar = xgrammar::Grammar::FromEBNF(xgrammar::RegexToEBNF(atom));
   using ExpressionType = xgrammar::Grammar::Impl::GrammarExprType;
   auto expression = grammar->GetGrammarExpr(grammar->GetRootRule().body_expr_id);
@@ -144,12 +151,13 @@ std::string MarkAsEscapedPattern(std::string_view pattern) {
 EscapedCharacter TranslateCharacter(const std::string& atom) {
   const CodePointSet members = ListCodePoints(atom);
   if (members.empty()) throw std::runtime_error("it has a class without a character");
-  const std::string ranges = FormatClassMembers(members);
   if (RemoveEscapedMembers(members) == members && boost::icl::last(members) < 0x80) {
-    return {fmt::format("[{}]", ranges)};
+    return {FormatClass(members)};
   }
   // Without the group, the library would merge a following star into the class.
-  return {fmt::format(R"(([\u{:x}{}]))", kPlaceholderMember, ranges), true};
+  return {
+      fmt::format(R"(([\u{:x}{}]))", kPlaceholderMember, FormatRanges(members, kMemberSeparator)),
+      true};
 }
 
 std::optional<std::string> ExpandPlaceholderClass(std::span<const int32_t> expression) {
@@ -168,7 +176,7 @@ std::optional<std::string> ExpandPlaceholderClass(std::span<const int32_t> expre
   }
   std::vector<std::string> patterns;
   if (const CodePointSet unescaped = RemoveEscapedMembers(members); !unescaped.empty()) {
-    patterns.push_back(fmt::format("[{}]", FormatClassMembers(unescaped)));
+    patterns.push_back(FormatClass(unescaped));
   }
   for (const auto& [code_point, letter] : kJsonEscapes) {
     if (boost::icl::contains(members, code_point))

@@ -11,6 +11,11 @@
 
 namespace seqsplit {
 
+// The library converts the members of a class to text and parses their concatenation, in which
+// "\xe9" absorbs a following hexadecimal digit and a leading caret negates. This surrogate, which
+// no valid text has, separates them.
+inline constexpr std::string_view kMemberSeparator = "\\udfff";
+
 // Makes the library match `pattern` against the JSON text.
 std::string MarkAsEscapedPattern(std::string_view pattern);
 
@@ -19,9 +24,10 @@ struct EscapedCharacter {
   bool has_escape = false;
 };
 
-// `atom` is a character, an escape sequence or a class. If JSON writers escape any of its
-// characters, the result is a placeholder class, which ExpandPlaceholderClass replaces during the
-// compilation. Call it inside CallGrammarLibrary: it throws if `atom` is malformed.
+// `atom` is a character, an escape sequence, or a class with kMemberSeparator before each member.
+// If JSON writers escape any of its characters, the result is a placeholder class, which
+// ExpandPlaceholderClass replaces during the compilation. Call it inside CallGrammarLibrary: it
+// throws if `atom` is malformed.
 EscapedCharacter TranslateCharacter(const std::string& atom);
 
 // `expression` is the library's encoding of a class. If that is a placeholder, returns a pattern

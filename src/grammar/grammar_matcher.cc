@@ -13,27 +13,33 @@ namespace {
 
 using Position = BoundedParser::Position;
 
-// After this many parser steps, a search tests further tokens only until one is allowed.
-constexpr int64_t kMaxSearchStepCount = 512 << 10;
+// After this many parser steps, a search sorts the remaining tokens and tests the best ones first.
+constexpr int64_t kMaxUnsortedStepCount = 64 << 10;
+// After this many, it tests further tokens only until one is allowed.
+constexpr int64_t kMaxSearchStepCount = 2 << 20;
 
 // Tests texts against the committed position, and parses each common prefix once.
 class PrefixSearch {
  public:
   explicit PrefixSearch(BoundedParser& parser) : parser_(parser) {
-    positions_.push_back(parser.GetCommittedPosition());
+    AddPosition(parser.GetCommittedPosition());
   }
   PrefixSearch(const PrefixSearch&) = delete;
   PrefixSearch& operator=(const PrefixSearch&) = delete;
   ~PrefixSearch() { parser_.DiscardPositions(); }
 
-  bool IsOverLimit() const { return step_count_ > kMaxSearchStepCount; }
+  int64_t GetStepCount() const { return step_count_; }
+
+  // Takes no step. If false, IsAllowed is false too.
+  bool CanStartWith(uint8_t byte) const { return next_bytes_[0][byte]; }
 
   bool IsAllowed(std::string_view bytes) {
     size_t index = 0;
     for (const uint8_t byte : bytes) {
+      if (!next_bytes_[index][byte]) return false;
       const auto [entry, is_new] = next_indices_.try_emplace(index << 8 | byte, positions_.size());
       if (is_new) {
-        positions_.push_back(parser_.ReadByte(positions_[index], byte));
+        AddPosition(parser_.ReadByte(positions_[index], byte));
         step_count_ += positions_.back().step_count - positions_[index].step_count;
       }
       index = entry->second;
@@ -43,8 +49,14 @@ class PrefixSearch {
   }
 
  private:
+  void AddPosition(Position position) {
+    next_bytes_.push_back(parser_.ListNextBytes(position));
+    positions_.push_back(std::move(position));
+  }
+
   BoundedParser& parser_;
   std::vector<Position> positions_;
+  std::vector<std::bitset<256>> next_bytes_;                // By position index.
   boost::unordered_flat_map<size_t, size_t> next_indices_;  // By position index and byte.
   int64_t step_count_ = 0;
 };
@@ -104,16 +116,30 @@ std::vector<TokenId> GrammarMatcher::FindBestTokens(std::span<const float> logit
   const auto is_allowed = [&](TokenId token_id) {
     if (tokenizer_.IsEndOfSequence(token_id)) return parser_->GetCommittedPosition().can_end;
     const std::string_view bytes = GetMatchedBytes(token_id);
-    if (search.IsOverLimit() && (!best_tokens.empty() || bytes.size() > 1)) return false;
+    if (search.GetStepCount() > kMaxSearchStepCount && (!best_tokens.empty() || bytes.size() > 1))
+      return false;
     return !bytes.empty() && search.IsAllowed(bytes) && FindPartialCharacter(bytes);
   };
-  for (TokenId token_id = 0; token_id < std::ssize(logits); ++token_id) {
+  const auto test_token = [&](TokenId token_id) {
     const auto is_worse = [&](TokenId other) { return logits[other] < logits[token_id]; };
     const bool is_full = best_tokens.size() == count;
-    if ((is_full && !is_worse(best_tokens.back())) || !is_allowed(token_id)) continue;
+    if ((is_full && !is_worse(best_tokens.back())) || !is_allowed(token_id)) return;
     if (is_full) best_tokens.pop_back();
     best_tokens.insert(std::ranges::find_if(best_tokens, is_worse), token_id);
+  };
+  std::vector<TokenId> remaining_tokens;
+  for (TokenId token_id = 0; token_id < std::ssize(logits); ++token_id) {
+    if (search.GetStepCount() <= kMaxUnsortedStepCount) {
+      test_token(token_id);
+    } else if (const std::string_view bytes = GetMatchedBytes(token_id);
+               tokenizer_.IsEndOfSequence(token_id) ||
+               (!bytes.empty() && search.CanStartWith(bytes[0]))) {
+      remaining_tokens.push_back(token_id);
+    }
   }
+  std::ranges::stable_sort(remaining_tokens, std::greater(),
+                           [&](TokenId token_id) { return logits[token_id]; });
+  std::ranges::for_each(remaining_tokens, test_token);
   return best_tokens;
 }
 

@@ -33,7 +33,7 @@ class GrammarMatcher {
   bool TryAppendToken(TokenId token_id);
 
   // Returns at most `count` allowed tokens, by descending logit and then by ID. If a grammar is so
-  // ambiguous that the search reaches its limit, they are the best that it has found.
+  // ambiguous that the search reaches its limit, it omits the worse ones first.
   std::vector<TokenId> FindBestTokens(std::span<const float> logits, size_t count);
 
   // Returns whether the parser has reached a limit on its work. It then allows only a part of the

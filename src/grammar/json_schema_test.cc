@@ -47,6 +47,16 @@ TEST(JsonSchemaTest, EnforcesWhatTheLibraryAloneWouldNot) {
            {R"({"type": "string", "maxLength": 2})", R"("\u00F1\ud83d\ude38")", R"("\u00f1ab")"},
            {R"({"type": "string", "minLength": 1})", R"("Mu\u00f1oz\/")", R"("\ud83d")"},
            {R"({"type": "string", "pattern": "[à-ö]*"})", R"("\u00e0\u00f6é")", R"("\u00f7")"},
+           {R"({"type": "string", "pattern": "[éa]+"})", R"("éa")", R"("\u0e9a")"},
+           {R"({"type": "string", "pattern": "[äöüßa-z]+"})", R"("maß")", R"("-")"},
+           {R"({"type": "string", "pattern": "[À-ÿA-Z]+"})", R"("ÀB")", R"("н")"},
+           {R"({"type": "string", "pattern": "[^ -@]+"})", R"("A\u001f")", R"(" ")"},
+           {R"({"type": "string", "pattern": "[\\x41b]+"})", R"("Ab")", R"("Л")"},
+           {R"({"type": "string", "pattern": "[\\w-\\.]+@.+"})", R"("a-b._@\"")", R"("/@a")"},
+           {R"({"type": "string", "pattern": "[\\w-~].[+--a-]"})", R"("-a,")", R"("|a,")"},
+           {R"({"type": "string", "pattern": "a{1, 2}(b.){1, 2}"})", R"("aab\"")", R"("aaabc")"},
+           {R"({"type": "string", "pattern": ".{2}{2}"})", R"("abcd")", R"("ab")"},
+           {R"({"type": "string", "pattern": "\\^[\\^_é]{2}."})", R"("^^é\"")", R"("^a^a")"},
            {R"({"type": "string", "format": "ipv6"})", R"("::ffff:1.2.3.4")", R"("::1.02.3.4")"},
            {R"({"type": "string", "format": "hostname"})", R"("a-b.c")",
             R"("a234567890123456789012345678901234567890123456789012345678901234")"},
@@ -86,6 +96,44 @@ TEST(JsonSchemaTest, AllowsExactlyTheLengthsOfALongRange) {
   }
 }
 
+GrammarMatcher CompileByteMatcher(const ordered_json& schema) {
+  const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
+  const AnswerStructure structure{.text_schema = NormalizeText(schema.dump())->json_text};
+  return GrammarMatcher::Compile(BuildAnswerGrammar(structure, {}, tokenizer), tokenizer).value();
+}
+
+TEST(JsonSchemaTest, AllowsNoByteOfASurrogateInPlaceOfACaret) {
+  for (const char* pattern : {R"(\^.)", "[_^].", "[é^]"}) {
+    GrammarMatcher matcher = CompileByteMatcher({{"type", "string"}, {"pattern", pattern}});
+    ASSERT_TRUE(matcher.TryAppendToken('"'));
+    EXPECT_FALSE(matcher.TryAppendToken(0xED)) << pattern;
+    EXPECT_TRUE(matcher.TryAppendToken('^')) << pattern;
+  }
+}
+
+TEST(JsonSchemaTest, AllowsNoTokenAfterThousandsOfNestedLevels) {
+  GrammarMatcher matcher = CompileByteMatcher({{"items", {{"$ref", "#"}}}});
+  int depth = 0;
+  while (depth < 20'000 && matcher.TryAppendToken('[')) ++depth;
+  EXPECT_GT(depth, 2000);
+  const std::vector<float> logits(Tokenizer::CreateByteTokenizer().GetVocabularySize());
+  EXPECT_TRUE(matcher.FindBestTokens(logits, 1).empty());
+}
+
+TEST(JsonSchemaTest, FindsTheBestTokensAmongManyAlternatives) {
+  ordered_json alternatives;
+  for (int index = 0; index < 1000; ++index) {
+    alternatives.push_back({{"properties", {{std::to_string(index), true}}}});
+  }
+  GrammarMatcher matcher = CompileByteMatcher({{"anyOf", alternatives}});
+  ASSERT_TRUE(matcher.TryAppendToken('{'));
+  std::vector<float> logits(Tokenizer::CreateByteTokenizer().GetVocabularySize());
+  logits['}'] = 2;
+  logits['"'] = 1;
+  EXPECT_EQ(matcher.FindBestTokens(logits, 64),
+            (std::vector<TokenId>{'}', '"', '\t', '\n', '\r', ' '}));
+}
+
 TEST(JsonSchemaTest, NamesEachConstraintThatItDoesNotEnforce) {
   for (const auto& [schema, expected_text] : {
            std::pair{R"({"items": {"type": "array", "uniqueItems": true}})",
@@ -102,6 +150,8 @@ TEST(JsonSchemaTest, NamesEachConstraintThatItDoesNotEnforce) {
            {R"({"type": "string", "pattern": "a+", "maxLength": 3})", "'maxLength'"},
            {R"({"type": "string", "pattern": "(?=a)b"})", "Lookahead"},
            {R"({"type": "string", "pattern": "a[^\\s\\S]"})", "without a character"},
+           {R"({"type": "string", "pattern": "\\ud83d\\ude00"})", "without a character"},
+           {R"({"type": "string", "pattern": "(?i)a\"b"})", "quotation mark"},
            {R"({"enum": [[18446744073709551615]]})", "2^63"},
            {R"({"type": "string", "pattern": "(.{0,100}){0,100}"})", "more than 320"},
            {R"({"type": "string", "pattern": "(.*){200}"})", "more than 128"},

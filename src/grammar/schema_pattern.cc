@@ -116,14 +116,45 @@ bool MatchesUnescapedText(const std::string& pattern) {
   return std::ranges::any_of(states, [&](int state) { return automaton.IsEndState(state); });
 }
 
-// Removes any quantifier from the start of `pattern`, and returns `operand` with it.
-std::string ApplyQuantifier(const std::string& operand, std::string_view& pattern) {
-  if (pattern.empty() || !std::string_view("*+?{").contains(pattern[0])) return operand;
+// Returns `atom` as TranslateCharacter requires it. A hyphen after "\w" or its like is literal.
+std::string SeparateClassMembers(std::string_view atom) {
+  if (!atom.starts_with('[')) return std::string(atom);
+  std::string separated = atom.starts_with("[^") ? "[^" : "[";
+  std::string_view members = atom.substr(separated.size(), atom.size() - separated.size() - 1);
+  const auto take_member = [&]() -> std::string {
+    if (members[0] == '\\') return std::string(TakeAtom(members));
+    const char character = members[0];
+    members.remove_prefix(1);
+    return character == '-' ? "\\-" : std::string(1, character);
+  };
+  while (!members.empty()) {
+    const std::string member = take_member();
+    separated.append(kMemberSeparator).append(member);
+    const bool is_set = member.size() == 2 && std::string_view("dDsSwW").contains(member[1]);
+    if (is_set || members.size() < 2 || members[0] != '-') continue;
+    members.remove_prefix(1);
+    separated += "-" + take_member();
+  }
+  return separated + "]";
+}
+
+bool StartsWithQuantifier(std::string_view pattern) {
+  return !pattern.empty() && std::string_view("*+?{").contains(pattern[0]);
+}
+
+// Removes any quantifier from the start of `pattern`, and returns it without spaces.
+std::string TakeQuantifier(std::string_view& pattern) {
+  if (!StartsWithQuantifier(pattern)) return "";
   const size_t size = pattern[0] == '{' ? std::min(pattern.find('}'), pattern.size() - 1) + 1 : 1;
-  const std::string_view quantifier = pattern.substr(0, size);
+  std::string quantifier(pattern.substr(0, size));
+  std::erase(quantifier, ' ');
   pattern.remove_prefix(size);
   if (pattern.starts_with('?')) pattern.remove_prefix(1);  // Laziness changes no match.
-  if (size == 1) return operand + quantifier[0];
+  return quantifier;
+}
+
+std::string ApplyQuantifier(const std::string& operand, std::string_view quantifier) {
+  if (quantifier.size() <= 1) return operand + std::string(quantifier);
   int64_t min_count = 0;
   const char* separator = std::from_chars(&quantifier[1], quantifier.end(), min_count).ptr;
   if (*separator != ',') return BuildRepetition(operand, min_count, min_count);
@@ -139,6 +170,8 @@ std::optional<std::string> TranslateToEscapedPattern(std::string_view pattern) {
   std::string translated;
   bool has_escape = false;
   while (!pattern.empty()) {
+    // Only the library's automaton implements consecutive quantifiers.
+    if (StartsWithQuantifier(pattern)) return std::nullopt;
     const std::string_view atom = TakeAtom(pattern);
     if (atom == "^" || atom == "$") continue;
     if (atom == "(" && pattern.starts_with('?')) {
@@ -146,15 +179,14 @@ std::optional<std::string> TranslateToEscapedPattern(std::string_view pattern) {
       if (!pattern.starts_with("?:") && !pattern.starts_with("?<")) return std::nullopt;
       pattern.remove_prefix(std::min(pattern.find_first_of(":>"), pattern.size() - 1) + 1);
     }
-    if (std::string_view("()|*+?").contains(atom[0])) {
+    if (atom == "(" || atom == "|") {
       translated += atom;
-    } else if (atom == "{") {
-      translated += atom;
-      while (!pattern.empty() && !translated.ends_with('}')) translated += TakeAtom(pattern);
+    } else if (atom == ")") {
+      translated += ")" + TakeQuantifier(pattern);
     } else {
-      const EscapedCharacter character = TranslateCharacter(std::string(atom));
+      const EscapedCharacter character = TranslateCharacter(SeparateClassMembers(atom));
       has_escape = has_escape || character.has_escape;
-      translated += ApplyQuantifier(character.pattern, pattern);
+      translated += ApplyQuantifier(character.pattern, TakeQuantifier(pattern));
     }
   }
   return has_escape ? std::optional(MarkAsEscapedPattern(translated)) : std::nullopt;
@@ -246,7 +278,8 @@ Result<std::string> BuildLengthPattern(int64_t min_length, std::optional<int64_t
   }
   if (max_length >= kUnreachableLength) max_length.reset();
   if (max_length) max_length = std::min(*max_length, kMaxLength);
-  static const std::string kAnyCharacter = TranslateCharacter(R"([\s\S])").pattern;
+  static const std::string kAnyCharacter =
+      TranslateCharacter(SeparateClassMembers(R"([\s\S])")).pattern;
   return MarkAsEscapedPattern(BuildRepetition(kAnyCharacter, min_length, max_length));
 }
 

@@ -24,7 +24,7 @@ void MoveCallsToContent(TemplateMessage& message, const ToolCallSyntax& syntax) 
 }
 
 // Most templates print no call IDs, so the model matches results to calls by position. `results`
-// follow the message with `calls`. Results that name none of the calls keep their order.
+// follow the messages with `calls`. Results that name none of the calls keep their order.
 Status SortResults(std::span<const ToolCall> calls, std::span<TemplateMessage> results) {
   const auto names_call = [&](const TemplateMessage& result) {
     return std::ranges::count(calls, result.tool_call_id, &ToolCall::id) > 0;
@@ -46,11 +46,23 @@ Status SortResults(std::span<const ToolCall> calls, std::span<TemplateMessage> r
 
 Status SortAllResults(std::span<const ChatMessage> messages, std::span<TemplateMessage> outputs) {
   for (size_t index = 0; index < messages.size(); ++index) {
-    if (messages[index].tool_calls.empty()) continue;
+    if (messages[index].role != "assistant") continue;
     size_t end = index + 1;
     while (end < messages.size() && messages[end].role == "tool") ++end;
-    SEQSPLIT_RETURN_IF_ERROR(
-        SortResults(messages[index].tool_calls, outputs.subspan(index + 1, end - index - 1)));
+    const std::span<TemplateMessage> results = outputs.subspan(index + 1, end - index - 1);
+    if (results.empty()) continue;
+    // The results can also answer the calls of the assistant's directly preceding messages.
+    std::vector<ToolCall> calls = messages[index].tool_calls;
+    for (const ChatMessage& message : std::views::reverse(messages.first(index))) {
+      if (message.role != "assistant") break;
+      const auto has_result = [&](const ToolCall& call) {
+        return std::ranges::count(results, call.id, &TemplateMessage::tool_call_id) > 0;
+      };
+      if (std::ranges::any_of(message.tool_calls, has_result)) {
+        calls.insert(calls.begin(), message.tool_calls.begin(), message.tool_calls.end());
+      }
+    }
+    SEQSPLIT_RETURN_IF_ERROR(SortResults(calls, results));
   }
   return {};
 }

@@ -46,12 +46,19 @@ TEST(TemplateMessagesTest, WritesCallsAsContentWithOnlyItsOwnMarkerAsAControlTok
   EXPECT_EQ(std::ranges::count(tokens, kMarkerToken), 1);
 }
 
-// Returns the prompt for calls with these one-letter IDs, and results that print their IDs.
+// Returns the prompt for calls with these one-letter IDs, and results that print their IDs. A '|'
+// starts another message.
 std::string RenderResults(std::string_view call_ids, std::string_view result_ids) {
   const Tokenizer tokenizer =
       CreateTokenizer("{# tools tool_calls <tool_call> #}{% for m in messages %}{{ m.content }}");
   std::vector<ChatMessage> messages = {{"user", ">"}, {"assistant"}};
-  for (const char id : call_ids) messages[1].tool_calls.push_back({{id}, "f", "{}"});
+  for (const char id : call_ids) {
+    if (id == '|') {
+      messages.push_back({"assistant"});
+    } else {
+      messages.back().tool_calls.push_back({{id}, "f", "{}"});
+    }
+  }
   for (const char id : result_ids) messages.push_back({"tool", {id}, {}, {id}});
   const Result<std::vector<TokenId>> tokens = tokenizer.EncodeChat(messages);
   return tokens ? tokenizer.DecodeTokens(*tokens) : tokens.error().message;
@@ -62,6 +69,9 @@ TEST(TemplateMessagesTest, PrintsResultsInTheOrderOfTheirCalls) {
   EXPECT_EQ(RenderResults("abc", "ba"), ">ab");
   EXPECT_EQ(RenderResults("aba", "baa"), ">aba");
   EXPECT_EQ(RenderResults("ab", "yx"), ">yx");
+  EXPECT_EQ(RenderResults("a|b", "ba"), ">ab");
+  EXPECT_EQ(RenderResults("ab|", "ba"), ">ab");
+  EXPECT_EQ(RenderResults("a|bc", "cb"), ">bc");
   EXPECT_THAT(RenderResults("abc", "ac"), testing::HasSubstr("'b' has no result"));
   EXPECT_THAT(RenderResults("ab", "xb"), testing::HasSubstr("'a' has no result"));
 }

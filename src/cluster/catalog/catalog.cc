@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "cluster/cluster_settings.h"
+#include "cluster/current_key.h"
 
 namespace seqsplit {
 namespace {
@@ -156,6 +157,11 @@ void Catalog::AppendMarkers(const std::string& response_id, Entries& output) con
 
 bool Catalog::IsPurged(const std::string& principal) const {
   return Find(wire::CatalogEntry::PURGE, principal) != nullptr;
+}
+
+bool Catalog::IsRevoked(const std::string& principal) const {
+  const auto entry = registry_values_.find(FormatCurrentKeyRegistryKey(principal));
+  return entry != registry_values_.end() && entry->second.empty();
 }
 
 bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {

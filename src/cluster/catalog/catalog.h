@@ -57,6 +57,8 @@ class Catalog {
   // Returns the token count that the cluster has fixed for a cancelled response, if it has.
   std::optional<int> FindFinalLength(const std::string& response_id) const;
   bool IsPurged(const std::string& principal) const;
+  // True from the revocation of the principal's API key until a rotation replaces it.
+  bool IsRevoked(const std::string& principal) const;
   bool IsConversationDeleted(const wire::RecordMetadata& record) const;
   // True if the record, its conversation or its principal has a marker.
   bool IsErased(const wire::RecordMetadata& record) const;

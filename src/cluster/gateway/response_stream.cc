@@ -239,7 +239,7 @@ bool ResponseStream::IsNeededWithoutClients() const {
            negotiation_->GetRemainingTime() > Duration() && !context_.GetSelf().is_draining;
   }
   return supervisor_ && header_->is_background() && (!negotiation_ || has_opened_client_) &&
-         !supervisor_->HasOtherGateway();
+         !supervisor_->HasOtherGateway() && !context_.is_revoked(header_->principal());
 }
 
 bool ResponseStream::EndIfUnused() {

@@ -17,8 +17,10 @@ void BackgroundMonitor::HandleTick(bool can_continue) {
                 [&](const auto& entry) { return !response_ids.contains(entry.first); });
   for (const std::string& response_id : response_ids) {
     Progress& progress = progress_by_response_id_[response_id];
-    const int token_count = replica_.GetRecords().at(response_id).Unpack().token_count();
-    if (std::exchange(progress.token_count, token_count) != token_count) {
+    const wire::RecordSummary summary = replica_.GetRecords().at(response_id).Unpack();
+    const int token_count = summary.token_count();
+    if (std::exchange(progress.token_count, token_count) != token_count ||
+        context_.catalog.IsRevoked(summary.metadata().principal())) {
       SchedulePoll(progress, kMinPollInterval);
     } else if (can_continue && context_.core.now >= progress.poll_time) {
       SchedulePoll(progress, std::min(2 * progress.poll_interval, kMaxPollInterval));

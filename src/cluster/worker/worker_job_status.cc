@@ -15,8 +15,13 @@ constexpr Duration kMinResidenceTime = std::chrono::seconds(20);
 void WorkerJob::SendReport() {
   wire::JobReport& report = *context_.AddMessage(gateway_).mutable_job_report();
   report.set_job_id(job_id_);
-  report.set_state(error_ ? wire::JobReport::STATE_FAILED : wire::JobReport::STATE_GRANTED);
-  if (error_) report.set_error_message(error_->message);
+  report.set_state(wire::JobReport::STATE_GRANTED);
+  if (error_) {
+    // A node without room for a compiled schema has computed nothing wrong, and can be asked again.
+    report.set_state(error_->code == ErrorCode::kBusy ? wire::JobReport::STATE_REFUSED
+                                                      : wire::JobReport::STATE_FAILED);
+    report.set_error_message(error_->message);
+  }
   report.set_token_count(sent_token_count_);
   if (queue_time_) report.set_queue_us(queue_time_->count());
   *report.mutable_head_moves() = head_moves_;

@@ -20,4 +20,4 @@ An ordinary greedy step takes about 0.02 ms longer. A search that reaches the li
 
 ## Tests
 
-`test_redraw_among_many_alternatives_equals_a_full_search` and `JsonSchemaTest.FindsTheBestTokensAmongManyAlternatives`.
+`test_redraw_among_many_alternatives_equals_a_full_search`. A vocabulary of single bytes is too small to show the bug.

@@ -143,6 +143,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Lists moved every record's whole metadata](record-list-metadata.md)
 - [A missing reply counted as an empty one](missing-list-replies.md)
 - [One Idempotency-Key got two responses in a partition](key-in-partition.md)
+- [One key got two responses while a link was broken](key-with-two-schedulers.md)
 - [A returning gateway started a second response for a key](returning-gateway-repeats-key.md)
 - [Deleted text stayed in records.db](deleted-text-in-database.md)
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
@@ -194,6 +195,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Span files of a request without a record outlasted a purge](span-files-outlast-purge.md)
 - [Cached contexts and embeddings outlasted a deletion or a purge](contexts-outlast-deletion.md)
 - [A deletion erased every document with the same system prompt](deletion-erases-other-documents.md)
+- [A prefill kept the context of a deleted document](prefill-kept-deleted-document.md)
 - [`ask` answered without a file that it was given](ask-dropped-files.md)
 - [A command exited with 0 although its output was lost](unwritten-output-exit-status.md)
 - [`extract` replaced a reviewed table, skipped files and kept stale values](extract-lost-or-kept-wrong-rows.md)

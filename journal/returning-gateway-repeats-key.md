@@ -10,7 +10,6 @@ of a lookup from the request's start. With one plan both responses have one ID, 
 
 **Cost.** One round trip to the storage nodes before such a first token: at most 30 ms with one slow node, and up to 1 s just after two are lost.
 
-**Still open.** Two gateways that the scheduler does not order can both look before either has written. That was read in the code, and no test shows it. Closing it takes
-[a majority's agreement on the response](key-in-partition.md).
+**Later.** A [renewed claim](key-with-two-schedulers.md) has replaced that lookup, and covers prefills that end together.
 
 **Tests.** `returning_gateway.scenario` and `overlapping_retry.scenario`.

@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, SLOW_MODEL, build_chat_body, read_events
 from local_cluster import wait_until
 
@@ -59,6 +60,59 @@ def test_deletion_erases_only_its_own_document(start_cluster):
     assert cached_token_count > len(lease)
     delete_record(ada, response_id)
     wait_until_zero(cluster.nodes, "cache_bytes")
+
+
+def build_longer_conversation(first_content, **fields):
+    messages = [
+        {"role": "user", "content": first_content},
+        {"role": "assistant", "content": "The tenant."},
+        {"role": "user", "content": build_document("Amendment", **fields)},
+    ]
+    return {"messages": messages}
+
+
+def test_deletion_erases_a_prefill_that_extends_its_document(start_cluster):
+    cluster = start_cluster()
+    node, content = cluster.nodes[0], build_document("Lease") + "Who pays?"
+    response_id = node.complete_chat(content)["id"]
+    node.request_json(PREFILL_PATH, build_longer_conversation(content))
+    node.request_json(f"/v1/records/{response_id}", method="DELETE")
+    wait_until_zero(cluster.nodes, "cache_bytes")
+
+
+def test_prefill_outlasts_other_deletions(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[0]
+    ada, ben = (create_colleague(cluster, name)["api_key"] for name in ("Ada", "Ben"))
+
+    def send_request(path, api_key, content, **fields):
+        body = build_chat_body(content, 1, **fields)
+        if path == PREFILL_PATH:
+            body = {"messages": body["messages"]}
+        body["messages"].insert(0, {"role": "system", "content": build_document("Policy", 20)})
+        return node.request_json(path, body, api_key=api_key)
+
+    lease = build_document("Lease")
+    send_request(PREFILL_PATH, ada, lease)
+    send_request(CHAT_PATH, ada, "Suggest a title.", store=False)
+    for api_key, content in ((ada, build_document("Supply")), (ben, "Suggest a title.")):
+        response_id = send_request(CHAT_PATH, api_key, content)["id"]
+        node.request_json(f"/v1/records/{response_id}", method="DELETE", api_key=api_key)
+    usage = send_request(CHAT_PATH, ada, lease + "Who pays?")["usage"]
+    assert usage["prompt_tokens_details"]["cached_tokens"] > len(lease)
+
+
+@pytest.mark.xfail(reason="a follow-up without a record keeps the context", strict=False)
+def test_deletion_erases_an_abandoned_follow_up(start_cluster):
+    cluster = start_cluster("--memory-budget-mb", 3072, model=SLOW_MODEL)
+    node, content = cluster.nodes[0], build_document("Lease", 30) + "Who pays?"
+    response_id = node.complete_chat(content, 1)["id"]
+    body = build_longer_conversation(content, clause_count=300)
+    body |= {"stream": True, "include_progress": True, "max_tokens": 1}
+    with node.open_url(CHAT_PATH, body) as response:
+        response.readline()
+    node.request_json(f"/v1/records/{response_id}", method="DELETE")
+    wait_until_zero(cluster.nodes, "cache_bytes", 10)
 
 
 def test_purge_erases_a_prefill_on_a_node_that_was_away(start_cluster):

@@ -1,7 +1,9 @@
 """An Idempotency-Key returns its response only to the request that created it."""
 
+import signal
+
 import pytest
-from api_support import CHAT_PATH, build_chat_body, read_events
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
 
 
 def build_format(*property_names):
@@ -61,3 +63,18 @@ def test_choices_of_different_attempts_have_consecutive_seeds(cluster):
     first_seed, second_seed = map(read_seed, list_choice_ids("seeds"))
     assert second_seed == first_seed + 1
     assert read_seed(list_choice_ids("other seeds")[0]) != first_seed
+
+
+def test_retry_during_a_pause_of_the_first_gateway_gets_the_same_response(start_cluster):
+    cluster = start_cluster("--memory-budget-mb", 3072, model=SLOW_MODEL)
+    _, paused_node, other_node = cluster.nodes
+    body, headers = build_chat_body("clause " * 800, 2), {"Idempotency-Key": "paused"}
+    stream_body = body | {"stream": True, "include_progress": True}
+    with paused_node.open_url(CHAT_PATH, stream_body, headers=headers) as response:
+        response.readline()
+        paused_node.send_signal(signal.SIGSTOP)
+        try:
+            response_id = other_node.request_json(CHAT_PATH, body, headers=headers)["id"]
+        finally:
+            paused_node.send_signal(signal.SIGCONT)
+        assert next(read_events(response))["id"] == response_id

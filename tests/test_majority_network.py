@@ -10,9 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+from api_support import CHAT_PATH, build_chat_body
 from fault_support import MODEL
 from faults.scenarios import saturate_links
-from local_cluster import BINARY_PATH, LocalNode
+from local_cluster import BINARY_PATH, LocalNode, wait_until
 from testbed import Testbed
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
@@ -63,6 +64,25 @@ def test_founders_half_serves_and_streams_finish_on_both_halves(testbed, nodes):
             *_, last_event, terminator = content.result().split(b"data: ")
             assert terminator.strip() == b"[DONE]"
             assert json.loads(last_event.splitlines()[0])["choices"][0]["finish_reason"] == "length"
+
+
+def test_concurrent_requests_with_one_key_get_one_response_from_two_schedulers(testbed, nodes):
+    def get_scheduler(node):
+        with node.open_url("/v1/cluster") as response:
+            return json.load(response).get("scheduler")
+
+    def get_response_id(node, key):
+        body = build_chat_body(temperature=1)
+        return node.request_json(CHAT_PATH, body, headers={"Idempotency-Key": key})["id"]
+
+    # The link to whichever node is the scheduler breaks for one of the two gateways.
+    scheduler = get_scheduler(nodes[0])
+    gateways = [node for node in nodes if node.id != scheduler][-2:]
+    testbed.partition_network([scheduler], [gateways[1].id])
+    wait_until(lambda: get_scheduler(gateways[1]) not in (scheduler, None))
+    with ThreadPoolExecutor(2) as pool:
+        for index in range(20):
+            assert len(set(pool.map(get_response_id, gateways, [f"key-{index}"] * 2))) == 1
 
 
 def test_leases_survive_saturated_slow_links_and_busy_cpus(testbed, nodes):

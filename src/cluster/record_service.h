@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <variant>
@@ -59,6 +60,8 @@ struct IdempotentResponseFound {
   CallId call_id = 0;
   std::optional<std::string> response_id;
   std::optional<Error> error;  // kUnavailable: a node that can have the record did not reply.
+  // The other gateways that have admitted a request with the key, which has no record yet.
+  std::set<NodeId> claiming_gateways;
 };
 
 using RecordEvent = std::variant<RecordOpened, RecordCommitted, RecordCancelled, RecordFailed,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -24,6 +25,8 @@ struct ReplicationSettings {
   RegistryEntries initial_registry_entries;
   AdmissionSettings admission;
   bool has_seed = true;  // See Reconfiguration::ClaimFounderRole.
+  // Returns ListReply.claiming_gateways for a retry key. Can be null.
+  std::function<std::vector<NodeId>(const std::string&)> list_claiming_gateways;
 };
 
 // One node's part in the replication of records and of the registry;

@@ -61,9 +61,9 @@ class RecordStoreTest : public testing::Test {
     return store_->ExecuteBatch(commands)[0];
   }
 
-  bool HasSecretInFiles() const {
+  bool HasSecretInFiles(std::string_view secret = kSecretText) const {
     for (const auto& file : std::filesystem::directory_iterator(directory_)) {
-      if (ReadFile(file.path())->contains(kSecretText)) return true;
+      if (ReadFile(file.path())->contains(secret)) return true;
     }
     return false;
   }
@@ -139,6 +139,36 @@ TEST_F(RecordStoreTest, ErasedRecordsLeaveNoTraceInFilesOrFreedBlocks) {
   vfs->xSetSystemCall(vfs, nullptr, nullptr);
   EXPECT_FALSE(freed_bytes.empty());
   EXPECT_FALSE(freed_bytes.contains(kSecretText));
+}
+
+// A search for a record's text finds nothing even while it is stored. This searches for what the
+// files do have: its encrypted rows, and a registry value.
+TEST_F(RecordStoreTest, ErasedRowsLeaveNoTraceInFilesOrFreedBlocks) {
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  vfs->xSetSystemCall(vfs, "ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(TruncateAndCapture));
+  vfs->xSetSystemCall(vfs, "unlink", reinterpret_cast<sqlite3_syscall_ptr>(UnlinkAndCapture));
+  wire::CatalogEntry entry;
+  entry.set_key("setting/calibration");
+  entry.set_value(std::string(kSecretText));
+  Execute(SaveCatalogEntries{{entry}});
+  Execute(MakeWrite("deleted", 0, 3));
+  Execute(MakeWrite("released", 0, 3));
+  store_.reset();
+  const std::string deleted_row = ReadRowStart("record_headers", "deleted");
+  const std::string released_row = ReadRowStart("record_headers", "released");
+  Reopen();
+
+  const auto expect_erasure = [&](std::string_view bytes, StoreOperation operation) {
+    EXPECT_TRUE(HasSecretInFiles(bytes));
+    EXPECT_TRUE(Execute(std::move(operation)).status);
+    EXPECT_FALSE(HasSecretInFiles(bytes));
+    EXPECT_FALSE(freed_bytes.contains(bytes));
+  };
+  entry.set_value("none");
+  expect_erasure(kSecretText, SaveCatalogEntries{{entry}});
+  expect_erasure(deleted_row, EraseStoredRecord{"deleted"});
+  expect_erasure(released_row, ReleaseStoredRecord{MakeUpdate("released", 3, 1)});
+  vfs->xSetSystemCall(vfs, nullptr, nullptr);
 }
 
 TEST_F(RecordStoreTest, StateIsNotSavedAfterALostWriteUntilAProbeSucceeds) {

@@ -4,8 +4,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/crypto.h"
 #include "cluster/planner/node_capacity.h"
+#include "cluster/retry_key.h"
 #include "cluster/spans/span_identity.h"
 
 namespace seqsplit {
@@ -44,8 +44,7 @@ PlanNegotiation::PlanNegotiation(SessionContext& context, uint64_t request_numbe
                           : deadline_ > context.default_deadline ? wire::WORK_CLASS_LONG_DEADLINE
                                                                  : wire::WORK_CLASS_DEADLINE);
   if (!GetIdempotencyKey().empty()) {
-    request_.set_retry_key(
-        ComputeSha256(fmt::format("{}\n{}", header_.principal(), GetIdempotencyKey())));
+    request_.set_retry_key(ComputeRetryKey(header_.principal(), GetIdempotencyKey()));
   }
 }
 

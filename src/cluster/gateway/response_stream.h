@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -46,14 +47,26 @@ class ResponseStream {
 
  private:
   struct Opening {};  // The stored record is being read.
-  // A new request that has no record. It gets none during a lookup of its idempotency key.
+  // Two gateways can have different schedulers, and each can admit a request with one key. So a
+  // request claims its key in its lease, and then looks it up. The replies of two lookups have a
+  // sender in common, so at least one of them names the other claim.
+  enum class KeyClaim : uint8_t {
+    kNone,       // The request is not admitted.
+    kSent,       // Before the latest lookup.
+    kWithdrawn,  // In favour of a gateway with a lower ID.
+  };
+  // A new request that has no record. With an idempotency key, it needs an exclusive claim for one.
   struct Admitting {
     bool reports_progress = false;
     double reported_share = 0;
     bool awaits_lookup = false;
-    bool has_final_lookup = false;  // One has started after the prefill.
     std::optional<std::string>
         looked_up_response_id;  // PlanRequest.known_response_id at the latest lookup.
+    KeyClaim key_claim = KeyClaim::kNone;
+    Instant lookup_start_time;
+    Instant next_lookup_time = Instant::min();
+    Instant exclusive_claim_end_time = Instant::min();
+    int late_lookup_count = 0;  // Consecutive lookups that outlasted the claim that they confirm.
   };
   struct Streaming {
     int appended_token_count = 0;
@@ -72,6 +85,8 @@ class ResponseStream {
 
   void AdvanceState();
   void AdvanceAdmission(Admitting& state);
+  void StartLookupIfDue(Admitting& state);
+  void UpdateKeyClaim(Admitting& state, const std::set<NodeId>& other_gateways);
   void RefuseAtDeadline();
   void DeliverTokens(const std::vector<wire::Token>& tokens);
   void SendToClients(const ClientEvent& event);

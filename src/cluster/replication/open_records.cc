@@ -135,6 +135,9 @@ void OpenRecords::PollIdempotencyLookups() {
         return record.metadata().created_cluster_time_ms();
       };
       found.response_id = std::ranges::max_element(records, {}, get_time)->metadata().response_id();
+    } else {
+      found.claiming_gateways = (*page)->claiming_gateways;
+      found.claiming_gateways.erase(context_.view.self);
     }
     events_.emplace_back(std::move(found));
     lookup = idempotency_lookups_.erase(lookup);

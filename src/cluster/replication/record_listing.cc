@@ -153,6 +153,10 @@ RecordPage RecordListing::MergeReplies(std::optional<wire::ListCursor>& next_cur
     }
   }
   RecordPage page{.is_truncated = next_cursor.has_value()};
+  for (const auto& [node, message] : broadcast_->GetReplies()) {
+    const auto& gateways = message.list_reply().claiming_gateways();
+    page.claiming_gateways.insert(gateways.begin(), gateways.end());
+  }
   for (const auto& [position, record] : records) {
     if (next_cursor && position < GetPosition(*next_cursor)) break;
     if (std::ssize(page.records) >= std::clamp(request_.limit(), 1, kMaxListedRecordCount)) {

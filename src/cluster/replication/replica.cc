@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "cluster/replication/copy_transfer.h"
+#include "cluster/retry_key.h"
 #include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
@@ -160,6 +161,11 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
     if (member.is_reachable) reply.add_reachable_nodes(node);
   }
   const bool is_key_search = !request.idempotency_key().empty();
+  if (is_key_search && context_.list_claiming_gateways) {
+    const std::vector<NodeId> gateways = context_.list_claiming_gateways(
+        ComputeRetryKey(request.principal(), request.idempotency_key()));
+    reply.mutable_claiming_gateways()->Assign(gateways.begin(), gateways.end());
+  }
   ReadListedMetadata read{.max_byte_count = kMaxListedMetadataByteCount};
   list_index_.VisitCandidates(request, [&](const std::string& response_id) {
     const wire::RecordSummary summary = records_.at(response_id).Unpack();

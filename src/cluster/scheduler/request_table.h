@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/lease.h"
 
@@ -33,6 +34,8 @@ class RequestTable {
 
   // Gives the request's retry_key, if it has one, to one request at a time.
   KeyClaim ClaimRetryKey(const RequestKey& key, const wire::PlanRequest& request);
+  // Returns the live gateways whose admitted request has `retry_key`, and no committed record.
+  std::vector<NodeId> ListClaimingGateways(const std::string& retry_key) const;
 
   bool HasInterruptedStream() const;
 

@@ -45,16 +45,23 @@ std::string ComputeDocumentKey(const wire::ResponseHeader& header) {
                       RoundDownBlockCount(std::max(document_token_count / kBlockTokenCount, 1)));
 }
 
+std::vector<std::string> ListPrefixKeys(const wire::ResponseHeader& header) {
+  std::vector<std::string> keys;
+  const std::string block_keys = ComputeWholePromptKeys(header);
+  for (unsigned count = RoundDownBlockCount(block_keys.size() / kKeyByteCount); count > 0;
+       count = RoundDownBlockCount(count - 1)) {
+    keys.push_back(GetPrefixKey(block_keys, count));
+  }
+  return keys;
+}
+
 wire::ContextErasure BuildContextErasure(const wire::ResponseHeader& header) {
   wire::ContextErasure erasure;
   erasure.set_response_id(header.response_id());
   erasure.set_principal(header.principal());
   erasure.set_cache_scope(header.cache_scope());
-  const std::string block_keys = ComputeWholePromptKeys(header);
-  for (unsigned count = RoundDownBlockCount(block_keys.size() / kKeyByteCount); count > 0;
-       count = RoundDownBlockCount(count - 1)) {
-    erasure.add_document_keys(GetPrefixKey(block_keys, count));
-  }
+  for (const std::string& key : ListPrefixKeys(header)) erasure.add_document_keys(key);
+  if (!header.is_temporary()) erasure.set_stored_document_key(ComputeDocumentKey(header));
   return erasure;
 }
 

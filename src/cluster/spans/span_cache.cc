@@ -31,6 +31,7 @@ wire::SpanOwner SpanOrigin::BuildOwner() const {
   owner.set_response_id(response_id);
   owner.set_principal(principal);
   owner.set_document_key(document_key);
+  owner.mutable_prefix_keys()->Assign(prefix_keys.begin(), prefix_keys.end());
   return owner;
 }
 

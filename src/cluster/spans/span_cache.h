@@ -22,6 +22,7 @@ struct SpanOrigin {
   wire::Plan plan;
   std::string principal;
   std::string document_key;
+  std::vector<std::string> prefix_keys;  // As in SpanOwner.
 
   wire::SpanOwner BuildOwner() const;
 };

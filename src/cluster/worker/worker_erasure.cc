@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "cluster/worker/worker.h"
 
@@ -15,16 +16,23 @@ void Worker::ApplyErasures(std::span<const wire::ContextErasure> new_erasures) {
 
   std::set<std::string> response_ids;
   std::set<std::string> document_keys;
+  std::set<std::pair<std::string, std::string>> stored_documents;  // Principal and document key.
   for (const wire::ContextErasure& erasure : new_erasures) {
     response_ids.insert(erasure.response_id());
     document_keys.insert(erasure.document_keys().begin(), erasure.document_keys().end());
+    stored_documents.emplace(erasure.principal(), erasure.stored_document_key());
   }
   const auto is_erased = [&](const auto& owner) {
     return context_.is_deleted(owner.response_id(), owner.principal()) ||
            response_ids.contains(owner.response_id()) ||
            document_keys.contains(owner.document_key());
   };
-  cache_.EraseOwners(is_erased);
+  cache_.EraseOwners([&](const wire::SpanOwner& owner) {
+    return is_erased(owner) ||
+           std::ranges::any_of(owner.prefix_keys(), [&](const std::string& key) {
+             return stored_documents.contains({owner.principal(), key});
+           });
+  });
   files_.EraseUses(is_erased);
   ReclaimMemory();
 }

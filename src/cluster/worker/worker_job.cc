@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/planner/node_capacity.h"
+#include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -47,6 +48,7 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
       lease_(context) {
   for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
   origin_ = BuildSpanOrigin(*header_, block_keys_.GetKeys());
+  if (work_class_ == wire::WORK_CLASS_SPECULATIVE) origin_.prefix_keys = ListPrefixKeys(*header_);
   session_.is_temporary = header_->is_temporary() || work_class_ == wire::WORK_CLASS_FLEX ||
                           work_class_ == wire::WORK_CLASS_SPECULATIVE;
 }

@@ -7,7 +7,7 @@
 **Cause.** An amount allowed exactly one space before its magnitude, no digit groups but commas, and no currency code after a symbol. Quotations had a second, shorter list of magnitudes.
 
 **Fix.** One pattern for magnitudes and digit groups serves both, through `ContinuesNumber`. A word may follow any white space, but a single letter only on the same line, because "B." can start a heading.
-A fraction or "hundred" after a number is compared as text.
+A fraction or "hundred" after a number is compared as text. That rule first took the date in "$1,500 3/1/2027" for a fraction, as a later tester found.
 
 **Cost.** "$25 100 copies" reads as $25,100, and "€1.125" as €1,125.
 

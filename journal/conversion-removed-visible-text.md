@@ -5,6 +5,8 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | A PDF lost a column of clause numbers, years, days or amounts | Evenly rising numbers beside lower-case text counted as line numbers | The lines must be wrapped, a step of 5 needs five lines, and no rule or prose may cross the column |
+| A later tester's unruled tables still lost years, units and days | A centered number is beside a wrapped line, and a list with empty rows resembles pleading paper | The numbers must count the lines and have no heading above them. Pleading paper starts at 1 |
+| An mbox from a mailing list was one message | The new rule for envelopes allowed no space in the sender | "ana at example.com" and a quoted name are senders |
 | A value at the bottom of its cell got a row without a label | It is drawn after the cell to its left, as a new row is | A line that fills a further cell completes its row |
 | "re-main" kept its hyphen. A thin highlight read as a deletion | Every "re" was an exception. Opacity was ignored for thin bars | Only "re-lease" and "re-sign" are. A translucent bar gets the warning for ambiguous lines |
 | An RTF paragraph got the number of a list in its footnote | LibreOffice writes that label before the paragraph | A label is dropped when `\pard` resets its list |
@@ -16,6 +18,6 @@
 | "From 9:00 on 1 March 2027" vanished from a mail, and text that ends with `<a@example.com>` lost its lines | They counted as an mbox envelope and as HTML | An envelope has a sender and a weekday, and a fragment ends with an HTML tag |
 
 **Cost and limits.** Line numbers stay on a page with few wrapped lines. Unruled, unpunctuated lower-case items that each fill a line, on a page without other prose,
-still look like numbered lines. A translucent bar no longer deletes text. The README lists the open cases, for which no fix was tried.
+still look like numbered lines, as does a list from 1 to 20 or more with many empty rows and no heading. A translucent bar no longer deletes text. The README lists these, and other open cases for which no fix was tried.
 
 **Tests.** `tests/test_documents_visible_text.py`.

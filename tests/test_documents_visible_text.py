@@ -4,6 +4,7 @@ import time
 
 import pytest
 from document_support import build_docx, build_paragraph, convert, export_with_libreoffice
+from known_issues import check_known_issue, mark_known_issue
 from test_documents_html import build_page, convert_to_lines
 from test_documents_mail import ENVELOPE, HEADER, build_part
 from test_documents_office import build_field, build_rtf
@@ -36,6 +37,55 @@ def test_pdf_column_of_numbers_near_the_margin_stays(numbers, x, text, context):
             canvas.drawString(57, 730, "The tenant has each of the following duties:")
 
     assert set(map(str, numbers)) <= set(read_words(paint).split())
+
+
+@pytest.mark.parametrize("numbered_line", [1, 2])
+def test_pdf_number_at_the_middle_or_bottom_of_an_unruled_row_stays(numbered_line):
+    def paint(canvas):
+        for row in range(6):
+            draw_lines(canvas, [FULL_LINE] * 3, x=100, y=700 - 50 * row)
+            canvas.drawString(57, 700 - 50 * row - 14 * numbered_line, str(2027 + row))
+
+    assert set(map(str, range(2027, 2033))) <= set(read_words(paint).split())
+
+
+@pytest.mark.parametrize(
+    ("first_number", "heading"),
+    [
+        (101, ""),
+        (1, "Unit"),
+        pytest.param(1, "", marks=mark_known_issue("It resembles pleading paper.")),
+    ],
+)
+def test_pdf_numbers_of_an_unruled_list_with_empty_rows_stay(first_number, heading):
+    numbers = [str(first_number + row) for row in range(24)]
+
+    def paint(canvas):
+        canvas.drawString(57, 720, heading)
+        draw_lines(canvas, numbers, x=57, pitch=20)
+        draw_lines(canvas, ["Acme Ltd", "", "Beta LLC"] * 8, x=100, pitch=20)
+
+    text = read_words(paint)
+    check_known_issue(set(numbers) <= set(text.split()), text)
+
+
+def test_pdf_numbers_of_items_that_end_with_a_comma_stay():
+    def paint(canvas):
+        draw_lines(canvas, "123456", x=57, pitch=20)
+        draw_lines(canvas, [FULL_LINE + ","] * 6, x=100, pitch=20)
+
+    assert set("123456") <= set(read_words(paint).split())
+
+
+@pytest.mark.parametrize("line_pitch", [12, 24])
+def test_pdf_numbers_of_pleading_paper_are_left_out(line_pitch):
+    lines = [FULL_LINE] * (600 // line_pitch)
+
+    def paint(canvas):
+        draw_lines(canvas, map(str, range(1, 26)), x=46, pitch=24)
+        draw_lines(canvas, lines, x=80, pitch=line_pitch)
+
+    assert read_words(paint) == " ".join(lines)
 
 
 @pytest.mark.parametrize("step", [1, 5])
@@ -208,6 +258,15 @@ def test_sentence_with_a_time_and_a_year_is_no_mbox_envelope():
     body = "From 9:00 on 1 March 2027\nRent: $500"
     mail = ENVELOPE + HEADER + build_part("text/plain", body.encode())
     assert convert(mail)["text"].endswith(body)
+
+
+@pytest.mark.parametrize("sender", [b"ana at example.com", b'"Ana Ruiz"@example.com'])
+def test_mbox_sender_with_spaces_starts_a_message(sender):
+    envelope = b"From " + sender + b"  Mon Mar  1 10:00:00 2027\n"
+    message = envelope + HEADER + build_part("text/plain", b"Rent: $500\n") + b"\n"
+    text = convert(message * 2)["text"]
+    assert text.count("Rent: $500") == 2
+    assert "Content-Type" not in text
 
 
 @pytest.mark.xfail(reason="Shift_JIS is decoded as in a browser, without its fonts.", strict=True)

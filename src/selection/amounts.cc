@@ -18,7 +18,8 @@ constexpr char kCode[] = R"((?:\b(?:USD|CAD|AUD|NZD|HKD|SGD|MXN|EUR|GBP)(?![A-Za
 constexpr char kName[] = R"((?i:(?:U\.?S\.? )?dollars?|euros?|pounds? sterling)\b)";
 // What follows a number and changes its value, besides a magnitude. It is compared as text.
 constexpr char kUnparsedSuffix[] =
-    R"((?: ?(?:\xC2[\xBC-\xBE]|\xE2\x85[\x90-\x9E])|[ -]\d/\d|\s+(?i:hundred|lakh|crore)))";
+    R"((?: ?(?:\xC2[\xBC-\xBE]|\xE2\x85[\x90-\x9E])|[ -]\d/\d(?!\d?/\d))"
+    R"(|\s+(?i:hundred|lakh|crore)))";
 
 // A single letter on the next line, as in "B. Term", is no magnitude.
 std::string BuildMagnitudePattern() {

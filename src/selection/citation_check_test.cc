@@ -164,6 +164,8 @@ TEST(CitationCheckTest, WrappedOrGroupedNumberIsFound) {
                                                   {"$2 million", "a $2-million cap"},
                                                   {"$500", "USD\n500"},
                                                   {"$500", "$500\nB. Term"},
+                                                  {"$1,500", "$1,500 3/1/2027"},
+                                                  {"$1,500", "$1,500 3/15/27"},
                                                   {"$500", "500\ndollars"},
                                                   {"$2½ million", "$2½ million"},
                                                   {"€50,000", "€50.000"},

@@ -25,7 +25,8 @@ std::string GetFieldName(std::string_view line) {
 // body can start with "From " too, so GMime's mbox parser would split that body.
 bool StartsWithEnvelope(std::string_view text) {
   static const std::regex kDate(
-      R"(^From \S* +(Mon|Tue|Wed|Thu|Fri|Sat|Sun),? (.*\d:\d\d.* \d{4}|.*\d{4} \d\d?:\d\d)|)"
+      R"(^From (\S*|\S+ at \S+|"[^"]*"@\S+) +)"
+      R"((Mon|Tue|Wed|Thu|Fri|Sat|Sun),? (.*\d:\d\d.* \d{4}|.*\d{4} \d\d?:\d\d)|)"
       R"(^From (- *)?\r?\n)");
   if (!text.starts_with("From ")) return false;
   const std::string line(TakeLine(text).substr(0, kMaxEnvelopeLineBytes));

@@ -132,14 +132,15 @@ std::string RemovePageNumber(const std::string& text) {
 bool IsWrappedLine(const TextRow& previous, const TextRow& row, double text_right) {
   const std::string& last_word = previous.back().text;
   const bool ends_item = last_word.ends_with('.') || last_word.ends_with(';') ||
-                         last_word.ends_with(':') || last_word == "and" || last_word == "or";
+                         last_word.ends_with(':') || last_word.ends_with(',') ||
+                         last_word == "and" || last_word == "or";
   return !ends_item && previous.size() >= kMinProseWordCount && SplitRow(row, 2).size() == 1 &&
          std::islower(static_cast<unsigned char>(row[0].text[0])) &&
          previous.back().box.right + row[0].box.GetWidth() + row[0].font_size > text_right;
 }
 
-// Returns whether a rule or a line of prose crosses the column of `numbers`, which is then no
-// margin.
+// Returns whether a rule, a heading or a line of prose crosses the column of `numbers`, which is
+// then no margin.
 bool IsInsideTextArea(std::span<const Word* const> numbers, const PageContent& page) {
   const Rectangle &first = numbers.front()->box, &last = numbers.back()->box;
   const double x = last.GetCenterX(), margin = kMarginShare / 2 * page.page_box.GetHeight();
@@ -153,7 +154,12 @@ bool IsInsideTextArea(std::span<const Word* const> numbers, const PageContent& p
            (box.bottom < first.top || box.top > last.bottom) && SplitRow(row, 1).size() == 1 &&
            box.top > page.page_box.top + margin && box.bottom < page.page_box.bottom - margin;
   };
+  const auto is_heading_word = [&](const Word& word) {
+    return word.box.left < last.right && word.box.right > last.left &&
+           word.box.bottom < first.top && word.box.bottom > page.page_box.top + margin;
+  };
   return std::ranges::any_of(page.rules, separates_numbers) ||
+         std::ranges::any_of(page.words, is_heading_word) ||
          std::ranges::any_of(GroupRows(page.words), is_crossing_prose);
 }
 
@@ -184,10 +190,15 @@ bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<Text
                           IsWrappedLine(row[-1], *row, text_right);
   }
   const bool is_regular = equal_pitch_count + 2 == numbers.size();
+  // The numbers of pleading paper are printed whatever the spacing of its text.
+  const bool is_pleading_paper = is_regular && get_value(0) == 1 && numbers.size() >= 20;
+  // A number that is centered in a table row is beside a wrapped line, but counts no lines.
+  const int line_count = get_value(numbers.size() - 1) - get_value(0) + 1;
+  if (!is_pleading_paper && 2 * std::ssize(text_rows) > 3 * line_count) return false;
   // An empty form numbers its rows too, but has no prose beside them.
   return (continuation_count > 0 && ((is_regular && blank_count > 0) || step > 1)) ||
          4 * continuation_count >= numbers.size() ||
-         (is_regular && 4 * blank_count >= numbers.size() && numbers.size() >= 20 &&
+         (is_pleading_paper && 4 * blank_count >= numbers.size() &&
           std::ranges::none_of(text_rows,
                                [](const TextRow& row) { return SplitRow(row, 2).size() > 2; }));
 }

@@ -249,6 +249,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A retry's choices had two unrelated seeds](seeds-of-retried-choices.md)
 - [Table points passed at their second test](table-points-tested-twice.md)
 - [A node exited without a log line](hangup-ended-a-node.md)
+- [A closing terminal ended file conversions](hangup-ended-conversions.md)
+- [The expiry of calibration documents overwrote a confirmed setting](expiry-overwrote-a-setting.md)
 - [A stopping node began a copy that it could not finish](stop-over-slow-link.md)
 - [Other requests delayed `/v1/prefill` without limit](starved-prefill.md)
 - [Checks that had become weaker](weakened-tests.md)

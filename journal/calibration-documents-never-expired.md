@@ -8,6 +8,6 @@
 the setting with the table in use. Erasing them as soon as the calibration completes would set no limit on a cluster that is never idle.
 
 **Cost.** A later model, or a larger cluster, is not measured on those documents. Naming the same documents again before they expire does not restart the period.
-The replacement checks that no setting has changed, but an admin's change of `calibration` during that one write can lose to it, as to any concurrent change.
+The replacement is [ordered with admins' changes](expiry-overwrote-a-setting.md).
 
 **Test.** `tests/test_calibration_document_expiry.py`.

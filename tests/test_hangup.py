@@ -1,6 +1,12 @@
 """SIGHUP, which a node gets when its terminal closes."""
 
+import json
+import os
 import signal
+
+from api_support import build_pdf
+from document_support import scan_first_page
+from test_documents import build_scan
 
 
 def test_hangup_is_logged_and_drains_unless_it_is_ignored(start_cluster):
@@ -20,3 +26,18 @@ def test_hangup_is_logged_and_drains_unless_it_is_ignored(start_cluster):
     node.stop(signal.SIGHUP)
     assert process.wait() == 0
     assert "received SIGHUP" in cluster.log_path.read_text()
+
+
+def test_conversion_ends_normally_after_a_hangup_of_the_process_group(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[2]
+    node.stop()
+    node.command = ["setsid", "env", "--default-signal=HUP", *node.command]
+    cluster.start_node(node)
+    scan = build_scan(scan_first_page(build_pdf(["The fee is $7,250."])), 2)
+    with node.open_url("/v1/documents?stream=true", scan) as response:
+        events = (json.loads(line[5:]) for line in response if line.startswith(b"data:"))
+        assert "text" not in next(events)
+        os.killpg(node.pid, signal.SIGHUP)
+        *_, result = events
+    assert result.get("text") == "The fee is $7,250.\n\fThe fee is $7,250.", result

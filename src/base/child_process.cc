@@ -50,9 +50,14 @@ Status ChildProcess::StartProgram(std::vector<std::string> arguments, std::strin
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(),
                          [](std::string& text) { return text.data(); });
+  // A closing terminal sends SIGHUP to this process's group, and a drain waits for the child.
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
   pid_t process_id = 0;
   const int error_number =
-      posix_spawn(&process_id, pointers[0], &actions, nullptr, pointers.data(), environment);
+      posix_spawn(&process_id, pointers[0], &actions, &attributes, pointers.data(), environment);
+  posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   close(pipe_ends[1]);
   if (error_number != 0) return MakeSystemError(error_number);

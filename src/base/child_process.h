@@ -19,7 +19,7 @@ inline constexpr bool kIsSanitized =
     false;
 #endif
 
-// A program that processes a user's input. It inherits no descriptor.
+// A program that processes a user's input. It inherits no descriptor and no process group.
 // Its standard error is discarded, because diagnostics can quote the input. Not thread-safe.
 class ChildProcess {
  public:

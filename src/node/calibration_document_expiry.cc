@@ -66,6 +66,7 @@ void CalibrationDocumentExpiry::StartConditionalWrite(WriteRegistryCall write) {
         if (read_registry(std::string(kSettingKeyPrefix)) == settings &&
             read_registry(kDocumentsTimeKey) == time) {
           change.writes = {write};
+          change.is_ordered = true;  // As an admin's change is, which it must not overwrite.
         }
         return change;
       };

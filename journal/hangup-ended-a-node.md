@@ -7,5 +7,6 @@ shell that had started a stopped node.
 That this was the first exit's cause is likely, but unproven.
 
 **Fix.** SIGHUP is logged and drains the node, unless it is ignored, as under `nohup`. A second one does not cut the drain short.
+Neither does a first SIGTERM after it, which the keys' tester found to stop the node at once in the first version.
 
 **Test.** `tests/test_hangup.py`.

@@ -2,10 +2,12 @@
 
 import json
 import os
+import re
 import signal
 
-from api_support import build_pdf
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, build_pdf, read_events
 from document_support import scan_first_page
+from local_cluster import wait_until
 from test_documents import build_scan
 
 
@@ -41,3 +43,21 @@ def test_conversion_ends_normally_after_a_hangup_of_the_process_group(start_clus
         os.killpg(node.pid, signal.SIGHUP)
         *_, result = events
     assert result.get("text") == "The fee is $7,250.\n\fThe fee is $7,250.", result
+
+
+def test_only_the_second_sigterm_ends_the_drain_after_a_hangup(start_cluster):
+    cluster = start_cluster(model=SLOW_MODEL)
+    node = cluster.nodes[2]
+    node.stop()
+    node.command = ["env", "--default-signal=HUP", *node.command]
+    cluster.start_node(node)
+    with node.open_url(CHAT_PATH, build_chat_body(token_count=3000, stream=True)) as response:
+        events = read_events(response)
+        next(events)
+        node.send_signal(signal.SIGHUP)
+        wait_until(lambda: "received SIGHUP" in cluster.log_path.read_text())
+        node.send_signal(signal.SIGTERM)
+        wait_until(lambda: re.search("received SIGTERM|on a signal", cluster.log_path.read_text()))
+        assert "stopping on a signal" not in cluster.log_path.read_text()
+        node.stop(signal.SIGTERM)
+    assert "stopping on a signal" in cluster.log_path.read_text()

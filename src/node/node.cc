@@ -262,13 +262,13 @@ class RunningNode final : public Node {
   }
 
   asio::awaitable<void> HandleSignals(asio::signal_set& signals) {
-    const int signal_number = co_await signals.async_wait(asio::use_awaitable);
-    if (signal_number != SIGINT) {
+    // A closing terminal can send SIGHUP twice, and a logout both SIGHUP and SIGTERM.
+    for (int sigterm_count = 0;;) {
+      const int signal_number = co_await signals.async_wait(asio::use_awaitable);
+      if (signal_number == SIGTERM) ++sigterm_count;
+      if (signal_number == SIGINT || sigterm_count == 2) break;
       spdlog::info("received SIG{}", sigabbrev_np(signal_number));
       StartDrain(NodeExit::kStopped);
-      // A closing terminal can send SIGHUP twice.
-      while (co_await signals.async_wait(asio::use_awaitable) == SIGHUP) {
-      }
     }
     spdlog::info("stopping on a signal");
     outcome_ = NodeExit::kStopped;

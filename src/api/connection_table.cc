@@ -6,9 +6,9 @@
 
 namespace seqsplit {
 
-bool ConnectionTable::AddConnection(const std::shared_ptr<Entry>& entry) {
+bool ConnectionTable::AddConnection(const std::shared_ptr<Entry>& entry, size_t refused_count) {
   const std::scoped_lock lock(mutex_);
-  if (entries_.size() >= max_count_) {
+  if (entries_.size() + refused_count >= max_count_) {
     std::map<std::string_view, size_t> counts;
     for (const auto& other : entries_) counts[other->address] += !other->is_authenticated;
     const auto oldest = std::ranges::max_element(entries_, {}, [&](const auto& other) {

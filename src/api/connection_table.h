@@ -23,7 +23,8 @@ class ConnectionTable {
 
   // If the table is full, closes the oldest unauthenticated connection of the address with the most
   // of those. Returns false, and adds nothing, if the address of `entry` would then have as many.
-  bool AddConnection(const std::shared_ptr<Entry>& entry);
+  // `refused_count` connections, which are still open, count towards the limit too.
+  bool AddConnection(const std::shared_ptr<Entry>& entry, size_t refused_count);
   void RemoveConnection(const std::shared_ptr<Entry>& entry);
 
  private:

@@ -120,7 +120,7 @@ class AsioHttpServer final : public HttpServer {
     ExchangeHandler handler = [this, entry](HttpExchange& exchange) {
       return router_.HandleExchange(exchange, entry->is_authenticated);
     };
-    const bool is_refused = !connections_.AddConnection(entry);
+    const bool is_refused = !connections_.AddConnection(entry, refused_connection_count_);
     if (is_refused) {
       if (refused_connection_count_ >= kMaxRefusedConnectionCount) return;
       ++refused_connection_count_;

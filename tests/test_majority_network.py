@@ -13,6 +13,7 @@ import pytest
 from api_support import CHAT_PATH, build_chat_body
 from fault_support import MODEL
 from faults.scenarios import saturate_links
+from known_issues import check_known_issue, mark_known_issue
 from local_cluster import BINARY_PATH, LocalNode, wait_until
 from testbed import Testbed
 
@@ -109,3 +110,34 @@ def test_leases_survive_saturated_slow_links_and_busy_cpus(testbed, nodes):
         injector = SimpleNamespace(testbed=testbed, node_ids=[node.id for node in nodes])
         stack.enter_context(saturate_links(injector))
         list(pool.map(check_lease, nodes))
+
+
+@mark_known_issue("a claim is not checked after its record's creation", is_strict=False)
+def test_gateway_cut_off_before_its_first_commit_delivers_the_same_response(testbed, nodes):
+    gateway, retry_node = nodes[-1], nodes[1]
+
+    def get_response_id(node, key):
+        body = build_chat_body(key * 30, 1)
+        with node.open_url(CHAT_PATH, body, headers={"Idempotency-Key": key}) as response:
+            assert response.status in (200, 503), response.read()
+            return json.load(response).get("id")
+
+    # The delay lengthens the commit, and the requests are in different phases at the partition.
+    original_delay_ms = testbed.get_state().get_node(gateway.id).link.delay_ms
+    testbed.set_link(gateway.id, delay_ms=60)
+    keys, attempts = [uuid.uuid4().hex for _ in range(30)], []
+    with ThreadPoolExecutor(len(keys)) as pool:
+        try:
+            for key in keys:
+                attempts.append(pool.submit(get_response_id, gateway, key))
+                time.sleep(0.04)
+            testbed.partition_network([gateway.id], [node.id for node in nodes[:-1]])
+            retry_ids = [get_response_id(retry_node, key) for key in keys]
+        finally:
+            testbed.heal_network()
+            testbed.set_link(gateway.id, delay_ms=original_delay_ms)
+        id_pairs = [
+            (each.result(), retry_id) for each, retry_id in zip(attempts, retry_ids, strict=True)
+        ]
+    different_pairs = [pair for pair in id_pairs if all(pair) and pair[0] != pair[1]]
+    check_known_issue(not different_pairs, f"two response IDs for one key: {different_pairs}")

@@ -141,3 +141,18 @@ def test_gateway_cut_off_before_its_first_commit_delivers_the_same_response(test
         ]
     different_pairs = [pair for pair in id_pairs if all(pair) and pair[0] != pair[1]]
     check_known_issue(not different_pairs, f"two response IDs for one key: {different_pairs}")
+
+
+@mark_known_issue("a claim needs four consecutive lookups on slow links", is_strict=False)
+def test_request_with_a_key_meets_its_deadline_with_two_slow_links(testbed, nodes):
+    original_delay_ms = testbed.get_state().get_node(nodes[-1].id).link.delay_ms
+    body, headers = build_chat_body("Hi", 1, deadline_ms=4000), {"Idempotency-Key": "slow links"}
+    try:
+        for node in nodes[-2:]:
+            testbed.set_link(node.id, delay_ms=520)
+        time.sleep(2)  # The step in the delay makes both nodes suspects at first.
+        with nodes[2].open_url(CHAT_PATH, body, headers=headers) as response:
+            check_known_issue(response.status == 200, response.read())
+    finally:
+        for node in nodes[-2:]:
+            testbed.set_link(node.id, delay_ms=original_delay_ms)

@@ -257,3 +257,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Why the known issues are open](open-bugs.md)
 - [Calibration documents outlasted the retention period](calibration-documents-never-expired.md)
 - [A passage's line was wrong in a message that the template trims](line-index-after-trimming.md)
+- [An unlimited retention period was refused](unlimited-retention-refused.md)

@@ -35,6 +35,24 @@ def test_change_applies_on_every_node_even_one_that_was_off(start_cluster):
     cluster.nodes[2].complete_chat()
 
 
+def test_extreme_values_apply_on_every_node(start_cluster):
+    cluster = start_cluster()
+    response_id = cluster.nodes[0].complete_chat()["id"]
+    for key, values in {
+        "retention_days": [0, 0, 36500, 0],
+        "accuracy_floor": [0, 1],
+        "selection_floor": [0, 1],
+        "deadline_ms": [1, 86_400_000],
+    }.items():
+        for value in values:
+            change_settings(cluster, f"{key}={value}")
+            assert [node.request_json(SETTINGS_PATH)[key] for node in cluster.nodes] == [value] * 3
+    for node in cluster.nodes:
+        node.request_json(f"/v1/records/{response_id}")
+        node.request_json(f"/v1/records/{node.complete_chat()['id']}")
+    assert "is dropped" not in cluster.log_path.read_text()
+
+
 def test_floor_is_the_clusters_whatever_a_node_is_configured_with(start_cluster):
     cluster = start_cluster("--borrow-calibration", "--accuracy-floor", 1, node_count=2)
     joiner = cluster.describe_new_node("a-joiner", "--accuracy-floor", 0, "--borrow-calibration")

@@ -53,7 +53,11 @@ std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::
 Catalog::Catalog(LocalStore& store, ClusterClock& clock,
                  const std::vector<wire::CatalogEntry>& stored_entries)
     : store_(store), clock_(clock) {
-  for (const wire::CatalogEntry& entry : stored_entries) Insert(entry);
+  for (wire::CatalogEntry entry : stored_entries) {
+    // Release 0.2.1 stored an unlimited period as this value, which ValidateEnvelope rejects.
+    if (entry.retention_ms() == kNoExpiryTimeMs) entry.set_retention_ms(0);
+    Insert(entry);
+  }
 }
 
 void Catalog::Merge(const Entries& entries) {

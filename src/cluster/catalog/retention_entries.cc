@@ -49,7 +49,7 @@ std::optional<wire::CatalogEntry> BuildRetentionLimit(const ReplicationContext& 
   limit.set_key(fmt::format("{}/{}", setting.version(), period_ms));
   // After a restore, the version of `setting` is no cluster time; see RaiseRegistryVersions.
   limit.set_version(context.clock.GetTimeMs());
-  limit.set_retention_ms(period_ms);
+  limit.set_retention_ms(period_ms == kNoExpiryTimeMs ? 0 : period_ms);
   return limit;
 }
 

@@ -128,6 +128,20 @@ TEST(RetentionTest, NodeThatMissedAShorterPeriodRevivesNoRecord) {
   EXPECT_THAT(cluster.ListHolders(new_id), SizeIs(3));
 }
 
+TEST(RetentionTest, UnlimitedPeriodThatAnEarlierReleaseStoredReachesOtherNodes) {
+  TestCluster cluster(3, 1h);
+  cluster.RestartOnly({});
+  wire::CatalogEntry limit;
+  limit.set_kind(wire::CatalogEntry::RETENTION_LIMIT);
+  limit.set_key(fmt::format("1/{}", kNoExpiryTimeMs));
+  limit.set_retention_ms(kNoExpiryTimeMs);
+  cluster.ExecuteOperation(0, SaveCatalogEntries{{limit}});
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(5s);
+  EXPECT_THAT(cluster.GetNode(1).store->LoadSnapshot().catalog,
+              testing::Contains(testing::Property(&wire::CatalogEntry::key, limit.key())));
+}
+
 TEST(RetentionTest, WallClockJumpErasesNothingAfterARestoreAndAPeriodChange) {
   TestCluster cluster(3, 1h);
   cluster.RestartOnly({});

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "cluster/catalog/offline_changes.h"
+#include "cluster/envelope_validation.h"
 #include "cluster/replication.h"
 #include "store/record_store.h"
 
@@ -269,6 +270,8 @@ class TestCluster {
     if (!node.is_running || node.is_paused) return false;
     bool has_progress = !node.inbox.empty();
     for (const auto& [sender, envelope] : std::exchange(node.inbox, {})) {
+      const Status status = ValidateEnvelope(envelope, {});
+      EXPECT_TRUE(status) << status.error().message;
       if (!node.replication->AdmitSender(sender, envelope)) continue;
       node.replication->HandleMessage(sender, envelope.replication());
     }

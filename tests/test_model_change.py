@@ -33,7 +33,9 @@ def assert_every_node_runs_the_model(cluster):
         assert node.complete_chat()["model"] == cluster.model
 
 
-@pytest.mark.parametrize("limit_file_name", ["memory.max", "memory/memory.limit_in_bytes"])
+@pytest.mark.parametrize(
+    "limit_file_name", ["memory.max", "memory.high", "memory/memory.limit_in_bytes"]
+)
 def test_weights_above_the_control_groups_limit_give_both_sizes(limit_file_name):
     command = build_limited_command(limit_file_name, 200_000_000)
     command += [BINARY_PATH, "model", "--model", LARGE_MODEL]

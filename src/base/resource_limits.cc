@@ -38,7 +38,8 @@ MemoryLimit ReadMemoryLimit() {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   MemoryLimit limit{sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE), boot_id};
   for (const auto& directory : ListControlGroups("memory")) {
-    for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
+    // Above memory.high, the kernel throttles a process that it cannot swap out until it stalls.
+    for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       int64_t byte_count = 0;
       // Containers see their different groups under one path, so the inode identifies a group.
       struct stat status{};

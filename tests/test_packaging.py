@@ -53,12 +53,34 @@ def test_node_accepts_more_connections_than_its_soft_descriptor_limit(start_clus
         assert node.is_ready()
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root sets up the service")
+def run_service_init(directory, setup_script, flags):
+    """Runs `init` as for the packaged service, with an empty file system at /mnt."""
+    if os.geteuid() != 0:
+        pytest.skip("only root sets up the service")
+    (directory / "passwd").write_text("seqsplit:x:999:999::/:/bin/false\n")
+    script = f"""mount --bind passwd /etc/passwd && mount -t tmpfs none /mnt &&
+        {setup_script} && exec "$0" init {flags}"""
+    command = ["unshare", "--mount", "sh", "-c", script, BINARY_PATH]
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize(
+    ("flags", "is_refused"),
+    [
+        ("--data-dir /home/data", True),
+        ("--data-dir /mnt/link/data", True),
+        ("--data-dir /mnt/data --cache-dir /home/cache", True),
+        ("--data-dir /mnt/data", False),
+    ],
+)
+def test_init_refuses_a_directory_that_the_service_cannot_write(flags, is_refused, tmp_path):
+    setup_script = "ln -s /home /mnt/link && mkdir /mnt/model"
+    result = run_service_init(tmp_path, setup_script, f"{flags} --model /mnt/model")
+    assert ("its unit protects /home/" in result.stderr) == is_refused
+
+
 @pytest.mark.parametrize(("mode", "is_refused"), [("700", True), ("755", False)])
 def test_init_refuses_a_model_that_the_service_cannot_read(mode, is_refused, tmp_path):
-    (tmp_path / "passwd").write_text("seqsplit:x:999:999::/:/bin/false\n")
-    script = f"""mount --bind passwd /etc/passwd && mount -t tmpfs -o mode={mode} none /mnt &&
-        mkdir -m 755 /mnt/model && exec "$0" init --data-dir data --model /mnt/model"""
-    command = ["unshare", "--mount", "sh", "-c", script, BINARY_PATH]
-    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    setup_script = f"chmod {mode} /mnt && mkdir -m 755 /mnt/model"
+    result = run_service_init(tmp_path, setup_script, "--data-dir /mnt/data --model /mnt/model")
     assert ("the service" in result.stderr) == is_refused

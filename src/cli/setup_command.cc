@@ -34,6 +34,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kServiceUser = "seqsplit";
+// The unit's ProtectHome, ProtectSystem and PrivateTmp make these read-only or replace them.
+constexpr std::array kUnwritableDirectories = {
+    "/home/", "/root/", "/run/user/", "/usr/", "/boot/", "/efi/", "/etc/", "/tmp/", "/var/tmp/"};
 
 void SetOptionUnlessGiven(CLI::App& parser, const char* name, const std::string& value) {
   CLI::Option* option = parser.get_option(name);
@@ -87,9 +90,20 @@ fs::path FindUnreadablePath(const fs::path& path, const passwd& user) {
 // This command runs as root, so it can read files that the service cannot.
 Status CheckServiceAccess(const NodeOptions& options) {
   const passwd* user = FindServiceUser(options);
+  if (user == nullptr) return {};
+  for (const fs::path& path : {options.settings.data_directory, options.settings.cache_directory}) {
+    const auto* parent = std::ranges::find_if(kUnwritableDirectories, [&](const char* directory) {
+      return (fs::weakly_canonical(fs::absolute(path)) / "").string().starts_with(directory);
+    });
+    if (parent == kUnwritableDirectories.end()) continue;
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the service cannot use {}, because its unit protects {}; choose a directory "
+                     "under /var/lib, /srv or /mnt",
+                     path.string(), *parent);
+  }
   for (const fs::path& path : {fs::path(options.settings.model), fs::path(options.settings.encoder),
                                options.certificate_file, options.private_key_file}) {
-    if (user == nullptr || !fs::exists(path)) continue;
+    if (!fs::exists(path)) continue;
     const std::string absolute_path = fs::canonical(path);
     if (absolute_path.starts_with((options.settings.data_directory / "").string())) continue;
     // The unit has private temporary directories.

@@ -258,3 +258,6 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Calibration documents outlasted the retention period](calibration-documents-never-expired.md)
 - [A passage's line was wrong in a message that the template trims](line-index-after-trimming.md)
 - [An unlimited retention period was refused](unlimited-retention-refused.md)
+- [A node that missed a model change answered with the old model](returning-node-serves-old-model.md)
+- [`init` accepted a directory that the service cannot write](service-cannot-write-data-directory.md)
+- [The memory budget ignored `memory.high`](memory-high-ignored.md)

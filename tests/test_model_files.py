@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
+from api_support import CHAT_PATH, build_chat_body
 from local_cluster import BINARY_PATH, run_seqsplit, wait_until
 from test_model_change import TEMPLATE, assert_every_node_runs_the_model, save_chat_model
 from test_model_download import NAME, MockHub
@@ -215,6 +216,34 @@ def test_restored_source_copies_the_model_from_its_peers(start_cluster, tmp_path
     run_seqsplit("restore", "--config", config_path)
     cluster.start_node(source, wait_until_ready=False)
     wait_until(lambda: get_model(source) == str(model))
+    cluster.model = str(model)
+    assert_every_node_runs_the_model(cluster)
+
+
+def test_node_that_missed_a_change_gives_no_answer_of_the_old_model(start_cluster, tmp_path):
+    cluster = start_cluster()
+    late_node = cluster.nodes[2]
+    old_id = late_node.complete_chat()["id"]
+    late_node.stop()
+    model = save_chat_model(tmp_path / "model")
+    assert f"{late_node.id} changes when" in cluster.run_command("set-model", model).stdout
+
+    # Without room for the copy, the node stays on the old model.
+    command = late_node.command
+    Path(late_node.data_dir, "models").mkdir(exist_ok=True)
+    late_node.command = build_mount_command(Path(late_node.data_dir, "models")) + command
+    cluster.start_node(late_node, wait_until_ready=False)
+    wait_until(lambda: get_model(late_node))
+    error = late_node.request_json(CHAT_PATH, build_chat_body("Hello"), 503)["error"]
+    assert "the cluster's model" in error["message"]
+    assert not late_node.is_ready()
+    late_node.request_json(f"/v1/records/{old_id}")
+
+    late_node.stop()
+    late_node.command = command
+    cluster.start_node(late_node, wait_until_ready=False)
+    wait_until(lambda: get_model(late_node))
+    cluster.run_command("set-model", model)
     cluster.model = str(model)
     assert_every_node_runs_the_model(cluster)
 

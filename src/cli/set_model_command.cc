@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "cli/cluster_client.h"
@@ -79,6 +80,43 @@ void PrintPerplexity(const ClusterEndpoints& node) {
   fmt::print("`seqsplit doctor` reports the model's perplexity once a node has been idle.\n");
 }
 
+// Returns once every node runs `model`, or the cluster has confirmed the change without the
+// unreachable ones, which then answer with no other model. `status` precedes the change, so that a
+// node which restarts for it does not count as unreachable.
+Status WaitForAllNodes(const ClusterEndpoints& source, const std::string& model, json status) {
+  status.erase("is_model_change_confirmed");
+  std::set<std::string> changed_nodes;
+  auto last_change_time = std::chrono::steady_clock::now();
+  while (std::chrono::steady_clock::now() - last_change_time < kSilenceTimeout) {
+    std::vector<std::string> absent_nodes;
+    for (const json& node : status.at("nodes")) {
+      const std::string id = node.value("id", "");
+      if (changed_nodes.contains(id)) continue;
+      if (!node.value("is_reachable", false)) {
+        absent_nodes.push_back(id);
+        continue;
+      }
+      ClusterEndpoints endpoints = source;
+      if (id != status["self"]) endpoints.urls = {node.value("url", "")};
+      SEQSPLIT_RETURN_IF_ERROR(WaitUntilCompleted(endpoints, "model_change", model));
+      fmt::print("{} runs {} now.\n", id, model);
+      changed_nodes.insert(id);
+      last_change_time = std::chrono::steady_clock::now();
+    }
+    if (absent_nodes.empty() || status.value("is_model_change_confirmed", false)) {
+      for (const std::string& id : absent_nodes)
+        fmt::print("{} changes when it is reachable again.\n", id);
+      return {};
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    status = ReadClusterStatus(source).value_or(status);
+  }
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "the cluster has not confirmed the change within {} minutes; see `seqsplit doctor`",
+      kSilenceTimeout.count());
+}
+
 Status ChangeModel(ClusterEndpoints endpoints, const json& body, bool is_dry_run) {
   const std::string name = body["model"];
   // The node that gets the request loads the model, so there is no failover to another machine.
@@ -92,18 +130,7 @@ Status ChangeModel(ClusterEndpoints endpoints, const json& body, bool is_dry_run
   SEQSPLIT_ASSIGN_OR_RETURN(const json status, ReadClusterStatus(endpoints));
   SEQSPLIT_RETURN_IF_ERROR(RunOnSource(endpoints, body, false));
   PrintPerplexity(endpoints);
-  for (const json& node : status.at("nodes")) {
-    if (!node.value("is_reachable", false)) {
-      fmt::print("{} changes when it is reachable again.\n", node.value("id", ""));
-      continue;
-    }
-    endpoints.urls = {node.value("url", "")};
-    if (node["id"] != status["self"]) {
-      SEQSPLIT_RETURN_IF_ERROR(WaitUntilCompleted(endpoints, "model_change", name));
-    }
-    fmt::print("{} runs {} now.\n", node.value("id", ""), name);
-  }
-  return {};
+  return WaitForAllNodes(endpoints, name, status);
 }
 
 CommandAction DefineSetModel(CLI::App& parser) {

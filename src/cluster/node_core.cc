@@ -56,6 +56,7 @@ struct NodeCore::Components {
     session.is_revoked = [this](const std::string& principal) {
       return replication.IsRevoked(principal);
     };
+    is_model_replaced = std::move(settings.is_model_replaced);
     ApplySettings(std::move(settings.initial_registry_entries));
     ApplyRegistry();
   }
@@ -205,6 +206,9 @@ struct NodeCore::Components {
     const uint64_t revision = replication.GetRegistryRevision();
     if (std::exchange(applied_registry_revision, revision) == revision) return;
     ApplySettings(replication.ListRegistryEntries(std::string(kSettingKeyPrefix)));
+    session.is_model_replaced =
+        is_model_replaced &&
+        is_model_replaced(std::bind_front(&Replication::ListRegistryEntries, &replication));
     for (const auto& [key, value] :
          replication.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
       membership.RemoveMember(key.substr(kRemovalKeyPrefix.size()));
@@ -225,7 +229,8 @@ struct NodeCore::Components {
   StatusRead ReadStatus(const ReadStatusCall& call) {
     const ClusterView& view = session.view;
     const bool is_ready = replication.CanCommit() && !replication.IsBeingRestored() &&
-                          view.IsReachable(view.scheduler) && !session.GetSelf().is_draining;
+                          view.IsReachable(view.scheduler) && !session.GetSelf().is_draining &&
+                          !session.is_model_replaced;
     nlohmann::json status = FormatViewJson(view);
     status["is_ready"] = is_ready;
     status["model_hash"] = session.GetModel().model_hash;
@@ -254,6 +259,7 @@ struct NodeCore::Components {
   Worker worker;
   Gateway gateway;
   std::shared_ptr<const ClusterSettings> cluster_settings;
+  std::function<bool(const RegistryReader&)> is_model_replaced;
   RegistryEntries applied_setting_entries;
   uint64_t applied_registry_revision = 0;
   std::vector<int64_t> context_limit_budgets;

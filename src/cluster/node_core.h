@@ -54,6 +54,8 @@ struct CoreSettings {
   Balancing balancing = Balancing::kAuto;
   // See ReplicationSettings. Its settings also apply until the registry has its own.
   RegistryEntries initial_registry_entries;
+  // Evaluated at each change of the registry. While it is true, the node starts no response.
+  std::function<bool(const RegistryReader&)> is_model_replaced;
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;  // Only the simulator uses another value.
 };

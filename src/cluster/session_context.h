@@ -38,6 +38,7 @@ struct SessionContext {
   std::function<bool(const std::string& principal)> is_revoked = [](const std::string&) {
     return false;
   };
+  bool is_model_replaced = false;  // See CoreSettings.
 
   Instant GetTime() const { return core.now; }
   const ModelShape& GetModel() const { return planner.GetSettings().model; }

@@ -133,4 +133,10 @@ WriteRegistryCall BuildModelChangeEntry(const wire::NodeState& state, const std:
   return {std::string(is_dry_run ? kModelDryRunKey : kModelChangeKey), change.SerializeAsString()};
 }
 
+wire::ModelChange ReadModelChange(const RegistryReader& read_registry, std::string_view key) {
+  wire::ModelChange change;
+  for (const auto& [_, value] : read_registry(std::string(key))) change.ParseFromString(value);
+  return change;
+}
+
 }  // namespace seqsplit

@@ -17,6 +17,7 @@ namespace seqsplit {
 inline constexpr std::string_view kDrainKeyPrefix = "drained/";
 inline constexpr std::string_view kModelChangeKey = "cluster/model";
 inline constexpr std::string_view kAcceptedModelKey = "cluster/accepted_model";
+inline constexpr std::string_view kConfirmedModelKey = "cluster/confirmed_model";
 inline constexpr std::string_view kModelDryRunKey = "cluster/dry_run_model";
 
 // Returns 256 random bits in hexadecimal.
@@ -49,5 +50,8 @@ bool IsDrainRequested(const std::string& drain_entry_value);
 // The node that `state` belongs to becomes the source of the model.
 WriteRegistryCall BuildModelChangeEntry(const wire::NodeState& state, const std::string& name,
                                         int weight_bit_count, bool is_dry_run);
+
+// Returns an empty message if the registry lacks `key`.
+wire::ModelChange ReadModelChange(const RegistryReader& read_registry, std::string_view key);
 
 }  // namespace seqsplit

@@ -19,14 +19,9 @@ constexpr std::chrono::minutes kRestartTimeout(3);
 ChangeRegistryCall BuildConditionalWrite(const wire::ModelChange& change,
                                          const WriteRegistryCall& entry) {
   return {.build_change = [=](const RegistryReader& read_registry) {
-    const auto read_change = [&](std::string_view key) {
-      wire::ModelChange stored;
-      for (const auto& [_, value] : read_registry(std::string(key))) stored.ParseFromString(value);
-      return stored;
-    };
     RegistryChange registry_change{.is_ordered = true};
-    if (read_change(kModelChangeKey).change_id() == change.change_id() &&
-        read_change(kAcceptedModelKey).change_id() != change.change_id()) {
+    if (ReadModelChange(read_registry, kModelChangeKey).change_id() == change.change_id() &&
+        ReadModelChange(read_registry, kAcceptedModelKey).change_id() != change.change_id()) {
       registry_change.writes.push_back(entry);
     }
     return registry_change;

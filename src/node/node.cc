@@ -22,6 +22,7 @@
 #include "node/link_prober.h"
 #include "node/memory_limit_exchange.h"
 #include "node/model_dry_run.h"
+#include "node/model_rollout.h"
 #include "node/model_server.h"
 #include "node/model_updater.h"
 #include "node/node_metrics.h"
@@ -82,6 +83,8 @@ class RunningNode final : public Node {
     needs_store_retry_ = store->HasTransientOpenFailure();
     SEQSPLIT_ASSIGN_OR_RETURN(
         network_, PeerNetwork::Start(event_loop_, settings_, assets_.private_key, state));
+    core_settings.is_model_replaced =
+        std::bind_front(IsModelReplaced, assets_.located_model.identity);
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
     spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
                  settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
@@ -106,6 +109,7 @@ class RunningNode final : public Node {
     SEQSPLIT_RETURN_IF_ERROR(CommitModelTrial(settings_, *state_file_));
     StartModelServices();
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
+    model_rollout_.emplace(driver_->GetCore(), GetService(), GetModel().config.shape.model_hash);
     document_expiry_.emplace(driver_->GetCore(), GetService());
     self_calibration_ = std::make_unique<SelfCalibration>(
         SelfCalibration::Dependencies{GetModel(), driver_->GetCore(), GetService(), *selection_});
@@ -142,6 +146,7 @@ class RunningNode final : public Node {
         network_->GetTransport().SetMinRoundTripTime(node, member.min_round_trip_time);
       }
       UpdateSelection();
+      model_rollout_->UpdateRegistry();
       document_expiry_->UpdateRegistry();
       self_calibration_->UpdateJob(perplexity_check_->IsPlausible());
       deadline_check_.UpdateWarning(driver_->GetCore());
@@ -324,6 +329,7 @@ class RunningNode final : public Node {
     nlohmann::json fields = {{"model", GetModelName()},
                              {"weight_bits", GetModel().config.shape.weight_bit_count},
                              {"model_change", model_updater_->DescribeChange()},
+                             {"is_model_change_confirmed", model_rollout_->IsConfirmed()},
                              {"model_dry_run", model_dry_run_.DescribeCheck()},
                              {"model_perplexity", perplexity_check_->DescribeCheck()},
                              {"self_calibration", self_calibration_->DescribeProgress()}};
@@ -403,6 +409,7 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
   std::unique_ptr<PerplexityCheck> perplexity_check_;
+  std::optional<ModelRollout> model_rollout_;
   std::optional<CalibrationDocumentExpiry> document_expiry_;
   std::unique_ptr<SelfCalibration> self_calibration_;
   ModelDryRun model_dry_run_;

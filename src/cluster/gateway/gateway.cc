@@ -8,11 +8,18 @@
 namespace seqsplit {
 
 bool Gateway::RefuseIfUnavailable(CallId call_id) {
-  const bool is_draining = context_.GetSelf().is_draining;
-  if (records_.CanCommit() && !is_draining) return false;
-  const char* cause = is_draining ? "this node is draining; use another node"
-                                  : "this node has not caught up, or fewer than two machines that "
-                                    "store answers are reachable from it";
+  const char* cause = nullptr;
+  if (context_.GetSelf().is_draining) {
+    cause = "this node is draining; use another node";
+  } else if (context_.is_model_replaced) {
+    cause = "this node has not yet changed to the cluster's model; use another node";
+  } else if (!records_.CanCommit()) {
+    cause =
+        "this node has not caught up, or fewer than two machines that store answers are "
+        "reachable from it";
+  } else {
+    return false;
+  }
   context_.core.outbox.client_events.emplace_back(
       call_id, CallFailed{{ErrorCode::kUnavailable, cause}, kRetryAfter});
   return true;

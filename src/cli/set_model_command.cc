@@ -97,7 +97,7 @@ Status WaitForAllNodes(const ClusterEndpoints& source, const std::string& model,
         continue;
       }
       ClusterEndpoints endpoints = source;
-      if (id != status["self"]) endpoints.urls = {node.value("url", "")};
+      if (node["id"] != status["self"]) endpoints.urls = {node.value("url", "")};
       SEQSPLIT_RETURN_IF_ERROR(WaitUntilCompleted(endpoints, "model_change", model));
       fmt::print("{} runs {} now.\n", id, model);
       changed_nodes.insert(id);

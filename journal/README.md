@@ -261,3 +261,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A node that missed a model change answered with the old model](returning-node-serves-old-model.md)
 - [`init` accepted a directory that the service cannot write](service-cannot-write-data-directory.md)
 - [The memory budget ignored `memory.high`](memory-high-ignored.md)
+- [The default token limit made a fitting prompt too large](default-token-limit-exceeds-memory.md)

@@ -32,6 +32,16 @@ def test_published_limit_is_answered_exactly_and_stays_cached(cluster):
     cluster.verify_response(follow_up["id"])
 
 
+def test_default_token_limit_is_what_the_published_limit_leaves(cluster):
+    node = cluster.nodes[1]
+    limit = get_context_limit(node)
+    body = {"input": "b" * (limit - 80), "temperature": 0}
+    node.request_json("/v1/responses", body | {"max_output_tokens": 4096}, expected_status=413)
+    reply = node.request_json("/v1/responses", body)
+    assert reply["usage"]["input_tokens"] + reply["max_output_tokens"] == limit
+    cluster.verify_response(reply["id"])
+
+
 def test_every_node_publishes_the_limit_that_the_refusal_names(cluster):
     (limit,) = {get_context_limit(node) for node in cluster.nodes}
     assert limit < POSITION_COUNT / 2

@@ -102,7 +102,8 @@ ApiResult<GenerateCall> BuildCall(const GenerationRequest& request,
                     .prompt_variants = std::move(variants),
                     .accuracy_floor = request.accuracy_floor.value_or(0),
                     .reports_progress = request.reports_progress && request.is_streamed,
-                    .is_flex = request.metadata.is_flex};
+                    .is_flex = request.metadata.is_flex,
+                    .has_default_token_limit = request.sampling.max_tokens() == 0};
   call.header.mutable_prompt_tokens()->Add(prompt_tokens.begin(), prompt_tokens.end());
   *call.header.mutable_sampling() = std::move(sampling);
   call.header.set_is_temporary(!request.metadata.is_stored);

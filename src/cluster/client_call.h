@@ -40,7 +40,8 @@ struct GenerateCall {
   std::vector<PromptVariant> prompt_variants;
   double accuracy_floor = 0;  // Applies if it is above the cluster's.
   bool reports_progress = false;
-  bool is_flex = false;  // It has no deadline, and runs behind all other work.
+  bool is_flex = false;                  // It has no deadline, and runs behind all other work.
+  bool has_default_token_limit = false;  // max_tokens may shrink to what the nodes' memory holds.
 };
 
 // Streams a stored response from token 0, and continues its generation if it is unfinished. Events:

@@ -150,6 +150,8 @@ void JobSupervisor::HandlePlanReply(const wire::PlanReply& reply) {
   } else if (reply.has_deferral() || (is_admitted && !request.excluded_nodes().empty())) {
     negotiation_->HandleDeferral(reply.deferral());
     RetryReplacement();
+  } else if (negotiation_->ReduceDefaultTokenLimit(reply.refusal())) {
+    RequestPlacement();
   } else {
     failure_ = negotiation_->DecodeRefusal(reply.refusal());
   }

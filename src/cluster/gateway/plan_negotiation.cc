@@ -33,7 +33,8 @@ PlanNegotiation::PlanNegotiation(SessionContext& context, uint64_t request_numbe
       start_time_(creation_time_ - call.elapsed),
       deadline_(is_speculative ? kSpeculativeDeadline
                                : call.deadline.value_or(call.is_flex ? kFlexDeadline
-                                                                     : context.default_deadline)) {
+                                                                     : context.default_deadline)),
+      has_default_token_limit_(call.has_default_token_limit) {
   header_.set_is_background(call.is_background);
   request_.set_request_number(request_number);
   request_.set_principal(header_.principal());
@@ -174,6 +175,25 @@ bool PlanNegotiation::IsRefusalDue(Duration margin) const {
   if (proposal_id_ == 0 && context_.GetTime() - creation_time_ < context_.timing.renewal_interval)
     return false;
   return GetRemainingTime() <= std::min(margin, deadline_ / kMaxRefusalMarginDivisor);
+}
+
+bool PlanNegotiation::ReduceDefaultTokenLimit(const wire::PlanReply::Refusal& refusal) {
+  if (static_cast<ErrorCode>(refusal.error_code()) != ErrorCode::kLimitExceeded ||
+      proposal_id_ != 0 || !std::exchange(has_default_token_limit_, false)) {
+    return false;
+  }
+  int prompt_token_count = request_.prompt_token_count();
+  for (const auto& prompt : request_.shorter_prompts())
+    prompt_token_count = std::min(prompt_token_count, prompt.prompt_token_count());
+  const int remaining_count = context_.planner.FindContextLimit(context_.view) - prompt_token_count;
+  wire::SamplingSettings& sampling = *header_.mutable_sampling();
+  if (remaining_count < std::max(sampling.min_tokens(), 1) ||
+      remaining_count >= sampling.max_tokens()) {
+    return false;
+  }
+  sampling.set_max_tokens(remaining_count);
+  request_.set_max_answer_token_count(remaining_count);
+  return true;
 }
 
 CallFailed PlanNegotiation::DecodeRefusal(const wire::PlanReply::Refusal& refusal) const {

@@ -26,6 +26,9 @@ class PlanNegotiation {
   [[nodiscard]] bool CheckProposal(wire::PlanReply::Proposal& proposal);
   // Returns the assignment that the nodes of the proposal share.
   wire::JobAssignment AcceptProposal(const wire::PlanReply::Proposal& proposal);
+  // Returns true if a default token limit caused `refusal` and is now what the context limit
+  // leaves.
+  [[nodiscard]] bool ReduceDefaultTokenLimit(const wire::PlanReply::Refusal& refusal);
   CallFailed DecodeRefusal(const wire::PlanReply::Refusal& refusal) const;
   // Notes the response of an earlier request with the same idempotency key, if there is one.
   void HandleDeferral(const wire::PlanReply::Deferral& deferral);
@@ -58,6 +61,7 @@ class PlanNegotiation {
   Instant creation_time_;
   Instant start_time_;
   Duration deadline_;
+  bool has_default_token_limit_;
   wire::PlanRequest request_;
   NodeId asked_scheduler_;
   Instant request_time_;

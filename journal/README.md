@@ -262,3 +262,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`init` accepted a directory that the service cannot write](service-cannot-write-data-directory.md)
 - [The memory budget ignored `memory.high`](memory-high-ignored.md)
 - [The default token limit made a fitting prompt too large](default-token-limit-exceeds-memory.md)
+- [Long documents occupied every thread that waits for the encoder](long-documents-occupy-encoder-threads.md)

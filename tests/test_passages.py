@@ -3,7 +3,8 @@
 import base64
 import json
 import socket
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, create_key, read_events
@@ -280,6 +281,27 @@ def test_wait_for_the_encoder_delays_no_short_request(start_cluster, tmp_path, m
             node.complete_chat()
             assert not any(future.done() for future in waiting)
         node.stop()
+
+
+def test_long_documents_of_several_people_delay_no_question_on_a_short_one(start_cluster):
+    cluster = start_cluster("--selection-floor", 0.85, model=MODEL)
+    node = cluster.nodes[0]
+    question = build_question(LEASE[:6000], repeat_passages=True)
+    node.request_json(CHAT_PATH, question)
+    api_keys = [create_key(cluster, name)["api_key"] for name in ("Ana", "Ben")]
+    with ThreadPoolExecutor(4) as executor:
+        prefills = []
+        for index in range(4):
+            text = "".join(LEASE.replace(" the ", f" the {index}{copy} ") for copy in range(30))
+            body = {"messages": [{"role": "user", "content": text}]}
+            api_key = api_keys[index // 2]
+            prefills.append(executor.submit(node.open_url, "/v1/prefill", body, api_key=api_key))
+        time.sleep(1.5)  # No interface shows that the prefills have reached the encoder.
+        try:
+            node.request_json(CHAT_PATH, question)
+            assert not wait(prefills, timeout=0.1).done
+        finally:
+            node.stop()
 
 
 def test_line_index_counts_the_lines_that_the_template_trims(start_cluster, tmp_path):

@@ -118,13 +118,13 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     selection_obstacle = std::move(list.selection_obstacle);
     return std::move(list.variants);
   };
-  const bool needs_encoder = MayNeedEncoder(context, request);
+  const size_t encoder_byte_count = EstimateEncoderBytes(context, request);
   const auto build_calls = [&] {
     return BuildGenerateCalls(std::move(request), services.tokenizer,
                               services.settings.context_token_limit, list_variants);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<GenerateCall> choices,
-                               co_await context.RunOnWorker(build_calls, needs_encoder));
+                               co_await context.RunOnWorker(build_calls, encoder_byte_count));
   context.ReleaseBody();
   const ApiStatus logprob_status = co_await ReserveLogprobs(context, choices);
   if (!logprob_status) co_return std::unexpected(logprob_status.error());

@@ -57,6 +57,7 @@ class AsioHttpServer final : public HttpServer {
     threads_.clear();
     services_.workers.StopThreads();
     services_.encoder_workers.StopThreads();
+    services_.long_text_encoder_workers.StopThreads();
   }
 
   Status StartListening() {

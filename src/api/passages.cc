@@ -13,6 +13,7 @@ namespace {
 
 // A shorter prompt is read as it is, without waiting for the encoder.
 constexpr size_t kMinDocumentTokenCount = 1024;
+constexpr size_t kTypicalBytesPerToken = 4;
 // If the passages of all earlier turns are too long or no longer cached, those of one of the latest
 // turns can be the first. The scheduler finds which such prompt is cached.
 constexpr int kRestartTurnCount = 3;
@@ -51,7 +52,15 @@ std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata) {
   return messages;
 }
 
-bool MayNeedEncoder(const RequestContext& context, const GenerationRequest& request) {
+size_t CountContentBytes(std::span<const ChatMessage> messages) {
+  size_t byte_count = 0;
+  for (const ChatMessage& message : messages) byte_count += message.content.size();
+  return byte_count;
+}
+
+size_t EstimateTextBytes(size_t token_count) { return token_count * kTypicalBytesPerToken; }
+
+size_t EstimateEncoderBytes(const RequestContext& context, const GenerationRequest& request) {
   const bool has_document =
       std::ranges::any_of(request.messages,
                           [](const ChatMessage& message) {
@@ -60,8 +69,14 @@ bool MayNeedEncoder(const RequestContext& context, const GenerationRequest& requ
       std::ranges::any_of(request.raw_prompts, [](const std::vector<TokenId>& prompt) {
         return prompt.size() >= kMinDocumentTokenCount;
       });
-  return has_document && (request.repeats_passages ||
-                          !ListPermittedSteps(*context.services.cluster.GetSettings()).empty());
+  if (!has_document || (!request.repeats_passages &&
+                        ListPermittedSteps(*context.services.cluster.GetSettings()).empty())) {
+    return 0;
+  }
+  size_t byte_count = CountContentBytes(request.messages);
+  for (const std::vector<TokenId>& prompt : request.raw_prompts)
+    byte_count += EstimateTextBytes(prompt.size());
+  return byte_count;
 }
 
 PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,

@@ -36,8 +36,11 @@ PromptMessage ConvertMessageLocation(const MessageLocation& location);
 // Returns the instructions, if there are any, and then the other messages.
 std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata);
 
-// Returns false if ListPromptVariants certainly does not run the sentence encoder for `request`.
-bool MayNeedEncoder(const RequestContext& context, const GenerationRequest& request);
+size_t CountContentBytes(std::span<const ChatMessage> messages);
+size_t EstimateTextBytes(size_t token_count);
+
+// Returns 0 if ListPromptVariants certainly does not run the sentence encoder for `request`.
+size_t EstimateEncoderBytes(const RequestContext& context, const GenerationRequest& request);
 
 // Returns the ways in which `prompt` may be read. It can run the sentence encoder, so call it on a
 // worker thread.

@@ -111,7 +111,7 @@ RouteResult PrefillPrompt(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       const std::vector<TokenId> tokens,
       co_await context.RunOnWorker([&] { return PreparePrefix(context, request); },
-                                   /*needs_encoder=*/true));
+                                   CountContentBytes(request.messages)));
   context.ReleaseBody();
   const auto strand = co_await boost::asio::this_coro::executor;
   PendingCall pending(strand, context.services.cluster,

@@ -45,7 +45,10 @@ struct ApiServices {
                             kMaxRequestLogprobCount};
   SharedQuota flex_quota{"open flex requests", 256, 64};
   WorkerPool workers;
-  WorkerPool encoder_workers;  // For jobs that can wait for the sentence encoder.
+  // For jobs that can wait for the sentence encoder. It embeds short texts first, so long ones must
+  // not occupy their threads.
+  WorkerPool encoder_workers;
+  WorkerPool long_text_encoder_workers;
 };
 
 // An authenticated request whose body has been read.
@@ -86,11 +89,15 @@ struct RequestContext {
     body_permit.reset();
   }
 
-  // Returns the result of `function`, which runs as a job of the worker pool.
+  // Returns the result of `function`, which runs as a job of a worker pool, and which gives the
+  // sentence encoder up to `encoder_byte_count` bytes of text.
   template <typename Function, typename Value = std::invoke_result_t<Function>>
-  Awaitable<Value> RunOnWorker(Function function, bool needs_encoder = false) const {
+  Awaitable<Value> RunOnWorker(Function function, size_t encoder_byte_count = 0) const {
+    constexpr size_t kMaxShortTextBytes = size_t{128} << 10;  // About 32,000 tokens.
     std::packaged_task<Value()> task(std::move(function));
-    WorkerPool& pool = needs_encoder ? services.encoder_workers : services.workers;
+    WorkerPool& pool = encoder_byte_count > kMaxShortTextBytes ? services.long_text_encoder_workers
+                       : encoder_byte_count > 0                ? services.encoder_workers
+                                                               : services.workers;
     co_await pool.RunJob(principal.id, last_byte_time, std::ref(task));
     co_return task.get_future().get();
   }

@@ -138,8 +138,9 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
 
 RouteResult ListSources(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  co_return co_await context.RunOnWorker([&] { return BuildSourcesResponse(context, record); },
-                                         /*needs_encoder=*/true);
+  co_return co_await context.RunOnWorker(
+      [&] { return BuildSourcesResponse(context, record); },
+      EstimateTextBytes(GetWholePromptTokens(*record.header).size()));
 }
 
 }  // namespace

@@ -130,6 +130,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 ## Bugs
 
+- [A paused virtual machine answered on an expired lease](stopped-clock.md)
+- [A node without a majority accepted a revoked metrics key](revoked-metrics-key.md)
+- [An abandoned rotation undid a revocation](rotation-after-revocation.md)
+- [An admin could choose a guessable key](guessable-own-key.md)
 - [`sudo seqsplit restore` left a store that the service could not open](restore-as-root.md)
 - [A laptop stopped a restored cluster](laptop-stopped-restored-cluster.md)
 - [A restored node lost its vote at the next change of membership or admin keys](restored-node-lost-its-vote.md)

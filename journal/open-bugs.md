@@ -6,9 +6,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 |---|---|
 | A flipped activation | A checksum shows that data is unchanged since it was written. An activation is computed and used within one pass, and a flip before its checksum, or in a register, gives a valid value. Only a second computation detects that. `verify` is one, and doing it before each token would double all work |
 | Gemma with outliers in two norms | The checkpoint amplifies any rounding; see below |
-| A stopped clock | A node cannot observe a pause that none of its clocks counts. The fix is a round trip to a majority for every request, in place of the lease. It is possible, and was not attempted. Ending the lease at a jump of the wall clock would cover only hosts that correct that clock first |
-| A revoked metrics key | A node without a majority cannot tell a revoked key from a valid one. It can refuse both or accept both, and the manual promises both that `/metrics` answers there and that no node accepts a revoked key |
-| An admin's rotation | Rotation must restore the records of a person who has lost their key, and the cluster knows a person by nothing else. A fix needs a second credential |
+| An admin's rotation | No design keeps both promises; see [below](#an-admins-rotation) |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A deletion in colour; a wrong charset label; a cut-off mail | The same bytes are a correct file with another meaning |
@@ -16,6 +14,26 @@ Each has an expected failure in `tests/test_known_*.py`.
 | Whole-document requests | The classifier is statistical. Adding the missed request to its examples would pass the test and use up the held-back set, with no evidence on other wordings |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |
+
+## An admin's rotation
+
+The manual promises that a rotation gives a person their records back, also after their key was lost or revoked, and that an admin cannot read them. No design keeps both.
+
+Take two runs that are equal until an admin rotates Ana's key. In the first, Ana has lost her key, the admin hands her the new one, and she reads a record. In the second, the admin keeps the
+new key and sends the same bytes from the same address. Ana has no secret but the reply that the admin also has, so the admin can do that. The cluster gets the same inputs in both runs, and
+gives the same reply. A 200 breaks the second promise, and any other reply breaks the first. So a design has to give Ana a secret that the admin never had, and that she cannot lose.
+
+| Design | Fails because |
+|---|---|
+| The new key opens earlier records only together with an earlier key | A lost key loses the records, and a leaked one still opens them for the admin. The admin also saw Ana's first key, when creating it |
+| Records are encrypted with the person's key | The same, and a rotation cannot encrypt them again without the old key |
+| A recovery code at the key's creation | It reaches Ana through the admin. Existing people have none |
+| A passphrase that Ana sets | Whoever has the key can set it, so the admin can be first. It is lost like a key, and a reset by the admin is the same rotation. Programs and existing people have none |
+| A one-time link in place of the new key | The admin can open it. The cluster has no channel of its own to a person, such as mail |
+| A second admin has to agree | An admin can create a second admin key |
+| A rotation deletes the records, or leaves them with the old key | It breaks the first promise, and loses records |
+
+None was built. An admin cannot read unnoticed by a rotation: the person's own key stops working at once, and their `rotation_count` rises.
 
 ## Gemma's outliers
 

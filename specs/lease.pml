@@ -1,5 +1,7 @@
 /*
  * Leases and emptied disks: once a revocation is confirmed, no node holds a lease without it.
+ * No read that starts after the confirmation is served without it either. A read uses no timer of
+ * the holder, so that holds even if the holder's clock stops.
  *
  * Four voters, one writer and one lease holder. A message that is never delivered stands for every
  * crash and partition. Timers count down with one clock. One voter can restart, with its disk or an
@@ -26,6 +28,11 @@ byte reply_ticks;
 #define GRANT(node) ((lease_ticks[node] > 0) << node)
 #define HAS_STALE_LEASE IS_QUORUM(GRANT(0) | GRANT(1) | GRANT(2) | GRANT(3))
 
+/* The holder's read starts after the confirmation. A reply with the revocation makes it safe. */
+bool has_read;
+bool is_reply_current; /* The reply in flight answers a request that followed the read's start. */
+byte confirmations;    /* The voters whose current replies lacked the revocation. */
+
 byte votes;
 byte round_ticks;
 byte wait_ticks;
@@ -42,6 +49,7 @@ end:
        HAS(voting & ~stored, _pid) && reply_sender == NODE_COUNT;
        reply_sender = _pid;
        reply_ticks = LEASE_TICKS;
+       is_reply_current = true;
        grant_ticks[_pid] = LEASE_TICKS
      }
   :: d_step { /* Stores the revocation. */
@@ -81,9 +89,17 @@ end:
   :: d_step { /* The lease runs from the request. */
        reply_sender != NODE_COUNT;
        lease_ticks[reply_sender] = reply_ticks;
+       confirmations = confirmations | ((has_read && is_reply_current) << reply_sender);
        reply_sender = NODE_COUNT;
+       is_reply_current = false;
        reply_ticks = 0
      }
+  :: d_step {
+       has_quorum && wait_ticks == 0 && !has_read;
+       is_reply_current = false;
+       has_read = true
+     }
+  :: d_step { has_read && IS_QUORUM(confirmations) -> assert(false) }
   :: d_step { /* The writer starts an attempt. */
        !has_quorum && round_ticks == 0;
        votes = 0;

@@ -10,6 +10,7 @@ from local_cluster import run_seqsplit, wait_until
 from test_web_page_history import HOLD_REQUESTS_SCRIPT, click_new_key
 
 KEYS_PATH = "/v1/admin/keys"
+NEXT_KEY_PATH = "/v1/admin/next_key"
 # The first rotation fails for the page, and reaches the node at `await sendAbandonedRequest()`.
 ABANDON_ROTATION_SCRIPT = """
 const originalFetch = window.fetch;
@@ -23,20 +24,23 @@ window.fetch = async (url, options) => {
 
 @contextlib.contextmanager
 def run_dropping_proxy(node):
-    """Forwards each GET, and drops each POST. Yields its URL and the (path, body) of each POST."""
+    """Drops rotations and forwards the rest. Yields its URL and each rotation's (path, body)."""
     dropped_requests = []
 
     class Handler(BaseHTTPRequestHandler):
-        def do_GET(self):
+        def do_GET(self, request_body=None):
             api_key = self.headers["Authorization"].split()[1]
-            body = json.dumps(node.request_json(self.path, api_key=api_key)).encode()
+            body = json.dumps(node.request_json(self.path, request_body, api_key=api_key)).encode()
             self.send_response(200)
             self.end_headers()
             self.wfile.write(body)
 
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            dropped_requests.append((self.path, body))
+            if self.path.endswith("/rotate"):
+                dropped_requests.append((self.path, body))
+            else:
+                self.do_GET(body)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
@@ -75,6 +79,37 @@ def test_commands_abandoned_rotation_keeps_the_later_key(cluster):
     api_key = cluster.run_command("keys", "rotate", key_id).stdout.strip()
     node.request_json(*request, expected_status=409)
     assert node.request_json("/v1/me", api_key=api_key)["name"] == "Ana"
+
+
+def test_abandoned_rotation_does_not_undo_a_revocation(cluster):
+    node, key_id = cluster.nodes[0], create_key(cluster, "Gus")["id"]
+    _, earlier_request = abandon_command_rotation(node, cluster.api_key, key_id)
+    cluster.run_command("keys", "revoke", key_id)
+    node.request_json(*earlier_request, expected_status=409)
+    assert "Gus" not in cluster.run_command("keys", "list").stdout
+
+    _, later_request = abandon_command_rotation(node, cluster.api_key, key_id)
+    api_key = cluster.run_command("keys", "rotate", key_id).stdout.strip()
+    for request in (earlier_request, later_request):
+        node.request_json(*request, expected_status=409)
+    assert node.request_json("/v1/me", api_key=api_key)["name"] == "Gus"
+
+
+def test_only_the_latest_own_key_from_the_cluster_can_be_supplied(cluster):
+    node = cluster.nodes[0]
+    own_key = create_admin_key(node, "Hal")
+    path, old_api_key = f"{KEYS_PATH}/{own_key['id']}/rotate", own_key["api_key"]
+    guessable_body = {"api_key": "sk-" + "0" * 48}
+    node.request_json(path, guessable_body, 409, api_key=old_api_key)
+    earlier_key, latest_key, foreign_key = (
+        node.request_json(NEXT_KEY_PATH, {}, api_key=api_key)["api_key"]
+        for api_key in (old_api_key, old_api_key, cluster.api_key)
+    )
+    for api_key in (guessable_body["api_key"], earlier_key, foreign_key):
+        node.request_json(path, {"api_key": api_key}, 409, api_key=old_api_key)
+    node.request_json("/v1/me", expected_status=401, api_key=latest_key)
+    cluster.nodes[1].request_json(path, {"api_key": latest_key}, api_key=old_api_key)
+    assert node.request_json("/v1/me", api_key=latest_key)["name"] == "Hal"
 
 
 def test_command_prints_the_own_key_although_the_reply_is_lost(cluster):

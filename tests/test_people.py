@@ -146,18 +146,18 @@ def test_key_that_is_revoked_before_its_body_arrives_is_refused(cluster, path, b
     assert "Late" not in cluster.run_command("keys", "list").stdout
 
 
-def test_metrics_need_their_role_and_answer_on_a_node_that_is_cut_off(start_cluster):
+def test_metrics_need_their_role_and_a_majority(start_cluster):
     cluster = start_cluster()
     node = cluster.nodes[2]
     user_key = create_key(cluster, "Ana")["api_key"]
     metrics_key = cluster.run_command("keys", "create", "Prometheus", "--metrics").stdout.strip()
     node.request_json(CHAT_PATH, build_chat_body(), 403, api_key=metrics_key)
     node.request_json(KEYS_PATH, expected_status=403, api_key=metrics_key)
-    for other_node in cluster.nodes[:2]:
-        other_node.stop()
-    wait_until(lambda: node.open_url("/v1/me").status == 503)
     keys = [cluster.api_key, metrics_key, user_key, "sk-unknown"]
     assert [node.open_url("/metrics", api_key=key).status for key in keys] == [200, 200, 403, 401]
+    for other_node in cluster.nodes[:2]:
+        other_node.stop()
+    node.request_json("/metrics", expected_status=503, api_key=metrics_key)
 
 
 def test_unknown_deleted_and_foreign_records_give_the_same_reply(cluster):

@@ -12,6 +12,7 @@ from browser_support import Page, read_responses
 from local_cluster import wait_until
 from selenium.common.exceptions import NoAlertPresentException
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.expected_conditions import alert_is_present
 
 # Requests whose URL matches the pattern are sent once `window.releaseRequests()` has been called.
 HOLD_REQUESTS_SCRIPT = """
@@ -378,6 +379,7 @@ def click_new_key(page, name):
     page.wait_for_text("#keys td", name)
     path = f"//*[@id='keys']//tr[td[1]='{name}']//button[text()='New key']"
     page.browser.find_element(By.XPATH, path).click()
+    wait_until(lambda: alert_is_present()(page.browser))
 
 
 def test_admin_stays_signed_in_with_the_own_new_key(cluster, page):

@@ -119,28 +119,47 @@ ApiResult<AdminChange> ParseKeyCreation(const RequestContext& context) {
                      std::bind_front(FormatNewKey, api_key)};
 }
 
-ApiResult<AdminChange> ParseKeyRotation(const RequestContext& context) {
+ApiResult<AdminChange> ParseKeyRotation(int arrival_rotation_count, const RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.body.empty() ? ApiResult<json>(json::object())
                                                                   : context.ParseBody());
   RequestFields fields(body);
-  const std::optional<std::string> group = ParseGroup(fields);
-  const std::optional<int> expected_rotation_count =
-      fields.GetInteger("expected_rotation_count", 0, std::numeric_limits<int>::max());
   // A caller who replaces their own key cannot repeat the request after a lost reply.
   const std::optional<std::string> supplied_key = fields.GetString("api_key");
   if (supplied_key && (context.id != context.principal.id || !HasApiKeyFormat(*supplied_key))) {
-    fields.RejectValue("api_key",
-                       "'sk-' and 48 random lower-case hexadecimal digits, and the path must have "
-                       "the caller's own person_id");
+    fields.RejectValue(
+        "api_key",
+        "a key from POST /v1/admin/next_key, and the path must have the caller's own person_id");
   }
-  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
   const std::string api_key = supplied_key.value_or(GenerateApiKey());
-  return AdminChange{[id = context.id, group, expected_rotation_count,
-                      api_key](const RegistryReader& read_registry) {
-                       return BuildKeyRotation(read_registry, id, group, expected_rotation_count,
-                                               HashApiKey(api_key));
+  const KeyRotation rotation{.key_id = context.id,
+                             .api_key_hash = HashApiKey(api_key),
+                             .group = ParseGroup(fields),
+                             .expected_rotation_count = fields.GetInteger(
+                                 "expected_rotation_count", 0, std::numeric_limits<int>::max()),
+                             .arrival_rotation_count = arrival_rotation_count,
+                             .is_key_supplied = supplied_key.has_value()};
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  return AdminChange{[rotation](const RegistryReader& read_registry) {
+                       return BuildKeyRotation(read_registry, rotation);
                      },
                      std::bind_front(FormatNewKey, api_key)};
+}
+
+// The change can wait for other changes for longer than its client does.
+RouteResult RotateKey(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<Person> people, co_await ReadPeople(context));
+  const Result<Person> person = FindPerson(people, context.id);
+  const ChangeParser parse_change =
+      std::bind_front(ParseKeyRotation, person ? person->keys.back().rotation_count : 0);
+  co_return co_await ApplyChange(parse_change, context);
+}
+
+ApiResult<AdminChange> ParseNextKeyChange(const RequestContext& context) {
+  const std::string api_key = GenerateApiKey();
+  return AdminChange{[id = context.principal.id, api_key](const RegistryReader&) {
+                       return BuildNextKeyChange(id, HashApiKey(api_key));
+                     },
+                     [api_key](const ChangeApplied&) { return json{{"api_key", api_key}}; }};
 }
 
 ApiResult<AdminChange> ParseDeletion(decltype(&BuildKeyRevocation) build_deletion,
@@ -194,6 +213,7 @@ ApiResult<AdminChange> ParseNodeChange(const AdminRoute& route, const RequestCon
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) {
   std::vector<Route> routes = {
       {"GET", "/v1/admin/keys", Access::kAdmin, GetKeys},
+      {"POST", "/v1/admin/keys/{id}/rotate", Access::kAdmin, RotateKey},
       {"GET", "/v1/admin/people", Access::kAdmin, GetPeople},
       {"GET", "/v1/admin/calibration", Access::kAdmin, GetCalibrationTable},
       {"GET", "/v1/admin/settings", Access::kAdmin, GetSettings}};
@@ -203,7 +223,7 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) 
         {method, path_pattern, Access::kAdmin, std::bind_front(ApplyChange, parse_change)});
   };
   add_change("POST", "/v1/admin/keys", ParseKeyCreation);
-  add_change("POST", "/v1/admin/keys/{id}/rotate", ParseKeyRotation);
+  add_change("POST", "/v1/admin/next_key", ParseNextKeyChange);
   add_change("DELETE", "/v1/admin/keys/{id}", std::bind_front(ParseDeletion, BuildKeyRevocation));
   add_change("DELETE", "/v1/admin/people/{id}", std::bind_front(ParseDeletion, BuildPersonPurge));
   add_change("POST", "/v1/admin/settings", ParseSettingsChange);

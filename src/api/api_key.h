@@ -26,7 +26,7 @@ struct Principal {
   std::string name;
   Role role = Role::kUser;
   std::string group;       // People with the same non-empty group share cached context.
-  int rotation_count = 0;  // The number of the person's earlier keys.
+  int rotation_count = 0;  // The number of the person's rotations and revocations.
   std::string registry_key;
 
   // Returns the value of ResponseHeader::cache_scope.

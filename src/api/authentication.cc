@@ -28,15 +28,16 @@ ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
 
 Awaitable<ApiResult<RegistryRead>> ReadKeyEntry(ClusterService& cluster,
                                                 std::string_view api_key_hash,
-                                                bool requires_lease = true) {
+                                                bool requires_confirmation) {
   return CallCluster<RegistryRead>(
       cluster, ReadRegistryCall{.key_prefix = GetApiKeyRegistryKey(api_key_hash),
-                                .requires_lease = requires_lease});
+                                .requires_confirmation = requires_confirmation});
 }
 
 // Returns whether the registry has the key's entry or its deletion marker afterwards.
 Awaitable<bool> TryRegisterKey(ClusterService& cluster, const std::string& api_key_hash) {
-  const ApiResult<RegistryRead> registry = co_await ReadKeyEntry(cluster, api_key_hash);
+  const ApiResult<RegistryRead> registry =
+      co_await ReadKeyEntry(cluster, api_key_hash, /*requires_confirmation=*/false);
   if (!registry) co_return false;
   if (!registry->entries.empty()) co_return true;
   const ClientCall call =
@@ -49,18 +50,17 @@ Awaitable<bool> TryRegisterKey(ClusterService& cluster, const std::string& api_k
 
 Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
                                                     std::string authorization,
-                                                    bool requires_lease) {
+                                                    bool requires_confirmation) {
   if (!boost::istarts_with(authorization, kBearerPrefix)) {
     co_return MakeError(ErrorCode::kUnauthenticated,
                         "The request has no API key. Send the header 'Authorization: Bearer KEY'.");
   }
   const std::string hash = HashBearerKey(authorization);
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
-                               co_await ReadKeyEntry(cluster, hash, requires_lease));
+                               co_await ReadKeyEntry(cluster, hash, requires_confirmation));
   const ApiResult<Principal> principal = FindPrincipal(registry);
   if (!principal || principal->rotation_count == 0) co_return principal;
-  const ClientCall call = ReadRegistryCall{.key_prefix = GetCurrentKeyRegistryKey(*principal),
-                                           .requires_lease = requires_lease};
+  const ClientCall call = ReadRegistryCall{GetCurrentKeyRegistryKey(*principal)};
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead current_key,
                                co_await CallCluster<RegistryRead>(cluster, call));
   co_return IsKeySuperseded(*principal, current_key.entries) ? FindPrincipal({}) : principal;

@@ -13,9 +13,10 @@ namespace seqsplit {
 
 // Returns the holder of the bearer key in `authorization`, the value of a request's header. Reads
 // the registry each time, so a revocation applies at once. Fails with status 401, or with 503 if
-// `requires_lease` is set and this node may have missed a revocation.
+// this node may have missed a revocation. `requires_confirmation` is as in ReadRegistryCall.
 Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
-                                                    std::string authorization, bool requires_lease);
+                                                    std::string authorization,
+                                                    bool requires_confirmation);
 
 // Detects the revocation of an open request's key. It never waits for a registry read, because a
 // node without a lease delays that, and the request's stream must continue. Used on one strand

@@ -16,16 +16,11 @@ std::string GetRevokedRegistryKey(const Principal& key) {
   return std::string(kRevokedKeyPrefix) + key.key_id;
 }
 
+std::string GetNextKeyRegistryKey(const std::string& person_id) { return "next_key/" + person_id; }
+
 std::unexpected<Error> MakeUnknownKeyError() {
   return MakeError(ErrorCode::kNotFound,
                    "No API key has this ID. `seqsplit keys list` shows the IDs.");
-}
-
-Result<Person> FindPerson(const std::vector<Person>& people, std::string_view key_id) {
-  for (const Person& person : people) {
-    if (std::ranges::count(person.keys, key_id, &Principal::key_id) > 0) return person;
-  }
-  return MakeUnknownKeyError();
 }
 
 Status CheckKeyCount(const RegistryReader& read_registry) {
@@ -42,14 +37,9 @@ Status CheckAnotherAdminRemains(const std::vector<Person>& people, const Person&
   return MakeError(ErrorCode::kInvalidArgument, "{}", kLastAdminKeyMessage);
 }
 
-RegistryChange RevokeValidKey(const Person& person) {
-  RegistryChange change;
-  if (person.HasValidKey()) {
-    const Principal& key = person.keys.back();
-    change.writes = {{.key = key.registry_key},
-                     {GetRevokedRegistryKey(key), FormatPrincipalJson(key).dump()}};
-  }
-  return change;
+RegistryChange RevokeKey(const Principal& key) {
+  return {.writes = {{.key = key.registry_key},
+                     {GetRevokedRegistryKey(key), FormatPrincipalJson(key).dump()}}};
 }
 
 }  // namespace
@@ -90,6 +80,13 @@ std::vector<Person> ListPeople(const RegistryReader& read_registry) {
   return people;
 }
 
+Result<Person> FindPerson(const std::vector<Person>& people, std::string_view key_id) {
+  for (const Person& person : people) {
+    if (std::ranges::count(person.keys, key_id, &Principal::key_id) > 0) return person;
+  }
+  return MakeUnknownKeyError();
+}
+
 Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
                                         const Principal& new_person,
                                         std::string_view api_key_hash) {
@@ -98,29 +95,40 @@ Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
 }
 
 Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
-                                        std::string_view key_id,
-                                        const std::optional<std::string>& group,
-                                        std::optional<int> expected_rotation_count,
-                                        std::string_view api_key_hash) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(ListPeople(read_registry), key_id));
-  const int rotation_count = person.keys.back().rotation_count;
-  if (rotation_count != expected_rotation_count.value_or(rotation_count)) {
-    return MakeError(ErrorCode::kConflict,
-                     "Another request has replaced this key, so this one changed nothing: "
-                     "rotation_count is {}, not {}.",
-                     rotation_count, *expected_rotation_count);
+                                        const KeyRotation& rotation) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Person person,
+                            FindPerson(ListPeople(read_registry), rotation.key_id));
+  Principal new_key = person.keys.back();
+  const int expected_rotation_count = rotation.expected_rotation_count.value_or(
+      person.HasValidKey() ? new_key.rotation_count : rotation.arrival_rotation_count);
+  if (new_key.rotation_count != expected_rotation_count) {
+    return MakeError(
+        ErrorCode::kConflict,
+        "Another request has replaced or revoked this key, so this one changed nothing: "
+        "rotation_count is {}, not {}.",
+        new_key.rotation_count, expected_rotation_count);
   }
-  if (!read_registry(GetApiKeyRegistryKey(api_key_hash)).empty()) {
+  if (!read_registry(GetApiKeyRegistryKey(rotation.api_key_hash)).empty()) {
     return MakeError(ErrorCode::kConflict, "The new key exists already.");
   }
+  const RegistryEntries next_key = read_registry(GetNextKeyRegistryKey(new_key.id));
+  if (rotation.is_key_supplied &&
+      (next_key.empty() || next_key.front().second != rotation.api_key_hash)) {
+    return MakeError(ErrorCode::kConflict,
+                     "Parameter 'api_key' is not the latest key that POST /v1/admin/next_key "
+                     "generated for this person, so nothing was changed.");
+  }
   if (!person.HasValidKey()) SEQSPLIT_RETURN_IF_ERROR(CheckKeyCount(read_registry));
-  RegistryChange change = RevokeValidKey(person);
-  Principal new_key = person.keys.back();
+  RegistryChange change = person.HasValidKey() ? RevokeKey(new_key) : RegistryChange();
   ++new_key.rotation_count;
-  if (group) new_key.group = *group;
-  change.writes.push_back({GetCurrentKeyRegistryKey(new_key), GetApiKeyId(api_key_hash)});
-  change.writes.push_back(BuildApiKeyEntry(api_key_hash, std::move(new_key)));
+  if (rotation.group) new_key.group = *rotation.group;
+  change.writes.push_back({GetCurrentKeyRegistryKey(new_key), GetApiKeyId(rotation.api_key_hash)});
+  change.writes.push_back(BuildApiKeyEntry(rotation.api_key_hash, std::move(new_key)));
   return change;
+}
+
+RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash) {
+  return {.writes = {{GetNextKeyRegistryKey(person_id), std::string(api_key_hash)}}};
 }
 
 Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
@@ -129,8 +137,10 @@ Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
   SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(people, key_id));
   if (!person.HasValidKey() || person.keys.back().key_id != key_id) return MakeUnknownKeyError();
   SEQSPLIT_RETURN_IF_ERROR(CheckAnotherAdminRemains(people, person));
-  RegistryChange change = RevokeValidKey(person);
-  change.writes.push_back({GetCurrentKeyRegistryKey(person.keys.back()), ""});
+  Principal key = person.keys.back();
+  ++key.rotation_count;  // An earlier rotation that is still in flight then fails.
+  RegistryChange change = RevokeKey(key);
+  change.writes.push_back({GetCurrentKeyRegistryKey(key), ""});
   return change;
 }
 

@@ -30,18 +30,30 @@ bool IsKeySuperseded(const Principal& key, const RegistryEntries& current_key_en
 
 // Returns everybody who has not been purged, by name.
 std::vector<Person> ListPeople(const RegistryReader& read_registry);
+// Fails with kNotFound if none of `people` has had `key_id`.
+Result<Person> FindPerson(const std::vector<Person>& people, std::string_view key_id);
 
-// In both changes, the last write is the entry of the key with `api_key_hash`.
+// In a creation and a rotation, the last write is the entry of the key with `api_key_hash`.
 Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
                                         const Principal& new_person, std::string_view api_key_hash);
-// Here and below, `key_id` that no person has had fails with kNotFound. Without `group`, the person
-// keeps theirs. Fails with kConflict if the person's rotation_count is not the expected one, or if
-// the new key exists.
+
+struct KeyRotation {
+  std::string key_id;  // Of any key that the person has had.
+  std::string api_key_hash;
+  std::optional<std::string> group;  // Without it, the person keeps theirs.
+  std::optional<int> expected_rotation_count;
+  int arrival_rotation_count = 0;  // The person's, when the request arrived.
+  bool is_key_supplied = false;    // By the caller, who must have it from BuildNextKeyChange.
+};
+
+// Here and below, `key_id` that no person has had fails with kNotFound. Fails with kConflict if the
+// person's rotation_count is not the expected one, if their key was revoked after the request's
+// arrival, or if the new key exists or is a supplied one other than the person's next key.
 Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
-                                        std::string_view key_id,
-                                        const std::optional<std::string>& group,
-                                        std::optional<int> expected_rotation_count,
-                                        std::string_view api_key_hash);
+                                        const KeyRotation& rotation);
+
+// Makes the key with `api_key_hash` the only one that the person can supply in a rotation.
+RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash);
 
 // Both fail with kLastAdminKeyMessage if no admin key would remain.
 Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,

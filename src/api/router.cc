@@ -60,20 +60,26 @@ RouteResult AnswerPreflight(RequestContext& /*context*/) {
   co_return response;
 }
 
-Awaitable<ApiResult<Principal>> AuthorizeRequest(const Route& route,
-                                                 const RequestContext& context) {
-  // The metrics of a node are most needed when it is cut off, and they name no person or document.
-  const bool requires_lease = route.access != Access::kMetrics;
+Awaitable<ApiResult<Principal>> AuthorizeRequest(const Route& route, const RequestContext& context,
+                                                 bool requires_confirmation) {
   const std::string authorization = context.GetRequest().GetHeader("authorization");
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       Principal principal,
-      co_await AuthenticateRequest(context.services.cluster, authorization, requires_lease));
+      co_await AuthenticateRequest(context.services.cluster, authorization, requires_confirmation));
   const Access role_access = principal.role == Role::kUser ? Access::kUser : Access::kMetrics;
   if (principal.role == Role::kAdmin || route.access == role_access) co_return principal;
   co_return MakeError(ErrorCode::kPermissionDenied, "This route needs {}an admin key.",
                       route.access == Access::kUser      ? "a user key or "
                       : route.access == Access::kMetrics ? "a metrics key or "
                                                          : "");
+}
+
+// Decides only whether the body is read, so a key that the node knows needs no round trip yet.
+Awaitable<ApiResult<Principal>> AuthorizeHeader(const Route& route, const RequestContext& context) {
+  const ApiResult<Principal> principal =
+      co_await AuthorizeRequest(route, context, /*requires_confirmation=*/false);
+  if (principal || principal.error().status >= 500) co_return principal;
+  co_return co_await AuthorizeRequest(route, context, /*requires_confirmation=*/true);
 }
 
 // Never throws, because the operator || would then wait for the client to disconnect.
@@ -178,7 +184,7 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
   RateLimiter::Permit permit;
   size_t max_body_bytes = 0;
   if (route.access != Access::kPublic) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeRequest(route, context));
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeHeader(route, context));
     is_authenticated = true;
     SEQSPLIT_ASSIGN_OR_CO_RETURN(
         permit, rate_limiter_.AcquirePermit(context.principal.id, RateLimiter::Clock::now()));
@@ -189,9 +195,11 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
   const auto open_request_token = delays_drain ? services_.open_request_token : nullptr;
   const ApiStatus body_status = co_await ReadBody(context, max_body_bytes);
   if (!body_status) co_return std::unexpected(body_status.error());
-  if (!context.body.empty()) {
-    // The key can have been revoked while the body arrived.
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeRequest(route, context));
+  if (route.access != Access::kPublic) {
+    // The handler then sees every change that was confirmed before the request's last byte.
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        context.principal,
+        co_await AuthorizeRequest(route, context, /*requires_confirmation=*/true));
   }
 
   auto outcome = co_await (RunHandler(route, context) || context.exchange.WaitForDisconnect());

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "api/api_key.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "http_client/http_client.h"
@@ -37,7 +36,9 @@ Status IssueKey(const ClusterEndpoints& endpoints, const std::string& path, cons
 
 // The old key stops working even if the reply is lost, so the new one is printed first.
 Status RotateOwnKey(const ClusterEndpoints& endpoints, const std::string& path, json body) {
-  const std::string api_key = GenerateApiKey();
+  SEQSPLIT_ASSIGN_OR_RETURN(const json next_key,
+                            RequestJson(endpoints, {"POST", "/v1/admin/next_key", json::object()}));
+  const std::string api_key = next_key.value("api_key", "");
   body["api_key"] = api_key;
   fmt::print("{}\n", api_key);
   if (std::fflush(stdout) != 0) {
@@ -53,7 +54,7 @@ Status RotateOwnKey(const ClusterEndpoints& endpoints, const std::string& path, 
   return {};
 }
 
-// With expected_rotation_count, an abandoned request cannot revoke the key of a later one.
+// With expected_rotation_count, an abandoned request cannot undo a later rotation or revocation.
 Status RotateKey(const ClusterEndpoints& endpoints, const std::string& id, json body) {
   const auto format_path = [](const std::string& key_id) {
     return fmt::format("/v1/admin/keys/{}/rotate", EscapePathSegment(key_id));

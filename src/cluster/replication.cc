@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/catalog/confirmed_reads.h"
 #include "cluster/catalog/identity_check.h"
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
@@ -31,6 +32,7 @@ struct Replication::Components {
         sync(context, [this](Instant time) { return repair.IsRepairedUpTo(time); }),
         lease(context, sync),
         responder(context, sync),
+        confirmed_reads(context, sync, lease),
         admission(context, sync, lease, settings.admission),
         reconfiguration({context, sync, lease}, admission),
         cancellation_finalizer({context, sync, lease}),
@@ -84,6 +86,7 @@ struct Replication::Components {
     calls.Poll();
     ApplyDeletions();
     responder.Poll();
+    confirmed_reads.Poll();
     open_records.Poll();
     cancellation_finalizer.Poll();
     repair.Poll();
@@ -99,6 +102,7 @@ struct Replication::Components {
   CatalogSync sync;
   CatalogLease lease;
   QuorumResponder responder;
+  ConfirmedReads confirmed_reads;
   PeerAdmission admission;
   Reconfiguration reconfiguration;
   CancellationFinalizer cancellation_finalizer;
@@ -172,6 +176,12 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
     case wire::ReplicationMessage::kQuorumRequest:
       parts.responder.HandleRequest(address, message.quorum_request());
       break;
+    case wire::ReplicationMessage::kDigestRequest:
+      parts.confirmed_reads.HandleRequest(address, message.digest_request());
+      break;
+    case wire::ReplicationMessage::kDigestReply:
+      parts.confirmed_reads.HandleReply(sender, message.digest_reply());
+      break;
     case wire::ReplicationMessage::kSyncRequest:
       parts.sync.HandleRequest(address, message.sync_request());
       break;
@@ -239,12 +249,18 @@ std::optional<Error> Replication::GetStopReason() const {
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {
   if (const auto* retain = std::get_if<RetainRecordCall>(&call))
     return components_->retainer.Start(call_id, *retain);
-  components_->calls.Start(call_id, call);
+  const auto* read = std::get_if<ReadRegistryCall>(&call);
+  if (read != nullptr && read->requires_confirmation) {
+    components_->confirmed_reads.Start(call_id, read->key_prefix);
+  } else {
+    components_->calls.Start(call_id, call);
+  }
   components_->Poll();
 }
 
 void Replication::CloseCall(CallId call_id) {
   components_->retainer.Close(call_id);
+  components_->confirmed_reads.Close(call_id);
   components_->calls.Close(call_id);
 }
 

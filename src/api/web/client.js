@@ -27,8 +27,8 @@ export class ApiError extends Error {
 
 const addJitter = (delayMs) => delayMs * (1 + DELAY_JITTER_SHARE * Math.random());
 
-export function generateId(bitCount = 128) {
-  const words = crypto.getRandomValues(new Uint32Array(bitCount / 32));
+export function generateId() {
+  const words = crypto.getRandomValues(new Uint32Array(4));
   return Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("");
 }
 

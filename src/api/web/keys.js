@@ -1,6 +1,5 @@
 // The administrator's list of people and their keys.
 
-import { generateId } from "./client.js";
 import {
   createButton,
   createCopyButton,
@@ -13,9 +12,9 @@ import {
 } from "./dom.js";
 
 const KEYS_PATH = "/v1/admin/keys";
+const NEXT_KEY_PATH = "/v1/admin/next_key";
 const PEOPLE_PATH = "/v1/admin/people";
 const ROLE_NAMES = { user: "Staff", admin: "Administrator", metrics: "Metrics" };
-const KEY_BIT_COUNT = 192;
 
 let ownPersonId;
 let hasUnseenNotices = false; // The last change ended while another view was shown.
@@ -71,7 +70,7 @@ async function createKey(client) {
   return createKeyNotices(key);
 }
 
-// With `expected_rotation_count`, an abandoned request cannot revoke the key of a later one.
+// With `expected_rotation_count`, an abandoned request cannot undo a later rotation or revocation.
 function sendRotation(client, person, fields, onReply) {
   const body = { expected_rotation_count: person.rotation_count, ...fields };
   return client.sendChange("POST", `${KEYS_PATH}/${person.id}/rotate`, body, onReply);
@@ -85,7 +84,7 @@ async function rotateKey(client, person) {
 
 // The person has the new key before the old one stops working, because the reply can be lost.
 async function rotateOwnKey(client, person) {
-  const key = { api_key: client.replacementKey ?? `sk-${generateId(KEY_BIT_COUNT)}` };
+  const key = { api_key: (await client.sendChange("POST", NEXT_KEY_PATH, {})).api_key };
   if (prompt("Copy your new key. It replaces your present one.", key.api_key) === null) return [];
   client.replacementKey = key.api_key;
   try {

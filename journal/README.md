@@ -131,6 +131,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 ## Bugs
 
 - [A paused virtual machine answered on an expired lease](stopped-clock.md)
+- [A node without a lease kept streaming to a revoked key](revoked-stream-without-lease.md)
 - [A node without a majority accepted a revoked metrics key](revoked-metrics-key.md)
 - [An abandoned rotation undid a revocation](rotation-after-revocation.md)
 - [An admin could choose a guessable key](guessable-own-key.md)

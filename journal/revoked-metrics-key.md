@@ -6,7 +6,7 @@
 
 **Cause.** The route read the registry without a lease, so that a node that was cut off could still be monitored.
 
-**Fix.** The route checks its key like every other, and the read without a lease is gone. The 503 names the nodes to switch on, as that of `/health` does.
+**Fix.** The route checks its key like every other. The 503 names the nodes to switch on, as that of `/health` does.
 
 **Rejected design.** A 200 with one public gauge would keep Prometheus's `up` at 1, and would give a revoked key a success.
 

@@ -100,6 +100,18 @@ TEST(AnswerDeliveryTest, EndsAnOpenRequestWhenItsKeyIsRevoked) {
   }
 }
 
+TEST(AnswerDeliveryTest, EndsAnOpenStreamWithoutALeaseWhenItsKeyIsRevoked) {
+  TestNode node;
+  const auto client = node.Open(kChat, BuildChatBody());
+  const auto call = node.cluster.WaitForCall();
+  node.cluster.has_lease = false;
+  call.emit(BuildOpenedEvent(call.call));
+  node.cluster.StartCall(WriteRegistryCall{GetApiKeyRegistryKey(HashApiKey(kTestKey))},
+                         [](const ClientEvent&) {});
+  ASSERT_TRUE(node.cluster.WaitUntilClosed(call.id));
+  EXPECT_THAT(client->ReadUntil(), HasSubstr(R"("code":"invalid_api_key")"));
+}
+
 TEST(AnswerDeliveryTest, ContinuesAnOpenStreamWithoutALease) {
   TestNode node;
   const auto client = node.Open(kChat, BuildChatBody());

@@ -84,7 +84,9 @@ Awaitable<ApiStatus> RevocationMonitor::CheckKey() {
   if (now >= next_check_time_) {
     next_check_time_ = now + kRevocationCheckInterval;
     const auto strand = co_await boost::asio::this_coro::executor;
-    if (!pending_read_) pending_read_.emplace(strand, cluster_, ReadRegistryCall{registry_key_});
+    if (!pending_read_)
+      pending_read_.emplace(strand, cluster_,
+                            ReadRegistryCall{.key_prefix = registry_key_, .requires_lease = false});
   }
   co_return ApiStatus();
 }

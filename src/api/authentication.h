@@ -18,8 +18,8 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
                                                     std::string authorization,
                                                     bool requires_confirmation);
 
-// Detects the revocation of an open request's key. It never waits for a registry read, because a
-// node without a lease delays that, and the request's stream must continue. Used on one strand
+// Detects the revocation of an open request's key. A stream continues without a lease, so this
+// reads the entry that the node last learned, and never waits for the read. Used on one strand
 // only.
 class RevocationMonitor {
  public:

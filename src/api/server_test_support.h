@@ -41,8 +41,9 @@ class FakeCluster final : public ClusterService {
   CallId StartCall(ClientCall call, EventHandler handler) override {
     const std::scoped_lock lock(mutex_);
     if (const auto* read = std::get_if<ReadRegistryCall>(&call)) {
-      handler(has_lease ? ClientEvent(RegistryRead{ListEntries(read->key_prefix)})
-                        : CallFailed{{ErrorCode::kUnavailable, "no lease"}});
+      handler(has_lease || !read->requires_lease
+                  ? ClientEvent(RegistryRead{ListEntries(read->key_prefix)})
+                  : CallFailed{{ErrorCode::kUnavailable, "no lease"}});
     } else if (const auto* write = std::get_if<WriteRegistryCall>(&call)) {
       handler(ApplyWrites({*write}));
     } else if (const auto* change_call = std::get_if<ChangeRegistryCall>(&call)) {

@@ -141,8 +141,9 @@ struct ChangeRegistryCall {
 // RegistryRead.
 struct ReadRegistryCall {
   std::string key_prefix;
-  // Waits for a round trip to a majority. This node then has every change that was confirmed before
-  // the call, even if its clock has stopped, and later calls see those changes too.
+  bool requires_lease = true;  // If false, the entries are those that this node last learned.
+  // Also waits for a round trip to a majority. This node then has every change that was confirmed
+  // before the call, even if its clock has stopped, and later calls see those changes too.
   bool requires_confirmation = false;
 };
 

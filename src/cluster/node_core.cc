@@ -113,17 +113,22 @@ struct NodeCore::Components {
 
   void HandleInput(CallStarted started) {
     const CallId call_id = started.call_id;
-    std::visit(Overloaded{[&](GenerateCall& call) {
-                            gateway.HandleGenerateCall(call_id, std::move(call));
-                          },
-                          [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
-                          [&](PrefillCall& call) { gateway.HandlePrefillCall(call_id, call); },
-                          [&](PauseFlexCall&) { worker.HandlePauseFlexCall(call_id); },
-                          [&](ReadStatusCall& call) {
-                            core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
-                          },
-                          [&](auto&) { replication.HandleCall(call_id, started.call); }},
-               started.call);
+    std::visit(
+        Overloaded{
+            [&](GenerateCall& call) { gateway.HandleGenerateCall(call_id, std::move(call)); },
+            [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
+            [&](PrefillCall& call) { gateway.HandlePrefillCall(call_id, call); },
+            [&](PauseFlexCall&) { worker.HandlePauseFlexCall(call_id); },
+            [&](ReadStatusCall& call) {
+              core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
+            },
+            [&](ReadRegistryCall& call) {
+              if (call.requires_lease) return replication.HandleCall(call_id, call);
+              core.outbox.client_events.emplace_back(
+                  call_id, RegistryRead{replication.ListRegistryEntries(call.key_prefix)});
+            },
+            [&](auto&) { replication.HandleCall(call_id, started.call); }},
+        started.call);
   }
 
   void HandleInput(CallClosed closed) {

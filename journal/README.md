@@ -229,6 +229,13 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [PDF files gave changed numbers, false deletions and wrong cells](pdf-misreads.md)
 - [Word, RTF and ODT files gave changed numbers and hidden text](office-misreads.md)
 - [New conversion rules removed visible text](conversion-removed-visible-text.md)
+- [A PDF's column of numbers was taken for line numbers](table-numbers-taken-for-line-numbers.md)
+- [A chart's line or a pen stroke marked text as deleted](drawing-deleted-text.md)
+- [Merged cells were divided or abbreviated](merged-cells-divided-or-abbreviated.md)
+- [White text on a dark background was left out](white-text-on-dark-backgrounds.md)
+- [HTML lost scaled text, and ignored positions without a warning](html-size-and-position.md)
+- [Mail lost its yen sign, and a wrong label or a cut-off end had no warning](mail-signs-labels-and-ends.md)
+- [A deletion that only its colour shows read as current](deletion-by-colour.md)
 - [Without Landlock, the converter could read the record store](converter-without-landlock.md)
 - [Admitted requests were late instead of refused](late-instead-of-refused.md)
 - [Idle nodes kept the attention buffers of their largest decode step](idle-attention-buffers.md)

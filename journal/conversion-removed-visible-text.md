@@ -17,7 +17,7 @@
 | "元" in a correctly labelled mail read "Ԫ" | Its two bytes are valid UTF-8 | The label wins if the UTF-8 reading is improbable |
 | "From 9:00 on 1 March 2027" vanished from a mail, and text that ends with `<a@example.com>` lost its lines | They counted as an mbox envelope and as HTML | An envelope has a sender and a weekday, and a fragment ends with an HTML tag |
 
-**Cost and limits.** Line numbers stay on a page with few wrapped lines. Unruled, unpunctuated lower-case items that each fill a line, on a page without other prose,
-still look like numbered lines, as does a list from 1 to 20 or more with many empty rows and no heading. A translucent bar no longer deletes text. The README lists these, and other open cases for which no fix was tried.
+**Cost and limits.** Line numbers stay on a page with few wrapped lines. A translucent bar no longer deletes text.
+[Tables beside full lines](table-numbers-taken-for-line-numbers.md) needed a further fix.
 
 **Tests.** `tests/test_documents_visible_text.py`.

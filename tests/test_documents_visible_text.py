@@ -4,7 +4,6 @@ import time
 
 import pytest
 from document_support import build_docx, build_paragraph, convert, export_with_libreoffice
-from known_issues import check_known_issue, mark_known_issue
 from test_documents_html import build_page, convert_to_lines
 from test_documents_mail import ENVELOPE, HEADER, build_part
 from test_documents_office import build_field, build_rtf
@@ -49,14 +48,7 @@ def test_pdf_number_at_the_middle_or_bottom_of_an_unruled_row_stays(numbered_lin
     assert set(map(str, range(2027, 2033))) <= set(read_words(paint).split())
 
 
-@pytest.mark.parametrize(
-    ("first_number", "heading"),
-    [
-        (101, ""),
-        (1, "Unit"),
-        pytest.param(1, "", marks=mark_known_issue("It resembles pleading paper.")),
-    ],
-)
+@pytest.mark.parametrize(("first_number", "heading"), [(101, ""), (1, "Unit"), (1, "")])
 def test_pdf_numbers_of_an_unruled_list_with_empty_rows_stay(first_number, heading):
     numbers = [str(first_number + row) for row in range(24)]
 
@@ -65,8 +57,7 @@ def test_pdf_numbers_of_an_unruled_list_with_empty_rows_stay(first_number, headi
         draw_lines(canvas, numbers, x=57, pitch=20)
         draw_lines(canvas, ["Acme Ltd", "", "Beta LLC"] * 8, x=100, pitch=20)
 
-    text = read_words(paint)
-    check_known_issue(set(numbers) <= set(text.split()), text)
+    assert set(numbers) <= set(read_words(paint).split())
 
 
 def test_pdf_numbers_of_items_that_end_with_a_comma_stay():
@@ -127,7 +118,6 @@ def test_pdf_thin_highlight_deletes_nothing():
     assert read_words(paint) == "$450"
 
 
-@pytest.mark.xfail(reason="A line of a chart counts as a stroke through its label.", strict=True)
 def test_pdf_chart_line_deletes_nothing():
     def paint(canvas):
         canvas.drawString(72, 700, "Revenue 5,000")
@@ -136,7 +126,6 @@ def test_pdf_chart_line_deletes_nothing():
     assert read_words(paint) == "Revenue 5,000"
 
 
-@pytest.mark.xfail(reason="A merged cell is divided at a gap between its words.", strict=True)
 def test_pdf_merged_cell_with_a_gap_is_not_divided():
     def paint(canvas):
         canvas.grid([72, 150, 250, 350], [715, 695])
@@ -159,7 +148,6 @@ def test_docx_header_keeps_the_date_after_its_page_number():
     assert "12 March 2027" in convert(build_docx(body, header=header))["text"]
 
 
-@pytest.mark.xfail(reason="The conversion to DOCX loses a section's background.", strict=True)
 def test_odt_white_text_in_a_dark_section_is_read(tmp_path):
     prefix = "urn:oasis:names:tc:opendocument:xmlns:"
     path = tmp_path / "lease.fodt"
@@ -206,7 +194,6 @@ def test_html_button_has_its_own_font_and_colors():
     assert convert_to_lines(page) == "Pay"
 
 
-@pytest.mark.xfail(reason="The background of another box is not computed.", strict=True)
 def test_html_white_text_on_a_dark_column_is_read():
     body = "<table><col style='background: navy'><tr><td style='color: white'>Fee<td>5"
     assert convert_to_lines(build_page("", body)) == "| Fee | 5 |"
@@ -269,18 +256,15 @@ def test_mbox_sender_with_spaces_starts_a_message(sender):
     assert "Content-Type" not in text
 
 
-@pytest.mark.xfail(reason="Shift_JIS is decoded as in a browser, without its fonts.", strict=True)
 def test_mail_in_shift_jis_keeps_its_yen_sign():
     mail = HEADER + build_part("text/plain; charset=shift_jis", "契約 ¥500".encode("shift_jis"))
     assert convert(mail)["text"].endswith("¥500")
 
 
-@pytest.mark.xfail(reason="The font size ignores the scale of its element.", strict=True)
 def test_html_text_of_one_pixel_that_is_scaled_up_is_read():
     body = "Fee <svg viewBox='0 0 20 2'><text y=1 style='font-size: 1px'>$500</text></svg>"
     assert convert_to_lines(build_page("", body)) == "Fee $500"
 
 
-@pytest.mark.xfail(reason="Such a fragment resembles Markdown with an HTML element.", strict=True)
 def test_html_fragment_that_ends_with_paragraphs_of_text_loses_its_tags():
     assert "<p>" not in convert(b"<p>Lease</p>\n\nFee &amp; costs\n\nEnd")["text"]

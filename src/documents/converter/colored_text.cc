@@ -1,11 +1,14 @@
 #include "documents/converter/colored_text.h"
 
 #include <algorithm>
+#include <array>
+#include <boost/algorithm/string/erase.hpp>
 #include <cctype>
+#include <cstdio>
 #include <map>
 #include <vector>
 
-#include "documents/converter/markup.h"
+#include "documents/converter/ascii_text.h"
 
 namespace seqsplit {
 namespace {
@@ -25,8 +28,41 @@ bool HasDigit(std::string_view text) {
   return text.find_first_of("0123456789") != std::string_view::npos;
 }
 
+bool IsAmount(std::string_view text) {
+  return HasDigit(text) &&
+         std::ranges::any_of(std::array{"$", "€", "£", "¥", "%"},
+                             [&](const char* sign) { return text.contains(sign); });
+}
+
 bool HasLowerCase(std::string_view text) {
   return std::ranges::any_of(text, [](unsigned char code) { return std::islower(code); });
+}
+
+bool IsNumber(std::string text) {
+  text = JoinLines(text);
+  for (const char* sign : {"€", "£", "¥"}) boost::erase_first(text, sign);
+  return HasDigit(text) && text.find_first_not_of("0123456789$%.,/") == std::string::npos;
+}
+
+// Adjacent texts of one color, with the white space after them.
+struct ColoredRun : ColoredText {
+  size_t begin = 0, end = 0;  // Indexes of the texts.
+};
+
+// The first and the last run are plain.
+std::vector<ColoredRun> JoinRuns(std::span<const ColoredText> texts) {
+  std::vector<ColoredRun> runs(1);
+  for (size_t index = 0; index < texts.size(); ++index) {
+    const ColoredText& text = texts[index];
+    if (text.color == runs.back().color || TrimWhiteSpace(text.text).empty()) {
+      runs.back().text += text.text;
+    } else {
+      runs.push_back({text, index});
+    }
+    runs.back().end = index + 1;
+  }
+  runs.emplace_back();
+  return runs;
 }
 
 }  // namespace
@@ -38,18 +74,17 @@ TextColor ClassifyColor(double red, double green, double blue) {
   return brightest > 0.45 && brightest < 0.85 ? TextColor::kGray : TextColor::kPlain;
 }
 
+TextColor ClassifyHexColor(const char* digits) {
+  unsigned char red = 0, green = 0, blue = 0;
+  return sscanf(digits, "%2hhx%2hhx%2hhx", &red, &green, &blue) == 3
+             ? ClassifyColor(red / 255.0, green / 255.0, blue / 255.0)
+             : TextColor::kPlain;
+}
+
 bool HasUnexplainedColor(std::span<const ColoredText> texts) {
-  std::vector<ColoredText> runs(1);
+  std::vector<ColoredRun> runs = JoinRuns(texts);
   std::map<TextColor, size_t> byte_counts;
-  for (const ColoredText& text : texts) {
-    byte_counts[text.color] += text.text.size();
-    if (text.color == runs.back().color) {
-      runs.back().text += text.text;
-    } else {
-      runs.push_back(text);
-    }
-  }
-  runs.emplace_back();
+  for (const ColoredText& text : texts) byte_counts[text.color] += text.text.size();
   for (ColoredText& run : runs) run.text = JoinLines(run.text);
   for (size_t index = 1; index + 1 < runs.size(); ++index) {
     const ColoredText &previous = runs[index - 1], &run = runs[index], &next = runs[index + 1];
@@ -69,11 +104,45 @@ bool HasUnexplainedColor(std::span<const ColoredText> texts) {
                                 !run.text.ends_with(':') && !IsAddress(next.text);
     const bool is_replaced_value =
         HasDigit(run.text) && (is_red || (next.continues_line && HasDigit(next.text.substr(0, 4))));
-    if (follows_prose || precedes_prose || precedes_color || is_replaced_value ||
-        IsSentence(run.text))
+    // A stamp, such as "DRAFT", or a heading of one word is red too, unless another color replaces
+    // it.
+    const bool is_red_phrase =
+        is_red && !run.text.ends_with(':') &&
+        ((HasLowerCase(run.text) && run.text.contains(' ')) || next.color == TextColor::kOtherHue);
+    const bool is_gray_amount = run.color == TextColor::kGray && IsAmount(run.text);
+    if (is_red_phrase || is_gray_amount || follows_prose || precedes_prose || precedes_color ||
+        is_replaced_value || IsSentence(run.text))
       return true;
   }
   return false;
+}
+
+ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts) {
+  const std::vector<ColoredRun> runs = JoinRuns(texts);
+  ColorMarks marks;
+  for (size_t index = 1; index + 2 < runs.size(); ++index) {
+    const ColoredRun &previous = runs[index - 1], &old_run = runs[index],
+                     &new_run = runs[index + 1];
+    if (old_run.color != TextColor::kRed || new_run.color != TextColor::kOtherHue ||
+        previous.color != TextColor::kPlain || runs[index + 2].color != TextColor::kPlain ||
+        !old_run.continues_line || !new_run.continues_line || !HasLowerCase(previous.text) ||
+        !IsNumber(old_run.text) || !IsNumber(new_run.text)) {
+      continue;
+    }
+    const bool is_separated = old_run.text.ends_with(' ') || new_run.text.starts_with(' ');
+    for (size_t text_index = old_run.begin; text_index < (is_separated ? old_run : new_run).end;
+         ++text_index) {
+      marks[text_index] = text_index < old_run.end ? Mark::kDeleted : Mark::kInserted;
+    }
+  }
+  return marks;
+}
+
+std::string ApplyColorMark(const ColorMarks& marks, size_t index, std::string text) {
+  const std::string_view content = TrimWhiteSpace(text);
+  if (!marks.contains(index) || content.empty()) return text;
+  return text.replace(content.data() - text.data(), content.size(),
+                      MarkText(marks.at(index), content));
 }
 
 }  // namespace seqsplit

@@ -1,12 +1,15 @@
 #pragma once
 
-// Some redlines show their changes by color alone. No rule says which color is the deleted one, so
-// a reader can only warn.
+// Some redlines show their changes by color alone. Only a replaced number shows which color is the
+// deleted one. For other text, a reader can only warn.
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
+
+#include "documents/converter/markup.h"
 
 namespace seqsplit {
 
@@ -15,16 +18,29 @@ enum class TextColor : uint8_t { kPlain, kGray, kOtherHue, kRed };
 // Each channel is from 0 to 1. Black and white are plain.
 TextColor ClassifyColor(double red, double green, double blue);
 
+// `digits` starts with "RRGGBB". Anything else is plain.
+TextColor ClassifyHexColor(const char* digits);
+
 struct ColoredText {
   std::string text;
   TextColor color = TextColor::kPlain;
   bool continues_line = false;  // It directly follows the previous text.
 };
 
-// Returns whether color sets off a sentence, a part of a line, a red number or a replacement, as
-// opposed to a heading, a label or a filled-in value. The caller passes links and marked changes as
-// plain.
+// Returns whether color sets off a sentence, a part of a line, red words, a gray amount or a
+// replacement, as opposed to a heading, a label or a filled-in value. The caller passes links and
+// marked changes as plain.
 bool HasUnexplainedColor(std::span<const ColoredText> texts);
+
+// The marks by the index of a ColoredText.
+using ColorMarks = std::map<size_t, Mark>;
+
+// Finds each red number within prose that a number of another hue directly follows, which is no
+// current text. Marks it as deleted, and its replacement as inserted unless a space separates them.
+ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts);
+
+// Returns `text` with its mark in `marks` at `index`, if it has one.
+std::string ApplyColorMark(const ColorMarks& marks, size_t index, std::string text);
 
 inline constexpr std::string_view kColorWarning =
     "Colored text is read as current text, even where its color marks a deletion";

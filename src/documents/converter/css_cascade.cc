@@ -16,6 +16,7 @@ void AppendLonghands(std::vector<CssDeclaration>& declarations, const CssDeclara
   };
   const auto tokens = SplitCss(declaration.value, kAsciiWhiteSpace);
   if (name == "margin" || name == "padding") {
+    append(name + "-top", tokens[0]);
     append(name + "-bottom", tokens[tokens.size() > 2 ? 2 : 0]);
     append(name + "-right", tokens[tokens.size() > 1 ? 1 : 0]);
     append(name + "-left", tokens[tokens.size() > 3 ? 3 : tokens.size() > 1 ? 1 : 0]);
@@ -92,10 +93,16 @@ bool MatchesMediaTerm(std::string_view term) {
   }
   if (parts.size() != 2) return false;
   if (!parts[0].ends_with("width")) {
+    if (parts[0].contains("min-") &&
+        (parts[0].ends_with("resolution") || parts[0].ends_with("ratio")))
+      return parts[1] == "0" || parts[1] == "1" || parts[1] == "1dppx" || parts[1] == "96dpi";
     return parts[1] == "light" || parts[1] == "landscape" || parts[1] == "hover" ||
            parts[1] == "fine" || parts[0].contains("min-");
   }
-  const double width = ParseCssLength(parts[1], kDefaultFontPixels, 0).value_or(0);
+  const double width =
+      ParseCssLength(parts[1].starts_with("calc(") ? GetCssArguments(parts[1]) : parts[1],
+                     kDefaultFontPixels, 0)
+          .value_or(0);
   return parts[0].starts_with("min-") || term.contains('>') ? kViewportPixels >= width
                                                             : kViewportPixels <= width;
 }
@@ -116,16 +123,30 @@ bool MatchesMedia(std::string_view media) {
 void CssCascade::AddStyleElements(const GumboNode& element) {
   const GumboTag tag = element.v.element.tag;
   if (tag == GUMBO_TAG_LINK || tag == GUMBO_TAG_STYLE) {
-    if (!MatchesMedia(GetAttribute(element, "media"))) return;
+    const std::string type = ConvertToLowerCase(GetAttribute(element, "type"));
+    if (!MatchesMedia(GetAttribute(element, "media")) || !(type.empty() || type.contains("css")))
+      return;
     has_external_sheet_ |= ConvertToLowerCase(GetAttribute(element, "rel")).contains("stylesheet");
   }
   for (const GumboNode* child : ListChildren(element)) {
     if (IsElement(child)) {
       AddStyleElements(*child);
     } else if (tag == GUMBO_TAG_STYLE && child->type == GUMBO_NODE_TEXT) {
-      AddRules(RemoveCssComments(child->v.text.text));
+      const std::string css = RemoveCssComments(child->v.text.text);
+      // What a page hides from a browser without scripts, a desktop browser displays.
+      if (GetElementName(*element.parent) == "noscript" && css.contains("none")) {
+        RecordUnsupportedRule(css);
+      } else {
+        AddRules(css);
+      }
     }
   }
+}
+
+void CssCascade::RecordUnsupportedRule(std::string_view block) {
+  const std::string css = ConvertToLowerCase(block);
+  has_unsupported_rule_ |= AffectsText(block);
+  has_unsupported_color_rule_ |= css.contains("color") || css.contains("background");
 }
 
 void CssCascade::AddRules(std::string_view css) {
@@ -146,19 +167,19 @@ void CssCascade::AddRules(std::string_view css) {
       if (MatchesMedia(prelude.substr(keyword.size()))) AddRules(block);
     } else if (keyword == "@supports" || keyword == "@layer" || keyword == "@container" ||
                keyword == "@scope") {
-      has_unsupported_rule_ |= AffectsText(block);
+      RecordUnsupportedRule(block);
     }
   }
 }
 
 void CssCascade::AddStyleRule(std::string_view selectors, std::string_view block) {
   const bool has_nested_rule = FindCssDelimiter(block, "{") < block.size();
-  has_unsupported_rule_ |= has_nested_rule && AffectsText(block);
+  if (has_nested_rule) RecordUnsupportedRule(block);
   blocks_.push_back(ParseDeclarations(block));
   for (const std::string_view text : SplitCss(selectors, ",")) {
     std::optional<CssSelector> selector = ParseCssSelector(text);
     if (!selector) {
-      has_unsupported_rule_ |= AffectsText(block);
+      RecordUnsupportedRule(block);
       continue;
     }
     has_pseudo_element_rule_ |= !selector->pseudo_element.empty();

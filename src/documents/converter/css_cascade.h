@@ -34,6 +34,9 @@ class CssCascade {
   // Whether a rule that can hide, strike through or number text has unsupported syntax.
   bool HasUnsupportedRule() const { return has_unsupported_rule_; }
 
+  // Whether a rule that can set a color or a background has unsupported syntax.
+  bool HasUnsupportedColorRule() const { return has_unsupported_color_rule_; }
+
   bool HasPseudoElementRule() const { return has_pseudo_element_rule_; }
 
  private:
@@ -43,6 +46,7 @@ class CssCascade {
   };
 
   void AddStyleElements(const GumboNode& element);
+  void RecordUnsupportedRule(std::string_view block);
   void AddRules(std::string_view css);
   void AddStyleRule(std::string_view selectors, std::string_view block);
 
@@ -52,6 +56,7 @@ class CssCascade {
   mutable SiblingCountCache sibling_counts_;
   bool has_external_sheet_ = false;
   bool has_unsupported_rule_ = false;
+  bool has_unsupported_color_rule_ = false;
   bool has_pseudo_element_rule_ = false;
 };
 

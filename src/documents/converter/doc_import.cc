@@ -146,7 +146,7 @@ void EncodeListOverrides(const Stream& table, size_t offset) {
 
 }  // namespace
 
-std::optional<std::string> PrepareDocImport(std::string_view bytes) try {
+std::optional<PreparedImport> PrepareDocImport(std::string_view bytes) try {
   constexpr uint32_t kWord97Version = 0xC0, kEncryptedFlag = 0x100, kTableFlag = 0x200;
   // Offsets in the FIB of pairs of an offset in the table stream and a size.
   constexpr size_t kListsEntry = 0x2E2, kListOverridesEntry = 0x2EA;
@@ -161,7 +161,7 @@ std::optional<std::string> PrepareDocImport(std::string_view bytes) try {
   if (main.ReadInteger(kListsEntry + 4) > 0) EncodeLists(table, main.ReadInteger(kListsEntry));
   if (main.ReadInteger(kListOverridesEntry + 4) > 0)
     EncodeListOverrides(table, main.ReadInteger(kListOverridesEntry));
-  return file;
+  return PreparedImport{std::move(file)};
 } catch (const std::out_of_range&) {
   return std::nullopt;
 }

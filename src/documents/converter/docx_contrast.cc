@@ -56,14 +56,30 @@ std::pair<int64_t, int64_t> EstimateLineRange(pugi::xml_node shape) {
           std::clamp<int64_t>(bottom / kMinLineHeightEmu, 0, kMaxPageLineCount)};
 }
 
+// Returns whether `shape`, of a header or a footer, can be behind the body. A watermark's letters
+// are no background.
+bool CanReachBody(pugi::xml_node shape) {
+  constexpr int kMaxMarginEmu = 914'400;  // 1 inch.
+  if (std::string_view(shape.name()) != "anchor") return !shape.child("textpath");
+  return shape.child("extent").attribute("cy").as_int() > kMaxMarginEmu ||
+         shape.child("positionV").child("posOffset").text().as_int() > kMaxMarginEmu;
+}
+
 }  // namespace
 
-DocxContrast::DocxContrast(const DocxPackage& package, const DocxStyles& styles)
-    : styles_(styles), page_background_(package.GetPart("officeDocument").child("background")) {
+DocxContrast::DocxContrast(const DocxPackage& package, const DocxStyles& styles,
+                           bool has_lost_background)
+    : styles_(styles),
+      page_background_(package.GetPart("officeDocument").child("background")),
+      has_lost_background_(has_lost_background) {
   const pugi::xml_node body = package.GetPart("officeDocument").child("body");
-  for (const pugi::xpath_node& reference : body.select_nodes(".//headerReference")) {
-    has_header_shape_ |=
-        !!package.GetTargetPart(reference.node(), "id").select_node(kShapesBehindText);
+  for (const pugi::xpath_node& reference :
+       body.select_nodes(".//headerReference | .//footerReference")) {
+    for (const pugi::xpath_node& shape :
+         package.GetTargetPart(reference.node(), "id").select_nodes(kShapesBehindText)) {
+      has_header_shape_ = true;
+      has_page_shape_ |= CanReachBody(shape.node());
+    }
   }
   if (!body.select_node(kShapesBehindText)) return;
   // Each paragraph by a lower bound of its first line's index. A table row counts as one line.
@@ -103,6 +119,21 @@ bool DocxContrast::HasContrastingTableStyle(pugi::xml_node table, uint32_t color
 }
 
 Contrast DocxContrast::ClassifyRun(pugi::xml_node run) const {
+  const Contrast contrast = CompareWithBackground(run);
+  if (contrast == Contrast::kVisible) return contrast;
+  // These effects draw the letters in a second color.
+  for (const char* name : {"outline", "shadow", "emboss", "imprint"}) {
+    if (styles_.IsRunPropertyOn(run, name)) return Contrast::kVisible;
+  }
+  if (styles_.FindRunProperty(run, "glow").attribute("rad").as_int() > 0 ||
+      styles_.FindRunProperty(run, "textOutline").child("solidFill") ||
+      styles_.FindRunProperty(run, "textFill").child("gradFill")) {
+    return Contrast::kVisible;
+  }
+  return has_lost_background_ ? Contrast::kDependsOnLayout : contrast;
+}
+
+Contrast DocxContrast::CompareWithBackground(pugi::xml_node run) const {
   const std::optional<uint32_t> color =
       ParseColor(styles_.FindRunProperty(run, "color").attribute("val").value());
   if (!color) return Contrast::kVisible;
@@ -145,9 +176,10 @@ Contrast DocxContrast::ClassifyRun(pugi::xml_node run) const {
   }
   // A template's cover page has its picture in the header, and a style for the title over it.
   const bool is_near_shape = FindAncestor(paragraph, "body")
-                                 ? paragraphs_near_shapes_.contains(paragraph) ||
+                                 ? paragraphs_near_shapes_.contains(paragraph) || has_page_shape_ ||
                                        (has_header_shape_ && !run.child("rPr").child("color"))
-                                 : !!paragraph.root().select_node(kShapesBehindText);
+                                 : has_header_shape_ || !paragraphs_near_shapes_.empty() ||
+                                       !!paragraph.root().select_node(kShapesBehindText);
   return is_near_shape ? Contrast::kDependsOnLayout : Contrast::kInvisible;
 }
 

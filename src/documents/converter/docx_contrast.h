@@ -17,12 +17,14 @@ enum class Contrast : uint8_t {
 // Compares the color of a DOCX file's text with its background.
 class DocxContrast {
  public:
-  // `package` and `styles` must outlive this.
-  DocxContrast(const DocxPackage& package, const DocxStyles& styles);
+  // `package` and `styles` must outlive this. With `has_lost_background`, no run is kInvisible.
+  DocxContrast(const DocxPackage& package, const DocxStyles& styles, bool has_lost_background);
 
   Contrast ClassifyRun(pugi::xml_node run) const;
 
  private:
+  Contrast CompareWithBackground(pugi::xml_node run) const;
+
   // Returns whether a table style of `table` shades any cell in a color that contrasts with
   // `color`.
   bool HasContrastingTableStyle(pugi::xml_node table, uint32_t color) const;
@@ -30,7 +32,9 @@ class DocxContrast {
   const DocxStyles& styles_;
   pugi::xml_node page_background_;
   std::set<pugi::xml_node> paragraphs_near_shapes_;
-  bool has_header_shape_ = false;
+  bool has_lost_background_;
+  bool has_header_shape_ = false;  // In a header or a footer.
+  bool has_page_shape_ = false;    // Such a shape can reach into the body.
 };
 
 }  // namespace seqsplit

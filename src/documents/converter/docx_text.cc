@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/erase.hpp>
-#include <cstdio>
 #include <memory>
 #include <regex>
 #include <set>
@@ -94,10 +93,12 @@ bool IsInDeletion(pugi::xml_node element) {
 
 class DocxTextExtractor {
  public:
-  explicit DocxTextExtractor(const DocxPackage& package)
+  // `color_marks` is the result of FindColorMarks after an earlier extraction, or is empty.
+  DocxTextExtractor(const DocxPackage& package, bool has_lost_background, ColorMarks color_marks)
       : package_(package),
+        color_marks_(std::move(color_marks)),
         styles_(package),
-        contrast_(package, styles_),
+        contrast_(package, styles_, has_lost_background),
         numbering_(package, styles_) {
     for (const std::string kind : {"footnote", "endnote", "comment"}) {
       notes_by_kind_[kind] = IndexChildren(package.GetPart(kind + "s"), kind.c_str(), "id");
@@ -125,6 +126,8 @@ class DocxTextExtractor {
     RenderDocumentMarks(document_);
     return document_;
   }
+
+  ColorMarks FindColorMarks() const { return FindReplacedNumbers(colored_texts_); }
 
  private:
   struct Note {
@@ -375,8 +378,9 @@ class DocxTextExtractor {
       return contrast == Contrast::kInvisible && !styles_.IsRunPropertyOn(run, "vanish") ? " " : "";
     }
     if (contrast == Contrast::kDependsOnLayout) {
-      AddWarning(document_,
-                 "White text near a picture or shape is read, although it may be invisible.");
+      AddWarning(
+          document_,
+          "White text near a picture, shape or background is read, although it may be invisible.");
     }
     const pugi::xml_attribute alignment =
         styles_.FindRunProperty(run, "vertAlign").attribute("val");
@@ -389,23 +393,22 @@ class DocxTextExtractor {
       }
     }
     if (IsStruck(run)) return MarkText(Mark::kDeleted, text);
-    if (run.child("t")) RecordColor(run, text);
-    return text;
+    if (!run.child("t")) return text;
+    RecordColor(run, text);
+    return ApplyColorMark(color_marks_, colored_texts_.size() - 1, std::move(text));
   }
 
-  // The color of a style, a link or a tracked insertion marks no deletion.
+  // The color of a link, of a tracked insertion, or of a style unless it is red, marks no deletion.
   void RecordColor(pugi::xml_node run, const std::string& text) {
     const pugi::xml_node properties = run.child("rPr"), paragraph = FindAncestor(run, "p");
     const bool is_underlined =
         properties.child("u") && !HasValue(GetChildValue(properties, "u"), "none");
-    unsigned char red = 0, green = 0, blue = 0;
-    const bool has_color = run.parent() == paragraph && !is_underlined &&
-                           sscanf(GetChildValue(properties, "color").value(), "%2hhx%2hhx%2hhx",
-                                  &red, &green, &blue) == 3;
-    colored_texts_.push_back(
-        {text,
-         has_color ? ClassifyColor(red / 255.0, green / 255.0, blue / 255.0) : TextColor::kPlain,
-         std::exchange(last_recorded_paragraph_, paragraph) == paragraph});
+    const TextColor color =
+        ClassifyHexColor(styles_.FindRunProperty(run, "color").attribute("val").value());
+    const bool is_explained = run.parent() != paragraph || is_underlined ||
+                              (!properties.child("color") && color != TextColor::kRed);
+    colored_texts_.push_back({text, is_explained ? TextColor::kPlain : color,
+                              std::exchange(last_recorded_paragraph_, paragraph) == paragraph});
   }
 
   std::string ComputeField(const std::string& instruction, pugi::xml_node element) {
@@ -431,8 +434,9 @@ class DocxTextExtractor {
 
   // A merged cell is repeated in each row and column that it spans.
   std::string ExtractTable(pugi::xml_node table) {
-    std::string text;
     std::vector<std::shared_ptr<MergedCellText>> previous_cells;
+    // With the count of the page breaks before each row.
+    std::vector<std::pair<std::vector<std::shared_ptr<MergedCellText>>, size_t>> rows;
     for (const pugi::xml_node row : FindOutermostElements(table, "tr")) {
       const pugi::xml_node row_properties = row.child("trPr");
       std::vector<std::shared_ptr<MergedCellText>> cells(
@@ -461,11 +465,16 @@ class DocxTextExtractor {
                      std::clamp(GetChildValue(properties, "gridSpan").as_int(), 1, kMaxColumnCount),
                      content);
       }
+      for (const auto& cell : cells) cell->AddPositions(1);
+      rows.emplace_back(cells, page_break_count);
+      previous_cells = std::move(cells);
+    }
+    std::string text;
+    for (const auto& [cells, page_break_count] : rows) {
       std::vector<std::string> texts;
       texts.reserve(cells.size());
       for (const auto& cell : cells) texts.push_back(cell->TakeCopy());
       text += std::string(page_break_count, kPageBreak) + FormatTableRow(texts);
-      previous_cells = std::move(cells);
     }
     return text;
   }
@@ -496,6 +505,7 @@ class DocxTextExtractor {
   }
 
   const DocxPackage& package_;
+  const ColorMarks color_marks_;
   const DocxStyles styles_;
   const DocxContrast contrast_;
   DocxNumbering numbering_;
@@ -517,13 +527,17 @@ class DocxTextExtractor {
 
 }  // namespace
 
-Document ExtractDocxPackageText(const DocxPackage& package) {
-  return DocxTextExtractor(package).ExtractDocument();
+Document ExtractDocxPackageText(const DocxPackage& package, bool has_lost_background) {
+  DocxTextExtractor extractor(package, has_lost_background, {});
+  Document document = extractor.ExtractDocument();
+  if (ColorMarks marks = extractor.FindColorMarks(); !marks.empty())
+    return DocxTextExtractor(package, has_lost_background, std::move(marks)).ExtractDocument();
+  return document;
 }
 
 Result<Document> ExtractDocxText(std::string_view bytes) {
   SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(bytes));
-  return ExtractDocxPackageText(package);
+  return ExtractDocxPackageText(package, /*has_lost_background=*/false);
 }
 
 }  // namespace seqsplit

@@ -9,6 +9,8 @@ namespace seqsplit {
 
 inline constexpr std::string_view kHiddenTextWarning = "Text that is hidden or white was left out.";
 
-Document ExtractDocxPackageText(const DocxPackage& package);
+// `has_lost_background` is set if `package` was converted from a file with a background that it
+// can lack.
+Document ExtractDocxPackageText(const DocxPackage& package, bool has_lost_background);
 
 }  // namespace seqsplit

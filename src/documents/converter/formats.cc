@@ -49,8 +49,11 @@ Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::str
                                  ? encoding
                                  : FindTextEncoding(bytes, label, encoding).value_or(encoding)));
   if (IsMail(document.text)) return ExtractMailText(document.text, encoding);
+  const bool has_wrong_label = !label.empty() && IsMisdecoded(bytes, document.text);
   document.text = NormalizeLines(document.text);
-  return IsHtml(document.text) ? ExtractHtmlFileText(document.text) : document;
+  if (IsHtml(document.text)) document = ExtractHtmlFileText(document.text);
+  if (has_wrong_label) AddWarning(document, std::string(kWrongCharsetWarning));
+  return document;
 }
 
 Result<Document> RunReader(std::string_view bytes, const std::string& text_encoding) {

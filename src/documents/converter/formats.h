@@ -47,9 +47,19 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
 Result<Document> DecodePlainText(std::string_view bytes, std::string encoding);
 
 // Returns the iconv name of an encoding in which all of `bytes` is valid: UTF-8 if it has multibyte
-// sequences, or else that of the charset `label` as browsers define it, or else `text_encoding`.
+// sequences, or else that of the charset `label` as browsers define it, or else `text_encoding`,
+// which also replaces a label whose text IsMisdecoded.
 std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
                                             const std::string& text_encoding);
+
+// Returns whether `text`, which is the decoded `bytes`, results from a wrong single-byte encoding:
+// most of its words with characters outside ASCII are impossible in any language.
+bool IsMisdecoded(std::string_view bytes, const std::string& text);
+
+inline constexpr std::string_view kWrongCharsetWarning =
+    "The file has text whose charset label seems wrong, so characters outside ASCII may be "
+    "misread. "
+    "Name its encoding.";
 
 // Replaces U+0080 to U+009F in the UTF-8 `text` by the characters that windows-1252 has there. They
 // result from an ISO 8859 label on Windows text, and are invisible.

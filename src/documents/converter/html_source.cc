@@ -2,6 +2,7 @@
 
 #include <gumbo.h>
 
+#include <array>
 #include <regex>
 #include <set>
 
@@ -34,6 +35,19 @@ std::string_view SkipPast(std::string_view text, std::string_view delimiter) {
   return index == kNotFound ? "" : text.substr(index + delimiter.size());
 }
 
+bool HasOnlyHtmlTags(std::string_view text) {
+  for (size_t index = text.find('<'); index != kNotFound; index = text.find('<', index + 1)) {
+    if (!StartsWithHtmlTag(text.substr(index))) return false;
+  }
+  return true;
+}
+
+bool HasMarkdownSyntax(std::string_view text) {
+  return std::ranges::any_of(
+      std::array{"\n#", "\n- ", "\n* ", "\n1. ", "\n|", "\n===", "\n---", "**", "](", "`"},
+      [&](const char* marker) { return text.contains(marker); });
+}
+
 bool IsHtmlPage(std::string_view text) {
   text = TrimWhiteSpace(text);
   while (text.starts_with("<!") || text.starts_with("<?")) {
@@ -52,7 +66,14 @@ bool IsHtmlPage(std::string_view text) {
       end_tag_count += tag[1] == '/';
     }
   }
-  if (last_tag.empty()) return false;
+  // A plain-text filing marks the columns of its tables with <S> and <C>.
+  if (text.contains("<S>") && text.contains("<C>") &&
+      !ConvertToLowerCase(text.substr(0, kPrefixBytes)).contains("<html")) {
+    return false;
+  }
+  const bool has_entity = std::ranges::any_of(
+      std::array{"&amp;", "&nbsp;", "&#"}, [&](const char* name) { return text.contains(name); });
+  if (last_tag.empty()) return has_entity && StartsWithHtmlTag(text) && !HasMarkdownSyntax(text);
   const std::string_view tail = TrimWhiteSpace(SkipPast(last_tag, ">"));
   if (!StartsWithHtmlTag(text)) {
     // A caption or an unknown element can precede the page, and a fragment can start with text.
@@ -66,6 +87,7 @@ bool IsHtmlPage(std::string_view text) {
   }
   // Text can start with a placeholder such as "<address>", and Markdown with HTML elements.
   return last_tag[1] != '/' || !tail.contains("\n\n") ||
+         (HasOnlyHtmlTags(tail) && !HasMarkdownSyntax(text)) ||
          (end_tag_count > 1 && !tail.contains('<') && !text.contains("\n#"));
 }
 

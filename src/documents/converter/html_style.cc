@@ -1,5 +1,6 @@
 #include "documents/converter/html_style.h"
 
+#include <array>
 #include <charconv>
 #include <cmath>
 #include <set>
@@ -16,9 +17,11 @@ constexpr double kOffScreenPixels = -999;
 constexpr double kLinePixels = 800;
 constexpr double kSmallerFontRatio = 0.83;
 
-const std::set<std::string_view> kHiddenTags = {"script",         "template", "title", "datalist",
-                                                "style",          "noembed",  "rp",    "annotation",
-                                                "annotation-xml", "desc",     "defs"};
+const std::set<std::string_view> kHiddenTags = {"script", "title",   "datalist",
+                                                "style",  "noembed", "rp"};
+// Of SVG and MathML. In HTML, they are unknown elements, whose text is displayed.
+const std::set<std::string_view> kHiddenForeignTags = {"annotation", "annotation-xml", "desc",
+                                                       "defs"};
 const std::set<std::string_view> kBlockTags = {
     "address", "article", "aside",     "blockquote", "caption", "center",   "dd",         "details",
     "dialog",  "dir",     "div",       "dl",         "dt",      "fieldset", "figcaption", "figure",
@@ -63,7 +66,8 @@ CssProperties GetDefaultProperties(const GumboNode& element) {
   CssProperties properties;
   if (kBlockTags.contains(name)) properties["display"] = "block";
   if (kDisplayValues.contains(name)) properties["display"] = kDisplayValues.at(name);
-  if (kHiddenTags.contains(name) || HasAttribute(element, "hidden") ||
+  if (IsMetadataElement(element) ||
+      (HasAttribute(element, "hidden") && GetAttribute(element, "hidden") != "until-found") ||
       (name == "dialog" && !HasAttribute(element, "open"))) {
     properties["display"] = "none";
   }
@@ -73,7 +77,7 @@ CssProperties GetDefaultProperties(const GumboNode& element) {
   }
   if (name == "s" || name == "strike") properties["text-decoration-line"] = "line-through";
   if (name == "small" || name == "sup" || name == "sub") properties["font-size"] = "smaller";
-  if (name == "a" && HasAttribute(element, "href")) properties["color"] = "#0000ee";
+  if (name == "a" && HasAttribute(element, "href")) properties["color"] = "linktext";
   if (name == "button" || name == "select" || name == "textarea") {
     properties.insert(
         {{"color", "fieldtext"}, {"background-color", "field"}, {"font-size", "13px"}});
@@ -91,8 +95,9 @@ CssProperties GetDefaultProperties(const GumboNode& element) {
     if (HasAttribute(element, "size"))
       properties["font-size"] = GetIntegerAttribute(element, "size", 3) < 3 ? "13px" : "16px";
   }
-  // In quirks mode, a table does not inherit the font size.
-  if (name == "table" && IsInQuirksMode(element)) properties["font-size"] = "medium";
+  // In quirks mode, a table inherits neither the font size nor a color other than the body's.
+  if (name == "table" && IsInQuirksMode(element))
+    properties.insert({{"font-size", "medium"}, {"color", "canvastext"}});
   AddListDefaults(element, name, properties);
   return properties;
 }
@@ -127,8 +132,59 @@ void SubstituteVariables(HtmlStyle& style) {
   });
 }
 
-bool IsOutOfFlow(const HtmlStyle& style) {
-  return style.GetValue("position") == "absolute" || style.GetValue("position") == "fixed";
+bool IsPaint(std::string_view value) {
+  return !value.empty() && value != "none" && value != "initial" && value != "revert" &&
+         NormalizeCssColor(value) != "transparent";
+}
+
+// Returns an upper bound of the factor by which `element` magnifies its content.
+double GetScale(const GumboNode& element, const HtmlStyle& style) {
+  constexpr double kUnknownScale = 1000;
+  if (element.v.element.tag_namespace == GUMBO_NAMESPACE_SVG &&
+      (HasAttribute(element, "viewBox") || HasAttribute(element, "transform"))) {
+    return kUnknownScale;
+  }
+  const auto get_factor = [&](std::string_view arguments) {
+    double factor = 0;
+    for (const std::string_view argument : SplitCss(arguments, ", "))
+      factor = std::max(factor, std::abs(ParseCssLength(argument, 0, 1).value_or(kUnknownScale)));
+    return std::max(factor, 1.0);
+  };
+  double scale = 1;
+  for (const char* name : {"zoom", "scale"}) {
+    if (const auto value = style.GetValue(name); value != "normal" && value != "none")
+      scale *= get_factor(value);
+  }
+  for (const char* name : {"transform", "-webkit-transform"}) {
+    for (const std::string_view function : SplitCss(style.GetValue(name), " ")) {
+      if (function.starts_with("scale") || function.starts_with("matrix"))
+        scale *= get_factor(GetCssArguments(function));
+    }
+  }
+  return scale;
+}
+
+// Returns whether `parent`, a table or a column group, has a column with a background.
+bool HasColumnBackground(const CssCascade& cascade, const GumboNode& parent,
+                         const HtmlStyle& parent_style) {
+  return std::ranges::any_of(ListChildren(parent), [&](const GumboNode* child) {
+    if (!IsElement(child) ||
+        (child->v.element.tag != GUMBO_TAG_COLGROUP && child->v.element.tag != GUMBO_TAG_COL)) {
+      return false;
+    }
+    const HtmlStyle style = ComputeHtmlStyle(cascade, *child, "", parent_style);
+    return style.HasBackground() || HasColumnBackground(cascade, *child, style);
+  });
+}
+
+// Returns whether the letters or their background have a paint other than the properties color and
+// background-color.
+bool HasOtherPaint(const CssCascade& cascade, const GumboNode& element, const HtmlStyle& style) {
+  return element.v.element.tag_namespace == GUMBO_NAMESPACE_SVG ||
+         style.GetValue("box-shadow").contains("inset") ||
+         (!style.HasBackground() && style.GetValue("color-scheme").contains("dark") &&
+          !style.GetValue("color-scheme").contains("light")) ||
+         (element.v.element.tag == GUMBO_TAG_TABLE && HasColumnBackground(cascade, element, style));
 }
 
 bool IsClipped(const HtmlStyle& style) {
@@ -141,8 +197,8 @@ bool IsClipped(const HtmlStyle& style) {
            style.GetValue("overflow") == "clip";
   };
   const bool is_box =
-      IsOutOfFlow(style) || style.IsBlock() || style.GetValue("display") == "inline-block";
-  const bool is_positioned = IsOutOfFlow(style) || style.GetValue("position") == "relative";
+      style.IsOutOfFlow() || style.IsBlock() || style.GetValue("display") == "inline-block";
+  const bool is_positioned = style.IsOutOfFlow() || style.GetValue("position") == "relative";
   const auto clip_edges = SplitCss(GetCssArguments(style.GetValue("clip")), ", ");
   const double left_offset =
       (is_positioned ? style.GetPixels("left") : 0) +
@@ -156,7 +212,7 @@ bool IsClipped(const HtmlStyle& style) {
   return is_at_most("opacity", 0) || style.GetValue("transform") == "scale(0)" ||
          left_offset <= kOffScreenPixels ||
          (is_positioned && is_at_most("top", kOffScreenPixels)) ||
-         (IsOutOfFlow(style) && clip_edges.size() == 4 && clip_edges[0] != "auto" &&
+         (style.IsOutOfFlow() && clip_edges.size() == 4 && clip_edges[0] != "auto" &&
           clip_edges[0] == clip_edges[2]) ||
          (has_fixed_size && ((hides_overflow("overflow-y") && style.GetPixels("min-height") == 0 &&
                               style.GetPixels("padding-bottom") < style.font_pixels &&
@@ -170,7 +226,11 @@ bool IsClipped(const HtmlStyle& style) {
 }  // namespace
 
 bool IsMetadataElement(const GumboNode& element) {
-  return kHiddenTags.contains(GetElementName(element));
+  const std::string name = GetElementName(element);
+  return kHiddenTags.contains(name) ||
+         (name == "template" && !HasAttribute(element, "shadowrootmode")) ||
+         (element.v.element.tag_namespace != GUMBO_NAMESPACE_HTML &&
+          kHiddenForeignTags.contains(name));
 }
 
 int GetIntegerAttribute(const GumboNode& element, const char* name, int default_value) {
@@ -196,6 +256,26 @@ bool HtmlStyle::IsBlock() const {
   return kValues.contains(GetValue("display"));
 }
 
+bool HtmlStyle::IsOutOfFlow() const {
+  return GetValue("position") == "absolute" || GetValue("position") == "fixed";
+}
+
+bool HtmlStyle::IsDisplaced() const {
+  constexpr double kMinOverlapPixels = 8;
+  const auto is_offset = [&](const char* name) {
+    return std::abs(GetPixels(name)) >= kMinOverlapPixels;
+  };
+  return IsOutOfFlow() || GetValue("transform").contains("translate") ||
+         std::min(GetPixels("margin-top"), GetPixels("margin-bottom")) <= -kMinOverlapPixels ||
+         (GetValue("position") == "relative" &&
+          std::ranges::any_of(std::array{"left", "top", "right", "bottom"}, is_offset)) ||
+         (is_layout_item && !(GetValue("grid-area").empty() && GetValue("grid-row").empty()));
+}
+
+bool HtmlStyle::HasBackground() const {
+  return IsPaint(GetValue("background-color")) || IsPaint(GetValue("background-image"));
+}
+
 double HtmlStyle::GetBaselineShift(bool is_smaller) const {
   const std::string_view alignment = GetValue("vertical-align");
   if (IsBlock() || GetValue("display").starts_with("table")) return 0;
@@ -217,7 +297,7 @@ double HtmlStyle::GetBaselineShift(bool is_smaller) const {
 
 bool HtmlStyle::HasGap(const std::string& side) const {
   const std::string_view display = GetValue("display"), float_side = GetValue("float");
-  if (is_layout_item || IsOutOfFlow(*this) || float_side == "left" || float_side == "right" ||
+  if (is_layout_item || IsOutOfFlow() || float_side == "left" || float_side == "right" ||
       display == "table-cell" || display == "inline-table") {
     return true;
   }
@@ -240,7 +320,10 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
   SubstituteVariables(style);
   style.is_layout_item =
       parent.GetValue("display").ends_with("flex") || parent.GetValue("display").ends_with("grid");
-  if (IsOutOfFlow(style)) style.background_color.clear();
+  if (style.IsDisplaced()) {
+    style.background_color.clear();
+    style.is_in_displaced_box = true;
+  }
   for (const auto& [name, value] : style.properties) {
     if (name == "list-style-type") {
       style.list_style_type = value == "initial" ? "disc" : value;
@@ -248,6 +331,7 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
       style.font_family = DecodeCssToken(TrimWhiteSpace(value.substr(0, value.find(','))));
     } else if (name == "font-size") {
       style.font_pixels =
+          (value.ends_with("rem") ? parent.root_font_pixels / kDefaultFontPixels : 1) *
           ParseCssLength(value, parent.font_pixels, parent.font_pixels)
               .value_or(value.contains("small")
                             ? kSmallerFontRatio *
@@ -256,11 +340,14 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
     } else if (name == "color") {
       if (value != "revert" && value != "currentcolor")
         style.color = NormalizeCssColor(value == "initial" ? "black" : value);
-    } else if (name == "background-color" && value != "none" && value != "initial" &&
-               value != "revert" && NormalizeCssColor(value) != "transparent") {
+    } else if (name == "background-color" && IsPaint(value)) {
       style.background_color = NormalizeCssColor(value);
     } else if (name == "background-image" && value != "none") {
       style.background_color.clear();
+    } else if (name == "text-shadow" || name.starts_with("-webkit-text-stroke") ||
+               name == "-webkit-text-fill-color" || name == "mix-blend-mode" ||
+               (name == "filter" && (value.contains("invert") || value.contains("shadow")))) {
+      style.has_text_effect |= IsPaint(value) && value != "normal" && value != "0";
     } else if (name == "visibility") {
       style.is_visible = value != "hidden" && value != "collapse";
     } else if (name == "white-space") {
@@ -269,9 +356,14 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
     }
   }
   const GumboTag tag = element.v.element.tag;
+  if (HasOtherPaint(cascade, element, style)) style.background_color.clear();
+  if (tag == GUMBO_TAG_HTML) style.root_font_pixels = style.font_pixels;
+  style.scale *= GetScale(element, style);
   style.is_deleted |=
       tag == GUMBO_TAG_DEL ||
       ConvertToLowerCase(style.GetValue("text-decoration-line")).contains("line-through");
+  style.is_underlined |= tag == GUMBO_TAG_U || tag == GUMBO_TAG_A ||
+                         style.GetValue("text-decoration-line").contains("underline");
   style.is_inserted |= tag == GUMBO_TAG_INS;
   // A script or an animation reveals a page that is hidden as a whole.
   const bool is_page = pseudo_element.empty() && (tag == GUMBO_TAG_HTML || tag == GUMBO_TAG_BODY);

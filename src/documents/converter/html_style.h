@@ -22,10 +22,15 @@ struct InheritedStyle {
   std::string background_color = "#ffffff";  // Empty if an image or another box is behind the text.
   std::shared_ptr<const CssProperties> custom_properties = std::make_shared<CssProperties>();
   double font_pixels = kDefaultFontPixels;
-  bool is_visible = true;   // The property visibility, which a descendant can override.
-  bool is_clipped = false;  // Without area or opacity, or off the screen.
+  double root_font_pixels = kDefaultFontPixels;
+  double scale = 1;  // An upper bound of the magnification by transforms, zoom and SVG viewports.
+  bool is_visible = true;        // The property visibility, which a descendant can override.
+  bool is_clipped = false;       // Without area or opacity, or off the screen.
+  bool has_text_effect = false;  // A shadow, an outline, a fill or a filter shows the letters.
   bool is_preformatted = false;
   bool keeps_line_breaks = false;
+  bool is_in_displaced_box = false;
+  bool is_underlined = false;
   bool is_deleted = false;
   bool is_inserted = false;
 };
@@ -38,6 +43,13 @@ struct HtmlStyle : InheritedStyle {
   double GetPixels(std::string_view name) const;
 
   bool IsBlock() const;
+  bool IsOutOfFlow() const;
+
+  // Returns whether the box can overlap boxes other than its ancestors and descendants.
+  bool IsDisplaced() const;
+
+  // Returns whether the element itself has a background color or image.
+  bool HasBackground() const;
 
   // Returns pixels upwards, or 0 if the shift is too small for a script. `is_smaller` compares the
   // font with that of the preceding text.

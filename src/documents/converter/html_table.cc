@@ -54,6 +54,7 @@ std::string FormatHtmlTable(std::span<const HtmlRow> rows) {
       const Column column{
           std::make_shared<MergedCellText>(cell.text),
           cell.row_span == 0 ? static_cast<int>(rows.size()) : std::max(cell.row_span, 1)};
+      column.text->AddPositions((end - index) * column.remaining_row_count);
       while (index < end) columns[index++] = column;
     }
     std::vector<std::string> cells;

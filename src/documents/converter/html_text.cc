@@ -1,9 +1,14 @@
 // Reads HTML with Gumbo. The styles that the file contains apply; scripts do not run.
 
+#include <set>
+#include <utility>
+
+#include "documents/converter/colored_text.h"
 #include "documents/converter/css_counters.h"
 #include "documents/converter/formats.h"
 #include "documents/converter/html_element.h"
 #include "documents/converter/html_math.h"
+#include "documents/converter/html_positioning.h"
 #include "documents/converter/html_source.h"
 #include "documents/converter/html_table.h"
 #include "documents/converter/markup.h"
@@ -50,9 +55,39 @@ void AppendText(std::string& text, std::string_view suffix, const HtmlStyle& sty
   text += suffix;
 }
 
+bool IsIllegible(const HtmlStyle& style) {
+  return style.font_pixels * style.scale <= kMaxIllegibleFontPixels;
+}
+
+// `color` is a result of NormalizeCssColor.
+TextColor ClassifyCssColor(const std::string& color) {
+  static const std::map<std::string_view, TextColor> kNames = {
+      {"red", TextColor::kRed},        {"darkred", TextColor::kRed},
+      {"maroon", TextColor::kRed},     {"crimson", TextColor::kRed},
+      {"firebrick", TextColor::kRed},  {"blue", TextColor::kOtherHue},
+      {"green", TextColor::kOtherHue}, {"navy", TextColor::kOtherHue},
+      {"teal", TextColor::kOtherHue},  {"purple", TextColor::kOtherHue},
+      {"gray", TextColor::kGray},      {"grey", TextColor::kGray},
+      {"silver", TextColor::kGray}};
+  if (kNames.contains(color)) return kNames.at(color);
+  return color.starts_with('#') ? ClassifyHexColor(color.c_str() + 1) : TextColor::kPlain;
+}
+
+// What one extraction finds out about earlier text from later elements, for a second extraction.
+struct PageAnalysis {
+  bool has_backdrop = false;  // Text in the color of its background can lie over a displaced box.
+  ColorMarks color_marks;
+};
+
 class HtmlTextExtractor {
  public:
-  explicit HtmlTextExtractor(const GumboNode& root) : root_(root), cascade_(root) {}
+  HtmlTextExtractor(const GumboNode& root, PageAnalysis analysis)
+      : root_(root), cascade_(root), analysis_(std::move(analysis)) {}
+
+  // Follows ExtractDocument.
+  PageAnalysis AnalyzePage() const {
+    return {has_omitted_text_ && has_displaced_paint_, FindReplacedNumbers(colored_texts_)};
+  }
 
   Document ExtractDocument() {
     document_.text = ResolveBoxEdges(ExtractNode(root_, {}));
@@ -70,36 +105,79 @@ class HtmlTextExtractor {
       AddWarning(document_,
                  "Answers do not cover hidden parts of the HTML, which its scripts may reveal.");
     }
+    if (has_displaced_content_) {
+      AddWarning(document_,
+                 "The HTML has positioned boxes, so text may be read out of order, or although it "
+                 "is covered. Print the page to PDF to apply its layout.");
+    }
+    if (HasUnexplainedColor(colored_texts_))
+      AddWarning(document_, fmt::format("{}.", kColorWarning));
     RenderDocumentMarks(document_);
     return document_;
   }
 
  private:
   bool IsTextVisible(std::string_view text, const HtmlStyle& style) {
-    if (!style.is_visible || style.is_clipped || style.font_pixels <= kMaxIllegibleFontPixels) {
+    if (!style.is_visible || style.is_clipped || IsIllegible(style)) {
       has_undisplayed_element_ |= !TrimWhiteSpace(text).empty();
       return false;
     }
+    if (style.has_text_effect) return true;
     if (style.color == "transparent" ? style.background_color.empty()
                                      : style.color != style.background_color) {
       return true;
     }
     // An unknown rule can set the background.
     if (cascade_.HasExternalSheet()) return true;
-    if (!TrimWhiteSpace(text).empty()) {
-      AddWarning(document_, "Answers do not cover text that has the colour of its background.");
+    if (TrimWhiteSpace(text).empty()) return false;
+    if (style.color != "transparent" &&
+        (analysis_.has_backdrop || cascade_.HasUnsupportedColorRule())) {
+      AddWarning(document_,
+                 "Text in the colour of its background is read, although it may be invisible.");
+      return true;
     }
+    has_omitted_text_ = true;
+    AddWarning(document_, "Answers do not cover text that has the colour of its background.");
     return false;
+  }
+
+  // The color of a link, of underlined text or of a marked change is no unmarked deletion.
+  void RecordColor(const std::string& text, const HtmlStyle& style) {
+    const bool is_explained = style.is_deleted || style.is_inserted || style.is_underlined;
+    colored_texts_.push_back({text,
+                              is_explained ? TextColor::kPlain : ClassifyCssColor(style.color),
+                              last_font_pixels_ > 0});
+  }
+
+  void RecordLayout(const GumboNode& element, const HtmlStyle& style, bool is_pseudo_element) {
+    static const std::set<std::string_view> kPictureTags = {"canvas", "img", "picture", "svg",
+                                                            "video"};
+    if (!style.is_visible || style.is_clipped) return;
+    has_displaced_content_ |= style.GetValue("flex-direction").ends_with("-reverse") ||
+                              (style.is_layout_item && style.GetPixels("order") != 0);
+    if (style.IsDisplaced()) {
+      // Without a vertical offset, a box stays on the line of its source position.
+      has_displaced_content_ |=
+          !is_pseudo_element && style.IsOutOfFlow() && !ListChildren(element).empty() &&
+          !(style.GetValue("top").empty() && style.GetValue("bottom").empty());
+    }
+    if (style.is_in_displaced_box &&
+        (style.HasBackground() || kPictureTags.contains(GetElementName(element)))) {
+      has_displaced_paint_ = true;
+      has_displaced_content_ |= !is_pseudo_element && style.IsDisplaced();
+    }
   }
 
   // Invisible text keeps its width, so it reads as a space. Marks exclude the outer white space.
   std::string FormatText(std::string text, const HtmlStyle& style) {
     if (text.empty()) return {};
     if (!IsTextVisible(text, style)) {
-      const bool has_no_width =
-          style.font_pixels <= kMaxIllegibleFontPixels && !TrimWhiteSpace(text).empty();
+      const bool has_no_width = IsIllegible(style) && !TrimWhiteSpace(text).empty();
       return has_no_width ? "" : " ";
     }
+    // The indexes of `color_marks` exclude the text that only `has_backdrop` makes visible.
+    const bool is_recorded = style.color != style.background_color;
+    if (is_recorded) RecordColor(text, style);
     if (!TrimWhiteSpace(text).empty()) last_font_pixels_ = style.font_pixels;
     std::erase(text, kBoxEdge);
     text = RemoveMarks(std::move(text));
@@ -121,7 +199,11 @@ class HtmlTextExtractor {
       }
       text = ConvertToUtf8(codes);
     }
-    if (!style.is_deleted && !style.is_inserted) return text;
+    if (!style.is_deleted && !style.is_inserted) {
+      return is_recorded
+                 ? ApplyColorMark(analysis_.color_marks, colored_texts_.size() - 1, std::move(text))
+                 : text;
+    }
     const std::string_view content = TrimWhiteSpace(text);
     return text.replace(content.data() - text.data(), content.size(),
                         MarkText(style.is_deleted ? Mark::kDeleted : Mark::kInserted, content));
@@ -143,6 +225,7 @@ class HtmlTextExtractor {
       return;
     }
     if (style->IsBlock() || style->GetValue("display") == "table-cell") last_font_pixels_ = 0;
+    RecordLayout(element, *style, !pseudo_element.empty());
     counters_.EnterElement(*style);
     visit(*style);
     counters_.LeaveElement();
@@ -255,7 +338,10 @@ class HtmlTextExtractor {
       case GUMBO_TAG_OBJECT:
         AddWarning(document_,
                    "Answers do not cover the images and frames that the HTML refers to.");
-        return format_field(FormatText(GetAttribute(element, "alt"), style));
+        // A browser that cannot load an object displays its content.
+        return format_field(element.v.element.tag == GUMBO_TAG_OBJECT
+                                ? ExtractChildren(element, style)
+                                : FormatText(GetAttribute(element, "alt"), style));
       default:
         return element.v.element.tag_namespace == GUMBO_NAMESPACE_SVG
                    ? format_field(ExtractChildren(element, style))
@@ -278,8 +364,27 @@ class HtmlTextExtractor {
 
   std::string ExtractChildren(const GumboNode& element, const HtmlStyle& style) {
     std::string text = ExtractPseudoElement(element, "before", style);
-    for (const GumboNode* child : ListChildren(element))
-      AppendText(text, ExtractNode(*child, style), style);
+    PositionedBoxes boxes;
+    const auto flush_boxes = [&] {
+      if (boxes.IsEmpty()) return;
+      if (boxes.RemoveCoveredText())
+        AddWarning(document_, "Answers do not cover text that another box covers.");
+      AppendText(text, boxes.TakeText(), style);
+    };
+    for (const GumboNode* child : ListChildren(element)) {
+      std::string child_text;
+      if (IsElement(child) || child->type == GUMBO_NODE_TEMPLATE) {
+        VisitElement(*child, "", style, [&](const HtmlStyle& child_style) {
+          child_text = ExtractElement(*child, child_style, style);
+          if (child_style.IsOutOfFlow()) boxes.AddBox(std::exchange(child_text, {}), child_style);
+        });
+      } else if (child->type != GUMBO_NODE_WHITESPACE || boxes.IsEmpty() || style.is_preformatted) {
+        child_text = ExtractNode(*child, style);
+      }
+      if (!child_text.empty()) flush_boxes();
+      AppendText(text, child_text, style);
+    }
+    flush_boxes();
     AppendText(text, ExtractPseudoElement(element, "after", style), style);
     return text;
   }
@@ -375,11 +480,16 @@ class HtmlTextExtractor {
 
   const GumboNode& root_;
   const CssCascade cascade_;
+  const PageAnalysis analysis_;
   CssCounters counters_;
+  std::vector<ColoredText> colored_texts_;
   Document document_;
   int table_count_ = 0;
   double last_font_pixels_ = 0;  // Of the last text, or 0 at the start of a block.
   bool has_script_ = false;
+  bool has_omitted_text_ = false;  // In the color of its background.
+  bool has_displaced_paint_ = false;
+  bool has_displaced_content_ = false;
   bool has_undisplayed_element_ = false;
 };
 
@@ -390,7 +500,12 @@ Document ExtractHtmlText(std::string_view html) {
   GumboOptions options = kGumboDefaultOptions;
   options.max_errors = 0;  // Each recorded error holds a copy of the stack of open elements.
   GumboOutput* output = gumbo_parse_with_options(&options, source.data(), source.size());
-  Document document = HtmlTextExtractor(*output->root).ExtractDocument();
+  HtmlTextExtractor extractor(*output->root, {});
+  Document document = extractor.ExtractDocument();
+  if (PageAnalysis analysis = extractor.AnalyzePage();
+      analysis.has_backdrop || !analysis.color_marks.empty()) {
+    document = HtmlTextExtractor(*output->root, std::move(analysis)).ExtractDocument();
+  }
   gumbo_destroy_output(&options, output);
   return document;
 }

@@ -1,6 +1,7 @@
 #include "documents/converter/mail_source.h"
 
 #include <regex>
+#include <set>
 
 #include "documents/converter/ascii_text.h"
 #include "documents/converter/formats.h"
@@ -31,6 +32,22 @@ bool StartsWithEnvelope(std::string_view text) {
   if (!text.starts_with("From ")) return false;
   const std::string line(TakeLine(text).substr(0, kMaxEnvelopeLineBytes));
   return std::regex_search(line, kDate) && !GetFieldName(TakeLine(text)).empty();
+}
+
+// A typed memo can have the line "Received: 3 March", but names no host in it.
+bool IsTransportField(const std::string& name, std::string_view line) {
+  static const std::set<std::string_view> kNames = {"content-class",
+                                                    "content-disposition",
+                                                    "content-language",
+                                                    "content-length",
+                                                    "content-transfer-encoding",
+                                                    "content-type",
+                                                    "message-id",
+                                                    "mime-version"};
+  return kNames.contains(name) ||
+         (name == "received" &&
+          (line.contains(" from ") || line.contains(" by ") || line.contains('(')) &&
+          line.find_first_of(".;[") != std::string_view::npos);
 }
 
 bool HasEmptyLine(std::string_view text) {
@@ -102,8 +119,7 @@ bool IsMail(std::string_view bytes) {
     has_invalid_line |= name.empty();
     has_sender |= name == "from";
     has_version |= name == "mime-version";
-    transport_field_count += name == "mime-version" || name == "message-id" || name == "received" ||
-                             name.starts_with("content-");
+    transport_field_count += IsTransportField(name, line);
     if ((has_sender || has_version) && transport_field_count > (has_invalid_line ? 1 : 0)) {
       return true;
     }

@@ -88,6 +88,10 @@ class MailTextExtractor {
     if (is_truncated_) {
       AddWarning(document_, "A part of the mail has no end marker, so the mail may be incomplete.");
     }
+    if (has_unterminated_body_ && !is_truncated_) {
+      AddWarning(document_,
+                 "The mail ends inside a line or an HTML page, so it may be incomplete.");
+    }
     document_.text = ReplaceC1Controls(document_.text);
     return std::move(document_);
   }
@@ -115,12 +119,31 @@ class MailTextExtractor {
     const auto message = AdoptObject(g_mime_parser_construct_message(parser.get(), options.get()));
     if (!document_.text.empty()) document_.text += '\n';
     AppendMessage(message.get());
+    has_unterminated_body_ = message && IsUnterminated(message.get(), bytes);
     return message != nullptr;
+  }
+
+  // A message of one part has no end marker, but a mail server ends its last line. `source` is the
+  // text of `message`.
+  bool IsUnterminated(GMimeMessage* message, std::string_view source) {
+    GMimeObject* body = g_mime_message_get_mime_part(message);
+    if (!body || !GMIME_IS_PART(body) || !HasType(body, "text", "*")) return false;
+    const std::string content = ConvertToLowerCase(DecodeContent(GMIME_PART(body)));
+    if (HasType(body, "text", "html") && content.contains("<html"))
+      return !content.contains("</html") && !content.contains("</body");
+    // A program that writes a file can omit the line end after a complete sentence or element.
+    const bool is_complete =
+        content.ends_with('>') ||
+        (content.size() >= 2 && std::string_view(".!?").contains(content.back()) &&
+         !g_ascii_isdigit(content[content.size() - 2]));
+    return !is_complete && !source.ends_with('\n') && !source.ends_with('\r');
   }
 
   std::string DecodeText(std::string_view bytes, std::string_view label) {
     if (const auto encoding = FindTextEncoding(bytes, label, text_encoding_)) {
-      return DecodePlainText(bytes, *encoding)->text;
+      std::string text = DecodePlainText(bytes, *encoding)->text;
+      if (IsMisdecoded(bytes, text)) AddWarning(document_, std::string(kWrongCharsetWarning));
+      return text;
     }
     AddWarning(document_,
                "The mail has text with a wrong or missing charset label, so characters outside "
@@ -216,7 +239,8 @@ class MailTextExtractor {
       const std::optional<std::string> encoding = FindTextEncoding(bytes, label, text_encoding_);
       // The media type identifies HTML that does not start with a tag.
       const bool is_fragment = is_html && !IsHtml(bytes) && bytes.contains("</");
-      if (is_text && (is_fragment || !encoding)) {
+      if (is_text && (is_fragment || !encoding ||
+                      IsMisdecoded(bytes, DecodePlainText(bytes, *encoding)->text))) {
         AppendAttachment(document_, name, (is_fragment ? "<html>" : "") + DecodeText(bytes, label));
       } else {
         AppendAttachment(document_, name, bytes, encoding.value_or(text_encoding_));
@@ -306,6 +330,7 @@ class MailTextExtractor {
   Document document_;
   int body_count_ = 0;  // Of the bodies that have text.
   bool is_truncated_ = false;
+  bool has_unterminated_body_ = false;  // Of the last message.
 };
 
 }  // namespace

@@ -7,8 +7,10 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxShortCellBytes = 80;
-constexpr size_t kMaxValueBytes = 30;
-constexpr size_t kMaxRepeatedBytes = 2000;
+constexpr size_t kMaxValueBytes = 40;
+// A cell that exceeds both is the text box of a form or a page layout, and no value of its rows.
+constexpr size_t kMaxDataCellBytes = 400, kMaxDataCellPositionCount = 20;
+constexpr size_t kMaxRepeatedDataBytes = 100'000, kMaxRepeatedLayoutBytes = 2000;
 
 // An empty cell in a column of check marks means "no".
 bool HasCheckMarks(const TableCells& table, size_t column) {
@@ -21,24 +23,26 @@ bool HasCheckMarks(const TableCells& table, size_t column) {
 
 std::string MergedCellText::TakeCopy() {
   const size_t repeated_bytes = copy_count_++ * text_.size();
-  return text_.size() <= kMaxShortCellBytes || repeated_bytes <= kMaxRepeatedBytes
+  const bool is_data =
+      text_.size() <= kMaxDataCellBytes || position_count_ <= kMaxDataCellPositionCount;
+  return text_.size() <= kMaxShortCellBytes ||
+                 repeated_bytes <= (is_data ? kMaxRepeatedDataBytes : kMaxRepeatedLayoutBytes)
              ? text_
              : "[see merged cell]";
 }
 
 bool HasAmbiguousEmptyCell(const TableCells& table) {
   const auto& rows = table.rows;
-  // A list of definitions has two columns and no values, and a signature block has no two complete
+  // A list of definitions has two columns and long texts, and a signature block has no two complete
   // rows.
   const auto is_complete = [](const std::vector<std::string>& row) {
     return std::none_of(row.begin() + 1, row.end(), [](const auto& cell) { return cell.empty(); });
   };
   const auto has_value = [](const std::vector<std::string>& row) {
-    return row[1].empty() || (row[1].size() <= kMaxValueBytes &&
-                              row[1].find_first_of("0123456789") != std::string::npos);
+    return row[1].size() <= kMaxValueBytes;
   };
   if (rows.size() < 3 || rows[0].size() < 2 ||
-      (rows[0].size() == 2 && !std::all_of(rows.begin() + 1, rows.end(), has_value)) ||
+      (rows[0].size() == 2 && 3 * std::ranges::count_if(rows, has_value) < 2 * std::ssize(rows)) ||
       std::ranges::count_if(rows, is_complete) < 2)
     return false;
   for (size_t column = 0; column < rows[0].size(); ++column) {

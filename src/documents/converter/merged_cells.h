@@ -20,11 +20,15 @@ class MergedCellText {
  public:
   explicit MergedCellText(std::string text = {}) : text_(std::move(text)) {}
 
+  // Counts grid positions that the cell spans. All calls precede TakeCopy.
+  void AddPositions(size_t count) { position_count_ += count; }
+
   // Returns the text, or "[see merged cell]" once the copies of a long text exceed the bound.
   std::string TakeCopy();
 
  private:
   std::string text_;
+  size_t position_count_ = 0;
   size_t copy_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <list>
 #include <memory>
 #include <pugixml.hpp>
@@ -137,10 +138,30 @@ void RewriteElement(pugi::xml_node element, OdtVariables& variables, Document& d
   for (const pugi::xml_node child : element) RewriteElement(child, variables, document);
 }
 
+// Returns whether `element` has a fill other than the plain color of characters, a paragraph or a
+// cell, which LibreOffice writes to DOCX.
+bool IsLostBackground(pugi::xml_node element) {
+  const std::string_view name = element.name();
+  if (name.ends_with(":background-image"))
+    return element.attribute("xlink:href") || element.first_child();
+  const auto is_tinted = [](std::string_view color) {
+    return color != "transparent" && !boost::iequals(color, "#ffffff");
+  };
+  const bool is_kept = name.ends_with(":text-properties") ||
+                       name.ends_with(":paragraph-properties") ||
+                       name.ends_with(":table-cell-properties");
+  return std::ranges::any_of(element.attributes(), [&](pugi::xml_attribute attribute) {
+    const std::string_view attribute_name = attribute.name(), value = attribute.value();
+    if (attribute_name.ends_with(":background-color")) return !is_kept && is_tinted(value);
+    return attribute_name.ends_with(":fill") && value != "none" &&
+           (value != "solid" || is_tinted(element.attribute("draw:fill-color").value()));
+  });
+}
+
 }  // namespace
 
 // Writes a new archive: libzip 1.7.3 frees the caller's buffer when it rewrites one in place.
-std::optional<std::string> PrepareOdtImport(std::string_view bytes, Document& document) {
+std::optional<PreparedImport> PrepareOdtImport(std::string_view bytes, Document& document) {
   using Source = std::unique_ptr<zip_source_t, void (*)(zip_source_t*)>;
   using Archive = std::unique_ptr<zip_t, void (*)(zip_t*)>;
   const auto open_archive = [](const Source& source, int flags) {
@@ -156,6 +177,7 @@ std::optional<std::string> PrepareOdtImport(std::string_view bytes, Document& do
   Archive archive = open_archive(source, ZIP_TRUNCATE);
   if (!input || !archive) return std::nullopt;
   zip_stat_t entry;
+  bool has_lost_background = false;
   zip_uint64_t total_bytes = 0;
   for (zip_uint64_t index = 0; zip_stat_index(input.get(), index, 0, &entry) == 0; ++index) {
     if (entry.size > kMaxExpandedBytes - total_bytes) return std::nullopt;
@@ -174,6 +196,7 @@ std::optional<std::string> PrepareOdtImport(std::string_view bytes, Document& do
       if (!xml.load_buffer(content.data(), content.size(),
                            pugi::parse_default | pugi::parse_ws_pcdata))
         return std::nullopt;
+      has_lost_background |= !!xml.find_node(IsLostBackground);
       OdtVariables variables;
       RewriteElement(xml, variables, document);
       std::ostringstream output;
@@ -193,7 +216,7 @@ std::optional<std::string> PrepareOdtImport(std::string_view bytes, Document& do
   std::string result(entry.size, '\0');
   if (zip_source_read(source.get(), result.data(), result.size()) != std::ssize(result))
     return std::nullopt;
-  return result;
+  return PreparedImport{std::move(result), has_lost_background};
 }
 
 }  // namespace seqsplit

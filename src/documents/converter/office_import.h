@@ -25,17 +25,22 @@ inline constexpr int kLegalLevelAlignment = 1, kContinuousLevelSuffix = 2;
 // their instructions.
 inline constexpr std::string_view kOpaqueFieldPrefix = "OPAQUE ";
 
+struct PreparedImport {
+  std::string bytes;
+  bool has_lost_background = false;  // The file has a background that the DOCX can lack.
+};
+
 // Each function returns nothing for an encrypted or malformed file.
 
 // Replaces fields by their stored results, and encodes stored labels and list levels.
-std::optional<std::string> PrepareRtfImport(std::string_view bytes);
+std::optional<PreparedImport> PrepareRtfImport(std::string_view bytes);
 
 // Makes fields import as their stored results, and encodes list levels. Returns nothing for a file
 // of Word 95 or earlier.
-std::optional<std::string> PrepareDocImport(std::string_view bytes);
+std::optional<PreparedImport> PrepareDocImport(std::string_view bytes);
 
 // Replaces fields by their stored results, and removes hidden content, for which it adds a warning
 // to `document`.
-std::optional<std::string> PrepareOdtImport(std::string_view bytes, Document& document);
+std::optional<PreparedImport> PrepareOdtImport(std::string_view bytes, Document& document);
 
 }  // namespace seqsplit

@@ -48,11 +48,11 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
   const std::string input_path = fmt::format("{}/input.{}", directory, extension);
   const std::string output_path = directory + "/output.docx";
   Document preparation;
-  const std::optional<std::string> prepared_bytes = extension == "rtf" ? PrepareRtfImport(bytes)
-                                                    : extension == "doc"
-                                                        ? PrepareDocImport(bytes)
-                                                        : PrepareOdtImport(bytes, preparation);
-  if (prepared_bytes) bytes = *prepared_bytes;
+  const std::optional<PreparedImport> prepared = extension == "rtf" ? PrepareRtfImport(bytes)
+                                                 : extension == "doc"
+                                                     ? PrepareDocImport(bytes)
+                                                     : PrepareOdtImport(bytes, preparation);
+  if (prepared) bytes = prepared->bytes;
   if (!(std::ofstream(input_path, std::ios::binary) << bytes << std::flush)) {
     return MakeError(ErrorCode::kIoFailure, "The document converter cannot write {}.", input_path);
   }
@@ -64,12 +64,12 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
   document.reset();
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string docx_bytes, ReadFile(output_path));
   SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(docx_bytes));
-  if (prepared_bytes && extension != "odt") DecodeListLevels(package.GetPart("numbering"));
+  if (prepared && extension != "odt") DecodeListLevels(package.GetPart("numbering"));
   for (const char* type : {"officeDocument", "footnotes", "endnotes"})
     DecodeOpaqueFields(package.GetPart(type));
-  Document result = ExtractDocxPackageText(package);
+  Document result = ExtractDocxPackageText(package, !prepared || prepared->has_lost_background);
   for (const std::string& warning : preparation.warnings) AddWarning(result, warning);
-  if (!prepared_bytes) {
+  if (!prepared) {
     AddWarning(result,
                "The file is from Word 95 or earlier, or is damaged. Its automatic clause "
                "numbers and references may be misread.");

@@ -72,10 +72,14 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
   std::vector<PageContent*> main_contents;
   std::set<int> ambiguous_page_numbers;
   std::vector<RuledTable> tables;
+  std::vector<int> line_numbered_page_numbers;
+  bool has_line_numbers = false;
   for (std::vector<PageContent>& page : pages) {
     if (page.empty()) page.emplace_back();
     const std::vector<RuledTable> previous_page_tables = std::exchange(tables, {});
-    RemoveLineNumbers(page[0]);
+    has_line_numbers = RemoveLineNumbers(page[0], has_line_numbers);
+    if (has_line_numbers)
+      line_numbered_page_numbers.push_back(static_cast<int>(main_contents.size()) + 1);
     for (PageContent& content : page) {
       LinkFootnotes(content.words);
       std::ranges::move(FormatRuledTables(content, previous_page_tables),
@@ -109,6 +113,8 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
                  "Merged table cells may read as empty, because of missing borders or a page "
                  "break, on these pages",
                  {ambiguous_page_numbers.begin(), ambiguous_page_numbers.end()});
+  AddPageWarning(document, "Line numbers in the margin were left out on these pages",
+                 line_numbered_page_numbers);
   return sequence.FormatText();
 }
 

@@ -466,9 +466,10 @@ class DrawingRecorder : public OutputDev {
     const auto [thickness, length] = std::minmax({box.GetWidth(), box.GetHeight()});
     const auto add_line = [&](const Rectangle& start, const Rectangle& end, bool is_diagonal) {
       const double opacity = is_filled ? state->getFillOpacity() : state->getStrokeOpacity();
-      lines_.push_back(
-          {start, end, is_filled ? thickness : state->getTransformedLineWidth(), glyphs_.size(),
-           opacity > 1 - kMinContrast && state->getBlendMode() == gfxBlendNormal, is_diagonal});
+      lines_.push_back({start, end, is_filled ? thickness : state->getTransformedLineWidth(),
+                        glyphs_.size(),
+                        opacity > 1 - kMinContrast && state->getBlendMode() == gfxBlendNormal,
+                        is_diagonal, is_filled ? 0 : thickness});
       line_paints_.push_back(
           {is_filled ? GetFillColor(state) : GetStrokeColor(state), GetClipBox(state),
            paints_.size(),

@@ -9,6 +9,10 @@ namespace {
 // Heights above the baseline.
 constexpr double kMinStrikeHeightEm = 0.15, kMaxStrikeHeightEm = 0.52, kMaxBlankHeightEm = 0.22;
 constexpr double kMaxStrikeThicknessEm = 0.55;
+// A broader path leaves the height of the letters, as a signature, a graph or a frame does.
+constexpr double kMaxStrikeBreadthEm = 0.5;
+// A single diagonal across fewer glyphs can be a graph across its labels.
+constexpr size_t kMinCrossedOutGlyphCount = 40;
 // A page with more is a plan or a chart.
 constexpr size_t kMaxDiagonalCount = 200;
 
@@ -49,7 +53,8 @@ std::pair<double, double> ProjectPoint(const PdfLine& line, const Rectangle& poi
 }
 
 // A strike-through ends with its text. The line of a blank is longer, and is drawn before a value
-// that was placed too low, or runs through only its bottom.
+// that was placed too low, or runs through only its bottom. A chart's line extends past both ends
+// of a label.
 void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& line,
                        const std::function<bool(const Rectangle&)>& is_visible) {
   const double length = GetLength(line);
@@ -77,7 +82,10 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
   for (const auto& [glyph, height_em] : crossings) {
     const bool is_longer = length - (end - begin) > std::max(2 * glyph->font_size, 0.2 * length);
     const bool can_be_highlight = line.thickness > kMaxRuleThickness && !line.is_opaque;
-    if (can_be_highlight ||
+    const bool can_be_drawing =
+        line.path_breadth > kMaxStrikeBreadthEm * glyph->font_size ||
+        (std::min(begin, length - end) > glyph->font_size && end - begin < 0.7 * length);
+    if (can_be_highlight || can_be_drawing ||
         (is_longer && (line.glyph_count <= glyph->draw_index || height_em < kMaxBlankHeightEm))) {
       drawing.has_ambiguous_line = true;
     } else {
@@ -86,24 +94,24 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
   }
 }
 
-// Deletes the rest of the line of text of `glyph`, which is an element of `glyphs`.
-void DeleteTextLine(std::span<PdfGlyph> glyphs, PdfGlyph* glyph) {
+// Adds the rest of the line of text of `glyph`, which is an element of `glyphs`, to `line_glyphs`.
+void CollectTextLine(std::span<PdfGlyph> glyphs, PdfGlyph* glyph,
+                     std::set<PdfGlyph*>& line_glyphs) {
   for (const int step : {-1, 1}) {
     for (size_t index = glyph - glyphs.data(); index + step < glyphs.size(); index += step) {
       const PdfGlyph& current = glyphs[index];
       PdfGlyph& next = glyphs[index + step];
-      if (next.is_deleted ||
-          std::hypot(next.x - current.x, next.y - current.y) > 2 * current.font_size ||
-          std::abs(next.y - current.y) > 0.5 * current.font_size) {
+      if (std::hypot(next.x - current.x, next.y - current.y) > 2 * current.font_size ||
+          std::abs(next.y - current.y) > 0.5 * current.font_size ||
+          !line_glyphs.insert(&next).second) {
         break;
       }
-      next.is_deleted = true;
     }
   }
 }
 
-// A diagonal deletes the text that it spans if that fills its bounding box. Those of a chart, or
-// of a stroke through unused space, span little text.
+// A cross deletes the text that fills its bounding box. A single diagonal does so only if it spans
+// a paragraph, or stays within the height of one line of text and ends with it.
 void ApplyDiagonal(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& line,
                    bool is_part_of_cross, const std::function<bool(const Rectangle&)>& is_visible) {
   const Rectangle box = line.start.GetUnion(line.end);
@@ -117,17 +125,29 @@ void ApplyDiagonal(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& 
     text_area += glyph->advance * glyph->font_size;
   }
   if (crossed_count < 2) return;
+  const double font_size = glyphs[0]->font_size;
   const bool has_several_lines =
-      glyphs.back()->GetCenter().top - glyphs[0]->GetCenter().top > glyphs[0]->font_size;
-  if (text_area < (is_part_of_cross ? 0.1 : 0.25) * box.GetArea() ||
+      glyphs.back()->GetCenter().top - glyphs[0]->GetCenter().top > font_size;
+  if (text_area < (is_part_of_cross && has_several_lines ? 0.1 : 0.25) * box.GetArea() ||
       (has_several_lines && crossed_count < 4)) {
-    drawing.has_ambiguous_line |= crossed_count >= 8;
+    drawing.has_ambiguous_line |= crossed_count >= 8 || is_part_of_cross;
     return;
   }
+  std::set<PdfGlyph*> struck_glyphs(glyphs.begin(), glyphs.end());
   for (PdfGlyph* glyph : glyphs) {
-    glyph->is_deleted = true;
-    if (has_several_lines) DeleteTextLine(drawing.glyphs, glyph);
+    if (has_several_lines) CollectTextLine(drawing.glyphs, glyph, struck_glyphs);
   }
+  const size_t struck_count = std::ranges::count_if(
+      struck_glyphs, [](const PdfGlyph* glyph) { return glyph->text != U" "; });
+  const bool is_strike = has_several_lines ? glyphs.size() >= kMinCrossedOutGlyphCount &&
+                                                 2 * glyphs.size() > struck_count
+                                           : line.path_breadth <= kMaxStrikeBreadthEm * font_size &&
+                                                 text_area > 0.7 * font_size * GetLength(line);
+  if (!is_part_of_cross && !is_strike) {
+    drawing.has_ambiguous_line = true;
+    return;
+  }
+  for (PdfGlyph* glyph : struck_glyphs) glyph->is_deleted = true;
 }
 
 }  // namespace

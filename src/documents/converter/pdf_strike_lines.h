@@ -14,6 +14,7 @@ struct PdfLine {
   size_t glyph_count = 0;  // Of the glyphs drawn before it.
   bool is_opaque = true;
   bool is_diagonal = false;
+  double path_breadth = 0;  // The shorter side of the bounding box of its stroked subpath.
 };
 
 // Returns whether the line with this index shows at this point.

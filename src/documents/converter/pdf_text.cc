@@ -191,8 +191,11 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
       PageContent& content = pages[number - 1].front();
       FormatStackedFractions(content);
       if (HasUnreadEquation(content)) add_warning("Equations may be misread on these pages");
-      if (HasUnexplainedColor(ListColoredTexts(content.words)))
-        add_warning(fmt::format("{}, on these pages", kColorWarning));
+      const std::vector<ColoredText> texts = ListColoredTexts(content.words);
+      if (HasUnexplainedColor(texts)) add_warning(fmt::format("{}, on these pages", kColorWarning));
+      // The color warning describes such a page, so its marks do not make the file a redline.
+      for (const auto& [index, mark] : FindReplacedNumbers(texts))
+        content.words[index].text = RenderMarks(MarkText(mark, content.words[index].text));
     }
     const PictureSize pictures =
         drawing.has_ocr_layer ? PictureSize::kNone : ClassifyPictures(drawing, seen_image_ids);

@@ -153,7 +153,16 @@ std::vector<Word> JoinGlyphs(std::vector<Word> glyphs) {
       if (words.empty() || glyph.box.left <= words.back().box.left) continue;
       words.back().has_space_after = true;
       words.back().typed_space_width += glyph.box.GetWidth();
-    } else if (!words.empty() && ContinuesWord(words.back(), glyph)) {
+      continue;
+    }
+    // A redline has no space between an old red number and its replacement.
+    if (!words.empty() && words.back().color == TextColor::kRed &&
+        glyph.color == TextColor::kOtherHue && !words.back().is_deleted &&
+        std::isdigit(static_cast<unsigned char>(words.back().text.back())) &&
+        (std::isdigit(static_cast<unsigned char>(glyph.text[0])) || glyph.text == "$")) {
+      words.back().has_space_after = true;
+    }
+    if (!words.empty() && ContinuesWord(words.back(), glyph)) {
       words.back().text += glyph.text;
       words.back().annotation += glyph.annotation;
       words.back().box.right = glyph.box.right;
@@ -282,14 +291,24 @@ std::vector<ColoredText> ListColoredTexts(std::span<const Word> words) {
   std::ranges::sort(font_sizes);
   const double body_size = font_sizes[font_sizes.size() / 2];
   std::vector<ColoredText> texts;
-  Rectangle previous_box;
-  for (const Word& word : words) {
-    const bool is_explained = word.is_deleted || word.is_underlined ||
-                              std::abs(word.font_size - body_size) > 0.1 * body_size;
-    texts.push_back({word.text + " ", is_explained ? TextColor::kPlain : word.color,
-                     std::abs(word.box.bottom - previous_box.bottom) < 0.1 * body_size &&
-                         std::abs(word.box.left - previous_box.right) < body_size});
-    previous_box = word.box;
+  const auto are_adjacent = [](const Word& left, const Word& right) {
+    return std::abs(right.box.bottom - left.box.bottom) < 0.1 * right.font_size &&
+           std::abs(right.box.left - left.box.right) < right.font_size;
+  };
+  for (size_t begin = 0, end = 1; begin < words.size(); begin = end++) {
+    while (end < words.size() && are_adjacent(words[end - 1], words[end])) ++end;
+    const std::span<const Word> phrase = words.subspan(begin, end - begin);
+    // A heading or a caption has a color of its own.
+    const bool has_own_color =
+        phrase[0].color != TextColor::kRed &&
+        std::ranges::count(phrase, phrase[0].color, &Word::color) == std::ssize(phrase);
+    for (const Word& word : phrase) {
+      const bool is_explained =
+          word.is_deleted || word.is_underlined ||
+          (has_own_color && std::abs(word.font_size - body_size) > 0.1 * body_size);
+      texts.push_back(
+          {word.text + " ", is_explained ? TextColor::kPlain : word.color, &word != phrase.data()});
+    }
   }
   return texts;
 }

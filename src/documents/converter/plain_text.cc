@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <span>
+#include <vector>
 
 #include "documents/converter/ascii_text.h"
 #include "documents/converter/formats.h"
@@ -90,13 +92,90 @@ bool IsAccidentalUtf8(std::string_view bytes, const std::string& encoding) {
   static const std::set<std::string> kEastAsianEncodings = {"gb18030", "cp936", "cp932", "cp949",
                                                             "cp950",   "big5",  "euc-jp"};
   const bool is_east_asian = kEastAsianEncodings.contains(ConvertToLowerCase(encoding));
-  return std::ranges::all_of(bytes, [&](unsigned char code) {
-    return code < 0xC0 ||
-           (is_east_asian ? code > 0xC3 && code < 0xE0 : code >= 0xC9 && code <= 0xCB);
-  });
+  constexpr size_t kMaxAccidentalCharacterCount = 3;
+  std::set<std::string_view> characters;
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    const unsigned char code = bytes[index];
+    if (code < 0xC0) continue;
+    const bool is_capital =
+        code >= 0xC9 && code <= 0xCB && (index == 0 || !g_ascii_islower(bytes[index - 1]));
+    if (is_east_asian ? code <= 0xC3 || code >= 0xE0 : !is_capital) return false;
+    characters.insert(bytes.substr(index, 2));
+  }
+  return characters.size() <= kMaxAccidentalCharacterCount;
+}
+
+// Returns whether `word` mixes scripts, has a capital outside ASCII after such a lower-case letter,
+// or has four accented Latin letters in a row and no ASCII letter.
+bool IsImpossibleWord(std::span<const gunichar> word) {
+  constexpr int kMinAccentedLetterCount = 4;
+  int accented_count = 0;
+  bool has_ascii = false;
+  for (size_t index = 0; index < word.size(); ++index) {
+    const gunichar code = word[index], previous = word[index > 0 ? index - 1 : 0];
+    const GUnicodeScript script = g_unichar_get_script(code);
+    has_ascii |= code < 0x80;
+    accented_count += code >= 0x80 && script == G_UNICODE_SCRIPT_LATIN;
+    const bool changes_script =
+        (code < 0x80) != (previous < 0x80) && script != g_unichar_get_script(previous) &&
+        g_unichar_get_script(std::max(code, previous)) > G_UNICODE_SCRIPT_INHERITED;
+    if (changes_script || (std::min(code, previous) >= 0x80 && g_unichar_islower(previous) &&
+                           g_unichar_isupper(code)))
+      return true;
+  }
+  return !has_ascii && accented_count >= kMinAccentedLetterCount;
+}
+
+// Japanese and Korean fonts draw the byte 0x5C as their currency sign. It remains a backslash in a
+// path or an escape sequence.
+void RestoreCurrencySigns(std::string& text, const std::string& encoding) {
+  static const std::map<std::string, std::string_view> kSigns = {
+      {"cp932", "¥"}, {"windows-31j", "¥"}, {"ms932", "¥"},       {"euc-jp", "¥"},
+      {"eucjp", "¥"}, {"cp949", "₩"},       {"iso-2022-jp", "¥"}, {"euc-kr", "₩"}};
+  const auto sign = kSigns.find(ConvertToLowerCase(encoding));
+  if (sign == kSigns.end()) return;
+  std::string result;
+  for (size_t index = 0; index < text.size(); ++index) {
+    bool is_sign = false;
+    if (text[index] == '\\') {
+      const size_t begin = index + (text[index + 1] == ' ' ? 2 : 1);
+      const char next = text[std::min(text.size(), text.find_first_not_of("0123456789,.", begin))];
+      const bool follows_path =
+          (!result.empty() && (g_ascii_isalnum(result.back()) || result.back() == '\\') &&
+           !result.ends_with("JP")) ||
+          (result.size() >= 2 && result.back() == ':' &&
+           g_ascii_isupper(result[result.size() - 2]) &&
+           (result.size() == 2 || !g_ascii_isalpha(result[result.size() - 3])));
+      is_sign = g_ascii_isdigit(text[begin]) && !g_ascii_isalpha(next) &&
+                !std::string_view("\\_\"'").contains(next) && !follows_path;
+    }
+    result += is_sign ? sign->second : std::string_view(&text[index], 1);
+  }
+  text = std::move(result);
 }
 
 }  // namespace
+
+bool IsMisdecoded(std::string_view bytes, const std::string& text) {
+  if (g_utf8_strlen(text.c_str(), -1) != std::ssize(bytes)) return false;
+  size_t word_count = 0, impossible_count = 0;
+  std::vector<gunichar> word;
+  for (const char* position = text.c_str(); *position || !word.empty();) {
+    const gunichar code = g_utf8_get_char(position);
+    if (*position) position = g_utf8_next_char(position);
+    if (g_unichar_isalpha(code)) {
+      word.push_back(code);
+      continue;
+    }
+    // A short word is possible in most encodings.
+    if (word.size() >= 4 && std::ranges::max(word) >= 0x80) {
+      ++word_count;
+      impossible_count += IsImpossibleWord(word);
+    }
+    word.clear();
+  }
+  return 2 * impossible_count > word_count;
+}
 
 std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
                                             const std::string& text_encoding) {
@@ -107,10 +186,10 @@ std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_
                ? label_encoding
                : "UTF-8";
   }
-  for (const std::string& encoding : {label_encoding, text_encoding}) {
-    if (DecodePlainText(bytes, encoding)) return encoding;
-  }
-  return std::nullopt;
+  const Result<Document> labelled = DecodePlainText(bytes, label_encoding);
+  if (labelled && !IsMisdecoded(bytes, labelled->text)) return label_encoding;
+  if (DecodePlainText(bytes, text_encoding)) return text_encoding;
+  return labelled ? std::optional(label_encoding) : std::nullopt;
 }
 
 std::string ReplaceC1Controls(std::string_view text) {
@@ -161,6 +240,7 @@ Result<Document> DecodePlainText(std::string_view bytes, std::string encoding) {
         "encoding: \"ANSI\" is windows-1252 in Western Europe and the Americas.",
         std::ranges::count(text, '\n') + 1, encoding);
   }
+  RestoreCurrencySigns(text, encoding);
   return Document{.text = std::move(text)};
 }
 

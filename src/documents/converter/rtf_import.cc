@@ -220,12 +220,24 @@ class RtfRewriter {
   bool is_paragraph_open_ = false;
 };
 
+// Returns whether `token` fills a row, a table style, a shape or the page, or sets a pattern.
+// LibreOffice keeps only the plain shading of characters, paragraphs and cells.
+bool IsLostBackground(const Token& token) {
+  static const std::set<std::string_view> kWords = {
+      "background", "cb",      "cfpat",       "chcfpat",     "chshdng",  "clcbpatraw",
+      "clcfpat",    "clshdng", "clshdngraw",  "dpfillpat",   "shading",  "trcbpat",
+      "trcfpat",    "trshdng", "tscellcbpat", "tscellcfpat", "tscellpct"};
+  return (kWords.contains(token.word) && token.parameter != 0) || token.source == "fillColor" ||
+         token.source == "fillType";
+}
+
 }  // namespace
 
-std::optional<std::string> PrepareRtfImport(std::string_view bytes) {
+std::optional<PreparedImport> PrepareRtfImport(std::string_view bytes) {
   std::vector<Token> tokens = ReadTokens(bytes);
   if (tokens.empty()) return std::nullopt;
-  return RtfRewriter(std::move(tokens)).RewriteDocument();
+  const bool has_lost_background = std::ranges::any_of(tokens, IsLostBackground);
+  return PreparedImport{RtfRewriter(std::move(tokens)).RewriteDocument(), has_lost_background};
 }
 
 }  // namespace seqsplit

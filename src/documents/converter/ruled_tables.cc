@@ -1,6 +1,9 @@
 #include "documents/converter/ruled_tables.h"
 
+#include <glib.h>
+
 #include <boost/pending/disjoint_sets.hpp>
+#include <cctype>
 #include <cmath>
 #include <map>
 #include <optional>
@@ -104,18 +107,40 @@ std::vector<std::pair<size_t, size_t>> ListCellRanges(std::span<const size_t> id
   return ranges;
 }
 
+bool IsNumber(std::span<const Word> phrase) {
+  const std::string text = FormatWords(phrase);
+  return text.find_first_of("0123456789") != std::string::npos &&
+         std::ranges::none_of(text, [](unsigned char code) { return std::isalpha(code); });
+}
+
+// The accounting format puts a currency sign at the left of a cell and its amount at the right.
+bool IsCurrencySign(std::span<const Word> phrase) {
+  return phrase.size() == 1 &&
+         g_unichar_type(g_utf8_get_char(phrase[0].text.c_str())) == G_UNICODE_CURRENCY_SYMBOL &&
+         g_utf8_strlen(phrase[0].text.c_str(), -1) == 1;
+}
+
 // A row of headings or totals can lack the rules between its cells. Divides the cell in the columns
-// `begin` to `end` at each boundary that no phrase crosses, if that separates phrases. `row_ids`
-// holds the IDs of a row whose first cell has the index `first_cell_index`.
+// `begin` to `end` at each boundary that no phrase crosses, if that separates phrases. Unless
+// `can_omit_rules`, the cell is merged, except if it has a number for each of several columns.
+// `row_ids` holds the IDs of a row whose first cell has the index `first_cell_index`.
 void DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin, size_t end,
-                const Axis& columns, std::vector<Word> words) {
+                const Axis& columns, std::vector<Word> words, bool can_omit_rules) {
   std::erase_if(words, [&](const Word& word) {
     const size_t column = columns.FindInterval(word.box.GetCenterX());
     return column < begin || column >= end;
   });
   std::vector<Rectangle> phrases;
   for (const TextRow& row : GroupRows(std::move(words))) {
-    for (const auto phrase : SplitRow(row, 1)) phrases.push_back(GetBounds(phrase));
+    const auto parts = SplitRow(row, 1);
+    for (size_t index = 0; index < parts.size(); ++index) {
+      Rectangle box = GetBounds(parts[index]);
+      const bool is_row_label = begin == 0 && phrases.empty();
+      if (IsCurrencySign(parts[index]) && index + 1 < parts.size() && IsNumber(parts[index + 1]))
+        box = box.GetUnion(GetBounds(parts[++index]));
+      if (!can_omit_rules && !is_row_label && !IsNumber(parts[index])) return;
+      phrases.push_back(box);
+    }
   }
   std::vector<size_t> ids = {first_cell_index + begin};
   bool separates_phrases = false;
@@ -209,6 +234,9 @@ TableCells FormatCells(const Grid& grid, const std::vector<std::vector<size_t>>&
   }
   std::map<size_t, MergedCellText> cells_by_id(texts_by_cell.begin(), texts_by_cell.end());
   for (const std::vector<size_t>& ids : rows) {
+    for (const size_t column : columns) cells_by_id[ids[column]].AddPositions(1);
+  }
+  for (const std::vector<size_t>& ids : rows) {
     std::vector<std::string>& texts = table.rows.emplace_back();
     for (const size_t column : columns) {
       if (grid.multirow_cell_ids.contains(ids[column]))
@@ -264,11 +292,20 @@ std::optional<RuledTable> FormatTable(const std::vector<Rectangle>& rules,
       outside_words.push_back(word);
     }
   }
+  std::set<size_t> unruled_rows;  // Without a rule between any two columns.
+  for (size_t row = 0; row < row_count; ++row) {
+    if (ListCellRanges(grid.GetRowIds(row)).size() == 1) unruled_rows.insert(row);
+  }
   for (const auto& [row, row_words] : words_by_row) {
     const std::span<size_t> ids = grid.GetRowIds(row);
+    // A row between two rows with rules lacks a rule only inside a merged cell.
+    const bool can_omit_rules =
+        row == 0 ||
+        (unruled_rows.contains(row) && (row + 1 == row_count || unruled_rows.contains(row - 1) ||
+                                        unruled_rows.contains(row + 1)));
     for (const auto& [begin, end] : ListCellRanges(ids)) {
       if (end - begin > 1 && !grid.multirow_cell_ids.contains(ids[begin]))
-        DivideCell(ids, row * column_count, begin, end, columns, row_words);
+        DivideCell(ids, row * column_count, begin, end, columns, row_words, can_omit_rules);
     }
     for (const Word& word : row_words)
       words_by_cell[ids[columns.FindInterval(word.box.GetCenterX())]].push_back(word);

@@ -20,6 +20,7 @@ constexpr double kMarginShare = 0.14, kEdgeShare = 0.05;
 // A row further from the edge of the page can be the first or last line of the body.
 constexpr double kUsualMargin = 72;
 constexpr size_t kMinLineNumberCount = 5, kMinProseWordCount = 6;
+constexpr int kMinFullPageLineCount = 20;
 // Of the page's width. A line of prose that ends before it is not wrapped.
 constexpr double kMinTextRightShare = 0.8;
 constexpr double kMinSeparationEm = 1.7;
@@ -127,16 +128,45 @@ std::string RemovePageNumber(const std::string& text) {
                                             : JoinLines(std::regex_replace(text, kPageNumber, ""));
 }
 
+bool StartsWithCapital(const Word& word) {
+  return std::isupper(static_cast<unsigned char>(word.text[0]));
+}
+
+// Returns whether `row` continues a sentence of the line of prose `previous`.
+bool ContinuesSentence(const TextRow& previous, const TextRow& row) {
+  return previous.size() >= kMinProseWordCount && SplitRow(row, 2).size() == 1 &&
+         !std::string_view(".;:").contains(previous.back().text.back()) &&
+         !StartsWithCapital(row[0]) && SplitRow(previous, 2).size() == 1;
+}
+
 // Returns whether `row` continues a sentence that did not fit into `previous`, whose lines end at
 // the x coordinate `text_right`.
 bool IsWrappedLine(const TextRow& previous, const TextRow& row, double text_right) {
   const std::string& last_word = previous.back().text;
-  const bool ends_item = last_word.ends_with('.') || last_word.ends_with(';') ||
-                         last_word.ends_with(':') || last_word.ends_with(',') ||
-                         last_word == "and" || last_word == "or";
-  return !ends_item && previous.size() >= kMinProseWordCount && SplitRow(row, 2).size() == 1 &&
+  const bool ends_item = last_word.ends_with(',') || last_word == "and" || last_word == "or";
+  return !ends_item && ContinuesSentence(previous, row) &&
          std::islower(static_cast<unsigned char>(row[0].text[0])) &&
          previous.back().box.right + row[0].box.GetWidth() + row[0].font_size > text_right;
+}
+
+// Returns whether a sentence starts in one of `rows` and ends in a later one.
+bool HasMultilineSentence(std::span<const TextRow> rows) {
+  bool is_sentence_open = false;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const TextRow& row = rows[index];
+    const bool is_continued = is_sentence_open && ContinuesSentence(rows[index - 1], row);
+    is_sentence_open = is_continued || StartsWithCapital(row[0]) ||
+                       (row.size() > 1 && IsListLabel(row[0].text) && StartsWithCapital(row[1]));
+    for (size_t word_index = 0; word_index < row.size(); ++word_index) {
+      if (!row[word_index].text.ends_with('.') ||
+          (word_index + 1 < row.size() && !StartsWithCapital(row[word_index + 1]))) {
+        continue;
+      }
+      if (is_continued) return true;
+      is_sentence_open = true;
+    }
+  }
+  return false;
 }
 
 // Returns whether a rule, a heading or a line of prose crosses the column of `numbers`, which is
@@ -164,15 +194,18 @@ bool IsInsideTextArea(std::span<const Word* const> numbers, const PageContent& p
 }
 
 // Line numbers count the lines, whatever the text beside them. The numbers of a list or a table
-// each start an item.
+// each belong to an item, and stay unless the text beside them is prose.
 bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<TextRow>& text_rows,
-                    const Rectangle& page_box) {
+                    const Rectangle& page_box, bool follows_numbered_page) {
   if (numbers.size() < kMinLineNumberCount) return false;
   const auto get_value = [&](size_t index) { return std::stoi(numbers[index]->text); };
   const int step = get_value(1) - get_value(0);
   double text_right = page_box.left + kMinTextRightShare * page_box.GetWidth();
   for (const TextRow& row : text_rows) text_right = std::max(text_right, row.back().box.right);
   size_t continuation_count = 0, blank_count = 0, equal_pitch_count = 0;
+  size_t unnumbered_start_count = 0, aligned_row_count = 0;
+  bool is_drawn_as_column = true;  // A table is drawn row by row.
+  auto previous_row = text_rows.end();
   for (size_t index = 0; index < numbers.size(); ++index) {
     const Word& number = *numbers[index];
     if (index > 0 && (step <= 0 || get_value(index) - get_value(index - 1) != step)) return false;
@@ -185,27 +218,48 @@ bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<Text
     const auto row = std::ranges::find_if(text_rows, [&](const TextRow& candidate) {
       return std::abs(candidate[0].box.bottom - number.box.bottom) < 0.6 * number.font_size;
     });
-    blank_count += row == text_rows.end();
-    continuation_count += row != text_rows.end() && row != text_rows.begin() &&
-                          IsWrappedLine(row[-1], *row, text_right);
+    is_drawn_as_column &=
+        index == 0 || std::abs(number.draw_index - numbers[index - 1]->draw_index) <= 1;
+    if (row == text_rows.end()) {
+      ++blank_count;
+      continue;
+    }
+    aligned_row_count += std::abs(row->front().box.bottom - number.box.bottom) < 2;
+    if (row != text_rows.begin() && IsWrappedLine(row[-1], *row, text_right)) {
+      ++continuation_count;
+      unnumbered_start_count += step == 1 && row - 1 != previous_row;
+    }
+    previous_row = row;
   }
   const bool is_regular = equal_pitch_count + 2 == numbers.size();
-  // The numbers of pleading paper are printed whatever the spacing of its text.
-  const bool is_pleading_paper = is_regular && get_value(0) == 1 && numbers.size() >= 20;
-  // A number that is centered in a table row is beside a wrapped line, but counts no lines.
   const int line_count = get_value(numbers.size() - 1) - get_value(0) + 1;
-  if (!is_pleading_paper && 2 * std::ssize(text_rows) > 3 * line_count) return false;
-  // An empty form numbers its rows too, but has no prose beside them.
-  return (continuation_count > 0 && ((is_regular && blank_count > 0) || step > 1)) ||
-         4 * continuation_count >= numbers.size() ||
-         (is_pleading_paper && 4 * blank_count >= numbers.size() &&
-          std::ranges::none_of(text_rows,
-                               [](const TextRow& row) { return SplitRow(row, 2).size() > 2; }));
+  const bool is_page_scale =
+      is_drawn_as_column && get_value(0) == step && line_count >= kMinFullPageLineCount;
+  // The numbers of pleading paper are printed whatever the spacing of its text.
+  const bool is_pleading_paper = is_page_scale && is_regular && step == 1;
+  // A number at the middle or bottom of a table row is beside a wrapped line, but counts no lines.
+  if (!is_pleading_paper && (2 * std::ssize(text_rows) > 3 * line_count ||
+                             2 * unnumbered_start_count > continuation_count)) {
+    return false;
+  }
+  const bool has_sentence = HasMultilineSentence(text_rows);
+  if ((has_sentence || is_page_scale) &&
+      ((continuation_count > 0 && ((has_sentence && is_regular && blank_count > 0) || step > 1)) ||
+       4 * continuation_count >= numbers.size())) {
+    return true;
+  }
+  // A list with empty rows has each of its texts on the baseline of a number.
+  const bool is_off_grid = 4 * aligned_row_count < 3 * text_rows.size();
+  return is_pleading_paper && 4 * blank_count >= numbers.size() &&
+         (has_sentence || is_off_grid || follows_numbered_page) &&
+         std::ranges::none_of(text_rows,
+                              [](const TextRow& row) { return SplitRow(row, 2).size() > 2; });
 }
 
 }  // namespace
 
-void RemoveLineNumbers(PageContent& page) {
+bool RemoveLineNumbers(PageContent& page, bool follows_numbered_page) {
+  const size_t word_count = page.words.size();
   const auto is_number = [](const Word& word) {
     return word.text.size() <= 4 && word.text.find_first_not_of("0123456789") == std::string::npos;
   };
@@ -235,10 +289,11 @@ void RemoveLineNumbers(PageContent& page) {
       return is_candidate(word) && get_depth(word.box.GetCenterX()) < text_depth;
     };
     std::erase_if(numbers, [&](const Word* word) { return !is_in_margin(*word); });
-    if (AreLineNumbers(numbers, GroupRows(std::move(text_words)), box) &&
+    if (AreLineNumbers(numbers, GroupRows(std::move(text_words)), box, follows_numbered_page) &&
         !IsInsideTextArea(numbers, page))
       std::erase_if(page.words, is_in_margin);
   }
+  return page.words.size() < word_count;
 }
 
 std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* const> pages) {

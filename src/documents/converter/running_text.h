@@ -9,7 +9,8 @@
 namespace seqsplit {
 
 // Removes the line numbers in the left or right margin of `page`, as on a court's paper.
-void RemoveLineNumbers(PageContent& page);
+// Returns whether `page` had any. `follows_numbered_page` is that result for the previous page.
+bool RemoveLineNumbers(PageContent& page, bool follows_numbered_page);
 
 // Removes page numbers, and the headers and footers that repeat, from `pages`. Returns for each
 // page those that first appear on it, as lines such as "[header: DRAFT]".

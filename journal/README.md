@@ -131,6 +131,11 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 ## Bugs
 
 - [A paused virtual machine answered on an expired lease](stopped-clock.md)
+- [An absent node undid the joins and removals that followed a restore](absent-node-undid-membership.md)
+- [Two memberships served side by side after a restore](two-memberships-after-restore.md)
+- [A laptop kept refusing a restored node](laptop-refused-restored-node.md)
+- [`recover` let a removed machine start an epoch](recover-on-removed-machine.md)
+- [`remove` said nothing about ca.key](removal-of-the-ca-key.md)
 - [A node without a lease kept streaming to a revoked key](revoked-stream-without-lease.md)
 - [A node without a majority accepted a revoked metrics key](revoked-metrics-key.md)
 - [An abandoned rotation undid a revocation](rotation-after-revocation.md)

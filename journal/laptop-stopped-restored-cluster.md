@@ -10,7 +10,7 @@ removal that the others could no longer learn.
 
 **Fix.** A node reports only the removals of its catalog, which reach the other members too.
 
-**What remains.** The laptop still refuses connections with that one node, as in release 0.2.0, until it joins with an empty data directory.
+The laptop still [refused that one node](laptop-refused-restored-node.md).
 
 **Cost.** None.
 

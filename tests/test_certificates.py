@@ -1,5 +1,6 @@
 """The cluster CA's name constraints, and the renewal of a node's certificate."""
 
+import json
 import os
 import ssl
 import subprocess
@@ -85,6 +86,22 @@ def test_new_authority_replaces_both_of_two_earlier_ones(create_machine):
     run_seqsplit("create-ca", *second.config, "--replace")
     wait_until_trusted(first, second.directory / "data/ca.crt")
     assert not (first.directory / "data/ca.key").exists()
+
+
+def test_removal_reports_the_authority_key_only_for_its_machine(create_machine):
+    first, second, third = (create_machine(name) for name in ("first", "second", "third"))
+    flags = [*first.flags, "--node-id", "first", "--model", "random:tiny"]
+    join = parse_join_arguments(run_seqsplit("init", *flags).stdout)
+    first.start_node()
+    for machine in (second, third):
+        run_seqsplit(*join, *machine.flags, "--node-id", machine.directory.name)
+        machine.start_node()
+    status = ["status", "--json", *first.config]
+    wait_until(lambda: "third" in run_seqsplit(*status, check=False).stdout)
+    wait_until(lambda: len(json.loads(run_seqsplit(*status).stdout)["storage"]["voters"]) == 3)
+    remove = ["remove", "--force", "--accept-loss", *first.config]
+    assert "ca.key" not in run_seqsplit(*remove, "third").stdout
+    assert "first has ca.key" in run_seqsplit(*remove, "first").stdout
 
 
 def test_failed_init_leaves_no_authority_for_a_later_join(create_machine):

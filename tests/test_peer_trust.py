@@ -134,6 +134,16 @@ def test_lost_majority_stops_once_a_survivor_has_rejected_it(start_cluster):
     assert "was removed" in run_seqsplit(*command, check=False).stderr
 
 
+def test_recover_refuses_a_node_that_was_removed_while_it_was_off(start_cluster):
+    cluster = start_cluster()
+    first, _, removed = cluster.nodes
+    removed.stop()
+    remove_node(cluster, first, removed)
+    command = ["recover", "--data-dir", removed.data_dir, "node0", "node1", "--yes"]
+    result = run_seqsplit(*command, check=False)
+    assert result.returncode == 1 and "node node2 was removed from its cluster" in result.stderr
+
+
 @pytest.mark.parametrize("erases_directory", [False, True])
 def test_copied_data_directory_catches_up_without_restore(
     start_cluster, tmp_path, erases_directory

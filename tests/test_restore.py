@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 from local_cluster import run_seqsplit, wait_until
-from test_majority import create_key, get_storage_status, run_only
-from test_peer_trust import remove_node
+from test_majority import create_key, get_storage_status, revoke_key, run_only, wait_for_refusal
+from test_peer_trust import join_node, read_secret, remove_node
 
 SERVICE_USER_ID = 65534
 
@@ -53,6 +53,70 @@ def test_restored_cluster_serves_beside_a_laptop_that_knows_a_later_removal(
         wait_until(node.is_ready)
         node.request_json(f"/v1/records/{response_id}")
         node.complete_chat()
+    wait_until(lambda: laptop.get_members().get("node2", {}).get("is_reachable"))
+    assert read_secret(cluster, laptop) == read_secret(cluster, storage_nodes[0])
+
+
+def restore_founder_alone(cluster, tmp_path):
+    """Restores the founder to before two joins. Returns the two joiners."""
+    founder = cluster.nodes[0]
+    remove_node(cluster, founder, cluster.nodes[1])
+    run_only(cluster, [])
+    shutil.copytree(founder.data_dir, tmp_path / "backup")
+    cluster.start_node(founder, wait_until_ready=False)
+    wait_until(founder.get_members)
+    old_nodes = [join_node(cluster, name, founder) for name in ("old0", "old1")]
+    run_only(cluster, [])
+    shutil.rmtree(founder.data_dir)
+    (tmp_path / "backup").rename(founder.data_dir)
+    run_seqsplit("restore", "--data-dir", founder.data_dir)
+    run_only(cluster, [founder])
+    wait_until(founder.get_members)
+    return old_nodes
+
+
+def test_nodes_that_joined_a_restored_node_stay_when_earlier_members_return(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(node_count=2)
+    founder = cluster.nodes[0]
+    key = create_key(founder)
+    old_nodes = restore_founder_alone(cluster, tmp_path)
+    new_nodes = [join_node(cluster, name, founder) for name in ("new0", "new1")]
+    run_only(cluster, [])
+    run_only(cluster, old_nodes)
+    wait_until(old_nodes[0].is_ready)
+    remove_node(cluster, old_nodes[0], join_node(cluster, "removed", old_nodes[0]))
+    revoke_key(old_nodes[0], key)
+    run_only(cluster, [])
+    run_only(cluster, [founder, *old_nodes])
+    wait_until(lambda: read_secret(cluster, founder) == read_secret(cluster, old_nodes[0]))
+    wait_until(lambda: "old0" in get_storage_status(founder)["voters"])
+    for node in new_nodes:
+        cluster.start_node(node, wait_until_ready=False)
+    for node in (founder, *new_nodes):
+        wait_until(lambda node=node: node.open_url("/v1/me", api_key=key["api_key"]).status == 401)
+    wait_until(lambda: len(get_storage_status(new_nodes[0])["voters"]) == 5)
+
+
+def test_earlier_members_stop_when_a_restored_node_has_replaced_the_secret(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    founder = cluster.nodes[0]
+    key = create_key(founder)
+    old_nodes = restore_founder_alone(cluster, tmp_path)
+    join_node(cluster, "new0", founder)
+    remove_node(cluster, founder, join_node(cluster, "removed", founder))
+    revoke_key(founder, key)
+    for node in old_nodes:
+        cluster.start_node(node, wait_until_ready=False)
+    for node in old_nodes:
+        wait_for_refusal(node, "node0, with a majority, does not count", api_key=key["api_key"])
+
+    node = old_nodes[0]
+    node.stop()
+    Path(node.get_option("--secret-file")).write_text(read_secret(cluster, founder))
+    cluster.start_node(node)
+    node.request_json("/v1/me", expected_status=401, api_key=key["api_key"])
 
 
 def test_majority_serves_with_a_restored_node_that_missed_the_next_slot(start_cluster):

@@ -81,6 +81,32 @@ Status RequestRemoval(const ClusterEndpoints& endpoints, const JsonRequest& requ
   }
 }
 
+// Returns what to tell the admin about the CA's key before `node_id` is removed, or nothing.
+std::string DescribeAuthorityKeyLoss(const ClusterEndpoints& endpoints, const json& status,
+                                     const std::string& node_id) {
+  bool is_needed = false;
+  bool has_node_replied = false;
+  std::set<std::string> holder_ids;
+  for (const json& node : status["nodes"]) {
+    if (!node["is_reachable"]) continue;
+    const Result<json> own_status =
+        ReadClusterStatus({{node["url"]}, endpoints.api_key, endpoints.ca_file});
+    if (!own_status) continue;
+    is_needed |= own_status->value("needs_ca_key", false);
+    has_node_replied |= node["id"] == node_id;
+    if (own_status->value("has_ca_key", false)) holder_ids.insert(node["id"]);
+  }
+  const bool is_holder = holder_ids.contains(node_id);
+  if (!is_needed || (!is_holder && (has_node_replied || !holder_ids.empty()))) return "";
+  return fmt::format(
+      "{}. That file can impersonate the nodes, and a member needs it to issue and renew "
+      "certificates. Run `seqsplit create-ca --replace` on a remaining machine and install its new "
+      "ca.crt. Or, if nobody else can have read the key, move ca.key and ca.crt to that machine's "
+      "data directory.\n",
+      is_holder ? node_id + " has ca.key"
+                : fmt::format("No running node has ca.key, so {} may have it", node_id));
+}
+
 Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool is_forced,
                   bool accepts_loss) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json status, ReadClusterStatus(endpoints));
@@ -99,6 +125,7 @@ Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool i
                      "machine first, or pass --force",
                      node_id, storage_machines.size());
   }
+  const std::string authority_notice = DescribeAuthorityKeyLoss(endpoints, status, node_id);
   SEQSPLIT_RETURN_IF_ERROR(
       RequestRemoval(endpoints, {.method = "DELETE",
                                  .path = fmt::format("/v1/admin/nodes/{}?accept_loss={}",
@@ -107,8 +134,8 @@ Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool i
   fmt::print(
       "{} is removed and can never rejoin. Its disk still holds records: erase its data "
       "directory.\n"
-      "The cluster secret is replaced; `seqsplit join-command` prints the new join command.\n",
-      node_id);
+      "The cluster secret is replaced; `seqsplit join-command` prints the new join command.\n{}",
+      node_id, authority_notice);
   return {};
 }
 

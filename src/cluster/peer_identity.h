@@ -30,6 +30,8 @@ struct PeerIdentities {
   // The removals that `knows_secret` accounts for. Has this node once a member has rejected it as
   // removed.
   std::set<NodeId> removed_nodes;
+  // The members that held a lease when they rejected this node, and have not accepted it since.
+  std::set<NodeId> excluding_nodes;
 };
 
 struct AdmittedPeer {

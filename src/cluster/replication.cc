@@ -223,6 +223,7 @@ void Replication::SetPeerIdentities(PeerIdentities identities) {
     components_->lease.MarkRemoved();
     components_->UpdateLease();
   }
+  if (components_->lease.SetExcludingNodes(identities.excluding_nodes)) components_->UpdateLease();
   components_->admission.SetIdentities(std::move(identities));
 }
 

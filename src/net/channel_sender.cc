@@ -125,6 +125,8 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
         retry_delay = kRejectedRetryDelay;
         if (dynamic_cast<const RemovalError*>(&rejection) != nullptr)
           ReportEvent(PeerEvent::kRemovalReported);
+        if (dynamic_cast<const ExclusionError*>(&rejection) != nullptr)
+          ReportEvent(PeerEvent::kExclusionReported);
       } catch (const boost::system::system_error& failure) {
         spdlog::trace("channel {} to node {}: {}", std::to_underlying(channel_), peer_,
                       failure.what());

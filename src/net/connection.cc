@@ -22,6 +22,7 @@ constexpr uint32_t kMaxHelloBytes = 64 << 10;
 // Below TCP's first retransmission of a SYN, so that a healed link is used sooner.
 constexpr std::chrono::milliseconds kConnectTimeout(700);
 constexpr std::chrono::milliseconds kHandshakeTimeout(3000);
+constexpr const char* kSecretRejection = "the cluster secret is wrong or has been replaced";
 
 }  // namespace
 
@@ -74,8 +75,10 @@ asio::awaitable<void> Connection::Dial(std::string address, std::string expected
   if (!peer_hello_.rejection().empty()) {
     const std::string message =
         fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection());
-    if (peer_hello_.is_removal() && HasListedKey(credentials_.trust.member_keys, expected_peer))
-      throw RemovalError(message);
+    if (HasListedKey(credentials_.trust.member_keys, expected_peer)) {
+      if (peer_hello_.is_removal()) throw RemovalError(message);
+      if (peer_hello_.is_exclusion()) throw ExclusionError(message);
+    }
     throw RejectionError(message);
   }
   if (const std::string rejection = FindRejection(); !rejection.empty()) {
@@ -93,6 +96,7 @@ asio::awaitable<void> Connection::Accept() {
   wire::Hello hello;
   hello.set_rejection(FindRejection());
   hello.set_is_removal(credentials_.trust.reported_removals.contains(peer_hello_.node_id()));
+  hello.set_is_exclusion(credentials_.trust.has_lease && hello.rejection() == kSecretRejection);
   if (hello.rejection().empty()) AddIdentity(hello);
   co_await WriteHello(hello);
   timeout_timer_.cancel();
@@ -129,7 +133,7 @@ std::string Connection::FindRejection() const {
   const std::string& peer = peer_hello_.node_id();
   if (trust.removed_nodes.contains(peer)) return fmt::format("node {} was removed", peer);
   if (!GetPeerProof().knows_secret && !HasListedKey(trust.member_keys, peer)) {
-    return "the cluster secret is wrong or has been replaced";
+    return kSecretRejection;
   }
   if (peer_hello_.protocol_version() != kProtocolVersion) {
     return fmt::format("protocol versions {} and {} differ", peer_hello_.protocol_version(),

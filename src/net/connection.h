@@ -24,6 +24,11 @@ struct RemovalError : RejectionError {
   using RejectionError::RejectionError;
 };
 
+// A member with a lease rejects this node's key and secrets.
+struct ExclusionError : RejectionError {
+  using RejectionError::RejectionError;
+};
+
 // What authenticates this node and its peers.
 struct Credentials {
   asio::ssl::context tls{asio::ssl::context::tlsv13};

@@ -51,6 +51,7 @@ struct PeerTrust {
   std::map<std::string, std::string> member_keys;
   // The `removed_nodes` whose rejection says so, which stops them for good.
   std::set<std::string> reported_removals;
+  bool has_lease = false;  // The secrets and keys are then those of a majority.
 
   bool operator==(const PeerTrust&) const = default;
 };
@@ -75,12 +76,13 @@ struct TransportSettings {
 };
 
 enum class PeerEvent : uint8_t {
-  kConnected,        // The control channel to the peer is up.
-  kReset,            // Frames to or from the peer may have been lost. Precedes every later frame.
-  kRefused,          // The peer's host has no listener on the peer's port.
-  kActive,           // A large frame from the peer is still arriving.
-  kAuthenticated,    // The peer's PeerProof is new. Precedes every frame of that connection.
-  kRemovalReported,  // The peer, a member, rejects this node as removed.
+  kConnected,          // The control channel to the peer is up.
+  kReset,              // Frames to or from the peer may have been lost. Precedes every later frame.
+  kRefused,            // The peer's host has no listener on the peer's port.
+  kActive,             // A large frame from the peer is still arriving.
+  kAuthenticated,      // The peer's PeerProof is new. Precedes every frame of that connection.
+  kRemovalReported,    // The peer, a member, rejects this node as removed.
+  kExclusionReported,  // The peer, a member with a lease, knows neither this node's key nor secret.
 };
 
 // Called on the event loop, never from inside a Transport method. They may call any method.

@@ -24,6 +24,25 @@ std::vector<const wire::Removal*> SortRemovals(const wire::NodeState& state) {
   return removals;
 }
 
+// A node without a store keeps removals only in its state, and a restore of the storage nodes can
+// undo them. Under a lease its catalog has every confirmed one.
+void DropUndoneRemovals(const NodeCore& core, wire::NodeState& state) {
+  const ClusterView& view = core.GetMembership().GetView();
+  if (view.nodes.at(view.self).stores_records || !core.HasLease()) return;
+  std::map<NodeId, wire::Removal> confirmed_removals;
+  for (const auto& [key, value] : core.ListRegistryEntries(std::string(kRemovalKeyPrefix)))
+    confirmed_removals[key.substr(kRemovalKeyPrefix.size())].ParseFromString(value);
+  auto& removals = *state.mutable_removals();
+  for (auto entry = removals.begin(); entry != removals.end();) {
+    if (entry->second.secret() == confirmed_removals[entry->first].secret()) {
+      ++entry;
+    } else {
+      spdlog::info("a restore or a recovery has undone the removal of node {}", entry->first);
+      entry = removals.erase(entry);
+    }
+  }
+}
+
 Status CheckMember(const wire::NodeState& state, const NodeId& node) {
   if (std::ranges::count(state.members(), node, &wire::Member::node_id) > 0) return {};
   return MakeError(ErrorCode::kNotFound, "no member of the cluster has this node ID");
@@ -52,6 +71,7 @@ void CopyMemberState(const NodeCore& core, wire::NodeState& state) {
   *state.mutable_member_keys() = core.GetMemberKeys();
   const KeyFingerprints unrecorded_keys = core.ListUnrecordedKeys();
   *state.mutable_unrecorded_keys() = {unrecorded_keys.begin(), unrecorded_keys.end()};
+  DropUndoneRemovals(core, state);
   for (const auto& [key, value] : core.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
     const NodeId node = key.substr(kRemovalKeyPrefix.size());
     wire::Removal removal;

@@ -132,19 +132,23 @@ void CoreDriver::SynchronizeMembers() {
   PeerTrust trust =
       BuildPeerTrust(dependencies_.settings.secret, dependencies_.state_file.GetState());
   trust.reported_removals = ListCatalogRemovals(core_);
-  if (std::exchange(trust_, trust) != trust) {
+  trust.has_lease = core_.HasLease();
+  const bool has_new_trust = std::exchange(trust_, trust) != trust;
+  if (has_new_trust) {
     transport.SetTrust(trust);
     boost::asio::post(dependencies_.event_loop, [this] { ReportPeerIdentities(); });
   }
-  if (!has_new_members) return;
+  if (!has_new_members && !has_new_trust) return;
   for (const wire::Member& member : membership.ListMembers()) {
     transport.AddPeer(member.node_id(), member.peer_address());
   }
 }
 
 void CoreDriver::ReportPeerIdentities() {
-  ApplyPeerInput(BuildPeerIdentities(dependencies_.network.GetTransport().ListPeerProofs(),
-                                     dependencies_.state_file.GetState()));
+  PeerIdentities identities = BuildPeerIdentities(
+      dependencies_.network.GetTransport().ListPeerProofs(), dependencies_.state_file.GetState());
+  identities.excluding_nodes = excluding_nodes_;
+  ApplyPeerInput(std::move(identities));
 }
 
 void CoreDriver::PostInput(CoreInput input) {
@@ -160,7 +164,11 @@ void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
       dependencies_.state_file.UpdateState(
           [](wire::NodeState& state) { state.set_is_removed(true); });
       return ReportPeerIdentities();
+    case PeerEvent::kExclusionReported:
+      if (excluding_nodes_.insert(peer).second) ReportPeerIdentities();
+      return;
     case PeerEvent::kConnected:
+      if (excluding_nodes_.erase(peer) > 0) ReportPeerIdentities();
       return ApplyPeerInput(MembershipInput(PeerConnected{peer}));
     case PeerEvent::kReset:
       return ApplyPeerInput(ConnectionReset{peer});

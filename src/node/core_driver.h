@@ -59,7 +59,8 @@ class CoreDriver {
   const Dependencies dependencies_;
   NodeCore core_;
   uint64_t member_list_hash_ = 0;
-  PeerTrust trust_;  // The transport's.
+  PeerTrust trust_;                   // The transport's.
+  std::set<NodeId> excluding_nodes_;  // As in PeerIdentities.
   Instant last_commit_capable_time_;
   bool is_open_to_peers_ = false;
   std::vector<CoreInput> held_inputs_;

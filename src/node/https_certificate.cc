@@ -139,6 +139,13 @@ Status CreateAuthority(const NodeSettings& settings) {
   return {};
 }
 
+bool HasAuthorityKey(const NodeSettings& settings) {
+  const CertificateFiles files(settings.data_directory);
+  if (!ReadFile(files.authority_key)) return false;
+  const Result<std::string> certificate = ReadFile(files.authority_certificate);
+  return certificate && !IsReplaced(files, *certificate);
+}
+
 bool IsCertificateDue(const NodeSettings& settings) {
   const CertificateFiles files(settings.data_directory);
   return !settings.certificate_hosts.empty() &&

@@ -25,6 +25,9 @@ struct CertificateFiles {
 // this node's URL and `settings.authority_names`.
 Status CreateAuthority(const NodeSettings& settings);
 
+// True if this node has the key of a CA that has not been replaced.
+bool HasAuthorityKey(const NodeSettings& settings);
+
 // True if the node needs a certificate, and its own is absent, lacks a host, is not yet valid,
 // expires soon or is from a replaced CA.
 bool IsCertificateDue(const NodeSettings& settings);

@@ -174,6 +174,9 @@ class RunningNode final : public Node {
     StartPeriodicTask(kCertificateCheckInterval, BuildRenewalTask(*network_, settings_, [this] {
                         StartDrain(NodeExit::kRestartNeeded);
                       }));
+    has_authority_key_ = HasAuthorityKey(settings_);
+    StartPeriodicTask(kCertificateCheckInterval,
+                      [this] { has_authority_key_ = HasAuthorityKey(settings_); });
     StartPeriodicTask(kMemoryLimitCheckInterval, [this] { memory_limits_->UpdateOwnLimit(); });
     StartPeriodicTask(kStateRetryInterval, [this] { state_file_->RetryFailedWrite(); });
     vocabularies_->AnnounceFiles();
@@ -336,6 +339,8 @@ class RunningNode final : public Node {
     if (const auto agreement = FindWeightAgreement(GetModel().config.shape)) {
       fields["weight_agreement"] = FormatWeightAgreement(*agreement);
     }
+    fields["needs_ca_key"] = !settings_.certificate_hosts.empty();
+    fields["has_ca_key"] = has_authority_key_;
     if (!model_error_.empty()) fields["model_error"] = model_error_;
     if (const auto& warning = deadline_check_.GetWarning()) fields["deadline_warning"] = *warning;
     if (const auto selector = selection_->GetLoadedSelector())
@@ -421,6 +426,7 @@ class RunningNode final : public Node {
   bool is_reporting_outcome_ = false;
   bool is_draining_ = false;
   bool has_logged_settings_ = false;
+  bool has_authority_key_ = false;
   bool needs_store_retry_ = false;
   std::atomic<bool> is_idle_ = true;
   std::atomic<bool> is_in_prefill_ = false;

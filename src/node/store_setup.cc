@@ -10,6 +10,7 @@
 #include "base/posix_file.h"
 #include "cluster/catalog/offline_changes.h"
 #include "cluster/catalog/storage_set.h"
+#include "node/bootstrap.h"
 #include "node/state_file.h"
 #include "store/record_store.h"
 
@@ -92,11 +93,7 @@ Result<std::set<NodeId>> RecoverCluster(const fs::path& data_directory,
   SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
                             LoadedStore::Open(data_directory, /*must_exist=*/true));
   SEQSPLIT_ASSIGN_OR_RETURN(const wire::NodeState node_state, ReadNodeState(data_directory));
-  if (node_state.is_removed()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "node {} was removed from its cluster; run this command on a member",
-                     node_state.node_id());
-  }
+  SEQSPLIT_RETURN_IF_ERROR(CheckNodeIsNotRemoved(data_directory));
   wire::Configuration& configuration = *store.state.mutable_voter()->mutable_configuration();
   if (configuration.identity().cluster_id() == 0 && store.has_legacy_catalog) {
     // The upgrade lacks the nodes to choose a configuration.

@@ -9,6 +9,7 @@ namespace seqsplit::simulator {
 void CatalogChecker::CheckProposal(int sender, const wire::QuorumRequest& request) {
   const wire::Configuration& current = request.configuration();
   const std::string bytes = request.decision().SerializeAsString();
+  instance_numbers_[request.decision().configuration().SerializeAsString()] = current.slot() + 1;
   auto& proposals = proposals_[current.slot() + 1];
   const auto own =
       proposals
@@ -28,6 +29,11 @@ void CatalogChecker::CheckProposal(int sender, const wire::QuorumRequest& reques
   }
 }
 
+uint64_t CatalogChecker::GetInstanceNumber(const wire::Configuration& configuration) const {
+  const auto found = instance_numbers_.find(configuration.SerializeAsString());
+  return found == instance_numbers_.end() ? configuration.slot() : found->second;
+}
+
 void CatalogChecker::CheckMessage(int sender, const OutgoingMessage& message) {
   if (!message.envelope.has_replication()) return;
   const wire::ReplicationMessage& body = message.envelope.replication();
@@ -35,7 +41,8 @@ void CatalogChecker::CheckMessage(int sender, const OutgoingMessage& message) {
        {&body.quorum_request().configuration(), &body.sync_reply().configuration()}) {
     if (configuration->slot() == 0) continue;
     const std::string bytes = configuration->SerializeAsString();
-    if (configurations_.try_emplace(configuration->slot(), bytes).first->second != bytes) {
+    if (configurations_.try_emplace(GetInstanceNumber(*configuration), bytes).first->second !=
+        bytes) {
       environment_.ReportViolation("agreement", "n{} has another decision for slot {}", sender,
                                    configuration->slot());
     }
@@ -44,7 +51,7 @@ void CatalogChecker::CheckMessage(int sender, const OutgoingMessage& message) {
   if (body.quorum_request().has_decision()) CheckProposal(sender, body.quorum_request());
   if (vote.has_decision() && body.quorum_reply().is_stored()) {
     ProposedDecision& proposal =
-        proposals_[vote.decision().configuration().slot()][GetRank(vote.accepted())];
+        proposals_[GetInstanceNumber(vote.decision().configuration())][GetRank(vote.accepted())];
     if (environment_.GetTime() < proposal.request_time + kCatalogLeaseDuration)
       proposal.acceptors.insert(GetNodeId(sender));
   }

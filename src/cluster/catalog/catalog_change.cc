@@ -124,8 +124,9 @@ std::optional<Status> CatalogChange::PollRemovalCheck() {
   }
   if (!removal_check_) {
     // No handover starts for a removal that the remaining nodes cannot decide.
-    SEQSPLIT_RETURN_IF_ERROR(BuildJointConfiguration(
-        current, SubtractNodes(current.nodes(), removed_nodes_), context_.view));
+    SEQSPLIT_RETURN_IF_ERROR(BuildJointConfiguration(current,
+                                                     SubtractNodes(current.nodes(), removed_nodes_),
+                                                     context_.view, context_.core.unix_ms));
     removal_check_.emplace(context_, departing_nodes.front());
   }
   return removal_check_->Poll();
@@ -139,8 +140,8 @@ Result<wire::Decision> CatalogChange::BuildDecision() {
   SEQSPLIT_RETURN_IF_ERROR(PrepareChange());
   StorageNodes remaining_nodes = SubtractNodes(current.nodes(), removed_nodes_);
   if (remaining_nodes.size() < current.nodes_size()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(
-        next, BuildJointConfiguration(current, std::move(remaining_nodes), context_.view));
+    SEQSPLIT_ASSIGN_OR_RETURN(next, BuildJointConfiguration(current, std::move(remaining_nodes),
+                                                            context_.view, context_.core.unix_ms));
     next.mutable_excluded_nodes()->Add(removed_nodes_.begin(), removed_nodes_.end());
   } else {
     *decision.mutable_entries() = change_.entries;

@@ -101,7 +101,7 @@ void CatalogLease::UpdateCatchUp() {
 
 Instant CatalogLease::ComputeEndTime() const {
   const StorageSet& storage_set = context_.storage_set;
-  if (storage_set.GetSlot() == 0 || is_removed_) return Instant::min();
+  if (storage_set.GetSlot() == 0 || is_removed_ || !excluding_nodes_.empty()) return Instant::min();
   std::multimap<Instant, NodeId, std::greater<>> grants;
   if (IsVoting(context_.store.GetStatus())) grants.emplace(Instant::max(), context_.view.self);
   for (const NodeId& node : storage_set.GetMembers()) {
@@ -130,6 +130,14 @@ Error CatalogLease::MakeQuorumError() const {
   if (is_removed_) {
     return {ErrorCode::kUnavailable,
             "This node was removed from its cluster. Stop it and erase its data directory."};
+  }
+  if (!excluding_nodes_.empty()) {
+    return {ErrorCode::kUnavailable,
+            fmt::format(
+                "Node {0}, with a majority, does not count this node as a member, as after "
+                "a restore of an earlier backup. Run the command that `seqsplit "
+                "join-command` prints on {0} here, and restart this node. It keeps its records.",
+                *excluding_nodes_.begin())};
   }
   if (storage_set.GetMembers().empty()) {
     return {ErrorCode::kUnavailable,

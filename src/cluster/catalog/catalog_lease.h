@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "cluster/catalog/catalog_sync.h"
@@ -24,6 +25,11 @@ class CatalogLease {
 
   // Ends the lease for good: a member has rejected this node as removed.
   void MarkRemoved() { is_removed_ = true; }
+  // There is no lease while a member that has one rejects this node. Each then has a majority of
+  // another history, and they cannot merge. Returns true if `nodes` is new.
+  bool SetExcludingNodes(const std::set<NodeId>& nodes) {
+    return std::exchange(excluding_nodes_, nodes) != nodes;
+  }
 
   bool IsHeld() const { return context_.core.now < end_time_; }
 
@@ -47,6 +53,7 @@ class CatalogLease {
   std::optional<Instant> grace_end_time_;
   std::optional<Instant> warning_time_;
   bool is_removed_ = false;
+  std::set<NodeId> excluding_nodes_;
 };
 
 }  // namespace seqsplit

@@ -87,6 +87,17 @@ void PeerAdmission::UpdateMemberKeys() {
       keys[node] = settings_.announced_keys.at(node);
     }
   }
+  // Only a removal or a recovery drops a key. Otherwise the configuration is from a history that
+  // diverged at a restore, and a member of the other history has to stay connected to learn it.
+  if (updated.cluster_id() == member_keys_.cluster_id() && updated.slot() >= member_keys_.slot()) {
+    const auto& lost_nodes = configuration.identity().lost_nodes();
+    for (const auto& [node, key_fingerprint] : member_keys_.keys()) {
+      if (!keys.contains(node) && !context_.catalog.IsRemoved(node) &&
+          std::ranges::count(lost_nodes, node, &wire::LostNode::node_id) == 0) {
+        keys[node] = key_fingerprint;
+      }
+    }
+  }
   member_keys_ = std::move(updated);
 }
 

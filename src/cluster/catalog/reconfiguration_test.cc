@@ -184,5 +184,30 @@ TEST(UpgradeTest, AllButOneNodeMergeAndALateNodeContributesOnlyRevocations) {
   }
 }
 
+TEST(ReconfigurationTest, JoinAfterARestoreOutranksTheSlotsThatAnAbsentNodeBringsBack) {
+  TestCluster cluster(2);
+  std::vector<std::unique_ptr<RecordStore>> backups(2);
+  for (const int index : {0, 1}) backups[index] = *cluster.GetNode(index).store->CopyToMemory();
+  cluster.AddNode(0);
+  cluster.RunFor(3s);
+  const ChangeRegistryCall ordered_change{
+      .build_change = [](const RegistryReader&) { return RegistryChange{.is_ordered = true}; }};
+  for (int count = 0; count < 40; ++count)
+    ASSERT_FALSE(GetErrorCode(cluster.Call(0, ordered_change)));
+  cluster.RestartOnly({});
+  for (const int index : {0, 1}) {
+    cluster.GetNode(index).store = std::move(backups[index]);
+    cluster.EditStoreState(index, AnnounceBackup);
+  }
+  cluster.RestartOnly({0, 1});
+  cluster.RunFor(6s);
+  for (int count = 0; count < 2; ++count) cluster.AddNode(0);
+  cluster.RunFor(3s);
+  cluster.RestartOnly({2, 3, 4});
+  cluster.RunFor(6s);
+  EXPECT_THAT(cluster.GetReplication(3).DescribeStatus()["voters"].get<std::vector<NodeId>>(),
+              testing::IsSupersetOf({"3", "4"}));
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -8,7 +8,9 @@ namespace seqsplit {
 
 bool StartsEpoch(const wire::Configuration& configuration) {
   const uint64_t epoch = configuration.identity().epoch();
-  return epoch != 0 && configuration.slot() == epoch << kEpochSlotShift;
+  constexpr int kLegacyEpochSlotShift = 32;  // Of releases 0.2.0 and 0.2.1.
+  return epoch != 0 && (configuration.slot() == epoch << kEpochSlotShift ||
+                        configuration.slot() == epoch << kLegacyEpochSlotShift);
 }
 
 void AddStorageNode(wire::Configuration& configuration, const NodeId& node,

@@ -11,7 +11,7 @@ namespace seqsplit {
 using StorageNodes = google::protobuf::RepeatedPtrField<wire::StorageNode>;
 
 // An epoch's slots start at its number shifted by this, so those of different epochs differ.
-inline constexpr int kEpochSlotShift = 32;
+inline constexpr int kEpochSlotShift = 48;
 
 // True if `seqsplit recover` wrote `configuration`.
 bool StartsEpoch(const wire::Configuration& configuration);

@@ -1,7 +1,10 @@
 """A cluster serves after the manual's restore procedures, and after a store that failed to open."""
 
+import contextlib
 import os
 import shutil
+import signal
+import sqlite3
 import time
 from pathlib import Path
 
@@ -24,6 +27,33 @@ def test_command_of_root_leaves_an_earlier_release_store_to_its_owner(tmp_path, 
     owners = {path.name: path.stat().st_uid for path in data_directory.iterdir()}
     assert "records.db-keys" in owners
     assert owners == dict.fromkeys(owners, SERVICE_USER_ID)
+
+
+def test_backup_with_one_damaged_record_is_refused_or_loses_only_that_record(start_cluster):
+    cluster = start_cluster(node_count=2)
+    node, other_node = cluster.nodes
+    damaged_id, intact_id = (node.complete_chat()["id"] for _ in range(2))
+    other_node.stop()
+    node.stop(signal.SIGINT)
+    path = Path(node.data_dir, "records.db")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        query = "SELECT value FROM record_headers WHERE key = ?"
+        (value,) = database.execute(query, [damaged_id.encode()]).fetchone()
+    with path.open("r+b") as file:
+        file.seek(file.read().index(value[:32]))
+        file.write(bytes([value[0] ^ 1]))
+
+    result = run_seqsplit("restore", "--data-dir", node.data_dir, check=False)
+    assert result.returncode == 1 and damaged_id in result.stderr
+    output = run_seqsplit("restore", "--data-dir", node.data_dir, "--accept-loss").stdout
+    assert damaged_id in output and intact_id not in output
+    run_seqsplit("recover", other_node.id, "--yes", "--data-dir", node.data_dir)
+    cluster.start_node(node, wait_until_ready=False)
+    new_node = cluster.describe_new_node("new", "--model", cluster.model)
+    cluster.start_node(new_node)
+    wait_until(lambda: get_storage_status(new_node)["record_count"] == 1)
+    new_node.request_json(f"/v1/records/{intact_id}")
+    new_node.complete_chat()
 
 
 def test_restored_cluster_serves_beside_a_laptop_that_knows_a_later_removal(

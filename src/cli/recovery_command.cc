@@ -26,9 +26,15 @@ auto AddNodeSelection(CLI::App& parser) {
 }
 
 CommandAction DefineRestore(CLI::App& parser) {
-  return [find_directory = AddNodeSelection(parser)]() -> Status {
+  const auto find_directory = AddNodeSelection(parser);
+  const auto* accepts_loss =
+      parser.add_flag("--accept-loss")->description("Erase this node's copies of damaged records");
+  return [=]() -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(const fs::path directory, find_directory());
-    SEQSPLIT_RETURN_IF_ERROR(MarkStoreAsBackup(directory));
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<std::string> erased_ids,
+                              MarkStoreAsBackup(directory, accepts_loss->count() > 0));
+    for (const std::string& id : erased_ids)
+      fmt::print("Erased the damaged copy of {}. It returns only if another node has one.\n", id);
     fmt::print("{} is marked as a backup. Start the node; it catches up before it votes.\n",
                directory.string());
     return {};

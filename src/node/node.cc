@@ -80,7 +80,7 @@ class RunningNode final : public Node {
     SEQSPLIT_ASSIGN_OR_RETURN(std::unique_ptr<RecordStore> store,
                               settings_.stores_records ? RecordStore::Open(settings_.data_directory)
                                                        : RecordStore::OpenInMemory());
-    needs_store_retry_ = store->HasTransientOpenFailure();
+    const RecordStore& opened_store = *store;
     SEQSPLIT_ASSIGN_OR_RETURN(
         network_, PeerNetwork::Start(event_loop_, settings_, assets_.private_key, state));
     core_settings.is_model_replaced =
@@ -95,6 +95,7 @@ class RunningNode final : public Node {
         CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
                                  *selection_, [this] { return DescribeShell(); }},
         std::move(core_settings), std::move(store), memory_budget.engine_reserve_bytes);
+    needs_store_retry_ = opened_store.HasTransientOpenFailure();  // The driver has loaded it.
     prober_ = std::make_unique<LinkProber>(
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });

@@ -77,15 +77,28 @@ uint64_t ReadClusterId(const fs::path& data_directory) {
   return store ? store->state.voter().configuration().identity().cluster_id() : 0;
 }
 
-Status MarkStoreAsBackup(const fs::path& data_directory) {
+Result<std::vector<std::string>> MarkStoreAsBackup(const fs::path& data_directory,
+                                                   bool accepts_loss) {
   SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
                             LoadedStore::Open(data_directory, /*must_exist=*/true));
   if (Status status = store.store->CheckIntegrity(); !status) {
     status.error().message += "; empty the data directory and copy the backup again";
-    return status;
+    return std::unexpected(status.error());
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<std::string> damaged_ids,
+                            store.store->ListDamagedRecords());
+  if (!damaged_ids.empty() && !accepts_loss) {
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "records.db has {} damaged records, such as {}; empty the data directory and "
+                     "copy the backup again, or add --accept-loss to erase these copies",
+                     damaged_ids.size(), damaged_ids.front());
   }
   AnnounceBackup(store.state);
-  return store.SaveState();
+  std::vector<StoreCommand> commands{{.operation = SaveStoreState{store.state}}};
+  for (const std::string& id : damaged_ids)
+    commands.push_back({.operation = EraseStoredRecord{id}});
+  SEQSPLIT_RETURN_IF_ERROR(store.store->ExecuteBatch(commands).back().status);
+  return damaged_ids;
 }
 
 Result<std::set<NodeId>> RecoverCluster(const fs::path& data_directory,

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "cluster/types.h"
@@ -19,8 +20,10 @@ Status CreateCluster(const std::filesystem::path& data_directory, const NodeId& 
 // Returns 0 if there is no readable store, or if it belongs to no cluster yet.
 uint64_t ReadClusterId(const std::filesystem::path& data_directory);
 
-// See AnnounceBackup. Fails with kNotFound if there is no store.
-Status MarkStoreAsBackup(const std::filesystem::path& data_directory);
+// See AnnounceBackup. Fails with kNotFound if there is no store, and with kDataCorrupt if it is
+// damaged. With `accepts_loss`, it erases damaged records instead, and returns their response IDs.
+Result<std::vector<std::string>> MarkStoreAsBackup(const std::filesystem::path& data_directory,
+                                                   bool accepts_loss);
 
 // See StartNextEpoch. Returns the surviving storage nodes. With `is_dry_run` it changes nothing.
 Result<std::set<NodeId>> RecoverCluster(const std::filesystem::path& data_directory,

@@ -106,6 +106,14 @@ struct RecordStore::State {
     return state;
   }
 
+  // The result holds no file, and fails every command.
+  static std::unique_ptr<State> CreateFailed(const Error& error) {
+    std::unique_ptr<State> state = Open(":memory:", /*key_path=*/"").value();
+    state->permanent_failure = error;
+    state->has_transient_open_failure = error.code != ErrorCode::kDataCorrupt;
+    return state;
+  }
+
   Status RunTransaction(std::span<const StoreCommand> commands, std::span<StoreEvent> events) {
     if (permanent_failure) return std::unexpected(*permanent_failure);
     SEQSPLIT_RETURN_IF_ERROR(database.Execute("BEGIN"));
@@ -154,10 +162,7 @@ Result<std::unique_ptr<RecordStore>> RecordStore::Open(
   if (state.error().code == ErrorCode::kConflict || state.error().code == ErrorCode::kUnsupported) {
     return std::unexpected(state.error());
   }
-  std::unique_ptr<RecordStore> store = OpenInMemory();
-  store->state_->permanent_failure = state.error();
-  store->state_->has_transient_open_failure = state.error().code != ErrorCode::kDataCorrupt;
-  return store;
+  return std::unique_ptr<RecordStore>(new RecordStore(State::CreateFailed(state.error())));
 }
 
 std::unique_ptr<RecordStore> RecordStore::OpenInMemory() {
@@ -179,7 +184,7 @@ StoreSnapshot RecordStore::LoadSnapshot() {
   Result<StoreSnapshot> snapshot = state_->tables.LoadSnapshot();
   if (snapshot) return *std::move(snapshot);
   // The caller starts from an empty snapshot, so its writes would replace newer rows.
-  state_->permanent_failure = snapshot.error();
+  state_ = State::CreateFailed(snapshot.error());
   return {.failure = snapshot.error()};
 }
 
@@ -226,6 +231,22 @@ Status RecordStore::CheckIntegrity() {
         if (row.GetBytes(0) == "ok") return {};
         return MakeError(ErrorCode::kDataCorrupt, "records.db is corrupt: {}", row.GetBytes(0));
       });
+}
+
+Result<std::vector<std::string>> RecordStore::ListDamagedRecords() {
+  const StoreSnapshot snapshot = LoadSnapshot();
+  if (snapshot.failure) return std::unexpected(*snapshot.failure);
+  std::vector<std::string> damaged_ids;
+  for (const wire::RecordSummary& summary : snapshot.records) {
+    const std::string& id = summary.metadata().response_id();
+    StoreEvent event;
+    Status status = state_->tables.Apply(ReadStoredRecord{id}, event);
+    if (status) status = state_->tables.Apply(ReadListedMetadata{{id}}, event);
+    if (status) continue;
+    if (status.error().code != ErrorCode::kDataCorrupt) return std::unexpected(status.error());
+    damaged_ids.push_back(id);
+  }
+  return damaged_ids;
 }
 
 Status RecordStore::SetSizeLimit(int64_t byte_count) {

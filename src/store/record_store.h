@@ -25,7 +25,8 @@ class RecordStore {
 
   ~RecordStore();
 
-  // True if Open failed for a cause that can end, such as a full disk. No file is then held open.
+  // True if Open or LoadSnapshot failed for a cause that can end, such as a full disk. No file is
+  // then held open.
   bool HasTransientOpenFailure() const;
 
   // Returns a backup that writes no file.
@@ -40,6 +41,9 @@ class RecordStore {
 
   // Reads the whole database. Fails with kDataCorrupt if its structure is damaged.
   Status CheckIntegrity();
+
+  // Reads every record, and returns the response IDs of those with a row that fails its checksum.
+  Result<std::vector<std::string>> ListDamagedRecords();
 
   // Makes a write fail as on a full disk if it would grow the database past `byte_count`.
   Status SetSizeLimit(int64_t byte_count);

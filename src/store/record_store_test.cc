@@ -325,14 +325,35 @@ ssize_t FailRead(int, void*, size_t, off_t) {
   return -1;
 }
 
-TEST_F(RecordStoreTest, ReadErrorIsAnIoFailureAndNoCorruption) {
-  Execute(MakeWrite("a", 0, 3));
-  Reopen();
+sqlite3_vfs* InjectReadErrors() {
   sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
   for (const char* name : {"pread", "pread64"}) {
     if (vfs->xGetSystemCall(vfs, name) == nullptr) continue;
     vfs->xSetSystemCall(vfs, name, reinterpret_cast<sqlite3_syscall_ptr>(FailRead));
   }
+  return vfs;
+}
+
+TEST_F(RecordStoreTest, ReadErrorWhileLoadingIsTransientAndReleasesTheFiles) {
+  wire::CatalogEntry entry;
+  entry.set_value(std::string(100'000, 'x'));
+  Execute(SaveCatalogEntries{{entry}});
+  Reopen();
+  sqlite3_vfs* vfs = InjectReadErrors();
+  const StoreSnapshot snapshot = store_->LoadSnapshot();
+  vfs->xSetSystemCall(vfs, nullptr, nullptr);
+  ASSERT_TRUE(snapshot.failure);
+  EXPECT_TRUE(store_->HasTransientOpenFailure());
+  EXPECT_FALSE(Execute(ProbeStore{}).status);
+  const auto second_store = RecordStore::Open(directory_);
+  ASSERT_TRUE(second_store);
+  EXPECT_EQ((*second_store)->LoadSnapshot().catalog.size(), 1);
+}
+
+TEST_F(RecordStoreTest, ReadErrorIsAnIoFailureAndNoCorruption) {
+  Execute(MakeWrite("a", 0, 3));
+  Reopen();
+  sqlite3_vfs* vfs = InjectReadErrors();
   const Status status = Execute(ReadStoredRecord{"a"}).status;
   vfs->xSetSystemCall(vfs, nullptr, nullptr);
   ASSERT_FALSE(status);

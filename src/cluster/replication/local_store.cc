@@ -217,7 +217,8 @@ void LocalStore::SetFailure(std::optional<Error> failure) {
     return;
   }
   const char* remedy = failure_->code == ErrorCode::kDataCorrupt
-                           ? "Check the disk, move records.db* aside and restart this node"
+                           ? "Check the disk, stop this node and run `seqsplit restore "
+                             "--accept-loss`, or if that fails move records.db* aside"
                        : status_.is_loaded() ? "It stores again when the disk accepts writes"
                                              : "Remove the cause and restart this node";
   context_.outbox.log_entries.push_back(

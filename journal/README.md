@@ -280,3 +280,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [The memory budget ignored `memory.high`](memory-high-ignored.md)
 - [The default token limit made a fitting prompt too large](default-token-limit-exceeds-memory.md)
 - [Long documents occupied every thread that waits for the encoder](long-documents-occupy-encoder-threads.md)
+- [A retention limit from before a restore erased later records](lost-retention-limit-erases-later-records.md)
+- [`restore` accepted a backup with a damaged record](restore-accepts-damaged-record.md)
+- [One read error while a store loaded was never retried](read-error-while-loading-is-final.md)
+- [A node with a stale retention period erased the copies that it was sent](stale-period-erases-repaired-copies.md)

@@ -84,10 +84,14 @@ wire::CatalogEntry Catalog::BuildEntry(wire::CatalogEntry::Kind kind, const std:
   entry.set_key(key);
   entry.set_value(value.value_or(""));
   entry.set_is_tombstone(!value);
-  const wire::CatalogEntry* offset = Find(kind, kVersionOffsetKey);
-  entry.set_version(std::max(clock_.GetTimeMs() + (offset ? offset->version() : 0),
-                             previous ? previous->version() + 1 : 0));
+  const int64_t offset = kind == wire::CatalogEntry::REGISTRY ? GetVersionOffset() : 0;
+  entry.set_version(std::max(clock_.GetTimeMs() + offset, previous ? previous->version() + 1 : 0));
   return entry;
+}
+
+int64_t Catalog::GetVersionOffset() const {
+  const wire::CatalogEntry* offset = Find(wire::CatalogEntry::REGISTRY, kVersionOffsetKey);
+  return offset != nullptr ? offset->version() : 0;
 }
 
 // Less cluster time than wall-clock time has passed since the previous offset.

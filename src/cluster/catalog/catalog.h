@@ -49,6 +49,8 @@ class Catalog {
   // A restore or recovery moves cluster time back, and a node that was away can still bring
   // registry writes of the lost time. This makes all later writes supersede those.
   void RaiseRegistryVersions(int64_t unix_ms);
+  // Returns the latest argument of RaiseRegistryVersions on any node, or 0.
+  int64_t GetVersionOffset() const;
 
   // Returns null if there is no entry. The pointer is valid until the next change.
   const wire::CatalogEntry* Find(wire::CatalogEntry::Kind kind, const std::string& key) const;

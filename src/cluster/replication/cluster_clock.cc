@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <limits>
 
+#include "cluster/cluster_settings.h"
+
 namespace seqsplit {
 namespace {
 
@@ -37,6 +39,10 @@ void ClusterClock::ApplyRetentionEntry(const wire::CatalogEntry& entry) {
                               RetentionLimit{entry.version(), entry.retention_ms()});
     // A record that this node creates from now on is not under the limit.
     MergeTime(entry.version() + 1);
+  } else if (entry.kind() == wire::CatalogEntry::REGISTRY && entry.key() == kRetentionSettingKey &&
+             entry.version() > 0) {
+    setting_version_ = entry.version();
+    SetRetentionPeriod(DecodeRetentionPeriod(entry.value()));
   } else if (entry.kind() == wire::CatalogEntry::UPGRADE_RETENTION) {
     int64_t period_ms = kNoExpiryTimeMs;
     std::from_chars(entry.value().data(), entry.value().data() + entry.value().size(), period_ms);
@@ -54,11 +60,14 @@ int64_t ClusterClock::ComputeRetentionMs(const wire::RecordMetadata& record) con
   const auto apply_period = [&](int64_t period_ms) {
     if (period_ms > 0) shortest_ms = std::min(shortest_ms, period_ms);
   };
-  apply_period(retention_ms_);
+  if (setting_version_ >= record.created_setting_version()) apply_period(retention_ms_);
   apply_period(record.has_retention_ms() ? record.retention_ms() : GetUpgradeRetentionMs());
   for (const auto& [setting_version, limit] : retention_limits_) {
     // An earlier setting has a later cluster time only if a restore has since moved that time back.
-    if (limit.cluster_time_ms < record.created_cluster_time_ms()) break;
+    if (limit.cluster_time_ms < record.created_cluster_time_ms() ||
+        setting_version < record.created_setting_version()) {
+      break;
+    }
     apply_period(limit.period_ms);
   }
   return shortest_ms;

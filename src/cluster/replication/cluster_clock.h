@@ -32,9 +32,12 @@ class ClusterClock {
     retention_ms_ = period / std::chrono::milliseconds(1);
   }
   int64_t GetRetentionMs() const { return retention_ms_; }
+  // Returns the version of the latest period that an admin has set, or 0.
+  int64_t GetSettingVersion() const { return setting_version_; }
   // See wire::Configuration.
   void SetUpgradeRetentionMs(int64_t retention_ms) { upgrade_retention_ms_ = retention_ms; }
-  // Applies a RETENTION_LIMIT or UPGRADE_RETENTION entry, and ignores others.
+  // Applies the retention setting, RETENTION_LIMIT and UPGRADE_RETENTION, and ignores other
+  // entries.
   void ApplyRetentionEntry(const wire::CatalogEntry& entry);
 
   // True while a storage node of schema 1 or 2 has not contributed its retention period.
@@ -81,6 +84,7 @@ class ClusterClock {
 
   const CoreContext& context_;
   int64_t retention_ms_;
+  int64_t setting_version_ = 0;
   int64_t upgrade_retention_ms_ = 0;
   int64_t longest_legacy_retention_ms_ = 0;  // Of the UPGRADE_RETENTION entries.
   bool is_upgrade_unfinished_ = false;

@@ -177,6 +177,73 @@ TEST(RetentionTest, LimitThatARecoveryLostSparesTheRecordsOfALaterPeriod) {
   EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
 }
 
+TEST(RetentionTest, LimitThatARecoveryLostSparesLaterRecordsWithoutANewSetting) {
+  TestCluster cluster(2, 1h);
+  const std::string old_id = cluster.CreateClosedRecord(0, 3);
+  std::unique_ptr<RecordStore> backup = cluster.GetNode(0).store->CopyToMemory().value();
+  cluster.AddNode(0);
+  cluster.RunFor(60s);
+  WriteRetentionSetting(cluster, 10s);
+  WriteRetentionSetting(cluster, 1h);
+  cluster.RestartOnly({});
+  cluster.GetNode(0).store = std::move(backup);
+  cluster.EditStoreState(0, [](wire::StoreState& state) {
+    AnnounceBackup(state);
+    EXPECT_TRUE(StartNextEpoch(state, "0", {"1"}, 9));
+  });
+  cluster.Start(0);
+  cluster.AddNode(0);
+  cluster.RunFor(10s);
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  cluster.Start(2);
+  cluster.RunFor(20s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+  EXPECT_THAT(cluster.ListHolders(old_id), testing::ElementsAre(1));  // The lost disk.
+  WriteRetentionSetting(cluster, 10s);
+  cluster.RunFor(1s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+// Node 3 gets `copy` directly, and has not learned that an admin has lengthened the period.
+class StalePeriodTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.Partition({0, 0, 0, 1});
+    cluster_.RunFor(5s);
+    WriteRetentionSetting(cluster_, 1h);
+    for (int index = 0; index < 3; ++index) cluster_.GetReplication(index).SetRetentionPeriod(1h);
+    id_ = cluster_.CreateClosedRecord(0, 3);
+    copy_ = cluster_.ExecuteOperation(0, ReadStoredRecord{id_}).copy.value();
+  }
+
+  void SendCopy() {
+    wire::ReplicationMessage message;
+    message.mutable_write_request()->set_response_id(id_);
+    *message.mutable_write_request()->mutable_copy() = copy_;
+    cluster_.GetReplication(3).HandleMessage("0", message);
+  }
+
+  TestCluster cluster_{4, 10s};
+  std::string id_;
+  wire::RecordCopy copy_;
+};
+
+TEST_F(StalePeriodTest, NodeKeepsARecordOfALongerPeriodThatItHasNotLearned) {
+  SendCopy();
+  cluster_.RunFor(30s);
+  EXPECT_THAT(cluster_.ListHolders(id_), testing::Contains(3));
+}
+
+TEST_F(StalePeriodTest, NodeAcknowledgesNoCopyThatItWouldErase) {
+  copy_.mutable_metadata()->clear_created_setting_version();  // As from release 0.2.1.
+  cluster_.RunFor(30s);
+  cluster_.GetNode(3).is_disk_stalled = true;
+  SendCopy();
+  cluster_.RunFor(100ms);
+  for (const StoreCommand& command : cluster_.GetNode(3).unsynced_commands)
+    EXPECT_FALSE(std::holds_alternative<WriteStoredRecord>(command.operation));
+}
+
 TEST(RetentionTest, NodeWithAStoppedWallClockRevivesNoDeletedRecord) {
   TestCluster cluster(3, 10s);
   const std::string id = cluster.CreateClosedRecord(0, 3);

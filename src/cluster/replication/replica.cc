@@ -103,9 +103,8 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
   reply.set_disk_id(context_.store.GetStatus().state().disk_id());
   reply.set_end_index(request.first_index() + request.copy().tokens_size());
   // This node would erase the copy before it has learned the sender's longer retention period.
-  const bool is_premature = context_.clock.IsUpgradeUnfinished() &&
-                            !request.copy().header().empty() &&
-                            context_.clock.IsExpired(request.copy().metadata());
+  const bool is_premature =
+      !request.copy().header().empty() && context_.clock.IsExpired(request.copy().metadata());
   if (is_premature || !context_.store.GetStatus().accepts_writes() ||
       context_.store.IsOverloaded() || context_.catalog.IsDeleted(response_id) ||
       (context_.catalog.IsCancelled(response_id) && !request.is_restoration())) {

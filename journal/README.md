@@ -241,6 +241,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [HTML lost scaled text, and ignored positions without a warning](html-size-and-position.md)
 - [Mail lost its yen sign, and a wrong label or a cut-off end had no warning](mail-signs-labels-and-ends.md)
 - [A deletion that only its colour shows read as current](deletion-by-colour.md)
+- [A PDF's first body line was taken for a running header](first-body-line-taken-for-header.md)
+- [Invoices, spaced letters, redactions, flat XML and quoted mail were misread](invoices-spacing-and-quotes.md)
 - [Without Landlock, the converter could read the record store](converter-without-landlock.md)
 - [Admitted requests were late instead of refused](late-instead-of-refused.md)
 - [Idle nodes kept the attention buffers of their largest decode step](idle-attention-buffers.md)

@@ -12,4 +12,4 @@
 
 **Cost.** One of the 55 exported contracts gains the table warning.
 
-**Tests.** The last tests of `tests/test_documents_appearance.py`; the open case is in `tests/test_known_documents.py`.
+**Tests.** The tests of colours and of two columns in `tests/test_documents_appearance.py`; the open case is in `tests/test_known_documents.py`.

@@ -167,6 +167,9 @@ def test_docx_white_text_with_an_outline_or_over_a_page_shape_is_read():
         ("p::before {content: ''; position: absolute; inset: 0; background: navy}", ""),
         ("p {margin-top: -40px}", ""),
         ("p {box-shadow: inset 0 0 0 99px navy}", ""),
+        ("p {border-image: linear-gradient(navy, navy) fill 0}", ""),
+        ("p {display: none} @supports (display: grid) {p {display: grid; color: red}}", ""),
+        ("", "<meta name=color-scheme content=dark>"),
         ("p {text-shadow: 0 0 2px black}", ""),
         ("p {-webkit-text-fill-color: black}", ""),
         ("@layer base {p {background: navy}}", ""),
@@ -340,3 +343,64 @@ def test_colored_heading_or_amount_has_a_warning(markup):
 )
 def test_two_columns_of_words_with_an_empty_cell_have_a_warning(rows):
     assert "Merged" in str(convert(draw_pdf(lambda canvas: draw_rows(canvas, rows)))["warnings"])
+
+
+@pytest.mark.parametrize("margin", [30, 57])
+@pytest.mark.parametrize(
+    ("template", "values"),
+    [("Monthly rent: ${}", "99999"), ("Tenant: {}", "AAAAB"), ("Notice of {} days", "3633363")],
+)
+def test_pdf_first_body_line_that_pages_share_is_no_header(margin, template, values):
+    lines = [template.format(value) for value in values]
+    painters = [
+        lambda canvas, line=line: draw_lines(canvas, [line, *CLAUSE], y=833 - margin, pitch=40)
+        for line in lines
+    ]
+    text = read_words(*painters)
+    assert all(text.count(line) == lines.count(line) for line in lines)
+
+
+@pytest.mark.parametrize("divider_top", [713, 659])
+def test_pdf_boxed_table_with_one_vertical_rule_keeps_its_columns(divider_top):
+    rows = [["Item", "Hours", "Rate", "Sum"], ["Draft", "2", "", "100"]]
+    rows += [["Review", "10", "30", "300"], ["Total", "", "", "400"]]
+
+    def paint(canvas):
+        draw_rows(canvas, rows, column_width=100)
+        canvas.grid([50, 450], [713, 695, 659, 641])
+        canvas.line(350, divider_top, 350, 641)
+
+    assert read_words(paint).startswith(
+        "| Item | Hours | Rate | Sum | | Draft | 2 | | 100 | | Review | 10 | 30 | 300 |"
+    )
+
+
+@pytest.mark.parametrize("spacing", [2, 5])
+def test_pdf_letter_spacing_divides_no_number(spacing):
+    def paint(canvas):
+        text = "In 30 days or 5% of €2.50"
+        for index, character in enumerate(text):
+            x = 72 + canvas.stringWidth(text[:index]) + spacing * index
+            canvas.drawString(x, 700, character)
+
+    assert read_words(paint) == "In 30 days or 5% of €2.50"
+
+
+def test_docx_text_under_a_black_highlight_is_left_out():
+    run = wrap_run("<t>$900</t>", '<highlight val="black"/>')
+    assert convert(build_docx(build_paragraph("Price:", run))) == {
+        "text": "Price:",
+        "warnings": ["Text that is hidden or white was left out."],
+    }
+
+
+@pytest.mark.parametrize("root", ["pkg:package", "w:wordDocument", "office:document"])
+def test_flat_office_xml_is_refused_with_its_cause(root):
+    reply = run_converter(f'<?xml version="1.0"?>\n<{root}>Rent</{root}>'.encode())
+    assert "Save it as .docx" in reply.get("message", "")
+
+
+def test_quoted_lines_of_an_html_mail_are_marked():
+    body = b"<p>No.<blockquote type=cite><p>Pay $8<blockquote class=gmail_quote>Why?</blockquote>"
+    mail = HEADER + build_part("text/html", body + b"</blockquote><blockquote>Clause")
+    assert convert_to_lines(mail).endswith("No.\n> Pay $8\n> > Why?\nClause")

@@ -165,6 +165,9 @@ void CssCascade::AddRules(std::string_view css) {
       has_external_sheet_ = true;
     } else if (keyword == "@media") {
       if (MatchesMedia(prelude.substr(keyword.size()))) AddRules(block);
+    } else if (keyword == "@supports" && prelude.contains("display") && !prelude.contains("not") &&
+               !prelude.contains("-ms-")) {
+      AddRules(block);  // A desktop browser supports the standard values of display.
     } else if (keyword == "@supports" || keyword == "@layer" || keyword == "@container" ||
                keyword == "@scope") {
       RecordUnsupportedRule(block);

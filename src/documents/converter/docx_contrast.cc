@@ -136,16 +136,26 @@ Contrast DocxContrast::ClassifyRun(pugi::xml_node run) const {
 Contrast DocxContrast::CompareWithBackground(pugi::xml_node run) const {
   const std::optional<uint32_t> color =
       ParseColor(styles_.FindRunProperty(run, "color").attribute("val").value());
-  if (!color) return Contrast::kVisible;
   const auto classify = [](bool has_contrast) {
     return has_contrast ? Contrast::kVisible : Contrast::kInvisible;
   };
   const std::string_view highlight =
       styles_.FindRunProperty(run, "highlight").attribute("val").as_string("none");
+  const pugi::xml_node paragraph = FindAncestor(run, "p");
+  // The automatic color adapts to shading, but not to a highlight.
+  if (!color) {
+    return classify(
+        highlight != "black" ||
+        std::ranges::any_of(std::array{styles_.FindRunProperty(run, "shd"),
+                                       styles_.FindParagraphProperty(paragraph, "shd"),
+                                       FindAncestor(run, "tc").child("tcPr").child("shd")},
+                            [](pugi::xml_node shading) {
+                              return CompareShading(shading, kWhite).value_or(false);
+                            }));
+  }
   if (highlight == "white" || highlight == "black")
     return classify(HasContrast(highlight == "white" ? kWhite : 0, *color));
   if (highlight != "none") return Contrast::kVisible;
-  const pugi::xml_node paragraph = FindAncestor(run, "p");
   for (const pugi::xml_node shading :
        {styles_.FindRunProperty(run, "shd"), styles_.FindParagraphProperty(paragraph, "shd")}) {
     if (const auto has_contrast = CompareShading(shading, *color)) return classify(*has_contrast);

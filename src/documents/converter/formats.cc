@@ -41,6 +41,15 @@ Result<Document> ExtractCompoundFileText(std::string_view bytes) {
                          "or .msg. Save it as PDF, or a message as .eml.");
 }
 
+// Word and LibreOffice can save a document as one XML file, which is mostly styles.
+bool IsFlatOfficeXml(std::string_view text) {
+  constexpr size_t kMaxRootOffset = 1024;
+  const std::string_view prefix = text.substr(0, kMaxRootOffset);
+  return prefix.starts_with("<?xml") &&
+         (prefix.contains("<?mso-application ") || prefix.contains("<pkg:package") ||
+          prefix.contains("<w:wordDocument") || prefix.contains("<office:document"));
+}
+
 Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::string& encoding) {
   const std::string label = IsHtml(bytes) ? FindHtmlCharset(bytes) : "";
   SEQSPLIT_ASSIGN_OR_RETURN(
@@ -48,6 +57,11 @@ Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::str
       DecodePlainText(bytes, label.empty()
                                  ? encoding
                                  : FindTextEncoding(bytes, label, encoding).value_or(encoding)));
+  if (IsFlatOfficeXml(document.text)) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "The file is in a flat XML format of an office program, such as Word XML or "
+                     ".fodt. Save it as .docx, .odt or PDF.");
+  }
   if (IsMail(document.text)) return ExtractMailText(document.text, encoding);
   const bool has_wrong_label = !label.empty() && IsMisdecoded(bytes, document.text);
   document.text = NormalizeLines(document.text);

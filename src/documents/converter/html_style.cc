@@ -182,6 +182,8 @@ bool HasColumnBackground(const CssCascade& cascade, const GumboNode& parent,
 bool HasOtherPaint(const CssCascade& cascade, const GumboNode& element, const HtmlStyle& style) {
   return element.v.element.tag_namespace == GUMBO_NAMESPACE_SVG ||
          style.GetValue("box-shadow").contains("inset") ||
+         style.GetValue("border-image").contains("fill") ||
+         style.GetValue("background-clip") == "text" ||
          (!style.HasBackground() && style.GetValue("color-scheme").contains("dark") &&
           !style.GetValue("color-scheme").contains("light")) ||
          (element.v.element.tag == GUMBO_TAG_TABLE && HasColumnBackground(cascade, element, style));
@@ -220,6 +222,7 @@ bool IsClipped(const HtmlStyle& style) {
                               (is_at_most("height", 1) || is_at_most("max-height", 1))) ||
                              (hides_overflow("overflow-x") && !style.is_layout_item &&
                               style.GetPixels("min-width") == 0 &&
+                              style.GetPixels("padding-right") < style.font_pixels &&
                               (is_at_most("width", 1) || is_at_most("max-width", 1)))));
 }
 
@@ -269,7 +272,8 @@ bool HtmlStyle::IsDisplaced() const {
          std::min(GetPixels("margin-top"), GetPixels("margin-bottom")) <= -kMinOverlapPixels ||
          (GetValue("position") == "relative" &&
           std::ranges::any_of(std::array{"left", "top", "right", "bottom"}, is_offset)) ||
-         (is_layout_item && !(GetValue("grid-area").empty() && GetValue("grid-row").empty()));
+         (is_layout_item && !(GetValue("grid-area").empty() && GetValue("grid-row").empty() &&
+                              GetValue("grid-row-start").empty()));
 }
 
 bool HtmlStyle::HasBackground() const {

@@ -55,6 +55,24 @@ void AppendText(std::string& text, std::string_view suffix, const HtmlStyle& sty
   text += suffix;
 }
 
+// A contract indents its clauses with blockquote too, but without these attributes.
+bool IsQuotedMail(const GumboNode& element) {
+  return element.v.element.tag == GUMBO_TAG_BLOCKQUOTE &&
+         (GetAttribute(element, "type") == "cite" ||
+          GetAttribute(element, "class").contains("_quote"));
+}
+
+// Starts each line of `text` with "> ", as a plain mail does.
+std::string FormatQuotedLines(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    const std::string_view line = TakeLine(text);
+    if (!TrimWhiteSpace(line).empty()) result += "> ";
+    result += line;
+  }
+  return result;
+}
+
 bool IsIllegible(const HtmlStyle& style) {
   return style.font_pixels * style.scale <= kMaxIllegibleFontPixels;
 }
@@ -155,6 +173,9 @@ class HtmlTextExtractor {
     if (!style.is_visible || style.is_clipped) return;
     has_displaced_content_ |= style.GetValue("flex-direction").ends_with("-reverse") ||
                               (style.is_layout_item && style.GetPixels("order") != 0);
+    has_displaced_paint_ |= element.v.element.tag == GUMBO_TAG_META &&
+                            GetAttribute(element, "name") == "color-scheme" &&
+                            !GetAttribute(element, "content").contains("light");
     if (style.IsDisplaced()) {
       // Without a vertical offset, a box stays on the line of its source position.
       has_displaced_content_ |=
@@ -257,6 +278,7 @@ class HtmlTextExtractor {
                           marker_style);
     }
     std::string text = ExtractContent(element, style);
+    if (IsQuotedMail(element)) text = FormatQuotedLines(text);
     if (!TrimWhiteSpace(marker).empty())
       text = marker + " " + text.erase(0, text.find_first_not_of(" \n"));
     return FormatBox(std::move(text), style, parent, previous_font_pixels);

@@ -179,21 +179,38 @@ std::vector<Word> JoinGlyphs(std::vector<Word> glyphs) {
   return words;
 }
 
-// Joins each run of at least four single characters with narrow gaps: "R E N T" is one word.
+// Joins each run of single characters with narrow gaps: "R E N T" is one word. A run needs four
+// characters, unless a space character beside it shows that its gaps are no spaces.
 void JoinSpacedLetters(std::vector<Word>& words) {
+  constexpr double kMaxLetterGapEm = 0.24, kMaxGapBesideSpaceEm = 0.55;
   const auto is_character = [](const Word& word) {
-    return word.text.size() == 1 && (std::isalnum(static_cast<unsigned char>(word.text[0])) ||
-                                     std::string_view("$,.").contains(word.text));
+    const std::u32string codes = ConvertToUtf32(word.text.substr(0, 5));
+    return codes.size() == 1 && (u_isalnum(static_cast<UChar32>(codes[0])) ||
+                                 std::u32string_view(U"$€£%,.:;/-–()'’").contains(codes[0]));
   };
-  const auto are_adjacent = [&](const Word& left, const Word& right) {
-    return is_character(left) && is_character(right) && !left.has_space_after &&
-           std::abs(right.box.left - left.box.right) < 0.24 * left.font_size &&
-           std::abs(right.box.bottom - left.box.bottom) < 0.1 * left.font_size;
-  };
-  for (size_t begin = 0, end = 1; begin < words.size(); begin = end++) {
-    while (end < words.size() && are_adjacent(words[end - 1], words[end])) ++end;
-    for (size_t index = begin + 1; end - begin >= 4 && index < end; ++index) {
-      words[index - 1].box.right = words[index].box.left;
+  for (const bool needs_space : {false, true}) {
+    const auto are_adjacent = [&](const Word& left, const Word& right) {
+      return !left.has_space_after && is_character(left) && is_character(right) &&
+             std::abs(right.box.left - left.box.right) <
+                 (needs_space ? kMaxGapBesideSpaceEm : kMaxLetterGapEm) * left.font_size &&
+             std::abs(right.box.bottom - left.box.bottom) < 0.1 * left.font_size;
+    };
+    for (size_t begin = 0, end = 1; begin < words.size(); begin = end++) {
+      while (end < words.size() && are_adjacent(words[end - 1], words[end])) ++end;
+      // Some producers replace only some spaces by gaps, so a gap of that width needs a neighbor
+      // that is spaced too.
+      const bool is_narrow = end - begin > 1 && words[begin + 1].box.left - words[begin].box.right <
+                                                    kMaxLetterGapEm * words[begin].font_size;
+      const auto is_separator = [&](size_t space_index, size_t neighbor_index) {
+        return space_index < words.size() && words[space_index].has_space_after &&
+               (is_narrow || end - begin >= 4 ||
+                (neighbor_index < words.size() && is_character(words[neighbor_index])));
+      };
+      const bool is_word = needs_space
+                               ? is_separator(end - 1, end) || is_separator(begin - 1, begin - 1)
+                               : end - begin >= 4;
+      for (size_t index = begin + 1; is_word && index < end; ++index)
+        words[index - 1].box.right = words[index].box.left;
     }
   }
 }

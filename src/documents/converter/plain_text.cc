@@ -180,7 +180,7 @@ bool IsMisdecoded(std::string_view bytes, const std::string& text) {
 std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
                                             const std::string& text_encoding) {
   const bool is_ascii = std::ranges::all_of(bytes, [](unsigned char code) { return code < 0x80; });
-  const std::string label_encoding = GetEncodingOfLabel(label);
+  std::string label_encoding = GetEncodingOfLabel(label);
   if (!is_ascii && DecodePlainText(bytes, "UTF-8")) {
     return IsAccidentalUtf8(bytes, label_encoding) && DecodePlainText(bytes, label_encoding)
                ? label_encoding

@@ -157,6 +157,78 @@ void DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin
   if (separates_phrases) std::ranges::copy(ids, row_ids.subspan(begin).begin());
 }
 
+// Returns the x coordinates of the gutters before the columns of numbers among `lines`, which lie
+// between two vertical rules.
+std::vector<double> FindGutters(std::span<const TextRow> lines) {
+  constexpr double kMinGutterEm = 1.2;
+  constexpr size_t kMinLineCount = 3;
+  std::vector<Rectangle> phrases, number_gaps, label_gaps;
+  size_t divided_count = 0;
+  for (const TextRow& line : lines) {
+    const auto parts = SplitRow(line, kMinGutterEm);
+    if (parts.size() < 2) continue;
+    ++divided_count;
+    for (size_t index = 0; index < parts.size(); ++index) {
+      phrases.push_back(GetBounds(parts[index]));
+      if (index == 0) continue;
+      const Rectangle gap{.left = phrases.end()[-2].right, .right = phrases.back().left};
+      const std::string& previous_text = parts[index - 1].back().text;
+      if (IsCurrencySign(parts[index - 1]) || previous_text.ends_with(':')) {
+        label_gaps.push_back(gap);
+      } else if (IsNumber(parts[index])) {
+        number_gaps.push_back(gap);
+      }
+    }
+  }
+  if (divided_count < kMinLineCount || 2 * divided_count < lines.size()) return {};
+  std::ranges::sort(phrases, {}, &Rectangle::left);
+  std::vector<double> gutters;
+  double right = phrases[0].right;
+  for (const Rectangle& phrase : phrases) {
+    const double x = (right + phrase.left) / 2;
+    const auto contains_x = [&](const Rectangle& gap) { return gap.ContainsPoint(x, 0); };
+    if (phrase.left - right > 2 * kRuleTolerance && std::ranges::any_of(number_gaps, contains_x) &&
+        std::ranges::none_of(label_gaps, contains_x)) {
+      gutters.push_back(x);
+    }
+    right = std::max(right, phrase.right);
+  }
+  return gutters;
+}
+
+// An invoice rules only some of its columns. Returns a rule for each further gutter, in each row
+// where no phrase crosses it.
+std::vector<Rectangle> InferColumnRules(const Axis& rows, const Axis& columns,
+                                        const std::vector<Word>& words) {
+  std::map<size_t, std::vector<Word>> words_by_column;
+  for (const Word& word : words) {
+    const size_t column = columns.FindInterval(word.box.GetCenterX());
+    if (column < columns.GetIntervalCount() &&
+        rows.FindInterval(word.box.GetCenterY()) < rows.GetIntervalCount()) {
+      words_by_column[column].push_back(word);
+    }
+  }
+  std::vector<Rectangle> rules;
+  for (auto& [column, column_words] : words_by_column) {
+    const std::vector<TextRow> lines = GroupRows(std::move(column_words));
+    for (const double x : FindGutters(lines)) {
+      std::set<size_t> crossed_rows;
+      for (const TextRow& line : lines) {
+        for (const auto phrase : SplitRow(line, 1)) {
+          const Rectangle box = GetBounds(phrase);
+          if (box.ContainsPoint(x, box.top))
+            crossed_rows.insert(rows.FindInterval(phrase[0].box.GetCenterY()));
+        }
+      }
+      for (size_t row = 0; row < rows.GetIntervalCount(); ++row) {
+        if (!crossed_rows.contains(row))
+          rules.push_back({x, rows.GetBoundary(row), x, rows.GetBoundary(row + 1)});
+      }
+    }
+  }
+  return rules;
+}
+
 std::string FormatCellWords(std::vector<Word> words) {
   return JoinParagraphs(FormatLines(GroupRows(std::move(words))));
 }
@@ -261,7 +333,7 @@ bool HaveSameColumns(const RuledTable& first, const RuledTable& second) {
          std::abs(first.box.GetWidth() - second.box.GetWidth()) < kRuleTolerance;
 }
 
-std::optional<RuledTable> FormatTable(const std::vector<Rectangle>& rules,
+std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
                                       const std::vector<RuledTable>& previous_page_tables,
                                       std::vector<Word>& words) {
   Rectangle bounds = rules[0];
@@ -272,10 +344,20 @@ std::optional<RuledTable> FormatTable(const std::vector<Rectangle>& rules,
     rule.IsHorizontal() ? y_positions.push_back(rule.GetCenterY())
                         : x_positions.push_back(rule.GetCenterX());
   }
-  const Axis columns(std::move(x_positions)), rows(std::move(y_positions));
-  const size_t row_count = rows.GetIntervalCount(), column_count = columns.GetIntervalCount();
-  if (column_count < 2 || row_count == 0 || row_count * column_count > kMaxCellCount)
+  const Axis ruled_columns(x_positions), rows(std::move(y_positions));
+  const size_t row_count = rows.GetIntervalCount();
+  if (ruled_columns.GetIntervalCount() < 2 || row_count == 0 ||
+      row_count * ruled_columns.GetIntervalCount() > kMaxCellCount) {
     return std::nullopt;
+  }
+  std::set<size_t> inferred_rule_rows;
+  for (const Rectangle& rule : InferColumnRules(rows, ruled_columns, words)) {
+    rules.push_back(rule);
+    x_positions.push_back(rule.left);
+    inferred_rule_rows.insert(rows.FindInterval(rule.GetCenterY()));
+  }
+  const Axis columns(std::move(x_positions));
+  const size_t column_count = columns.GetIntervalCount();
   Grid grid{rows, columns, MergeCells(rows, columns, rules)};
   for (size_t cell = column_count; cell < grid.cell_ids.size(); ++cell) {
     if (grid.cell_ids[cell] == grid.cell_ids[cell - column_count])
@@ -300,7 +382,7 @@ std::optional<RuledTable> FormatTable(const std::vector<Rectangle>& rules,
     const std::span<size_t> ids = grid.GetRowIds(row);
     // A row between two rows with rules lacks a rule only inside a merged cell.
     const bool can_omit_rules =
-        row == 0 ||
+        row == 0 || inferred_rule_rows.contains(row) ||
         (unruled_rows.contains(row) && (row + 1 == row_count || unruled_rows.contains(row - 1) ||
                                         unruled_rows.contains(row + 1)));
     for (const auto& [begin, end] : ListCellRanges(ids)) {

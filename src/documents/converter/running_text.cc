@@ -18,7 +18,7 @@ constexpr size_t kMaxMarginRowCount = 4;
 // Shares of the page's height. Running text lies in the margin, and no body text in the edge.
 constexpr double kMarginShare = 0.14, kEdgeShare = 0.05;
 // A row further from the edge of the page can be the first or last line of the body.
-constexpr double kUsualMargin = 72;
+constexpr double kUsualMargin = 56;  // 2 cm.
 constexpr size_t kMinLineNumberCount = 5, kMinProseWordCount = 6;
 constexpr int kMinFullPageLineCount = 20;
 // Of the page's width. A line of prose that ends before it is not wrapped.
@@ -68,11 +68,13 @@ bool HaveSameBaseline(const MarginRow& first, const MarginRow& second) {
   return std::abs(first.baseline - second.baseline) < first.row->front().font_size;
 }
 
-// Returns whether `row` is body text that a few pages share: most pages lack it, or one of them has
-// another amount in its place.
+// Returns whether `row` is body text that pages share: it states an amount, most pages lack it, or
+// one of them has another value in its place. A page of any margins can start with such a line.
 bool IsRepeatedBodyText(const std::vector<std::vector<MarginRow>>& pages, const MarginRow& row) {
   constexpr size_t kMaxBodyRepeatCount = 3;
-  if (!row.can_be_body || row.text.empty()) return false;
+  static const std::regex kAmount(R"((\$|€|£|¥) ?\d|\d ?(€|%))");
+  if (row.text.empty()) return false;
+  if (std::regex_search(row.text, kAmount)) return true;
   const auto get_label = [](const std::string& text) {
     return text.substr(0, text.find_first_of(":$0123456789"));
   };
@@ -81,16 +83,21 @@ bool IsRepeatedBodyText(const std::vector<std::vector<MarginRow>>& pages, const 
       label != row.text && std::string_view(":$").contains(row.text[label.size()]);
   size_t repeat_count = 0;
   bool has_other_value = false;
+  bool is_interrupted = false, alternates = false;  // A running head of a chapter never returns.
   for (const std::vector<MarginRow>& page : pages) {
     for (const MarginRow& other : page) {
       if (!HaveSameBaseline(row, other)) continue;
-      repeat_count += other.text == row.text;
-      has_other_value |=
+      const bool is_other_value =
           other.text != row.text && other.text.starts_with(label) && get_label(other.text) == label;
+      repeat_count += other.text == row.text;
+      has_other_value |= is_other_value;
+      alternates |= is_interrupted && other.text == row.text;
+      is_interrupted |= is_other_value && repeat_count > 0;
     }
   }
-  return (is_field && has_other_value) || (repeat_count <= kMaxBodyRepeatCount &&
-                                           (has_other_value || 2 * repeat_count <= pages.size()));
+  return alternates || (has_other_value && (is_field || repeat_count <= kMaxBodyRepeatCount)) ||
+         (row.can_be_body && repeat_count <= kMaxBodyRepeatCount &&
+          2 * repeat_count <= pages.size());
 }
 
 // Returns whether a page next to that of `row` has the same text with the same number.

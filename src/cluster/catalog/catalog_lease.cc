@@ -132,12 +132,12 @@ Error CatalogLease::MakeQuorumError() const {
             "This node was removed from its cluster. Stop it and erase its data directory."};
   }
   if (!excluding_nodes_.empty()) {
-    return {ErrorCode::kUnavailable,
-            fmt::format(
-                "Node {0}, with a majority, does not count this node as a member, as after "
-                "a restore of an earlier backup. Run the command that `seqsplit "
-                "join-command` prints on {0} here, and restart this node. It keeps its records.",
-                *excluding_nodes_.begin())};
+    return {
+        ErrorCode::kUnavailable,
+        fmt::format("Node {0}, with a majority, does not count this node as a member, as after a "
+                    "restore of an earlier backup. Stop this node, run the command that `seqsplit "
+                    "join-command` prints on {0}, and start it again. It keeps its records.",
+                    *excluding_nodes_.begin())};
   }
   if (storage_set.GetMembers().empty()) {
     return {ErrorCode::kUnavailable,

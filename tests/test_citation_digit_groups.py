@@ -2,7 +2,6 @@
 
 import pytest
 from api_support import CHAT_PATH
-from known_issues import check_known_issue, mark_known_issue
 from local_cluster import LocalCluster
 
 
@@ -13,7 +12,6 @@ def node(tmp_path_factory):
         yield cluster.nodes[0]
 
 
-@mark_known_issue("A space or a euro amount's point before three digits groups them.")
 @pytest.mark.parametrize(
     ("answer", "passage", "expects_match"),
     [("$250", "$250 180 days after closing", True), ("€1,859", "€1.859 per litre", False)],
@@ -29,4 +27,4 @@ def test_separator_before_three_digits_is_read_by_its_context(node, answer, pass
     }
     record_id = node.request_json(CHAT_PATH, request)["id"]
     [citation] = node.request_json(f"/v1/records/{record_id}/sources")["citations"]
-    check_known_issue(bool(citation["match"]) == expects_match, citation)
+    assert bool(citation["match"]) == expects_match, citation

@@ -20,6 +20,7 @@ namespace {
 constexpr size_t kMaxOmittedWordCount = 300;
 // A shorter table cell would match unrelated text.
 constexpr size_t kMinCopiedWordCount = 3;
+constexpr size_t kMaxTitleWordCount = 20;
 
 struct Word {
   std::u32string key;  // In lower case.
@@ -27,7 +28,9 @@ struct Word {
 };
 
 constexpr std::u32string_view kMinusKey = U"-";
-constexpr std::u32string_view kRelations = U"<>≤≥≠±+×÷";
+constexpr std::u32string_view kSigns = U"%‰<>≤≥≠≈±+×÷☐☑☒";
+// Between two digits, these make a fraction, a date, a ratio or a time.
+constexpr std::u32string_view kNumberSeparators = U"/⁄:";
 
 bool StartsWithDigit(std::string_view text) {
   return !text.empty() && text[0] >= '0' && text[0] <= '9';
@@ -53,7 +56,7 @@ void ExtendNumber(Word& word, std::string_view& rest) {
 }
 
 // A letter of a script without case is a word by itself, because some of those have no spaces.
-// A minus sign and a sign of comparison are words too.
+// A minus sign and each of kSigns and kNumberSeparators are words too.
 std::vector<Word> SplitIntoWords(std::string_view text) {
   // A footnote marker, unlike a number in a draft's brackets, touches the text before it. The
   // second alternative is the marker of a quoted line.
@@ -68,13 +71,18 @@ std::vector<Word> SplitIntoWords(std::string_view text) {
       const utf8proc_category_t category = utf8proc_category(code_point);
       const std::string_view after = rest.substr(byte_count);
       const bool is_minus = !follows_term && IsMinusSign(code_point, after);
-      const bool joins_word = category == UTF8PROC_CATEGORY_LU ||
-                              category == UTF8PROC_CATEGORY_LL ||
-                              category == UTF8PROC_CATEGORY_ND ||
-                              (code_point == '.' && !follows_term && StartsWithDigit(after));
+      const bool separates_digits = is_in_word && StartsWithDigit(words.back().source) &&
+                                    StartsWithDigit(after) &&
+                                    kNumberSeparators.contains(static_cast<char32_t>(code_point));
+      const bool joins_word =
+          category == UTF8PROC_CATEGORY_LU || category == UTF8PROC_CATEGORY_LL ||
+          category == UTF8PROC_CATEGORY_MN || category == UTF8PROC_CATEGORY_MC ||
+          category == UTF8PROC_CATEGORY_ND ||
+          (code_point == '.' && !follows_term && StartsWithDigit(after));
       if (joins_word || is_minus || category == UTF8PROC_CATEGORY_LO ||
           category == UTF8PROC_CATEGORY_NO || category == UTF8PROC_CATEGORY_SC ||
-          code_point == '%' || kRelations.contains(static_cast<char32_t>(code_point))) {
+          category == UTF8PROC_CATEGORY_NL || separates_digits ||
+          kSigns.contains(static_cast<char32_t>(code_point))) {
         if (!joins_word || !is_in_word) words.push_back({.key = {}, .source = rest});
         words.back().key +=
             is_minus ? kMinusKey[0] : static_cast<char32_t>(utf8proc_tolower(code_point));
@@ -90,16 +98,27 @@ std::vector<Word> SplitIntoWords(std::string_view text) {
   return words;
 }
 
-// Returns whether `match`, a part of `words`, lacks the sign or another part of a number.
-bool CutsNumber(std::span<const Word> words, std::span<const Word> match) {
+// Returns whether two consecutive words are one term, as in "non-exclusive", "can't" and "1/2".
+bool FormOneTerm(const Word& first, const Word& second) {
+  const std::string_view gap(first.source.end(), second.source.begin());
+  const auto is_separator = [](const Word& word) { return kNumberSeparators.contains(word.key); };
+  if (gap == "'" || gap == "’") return second.key == U"t";
+  return gap == "-" || gap == "‐" || gap == "‑" || first.key == U"non" || is_separator(first) ||
+         is_separator(second) ||
+         (gap == "–" && StartsWithDigit(first.source) && StartsWithDigit(second.source));
+}
+
+// Returns whether `match`, a part of `words`, lacks the sign or another part of a number or term.
+bool CutsTerm(std::span<const Word> words, std::span<const Word> match) {
   const auto is_continued = [&](const Word& word) {
     return StartsWithDigit(word.source) &&
-           ContinuesNumber({word.source.end(), words.back().source.end()});
+           ContinuesNumber(word.source, {word.source.end(), words.back().source.end()});
   };
   if (is_continued(match.back())) return true;
+  if (match.end() != words.end() && FormOneTerm(match.back(), *match.end())) return true;
   if (match.data() == words.data()) return false;
   const Word& previous = match.data()[-1];
-  return previous.key == kMinusKey ||
+  return previous.key == kMinusKey || FormOneTerm(previous, match.front()) ||
          (StartsWithDigit(match.front().source) && is_continued(previous));
 }
 
@@ -109,7 +128,7 @@ std::span<const Word> FindWords(std::span<const Word> all_words,
   for (std::span<const Word> rest = searched_words;;) {
     const std::span<const Word> match =
         std::ranges::search(rest, fragment, {}, &Word::key, &Word::key);
-    if (match.empty() || !CutsNumber(all_words, match)) return match;
+    if (match.empty() || !CutsTerm(all_words, match)) return match;
     rest = {match.begin() + 1, rest.end()};
   }
 }
@@ -153,11 +172,16 @@ class DocumentIndex {
   std::string_view FindQuotation(std::span<const std::vector<Word>> fragments) const {
     return FindFragments(words_, fragments);
   }
+  bool HasTitle(std::string_view title) const {
+    const auto opening = std::span(words_).first(std::min(words_.size(), kMaxTitleWordCount));
+    return !FindWords(words_, opening, SplitIntoWords(title)).empty();
+  }
   std::string_view FindSection(const std::string& label) const {
     return sections_.FindSection(label);
   }
   std::string_view FindAmount(const Amount& amount) const {
-    const auto match = std::ranges::find_if(amounts_, std::bind_front(&Amount::Equals, &amount));
+    const auto match =
+        std::ranges::find_if(amounts_, std::bind_front(&Amount::IsConfirmedBy, &amount));
     return match == amounts_.end() ? std::string_view() : match->text;
   }
 
@@ -172,15 +196,17 @@ class CitationLookup {
   CitationLookup(std::string_view answer, std::span<const std::string_view> documents)
       : answer_(answer), documents_(documents.begin(), documents.end()), names_(documents) {}
 
-  // A citation that the answer ascribes to one document is not found in another.
+  // A citation that the answer ascribes to one document is not found in another. If that name fits
+  // several documents, each must have the citation.
   Citation FindCitation(
       CitationKind kind, std::string_view text,
       const std::function<std::string_view(const DocumentIndex&)>& find_match) const {
-    if (const auto index = names_.FindStatedDocument(answer_, text)) {
-      return {kind, text, find_match(documents_[*index])};
+    const StatedDocuments stated = names_.FindStatedDocuments(answer_, text);
+    std::vector<std::string_view> matches(documents_.size());
+    for (const size_t index : stated.indices) {
+      matches[index] = find_match(documents_[index]);
+      if (matches[index].empty() && stated.matches_names) return {kind, text};
     }
-    std::vector<std::string_view> matches;
-    std::ranges::transform(documents_, std::back_inserter(matches), find_match);
     if (const auto index = names_.FindMentionedDocument(answer_, text);
         index && !matches[*index].empty()) {
       return {kind, text, matches[*index]};
@@ -237,6 +263,8 @@ std::vector<Citation> CheckCitations(std::string_view answer,
       R"re(|(?<![^\s(*])(?:'|‘)([A-Za-z].*?)(?:'|’)(?![A-Za-z])|^> +((?:(?!"|“).)+)$))re");
   static const TextPattern kSectionColumn(
       R"((?i)^\W*(?:section|clause|article|§)(?:\(?s\)?|\W|number|no\b|ref\w*|clause|article)*$)");
+  static const TextPattern kStatute(
+      R"(^(?:\(\w+\))*\** of the ((?:[A-Z][\w.]*+ (?:and |of )?){0,8}(?:Act|Code|Regulations?|Statutes?))\b)");
   std::vector<Citation> citations;
   const auto add_citation = [&](const Citation& citation) {
     const bool overlaps = std::ranges::any_of(citations, [&](const Citation& other) {
@@ -250,9 +278,17 @@ std::vector<Citation> CheckCitations(std::string_view answer,
   }
   const auto add_sections = [&](const std::vector<SectionReference>& references) {
     for (const SectionReference& reference : references) {
+      const auto statute = kStatute.FindFirstMatch({reference.text.end(), answer.end()});
       add_citation(lookup.FindCitation(
-          CitationKind::kSection, reference.text,
-          [&](const DocumentIndex& document) { return document.FindSection(reference.label); }));
+          CitationKind::kSection, reference.text, [&](const DocumentIndex& document) {
+            const std::string_view match = document.FindSection(reference.label);
+            if (!statute) return match;
+            // The statute is either this document, or one that it cites.
+            return document.HasTitle((*statute)[1])
+                       ? match
+                       : document.FindQuotation(
+                             ListFragments({reference.text.begin(), (*statute)[0].end()}));
+          }));
     }
   };
   add_sections(ListSectionReferences(answer));

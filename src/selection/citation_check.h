@@ -20,10 +20,11 @@ struct Citation {
 // order of the answer. Their texts do not overlap.
 //
 // A quotation matches the same whole words in any case and punctuation, with the same signs of
-// numbers. An ellipsis or a bracketed insertion stands for any nearby text. A section matches its
-// heading, or else a reference to it; a suffix such as "(b)" is not checked. In a Markdown table,
-// the numbers of a "Section" column are sections, and a cell that a document has word for word is a
-// quotation. Any other amount of money matches the same value in the same currency.
+// numbers, and no part of a compound. An ellipsis or a bracketed insertion stands for any nearby
+// text. A section matches its heading, or else a reference to it; a suffix such as "(b)" is not
+// checked. In a Markdown table, the numbers of a "Section" column are sections, and a cell that a
+// document has word for word is a quotation. Any other amount of money matches the same value in
+// the same currency.
 std::vector<Citation> CheckCitations(std::string_view answer,
                                      std::span<const std::string_view> documents);
 

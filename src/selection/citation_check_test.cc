@@ -168,12 +168,100 @@ TEST(CitationCheckTest, WrappedOrGroupedNumberIsFound) {
                                                   {"$1,500", "$1,500 3/15/27"},
                                                   {"$500", "500\ndollars"},
                                                   {"$2½ million", "$2½ million"},
-                                                  {"€50,000", "€50.000"},
-                                                  {"€12,500.50", "12 500,50 €"},
-                                                  {"€1,250,000", "€1.250 million"},
+                                                  {"€50000", "€50.000,00"},
+                                                  {"€12,500.50", "12\u00A0500,50 €"},
+                                                  {"€1,250,000", "€1.25 million"},
                                                   {"C$500", "$500 (CAD)"},
                                                   {"US$500", "USD$500"}}) {
     EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, AmbiguousSpellingConfirmsOnlyTheSameSpelling) {
+  for (const auto& [answer, document] : TextPairs{{"€1,859", "€1.859 per litre"},
+                                                  {"€1859", "€1.859 per litre"},
+                                                  {"€1859", "1,859 € per litre"},
+                                                  {"€1.859", "€1,859.00"},
+                                                  {"$1.50", "US$ 1.500"},
+                                                  {"$1,500", "US$ 1.500"},
+                                                  {"€1,250,000", "€1.250 million"},
+                                                  {"$250,180", "$250 180 days"},
+                                                  {"$250,180", "$250 180 Main Street"},
+                                                  {"$250", "$250 180 in total"},
+                                                  {"€12,500.50", "Unit 12 500,50 €"},
+                                                  {"$123", "$1,2,3"}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+  for (const auto& [answer, document] : TextPairs{{"€1.859", "1.859 € per litre"},
+                                                  {"€5,000", "EUR 5,000.00"},
+                                                  {"€5.000", "EUR 5.000,00"},
+                                                  {"€12 500", "12\u202F500 €"},
+                                                  {"€50000", "€50 000"},
+                                                  {"$0.125", "$.1250"},
+                                                  {"$5k", "$5,000"},
+                                                  {"$100,000", "$1,00,000"},
+                                                  {"$250", "$250 180 days after closing"},
+                                                  {R"("100 shares")", "in 2027 100 shares"}}) {
+    EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, OtherMagnitudeOrPartOfATermIsNotFound) {
+  for (const auto& [answer, document] :
+       TextPairs{{"€2", "€2 Millionen"},
+                 {"€2", "€2 Mrd."},
+                 {"$2", "$2T"},
+                 {"$5", "$5,\n000"},
+                 {"€25 million", "€25 m²"},
+                 {"$2-3 million", "$2-3 billion"},
+                 {"$500", "R$500"},
+                 {"US$500", "$500 Canadian dollars"},
+                 {R"("refundable deposit")", "a non-refundable deposit"},
+                 {R"("five days")", "within forty-five days"},
+                 {R"("15 days")", "within 10–15 days"},
+                 {R"("The Tenant can")", "The Tenant can’t sublet"},
+                 {R"("fee of 1-2%")", "fee of 1/2%"},
+                 {R"("☒ Yes ☐ No")", "☐ Yes ☒ No"},
+                 {R"("कम")", "काम"},
+                 {"Section 3 of the Housing Act", "2. Term. A year.\n\n3. Rent. It is due."}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+  for (const auto& [answer, document] :
+       TextPairs{{"$2", "$2 military discount"},
+                 {"C$500", "$500 (Canadian)"},
+                 {R"("non refundable deposit")", "a non-refundable deposit"},
+                 {R"("the Tenant")", "at the Tenant’s cost"},
+                 {R"("by 5:00 on 3/1/2027")", "due by 5:00 on 3/1/2027."},
+                 {"Section 3 of the Housing Act", "It is void under section 3 of the Housing Act."},
+                 {"Section 3 of the Housing Act", "HOUSING ACT\n\n2. Terms.\n\n3. Rents."}}) {
+    EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, NameThatDocumentsShareDoesNotMatchTheOtherDocument) {
+  // The arguments are two file names, and how an answer names each of the files.
+  for (const auto& [first_file, second_file, first_name, second_name] :
+       std::vector<std::array<std::string, 4>>{
+           {"lease.pdf", "lease-amendment.pdf", "the Lease", "the lease amendment"},
+           {"office_lease.pdf", "lease_amendment.pdf", "the Lease. The Amendment", "the Amendment"},
+           {"scan.pdf", "lease-amendment.pdf", "the original lease", "lease-amendment.pdf"},
+           {"scan.pdf", "addendum.pdf", "the Lease", "the Addendum"},
+           {"msa.pdf", "nda.pdf", "the MSA", "the NDA"},
+           {"a/lease.txt", "b/lease.txt", "a/lease.txt", "b/lease.txt"},
+           {"lease-2024.pdf", "lease-2025.pdf", "the 2024 lease", "the 2025 Lease"},
+           {"amendment-1.pdf", "amendment-2.pdf", "Amendment No. 1", "Amendment 2"}}) {
+    const std::string first = "Document: " + first_file + "\n\n1. Rent. Due.\n\n2. Term. A year.";
+    const std::string second = "Document: " + second_file + "\n\n2. Cars. Two.\n\n3. Pets. None.";
+    const std::array<std::string_view, 2> documents = {first, second};
+    const auto find_match = [&](const std::string& answer) {
+      return CheckCitations(answer, documents).at(0).match;
+    };
+    SCOPED_TRACE(second_file);
+    EXPECT_THAT(find_match("Section 3 of " + first_name), IsEmpty());
+    EXPECT_THAT(find_match("Sections 3 and 2 of " + first_name), IsEmpty());
+    EXPECT_THAT(find_match("Section 1 of " + second_name), IsEmpty());
+    EXPECT_THAT(find_match("Section 2 of " + first_name), testing::HasSubstr("Term"));
+    EXPECT_THAT(find_match("Section 2 of " + second_name), testing::HasSubstr("Cars"));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <numeric>
 
 #include "selection/text_pattern.h"
 
@@ -9,9 +10,11 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxSentenceByteCount = 400;
+// A shorter word of a name also occurs in sentences that do not mean the document.
+constexpr size_t kMinMentionByteCount = 4;
 
 std::set<std::string> ListLowerCaseWords(std::string_view text) {
-  static const TextPattern kWord(R"([A-Za-z\x80-\xFF]{4,})");
+  static const TextPattern kWord(R"((?i)(?:[a-z]|[\xC3-\xE1\xE3-\xF4][\x80-\xBF]+)+|[1-9]\d*)");
   std::set<std::string> words;
   for (const TextPattern::Match& word : kWord.FindAllMatches(text)) {
     words.insert(boost::to_lower_copy(std::string(word[0])));
@@ -19,27 +22,83 @@ std::set<std::string> ListLowerCaseWords(std::string_view text) {
   return words;
 }
 
+// Such a word tells two names apart, but names no document by itself.
+bool IsAuxiliaryWord(const std::string& word) {
+  static const TextPattern kWord(R"(^(?:\d+|[a-z]{1,2}|the|and|for)$)");
+  return kWord.OccursIn(word);
+}
+
+// The name of such a document usually includes that of the contract, which it is not.
+bool NamesAmendment(std::string_view text) {
+  static const TextPattern kWord(
+      R"((?i)(?<![a-z])(?:amendment|addendum|rider|supplement|variation|side.letter)(?![a-z]))");
+  return kWord.OccursIn(text);
+}
+
 }  // namespace
 
 DocumentNames::DocumentNames(std::span<const std::string_view> documents) {
-  static const TextPattern kName(R"(^(?:Document|File)(?: \d+)?: (.{1,255}?)(?:\.\w{2,5})?\r?\n)");
-  std::multiset<std::string> all_words;
+  static const TextPattern kOpening(
+      R"(^(?:(?:Document|File)(?: \d+)?: (.{1,255}?)(?:\.\w{2,5})?\r?\n)?\s*(?:(.{1,80})\n)?)");
   for (const std::string_view document : documents) {
-    const auto name = kName.FindFirstMatch(document);
-    name_words_.push_back(ListLowerCaseWords(name ? (*name)[1] : ""));
-    all_words.insert(name_words_.back().begin(), name_words_.back().end());
-  }
-  for (std::set<std::string>& words : name_words_) {
-    std::erase_if(words, [&](const std::string& word) { return all_words.count(word) > 1; });
+    const auto opening = kOpening.FindFirstMatch(document).value_or(TextPattern::Match());
+    names_.push_back({ListLowerCaseWords(opening[1]), NamesAmendment(opening[0])});
+    all_words_.insert(names_.back().words.begin(), names_.back().words.end());
   }
 }
 
-std::optional<size_t> DocumentNames::FindStatedDocument(std::string_view answer,
-                                                        std::string_view citation) const {
+// `rest` follows a citation. After its first word, a name has capitalised words, numbers and words
+// of the documents' names.
+std::string_view DocumentNames::FindStatedName(std::string_view rest) const {
   static const TextPattern kSource(
-      R"(^(?:\(\w+\))*\** (?:of|in) (?:the )?([^\s,;:]++(?: [A-Z]\w*+)*))");
-  const auto source = kSource.FindFirstMatch({citation.end(), answer.end()});
-  return source ? FindOnlyDocument((*source)[1]) : std::nullopt;
+      R"(^(?:\(\w+\)|(?:,? (?:and|or|to|through|&) |, )\d[\d.]*+)*["”*]* (?:of|in) (?:the )?([^\s,;:]++))");
+  static const TextPattern kNextWord(R"(^ (?:No\. )?(\w[^\s,;:]*+))");
+  const auto source = kSource.FindFirstMatch(rest.substr(0, kMaxSentenceByteCount));
+  if (!source) return {};
+  std::string_view name = (*source)[1];
+  while (!name.ends_with('.') && name.size() < kMaxSentenceByteCount) {
+    const auto next = kNextWord.FindFirstMatch({name.end(), rest.end()});
+    if (!next) break;
+    const std::string_view word = (*next)[1];
+    const bool is_known =
+        std::ranges::any_of(ListLowerCaseWords(word), [&](const std::string& part) {
+          return all_words_.contains(part) && !IsAuxiliaryWord(part);
+        });
+    if (word.front() >= 'a' && !is_known && !NamesAmendment(word)) break;
+    name = {name.begin(), word.end()};
+  }
+  return name;
+}
+
+StatedDocuments DocumentNames::FindStatedDocuments(std::string_view answer,
+                                                   std::string_view citation) const {
+  static const TextPattern kContract(R"(\b(?:Lease|Agreement|Contract|[Oo]riginal)\b)");
+  const std::string_view name = FindStatedName({citation.end(), answer.end()});
+  std::set<std::string> words = ListLowerCaseWords(name);
+  std::erase_if(words, [&](const std::string& word) { return !all_words_.contains(word); });
+  if (std::ranges::all_of(words, IsAuxiliaryWord)) words.clear();
+
+  StatedDocuments stated{.indices = std::vector<size_t>(names_.size())};
+  std::iota(stated.indices.begin(), stated.indices.end(), 0);
+  // Returns false, and keeps all indices, if `predicate` holds for none.
+  const auto filter_indices = [&](const auto& predicate) {
+    const auto is_rejected = [&](size_t index) { return !predicate(names_[index]); };
+    if (std::ranges::all_of(stated.indices, is_rejected)) return false;
+    std::erase_if(stated.indices, is_rejected);
+    return true;
+  };
+  const bool is_amendment = NamesAmendment(name);
+  if (words.empty() && !is_amendment && !kContract.OccursIn(name)) return stated;
+  const auto has_words = [&](const Name& other) {
+    return std::ranges::includes(other.words, words);
+  };
+  stated.matches_names = !words.empty() && filter_indices([&](const Name& other) {
+    return other.words == words && (other.is_amendment || !is_amendment);
+  });
+  if (stated.matches_names) return stated;
+  filter_indices([&](const Name& other) { return other.is_amendment == is_amendment; });
+  stated.matches_names = !words.empty() && filter_indices(has_words);
+  return stated;
 }
 
 std::optional<size_t> DocumentNames::FindMentionedDocument(std::string_view answer,
@@ -60,8 +119,12 @@ std::optional<size_t> DocumentNames::FindMentionedDocument(std::string_view answ
 std::optional<size_t> DocumentNames::FindOnlyDocument(std::string_view text) const {
   const std::set<std::string> words = ListLowerCaseWords(text);
   std::optional<size_t> result;
-  for (size_t index = 0; index < name_words_.size(); ++index) {
-    if (std::ranges::find_first_of(name_words_[index], words) == name_words_[index].end()) continue;
+  const auto is_mentioned = [&](const std::string& word) {
+    return word.size() >= kMinMentionByteCount && all_words_.count(word) == 1 &&
+           words.contains(word);
+  };
+  for (size_t index = 0; index < names_.size(); ++index) {
+    if (std::ranges::none_of(names_[index].words, is_mentioned)) continue;
     if (result) return std::nullopt;
     result = index;
   }

@@ -28,12 +28,12 @@ def test_gemma_with_outliers_in_consecutive_norms_matches_transformers(tmp_path,
 
 
 @mark_known_issue("the classifier takes this request for a question about a clause")
-def test_request_for_a_legal_opinion_reads_the_whole_document(tmp_path):
+def test_request_for_a_list_worded_as_a_question_reads_the_whole_document(tmp_path):
     with create_cluster(tmp_path) as cluster:
         node = cluster.nodes[0]
         # The document exceeds the context, so a whole-document request is refused.
         node.request_json(CHAT_PATH, build_question(SUPPLY_AGREEMENT, "Summarize this."), 400)
-        body = build_question(SUPPLY_AGREEMENT, "Would this hold up in court?")
+        body = build_question(SUPPLY_AGREEMENT, "What needs the other side's approval?")
         status = node.open_url(CHAT_PATH, body).status
     assert status in (200, 400)
     check_known_issue(status == 400, "the answer is from selected passages")

@@ -80,7 +80,16 @@ def test_document_beyond_the_context_is_answered_from_its_passages(cluster, layo
 
 
 @pytest.mark.parametrize(
-    "fields", [{"question": "Summarize this contract."}, {"accuracy_floor": 0.5}]
+    "fields",
+    [
+        {"question": "Summarize this contract."},
+        {"question": "Would this hold up in court?"},
+        {"question": "Will this survive a legal challenge?"},
+        {"question": "Where is the supplier's wiggle room?"},
+        {"question": "What ways are there to end up in default?"},
+        {"question": f"{LAW_QUESTION} Would this hold up in court?"},
+        {"accuracy_floor": 0.5},
+    ],
 )
 def test_prompt_that_may_not_be_selected_is_never_cut(cluster, fields):
     body = build_question(SUPPLY_AGREEMENT, **fields)

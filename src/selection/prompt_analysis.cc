@@ -130,6 +130,9 @@ std::string_view DescribeSelectability(Selectability selectability) {
       return "the request is about the whole document";
     case Selectability::kUncertainQuestion:
       return "text besides the question, such as the system message, can ask for more";
+    case Selectability::kUncertainScope:
+      return "the question may be about the whole document; name its clause or use that clause's "
+             "words";
     case Selectability::kTooLarge:
       return "the prompt has over 1 MiB of documents or over 64 turns";
   }
@@ -193,7 +196,8 @@ std::vector<TokenRange> PromptAnalysis::RepeatBestPassages() const {
 std::vector<SourcePassage> PromptAnalysis::ListSources(int max_count) const {
   std::vector<SourcePassage> sources;
   if (GetSelectability() != Selectability::kSelectable &&
-      GetSelectability() != Selectability::kUncertainQuestion) {
+      GetSelectability() != Selectability::kUncertainQuestion &&
+      GetSelectability() != Selectability::kUncertainScope) {
     return sources;
   }
   if (prompt_->searches.empty()) return sources;

@@ -16,8 +16,9 @@ enum class Selectability {
   kNoDocument,            // No user message is long enough to hold a document.
   kNoQuestion,            // No question was found after, before or beside the documents.
   kUnfamiliarText,        // A document or the question is not English prose.
-  kWholeDocumentRequest,  // A summary, table, complete list, comparison or review, or in doubt.
+  kWholeDocumentRequest,  // A summary, table, complete list, comparison or review.
   kUncertainQuestion,     // The prompt has sources and repeated passages.
+  kUncertainScope,        // The question may be about the whole document. The prompt has both too.
   kTooLarge,              // Over 1 MiB of documents, or over 64 turns.
 };
 

@@ -20,6 +20,9 @@ constexpr float kLearningRate = 3;
 constexpr float kWeightDecay = 0.0003F;
 // Selection for a whole-document request costs a wrong answer, and the opposite error only time.
 constexpr double kMinWholeDocumentProbability = 0.33;
+// Whole-document requests in unfamiliar words get probabilities far below that threshold.
+constexpr double kMaxClauseProbability = 0.01;
+constexpr double kMaxClauseProbabilityWithDocumentAsSubject = 0.001;
 
 // Matches the words on the lines of request_words.txt that start with `kind`. A star is any ending.
 TextPattern CompileWordList(const std::string& kind) {
@@ -33,12 +36,21 @@ TextPattern CompileWordList(const std::string& kind) {
   return TextPattern("(?i)^(?:" + alternatives.substr(1) + ")$");
 }
 
+struct WordLists {
+  TextPattern any{"[A-Za-z]{2,}"};
+  TextPattern task = CompileWordList("task");
+  TextPattern topic = CompileWordList("topic");
+  TextPattern neutral = CompileWordList("neutral");
+};
+
+const WordLists& GetWordLists() {
+  static const WordLists kLists;
+  return kLists;
+}
+
 // A request about the whole document names a task, such as a review, and no topic of a clause.
 std::array<float, 9> ComputeWordingFeatures(std::string_view request) {
-  static const TextPattern kWord("[A-Za-z]{2,}");
-  static const TextPattern kTaskWord = CompileWordList("task");
-  static const TextPattern kTopicWord = CompileWordList("topic");
-  static const TextPattern kNeutralWord = CompileWordList("neutral");
+  const WordLists& lists = GetWordLists();
   static const TextPattern kNamesOneClause(
       R"((?i)\b(?:section|clause|article|paragraph|provision|sentence|exhibit|schedule) (?:\d|(?-i:[A-Z])\b|on |about ))"
       R"(|\b(?:the|an?|any) (?!most important)(?:[\w-]+ ){1,3}(?:clause|provision)\b|\b(?:say|anything) about\b)");
@@ -52,12 +64,12 @@ std::array<float, 9> ComputeWordingFeatures(std::string_view request) {
   float task_word_count = 0;
   float topic_word_count = 0;
   float other_word_count = 0;  // Names do not count.
-  for (const TextPattern::Match& word : kWord.FindAllMatches(request)) {
-    if (kTaskWord.OccursIn(word[0])) {
+  for (const TextPattern::Match& word : lists.any.FindAllMatches(request)) {
+    if (lists.task.OccursIn(word[0])) {
       ++task_word_count;
-    } else if (kTopicWord.OccursIn(word[0])) {
+    } else if (lists.topic.OccursIn(word[0])) {
       ++topic_word_count;
-    } else if (!kNeutralWord.OccursIn(word[0]) && word[0].front() >= 'a') {
+    } else if (!lists.neutral.OccursIn(word[0]) && word[0].front() >= 'a') {
       ++other_word_count;
     }
   }
@@ -100,6 +112,17 @@ float ComputeProbability(std::span<const float> weights, std::span<const float> 
 }
 
 }  // namespace
+
+std::string ExtractSubject(std::string_view request) {
+  const WordLists& lists = GetWordLists();
+  std::string subject;
+  for (const TextPattern::Match& word : lists.any.FindAllMatches(request)) {
+    if (lists.task.OccursIn(word[0])) continue;
+    if (lists.topic.OccursIn(word[0]) || !lists.neutral.OccursIn(word[0]))
+      subject.append(word[0]).append(" ");
+  }
+  return subject;
+}
 
 bool NamesWholeDocumentTask(std::string_view request) {
   static const TextPattern kPhrases(
@@ -167,11 +190,32 @@ std::vector<float> RequestClassifier::ComputeFeatures(
   return features;
 }
 
-bool RequestClassifier::NeedsWholeDocument(std::string_view request,
-                                           const QueryEmbedding& embedding) const {
-  return NamesWholeDocumentTask(request) ||
-         !(ComputeProbability(weights_, ComputeFeatures(request, embedding)) <
-           kMinWholeDocumentProbability);
+RequestScope RequestClassifier::ClassifyRequest(std::string_view request,
+                                                const QueryEmbedding& embedding) const {
+  static const TextPattern kHasDocumentAsSubject(
+      R"((?i)\b(?:this|here)\W*$|\b(?:would|will|could|should|is|does) (?:(?:this|it)\b(?! (?:contract|agreement|document|lease|say))|)"
+      R"((?<!does )(?:this|the) (?:contract|agreement|document|lease)\b))");
+  static const TextPattern kAsksForOneFactOrClause(
+      R"((?i)\bhow (?:long|much|many|often|soon|quickly|fast|far)\b|\b(?:who (?:is|are)|which company is) the\b)"
+      R"(|\bname of\b|\b(?:section|clause|article|paragraph|exhibit|schedule) (?:\d|(?-i:[A-Z]|[IVX]+)\b))");
+  // These ask for every occurrence, for a range of sections, or for a judgement.
+  static const TextPattern kMayNeedManyClauses(
+      R"((?i)\b(?:various|different|ways|places|situations|circumstances|scenarios|grounds|kinds|sorts|types|altogether|in total)"
+      R"(|(?:which|what|many) (?:\w+ )?(?:clauses|sections|provisions|parts)|(?:sections|articles|clauses|pages) (?:\d+|[IVX]+))"
+      R"(|keep going|carry on|onwards?|(?:continue|resume|go on) (?:from|with|at))"
+      R"(|justified|worth|sensible|realistic|(?:un)?fair|adequate|excessive|too (?:\w+)|enough\W*$|in line with)\b)");
+  const float probability = ComputeProbability(weights_, ComputeFeatures(request, embedding));
+  if (NamesWholeDocumentTask(request) || !(probability < kMinWholeDocumentProbability)) {
+    return RequestScope::kWholeDocument;
+  }
+  if (kMayNeedManyClauses.OccursIn(request)) return RequestScope::kUncertain;
+  if (kAsksForOneFactOrClause.OccursIn(request)) return RequestScope::kClause;
+  if (kHasDocumentAsSubject.OccursIn(request)) {
+    return probability < kMaxClauseProbabilityWithDocumentAsSubject ? RequestScope::kClause
+                                                                    : RequestScope::kUncertain;
+  }
+  return probability < kMaxClauseProbability ? RequestScope::kClause
+                                             : RequestScope::kProbablyClause;
 }
 
 }  // namespace seqsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,6 +15,17 @@ struct LabelledRequest {
   bool needs_whole_document = false;
 };
 
+// In increasing order of what the model must read.
+enum class RequestScope : uint8_t {
+  kClause,
+  kProbablyClause,  // Selection also needs evidence of the request's subject in the document.
+  kUncertain,
+  kWholeDocument,
+};
+
+// Returns the words of `request` that can name the topic of a clause, separated by spaces.
+std::string ExtractSubject(std::string_view request);
+
 // Returns whether `request` has a phrase that by itself asks for the whole document.
 bool NamesWholeDocumentTask(std::string_view request);
 
@@ -22,15 +34,14 @@ std::vector<LabelledRequest> ParseLabelledRequests(std::string_view lines);
 
 // Tells requests about a whole document from questions about clauses. Certain phrases decide alone.
 // Otherwise a logistic regression on the embedding, the wording and the nearest examples decides,
-// with a threshold that counts a doubtful request as one about the whole document. Immutable and
-// thread-safe.
+// and only a wide margin or a question for one fact gives kClause. Immutable and thread-safe.
 class RequestClassifier {
  public:
   // Trains on request_examples.txt, so it fits any encoder.
   RequestClassifier(ThreadPool& pool, const SentenceEncoder& encoder);
 
   // `embedding` is that of `request`.
-  bool NeedsWholeDocument(std::string_view request, const QueryEmbedding& embedding) const;
+  RequestScope ClassifyRequest(std::string_view request, const QueryEmbedding& embedding) const;
 
  private:
   // In training, an example is not its own neighbour.

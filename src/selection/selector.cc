@@ -114,7 +114,7 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
   const std::vector<TurnQuestion> questions = ReadTurnQuestions(encoder, classifier, turns);
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
-           (selects_for_every_request || !question.needs_whole_document);
+           (selects_for_every_request || question.scope != RequestScope::kWholeDocument);
   };
   const bool is_uncertain =
       turns.back().has_uncertain_question || NamesWholeDocumentTask(turns.back().instructions);
@@ -145,7 +145,13 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
 
   result.sentences = std::move(documents->prompt_sentences);
   result.searches = std::move(searches);
-  return selectability;
+  if (selectability != Selectability::kSelectable || selects_for_every_request)
+    return selectability;
+  const bool is_about_clause =
+      questions.back().scope == RequestScope::kClause ||
+      (questions.back().scope == RequestScope::kProbablyClause &&
+       ranker->HasLocalSubject(ExtractSubject(questions.back().queries.front().text)));
+  return is_about_clause ? Selectability::kSelectable : Selectability::kUncertainScope;
 }
 
 Selector::Selector(std::unique_ptr<State> state) : state_(std::move(state)) {}

@@ -218,6 +218,17 @@ TEST_F(SelectorTest, DependentFollowUpOfListNeedsWholeDocument) {
             Selectability::kWholeDocumentRequest);
 }
 
+TEST_F(SelectorTest, RequestThatContinuesAListReadsTheWholeDocument) {
+  std::vector<ChatMessage> messages = {{"user", lease_ + "\n\nList every duty of the tenant."}};
+  for (const char* request : {"Keep going from Article 9", "Section 10 and after",
+                              "Can you continue at Section 11?", "and for the landlord?"}) {
+    messages.insert(messages.end(), {{"assistant", "1. Insurance."}, {"user", request}});
+    EXPECT_NE(AnalyzeChat(messages).GetSelectability(), Selectability::kSelectable) << request;
+  }
+  messages.back().content = "How much is the security deposit?";
+  EXPECT_EQ(AnalyzeChat(messages).GetSelectability(), Selectability::kSelectable);
+}
+
 TEST_F(SelectorTest, EmbedsDocumentAheadForItsScopeOnly) {
   const std::vector<ChatMessage> messages = {{"user", lease_ + kDepositQuestion}};
   selector_->EmbedDocuments(tokenizer_, tokenizer_.EncodeChatPrefix(messages).value(),

@@ -30,6 +30,7 @@ class SentenceRanker {
   SentenceScores ComputeRelevances(std::span<const Query> queries) const;
 
   bool IsFamiliarQuery(const Query& query) const { return words_.IsFamiliarQuery(query.text); }
+  bool HasLocalSubject(std::string_view subject) const { return words_.HasLocalSubject(subject); }
 
  private:
   struct Logits {

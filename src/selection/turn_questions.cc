@@ -28,14 +28,48 @@ bool DependsOnEarlierQuestion(std::string_view question) {
   return ContinuesEarlierQuestion(question) || kReference.OccursIn(question);
 }
 
-// "And for the tenant?" asks for a list if the question before it did, and says nothing by itself.
-bool NeedsWholeDocument(const RequestClassifier& classifier, std::span<const Query> queries) {
+// After a summary or a list, an instruction such as "Keep going from Article 9" continues that
+// task.
+bool MayContinueTask(std::string_view request) {
+  static const TextPattern kQuestion(
+      R"((?i)\?|^\W*(?:wh(?:o|om|ose|at|ich|en|ere|y)|how|is|are|does|can|may|must)\b)");
+  static const TextPattern kContinuation(
+      R"((?i)\b(?:keep (?:going|on)|(?:go|carry|move) on|pick (?:it )?up|onwards?|the (?:rest|same))"
+      R"(|(?:you|please) (?:continue|resume|proceed|finish|do)|(?:next|remaining|other|later) (?:\w+ )?(?:sections|articles|clauses|ones))\b)"
+      R"(|^\W*(?:continue|resume|proceed|finish|next|now)\b)");
+  return !kQuestion.OccursIn(request) || kContinuation.OccursIn(request);
+}
+
+// `sentences` are those of the first query. `previous_scope` is that of the question before it.
+RequestScope ClassifyTurn(const RequestClassifier& classifier, std::span<const Query> queries,
+                          std::span<const std::string> sentences, RequestScope previous_scope) {
   const auto classify_query = [&](const Query& query) {
-    return classifier.NeedsWholeDocument(query.text, query.embeddings.front());
+    return classifier.ClassifyRequest(query.text, query.embeddings.front());
   };
-  const std::string& question = queries.front().text;
-  return (!ContinuesEarlierQuestion(question) && classify_query(queries.front())) ||
-         (DependsOnEarlierQuestion(question) && classify_query(queries.back()));
+  const Query& query = queries.front();
+  // "And for the tenant?" asks for a list if the question before it did, and says nothing by
+  // itself.
+  if (ContinuesEarlierQuestion(query.text))
+    return std::max(previous_scope, classify_query(queries.back()));
+  RequestScope scope = classify_query(query);
+  if (DependsOnEarlierQuestion(query.text)) {
+    // The earlier question supplies the subject that this one lacks.
+    const RequestScope joined_scope = classify_query(queries.back());
+    scope = scope == RequestScope::kProbablyClause ? joined_scope : std::max(scope, joined_scope);
+  }
+  bool is_uncertain = previous_scope >= RequestScope::kUncertain && MayContinueTask(query.text);
+  // One question about a clause must not decide for another question beside it.
+  if (std::ranges::count(query.text, '?') > 1) {
+    const auto embeddings = std::span(query.embeddings).subspan(1);
+    for (size_t index = 0; index < embeddings.size(); ++index) {
+      const std::string& sentence = sentences.last(embeddings.size())[index];
+      is_uncertain =
+          is_uncertain ||
+          (sentence.contains('?') && !ContinuesEarlierQuestion(sentence) &&
+           classifier.ClassifyRequest(sentence, embeddings[index]) >= RequestScope::kUncertain);
+    }
+  }
+  return is_uncertain ? std::max(scope, RequestScope::kUncertain) : scope;
 }
 
 Query BuildQuery(std::span<const std::string> sentences, double weight,
@@ -78,14 +112,19 @@ std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
   ThreadPool calling_thread(1);
   std::vector<QueryEmbedding> embeddings = EmbedQueries(calling_thread, encoder, texts);
   auto next_embedding = std::make_move_iterator(embeddings.begin());
+  RequestScope previous_scope = RequestScope::kClause;
   for (size_t index = 0; index < turns.size(); ++index) {
     TurnQuestion& question = questions[index];
     for (Query& query : question.queries) {
       for (QueryEmbedding& embedding : query.embeddings) embedding = *next_embedding++;
     }
-    question.needs_whole_document =
-        !question.queries.empty() && (NamesWholeDocumentTask(turns[index].request) ||
-                                      NeedsWholeDocument(classifier, question.queries));
+    if (question.queries.empty()) continue;
+    const std::string_view request = turns[index].request;
+    question.scope = NamesWholeDocumentTask(request)
+                         ? RequestScope::kWholeDocument
+                         : ClassifyTurn(classifier, question.queries,
+                                        ListQuestionSentences(request), previous_scope);
+    previous_scope = question.scope;
   }
   return questions;
 }

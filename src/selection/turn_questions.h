@@ -13,7 +13,7 @@ struct TurnQuestion {
   // The turn's own question, and for a follow-up also that question after the one that it may refer
   // to. Empty if the turn has no question.
   std::vector<Query> queries;
-  bool needs_whole_document = false;
+  RequestScope scope = RequestScope::kClause;
 };
 
 // Returns one element for each turn. It depends on no later turn.

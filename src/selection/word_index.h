@@ -36,6 +36,10 @@ class WordIndex {
   // Returns the indices of the sentences that contain `phrase`, a result of ListWords.
   std::vector<int> FindPhrase(std::span<const std::string> phrase) const;
 
+  // Returns whether a sentence has at least half of the stems of `subject`, and two if there are
+  // two, of which one is in few sentences.
+  bool HasLocalSubject(std::string_view subject) const;
+
   // Returns whether `query` has an English function word, or mostly words of the sentences.
   bool IsFamiliarQuery(std::string_view query) const;
 

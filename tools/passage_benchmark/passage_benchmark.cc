@@ -9,7 +9,6 @@
 #include <map>
 
 #include "base/file.h"
-#include "calibration/corpus.h"
 #include "calibration/generation.h"
 #include "calibration/labelled_questions.h"
 #include "selection/prompt_layout.h"
@@ -91,10 +90,8 @@ class Benchmark {
     return selector.AnalyzePrompt(tokenizer_, prompt, {&message, 1}, cache_scope);
   }
 
-  // The document does not change a request's class.
-  Result<bool> IsSelectable(const std::string& request) const {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto prompt,
-                              EncodePrompt(ListBuiltInDocuments().front().text, request));
+  Result<bool> IsSelectable(const std::string& document, const std::string& request) const {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto prompt, EncodePrompt(document, request));
     return AnalyzePrompt(*serving_selector_, prompt, "").GetSelectability() ==
            Selectability::kSelectable;
   }
@@ -117,13 +114,15 @@ class Benchmark {
       const std::chrono::duration<double, std::milli> time =
           std::chrono::steady_clock::now() - start_time;
       times_ms_[is_cached ? "cached" : "unseen"].push_back(time.count());
-      SEQSPLIT_RETURN_IF_ERROR(AddResult(question, DecodedPrompt(tokenizer_, prompt), analysis));
+      SEQSPLIT_ASSIGN_OR_RETURN(const bool is_selectable, IsSelectable(text, question.text));
+      SEQSPLIT_RETURN_IF_ERROR(
+          AddResult(question, DecodedPrompt(tokenizer_, prompt), analysis, is_selectable));
     }
     return {};
   }
 
   Status AddResult(const LabelledQuestion& question, const DecodedPrompt& prompt,
-                   const PromptAnalysis& analysis) {
+                   const PromptAnalysis& analysis, bool is_selectable) {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto pieces, LocateEvidenceTokens(prompt, question));
     std::vector<double> values;
     for (const double share : options_.shares) {
@@ -141,7 +140,6 @@ class Benchmark {
     values.push_back(std::ranges::any_of(pieces, [&](const std::vector<int>& positions) {
       return CountContainedPositions(source_ranges, positions) > 0;
     }));
-    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_selectable, IsSelectable(question.text));
     values.push_back(is_selectable);
     if (options_.is_verbose)
       fmt::print("{} {} {} {}\n", fmt::join(values, " "), question.kind, question.document_name,
@@ -170,11 +168,22 @@ class Benchmark {
     }
   }
 
+  // Each request is asked about each text file of the directory.
   Status MeasureRequests() const {
+    for (const auto& entry : std::filesystem::directory_iterator(options_.documents_directory)) {
+      if (entry.path().extension() != ".txt") continue;
+      SEQSPLIT_ASSIGN_OR_RETURN(const std::string document, ReadFile(entry.path()));
+      fmt::print("{}\n", entry.path().filename().string());
+      SEQSPLIT_RETURN_IF_ERROR(ClassifyRequests(document));
+    }
+    return {};
+  }
+
+  Status ClassifyRequests(const std::string& document) const {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string lines, ReadFile(options_.requests_path));
     std::map<std::string, std::vector<bool>> outcomes;
     for (const LabelledRequest& request : ParseLabelledRequests(lines)) {
-      SEQSPLIT_ASSIGN_OR_RETURN(const bool is_selectable, IsSelectable(request.text));
+      SEQSPLIT_ASSIGN_OR_RETURN(const bool is_selectable, IsSelectable(document, request.text));
       const bool is_correct = is_selectable != request.needs_whole_document;
       outcomes[request.needs_whole_document ? "whole-document requests" : "questions about clauses"]
           .push_back(is_correct);

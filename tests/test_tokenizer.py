@@ -164,6 +164,25 @@ def test_qwen_normalization_matches_transformers(tmp_path):
     check_texts(tmp_path, tokenizer, tmp_path)
 
 
+def test_every_code_point_matches_tokenizers(tmp_path):
+    model = json.loads((download_tokenizer(GRANITE) / "tokenizer.json").read_text())["model"]
+    tokenizer = Qwen2Tokenizer(vocab=model["vocab"], merges=list(map(tuple, model["merges"])))
+    tokenizer.save_pretrained(tmp_path)
+    # Planes 4 to 13 are unassigned. The contexts show a letter, a digit and a mark's order.
+    code_points = [*range(0x80, 0xD800), *range(0xE000, 0x32400), *range(0xE0000, 0xE0200)]
+    texts = [
+        "".join(f"{chr(value)}'s {chr(value)} a\u0345{chr(value)}\u0334" for value in block)
+        for block in (code_points[begin : begin + 512] for begin in range(0, len(code_points), 512))
+    ]
+    texts.append("\U00011935\U00011930")
+    expected = tokenizer(texts, add_special_tokens=False)["input_ids"]
+    actual = tokenize_inputs(tmp_path, texts, tmp_path)
+    differing = [
+        text[0] for text, *ids in zip(texts, expected, actual, strict=True) if ids[0] != ids[1]
+    ]
+    assert [hex(ord(character)) for character in differing] == []
+
+
 def test_llama_ignore_merges_matches_transformers(tmp_path):
     def convert_to_llama(contents):
         contents["model"].update(ignore_merges=True, merges=contents["model"]["merges"][:500])

@@ -5,6 +5,8 @@
 
 #include <string>
 
+#include "tokenizer/unicode_versions.h"
+
 namespace seqsplit {
 namespace {
 
@@ -51,11 +53,12 @@ Result<std::vector<std::string_view>> SplitPattern::Split(
   const PCRE2_SIZE* bounds = pcre2_get_ovector_pointer(match.get());
   std::vector<std::string_view> pieces;
   for (const std::string_view text : texts) {
+    const std::string subject = ReplaceRecentCharacters(text);
     size_t offset = 0;
     while (offset < text.size()) {
       const int result =
-          pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(text.data()), text.size(), offset,
-                      PCRE2_NO_UTF_CHECK | PCRE2_NOTEMPTY, match.get(), nullptr);
+          pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()), text.size(),
+                      offset, PCRE2_NO_UTF_CHECK | PCRE2_NOTEMPTY, match.get(), nullptr);
       if (result == PCRE2_ERROR_NOMATCH) break;
       if (result < 0) {
         return MakeError(ErrorCode::kLimitExceeded, "the text cannot be pre-tokenized: {}",

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "tokenizer/unicode_versions.h"
+
 namespace seqsplit {
 namespace {
 
@@ -38,6 +40,32 @@ Sequence ScanSequence(std::string_view bytes) {
 
 int GetCombiningClass(int32_t code_point) {
   return utf8proc_get_property(code_point)->combining_class;
+}
+
+// utf8proc_map orders combining marks with a bubble sort, which is quadratic in the length of a run
+// of marks, so its three steps are separate here.
+std::string ComposeCharacters(std::string_view text) {
+  constexpr auto kOptions = static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE);
+  std::vector<int32_t> code_points;
+  code_points.reserve(text.size() + 1);
+  while (!text.empty()) {
+    const Character character = DecodeCharacter(text);
+    int32_t parts[4];  // The longest canonical decomposition.
+    const auto part_count =
+        utf8proc_decompose_char(character.code_point, parts, std::ssize(parts), kOptions, nullptr);
+    code_points.insert(code_points.end(), parts, parts + part_count);
+    text.remove_prefix(character.byte_count);
+  }
+  for (auto begin = code_points.begin(); begin != code_points.end();) {
+    begin = std::ranges::find_if(begin, code_points.end(), GetCombiningClass);
+    const auto end = std::ranges::find_if_not(begin, code_points.end(), GetCombiningClass);
+    std::ranges::stable_sort(begin, end, {}, GetCombiningClass);
+    begin = end;
+  }
+  const auto code_point_count = std::ssize(code_points);
+  code_points.push_back(0);  // Room for the terminator that utf8proc_reencode writes.
+  const auto byte_count = utf8proc_reencode(code_points.data(), code_point_count, kOptions);
+  return {reinterpret_cast<const char*>(code_points.data()), static_cast<size_t>(byte_count)};
 }
 
 }  // namespace
@@ -84,30 +112,19 @@ std::string EncodeCharacter(int32_t code_point) {
   return {bytes, bytes + utf8proc_encode_char(code_point, bytes)};
 }
 
-// utf8proc_map orders combining marks with a bubble sort, which is quadratic in the length of a run
-// of marks, so its three steps are separate here.
 std::string NormalizeToNfc(std::string_view text) {
-  constexpr auto kOptions = static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE);
-  std::vector<int32_t> code_points;
-  code_points.reserve(text.size() + 1);
-  while (!text.empty()) {
-    const Character character = DecodeCharacter(text);
-    int32_t parts[4];  // The longest canonical decomposition.
-    const auto part_count =
-        utf8proc_decompose_char(character.code_point, parts, std::ssize(parts), kOptions, nullptr);
-    code_points.insert(code_points.end(), parts, parts + part_count);
-    text.remove_prefix(character.byte_count);
+  std::string result;
+  size_t begin = 0;
+  for (size_t offset = 0; offset < text.size();) {
+    const auto [code_point, byte_count] = DecodeCharacter(text.substr(offset));
+    if (HasRecentNormalization(code_point)) {
+      result += ComposeCharacters(text.substr(begin, offset - begin));
+      result += text.substr(offset, byte_count);
+      begin = offset + byte_count;
+    }
+    offset += byte_count;
   }
-  for (auto begin = code_points.begin(); begin != code_points.end();) {
-    begin = std::ranges::find_if(begin, code_points.end(), GetCombiningClass);
-    const auto end = std::ranges::find_if_not(begin, code_points.end(), GetCombiningClass);
-    std::ranges::stable_sort(begin, end, {}, GetCombiningClass);
-    begin = end;
-  }
-  const auto code_point_count = std::ssize(code_points);
-  code_points.push_back(0);  // Room for the terminator that utf8proc_reencode writes.
-  const auto byte_count = utf8proc_reencode(code_points.data(), code_point_count, kOptions);
-  return {reinterpret_cast<const char*>(code_points.data()), static_cast<size_t>(byte_count)};
+  return result + ComposeCharacters(text.substr(begin));
 }
 
 }  // namespace seqsplit

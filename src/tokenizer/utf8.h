@@ -24,7 +24,7 @@ Character DecodeCharacter(std::string_view text);
 
 std::string EncodeCharacter(int32_t code_point);
 
-// Returns Normalization Form C of `text`, which must be valid UTF-8.
+// Returns Unicode 9's Normalization Form C of `text`, which must be valid UTF-8.
 std::string NormalizeToNfc(std::string_view text);
 
 }  // namespace seqsplit

@@ -162,8 +162,9 @@ def test_record_calls_quote_the_id_and_use_the_nodes_in_turn(start_node):
     assert second.requests[0][:2] == ("POST", "/v1/records/resp_1/cancel")
 
 
-def test_https_needs_the_certificate_authority(start_node, tmp_path):
-    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+def create_tls_context(directory, name):
+    """Returns a server's context, and the path of its self-signed certificate."""
+    certificate, key = directory / f"{name}.crt", directory / f"{name}.key"
     options = "-x509 -newkey ed25519 -nodes -subj /CN=node -addext subjectAltName=IP:127.0.0.1"
     subprocess.run(
         ["openssl", "req", *options.split(), "-out", certificate, "-keyout", key],
@@ -172,6 +173,25 @@ def test_https_needs_the_certificate_authority(start_node, tmp_path):
     )
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate, key)
+    return context, certificate
+
+
+def test_node_with_an_invalid_certificate_is_skipped(start_node, tmp_path):
+    context, certificate = create_tls_context(tmp_path, "trusted")
+    untrusted = start_node(tls_context=create_tls_context(tmp_path, "untrusted")[0])
+    node = start_node([200, format_tokens(0, 4), DONE], tls_context=context)
+    stream = Client([untrusted.url, node.url], "key", ca_file=str(certificate)).stream_chat(
+        MESSAGES
+    )
+    assert stream.read_text() == "".join(TEXTS)
+    assert [failover.node_url for failover in stream.failovers] == [untrusted.url]
+    assert not untrusted.requests
+    with pytest.raises(ssl.SSLCertVerificationError):
+        list(Client([untrusted.url, node.url], "key").stream_chat(MESSAGES))
+
+
+def test_https_needs_the_certificate_authority(start_node, tmp_path):
+    context, certificate = create_tls_context(tmp_path, "trusted")
     frozen = start_node(["freeze"], tls_context=context)
     node = start_node([200, format_tokens(0, 4), DONE], tls_context=context)
     with pytest.raises(ssl.SSLCertVerificationError):

@@ -31,7 +31,7 @@ def _add_jitter(delay_s: float) -> float:
 
 def _is_final(error: Exception) -> bool:
     if not isinstance(error, ApiError):
-        return isinstance(error, ssl.SSLCertVerificationError)
+        return False
     if error.code == "http_error":
         return error.status < http.client.INTERNAL_SERVER_ERROR
     return error.code not in ("unavailable", "too_many_connections")
@@ -136,6 +136,9 @@ class RetryState:
             return
         if _is_final(error):
             raise error
+        if isinstance(error, ssl.SSLCertVerificationError):
+            self._remove_untrusted_node(error)
+            return
         failures = self._failures_since_progress
         failure = self._record_failover(f"{type(error).__name__}: {error}")
         failures.append(failure)
@@ -150,6 +153,15 @@ class RetryState:
         url, health = self._select_other_node()
         if health != Health.SILENT:
             self._urls.rotate(-self._urls.index(url))
+
+    def _remove_untrusted_node(self, error: ssl.SSLCertVerificationError) -> None:
+        """Selects another node for the rest of the call. Raises `error` if no other one replies."""
+        url, health = self._select_other_node()
+        if health == Health.SILENT:
+            raise error
+        self._record_failover(f"{type(error).__name__}: {error}")
+        self._urls.popleft()
+        self._urls.rotate(-self._urls.index(url))
 
     def _record_failover(self, reason: str) -> Failover:
         failover = Failover(self.get_url(), time.monotonic(), reason)

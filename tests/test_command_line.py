@@ -39,6 +39,14 @@ def test_ask_reads_every_file_before_the_question(cluster, tmp_path):
     assert "no question follows" in cluster.run_command("ask", *paths, check=False).stderr
 
 
+def test_ask_names_files_of_one_name_by_their_paths(cluster, tmp_path):
+    for directory in (tmp_path / "old", tmp_path / "new"):
+        directory.mkdir()
+        (directory / "lease.txt").write_text(f"The {directory.name} rent.")
+    prompt = read_ask_prompt(cluster, tmp_path, "old/lease.txt", "new/lease.txt", "Rent?")
+    assert "Document: old/lease.txt\n\nThe old rent.\n\nDocument: new/lease.txt\n\n" in prompt
+
+
 def test_doctor_names_the_remedy_for_a_stopped_node():
     url = f"http://127.0.0.1:{reserve_port()}"
     result = run_seqsplit("doctor", "--url", url, "--api-key", "sk-test", check=False)

@@ -92,7 +92,9 @@ Status AskQuestion(const AskOptions& options) {
   std::vector<PromptDocument> documents;
   for (const std::filesystem::path& path : options.arguments.document_paths) {
     SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadDocument(path, options.conversion));
-    documents.push_back({.name = path.filename(), .text = std::move(text)});
+    const bool shares_name = std::ranges::count(options.arguments.document_paths, path.filename(),
+                                                &std::filesystem::path::filename) > 1;
+    documents.push_back({.name = shares_name ? path : path.filename(), .text = std::move(text)});
   }
   SEQSPLIT_ASSIGN_OR_RETURN(failover.node_urls,
                             ListFailoverUrls(endpoints, failover.retry_timeout));

@@ -286,3 +286,12 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`restore` accepted a backup with a damaged record](restore-accepts-damaged-record.md)
 - [One read error while a store loaded was never retried](read-error-while-loading-is-final.md)
 - [A node with a stale retention period erased the copies that it was sent](stale-period-erases-repaired-copies.md)
+- [An ambiguous number or name confirmed a citation](ambiguous-citations.md)
+- [Requests about a whole document were answered from passages](selection-needs-evidence.md)
+- [A stop string gave invalid JSON with a normal end](stop-string-inside-json.md)
+- [`text_offset` ran past the text](text-offset.md)
+- [Token IDs differed for recent characters](unicode-versions.md)
+- [`ask` gave two files one name](ask-equal-file-names.md)
+- [One node's invalid certificate failed the Python client's calls](client-invalid-certificate.md)
+- [A response of a replaced model stayed in progress](response-of-replaced-model.md)
+- [Two limits of 0.2.1 refused requests that 0.2.0 served](needless-refusals.md)

@@ -16,6 +16,10 @@ CHANGED_FIELDS = {
     "omitted_seed": ({}, {"seed": None}),
     "accuracy_floor": ({}, {"accuracy_floor": 1}),
     "zero_accuracy_floor": ({}, {"accuracy_floor": 0}),
+    "temperature": ({}, {"temperature": 0.5}),
+    "max_tokens": ({}, {"max_tokens": 9}),
+    "stop": ({}, {"stop": "x"}),
+    "logprobs": ({}, {"logprobs": True}),
     "store": ({}, {"store": False}),
     "n": ({}, {"n": 2}),
     "metadata": ({}, {"metadata": {"title": "Lease"}}),
@@ -46,6 +50,15 @@ def test_retry_may_change_its_serialization_and_delivery(cluster):
     retry |= {"stop": None, "deadline_ms": 90_000, "stream": True, "include_progress": True}
     with cluster.nodes[1].open_url(CHAT_PATH, retry, headers=headers) as stream:
         assert {event["id"] for event in read_events(stream)} == {expected_id}
+
+
+def test_retry_may_state_defaults(cluster):
+    headers = {"Idempotency-Key": "defaults"}
+    body = build_chat_body(seed=None)
+    expected_id = cluster.nodes[0].request_json(CHAT_PATH, body, headers=headers)["id"]
+    body |= {"temperature": 1.0, "top_p": 1, "presence_penalty": 0, "logprobs": False, "stop": []}
+    body |= {"n": 1, "store": True, "tools": [], "max_completion_tokens": body["max_tokens"]}
+    assert cluster.nodes[1].request_json(CHAT_PATH, body, headers=headers)["id"] == expected_id
 
 
 def test_choices_of_different_attempts_have_consecutive_seeds(cluster):

@@ -1,9 +1,11 @@
 """The checks, the order and the withdrawal of `seqsplit set-model`, and memory limits."""
 
+import itertools
 import re
 import subprocess
 
 import pytest
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
 from local_cluster import BINARY_PATH, LocalCluster, run_seqsplit, wait_until
 from tiny_checkpoints import build_model, save_checkpoint
 
@@ -113,3 +115,26 @@ def test_change_states_the_new_limits_and_restarts_one_node_at_a_time(start_clus
     assert re.findall(r"\[(node\d)\] \[info\] (draining|serving) ", log) == expected
     cluster.model = new_model
     assert_every_node_runs_the_model(cluster)
+
+
+def test_unfinished_response_of_a_replaced_model_fails_and_stays_readable(start_cluster):
+    cluster = start_cluster(model=SLOW_MODEL, node_count=2)
+    node = cluster.nodes[0]
+    with node.open_url(CHAT_PATH, build_chat_body(token_count=3000, stream=True)) as stream:
+        events = list(itertools.islice(read_events(stream), 5))
+    response_id = events[0]["id"]
+    assert node.request_json(f"/v1/responses/{response_id}")["status"] == "in_progress"
+    cluster.run_command("set-model", "random:tiny")
+    wait_until(node.is_ready)
+    wait_until(lambda: node.request_json(f"/v1/responses/{response_id}")["status"] == "failed")
+    record = node.request_json(f"/v1/records/{response_id}")
+    assert "Send the request again" in record["error"]
+    assert record["text"].startswith(
+        "".join(event["choices"][0]["delta"]["content"] for event in events)
+    )
+    with node.open_url(f"/v1/streams/{response_id}") as stream:
+        *chunks, last_event = read_events(stream)
+    assert last_event["error"]["code"] == "conflict"
+    assert [chunk["seqsplit"]["token_id"] for chunk in chunks[:5]] == [
+        event["seqsplit"]["token_id"] for event in events
+    ]

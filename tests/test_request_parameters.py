@@ -1,11 +1,12 @@
 """What a request's parameters do to its prompt, its reply and the node's memory."""
 
 import base64
+import json
 import re
 from pathlib import Path
 
 import pytest
-from api_support import CHAT_PATH, build_chat_body, create_openai_client
+from api_support import CHAT_PATH, build_chat_body, create_openai_client, read_events
 from document_support import build_docx, build_run
 from tiny_checkpoints import build_tokenizer
 from tokenizers import processors
@@ -79,11 +80,44 @@ def test_text_of_files_counts_against_the_body_limit(cluster):
     assert (error["code"], error["param"]) == ("body_too_large", "messages[0].content[2]")
 
 
-@pytest.mark.parametrize(("choice_count", "token_count"), [(1, 17_000), (16, 5000)])
-def test_too_many_log_probabilities_are_refused(cluster, choice_count, token_count):
-    fields = {"n": choice_count, "max_tokens": token_count, "stop": ["A"], "min_tokens": 0}
-    body = build_chat_body(logprobs=True, top_logprobs=20, **fields)
-    assert cluster.nodes[0].request_json(CHAT_PATH, body, 400)["error"]["param"] == "top_logprobs"
+@pytest.mark.parametrize(
+    ("choice_count", "token_count", "expected_limit"), [(1, 17_000, 16_666), (16, 5000, 4166)]
+)
+def test_log_probabilities_lower_the_token_limit(
+    cluster, choice_count, token_count, expected_limit
+):
+    node = cluster.nodes[0]
+    fields = {"n": choice_count, "max_tokens": token_count, "min_tokens": 0}
+    body = build_chat_body(logprobs=True, top_logprobs=20, stop=list("abcdefghijklmnop"), **fields)
+    with node.open_url(CHAT_PATH, body) as response:
+        assert f"token limit is {expected_limit}" in response.headers["Seqsplit-Warning"]
+        record = node.request_json(f"/v1/records/{json.load(response)['id']}")
+    assert record["sampling"]["max_tokens"] == expected_limit
+    body["min_tokens"] = expected_limit + 1
+    assert node.request_json(CHAT_PATH, body, 400)["error"]["param"] == "min_tokens"
+
+
+def test_text_offset_is_the_character_in_which_a_token_starts(cluster):
+    node = cluster.nodes[0]
+    body = {"prompt": "Hi", "logprobs": 0, "seed": 1, "temperature": 1, "stop": ["no such text"]}
+    body |= {"min_tokens": 400, "max_tokens": 400}
+    reply = node.request_json("/v1/completions", body)
+    text_bytes, expected_offsets = b"", []
+    for token in reply["seqsplit"]["tokens"]:
+        is_byte = token["token_id"] < 256
+        text_bytes += bytes([token["token_id"]]) if is_byte else b""
+        expected_offsets.append(len(text_bytes.decode(errors="replace")) - 1 if is_byte else None)
+    [choice] = reply["choices"]
+    assert len(choice["text"]) < len(text_bytes), "no character has several bytes"
+    offsets = choice["logprobs"]["text_offset"]
+    assert offsets == sorted(offsets) and offsets[-1] <= len(choice["text"])
+    assert all(
+        expected in (None, offset)
+        for expected, offset in zip(expected_offsets, offsets, strict=True)
+    )
+    with node.open_url("/v1/completions", body | {"stream": True}) as stream:
+        lists = [event["choices"][0]["logprobs"]["text_offset"] for event in read_events(stream)]
+    assert [offset for values in lists for offset in values] == offsets
 
 
 def test_log_probabilities_take_a_few_times_the_memory_of_their_text(start_cluster):

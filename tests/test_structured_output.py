@@ -163,6 +163,42 @@ def test_answer_passes_an_ambiguity_that_the_trial_does_not_reach(
     cluster.verify_response(reply.id)
 
 
+@pytest.mark.parametrize(("stop", "is_complete"), [("here", False), ("}", False), ("absent", True)])
+def test_stop_string_inside_json_or_a_call_ends_it_as_incomplete(node, stop, is_complete):
+    schema = {"type": "object", "properties": {"a": {"const": "up to here"}}, "required": ["a"]}
+    function = {"name": "send", "parameters": schema}
+    body = {"stop": [stop], "seed": 1, "temperature": 1}
+    call_fields = {"tool_choice": "required", "parallel_tool_calls": False}
+    for fields, complete_reason in [
+        ({"response_format": build_format(schema)}, "stop"),
+        ({"tools": [{"type": "function", "function": function}], **call_fields}, "tool_calls"),
+    ]:
+        request = {"messages": MESSAGES, **body, **fields}
+        expected_reason = complete_reason if is_complete else "length"
+        assert (
+            node.request_json(CHAT_PATH, request)["choices"][0]["finish_reason"] == expected_reason
+        )
+        with node.open_url(CHAT_PATH, request | {"stream": True}) as stream:
+            assert list(read_events(stream))[-1]["choices"][0]["finish_reason"] == expected_reason
+    request = {"input": "Hi", "tools": [{"type": "function", **function}], **body, **call_fields}
+    reply = node.request_json("/v1/responses", request)
+    expected_status = "completed" if is_complete else "incomplete"
+    assert reply["status"] == reply["output"][-1]["status"] == expected_status
+
+
+def test_stop_string_after_a_whole_call_or_in_free_text_is_a_normal_end(node):
+    tools = [
+        {"type": "function", "function": {"name": "send", "parameters": Fixed.model_json_schema()}}
+    ]
+    body = {"messages": MESSAGES, "tools": tools, "seed": 1, "temperature": 1}
+    reply = node.request_json(
+        CHAT_PATH, body | {"tool_choice": "required", "stop": ["</tool_call>"]}
+    )
+    assert reply["choices"][0]["finish_reason"] == "tool_calls"
+    reply = node.request_json(CHAT_PATH, body | {"stop": list("abcdefghijklmnop")})
+    assert reply["choices"][0]["finish_reason"] == "stop"
+
+
 def test_granite_end_marker_stays_in_json_and_tool_arguments(start_cluster):
     model = "random:tiny,tokenizer=ibm-granite/granite-3.3-2b-instruct"
     value = "<response> <status>ok</status> </response>"

@@ -4,7 +4,10 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "api/message_parser.h"
+#include "grammar/grammar_matcher.h"
 #include "plan/weight_agreement.h"
+#include "tokenizer/jinja_text.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -75,6 +78,36 @@ void Answer::AppendToken(wire::Token token) {
                         .released_token_count = ReleaseTokens(token_text),
                         .call_count = static_cast<int>(calls.size()),
                         .argument_size = calls.empty() ? 0 : calls.back().arguments.size()});
+  if (header_->sampling().logprobs())
+    AppendCharacterOffset(response_text_.GetVisibleBytes(token_id));
+  is_cut_by_stop_string_ = token_text.finish_reason == FinishReason::kStop &&
+                           !tokenizer_.IsEndOfSequence(token_id) && HasIncompleteStructure();
+}
+
+void Answer::AppendCharacterOffset(std::string_view token_bytes) {
+  const auto count_characters = [](std::string_view bytes) {
+    return CountCharacters(ReplaceInvalidUtf8(bytes));
+  };
+  // The first byte either continues the partial character, or makes it invalid and starts another.
+  const size_t prefix_size = partial_character_.size() + 1;
+  partial_character_ += token_bytes;
+  const std::string_view bytes = partial_character_;
+  character_offsets_.push_back(
+      character_count_ + std::max<int64_t>(count_characters(bytes.substr(0, prefix_size)) - 1, 0));
+  const size_t decided_size = bytes.size() - MeasurePartialCharacter(bytes);
+  character_count_ += count_characters(bytes.substr(0, decided_size));
+  partial_character_.erase(0, decided_size);
+}
+
+// The grammar has accepted the text, so a whole value is valid. A number may have lost digits.
+bool Answer::HasIncompleteStructure() const {
+  if (call_splitter_.HasStartedCall()) {
+    return GetToolCalls().empty() || !HasValidArguments(GetToolCalls().back());
+  }
+  if (!metadata_.requires_structure) return false;
+  const size_t last_offset = text_.find_last_not_of(" \t\r\n");
+  return last_offset == std::string::npos ||
+         std::isdigit(static_cast<uint8_t>(text_[last_offset])) || !json::accept(text_);
 }
 
 int Answer::ReleaseTokens(const TokenText& token_text) {
@@ -118,6 +151,7 @@ std::vector<ToolCallDelta> Answer::ListTokenCallDeltas(int index) const {
 }
 
 wire::FinishReason Answer::GetFinishReason() const {
+  if (is_cut_by_stop_string_) return wire::FINISH_REASON_LENGTH;
   return tokens_.empty() ? wire::FINISH_REASON_NONE : tokens_.back().finish_reason();
 }
 
@@ -166,12 +200,12 @@ json Answer::FormatBodyExtension() const {
 
 json Answer::FormatLogprobs(int begin, int end) const {
   SerializedArray entries;
-  VisitLogprobs(begin, end, [&](const json& entry) { entries.AppendElement(entry); });
+  VisitLogprobs(begin, end, [&](const json& entry, int64_t) { entries.AppendElement(entry); });
   return std::move(entries).Finish();
 }
 
 void Answer::VisitLogprobs(int begin, int end,
-                           const std::function<void(const json&)>& visit_entry) const {
+                           const std::function<void(const json&, int64_t)>& visit_entry) const {
   if (!header_->sampling().logprobs()) return;
   for (int index = std::max(positions_[begin].released_token_count, thinking_token_count_);
        index < positions_[end].released_token_count; ++index) {
@@ -185,7 +219,7 @@ void Answer::VisitLogprobs(int begin, int end,
       alternatives.push_back(
           FormatTokenLogprob(tokenizer_.GetTokenBytes(top.token_id()), top.logprob()));
     }
-    visit_entry(entry);
+    visit_entry(entry, character_offsets_[index]);
   }
 }
 
@@ -211,13 +245,19 @@ json Answer::FormatPlanSummary() const {
   return summary;
 }
 
-std::optional<std::string> DescribeFailure(const wire::ResponseHeader& header, RecordState state) {
-  const int version = header.plan().numerics_version();
-  if (state != RecordState::kInProgress || version == kNumericsVersion) return std::nullopt;
+std::optional<std::string> DescribeReleaseMismatch(const wire::ResponseHeader& header) {
+  if (const int version = header.plan().numerics_version(); version != kNumericsVersion) {
+    return fmt::format(
+        "This response was started at numerics version {}, and this release, at version {}, cannot "
+        "continue it. Send the request again.",
+        version, kNumericsVersion);
+  }
+  const std::string& library = header.sampling().grammar().library();
+  if (!header.sampling().has_grammar() || library == GetGrammarLibrary()) return std::nullopt;
   return fmt::format(
-      "This response was started at numerics version {}, and this release, at version {}, cannot "
-      "continue it. Send the request again.",
-      version, kNumericsVersion);
+      "This response was started with {}, and this release, with {}, cannot continue it. Send the "
+      "request again.",
+      library, GetGrammarLibrary());
 }
 
 const char* GetStateName(RecordState state) {

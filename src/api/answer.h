@@ -33,6 +33,10 @@ class Answer {
 
   void AppendToken(wire::Token token);
   void SetState(RecordState state) { state_ = state; }
+  void SetFailure(std::optional<std::string> failure) { failure_ = std::move(failure); }
+
+  // Returns why an unfinished response can never continue, if SetFailure has said so.
+  const std::optional<std::string>& GetFailure() const { return failure_; }
 
   const wire::ResponseHeader& GetHeader() const { return *header_; }
   const RecordMetadata& GetMetadata() const { return metadata_; }
@@ -49,17 +53,13 @@ class Answer {
   // Returns the number of leading tokens that are thinking or its markers.
   int GetThinkingTokenCount() const { return thinking_token_count_; }
 
-  // Returns the text that the events of the first `token_count` tokens have sent.
-  std::string_view GetTextBefore(int token_count) const {
-    return {text_.data(), positions_[token_count].text_size};
-  }
-
   // Each returns its part of the event for the token at `index`.
   std::string_view GetTokenText(int index) const;
   std::string_view GetTokenThinking(int index) const;
   std::vector<ToolCallDelta> ListTokenCallDeltas(int index) const;
 
-  // Returns the finish reason of the last token so far.
+  // Returns the finish reason of the last token so far. JSON or a tool call that a stop string has
+  // left incomplete ends as at the token limit.
   wire::FinishReason GetFinishReason() const;
 
   // Returns the messages of the prompt, without its instructions.
@@ -81,9 +81,10 @@ class Answer {
   // have none. The array is empty unless the request asked for them.
   nlohmann::json FormatLogprobs(int begin, int end) const;
 
-  // Passes each element of FormatLogprobs, which is a SerializedArray, to `visit_entry`.
+  // Passes each element of FormatLogprobs, which is a SerializedArray, to `visit_entry`, with the
+  // index of the character of the text in which its token starts.
   void VisitLogprobs(int begin, int end,
-                     const std::function<void(const nlohmann::json&)>& visit_entry) const;
+                     const std::function<void(const nlohmann::json&, int64_t)>& visit_entry) const;
 
  private:
   // What the events up to one token have sent.
@@ -98,6 +99,8 @@ class Answer {
   // Returns the released_token_count after the last token, whose result is `token_text`.
   int ReleaseTokens(const TokenText& token_text);
 
+  void AppendCharacterOffset(std::string_view token_bytes);
+  bool HasIncompleteStructure() const;
   std::string DecodePrompt() const;
   nlohmann::json FormatPlanSummary() const;
 
@@ -117,10 +120,17 @@ class Answer {
   bool has_answer_started_ = false;
   std::vector<OutputPosition> positions_{1};  // The event of token i spans positions i and i + 1.
   size_t stop_byte_count_ = 0;  // The bytes of the last released token that a stop string has cut.
+  bool is_cut_by_stop_string_ = false;
+  std::optional<std::string> failure_;
+  // With log probabilities: each token's offset, and the text so far as whole characters and a
+  // rest.
+  std::vector<int64_t> character_offsets_;
+  int64_t character_count_ = 0;
+  std::string partial_character_;
 };
 
-// Returns why an unfinished response of another numerics version has ended, or else nothing.
-std::optional<std::string> DescribeFailure(const wire::ResponseHeader& header, RecordState state);
+// Returns why this release cannot continue the response with `header`, or else nothing.
+std::optional<std::string> DescribeReleaseMismatch(const wire::ResponseHeader& header);
 
 // Returns "in_progress", "completed" or "cancelled".
 const char* GetStateName(RecordState state);

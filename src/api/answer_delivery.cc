@@ -108,6 +108,8 @@ class Delivery {
     if (!event) {
       if (Clock::now() >= comment_time_) output_ += kKeepAliveComment;
     } else if (const auto* failure = std::get_if<CallFailed>(&*event)) {
+      const auto mismatch = answer_ ? DescribeReleaseMismatch(answer_->GetHeader()) : std::nullopt;
+      if (mismatch) co_return MakeApiError(409, "conflict", *mismatch);
       co_return std::unexpected(ConvertCallFailure(*failure));
     } else if (const auto* advanced = std::get_if<PrefillAdvanced>(&*event)) {
       AppendProgress(*advanced);

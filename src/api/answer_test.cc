@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "grammar/grammar_matcher.h"
+
 namespace seqsplit {
 namespace {
 
@@ -17,6 +19,16 @@ TEST(AnswerTest, InfersAContinuedMessageInARecordWithoutTheFlag) {
     const RecordMetadata metadata{.messages = {{"assistant", begin, end - begin}}};
     EXPECT_EQ(Answer(tokenizer, {header}, metadata).ContinuesLastMessage(), is_continued);
   }
+}
+
+TEST(AnswerTest, ResponseOfAnotherGrammarLibraryCannotContinue) {
+  wire::ResponseHeader header;
+  header.mutable_plan()->set_numerics_version(kNumericsVersion);
+  EXPECT_FALSE(DescribeReleaseMismatch(header));
+  header.mutable_sampling()->mutable_grammar()->set_library(std::string(GetGrammarLibrary()));
+  EXPECT_FALSE(DescribeReleaseMismatch(header));
+  header.mutable_sampling()->mutable_grammar()->set_library("xgrammar 0.1.0");
+  EXPECT_TRUE(DescribeReleaseMismatch(header).value_or("").contains("xgrammar 0.1.0"));
 }
 
 }  // namespace

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "tokenizer/jinja_text.h"
-
 namespace seqsplit {
 namespace {
 
@@ -23,11 +21,10 @@ json FormatFinishReason(const Answer& answer) {
 
 // Returns the log probabilities of the tokens from index `begin` as the lists of text completions.
 json FormatTextLogprobs(const Answer& answer, int begin) {
-  int64_t text_offset = CountCharacters(answer.GetTextBefore(begin));
   json lists = {
       {"tokens", json::array()}, {"token_logprobs", json::array()}, {"text_offset", json::array()}};
   SerializedArray top_logprobs;
-  answer.VisitLogprobs(begin, answer.GetTokenCount(), [&](const json& entry) {
+  answer.VisitLogprobs(begin, answer.GetTokenCount(), [&](const json& entry, int64_t text_offset) {
     const auto& token = entry["token"].get_ref<const std::string&>();
     json alternatives = {{token, entry["logprob"]}};
     for (const json& top : entry["top_logprobs"])
@@ -36,7 +33,6 @@ json FormatTextLogprobs(const Answer& answer, int begin) {
     lists["token_logprobs"].push_back(entry["logprob"]);
     top_logprobs.AppendElement(alternatives);
     lists["text_offset"].push_back(text_offset);
-    text_offset += CountCharacters(token);
   });
   lists["top_logprobs"] = std::move(top_logprobs).Finish();
   return lists;

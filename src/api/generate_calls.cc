@@ -55,6 +55,7 @@ Result<std::vector<TokenId>> ApplyChatTemplate(GenerationRequest& request,
         BuildAnswerGrammar(structure, prompt.thinking_markers, tokenizer);
     SEQSPLIT_RETURN_IF_ERROR(
         GrammarMatcher::Compile(request.sampling.grammar(), tokenizer, request.principal_id));
+    request.metadata.requires_structure = !structure.AllowsFreeText();
     if (!structure.tools.empty()) request.metadata.call_syntax = structure.call_syntax;
   }
   return std::move(prompt.token_ids);

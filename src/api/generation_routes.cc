@@ -54,24 +54,34 @@ std::string GetChoiceKey(const std::string& idempotency_key, size_t choice_index
   return fmt::format("{}\n{}", idempotency_key, choice_index);
 }
 
-// A log probability takes about 110 bytes until the reply has been sent.
-Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context,
-                                     std::span<const GenerateCall> choices) {
+// A log probability takes about 110 bytes until the reply has been sent. Most answers end long
+// before their token limit, so a limit that allows too many is lowered instead of refused.
+Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context, std::span<GenerateCall> choices) {
   constexpr size_t kMaxSmallCount = 128 << 10;
   constexpr size_t kMaxChoiceCount = 350'000;  // The Responses API repeats them in four end events.
+  const wire::SamplingSettings& first_sampling = choices.front().header.sampling();
+  if (!first_sampling.logprobs()) co_return ApiStatus();
+  const size_t count_per_token = 1 + first_sampling.top_logprob_count();
+  const auto max_token_count = static_cast<int>(
+      std::min(kMaxChoiceCount, kMaxRequestLogprobCount / choices.size()) / count_per_token);
+  if (first_sampling.min_tokens() > max_token_count) {
+    co_return MakeApiError(
+        400, "invalid_value",
+        fmt::format("With these log probabilities, 'min_tokens' must be at most {}.",
+                    max_token_count),
+        "min_tokens");
+  }
   size_t total_count = 0;
-  for (const GenerateCall& call : choices) {
-    const wire::SamplingSettings& sampling = call.header.sampling();
-    if (!sampling.logprobs()) continue;
-    const size_t count =
-        static_cast<size_t>(sampling.max_tokens()) * (1 + sampling.top_logprob_count());
-    total_count += count;
-    if (count <= kMaxChoiceCount && total_count <= kMaxRequestLogprobCount) continue;
-    co_return MakeApiError(400, "invalid_value",
-                           fmt::format("The token limit times (1 + 'top_logprobs') must be at most "
-                                       "{} for one choice, and {} for all.",
-                                       kMaxChoiceCount, kMaxRequestLogprobCount),
-                           "top_logprobs");
+  bool is_lowered = false;
+  for (GenerateCall& call : choices) {
+    wire::SamplingSettings& sampling = *call.header.mutable_sampling();
+    is_lowered = is_lowered || sampling.max_tokens() > max_token_count;
+    sampling.set_max_tokens(std::min(sampling.max_tokens(), max_token_count));
+    total_count += sampling.max_tokens() * count_per_token;
+  }
+  if (is_lowered) {
+    context.AddWarning(
+        fmt::format("With these log probabilities, the token limit is {}.", max_token_count));
   }
   if (total_count <= kMaxSmallCount) co_return ApiStatus();
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
@@ -101,6 +111,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
         DeriveSeed(context.request_identity, context.principal.id, idempotency_key));
   }
   request.metadata.request_fingerprint = context.request_identity.fingerprint;
+  request.metadata.normalized_fingerprint = context.request_identity.normalized_fingerprint;
   request.principal_id = context.principal.id;
   request.metadata.model_name = services.settings.model_name;
   request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
@@ -159,8 +170,9 @@ RouteResult ResumeAnswer(RequestContext& context, AnswerFormat& format) {
 
 RouteResult ReadAnswer(const RequestContext& context, const AnswerFormat& format) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(Answer answer,
                                Answer::Create(context.services.vocabularies, record));
+  answer.SetFailure(co_await context.DescribeFailure(record));
   co_return BuildJsonResponse(format.FormatBody(answer));
 }
 

@@ -21,6 +21,30 @@ constexpr std::string_view kDeliveryParameters[] = {"deadline_ms", "include_prog
 // The order of their keys changes the prompt and the grammar.
 constexpr std::string_view kOrderedParameters[] = {"chat_template_kwargs", "response_format",
                                                    "text", "tools"};
+constexpr std::string_view kSamplingParameters[] = {"frequency_penalty",
+                                                    "logprobs",
+                                                    "max_completion_tokens",
+                                                    "max_output_tokens",
+                                                    "max_tokens",
+                                                    "min_p",
+                                                    "min_tokens",
+                                                    "presence_penalty",
+                                                    "repetition_penalty",
+                                                    "stop",
+                                                    "temperature",
+                                                    "top_k",
+                                                    "top_logprobs",
+                                                    "top_p"};
+
+bool HasDefaultValue(const std::string& name, const json& value) {
+  static const json kDefaults = json::parse(R"({
+    "background": [false], "echo": [false], "include": [[]], "logit_bias": [{}], "metadata": [{}],
+    "n": [1], "parallel_tool_calls": [true], "repeat_passages": [false],
+    "response_format": [{"type": "text"}], "service_tier": ["auto", "default"], "store": [true],
+    "stream_options": [{}, {"include_usage": false}], "text": [{}, {"format": {"type": "text"}}],
+    "tool_choice": ["auto"], "tools": [[]], "truncation": ["disabled"]})");
+  return kDefaults.contains(name) && std::ranges::count(kDefaults[name], value) > 0;
+}
 
 bool HasSameSampling(const RequestIdentity& identity, const wire::ResponseHeader& retry,
                      const wire::ResponseHeader& original) {
@@ -58,14 +82,22 @@ bool MatchesStoredParameters(const RequestIdentity& identity, const wire::Respon
 RequestIdentity ComputeRequestIdentity(std::string_view path, json body,
                                        std::string_view body_text) {
   Sha256 hash;
+  Sha256 normalized_hash;
   hash.Update(path);
+  normalized_hash.Update(path);
   for (const auto& [name, value] : body.items()) {
     if (value.is_null() || std::ranges::count(kDeliveryParameters, name) > 0) continue;
     const bool is_ordered = std::ranges::count(kOrderedParameters, name) > 0;
-    hash.Update(json(name).dump());
-    hash.Update(is_ordered ? ParseParameterInOrder(body_text, name).dump() : value.dump());
+    const std::string text =
+        json(name).dump() +
+        (is_ordered ? ParseParameterInOrder(body_text, name).dump() : value.dump());
+    hash.Update(text);
+    if (std::ranges::count(kSamplingParameters, name) == 0 && !HasDefaultValue(name, value)) {
+      normalized_hash.Update(text);
+    }
   }
   RequestIdentity identity{.fingerprint = EncodeHex(hash.Finish()),
+                           .normalized_fingerprint = EncodeHex(normalized_hash.Finish()),
                            .has_seed = !body["seed"].is_null()};
   if (body["accuracy_floor"].is_number()) identity.accuracy_floor = body["accuracy_floor"];
   return identity;
@@ -73,8 +105,8 @@ RequestIdentity ComputeRequestIdentity(std::string_view path, json body,
 
 uint64_t DeriveSeed(const RequestIdentity& identity, std::string_view principal_id,
                     std::string_view idempotency_key) {
-  const std::string digest =
-      ComputeSha256(fmt::format("{}\n{}\n{}", identity.fingerprint, principal_id, idempotency_key));
+  const std::string digest = ComputeSha256(
+      fmt::format("{}\n{}\n{}", identity.normalized_fingerprint, principal_id, idempotency_key));
   uint64_t seed = 0;
   std::memcpy(&seed, digest.data(), kRandomSeedBytes);
   return seed;
@@ -82,9 +114,13 @@ uint64_t DeriveSeed(const RequestIdentity& identity, std::string_view principal_
 
 bool IsSameRequest(const RequestIdentity& identity, const wire::ResponseHeader& retry,
                    const wire::ResponseHeader& original) {
-  const std::string fingerprint = DecodeRecordMetadata(original.api_metadata()).request_fingerprint;
-  return fingerprint.empty() ? MatchesStoredParameters(identity, retry, original)
-                             : fingerprint == identity.fingerprint;
+  const RecordMetadata metadata = DecodeRecordMetadata(original.api_metadata());
+  if (metadata.request_fingerprint.empty())
+    return MatchesStoredParameters(identity, retry, original);
+  return metadata.request_fingerprint == identity.fingerprint ||
+         (metadata.normalized_fingerprint == identity.normalized_fingerprint &&
+          original.plan().numerics_version() == kNumericsVersion &&
+          HasSameSampling(identity, retry, original));
 }
 
 }  // namespace seqsplit

@@ -14,6 +14,9 @@ namespace seqsplit {
 struct RequestIdentity {
   // A hash of the path and of every parameter, except those that only control the delivery.
   std::string fingerprint;
+  // The same without parameters that have their default, and without those that the record stores
+  // as sampling settings, whose defaults depend on the model.
+  std::string normalized_fingerprint;
   // These two are compared with a record of release 0.1.0 or 0.2.0, which has no fingerprint.
   bool has_seed = false;
   std::optional<double> accuracy_floor;

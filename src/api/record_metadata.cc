@@ -60,7 +60,9 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
     encoded["echoed_parameters"] = metadata.echoed_parameters;
   if (!metadata.request_fingerprint.empty()) {
     encoded["request_fingerprint"] = metadata.request_fingerprint;
+    encoded["normalized_fingerprint"] = metadata.normalized_fingerprint;
   }
+  if (metadata.requires_structure) encoded["requires_structure"] = true;
   WriteOptional(encoded, "continues_last_message", metadata.continues_last_message);
   return encoded.dump();
 }
@@ -84,6 +86,8 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     ReadOptional(encoded, "call_syntax", metadata.call_syntax);
     metadata.echoed_parameters = encoded.value("echoed_parameters", "");
     metadata.request_fingerprint = encoded.value("request_fingerprint", "");
+    metadata.normalized_fingerprint = encoded.value("normalized_fingerprint", "");
+    metadata.requires_structure = encoded.value("requires_structure", false);
     ReadOptional(encoded, "continues_last_message", metadata.continues_last_message);
     return metadata;
   } catch (const json::exception&) {

@@ -51,7 +51,11 @@ struct RecordMetadata {
   std::optional<ToolCallSyntax> call_syntax;  // Set if the answer can have tool calls.
   // A JSON object of the request's parameters that the Responses API returns as given, or empty.
   std::string echoed_parameters;
-  std::string request_fingerprint;  // See RequestIdentity. Empty without an idempotency key.
+  // See RequestIdentity. Empty without an idempotency key.
+  std::string request_fingerprint;
+  std::string normalized_fingerprint;
+  // The answer must be JSON or a call. False in records of releases up to 0.2.1.
+  bool requires_structure = false;
   // The answer extends the last message. Unset in records of releases 0.1.0 and 0.2.0.
   std::optional<bool> continues_last_message;
 };

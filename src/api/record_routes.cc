@@ -14,17 +14,18 @@ namespace {
 
 using nlohmann::json;
 
-HttpResponse BuildRecordResponse(const RequestContext& context, const RecordRead& record) {
+RouteResult BuildRecordResponse(const RequestContext& context, const RecordRead& record) {
   json body = FormatRecordJson(*record.header, record.tokens);
   body["state"] = GetStateName(record.state);
-  if (const auto failure = DescribeFailure(*record.header, record.state)) body["error"] = *failure;
+  const std::optional<std::string> failure = co_await context.DescribeFailure(record);
+  if (failure) body["error"] = *failure;
   const ApiResult<Answer> answer = Answer::Create(context.services.vocabularies, record);
   body["text"] = answer ? json(answer->GetText()) : json();
   if (answer && !answer->GetThinking().empty()) body["reasoning_text"] = answer->GetThinking();
   if (answer && !answer->GetToolCalls().empty()) {
     body["tool_calls"] = FormatChatToolCalls(answer->GetToolCalls());
   }
-  return BuildJsonResponse(body);
+  co_return BuildJsonResponse(body);
 }
 
 Awaitable<ApiResult<RecordRead>> CancelGeneration(const RequestContext& context) {
@@ -34,12 +35,12 @@ Awaitable<ApiResult<RecordRead>> CancelGeneration(const RequestContext& context)
 
 RouteResult ReadRecord(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  co_return BuildRecordResponse(context, record);
+  co_return co_await BuildRecordResponse(context, record);
 }
 
 RouteResult CancelRecord(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await CancelGeneration(context));
-  co_return BuildRecordResponse(context, record);
+  co_return co_await BuildRecordResponse(context, record);
 }
 
 RouteResult CancelResponse(RequestContext& context) {

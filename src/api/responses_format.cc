@@ -22,7 +22,7 @@ std::string GetMessageId(const Answer& answer) { return GetItemId(answer, "msg_"
 std::string GetReasoningId(const Answer& answer) { return GetItemId(answer, "rs_"); }
 
 std::string_view GetStatus(const Answer& answer) {
-  if (DescribeFailure(answer.GetHeader(), answer.GetState())) return "failed";
+  if (answer.GetFailure()) return "failed";
   const wire::FinishReason reason = answer.GetFinishReason();
   const bool is_truncated =
       answer.GetState() == RecordState::kCompleted &&
@@ -144,7 +144,7 @@ json FormatResponse(const Answer& answer) {
     tool.emplace("parameters", nullptr);
     tool.emplace("strict", false);
   }
-  if (const auto failure = DescribeFailure(answer.GetHeader(), answer.GetState())) {
+  if (const auto& failure = answer.GetFailure()) {
     response["error"] = {{"code", "server_error"}, {"message", *failure}};
   } else if (answer.GetFinishReason() == wire::FINISH_REASON_REPETITION) {
     // None of OpenAI's values for incomplete_details.reason applies.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/answer.h"
 #include "grammar/automaton_cache.h"
 
 namespace seqsplit {
@@ -53,6 +54,26 @@ ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json
                             {"first_id", begin == end ? json() : (*begin)["id"]},
                             {"last_id", begin == end ? json() : (*(end - 1))["id"]},
                             {"has_more", end != items.end()}});
+}
+
+Awaitable<std::optional<std::string>> RequestContext::DescribeFailure(
+    const RecordRead& record) const {
+  if (record.state != RecordState::kInProgress) co_return std::nullopt;
+  if (auto mismatch = DescribeReleaseMismatch(*record.header)) co_return mismatch;
+  if (record.header->plan().model_hash() == services.settings.model_shape.model_hash)
+    co_return std::nullopt;
+  // During a change of the model, a node that has not changed yet can still finish the response.
+  const ApiResult<StatusRead> status = co_await ReadStatus();
+  if (!status) co_return std::nullopt;
+  const auto has_other_model = [](const nlohmann::json& node) {
+    return node.value("is_reachable", false) && !node.value("can_compute", false);
+  };
+  const nlohmann::json cluster = nlohmann::json::parse(status->json);
+  if (std::ranges::any_of(cluster.at("nodes"), has_other_model)) co_return std::nullopt;
+  co_return fmt::format(
+      "This response was started with a model that {} has replaced, so it cannot be continued. "
+      "Send the request again.",
+      services.settings.model_name);
 }
 
 }  // namespace seqsplit

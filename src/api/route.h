@@ -117,6 +117,9 @@ struct RequestContext {
   Awaitable<ApiResult<RecordRead>> ReadRecord() const {
     return RunCall<RecordRead, ReadRecordCall>(id, principal.id);
   }
+
+  // Returns why no node can continue `record`, or nothing if it is finished or one may.
+  Awaitable<std::optional<std::string>> DescribeFailure(const RecordRead& record) const;
 };
 
 enum class Access : uint8_t { kPublic, kUser, kMetrics, kAdmin };

@@ -26,6 +26,9 @@ class ToolCallSplitter {
   // A call is listed once its name is complete. Only the last one's arguments can grow.
   const std::vector<ToolCall>& GetCalls() const { return calls_; }
 
+  // Returns whether the text has the opening of a call.
+  bool HasStartedCall() const { return phase_ == Phase::kName || phase_ == Phase::kArguments; }
+
  private:
   enum class Phase : uint8_t { kStart, kTextBeforeCalls, kOnlyText, kName, kArguments };
 

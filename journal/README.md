@@ -157,6 +157,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A returning gateway started a second response for a key](returning-gateway-repeats-key.md)
 - [Deleted text stayed in records.db](deleted-text-in-database.md)
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
+- [One Idempotency-Key still got two responses, or waited for slow links](key-decided-by-a-majority.md)
+- [A burst of reads stalled the node](burst-of-reads.md)
+- [Large headers and catalog pages delayed tokens](large-control-messages.md)
+- [`doctor` missed a loss, and could not forget one](doctor-and-lost-records.md)
 - [Reading a large record failed on a slow link, or stalled the node](large-record-reads.md)
 - [A hung disk was never detected, and one read error was permanent](hung-disk.md)
 - [A deletion did not name the answering node's failed store](failed-store-not-reported.md)

@@ -10,10 +10,6 @@ A later tester found that a key could also change its response. A gateway that w
 another, and after the link returned the key selected the one with more tokens. It now selects the later one. The undelivered record stays in the
 person's list until it is deleted or expires.
 
-**Still open.** If all copies of the first response are on machines that are then cut off or switched off, the majority starts a second one. Only those
-three stores know the key. Refusing every key while two nodes are absent would stop a majority from serving. So would refusing a key that a
-majority has seen claimed: a client whose node was cut off before the first token repeats its key, and has to be served. A full fix is possible, but
-was not built: agree on the response's plan, seed and nonce with a majority before its first token, so that any majority can generate the same response again.
+**Later.** A key still got a second response while all copies of the first were absent, until [a majority decided it](key-decided-by-a-majority.md).
 
-**Tests.** `OnlyTheMajoritySideConcludesThatAKeyIsNew` and `KeyFindsTheRetryAndNotTheLongerRecordThatNobodyReceived` in `RecordListingTest`. In `tests/test_record_store.py`,
-`test_key_gets_no_second_response_while_all_its_copies_are_absent` is expected to fail.
+**Tests.** `OnlyTheMajoritySideConcludesThatAKeyIsNew` and `KeyFindsTheRetryAndNotTheLongerRecordThatNobodyReceived` in `RecordListingTest`.

@@ -18,5 +18,7 @@ Claiming the key in the first lookup was rejected: the storage nodes and the sch
 **Cost.** Five lookups a second for each request with a key, during its prefill. Claims are soft state: a gateway that a majority cannot hear loses its claim, so that a
 retry is served. No Spin model covers keys.
 
+**Later.** [A decision by a majority](key-decided-by-a-majority.md) has replaced the claims.
+
 **Tests.** `test_retry_during_a_pause_of_the_first_gateway_gets_the_same_response` in `tests/test_idempotency.py`, and
 `test_concurrent_requests_with_one_key_get_one_response_from_two_schedulers` in `tests/test_majority_network.py`.

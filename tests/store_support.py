@@ -19,15 +19,24 @@ def has_stored_bytes(node, *values):
     return any(value in content for value in values for content in contents)
 
 
-def find_record_key(node, response_id):
-    """Returns the key with which the node has encrypted its copy, or None."""
+def read_rows(node, table, response_id):
+    """Returns a record's rows in `table` and the key file, from a copy of the node's files."""
     with tempfile.TemporaryDirectory() as directory:
         for path in Path(node.data_dir).glob("records.db*"):
             shutil.copy(path, directory)
         with contextlib.closing(sqlite3.connect(Path(directory) / "records.db")) as database:
-            query = "SELECT value FROM record_summaries WHERE key = ?"
+            query = f"SELECT value FROM {table} WHERE key = ?"
             rows = database.execute(query, [response_id.encode()]).fetchall()
-        slots = (Path(directory) / "records.db-keys").read_bytes()
+        return rows, (Path(directory) / "records.db-keys").read_bytes()
+
+
+def has_copy(node, response_id):
+    return bool(read_rows(node, "record_headers", response_id)[0])
+
+
+def find_record_key(node, response_id):
+    """Returns the key with which the node has encrypted its copy or its vote, or None."""
+    rows, slots = read_rows(node, "record_summaries", response_id)
     for offset in range(0, len(slots), SLOT_BYTE_COUNT):
         slot = slots[offset : offset + SLOT_BYTE_COUNT]
         if rows and slot[CHECKSUM_OFFSET:] in rows[0][0]:

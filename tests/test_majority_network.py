@@ -13,7 +13,6 @@ import pytest
 from api_support import CHAT_PATH, build_chat_body
 from fault_support import MODEL
 from faults.scenarios import saturate_links
-from known_issues import check_known_issue, mark_known_issue
 from local_cluster import BINARY_PATH, LocalNode, wait_until
 from testbed import Testbed
 
@@ -112,7 +111,6 @@ def test_leases_survive_saturated_slow_links_and_busy_cpus(testbed, nodes):
         list(pool.map(check_lease, nodes))
 
 
-@mark_known_issue("a claim is not checked after its record's creation", is_strict=False)
 def test_gateway_cut_off_before_its_first_commit_delivers_the_same_response(testbed, nodes):
     gateway, retry_node = nodes[-1], nodes[1]
 
@@ -140,10 +138,9 @@ def test_gateway_cut_off_before_its_first_commit_delivers_the_same_response(test
             (each.result(), retry_id) for each, retry_id in zip(attempts, retry_ids, strict=True)
         ]
     different_pairs = [pair for pair in id_pairs if all(pair) and pair[0] != pair[1]]
-    check_known_issue(not different_pairs, f"two response IDs for one key: {different_pairs}")
+    assert not different_pairs, f"two response IDs for one key: {different_pairs}"
 
 
-@mark_known_issue("a claim needs four consecutive lookups on slow links", is_strict=False)
 def test_request_with_a_key_meets_its_deadline_with_two_slow_links(testbed, nodes):
     original_delay_ms = testbed.get_state().get_node(nodes[-1].id).link.delay_ms
     body, headers = build_chat_body("Hi", 1, deadline_ms=4000), {"Idempotency-Key": "slow links"}
@@ -152,7 +149,7 @@ def test_request_with_a_key_meets_its_deadline_with_two_slow_links(testbed, node
             testbed.set_link(node.id, delay_ms=520)
         time.sleep(2)  # The step in the delay makes both nodes suspects at first.
         with nodes[2].open_url(CHAT_PATH, body, headers=headers) as response:
-            check_known_issue(response.status == 200, response.read())
+            assert response.status == 200, response.read()
     finally:
         for node in nodes[-2:]:
             testbed.set_link(node.id, delay_ms=original_delay_ms)

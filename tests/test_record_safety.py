@@ -4,7 +4,6 @@ import shutil
 import signal
 from pathlib import Path
 
-import pytest
 from local_cluster import run_seqsplit, wait_until
 
 
@@ -91,6 +90,8 @@ def test_doctor_fails_if_a_record_has_no_copy(start_cluster):
     result = cluster.run_command("doctor", check=False)
     assert result.returncode == 1
     assert f"{released_count} records that it once held have no copy" in result.stdout
+    cluster.run_command("doctor", "--accept-loss")
+    assert "have no copy" not in cluster.run_command("doctor").stdout
 
 
 def test_longer_retention_does_not_extend_a_shortened_record(start_cluster):
@@ -121,7 +122,6 @@ def test_doctor_fails_while_a_replacement_cannot_be_admitted(start_cluster):
     assert "every question is refused" in result.stdout
 
 
-@pytest.mark.xfail(reason="no remaining node has a trace of the lost records", strict=True)
 def test_doctor_fails_if_every_node_that_held_a_record_is_emptied(start_cluster):
     cluster = start_cluster(node_count=4)
     *holders, witness = cluster.nodes
@@ -134,7 +134,11 @@ def test_doctor_fails_if_every_node_that_held_a_record_is_emptied(start_cluster)
     for node in cluster.nodes:
         cluster.start_node(node, wait_until_ready=False)
     wait_until_restored(cluster.nodes)
-    assert cluster.run_command("doctor", check=False).returncode == 1
+    result = cluster.run_command("doctor", check=False)
+    assert result.returncode == 1
+    assert "emptied at once" in result.stdout
+    cluster.run_command("doctor", "--accept-loss")
+    assert "emptied at once" not in cluster.run_command("doctor").stdout
 
 
 def test_backups_taken_in_turn_survive_outages_of_all_three_holders(start_cluster):

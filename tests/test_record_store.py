@@ -1,15 +1,13 @@
 """Lists, large records and erasure, on real nodes."""
 
 import itertools
-import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from api_support import CHAT_PATH, build_chat_body, create_key
 from local_cluster import wait_until
-from store_support import find_record_key, has_stored_bytes, wait_for_record_key
+from store_support import has_copy, has_stored_bytes, wait_for_record_key
 
 LARGE_METADATA = {f"key{index}": "\N{SPIRAL NOTE PAD}" * 512 for index in range(16)}
 
@@ -87,9 +85,6 @@ def test_list_says_whether_absent_nodes_can_hide_records(start_cluster):
     node.request_json(CHAT_PATH, build_chat_body(), headers={"Idempotency-Key": "new"})
 
 
-@pytest.mark.xfail(
-    reason="no majority stores the response of a key", strict=True, raises=pytest.fail.Exception
-)
 def test_key_gets_no_second_response_while_all_its_copies_are_absent(start_cluster):
     cluster = start_cluster(node_count=6)
     founder = cluster.nodes[0]
@@ -100,7 +95,7 @@ def test_key_gets_no_second_response_while_all_its_copies_are_absent(start_clust
         ]
 
         def list_holders(response_id=first_id):
-            holders = [node for node in cluster.nodes if find_record_key(node, response_id)]
+            holders = [node for node in cluster.nodes if has_copy(node, response_id)]
             return holders if len(holders) == 3 else None
 
         holders = wait_until(list_holders)
@@ -115,9 +110,8 @@ def test_key_gets_no_second_response_while_all_its_copies_are_absent(start_clust
             return response.status == 200
 
     wait_until(is_serving)
-    with founder.open_url(CHAT_PATH, build_chat_body(), headers=headers) as response:
-        if response.status != 503 and json.load(response)["id"] != first_id:
-            pytest.fail("the key got a second response")
+    founder.request_json(CHAT_PATH, build_chat_body(), 503, headers=headers)
+    founder.request_json(CHAT_PATH, build_chat_body(), headers={"Idempotency-Key": "new"})
 
 
 def test_deletion_erases_the_key_and_no_file_has_plain_text(cluster):

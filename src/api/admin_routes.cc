@@ -171,6 +171,12 @@ ApiResult<AdminChange> ParseDeletion(decltype(&BuildKeyRevocation) build_deletio
       [id = context.id](const ChangeApplied&) { return json{{"id", id}, {"deleted", true}}; }};
 }
 
+RouteResult AcceptRecordLoss(RequestContext& context) {
+  const auto applied = co_await context.RunCall<ChangeApplied, AcceptRecordLossCall>();
+  if (!applied) co_return std::unexpected(applied.error());
+  co_return BuildJsonResponse(json::object());
+}
+
 RouteResult GetSettings(RequestContext& context) {
   co_return BuildJsonResponse(FormatSettingsJson(*context.services.cluster.GetSettings()));
 }
@@ -216,6 +222,7 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) 
       {"POST", "/v1/admin/keys/{id}/rotate", Access::kAdmin, RotateKey},
       {"GET", "/v1/admin/people", Access::kAdmin, GetPeople},
       {"GET", "/v1/admin/calibration", Access::kAdmin, GetCalibrationTable},
+      {"DELETE", "/v1/admin/lost-records", Access::kAdmin, AcceptRecordLoss},
       {"GET", "/v1/admin/settings", Access::kAdmin, GetSettings}};
   const auto add_change = [&](const std::string& method, const std::string& path_pattern,
                               const ChangeParser& parse_change) {

@@ -136,9 +136,34 @@ Result<json> ReadAuditedStatus(const ClusterEndpoints& endpoints) {
   }
 }
 
+void CheckLostRecords(Report& report, const std::string& subject, const ClusterEndpoints& endpoints,
+                      const json& storage, bool accepts_loss) {
+  std::vector<std::string> problems;
+  if (const int lost_count = storage.value("lost_record_count", 0); lost_count > 0) {
+    problems.push_back(
+        fmt::format("{} records that it once held have no copy on any node", lost_count));
+  }
+  if (storage.value("may_have_lost_records", false)) {
+    problems.emplace_back(
+        "several stores were emptied at once, so any record that only they held is lost");
+  }
+  if (problems.empty()) return;
+  const std::string problem = fmt::format("{}", fmt::join(problems, "; "));
+  if (!accepts_loss) {
+    return report.RequireCheck(false, subject,
+                               problem +
+                                   ". Restore a backup if you have one. Then `seqsplit doctor "
+                                   "--accept-loss` ends this report");
+  }
+  const Result<json> reply =
+      RequestJson(endpoints, {.method = "DELETE", .path = "/v1/admin/lost-records"});
+  if (!reply) return report.RequireCheck(false, subject, reply.error().message);
+  Report::RecommendCheck(false, subject, problem + ". The loss is now accepted");
+}
+
 // Returns true if the node can store an answer.
 bool CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& status,
-                 const json& node) {
+                 const json& node, bool accepts_loss) {
   const std::string subject = "node " + node.value("id", "");
   if (!node["is_reachable"]) {
     Report::RecommendCheck(false, subject,
@@ -146,8 +171,8 @@ bool CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
                            "`seqsplit remove` if it is gone for good");
     return false;
   }
-  const Result<json> own_status =
-      ReadAuditedStatus({{node["url"]}, endpoints.api_key, endpoints.ca_file});
+  const ClusterEndpoints node_endpoints{{node["url"]}, endpoints.api_key, endpoints.ca_file};
+  const Result<json> own_status = ReadAuditedStatus(node_endpoints);
   report.RequireCheck(own_status.has_value(), subject + " answers clients",
                       GetErrorMessage(own_status));
   if (!own_status) return false;
@@ -179,13 +204,7 @@ bool CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
       status["nodes"].size() > 1 && node["stores_records"] && !storage.value("is_restored", true),
       "its records are still being restored; replace no other disk until this warning ends");
   warn_if(storage.value("is_auditing", false), "it is still searching for lost records");
-  if (const int lost_count = storage.value("lost_record_count", 0); lost_count > 0) {
-    report.RequireCheck(
-        false, subject + " records",
-        fmt::format("{} records that it once held have no copy on any node. Restore a backup that "
-                    "has them, or they are reported until they expire",
-                    lost_count));
-  }
+  CheckLostRecords(report, subject + " records", node_endpoints, storage, accepts_loss);
   const json failure = storage.value("storage_failure", json());
   if (failure.is_string() && !failure.get<std::string>().empty()) {
     report.RequireCheck(false, subject + " storage", failure.get<std::string>());
@@ -194,7 +213,7 @@ bool CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
 }
 
 void CheckCluster(Report& report, const ClientOptions& options,
-                  const std::optional<std::string>& local_node_id) {
+                  const std::optional<std::string>& local_node_id, bool accepts_loss) {
   const Result<ClusterEndpoints> endpoints = options.ResolveEndpoints();
   if (!endpoints && endpoints.error().code == ErrorCode::kUnauthenticated) {
     return Report::RecommendCheck(false, "cluster not checked", endpoints.error().message);
@@ -220,7 +239,7 @@ void CheckCluster(Report& report, const ClientOptions& options,
   std::set<std::string> absent_machines;
   bool can_commit = false;
   for (const json& node : status->at("nodes")) {
-    can_commit |= CheckMember(report, *endpoints, *status, node);
+    can_commit |= CheckMember(report, *endpoints, *status, node, accepts_loss);
     if (node["stores_records"])
       (node["is_reachable"] ? storage_machines : absent_machines).insert(node["machine_id"]);
   }
@@ -250,7 +269,10 @@ void CheckCluster(Report& report, const ClientOptions& options,
 CommandAction DefineDoctor(CLI::App& parser) {
   const auto options = std::make_shared<ClientOptions>();
   options->AddOptions(parser);
-  return [options]() -> Status {
+  const auto accepts_loss = std::make_shared<bool>(false);
+  parser.add_flag("--accept-loss", *accepts_loss,
+                  "Stop reporting the records that have been lost so far");
+  return [options, accepts_loss]() -> Status {
     Report report;
     CheckMachine();
     std::optional<std::string> local_node_id;
@@ -258,7 +280,7 @@ CommandAction DefineDoctor(CLI::App& parser) {
         (options->cluster_file.empty() && options->endpoints.urls.empty())) {
       local_node_id = CheckLocalNode(report, options->config_file);
     }
-    CheckCluster(report, *options, local_node_id);
+    CheckCluster(report, *options, local_node_id, *accepts_loss);
     if (report.GetFailureCount() == 0) return {};
     return MakeError(ErrorCode::kUnavailable, "failed checks: {}", report.GetFailureCount());
   };

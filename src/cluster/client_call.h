@@ -161,9 +161,13 @@ struct RetainRecordCall {
   std::string response_id;
 };
 
-using ClientCall = std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall,
-                                DeleteCall, ListRecordsCall, WriteRegistryCall, ChangeRegistryCall,
-                                ReadRegistryCall, ReadStatusCall, PauseFlexCall, RetainRecordCall>;
+// Makes this node stop reporting the records that it has found to be lost. Event: ChangeApplied.
+struct AcceptRecordLossCall {};
+
+using ClientCall =
+    std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall, DeleteCall,
+                 ListRecordsCall, WriteRegistryCall, ChangeRegistryCall, ReadRegistryCall,
+                 ReadStatusCall, PauseFlexCall, RetainRecordCall, AcceptRecordLossCall>;
 
 enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 

@@ -26,11 +26,7 @@ struct NodeCore::Components {
                      .random_seed = settings.random_seed,
                      .initial_registry_entries = settings.initial_registry_entries,
                      .admission = std::move(settings.admission),
-                     .has_seed = settings.has_seed,
-                     .list_claiming_gateways =
-                         [this](const std::string& retry_key) {
-                           return scheduler.ListClaimingGateways(retry_key);
-                         }},
+                     .has_seed = settings.has_seed},
                     std::move(snapshot)),
         session{core,
                 membership.GetView(),

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <variant>
@@ -23,7 +22,7 @@ struct RecordOpened {
 };
 
 // The header and the first `token_count` tokens are now synced on two machines. Emitted once the
-// header is, and whenever the count grows.
+// header is, and whenever the count grows. A new record also has to win its idempotency key first.
 struct RecordCommitted {
   std::string response_id;
   int token_count = 0;
@@ -44,6 +43,13 @@ struct RecordFailed {
   Error error;
 };
 
+// The idempotency key of a record that was created here has another response. The record was never
+// reported as committed, is no longer open, and is deleted.
+struct RecordSuperseded {
+  std::string response_id;
+  std::string decided_response_id;
+};
+
 // This node learned of a deletion, whether or not it holds a copy or has the record open.
 struct RecordDeleted {
   std::string response_id;
@@ -60,12 +66,11 @@ struct IdempotentResponseFound {
   CallId call_id = 0;
   std::optional<std::string> response_id;
   std::optional<Error> error;  // kUnavailable: a node that can have the record did not reply.
-  // The other gateways that have admitted a request with the key, which has no record yet.
-  std::set<NodeId> claiming_gateways;
 };
 
-using RecordEvent = std::variant<RecordOpened, RecordCommitted, RecordCancelled, RecordFailed,
-                                 RecordDeleted, BackgroundRecordPolled, IdempotentResponseFound>;
+using RecordEvent =
+    std::variant<RecordOpened, RecordCommitted, RecordCancelled, RecordFailed, RecordSuperseded,
+                 RecordDeleted, BackgroundRecordPolled, IdempotentResponseFound>;
 
 // Replicated records as a gateway sees them. The gateway writes the tokens that the owner sends it.
 // Several gateways can have one record open, because they all append the same tokens. Writes are
@@ -94,7 +99,8 @@ class RecordService {
   // Ends the record's events. Its stored tokens are kept and are restored to three replicas.
   virtual void CloseRecord(const std::string& response_id) = 0;
 
-  // Looks for a record with this idempotency key, as RecordListing describes.
+  // Looks for records with this idempotency key, as RecordListing describes, and returns the one
+  // that a majority has decided on.
   virtual void FindIdempotentResponse(CallId call_id, const std::string& principal,
                                       const std::string& idempotency_key) = 0;
 

@@ -10,6 +10,7 @@
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
+#include "cluster/replication/key_announcer.h"
 #include "cluster/replication/location_announcer.h"
 #include "cluster/replication/record_audit.h"
 #include "cluster/replication/record_calls.h"
@@ -29,6 +30,7 @@ struct Replication::Components {
         audit(context, replica),
         retainer(context),
         announcer(context, replica),
+        key_announcer(context, replica),
         sync(context, [this](Instant time) { return repair.IsRepairedUpTo(time); }),
         lease(context, sync),
         responder(context, sync),
@@ -99,6 +101,7 @@ struct Replication::Components {
   RecordAudit audit;
   RecordRetainer retainer;
   LocationAnnouncer announcer;
+  KeyAnnouncer key_announcer;
   CatalogSync sync;
   CatalogLease lease;
   QuorumResponder responder;
@@ -142,6 +145,7 @@ void Replication::HandleTick() {
   parts.repair.UpdatePendingRepairs();
   parts.audit.HandleTick();
   parts.announcer.HandleTick();
+  parts.key_announcer.HandleTick();
   const ClusterView& view = parts.context.view;
   parts.background_monitor.HandleTick(CanCommit() && !view.nodes.at(view.self).is_draining);
   parts.Poll();
@@ -166,6 +170,12 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
       break;
     case wire::ReplicationMessage::kListRequest:
       parts.replica.HandleList(address, message.list_request());
+      break;
+    case wire::ReplicationMessage::kKeyVoteRequest:
+      parts.replica.HandleKeyVote(address, message.key_vote_request());
+      break;
+    case wire::ReplicationMessage::kKeyOfferRequest:
+      parts.key_announcer.HandleOffer(address, message.key_offer_request());
       break;
     case wire::ReplicationMessage::kHandoverRequest:
       parts.handover.HandleRequest(address, message.handover_request());
@@ -250,6 +260,8 @@ std::optional<Error> Replication::GetStopReason() const {
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {
   if (const auto* retain = std::get_if<RetainRecordCall>(&call))
     return components_->retainer.Start(call_id, *retain);
+  if (std::holds_alternative<AcceptRecordLossCall>(call))
+    return components_->audit.AcceptLoss(call_id);
   const auto* read = std::get_if<ReadRegistryCall>(&call);
   if (read != nullptr && read->requires_confirmation) {
     components_->confirmed_reads.Start(call_id, read->key_prefix);
@@ -333,6 +345,7 @@ nlohmann::json Replication::DescribeStatus() const {
           {"missing_nodes", components_->lease.ListMissingNodes()},
           {"record_count", components_->replica.GetRecords().size()},
           {"lost_record_count", components_->audit.CountLostRecords()},
+          {"may_have_lost_records", components_->audit.MayHaveLostRecords()},
           {"is_auditing", components_->audit.IsRunning()},
           {"under_replicated_record_count", components_->repair.CountUnderReplicatedRecords()}};
 }

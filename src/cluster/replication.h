@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -25,8 +24,6 @@ struct ReplicationSettings {
   RegistryEntries initial_registry_entries;
   AdmissionSettings admission;
   bool has_seed = true;  // See Reconfiguration::ClaimFounderRole.
-  // Returns ListReply.claiming_gateways for a retry key. Can be null.
-  std::function<std::vector<NodeId>(const std::string&)> list_claiming_gateways;
 };
 
 // One node's part in the replication of records and of the registry;
@@ -61,7 +58,7 @@ class Replication : public RecordService {
 
   // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall and the calls on
   // the registry, and ignores other calls. Each gets exactly one event unless it is closed. It
-  // also serves RetainRecordCall.
+  // also serves RetainRecordCall and AcceptRecordLossCall.
   void HandleCall(CallId call_id, const ClientCall& call);
   void CloseCall(CallId call_id);
 

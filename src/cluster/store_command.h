@@ -3,6 +3,7 @@
 // The commands that the cluster core sends to its durable store, and the events that answer them.
 // Commands run in order. Each has exactly one event, which is emitted after its writes are synced.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -19,6 +20,16 @@ inline bool MergeActivityTime(const wire::RecordMetadata& source, wire::RecordMe
   if (source.activity().cluster_time_ms() <= target.activity().cluster_time_ms()) return false;
   *target.mutable_activity() = source.activity();
   return true;
+}
+
+inline void MergeKeyVote(const wire::RecordMetadata& source, wire::RecordMetadata& target) {
+  if (!source.has_key_vote()) return;
+  const wire::KeyVote& other = source.key_vote();
+  wire::KeyVote& vote = *target.mutable_key_vote();
+  vote.set_promised_ballot(std::max(vote.promised_ballot(), other.promised_ballot()));
+  vote.set_accepted_ballot(std::max(vote.accepted_ballot(), other.accepted_ballot()));
+  vote.set_is_decided(vote.is_decided() || other.is_decided());
+  vote.set_is_committed(vote.is_committed() || other.is_committed());
 }
 
 inline void ApplyLocationUpdate(const wire::LocationUpdate& update, wire::RecordSummary& summary) {
@@ -57,10 +68,16 @@ struct SaveLocations {
   wire::LocationUpdate update;
 };
 
-// Erases the header and the tokens, and sets StoreEvent::summary. Has no effect if the store holds
-// more tokens than `update`, or at least its generation.
+// Erases the header and the tokens, and sets StoreEvent::summary and `has_released_copy`. Has no
+// effect if the store holds more tokens than `update`, or at least its generation.
 struct ReleaseStoredRecord {
   wire::LocationUpdate update;
+};
+
+// Merges the key vote and the activity time of `record` into its summary, which is a released one
+// if the store has no copy. Sets StoreEvent::summary.
+struct SaveKeyVote {
+  wire::RecordMetadata record;
 };
 
 struct SaveCatalogEntries {
@@ -82,7 +99,7 @@ struct ProbeStore {};
 using StoreOperation =
     std::variant<WriteStoredRecord, ReadStoredRecord, ReadListedMetadata, EraseStoredRecord,
                  SaveLocations, ReleaseStoredRecord, SaveCatalogEntries, EraseCatalogEntries,
-                 SaveStoreState, ProbeStore>;
+                 SaveStoreState, ProbeStore, SaveKeyVote>;
 
 struct StoreCommand {
   uint64_t command_id = 0;
@@ -94,6 +111,7 @@ struct StoreEvent {
   Status status;  // kIoFailure (a full disk, for example) or kDataCorrupt.
   wire::WriteReply::Outcome outcome = wire::WriteReply::REJECTED;
   std::optional<wire::RecordSummary> summary;
+  bool has_released_copy = false;
   std::optional<wire::RecordCopy> copy;
   wire::CopyExtent extent;
   std::vector<std::optional<std::string>> listed_metadata;  // Nothing for a record without a copy.

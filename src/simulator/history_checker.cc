@@ -91,6 +91,15 @@ void HistoryChecker::CheckOpening(CallHistory& call, const SharedHeader& header)
   if (const auto* generate = std::get_if<GenerateCall>(&call.call)) {
     CheckNewHeader(generate->header, *header);
     CheckDurability(call, entry->second);
+    if (const std::string& key = header->idempotency_key(); !key.empty()) {
+      const std::string earlier_id = std::exchange(response_ids_by_key_[key], response_id);
+      if (!earlier_id.empty() && earlier_id != response_id &&
+          !entry->second.is_deletion_requested &&
+          !responses_.at(earlier_id).is_deletion_requested) {
+        environment_.ReportViolation("idempotency", "one key opened {} and {}", earlier_id,
+                                     response_id);
+      }
+    }
   }
 }
 

@@ -42,6 +42,7 @@ struct CallHistory {
 //   read        a read has every token that was delivered before it began
 //   admission   no plan is below the accuracy floor, and every refusal is explicit
 //   catch-up    no call that starts after a confirmed deletion or revocation contradicts it
+//   idempotency an idempotency key opens one response, unless a client deletes that
 //   agreement   the last admin key is never revoked
 //   privacy     no call reads another principal's record
 class HistoryChecker {
@@ -71,6 +72,7 @@ class HistoryChecker {
   Environment& environment_;
   const SimulatedCluster& cluster_;
   std::map<std::string, ResponseHistory> responses_;
+  std::map<std::string, std::string> response_ids_by_key_;
   std::map<std::string, std::optional<Duration>> revocation_times_;
   std::optional<Duration> first_admin_key_time_;
 };

@@ -69,7 +69,7 @@ void SimulatedCluster::Start(int index) {
       environment_, *node.process, node.hardware, profile_.model_hash,
       [this, index](ExecutorEvent event) { HandleInput(index, std::move(event)); });
   StoreSnapshot snapshot = node.disk->Attach(*node.process, [this, index](StoreEvent event) {
-    if (event.summary && event.summary->is_released()) CheckRelease(index, *event.summary);
+    if (event.has_released_copy) CheckRelease(index, *event.summary);
     HandleInput(index, std::move(event));
   });
   node.core = std::make_unique<NodeCore>(BuildSettings(index), std::move(snapshot),

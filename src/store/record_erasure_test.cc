@@ -173,6 +173,31 @@ TEST_F(RecordErasureTest, MixedWritesAndDeletionsLeaveNoTextAndNoKey) {
   ExpectKeptRecords();
 }
 
+TEST_F(RecordErasureTest, KeyVoteSurvivesARestartAndIsUnreadableAfterItsDeletion) {
+  Reopen();
+  for (const char* id : {"deleted", "kept"}) {
+    SaveKeyVote save{BuildCopy(id, 0).metadata()};
+    save.record.mutable_key_vote()->set_accepted_ballot(7);
+    Execute(save);
+  }
+  Reopen();
+  const std::string earlier_database = ReadFile(GetDatabasePath()).value();
+  EXPECT_FALSE(earlier_database.contains(kMarkerPrefix));
+  Execute(EraseStoredRecord{"deleted"});
+  const std::string later_keys = ReadFile(GetKeyPath()).value();
+  store_.reset();
+  ASSERT_TRUE(WriteFileAtomically(GetDatabasePath(), earlier_database));
+  ASSERT_TRUE(WriteFileAtomically(GetKeyPath(), later_keys));
+  Reopen();
+  const auto read_metadata = [&](const std::string& id) {
+    return Execute(ReadStoredRecord{id}).summary.value().metadata();
+  };
+  EXPECT_EQ(read_metadata("deleted").idempotency_key(), "");
+  EXPECT_EQ(read_metadata("kept").idempotency_key(), "secret-kept");
+  EXPECT_EQ(Execute(BuildWrite(BuildCopy("kept", 1))).outcome, wire::WriteReply::SYNCED);
+  EXPECT_EQ(read_metadata("kept").key_vote().accepted_ballot(), 7);
+}
+
 TEST_F(RecordErasureTest, RowsThatOutlastTheirDeletionAreUnreadable) {
   Reopen();
   for (const char* id : {"deleted", "released", "kept"}) Execute(BuildWrite(BuildCopy(id, 5)));

@@ -240,7 +240,8 @@ TEST_F(RecordStoreTest, ReleaseNeedsGreaterGenerationAndEveryToken) {
 
   EXPECT_TRUE(Execute(ReleaseStoredRecord{MakeUpdate("a", 3, 6)}).summary.value().is_released());
   EXPECT_FALSE(HasSecretInFiles());
-  EXPECT_EQ(Execute(ReadStoredRecord{"a"}).summary.value().metadata().idempotency_key(), "");
+  EXPECT_EQ(Execute(ReadStoredRecord{"a"}).summary.value().metadata().idempotency_key(),
+            kSecretText);
   EXPECT_FALSE(Execute(ReadStoredRecord{"a"}).copy);
   EXPECT_EQ(Execute(MakeWrite("a", 3, 4)).outcome, wire::WriteReply::REJECTED);
   const wire::RecordSummary rewritten = Execute(MakeWrite("a", 0, 1)).summary.value();

@@ -88,6 +88,7 @@ Status StoreTables::LoadKeys(const std::string& path) {
     wire::SummaryRow row;
     SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(value, row));
     if (row.has_key()) references.push_back(row.key());
+    if (row.has_summary_key()) references.push_back(row.summary_key());
     return {};
   }));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> file_id, state_.Find(kKeyFileIdKey));
@@ -121,6 +122,7 @@ Status StoreTables::Apply(const StoreOperation& operation, StoreEvent& event) {
           [&](const SaveStoreState& save) {
             return state_.Put(kStateKey, 0, save.state.SerializeAsString());
           },
+          [&](const SaveKeyVote& save) { return WriteKeyVote(save.record, event); },
           [&](const ProbeStore&) { return Probe(); }},
       operation);
 }
@@ -135,6 +137,7 @@ void StoreTables::FinishTransaction(bool is_committed) {
 void StoreTables::EraseKey(const std::string& response_id) {
   const auto record = FindRecord(response_id).value_or(std::nullopt);
   if (record && record->key) keys_.Erase(record->key->reference);
+  if (record && record->summary_key) keys_.Erase(record->summary_key->reference);
 }
 
 Status StoreTables::ImportRecord(wire::RecordSummary summary,
@@ -144,7 +147,7 @@ Status StoreTables::ImportRecord(wire::RecordSummary summary,
   record.summary.DiscardUnknownFields();  // The copy of the header's api_metadata.
   if (record.summary.is_released()) return PutSummary(record);
   const std::string response_id = record.summary.metadata().response_id();
-  SEQSPLIT_RETURN_IF_ERROR(AllocateKey(record));
+  SEQSPLIT_RETURN_IF_ERROR(AllocateKey(record.key));
   if (header) SEQSPLIT_RETURN_IF_ERROR(PutHeader(record, *header));
   for (auto& [row, value] : token_rows) {
     SEQSPLIT_RETURN_IF_ERROR(tokens_.PutRow(response_id, *record.key, row, std::move(value)));
@@ -156,14 +159,13 @@ Result<StoreTables::StoredRecord> StoreTables::DecodeSummary(std::string_view va
   wire::SummaryRow row;
   SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(value, row));
   StoredRecord record{std::move(*row.mutable_summary())};
-  if (!row.has_key()) return record;
-  record.key = keys_.Find(row.key());
-  if (!record.key) {
-    return StoredRecord{BuildReleasedSummary(record.summary, record.summary.generation())};
-  }
+  if (!row.has_key() && !row.has_summary_key()) return record;
+  std::optional<RecordKey>& key = row.has_key() ? record.key : record.summary_key;
+  key = keys_.Find(row.has_key() ? row.key() : row.summary_key());
+  if (!key && !row.has_key()) return record;
+  if (!key) return StoredRecord{BuildReleasedSummary(record.summary, record.summary.generation())};
   wire::RecordMetadata private_fields;
-  SEQSPLIT_RETURN_IF_ERROR(
-      ParseRowValue(record.key->Decrypt(row.private_fields()), private_fields));
+  SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(key->Decrypt(row.private_fields()), private_fields));
   record.summary.mutable_metadata()->MergeFrom(private_fields);
   return record;
 }
@@ -183,17 +185,23 @@ Status StoreTables::PutSummary(const StoredRecord& record) {
   *row.mutable_summary() = record.summary;
   const wire::RecordMetadata private_fields =
       TakePrivateFields(*row.mutable_summary()->mutable_metadata());
-  if (record.key) {
-    *row.mutable_key() = record.key->reference;
-    row.set_private_fields(record.key->Encrypt(private_fields.SerializeAsString()));
+  if (const std::optional<RecordKey>& key = record.key ? record.key : record.summary_key) {
+    *(record.key ? row.mutable_key() : row.mutable_summary_key()) = key->reference;
+    row.set_private_fields(key->Encrypt(private_fields.SerializeAsString()));
   }
   return summaries_.Put(record.summary.metadata().response_id(), 0, row.SerializeAsString());
 }
 
-Status StoreTables::AllocateKey(StoredRecord& record) {
-  SEQSPLIT_ASSIGN_OR_RETURN(record.key, keys_.Allocate());
-  allocated_keys_.push_back(record.key->reference);
+Status StoreTables::AllocateKey(std::optional<RecordKey>& key) {
+  SEQSPLIT_ASSIGN_OR_RETURN(key, keys_.Allocate());
+  allocated_keys_.push_back(key->reference);
   return {};
+}
+
+Status StoreTables::AddKeyFields(const wire::RecordMetadata& source, StoredRecord& record) {
+  record.summary.mutable_metadata()->set_principal(source.principal());
+  record.summary.mutable_metadata()->set_idempotency_key(source.idempotency_key());
+  return AllocateKey(record.summary_key);
 }
 
 Status StoreTables::PutHeader(StoredRecord& record, const std::string& header) {
@@ -217,16 +225,23 @@ Status StoreTables::WriteRecord(const wire::WriteRequest& request, StoreEvent& e
   const int stored_count = is_new ? 0 : summary.token_count();
   event.outcome = wire::WriteReply::REJECTED;
   if (first_index < 0 || first_index > stored_count) return {};
+  if (record.summary_key && request.copy().header().empty()) {
+    // The renewal of a temporary record also applies to the vote on its key.
+    return MergeMetadata(request.copy().metadata(), record, event);
+  }
   if (is_new) {
     if (request.copy().metadata().response_id() != response_id || request.copy().header().empty()) {
       return {};
     }
     // A copy whose key was erased on a full disk still has its rows.
     if (summary.is_released()) SEQSPLIT_RETURN_IF_ERROR(tokens_.Erase(response_id));
-    *summary.mutable_metadata() = request.copy().metadata();
+    const wire::RecordMetadata previous =
+        std::exchange(*summary.mutable_metadata(), request.copy().metadata());
+    MergeKeyVote(previous, *summary.mutable_metadata());
     summary.set_is_released(false);
     summary.set_row_token_count(kRowTokenCount);
-    SEQSPLIT_RETURN_IF_ERROR(AllocateKey(record));
+    record.key = std::exchange(record.summary_key, std::nullopt);
+    if (!record.key) SEQSPLIT_RETURN_IF_ERROR(AllocateKey(record.key));
     SEQSPLIT_RETURN_IF_ERROR(PutHeader(record, request.copy().header()));
   }
 
@@ -315,6 +330,7 @@ Status StoreTables::ReadListedValues(const ReadListedMetadata& read, StoreEvent&
 Status StoreTables::EraseRecord(const std::string& response_id) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<StoredRecord> record, FindRecord(response_id));
   if (record && record->key) unused_keys_.push_back(record->key->reference);
+  if (record && record->summary_key) unused_keys_.push_back(record->summary_key->reference);
   for (RowTable* table : {&summaries_, &headers_, &listed_metadata_}) {
     SEQSPLIT_RETURN_IF_ERROR(table->Erase(response_id));
   }
@@ -334,9 +350,34 @@ Status StoreTables::ReleaseRecord(const wire::LocationUpdate& update, StoreEvent
       record->summary.generation() == update.generation()) {
     return {};
   }
-  event.summary = BuildReleasedSummary(record->summary, update.generation());
+  StoredRecord released{BuildReleasedSummary(record->summary, update.generation())};
   SEQSPLIT_RETURN_IF_ERROR(EraseRecord(update.response_id()));
-  return PutSummary({*event.summary});
+  if (!record->summary.metadata().idempotency_key().empty())
+    SEQSPLIT_RETURN_IF_ERROR(AddKeyFields(record->summary.metadata(), released));
+  event.summary = released.summary;
+  event.has_released_copy = true;
+  return PutSummary(released);
+}
+
+Status StoreTables::WriteKeyVote(const wire::RecordMetadata& metadata, StoreEvent& event) {
+  SEQSPLIT_ASSIGN_OR_RETURN(std::optional<StoredRecord> record, FindRecord(metadata.response_id()));
+  if (!record) {
+    wire::RecordSummary& summary = record.emplace().summary;
+    *summary.mutable_metadata() = metadata;
+    TakePrivateFields(*summary.mutable_metadata());
+    summary.set_is_released(true);
+  }
+  if (!record->key && !record->summary_key)
+    SEQSPLIT_RETURN_IF_ERROR(AddKeyFields(metadata, *record));
+  return MergeMetadata(metadata, *record, event);
+}
+
+Status StoreTables::MergeMetadata(const wire::RecordMetadata& source, StoredRecord& record,
+                                  StoreEvent& event) {
+  MergeKeyVote(source, *record.summary.mutable_metadata());
+  MergeActivityTime(source, *record.summary.mutable_metadata());
+  event.summary = record.summary;
+  return PutSummary(record);
 }
 
 Status StoreTables::Probe() {

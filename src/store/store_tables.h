@@ -41,13 +41,16 @@ class StoreTables {
  private:
   struct StoredRecord {
     wire::RecordSummary summary;
-    std::optional<RecordKey> key;  // Nothing if the copy is released.
+    std::optional<RecordKey> key;          // Nothing if the copy is released.
+    std::optional<RecordKey> summary_key;  // As in SummaryRow.
   };
 
   Result<StoredRecord> DecodeSummary(std::string_view value) const;
   Result<std::optional<StoredRecord>> FindRecord(const std::string& response_id);
   Status PutSummary(const StoredRecord& record);
-  Status AllocateKey(StoredRecord& record);
+  Status AllocateKey(std::optional<RecordKey>& key);
+  // Gives a released summary the private fields of `source` that find it by its idempotency key.
+  Status AddKeyFields(const wire::RecordMetadata& source, StoredRecord& record);
   // Also sets the summary's prompt_key_hash and conversation_hash.
   Status PutHeader(StoredRecord& record, const std::string& header);
 
@@ -57,6 +60,9 @@ class StoreTables {
   Status EraseRecord(const std::string& response_id);
   Status UpdateLocations(const wire::LocationUpdate& update);
   Status ReleaseRecord(const wire::LocationUpdate& update, StoreEvent& event);
+  Status WriteKeyVote(const wire::RecordMetadata& metadata, StoreEvent& event);
+  // Saves `record` with the key vote and the activity time of `source`.
+  Status MergeMetadata(const wire::RecordMetadata& source, StoredRecord& record, StoreEvent& event);
   Status Probe();
 
   KeyFile& keys_;

@@ -78,6 +78,7 @@ void Gateway::HandleMessage(const NodeId& sender, const wire::SessionMessage& me
 void Gateway::HandleRecordEvent(RecordEvent event) {
   std::visit(
       Overloaded{[&](const IdempotentResponseFound& outcome) { FinishLookup(outcome); },
+                 [&](const RecordSuperseded& superseded) { RedirectClients(superseded); },
                  // The stream ends at once if a reachable gateway is generating the response.
                  [&](const BackgroundRecordPolled& polled) { OpenStream(polled.response_id); },
                  [&](const auto& record_event) {
@@ -94,6 +95,14 @@ void Gateway::FinishLookup(const IdempotentResponseFound& outcome) {
       return OpenStream(*outcome.response_id).AddClient(outcome.call_id, *principal);
     }
   }
+}
+
+void Gateway::RedirectClients(const RecordSuperseded& superseded) {
+  const auto stream =
+      std::ranges::find(streams_, superseded.response_id, &ResponseStream::GetResponseId);
+  if (stream == streams_.end()) return;
+  for (const auto& [call_id, principal] : stream->ReleaseClients())
+    OpenStream(superseded.decided_response_id).AddClient(call_id, principal);
 }
 
 void Gateway::HandleTick() {

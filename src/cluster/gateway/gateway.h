@@ -32,6 +32,7 @@ class Gateway {
   bool RefuseIfUnavailable(CallId call_id);
   ResponseStream& OpenStream(const std::string& response_id);
   void FinishLookup(const IdempotentResponseFound& outcome);
+  void RedirectClients(const RecordSuperseded& superseded);
 
   SessionContext& context_;
   RecordService& records_;

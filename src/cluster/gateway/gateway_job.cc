@@ -31,6 +31,7 @@ void GatewayJob::ReleaseTasks() {
 void GatewayJob::SendAssignment(const NodeId& node) {
   wire::JobAssignment& assignment = *context_.AddMessage(node).mutable_job_assignment();
   assignment = assignment_;
+  assignment.mutable_header()->clear_api_metadata();  // It can have megabytes.
   for (const wire::PlacedTask& task : progress_.GetPlacement().tasks()) {
     if (task.node() == node) *assignment.add_tasks() = task;
   }

@@ -33,18 +33,28 @@ std::optional<std::string> ResponseStream::FinishLookup(const IdempotentResponse
   auto* admitting = std::get_if<Admitting>(&state_);
   if (admitting == nullptr || !clients_.contains(outcome.call_id)) return std::nullopt;
   admitting->awaits_lookup = false;
+  admitting->next_lookup_time = context_.GetTime() + context_.timing.progress_interval;
   if (outcome.error) {
     EndStream(CallFailed{*outcome.error, kRetryAfter});
     return std::nullopt;
   }
   if (!outcome.response_id) {
-    UpdateKeyClaim(*admitting, outcome.claiming_gateways);
     AdvanceState();
     return std::nullopt;
   }
   clients_.clear();
   EndStream(StreamEnded{});
   return negotiation_->GetRequest().principal();
+}
+
+std::map<CallId, std::string> ResponseStream::ReleaseClients() {
+  std::map<CallId, std::string> principals;
+  std::erase_if(clients_, [&](const auto& entry) {
+    if (!entry.second.knows_id) principals[entry.first] = entry.second.principal;
+    return !entry.second.knows_id;
+  });
+  EndStream(CallFailed{{ErrorCode::kNotFound, "the Idempotency-Key has another response"}});
+  return principals;
 }
 
 void ResponseStream::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
@@ -120,6 +130,7 @@ void ResponseStream::AdvanceState() {
 void ResponseStream::AdvanceAdmission(Admitting& state) {
   const wire::PlanRequest& request = negotiation_->GetRequest();
   const bool needs_key = !request.retry_key().empty() && !clients_.empty();
+  if (needs_key && !records_.CanCommit()) state.was_cut_off = true;
   if (needs_key && !state.awaits_lookup) StartLookupIfDue(state);
   if (const GatewayJob* job = supervisor_->GetJob(); job != nullptr && state.reports_progress) {
     const double share = job->GetProgress().GetCompletedShare();
@@ -131,7 +142,7 @@ void ResponseStream::AdvanceAdmission(Admitting& state) {
   // The margin leaves the time to commit a first token.
   if (!clients_.empty() && negotiation_->IsRefusalDue(context_.timing.delivery_interval))
     return RefuseAtDeadline();
-  if (needs_key && context_.GetTime() >= state.exclusive_claim_end_time) return;
+  if (needs_key && state.awaits_lookup) return;
   if (!supervisor_->GetHeader()) return;
   if (request.work_class() == wire::WORK_CLASS_SPECULATIVE || clients_.empty()) {
     return EndStream(
@@ -144,40 +155,15 @@ void ResponseStream::AdvanceAdmission(Admitting& state) {
 }
 
 void ResponseStream::StartLookupIfDue(Admitting& state) {
-  // The first token can arrive before the last grant.
-  if (supervisor_->GetHeader()) negotiation_->MarkAdmitted();
   const wire::PlanRequest& request = negotiation_->GetRequest();
-  const bool checks_claim = request.is_admitted() && context_.GetTime() >= state.next_lookup_time;
-  // The lookup is repeated when the scheduler names a response that was stored after the last one.
-  if (!checks_claim && state.looked_up_response_id == request.known_response_id()) return;
-  if (checks_claim && state.key_claim == KeyClaim::kNone) state.key_claim = KeyClaim::kSent;
-  RenewRequestLease();  // It precedes the lookup on each control connection.
+  const bool is_due = state.was_cut_off && records_.CanCommit() && !supervisor_->GetHeader() &&
+                      context_.GetTime() >= state.next_lookup_time;
+  // It is also repeated when the scheduler names a response that was stored after the last one.
+  if (!is_due && state.looked_up_response_id == request.known_response_id()) return;
   state.awaits_lookup = true;
-  state.lookup_start_time = context_.GetTime();
   state.looked_up_response_id = request.known_response_id();
   records_.FindIdempotentResponse(clients_.begin()->first, request.principal(),
                                   negotiation_->GetIdempotencyKey());
-}
-
-void ResponseStream::UpdateKeyClaim(Admitting& state, const std::set<NodeId>& other_gateways) {
-  if (state.key_claim == KeyClaim::kNone) return;
-  if (other_gateways.empty() && state.key_claim == KeyClaim::kSent) {
-    // The storage nodes drop the claim of a gateway that is silent for over two intervals, as in a
-    // pause. Where every lookup takes longer, the duration doubles until one is in time.
-    const Duration interval = context_.timing.progress_interval;
-    state.exclusive_claim_end_time =
-        state.lookup_start_time + interval * (2 << state.late_lookup_count);
-    state.next_lookup_time = state.lookup_start_time + interval;
-    const bool is_late = context_.GetTime() >= state.exclusive_claim_end_time;
-    state.late_lookup_count = is_late ? state.late_lookup_count + 1 : 0;
-    return;
-  }
-  state.exclusive_claim_end_time = Instant::min();
-  const bool must_withdraw =
-      !other_gateways.empty() && *other_gateways.begin() < context_.view.self;
-  state.key_claim = must_withdraw ? KeyClaim::kWithdrawn : KeyClaim::kSent;
-  state.next_lookup_time = context_.GetTime() + context_.timing.delivery_interval;
-  lease_state_ = wire::RequestLease::STATE_UNADMITTED;  // The lease is sent at once.
 }
 
 // An admitted prefill continues, so that the client's retry finds its spans.
@@ -304,9 +290,7 @@ void ResponseStream::RenewRequestLease() {
     lease.set_is_refused(!refusal_message_.empty());
     lease.set_proposal_id(negotiation_->GetProposalId());
     lease.set_prompt_token_count(negotiation_->GetRequest().prompt_token_count());
-    const auto* admitting = std::get_if<Admitting>(&state_);
-    const bool is_withdrawn = admitting != nullptr && admitting->key_claim == KeyClaim::kWithdrawn;
-    if ((!clients_.empty() && !is_withdrawn) || committed_token_count_)
+    if (!clients_.empty() || committed_token_count_)
       lease.set_retry_key(negotiation_->GetRequest().retry_key());
     if (committed_token_count_) lease.set_response_id(response_id_);
     // A fault dominates the error of a re-split request.

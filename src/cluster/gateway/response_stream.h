@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -34,6 +33,10 @@ class ResponseStream {
   // returns the principal of its client, who must be added to that response.
   std::optional<std::string> FinishLookup(const IdempotentResponseFound& outcome);
 
+  // Ends the stream of a superseded record. Returns the principal of each client that came by the
+  // idempotency key, who gets no event and must be added to the key's response.
+  std::map<CallId, std::string> ReleaseClients();
+
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
   void HandleRecordEvent(RecordEvent event);
   void HandleTick();
@@ -47,26 +50,17 @@ class ResponseStream {
 
  private:
   struct Opening {};  // The stored record is being read.
-  // Two gateways can have different schedulers, and each can admit a request with one key. So a
-  // request claims its key in its lease, and then looks it up. The replies of two lookups have a
-  // sender in common, so at least one of them names the other claim.
-  enum class KeyClaim : uint8_t {
-    kNone,       // The request is not admitted.
-    kSent,       // Before the latest lookup.
-    kWithdrawn,  // In favour of a gateway with a lower ID.
-  };
-  // A new request that has no record. With an idempotency key, it needs an exclusive claim for one.
+  // A new request that has no record. With an idempotency key, it gets none during a lookup.
   struct Admitting {
     bool reports_progress = false;
     double reported_share = 0;
     bool awaits_lookup = false;
     std::optional<std::string>
         looked_up_response_id;  // PlanRequest.known_response_id at the latest lookup.
-    KeyClaim key_claim = KeyClaim::kNone;
-    Instant lookup_start_time;
-    Instant next_lookup_time = Instant::min();
-    Instant exclusive_claim_end_time = Instant::min();
-    int late_lookup_count = 0;  // Consecutive lookups that outlasted the claim that they confirm.
+    // The client of a gateway that was cut off has probably repeated its request elsewhere. The
+    // lookup is then repeated, which saves the rest of the prefill.
+    bool was_cut_off = false;
+    Instant next_lookup_time;
   };
   struct Streaming {
     int appended_token_count = 0;
@@ -86,7 +80,6 @@ class ResponseStream {
   void AdvanceState();
   void AdvanceAdmission(Admitting& state);
   void StartLookupIfDue(Admitting& state);
-  void UpdateKeyClaim(Admitting& state, const std::set<NodeId>& other_gateways);
   void RefuseAtDeadline();
   void DeliverTokens(const std::vector<wire::Token>& tokens);
   void SendToClients(const ClientEvent& event);

@@ -56,6 +56,7 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
 void LocalStore::Submit(StoreOperation operation, Continuation continuation) {
   const auto* save = std::get_if<SaveCatalogEntries>(&operation);
   has_unversioned_write_ |= std::holds_alternative<WriteStoredRecord>(operation) ||
+                            std::holds_alternative<SaveKeyVote>(operation) ||
                             (save != nullptr && !save->entries.empty());
   // The times at which something expired must not be lost, or it could return from a peer.
   has_unsaved_position_ |= std::holds_alternative<EraseStoredRecord>(operation) ||
@@ -132,7 +133,12 @@ bool LocalStore::HasReached(const wire::DiskPosition& position) const {
 void LocalStore::DetectRollback(const wire::DiskPosition& position, uint64_t new_disk_id) {
   if (!status_.is_loaded() || HasReached(position)) return;
   if (position.disk_id() != status_.state().disk_id()) {
+    const bool is_new = voter_.needs_catch_up() && voter_.replaced_disk_ids().empty();
     EditVoterState().add_replaced_disk_ids(position.disk_id());
+    if (is_new) {
+      status_.mutable_state()->set_is_emptied(true);
+      PublishStatus();
+    }
     if (voter_.needs_catch_up()) return;
   }
   MarkRolledBack(new_disk_id);
@@ -199,6 +205,8 @@ wire::VoterState& LocalStore::EditVoterState() {
 }
 
 void LocalStore::PublishStatus() {
+  if (status_.state().is_restored() && !voter_.needs_catch_up())
+    status_.mutable_state()->clear_is_emptied();
   status_.set_slot(voter_.configuration().slot());
   status_.set_needs_catch_up(voter_.needs_catch_up());
   status_.set_sequence(status_.sequence() + 1);

@@ -2,6 +2,12 @@
 
 namespace seqsplit {
 
+Lane SelectLane(const wire::ReplicationMessage& message) {
+  constexpr size_t kMaxControlByteCount = 64 << 10;  // 26 ms at 20 Mbit/s.
+  return message.is_repair() || message.ByteSizeLong() > kMaxControlByteCount ? Lane::kRepair
+                                                                              : Lane::kControl;
+}
+
 Messenger::Subscription Messenger::Subscribe(ReplyHandler handler) {
   Subscription subscription{AllocateRequestId(),
                             std::make_shared<ReplyHandler>(std::move(handler))};
@@ -23,7 +29,7 @@ void Messenger::Send(const NodeId& destination, wire::ReplicationMessage message
   if (catalog_.IsRemoved(destination)) return;
   OutgoingMessage& outgoing = context_.outbox.messages.emplace_back();
   outgoing.destination = destination;
-  outgoing.lane = message.is_repair() ? Lane::kRepair : Lane::kControl;
+  outgoing.lane = SelectLane(message);
   *outgoing.envelope.mutable_replication() = std::move(message);
 }
 

@@ -27,6 +27,10 @@ struct ReplyAddress {
   bool is_repair = false;
 };
 
+// Returns the lane of `message`. A large one would delay tokens and heartbeats on a slow link, so
+// it takes the repair lane, where later messages on the control lane can overtake it.
+Lane SelectLane(const wire::ReplicationMessage& message);
+
 // Sends replication messages and routes replies to the objects that wait for them.
 class Messenger {
  public:

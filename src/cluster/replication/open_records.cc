@@ -17,6 +17,9 @@ void OpenRecords::Create(SharedHeader header, std::vector<NodeId> compute_nodes)
   record = {.session = std::make_unique<RecordSession>(context_, std::move(header),
                                                        std::move(compute_nodes)),
             .has_reported_opening = true};
+  const wire::RecordMetadata& metadata = record.session->GetWriter()->GetRecord().metadata();
+  if (!metadata.idempotency_key().empty())
+    record.key_decision = std::make_unique<KeyDecision>(context_, metadata);
 }
 
 void OpenRecords::Open(const std::string& response_id) {
@@ -49,8 +52,7 @@ void OpenRecords::FindIdempotentResponse(CallId call_id, const std::string& prin
   if (idempotency_key.empty()) {
     events_.emplace_back(IdempotentResponseFound{call_id});
   } else {
-    idempotency_lookups_.try_emplace(call_id, context_, ListRecordsCall{principal},
-                                     idempotency_key);
+    idempotency_lookups_.try_emplace(call_id, context_, principal, idempotency_key);
   }
 }
 
@@ -66,8 +68,13 @@ void OpenRecords::ReportDeletion(const std::string& response_id) {
 
 void OpenRecords::Poll() {
   for (auto record = records_.begin(); record != records_.end();) {
-    if (std::optional<Error> error = PollRecord(record->first, record->second)) {
-      events_.emplace_back(RecordFailed{record->first, *std::move(error)});
+    std::optional<RecordEvent> last_event = PollKeyDecision(record->first, record->second);
+    if (!last_event && !record->second.key_decision) {
+      if (std::optional<Error> error = PollRecord(record->first, record->second))
+        last_event = RecordFailed{record->first, *std::move(error)};
+    }
+    if (last_event) {
+      events_.push_back(*std::move(last_event));
       record = records_.erase(record);
     } else {
       ++record;
@@ -79,6 +86,25 @@ void OpenRecords::Poll() {
     return writer == nullptr || writer->PublishLocations() || context_.core.now >= closed.deadline;
   });
   PollIdempotencyLookups();
+}
+
+std::optional<RecordEvent> OpenRecords::PollKeyDecision(const std::string& response_id,
+                                                        OpenRecord& record) {
+  if (!record.key_decision) return std::nullopt;
+  record.session->Poll();
+  if (const std::optional<Error>& failure = record.session->GetFailure())
+    return RecordFailed{response_id, *failure};
+  const RecordWriter* writer = record.session->GetWriter();
+  const std::optional<Result<std::string>> decided_id = record.key_decision->Poll(writer);
+  if (!decided_id) return std::nullopt;
+  if (!*decided_id) return RecordFailed{response_id, decided_id->error()};
+  if (**decided_id == response_id) {
+    record.key_decision.reset();
+    return std::nullopt;
+  }
+  context_.catalog.MergeEntry(context_.catalog.BuildMarker(
+      wire::CatalogEntry::DELETION, record.key_decision->GetCandidate(), std::nullopt));
+  return RecordSuperseded{response_id, **decided_id};
 }
 
 std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, OpenRecord& record) {
@@ -120,24 +146,16 @@ std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, Ope
 
 void OpenRecords::PollIdempotencyLookups() {
   for (auto lookup = idempotency_lookups_.begin(); lookup != idempotency_lookups_.end();) {
-    const std::optional<Result<RecordPage>> page = lookup->second.Poll();
-    if (!page) {
+    const std::optional<Result<std::string>> response_id = lookup->second.Poll();
+    if (!response_id) {
       ++lookup;
       continue;
     }
     IdempotentResponseFound found{lookup->first};
-    if (!*page) {
-      found.error = page->error();
-    } else if (const auto& records = (*page)->records; !records.empty()) {
-      // A key has a later record if a retry did not find the earlier one, which its gateway then
-      // had not delivered. Cluster time is used because the nodes' wall clocks can differ.
-      const auto get_time = [](const wire::ListedRecord& record) {
-        return record.metadata().created_cluster_time_ms();
-      };
-      found.response_id = std::ranges::max_element(records, {}, get_time)->metadata().response_id();
-    } else {
-      found.claiming_gateways = (*page)->claiming_gateways;
-      found.claiming_gateways.erase(context_.view.self);
+    if (!*response_id) {
+      found.error = response_id->error();
+    } else if (!(*response_id)->empty()) {
+      found.response_id = **response_id;
     }
     events_.emplace_back(std::move(found));
     lookup = idempotency_lookups_.erase(lookup);

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/catalog/catalog_lease.h"
-#include "cluster/replication/record_listing.h"
+#include "cluster/replication/key_lookup.h"
 #include "cluster/replication/record_session.h"
 
 namespace seqsplit {
@@ -41,6 +41,7 @@ class OpenRecords {
     bool has_reported_opening = false;
     bool has_reported_cancellation = false;
     std::optional<int> reported_count;
+    std::unique_ptr<KeyDecision> key_decision;  // Until a new record has won its idempotency key.
   };
 
   struct ClosedSession {
@@ -50,13 +51,15 @@ class OpenRecords {
 
   // Returns an error if the record has to be closed.
   std::optional<Error> PollRecord(const std::string& response_id, OpenRecord& record);
+  // Returns the event with which the record is closed, if it has to be.
+  std::optional<RecordEvent> PollKeyDecision(const std::string& response_id, OpenRecord& record);
   void PollIdempotencyLookups();
 
   ReplicationContext& context_;
   const CatalogLease& lease_;
   std::map<std::string, OpenRecord> records_;
   std::list<ClosedSession> closed_sessions_;
-  std::map<CallId, RecordListing> idempotency_lookups_;
+  std::map<CallId, KeyLookup> idempotency_lookups_;
   std::vector<RecordEvent> events_;
 };
 

@@ -1,13 +1,15 @@
 #include "cluster/replication/record_audit.h"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 namespace seqsplit {
 namespace {
 
 constexpr int kBatchRecordCount = 500;
 constexpr Duration kBatchTimeout = std::chrono::seconds(10);
-// Lost records are counted again, because they expire.
+// Lost records are counted again, because a restored backup can have them.
 constexpr Duration kRecountInterval = std::chrono::minutes(1);
 
 }  // namespace
@@ -26,7 +28,48 @@ bool RecordAudit::IsRunning() const {
   return !disk_ids.empty() && (disk_ids != disk_ids_ || !is_count_final_);
 }
 
+int RecordAudit::CountLostRecords() const {
+  // A deletion or an expiry erases the summary.
+  return static_cast<int>(std::ranges::count_if(lost_ids_, [&](const std::string& response_id) {
+    return replica_.GetReleasedSummaries().contains(response_id);
+  }));
+}
+
+void RecordAudit::AcceptLoss(CallId call_id) {
+  for (const std::string& response_id : lost_ids_) previous_missing_ids_.erase(response_id);
+  replica_.EraseReleasedSummaries(std::exchange(lost_ids_, {}));
+  context_.store.EditVoterState().clear_may_have_lost_records();
+  context_.store.FlushWrites([this, call_id](bool is_stored) {
+    ClientEvent event = ChangeApplied{};
+    if (!is_stored) event = CallFailed{{ErrorCode::kUnavailable, "This node's store has failed."}};
+    context_.core.outbox.client_events.emplace_back(call_id, std::move(event));
+  });
+}
+
+void RecordAudit::DetectEmptiedStores() {
+  if (MayHaveLostRecords() || !context_.store.GetStatus().is_loaded()) return;
+  std::set<std::string_view> machines;
+  std::set<std::string_view> emptied_machines;
+  for (const wire::StorageNode& node : context_.storage_set.GetConfiguration().nodes()) {
+    machines.insert(node.machine_id());
+    if (context_.directory.GetStatus(node.node_id()).state().is_emptied())
+      emptied_machines.insert(node.machine_id());
+  }
+  // Among three machines, a record has two copies while one machine is off.
+  if (std::ssize(emptied_machines) <
+      std::clamp<int64_t>(std::ssize(machines) - 1, kCommitMachineCount, kReplicaCount)) {
+    return;
+  }
+  context_.store.EditVoterState().set_may_have_lost_records(true);
+  context_.core.outbox.log_entries.push_back(
+      {LogEntry::Level::kError,
+       fmt::format("The stores of {} machines were emptied at once. Records that only they held "
+                   "are lost",
+                   emptied_machines.size())});
+}
+
 void RecordAudit::HandleTick() {
+  DetectEmptiedStores();
   std::map<NodeId, uint64_t> disk_ids = ListRestoredDisks();
   if (disk_ids.empty()) {
     if (cursor_) disk_ids_.clear();
@@ -68,13 +111,15 @@ void RecordAudit::StartBatch() {
   wire::ReplicationMessage request;
   request.set_is_repair(true);
   wire::RecordIdList& ids = *request.mutable_audit_request();
-  for (auto entry = summaries.upper_bound(*cursor_);
-       entry != summaries.end() && ids.response_ids_size() < kBatchRecordCount; ++entry) {
+  auto entry = summaries.upper_bound(*cursor_);
+  if (entry == summaries.end()) return FinishPass();
+  for (int count = 0; entry != summaries.end() && count < kBatchRecordCount; ++entry, ++count) {
+    cursor_ = entry->first;
+    const wire::RecordSummary summary = entry->second.Unpack();
+    if (!ProvesCommit(summary) || summary.metadata().is_temporary()) continue;
     ids.add_response_ids(entry->first);
     missing_ids_.insert(entry->first);
-    cursor_ = entry->first;
   }
-  if (ids.response_ids().empty()) return FinishPass();
   broadcast_.emplace(context_, Broadcast::Audience::kStorageSet, std::move(request));
 }
 
@@ -85,9 +130,10 @@ void RecordAudit::FinishPass() {
     return summary == summaries.end() ||
            context_.clock.IsExpired(summary->second.Unpack().metadata());
   });
-  lost_record_count_ = static_cast<int>(std::ranges::count_if(
-      missing_ids_, [&](const std::string& id) { return previous_missing_ids_.contains(id); }));
-  is_count_final_ = lost_record_count_ == std::ssize(missing_ids_);
+  lost_ids_.clear();
+  std::ranges::set_intersection(missing_ids_, previous_missing_ids_,
+                                std::inserter(lost_ids_, lost_ids_.end()));
+  is_count_final_ = lost_ids_.size() == missing_ids_.size();
   if (!missing_ids_.empty())
     next_pass_time_ = context_.core.now + (is_count_final_ ? kRecountInterval : Duration(0));
   previous_missing_ids_ = std::exchange(missing_ids_, {});

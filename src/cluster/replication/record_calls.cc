@@ -81,6 +81,15 @@ void RecordCalls::Start(CallId call_id, const ClientCall& call) {
   PendingCall& pending = calls_[call_id];
   pending.call = call;
   pending.start_time = context_.core.now;
+  pending.queue_deadline = context_.core.now + TransferQueue::kWaitTimeout;
+  if (const auto* read = std::get_if<ReadRecordCall>(&call)) {
+    pending.queue_entry.emplace(reads_, read->principal);
+  } else if (const auto* cancel = std::get_if<CancelCall>(&call)) {
+    pending.queue_entry.emplace(changes_, cancel->principal);
+  } else if (const auto* deletion = std::get_if<DeleteCall>(&call);
+             deletion != nullptr && deletion->conversation.empty()) {
+    pending.queue_entry.emplace(changes_, deletion->principal);
+  }
 }
 
 void RecordCalls::Close(CallId call_id) {
@@ -110,9 +119,11 @@ void RecordCalls::Poll() {
 }
 
 RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
-  // A listing and a transfer have their own timeouts, which run from their last progress.
+  const bool is_queued = pending.queue_entry && !pending.queue_entry->IsActive();
+  // The queue, a listing and a transfer have their own timeouts, which run from their last
+  // progress.
   if (services_.lease.IsHeld() &&
-      (pending.listing || (pending.session && pending.session->IsTransferring()))) {
+      (is_queued || pending.listing || (pending.session && pending.session->IsTransferring()))) {
     pending.start_time = context_.core.now;
   }
   const Duration elapsed_time = context_.core.now - pending.start_time;
@@ -125,6 +136,11 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
   if (!services_.lease.IsHeld()) {
     if (elapsed_time < kCatalogLeaseWaitTimeout) return std::nullopt;
     return MakeFailure(services_.lease.MakeQuorumError());
+  }
+  if (is_queued) {
+    if (context_.core.now < pending.queue_deadline) return std::nullopt;
+    return MakeFailure(
+        {ErrorCode::kUnavailable, "Earlier calls on this person's records are still running."});
   }
   if (elapsed_time >= kCallTimeout) {
     return MakeFailure({ErrorCode::kUnavailable, "Fewer than two machines can store the record."});
@@ -246,6 +262,7 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, const ListRecor
 
 RecordCalls::Outcome RecordCalls::StartChange(PendingCall& pending, std::string authorizing_key,
                                               CatalogChange::Builder build_change) {
+  pending.queue_entry.reset();
   pending.change.emplace(services_,
                          [this, key = std::move(authorizing_key),
                           build_change = std::move(build_change)]() -> Result<PreparedChange> {

@@ -26,6 +26,8 @@ class RecordCalls {
   struct PendingCall {
     ClientCall call;
     Instant start_time;
+    std::optional<TransferQueue::Entry> queue_entry;
+    Instant queue_deadline;
     std::unique_ptr<RecordSession> session;
     std::optional<RecordLookup> lookup;
     std::optional<RecordListing> listing;
@@ -47,6 +49,10 @@ class RecordCalls {
   CatalogServices services_;
   ReplicationContext& context_;
   OpenRecords& open_records_;
+  // Every holder answers a lookup with up to 16 KiB, which other people's inputs would wait for.
+  static constexpr int kMaxLookupCount = 16;
+  TransferQueue reads_{kMaxLookupCount};
+  TransferQueue changes_{kMaxLookupCount};  // Cancellations, and the lookups of deletions.
   std::map<CallId, PendingCall> calls_;
 };
 

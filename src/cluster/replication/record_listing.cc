@@ -136,7 +136,7 @@ bool RecordListing::HasRequiredReplies(const std::vector<NodeId>& missing_nodes)
 }
 
 RecordPage RecordListing::MergeReplies(std::optional<wire::ListCursor>& next_cursor) const {
-  std::map<ListPosition, const wire::ListedRecord*, std::greater<>> records;
+  std::map<ListPosition, wire::ListedRecord, std::greater<>> records;
   for (const auto& [node, message] : broadcast_->GetReplies()) {
     const wire::ListReply& reply = message.list_reply();
     if (reply.has_next_cursor() &&
@@ -148,22 +148,20 @@ RecordPage RecordListing::MergeReplies(std::optional<wire::ListCursor>& next_cur
       if (context_.catalog.IsErased(metadata) || context_.clock.IsExpired(metadata)) {
         continue;
       }
-      const wire::ListedRecord*& longest = records[GetPosition(metadata)];
-      if (longest == nullptr || record.token_count() > longest->token_count()) longest = &record;
+      wire::ListedRecord& merged = records.try_emplace(GetPosition(metadata), record).first->second;
+      merged.set_token_count(std::max(merged.token_count(), record.token_count()));
+      MergeKeyVote(metadata, *merged.mutable_metadata());
+      MergeActivityTime(metadata, *merged.mutable_metadata());
     }
   }
   RecordPage page{.is_truncated = next_cursor.has_value()};
-  for (const auto& [node, message] : broadcast_->GetReplies()) {
-    const auto& gateways = message.list_reply().claiming_gateways();
-    page.claiming_gateways.insert(gateways.begin(), gateways.end());
-  }
   for (const auto& [position, record] : records) {
     if (next_cursor && position < GetPosition(*next_cursor)) break;
     if (std::ssize(page.records) >= std::clamp(request_.limit(), 1, kMaxListedRecordCount)) {
       page.is_truncated = true;
       break;
     }
-    page.records.push_back(*record);
+    page.records.push_back(record);
   }
   return page;
 }

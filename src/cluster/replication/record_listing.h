@@ -13,7 +13,6 @@ struct RecordPage {
   std::vector<wire::ListedRecord> records;  // Newest first, each with its longest count.
   bool is_truncated = false;                // `records` is then not empty.
   std::vector<NodeId> missing_nodes;        // As in RecordsListed.
-  std::set<NodeId> claiming_gateways;       // Of all replies; see ListReply.
 };
 
 // Collects one page of a principal's records from the storage nodes.

@@ -21,15 +21,6 @@ std::vector<std::string> ListAllIds(TestCluster& cluster, int index) {
   }
 }
 
-IdempotentResponseFound FindKey(TestCluster& cluster, int index, const std::string& key) {
-  cluster.GetNode(index).events.clear();
-  cluster.GetReplication(index).FindIdempotentResponse(1, "ann", key);
-  for (int tick = 0; tick < 500 && !cluster.FindLastEvent<IdempotentResponseFound>(index); ++tick) {
-    cluster.RunFor(kTickInterval);
-  }
-  return cluster.FindLastEvent<IdempotentResponseFound>(index).value();
-}
-
 // Returns the ID of a record with the key "key" that only nodes 3 to 5 hold.
 std::string CreateRecordOnLastNodes(TestCluster& cluster) {
   cluster.Partition({0, 0, 0, 1, 1, 1});
@@ -100,10 +91,11 @@ TEST(RecordListingTest, DeletionDuringAListDoesNotEndIt) {
 
 TEST(RecordListingTest, LateRepliesAreNotTakenForEmptyOnes) {
   TestCluster cluster(6);
-  CreateRecordOnLastNodes(cluster);
+  // Without votes, only the holders know the key, as just after an upgrade.
   cluster.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
-    return sender >= 3 && message.has_list_reply();
+    return sender >= 3 && (message.has_list_reply() || message.has_key_vote_request());
   };
+  CreateRecordOnLastNodes(cluster);
   EXPECT_EQ(GetErrorCode(cluster.Call(0, ListRecordsCall{"ann"})), ErrorCode::kUnavailable);
   EXPECT_EQ(FindKey(cluster, 0, "key").error.value().code, ErrorCode::kUnavailable);
 }

@@ -135,6 +135,39 @@ TEST(RecordAuditTest, ReportsReleasedRecordThatNoStoreHolds) {
   for (int index = 1; index < 4; ++index) cluster.RestartWithEmptyDisk(index);
   cluster.RunFor(10s);
   EXPECT_EQ(GetStatusCount(cluster, 0, "lost_record_count"), 1);
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, AcceptRecordLossCall{})));
+  cluster.RestartOnly({0, 1, 2, 3});
+  cluster.RunFor(10s);
+  EXPECT_EQ(GetStatusCount(cluster, 0, "lost_record_count"), 0);
+}
+
+bool MayHaveLostRecords(TestCluster& cluster, int index) {
+  return cluster.GetReplication(index).DescribeStatus().at("may_have_lost_records");
+}
+
+TEST(RecordAuditTest, ReportsThreeStoresEmptiedAtOnceUntilTheLossIsAccepted) {
+  TestCluster cluster(6);
+  for (int index = 1; index < 4; ++index) cluster.RestartWithEmptyDisk(index);
+  cluster.RunFor(10s);
+  cluster.RestartOnly({0, 1, 2, 3, 4, 5});
+  cluster.RunFor(5s);
+  EXPECT_TRUE(MayHaveLostRecords(cluster, 0));
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, AcceptRecordLossCall{})));
+  cluster.RestartOnly({0, 1, 2, 3, 4, 5});
+  cluster.RunFor(5s);
+  EXPECT_FALSE(MayHaveLostRecords(cluster, 0));
+}
+
+TEST(RecordAuditTest, ReportsNothingForJoinsOrForStoresEmptiedTwoAtATime) {
+  TestCluster cluster(6);
+  for (int index = 0; index < 6; index += 2) {
+    cluster.RestartWithEmptyDisk(index);
+    cluster.RestartWithEmptyDisk(index + 1);
+    cluster.RunFor(8s);
+  }
+  for (int count = 0; count < 3; ++count) cluster.AddNode(0);
+  cluster.RunFor(10s);
+  for (int index = 0; index < 9; ++index) EXPECT_FALSE(MayHaveLostRecords(cluster, index));
 }
 
 TEST(RemovalTest, WaitsForTheHandoverOfAReachableNode) {

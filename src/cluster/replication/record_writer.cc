@@ -199,6 +199,10 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
   while (NeedsWrite(replica) && replica.pending_writes.size() < kMaxPendingWriteCount) {
     wire::ReplicationMessage message;
     message.set_request_id(replica.subscription.request_id);
+    // Writes must arrive in order, so the lane changes only while none is pending.
+    const bool has_pending_write = !replica.pending_writes.empty();
+    if (has_pending_write && replica.lane == Lane::kRepair && purpose_ != RecordPurpose::kRepair)
+      return;
     message.set_is_repair(purpose_ == RecordPurpose::kRepair);
     wire::WriteRequest& request = *message.mutable_write_request();
     request.set_response_id(record_.metadata().response_id());
@@ -211,7 +215,6 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
       request.mutable_copy()->mutable_metadata()->set_copy_delay_s(replica.copy_delay_s);
     }
     MergeActivityTime(record_.metadata(), *request.mutable_copy()->mutable_metadata());
-    replica.sent_activity_time_ms = record_.metadata().activity().cluster_time_ms();
     const int first_index = replica.sent_count.value_or(0);
     const int end_index = std::min(record_.tokens_size(), first_index + kMaxWriteTokenCount);
     request.set_first_index(first_index);
@@ -219,8 +222,12 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
     for (int index = first_index; index < end_index; ++index) {
       *request.mutable_copy()->add_tokens() = record_.tokens(index);
     }
-    replica.sent_count = end_index;
     request.set_generation(replica.required_generation);
+    const Lane lane = SelectLane(message);
+    if (has_pending_write && lane != replica.lane) return;
+    replica.lane = lane;
+    replica.sent_activity_time_ms = record_.metadata().activity().cluster_time_ms();
+    replica.sent_count = end_index;
     replica.sent_generation = replica.required_generation;
     replica.pending_writes.push_back({end_index, context_.core.now, replica.sent_generation});
     has_written_ = true;

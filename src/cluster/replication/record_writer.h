@@ -56,6 +56,7 @@ class RecordWriter {
     uint64_t sent_generation = 0;
     uint64_t synced_generation = 0;
     std::deque<PendingWrite> pending_writes;
+    Lane lane = Lane::kControl;  // Of `pending_writes`.
     bool has_failed = false;
   };
 

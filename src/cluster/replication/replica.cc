@@ -4,7 +4,6 @@
 #include <iterator>
 
 #include "cluster/replication/copy_transfer.h"
-#include "cluster/retry_key.h"
 #include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
@@ -86,6 +85,11 @@ bool IsOldestCopy(const wire::RecordSummary& summary,
   });
 }
 
+bool ProvesCommit(const wire::RecordSummary& released_summary) {
+  return released_summary.released_length() > 0 ||
+         released_summary.metadata().key_vote().is_committed();
+}
+
 Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records)
     : context_(context) {
   for (wire::RecordSummary& summary : stored_records) {
@@ -159,17 +163,16 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   for (const auto& [node, member] : context_.view.nodes) {
     if (member.is_reachable) reply.add_reachable_nodes(node);
   }
-  const bool is_key_search = !request.idempotency_key().empty();
-  if (is_key_search && context_.list_claiming_gateways) {
-    const std::vector<NodeId> gateways = context_.list_claiming_gateways(
-        ComputeRetryKey(request.principal(), request.idempotency_key()));
-    reply.mutable_claiming_gateways()->Assign(gateways.begin(), gateways.end());
+  if (!request.idempotency_key().empty()) {
+    ListKeyRecords(request, reply);
+    context_.messenger.Reply(address, std::move(message));
+    return;
   }
   ReadListedMetadata read{.max_byte_count = kMaxListedMetadataByteCount};
   list_index_.VisitCandidates(request, [&](const std::string& response_id) {
     const wire::RecordSummary summary = records_.at(response_id).Unpack();
     if (!ListIndex::IsMatch(request, summary.metadata())) return true;
-    if (!is_key_search && summary.metadata().is_temporary()) return true;
+    if (summary.metadata().is_temporary()) return true;
     if (reply.records_size() == std::clamp(request.limit(), 1, kMaxListedRecordCount)) {
       SetNextCursor(reply.records().rbegin()->metadata(), reply);
       return false;
@@ -181,7 +184,7 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
     read.response_ids.push_back(response_id);
     return true;
   });
-  if (is_key_search || reply.records().empty()) {
+  if (reply.records().empty()) {
     context_.messenger.Reply(address, std::move(message));
     return;
   }
@@ -194,6 +197,54 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   } else {
     context_.store.Submit(std::move(read), std::move(send_reply));
   }
+}
+
+void Replica::VisitSummaries(const wire::ListRequest& request,
+                             const std::function<bool(wire::RecordSummary)>& visit) const {
+  bool continues = true;
+  const auto visit_index = [&](const ListIndex& index, const SummaryMap& summaries) {
+    index.VisitCandidates(request, [&](const std::string& response_id) {
+      wire::RecordSummary summary = summaries.at(response_id).Unpack();
+      if (ListIndex::IsMatch(request, summary.metadata())) continues = visit(std::move(summary));
+      return continues;
+    });
+  };
+  visit_index(list_index_, records_);
+  if (continues) visit_index(released_index_, released_summaries_);
+}
+
+void Replica::ListKeyRecords(const wire::ListRequest& request, wire::ListReply& reply) const {
+  VisitSummaries(request, [&](const wire::RecordSummary& summary) {
+    if (!summary.is_released() || ProvesCommit(summary))
+      *reply.add_records()->mutable_metadata() = summary.metadata();
+    return reply.records_size() < kMaxListedRecordCount;
+  });
+}
+
+void Replica::HandleKeyVote(const ReplyAddress& address, const wire::RecordMetadata& request) {
+  const auto send_reply = [this, address, request](bool is_synced) {
+    wire::ReplicationMessage message;
+    wire::KeyVoteReply& reply = *message.mutable_key_vote_reply();
+    reply.set_is_valid(is_synced && IsVoting(context_.store.GetStatus()));
+    reply.set_slot(context_.storage_set.GetSlot());
+    wire::ListRequest query;
+    query.set_principal(request.principal());
+    query.set_idempotency_key(request.idempotency_key());
+    VisitSummaries(query, [&](const wire::RecordSummary& summary) {
+      *reply.add_records() = summary.metadata();
+      return true;
+    });
+    ReplyWithMarkers(address, request.response_id(), std::move(message));
+  };
+  if (request.idempotency_key().empty()) return;
+  if (!context_.store.GetStatus().accepts_writes() || context_.store.IsOverloaded() ||
+      context_.catalog.IsErased(request)) {
+    return send_reply(false);
+  }
+  context_.store.Submit(SaveKeyVote{request}, [this, send_reply](const StoreEvent& event) {
+    if (event.summary) IndexRecord(*event.summary);
+    send_reply(event.summary && !context_.catalog.IsErased(event.summary->metadata()));
+  });
 }
 
 void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
@@ -242,6 +293,11 @@ void Replica::EraseConversation(const std::string& principal, uint64_t conversat
   ContinuePurges();
 }
 
+void Replica::EraseReleasedSummaries(std::set<std::string> response_ids) {
+  queued_summary_erasures_.merge(response_ids);
+  ContinuePurges();
+}
+
 void Replica::DeleteRecord(const std::string& response_id) {
   const auto found = records_.find(response_id);
   if (found == records_.end()) return;
@@ -263,14 +319,17 @@ void Replica::ContinuePurges() {
   while (!queued_deletions_.empty() && pending_erasure_count_ < kMaxPurgeErasureCount) {
     DeleteRecord(queued_deletions_.extract(queued_deletions_.begin()).value());
   }
+  while (!queued_summary_erasures_.empty() && pending_erasure_count_ < kMaxPurgeErasureCount) {
+    const auto id = queued_summary_erasures_.extract(queued_summary_erasures_.begin());
+    if (UnindexReleasedSummary(id.value())) SubmitErasure(id.value());
+  }
   while (!purged_principals_.empty() && pending_erasure_count_ < kMaxPurgeErasureCount) {
     wire::ListRequest request;
     request.set_principal(*purged_principals_.begin());
     std::optional<wire::RecordSummary> summary;
-    list_index_.VisitCandidates(request, [&](const std::string& response_id) {
-      wire::RecordSummary candidate = records_.at(response_id).Unpack();
-      if (ListIndex::IsMatch(request, candidate.metadata())) summary = std::move(candidate);
-      return !summary;
+    VisitSummaries(request, [&](wire::RecordSummary candidate) {
+      summary = std::move(candidate);
+      return false;
     });
     if (!summary) {
       purged_principals_.erase(purged_principals_.begin());
@@ -287,7 +346,7 @@ void Replica::ContinuePurges() {
 }
 
 void Replica::Erase(const std::string& response_id) {
-  if (UnindexRecord(response_id) || released_summaries_.erase(response_id) > 0) {
+  if (UnindexRecord(response_id) || UnindexReleasedSummary(response_id)) {
     SubmitErasure(response_id);
   }
 }
@@ -300,6 +359,15 @@ bool Replica::UnindexRecord(const std::string& response_id) {
   temporary_ids_.erase(response_id);
   records_.erase(found);
   changed_records_.insert(response_id);
+  return true;
+}
+
+bool Replica::UnindexReleasedSummary(const std::string& response_id) {
+  const auto found = released_summaries_.find(response_id);
+  if (found == released_summaries_.end()) return false;
+  released_index_.Remove(found->first, found->second.Unpack().metadata());
+  temporary_ids_.erase(response_id);
+  released_summaries_.erase(found);
   return true;
 }
 
@@ -316,7 +384,8 @@ void Replica::EraseExpiredRecords() {
   auto id = temporary_ids_.lower_bound(temporary_expiry_cursor_);
   for (int count = 0; count < kExpiryCheckCountPerTick && id != temporary_ids_.end();
        ++count, ++id) {
-    if (context_.clock.IsExpired(records_.at(*id).Unpack().metadata())) expired_ids.push_back(*id);
+    const SummaryMap& summaries = records_.contains(*id) ? records_ : released_summaries_;
+    if (context_.clock.IsExpired(summaries.at(*id).Unpack().metadata())) expired_ids.push_back(*id);
   }
   temporary_expiry_cursor_ = id == temporary_ids_.end() ? "" : *id;
   for (const std::string& response_id : expired_ids) {
@@ -328,23 +397,24 @@ void Replica::EraseExpiredRecords() {
 
 void Replica::IndexRecord(const wire::RecordSummary& summary) {
   const std::string& response_id = summary.metadata().response_id();
+  const std::string& principal = summary.metadata().principal();
+  UnindexRecord(response_id);
+  UnindexReleasedSummary(response_id);
+  if (summary.metadata().is_temporary()) temporary_ids_.insert(response_id);
   if (summary.is_released()) {
-    UnindexRecord(response_id);
-    released_summaries_.insert_or_assign(response_id, PackedSummary(summary));
+    const auto entry = released_summaries_.try_emplace(response_id, summary).first;
+    if (!summary.metadata().idempotency_key().empty())
+      released_index_.Add(entry->first, summary.metadata());
   } else {
-    released_summaries_.erase(response_id);
-    const std::string& principal = summary.metadata().principal();
-    UnindexRecord(response_id);
     list_index_.Add(records_.try_emplace(response_id, summary).first->first, summary.metadata());
-    if (summary.metadata().is_temporary()) temporary_ids_.insert(response_id);
     if (summary.metadata().is_background() && !summary.has_last_token()) {
       unfinished_background_ids_.insert(response_id);
     }
     changed_records_.insert(response_id);
     // The reply to the write carries the record's marker, which ends its response.
     if (context_.catalog.IsConversationDeleted(summary.metadata())) DeleteRecord(response_id);
-    if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   }
+  if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   if (context_.catalog.IsDeleted(response_id)) Erase(response_id);
 }
 

@@ -19,8 +19,11 @@ bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& l
 bool IsOldestCopy(const wire::RecordSummary& summary,
                   const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations);
 
-// This node's copies of records: serves peers' writes, lookups and lists, and erases deleted,
-// expired and surplus copies. Its index holds only what the store has synced.
+// False for the summary of a vote on a record that may never have been committed.
+bool ProvesCommit(const wire::RecordSummary& released_summary);
+
+// This node's copies of records: serves peers' writes, lookups, lists and votes, and erases
+// deleted, expired and surplus copies. Its index holds only what the store has synced.
 class Replica {
  public:
   Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records);
@@ -28,6 +31,7 @@ class Replica {
   void HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request);
   void HandleLookup(const ReplyAddress& address, const wire::LookupRequest& request);
   void HandleList(const ReplyAddress& address, const wire::ListRequest& request);
+  void HandleKeyVote(const ReplyAddress& address, const wire::RecordMetadata& request);
   void HandleLocationUpdate(const wire::LocationUpdate& update);
 
   // Erases this node's records of `principal`, a bounded number at a time.
@@ -35,6 +39,9 @@ class Replica {
 
   // The same for the records of a conversation that has a deletion marker.
   void EraseConversation(const std::string& principal, uint64_t conversation_hash);
+
+  // Erases the released summaries of these records, a bounded number at a time.
+  void EraseReleasedSummaries(std::set<std::string> response_ids);
 
   // Erases this node's copy or released summary, if it has one.
   void Erase(const std::string& response_id);
@@ -57,6 +64,13 @@ class Replica {
   void IndexRecord(const wire::RecordSummary& summary);
   // Returns false if the index has no copy of the record.
   bool UnindexRecord(const std::string& response_id);
+  // The same for a released summary.
+  bool UnindexReleasedSummary(const std::string& response_id);
+  // Calls `visit` with the copies, and then the released summaries, that match `request`, until it
+  // returns false.
+  void VisitSummaries(const wire::ListRequest& request,
+                      const std::function<bool(wire::RecordSummary)>& visit) const;
+  void ListKeyRecords(const wire::ListRequest& request, wire::ListReply& reply) const;
   void ContinuePurges();
   // Adds the deletion marker and the context erasure of an indexed record, and erases it.
   void DeleteRecord(const std::string& response_id);
@@ -68,12 +82,14 @@ class Replica {
   SummaryMap records_;
   ListIndex list_index_;  // Of `records_`.
   SummaryMap released_summaries_;
+  ListIndex released_index_;  // Of those released summaries that have an idempotency key.
   std::set<std::string> temporary_ids_;              // Their expiry is checked in a shorter cycle.
   std::set<std::string> unfinished_background_ids_;  // Of `records_`.
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
   std::set<std::string> purged_principals_;  // Those of whom copies can remain.
   std::set<std::string> queued_deletions_;   // IDs of records of deleted conversations.
+  std::set<std::string> queued_summary_erasures_;
   int pending_erasure_count_ = 0;
   std::string expiry_cursor_;
   std::string released_expiry_cursor_;

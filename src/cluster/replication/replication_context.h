@@ -25,8 +25,7 @@ struct ReplicationContext {
         catalog(store, clock, snapshot.catalog),
         messenger(core, view, catalog, random()),
         storage_set(store, catalog, clock, view),
-        directory(view, store, storage_set),
-        list_claiming_gateways(settings.list_claiming_gateways) {}
+        directory(view, store, storage_set) {}
 
   // Returns a duration in [0, limit).
   Duration DrawDuration(Duration limit) { return Duration(random() % limit.count()); }
@@ -40,7 +39,6 @@ struct ReplicationContext {
   Messenger messenger;
   StorageSet storage_set;
   StoreDirectory directory;
-  decltype(ReplicationSettings::list_claiming_gateways) list_claiming_gateways;
   // By response ID, the markers with a final length that sessions ask CancellationFinalizer for.
   std::map<std::string, wire::CatalogEntry> proposed_cancellations;
   TransferQueue transfers;

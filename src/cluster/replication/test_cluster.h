@@ -258,6 +258,7 @@ class TestCluster {
   std::function<bool(int sender, int receiver, const wire::ReplicationMessage&)> drops_message =
       [](int, int, const auto&) { return false; };
   int64_t sent_byte_count = 0;
+  size_t max_control_byte_count = 0;  // Of one message on the control lane.
   std::map<wire::ReplicationMessage::BodyCase, int> sent_message_counts;
 
  private:
@@ -294,6 +295,8 @@ class TestCluster {
           drops_message(index, destination, message.envelope.replication()))
         continue;
       sent_byte_count += static_cast<int64_t>(message.envelope.ByteSizeLong());
+      if (message.lane == Lane::kControl)
+        max_control_byte_count = std::max(max_control_byte_count, message.envelope.ByteSizeLong());
       ++sent_message_counts[message.envelope.replication().body_case()];
       nodes_[destination].inbox.emplace_back(GetName(index), message.envelope);
     }
@@ -317,6 +320,16 @@ inline RegistryEntries ReadRegistry(TestCluster& cluster, int index,
   std::erase_if(entries,
                 [](const auto& entry) { return entry.first.starts_with(kDeletedKeyPrefix); });
   return entries;
+}
+
+// Clears the node's earlier events.
+inline IdempotentResponseFound FindKey(TestCluster& cluster, int index, const std::string& key) {
+  cluster.GetNode(index).events.clear();
+  cluster.GetReplication(index).FindIdempotentResponse(1, "ann", key);
+  for (int tick = 0; tick < 500 && !cluster.FindLastEvent<IdempotentResponseFound>(index); ++tick) {
+    cluster.RunFor(kTickInterval);
+  }
+  return cluster.FindLastEvent<IdempotentResponseFound>(index).value();
 }
 
 // Returns nothing if the call succeeded.

@@ -13,9 +13,12 @@ namespace seqsplit {
 // nobody's requests fill its link or its event loop. The others wait in order of arrival.
 class TransferQueue {
  public:
-  static constexpr int kMaxActiveCount = 2;
+  static constexpr int kMaxActiveCount = 2;  // By default.
   // A transfer that has waited this long fails.
   static constexpr Duration kWaitTimeout = std::chrono::seconds(30);
+
+  explicit TransferQueue(int max_active_count = kMaxActiveCount)
+      : max_active_count_(max_active_count) {}
 
   // A position in the queue, until it is destroyed. The queue must outlive it.
   class Entry {
@@ -33,7 +36,7 @@ class TransferQueue {
 
     bool IsActive() const {
       const std::list<const Entry*>& entries = entries_->second;
-      const auto end = std::ranges::next(entries.begin(), kMaxActiveCount, entries.end());
+      const auto end = std::ranges::next(entries.begin(), queue_.max_active_count_, entries.end());
       return std::find(entries.begin(), end, this) != end;
     }
 
@@ -43,6 +46,7 @@ class TransferQueue {
   };
 
  private:
+  int max_active_count_;
   std::map<std::string, std::list<const Entry*>> entries_;  // By principal.
 };
 

@@ -51,20 +51,6 @@ RequestTable::KeyClaim RequestTable::ClaimRetryKey(const RequestKey& key,
   return {kInherited};
 }
 
-std::vector<NodeId> RequestTable::ListClaimingGateways(const std::string& retry_key) const {
-  std::vector<NodeId> gateways;
-  for (const auto& [key, entry] : entries_) {
-    const wire::RequestLease& request = entry.request;
-    const bool is_admitted = request.state() != wire::RequestLease::STATE_UNADMITTED &&
-                             request.state() != wire::RequestLease::STATE_RELEASED;
-    if (is_admitted && request.retry_key() == retry_key && request.response_id().empty() &&
-        IsGatewayAlive(key.first, entry)) {
-      gateways.push_back(key.first);
-    }
-  }
-  return gateways;
-}
-
 bool RequestTable::HasInterruptedStream() const {
   return std::ranges::any_of(entries_, [](const auto& entry) {
     return entry.second.request.state() == wire::RequestLease::STATE_INTERRUPTED;

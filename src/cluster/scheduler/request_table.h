@@ -34,8 +34,6 @@ class RequestTable {
 
   // Gives the request's retry_key, if it has one, to one request at a time.
   KeyClaim ClaimRetryKey(const RequestKey& key, const wire::PlanRequest& request);
-  // Returns the live gateways whose admitted request has `retry_key`, and no committed record.
-  std::vector<NodeId> ListClaimingGateways(const std::string& retry_key) const;
 
   bool HasInterruptedStream() const;
 

@@ -26,10 +26,6 @@ class Scheduler {
   void HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
   void HandleTick();
 
-  std::vector<NodeId> ListClaimingGateways(const std::string& retry_key) const {
-    return requests_.ListClaimingGateways(retry_key);
-  }
-
  private:
   // A request with each of its prompts. The three lists are in order of preference.
   struct Variants {

@@ -1,0 +1,13 @@
+# Large headers and catalog pages delayed tokens
+
+**Found by** reading the code, after lists had moved to the repair lane. A test then showed messages of 1 to 3 MB on the control lane, each 0.4 to 1.2 s at 20 Mbit/s.
+
+**Cause.** The sender's purpose selected the lane, not the message's size. A new record's header, a changed setting and a page of the catalog are usually small, and have no small limit.
+Each worker also got the header's `api_metadata`, which it never reads.
+
+**Fix.** Any replication message over 64 KiB takes the repair lane. Only writes depend on their order, so a writer changes a replica's lane only while no write is pending. Assignments omit `api_metadata`.
+
+**Cost.** The tokens after a large header wait for its acknowledgement, and the header can wait behind a repair. An assignment still carries the prompt's tokens on the control lane, at about 3 bytes each,
+because its renewals and its release must not overtake it.
+
+**Tests.** `LargeHeaderAvoidsTheControlLaneAndPrecedesItsTokens` and `LargeCatalogEntriesAvoidTheControlLane` in `LoadIsolationTest`.

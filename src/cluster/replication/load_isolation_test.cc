@@ -1,0 +1,76 @@
+// Large messages and bursts of calls delay no tokens or heartbeats.
+
+#include <gmock/gmock.h>
+
+#include "cluster/replication/test_cluster.h"
+
+namespace seqsplit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::SizeIs;
+
+TEST(LoadIsolationTest, LargeHeaderAvoidsTheControlLaneAndPrecedesItsTokens) {
+  TestCluster cluster(3);
+  cluster.api_metadata = nlohmann::json{{"tools", std::string(2 << 20, 't')}}.dump();
+  const std::string id = cluster.CreateRecord(0, 5);
+  cluster.RunFor(kTickInterval);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 5);
+  EXPECT_THAT(cluster.ListHolders(id, 5), SizeIs(3));
+  EXPECT_LT(cluster.max_control_byte_count, 100'000);
+
+  // No token overtakes a header that is still in transit, which a replica would reject.
+  cluster.stalled_lanes = {Lane::kRepair};
+  cluster.GetReplication(0).CloseRecord(id);
+  cluster.RunFor(kTickInterval);
+  cluster.sent_message_counts.clear();
+  const std::string stalled_id = cluster.CreateRecord(1, 1);
+  cluster.AppendTokens(1, stalled_id, 1, 5);
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.sent_message_counts[wire::ReplicationMessage::kWriteRequest], 0);
+}
+
+TEST(LoadIsolationTest, LargeCatalogEntriesAvoidTheControlLane) {
+  TestCluster cluster(3);
+  cluster.Crash(2);
+  for (const char* key : {"a", "b", "c"}) {
+    EXPECT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{key, std::string(1 << 20, 'v')})));
+  }
+  cluster.Start(2);
+  EXPECT_THAT(ReadRegistry(cluster, 2, ""), SizeIs(3));
+  EXPECT_LT(cluster.max_control_byte_count, 100'000);
+}
+
+// Each lookup brings up to 16 KiB from every holder, which the event loop has to parse.
+TEST(LoadIsolationTest, BurstOfOnePersonStartsABoundedNumberOfLookups) {
+  for (const std::string_view operation : {"read", "cancel", "delete"}) {
+    TestCluster cluster(3);
+    const std::string id = cluster.CreateClosedRecord(0, 4);
+    int lookup_count = 0;
+    cluster.drops_message = [&](int, int receiver, const wire::ReplicationMessage& message) {
+      lookup_count += receiver == 1 && message.has_lookup_request() ? 1 : 0;
+      return false;
+    };
+    cluster.GetNode(1).is_paused = cluster.GetNode(2).is_paused = true;
+    std::vector<CallId> call_ids(200);
+    for (CallId& call_id : call_ids) {
+      call_id = cluster.StartCall(0, operation == "read"     ? ClientCall(ReadRecordCall{id, "ann"})
+                                     : operation == "cancel" ? ClientCall(CancelCall{id, "ann"})
+                                                             : ClientCall(DeleteCall{id, "ann"}));
+    }
+    cluster.DeliverAll();
+    EXPECT_LE(lookup_count, 16) << operation;
+    const int own_lookup_count = lookup_count;
+    cluster.StartCall(0, ReadRecordCall{id, "bob"});
+    cluster.DeliverAll();
+    EXPECT_EQ(lookup_count, own_lookup_count + 1) << operation;
+
+    cluster.GetNode(1).is_paused = cluster.GetNode(2).is_paused = false;
+    for (const CallId call_id : call_ids) {
+      EXPECT_NE(GetErrorCode(cluster.WaitForEvent(call_id)), ErrorCode::kUnavailable) << operation;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -170,6 +170,9 @@ def test_docx_white_text_with_an_outline_or_over_a_page_shape_is_read():
         ("p {border-image: linear-gradient(navy, navy) fill 0}", ""),
         ("p {display: none} @supports (display: grid) {p {display: grid; color: red}}", ""),
         ("", "<meta name=color-scheme content=dark>"),
+        ("p {animation: darken 1s forwards}", ""),
+        ("p::first-line {color: black}", ""),
+        ("div {height: 0} img {height: 9em}", "<div><img src=a.jpg></div>"),
         ("p {text-shadow: 0 0 2px black}", ""),
         ("p {-webkit-text-fill-color: black}", ""),
         ("@layer base {p {background: navy}}", ""),
@@ -229,6 +232,10 @@ def test_html_positioned_boxes_are_read_as_displayed_with_a_warning(styles, expe
         "<noscript><style>p {display: none}</style></noscript><p>Fee",
         "<object data=a.pdf>Fee</object>",
         "<p hidden=until-found>Fee",
+        "<div style='text-indent: -9999px'>Tax<p style='text-indent: 0'>Fee",
+        "<div style='height: 0; overflow: hidden'>Tax<p style='position: absolute'>Fee</p>"
+        "<div style='position: relative'><p style='position: absolute'>Tax",
+        "<p style='display: contents; opacity: 0'>Fee",
         "<desc>Fee</desc><svg><desc>Tax</desc></svg>",
     ],
 )
@@ -404,3 +411,15 @@ def test_quoted_lines_of_an_html_mail_are_marked():
     body = b"<p>No.<blockquote type=cite><p>Pay $8<blockquote class=gmail_quote>Why?</blockquote>"
     mail = HEADER + build_part("text/html", body + b"</blockquote><blockquote>Clause")
     assert convert_to_lines(mail).endswith("No.\n> Pay $8\n> > Why?\nClause")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_text"), [("0", "A 0"), ("-500", "A -500"), ("-1-", "A")]
+)
+def test_pdf_value_in_the_margin_is_no_page_number(text, expected_text):
+    assert read_words(lambda canvas: draw_lines(canvas, ["A", text], pitch=640)) == expected_text
+
+
+def test_pdf_square_metres_are_no_footnote_reference():
+    markup = "The shop has 80 m<super><font size=8>2</font></super> of floor."
+    assert "80 m^2" in convert_paragraph(markup + "<br/><font size=8>2 keys exist.</font>")["text"]

@@ -185,6 +185,8 @@ void CssCascade::AddStyleRule(std::string_view selectors, std::string_view block
       RecordUnsupportedRule(block);
       continue;
     }
+    has_unsupported_color_rule_ |=
+        selector->pseudo_element.starts_with("first-") && block.contains("color");
     has_pseudo_element_rule_ |= !selector->pseudo_element.empty();
     std::string key = selector->compounds.back().element_name;
     for (const CssCondition& condition : selector->compounds.back().conditions) {

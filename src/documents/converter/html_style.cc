@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cmath>
 #include <set>
+#include <utility>
 
 #include "documents/converter/html_element.h"
 
@@ -226,6 +227,28 @@ bool IsClipped(const HtmlStyle& style) {
                               (is_at_most("width", 1) || is_at_most("max-width", 1)))));
 }
 
+// Updates the inherited clipping state of `style` for its own properties.
+void UpdateClipping(HtmlStyle& style) {
+  const bool is_indented = style.GetPixels("text-indent") <= kOffScreenPixels;
+  const bool resets_indent =
+      style.IsBlock() && !style.GetValue("text-indent").empty() && !is_indented;
+  if ((style.is_clipped_by_indent && resets_indent) ||
+      (style.is_clipped_by_static_box && style.IsOutOfFlow())) {
+    style.is_clipped = style.is_clipped_by_indent = style.is_clipped_by_static_box = false;
+  }
+  const bool is_static = !style.IsOutOfFlow() && style.GetValue("position") != "relative" &&
+                         style.GetValue("transform").empty() && style.GetValue("opacity").empty();
+  style.is_clipped_by_static_box &= is_static;
+  if (!style.GetValue("animation").empty() || !style.GetValue("animation-name").empty() ||
+      style.GetValue("display") == "contents" || !IsClipped(style)) {
+    return;
+  }
+  const bool is_outermost = !std::exchange(style.is_clipped, true);
+  style.is_clipped_by_indent = is_outermost && is_static && is_indented;
+  style.is_clipped_by_static_box = is_outermost && is_static && !is_indented &&
+                                   style.GetPixels("margin-left") > kOffScreenPixels;
+}
+
 }  // namespace
 
 bool IsMetadataElement(const GumboNode& element) {
@@ -350,6 +373,7 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
       style.background_color.clear();
     } else if (name == "text-shadow" || name.starts_with("-webkit-text-stroke") ||
                name == "-webkit-text-fill-color" || name == "mix-blend-mode" ||
+               name == "animation" || name == "animation-name" ||
                (name == "filter" && (value.contains("invert") || value.contains("shadow")))) {
       style.has_text_effect |= IsPaint(value) && value != "normal" && value != "0";
     } else if (name == "visibility") {
@@ -360,6 +384,11 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
     }
   }
   const GumboTag tag = element.v.element.tag;
+  if (style.GetValue("all") == "initial" && style.GetValue("color").empty())
+    style.color = "#000000";
+  // The content of a box without height overflows onto the boxes after it.
+  style.is_in_displaced_box |=
+      style.GetValue("height") == "0" && style.GetValue("overflow").empty();
   if (HasOtherPaint(cascade, element, style)) style.background_color.clear();
   if (tag == GUMBO_TAG_HTML) style.root_font_pixels = style.font_pixels;
   style.scale *= GetScale(element, style);
@@ -373,8 +402,7 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
   const bool is_page = pseudo_element.empty() && (tag == GUMBO_TAG_HTML || tag == GUMBO_TAG_BODY);
   if (is_page) style.is_visible = true;
   if (is_page && style.GetValue("display") == "none") style.properties.erase("display");
-  style.is_clipped |= !is_page && style.GetValue("animation").empty() &&
-                      style.GetValue("animation-name").empty() && IsClipped(style);
+  if (!is_page) UpdateClipping(style);
   if (!style.GetValue("display").contains("list-item")) style.properties.erase(kListSetProperty);
   // A page replaces the alignment of a script to keep its line height.
   if (pseudo_element.empty() && (tag == GUMBO_TAG_SUP || tag == GUMBO_TAG_SUB)) {

@@ -24,8 +24,10 @@ struct InheritedStyle {
   double font_pixels = kDefaultFontPixels;
   double root_font_pixels = kDefaultFontPixels;
   double scale = 1;  // An upper bound of the magnification by transforms, zoom and SVG viewports.
-  bool is_visible = true;        // The property visibility, which a descendant can override.
-  bool is_clipped = false;       // Without area or opacity, or off the screen.
+  bool is_visible = true;             // The property visibility, which a descendant can override.
+  bool is_clipped = false;            // Without area or opacity, or off the screen.
+  bool is_clipped_by_indent = false;  // A descendant can reset text-indent.
+  bool is_clipped_by_static_box = false;  // Its overflow does not clip an out-of-flow descendant.
   bool has_text_effect = false;  // A shadow, an outline, a fill or a filter shows the letters.
   bool is_preformatted = false;
   bool keeps_line_breaks = false;

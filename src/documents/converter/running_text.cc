@@ -127,9 +127,11 @@ bool IsRunningText(const std::vector<std::vector<MarginRow>>& pages, int page_in
 }
 
 // Returns a header or footer without "Page 3 of 9", or an empty string if it is only a number.
+// Zero and a negative number are values.
 std::string RemovePageNumber(const std::string& text) {
   static const std::regex kPageNumber(
-      R"(^(-|–)? ?\d{1,4}( ?(of|/) ?\d{1,4})? ?(-|–)?$|\bpage \d+ ?(of|/) ?\d+|^page \d+\b|\bpage \d+$)",
+      R"(^(?!0+$|(-|–) ?\d+$)(-|–)? ?\d{1,4}( ?(of|/) ?\d{1,4})? ?(-|–)?$|)"
+      R"(\bpage \d+ ?(of|/) ?\d+|^page \d+\b|\bpage \d+$)",
       std::regex::icase);
   return text.size() > kMaxRunningTextBytes ? text
                                             : JoinLines(std::regex_replace(text, kPageNumber, ""));

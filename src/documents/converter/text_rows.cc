@@ -7,6 +7,7 @@
 #include <cmath>
 #include <map>
 #include <regex>
+#include <set>
 
 #include "documents/converter/markup.h"
 #include "documents/converter/symbol_fonts.h"
@@ -101,6 +102,13 @@ std::vector<Fragment> RestoreLogicalOrder(const std::vector<Fragment>& fragments
     icu::UnicodeString(is_mirrored ? u_charMirror(code) : code).toUTF8String(result.back().text);
   }
   return result;
+}
+
+// Returns whether the raised `text` makes the unit of length `base_text` an area or a volume.
+bool IsUnitExponent(std::string_view base_text, std::string_view text) {
+  static const std::set<std::string_view> kUnits = {"m", "mm", "cm", "km", "ft", "yd", "mi"};
+  return (text == "2" || text == "3") &&
+         kUnits.contains(base_text.substr(base_text.find_last_of("0123456789/(") + 1));
 }
 
 // Raised words by their text, each with the font size of the word before it.
@@ -265,7 +273,8 @@ void LinkFootnotes(std::vector<Word>& words) {
   FootnoteReferences references;
   for (size_t index = 1; index < words.size(); ++index) {
     const bool is_numerator = index + 1 < words.size() && words[index + 1].text.starts_with('/');
-    if (words[index].base_word_baseline && GetScriptLevel(words, index) > 0 && !is_numerator) {
+    if (words[index].base_word_baseline && GetScriptLevel(words, index) > 0 && !is_numerator &&
+        !IsUnitExponent(words[index - 1].text, words[index].text)) {
       references.emplace(words[index].text, std::pair(&words[index], words[index - 1].font_size));
     }
   }

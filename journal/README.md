@@ -158,6 +158,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Deleted text stayed in records.db](deleted-text-in-database.md)
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
 - [One Idempotency-Key still got two responses, or waited for slow links](key-decided-by-a-majority.md)
+- [Cancelled background responses loaded the event loop](cancelled-background-load.md)
 - [A burst of reads stalled the node](burst-of-reads.md)
 - [Large headers and catalog pages delayed tokens](large-control-messages.md)
 - [`doctor` missed a loss, and could not forget one](doctor-and-lost-records.md)

@@ -344,6 +344,7 @@ nlohmann::json Replication::DescribeStatus() const {
           {"voters", voters},
           {"missing_nodes", components_->lease.ListMissingNodes()},
           {"record_count", components_->replica.GetRecords().size()},
+          {"unfinished_background_count", components_->replica.GetUnfinishedBackgroundIds().size()},
           {"lost_record_count", components_->audit.CountLostRecords()},
           {"may_have_lost_records", components_->audit.MayHaveLostRecords()},
           {"is_auditing", components_->audit.IsRunning()},

@@ -149,6 +149,8 @@ void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncReq
   wire::SyncReply& reply = *message.mutable_sync_reply();
   *reply.mutable_status() = BuildStatus(request.status().state().latest_unix_ms() != 0 ||
                                         request.digest() != context_.catalog.GetDigest());
+  // Positions are recorded from requests only, and every node sends 20 replies a second.
+  reply.mutable_status()->mutable_state()->clear_run_id();
   DescribeVoterState(address.node, request, reply);
   if (request.digest() == context_.catalog.GetDigest()) {
     reply.set_is_complete(true);

@@ -12,6 +12,7 @@ constexpr Duration kMaxPollInterval = std::chrono::hours(1);
 }  // namespace
 
 void BackgroundMonitor::HandleTick(bool can_continue) {
+  replica_.DropCancelledBackgroundIds();
   const std::set<std::string>& response_ids = replica_.GetUnfinishedBackgroundIds();
   std::erase_if(progress_by_response_id_,
                 [&](const auto& entry) { return !response_ids.contains(entry.first); });
@@ -24,7 +25,6 @@ void BackgroundMonitor::HandleTick(bool can_continue) {
       SchedulePoll(progress, kMinPollInterval);
     } else if (can_continue && context_.core.now >= progress.poll_time) {
       SchedulePoll(progress, std::min(2 * progress.poll_interval, kMaxPollInterval));
-      if (context_.catalog.IsCancelled(response_id)) continue;
       open_records_.AddEvent(BackgroundRecordPolled{response_id});
       can_continue = false;
     }

@@ -12,7 +12,7 @@ namespace seqsplit {
 // that has stopped growing. The gateway continues it unless another one is generating it.
 class BackgroundMonitor {
  public:
-  BackgroundMonitor(ReplicationContext& context, const Replica& replica, OpenRecords& open_records)
+  BackgroundMonitor(ReplicationContext& context, Replica& replica, OpenRecords& open_records)
       : context_(context), replica_(replica), open_records_(open_records) {}
 
   // Polls at most one response, and none unless `can_continue`.
@@ -28,7 +28,7 @@ class BackgroundMonitor {
   void SchedulePoll(Progress& progress, Duration interval);
 
   ReplicationContext& context_;
-  const Replica& replica_;
+  Replica& replica_;
   OpenRecords& open_records_;
   std::map<std::string, Progress> progress_by_response_id_;
 };

@@ -41,6 +41,27 @@ TEST(LoadIsolationTest, LargeCatalogEntriesAvoidTheControlLane) {
   EXPECT_LT(cluster.max_control_byte_count, 100'000);
 }
 
+// Every tick visits each unfinished background response.
+TEST(LoadIsolationTest, CancelledBackgroundResponseIsNoLongerMonitored) {
+  TestCluster cluster(3);
+  auto header = std::make_shared<wire::ResponseHeader>();
+  header->set_principal("ann");
+  header->set_is_background(true);
+  header->set_created_unix_ms(cluster.unix_ms);
+  header->set_response_id(ComputeResponseId(*header));
+  cluster.GetReplication(0).CreateRecord(header, {});
+  cluster.AppendTokens(0, header->response_id(), 0, 2);
+  const auto count_monitored_responses = [&] {
+    cluster.RunFor(1s);
+    return cluster.GetReplication(1).DescribeStatus().at("unfinished_background_count").get<int>();
+  };
+  EXPECT_EQ(count_monitored_responses(), 1);
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, CancelCall{header->response_id(), "ann"})));
+  EXPECT_EQ(count_monitored_responses(), 0);
+  cluster.RestartOnly({0, 1, 2});
+  EXPECT_EQ(count_monitored_responses(), 0);
+}
+
 // Each lookup brings up to 16 KiB from every holder, which the event loop has to parse.
 TEST(LoadIsolationTest, BurstOfOnePersonStartsABoundedNumberOfLookups) {
   for (const std::string_view operation : {"read", "cancel", "delete"}) {

@@ -371,6 +371,12 @@ bool Replica::UnindexReleasedSummary(const std::string& response_id) {
   return true;
 }
 
+void Replica::DropCancelledBackgroundIds() {
+  std::erase_if(unfinished_background_ids_, [&](const std::string& response_id) {
+    return context_.catalog.IsCancelled(response_id);
+  });
+}
+
 void Replica::RetryFailedErasures() {
   for (const std::string& response_id : std::exchange(failed_erasures_, {})) {
     SubmitErasure(response_id);

@@ -56,6 +56,8 @@ class Replica {
   const std::set<std::string>& GetUnfinishedBackgroundIds() const {
     return unfinished_background_ids_;
   }
+  // A cancelled response never gets a last token.
+  void DropCancelledBackgroundIds();
 
   // Returns and clears the IDs of the records whose summary changed or was erased.
   std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }

@@ -149,6 +149,32 @@ def test_earlier_members_stop_when_a_restored_node_has_replaced_the_secret(start
     node.request_json("/v1/me", expected_status=401, api_key=key["api_key"])
 
 
+def test_recover_names_a_lost_node_that_only_a_laptop_remembers(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    storage_nodes = list(cluster.nodes)
+    laptop = cluster.describe_new_node("laptop", "--model", cluster.model, "--lend-only")
+    run_only(cluster, [])
+    for node in storage_nodes:
+        shutil.copytree(node.data_dir, tmp_path / node.id)
+    run_only(cluster, storage_nodes)
+    cluster.start_node(laptop)
+    join_node(cluster, "lost", storage_nodes[0])
+    wait_until(lambda: "lost" in get_storage_status(laptop)["voters"])
+    laptop.send_signal(signal.SIGSTOP)
+
+    run_only(cluster, [])
+    for node in storage_nodes:
+        shutil.copytree(tmp_path / node.id, node.data_dir, dirs_exist_ok=True)
+        run_seqsplit("restore", "--data-dir", node.data_dir)
+    run_seqsplit("recover", "--data-dir", storage_nodes[0].data_dir, "lost", "--yes")
+    run_only(cluster, storage_nodes)
+    laptop.send_signal(signal.SIGCONT)
+    wait_until(lambda: laptop.get_members() and get_storage_status(laptop)["epoch"] == 1)
+    for node in storage_nodes:
+        wait_until(node.is_ready)
+        assert get_storage_status(node)["voters"] == ["node0", "node1"]
+
+
 def test_majority_serves_with_a_restored_node_that_missed_the_next_slot(start_cluster):
     cluster = start_cluster()
     first, second, third = cluster.nodes

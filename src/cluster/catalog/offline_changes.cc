@@ -59,8 +59,10 @@ Status StartNextEpoch(wire::StoreState& state, const NodeId& self,
     return MakeError(ErrorCode::kInvalidArgument,
                      "node {} is not a surviving storage node; run this command on one", self);
   }
+  // A backup lacks the nodes that joined after it. Elsewhere an unknown ID is a typing error.
+  const bool is_backup = state.disk_id() == 0 || voter.has_unconfirmed_configuration();
   for (const NodeId& node : lost_nodes) {
-    if (machine_ids.contains(node)) continue;
+    if (machine_ids.contains(node) || is_backup) continue;
     return MakeError(ErrorCode::kInvalidArgument, "{} is not among the storage nodes: {}", node,
                      fmt::join(std::views::keys(machine_ids), ", "));
   }

@@ -301,3 +301,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [One node's invalid certificate failed the Python client's calls](client-invalid-certificate.md)
 - [A response of a replaced model stayed in progress](response-of-replaced-model.md)
 - [Two limits of 0.2.1 refused requests that 0.2.0 served](needless-refusals.md)
+- [Choices that did not fit together were refused on every retry](choices-always-busy.md)
+- [Reads of log probabilities exceeded the memory bound](logprob-reads.md)
+- [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
+- [Paging `input_items` repeated items](input-item-ids.md)

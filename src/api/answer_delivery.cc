@@ -17,6 +17,9 @@ constexpr size_t kMaxBufferedBytes = 64 * 1024;
 constexpr std::chrono::seconds kDrainCommentInterval(2);
 // Progress starts the stream, so it waits until the nodes have granted or refused the request.
 constexpr std::chrono::milliseconds kProgressDelay(500);
+// The scheduler learns with a delay that an earlier choice has released its memory.
+constexpr std::chrono::milliseconds kChoiceRetryDelay(200);
+constexpr int kMaxChoiceRetryCount = 15;
 
 void DeleteUnstoredRecord(ClusterService& cluster, const wire::ResponseHeader& header) {
   if (!header.is_temporary()) return;
@@ -42,10 +45,12 @@ class Delivery {
     if (answer_) DeleteUnstoredRecord(context_.services.cluster, answer_->GetHeader());
   }
 
-  void StartCall(ClientCall call) {
+  // A later choice competes with the earlier ones, so a busy refusal is repeated once they have
+  // ended.
+  void StartCall(ClientCall call, bool is_later_choice = false) {
+    if (is_later_choice) retry_call_ = call;
     PrepareForCall(call);
-    pending_call_.emplace(strand_, context_.services.cluster, std::move(call),
-                          /*retains_record=*/is_streamed_ || idempotent_header_);
+    SendCall(std::move(call));
   }
 
   // Requires that SendAnswer has succeeded.
@@ -58,7 +63,7 @@ class Delivery {
     if (context_.exchange.GetSentStatus() != 0) comment_time_ = Clock::now() + kKeepAliveInterval;
     while (!IsFinished()) {
       const Clock::time_point wake_time =
-          std::min(comment_time_, revocation_monitor_.GetNextCheckTime());
+          std::min({comment_time_, retry_time_, revocation_monitor_.GetNextCheckTime()});
       std::optional<ClientEvent> event = co_await pending_call_->WaitForEvent(wake_time);
       const ApiStatus status = co_await HandleEvent(std::move(event));
       if (!status && context_.exchange.GetSentStatus() != 0) {
@@ -74,6 +79,11 @@ class Delivery {
   }
 
  private:
+  void SendCall(ClientCall call) {
+    pending_call_.emplace(strand_, context_.services.cluster, std::move(call),
+                          /*retains_record=*/is_streamed_ || idempotent_header_);
+  }
+
   void PrepareForCall(const ClientCall& call) {
     if (const auto* generate = std::get_if<GenerateCall>(&call)) {
       is_new_request_ = true;
@@ -107,15 +117,35 @@ class Delivery {
     if (!key_status) co_return key_status;
     if (!event) {
       if (Clock::now() >= comment_time_) output_ += kKeepAliveComment;
+      if (Clock::now() >= retry_time_) {
+        retry_time_ = Clock::time_point::max();
+        SendCall(*retry_call_);
+      }
     } else if (const auto* failure = std::get_if<CallFailed>(&*event)) {
+      if (retry_call_ && failure->error.code == ErrorCode::kBusy &&
+          ++retry_count_ <= kMaxChoiceRetryCount) {
+        retry_time_ = Clock::now() + kChoiceRetryDelay;
+        co_return ApiStatus();
+      }
       const auto mismatch = answer_ ? DescribeReleaseMismatch(answer_->GetHeader()) : std::nullopt;
       if (mismatch) co_return MakeApiError(409, "conflict", *mismatch);
       co_return std::unexpected(ConvertCallFailure(*failure));
     } else if (const auto* advanced = std::get_if<PrefillAdvanced>(&*event)) {
       AppendProgress(*advanced);
     } else if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
+      retry_call_.reset();
+      if (!is_new_request_) {
+        const ApiStatus quota_status = co_await context_.ReserveLogprobRead(
+            *opened->header, opened->header->sampling().max_tokens());
+        if (!quota_status) co_return quota_status;
+      }
       co_return OpenAnswer(*opened);
     } else if (auto* committed = std::get_if<TokensCommitted>(&*event)) {
+      // Stored tokens come in batches. A resume that gets them singly is a live stream again.
+      if (!is_new_request_ && committed->tokens.size() == 1 &&
+          committed->tokens[0].finish_reason() == wire::FINISH_REASON_NONE) {
+        context_.logprob_permit.reset();
+      }
       for (wire::Token& token : committed->tokens) {
         AppendToken(std::move(token));
         if (output_.size() >= kMaxBufferedBytes) co_await FlushOutput();
@@ -188,6 +218,9 @@ class Delivery {
                                         context_.GetRequest().GetHeader("authorization")};
   Clock::time_point comment_time_ = Clock::time_point::max();
   std::optional<PendingCall> pending_call_;
+  std::optional<ClientCall> retry_call_;
+  int retry_count_ = 0;
+  Clock::time_point retry_time_ = Clock::time_point::max();
   std::optional<Answer> answer_;
   std::string output_;
 };
@@ -201,7 +234,7 @@ RouteResult DeliverAnswers(RequestContext& context, std::vector<ClientCall> call
   const auto start_calls = [&](size_t call_count) {
     for (size_t index = deliveries.size(); index < call_count; ++index) {
       deliveries.emplace_back(strand, context, format, is_streamed)
-          .StartCall(std::move(calls[index]));
+          .StartCall(std::move(calls[index]), /*is_later_choice=*/index > 0);
     }
   };
   const std::function<void()> start_remaining_calls = [&] { start_calls(calls.size()); };

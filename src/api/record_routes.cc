@@ -35,6 +35,9 @@ Awaitable<ApiResult<RecordRead>> CancelGeneration(const RequestContext& context)
 
 RouteResult ReadRecord(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
+  const ApiStatus quota_status =
+      co_await context.ReserveLogprobRead(*record.header, record.tokens.size());
+  if (!quota_status) co_return std::unexpected(quota_status.error());
   co_return co_await BuildRecordResponse(context, record);
 }
 

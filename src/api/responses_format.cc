@@ -1,6 +1,7 @@
 #include "api/responses_format.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace seqsplit {
 namespace {
@@ -328,6 +329,7 @@ std::string ResponsesFormat::FormatEvent(const char* type, json data, std::strin
 
 json FormatInputItems(const Answer& answer) {
   json items = json::array();
+  std::set<std::string> call_ids;
   for (const ChatMessage& message : answer.RestorePromptMessages()) {
     const json part = message.role == "assistant"
                           ? FormatOutputText(message.content, json::array())
@@ -342,8 +344,13 @@ json FormatInputItems(const Answer& answer) {
     } else if (!message.content.empty() || message.tool_calls.empty()) {
       items.push_back(FormatMessage(item_id, message.role, "completed", json::array({part})));
     }
-    for (const ToolCall& call : message.tool_calls)
-      items.push_back(FormatCallItem(call, "completed"));
+    for (const ToolCall& call : message.tool_calls) {
+      json item = FormatCallItem(call, "completed");
+      // An item's ID is the cursor of a page, and a client can use one call ID in each turn.
+      if (!call_ids.insert(call.id).second)
+        item["id"] = fmt::format("{}_{}", GetMessageId(answer), items.size());
+      items.push_back(std::move(item));
+    }
   }
   return items;
 }

@@ -16,6 +16,26 @@ ApiResult<std::shared_ptr<void>> RequestContext::CheckSchemas(const json& parsed
   return AutomatonCache::GetProcessCache().AcquireCompilationPermit(principal.id);
 }
 
+void RequestContext::AddWarning(std::string_view sentence) {
+  constexpr size_t kMaxWarningBytes = 2048;  // By default, nginx allows 4 KiB for all headers.
+  constexpr std::string_view kOmissionNotice = "Further warnings are left out.";
+  if (warnings.ends_with(kOmissionNotice)) return;
+  if (warnings.size() + sentence.size() > kMaxWarningBytes) sentence = kOmissionNotice;
+  warnings.append(warnings.empty() ? "" : " ").append(sentence);
+  exchange.AddResponseHeader("Seqsplit-Warning", warnings);
+}
+
+Awaitable<ApiStatus> RequestContext::ReserveLogprobRead(const wire::ResponseHeader& header,
+                                                        size_t token_count) {
+  constexpr size_t kMaxSmallCount = 8192;
+  const size_t count = token_count * (1 + header.sampling().top_logprob_count());
+  if (!header.sampling().logprobs() || count <= kMaxSmallCount) co_return ApiStatus();
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(logprob_permit,
+                               co_await services.logprob_read_quota.AcquirePermit(
+                                   principal.id, std::min(count, kMaxReadLogprobCount)));
+  co_return ApiStatus();
+}
+
 Awaitable<ApiStatus> RequestContext::ReserveBodyBytes(size_t byte_count) {
   body_permit.reset();
   if (byte_count <= kMaxSmallBodyBytes) co_return ApiStatus();

@@ -26,6 +26,8 @@ namespace seqsplit {
 inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
 // Counts each possible token of each choice, and each of its alternatives.
 inline constexpr size_t kMaxRequestLogprobCount = 1'400'000;
+// A read also holds the record, and a Responses stream's four end events.
+inline constexpr size_t kMaxReadLogprobCount = 350'000;
 
 // What the routes of one server share. It outlives every request.
 struct ApiServices {
@@ -43,6 +45,8 @@ struct ApiServices {
   SharedQuota conversion_quota{"open file conversions", 4, 3};
   SharedQuota logprob_quota{"log probabilities of large requests", kMaxRequestLogprobCount,
                             kMaxRequestLogprobCount};
+  SharedQuota logprob_read_quota{"log probabilities of stored answers", kMaxReadLogprobCount,
+                                 kMaxReadLogprobCount};
   SharedQuota flex_quota{"open flex requests", 256, 64};
   WorkerPool workers;
   // For jobs that can wait for the sentence encoder. It embeds short texts first, so long ones must
@@ -75,10 +79,10 @@ struct RequestContext {
   ApiResult<std::shared_ptr<void>> CheckSchemas(const nlohmann::json& parsed_body) const;
 
   // Appends a sentence to the response's Seqsplit-Warning header.
-  void AddWarning(std::string_view sentence) {
-    warnings.append(warnings.empty() ? "" : " ").append(sentence);
-    exchange.AddResponseHeader("Seqsplit-Warning", warnings);
-  }
+  void AddWarning(std::string_view sentence);
+
+  // Takes the share of the read quota for `token_count` tokens of the record with `header`.
+  Awaitable<ApiStatus> ReserveLogprobRead(const wire::ResponseHeader& header, size_t token_count);
 
   // Replaces the request's share of the body quota. A small body takes none.
   Awaitable<ApiStatus> ReserveBodyBytes(size_t byte_count);

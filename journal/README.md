@@ -305,3 +305,6 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Reads of log probabilities exceeded the memory bound](logprob-reads.md)
 - [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
 - [Paging `input_items` repeated items](input-item-ids.md)
+- [A named encoding garbled UTF-8 files](named-encoding-garbles-utf8.md)
+- [A waiting request embedded a deleted record](queued-request-embeds-deleted-record.md)
+- [A stream resumed after its conversation was deleted](stream-resumed-after-conversation-deletion.md)

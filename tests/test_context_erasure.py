@@ -1,6 +1,8 @@
 """Deletions, expiries and purges erase cached contexts and embeddings on every node."""
 
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, SLOW_MODEL, build_chat_body, read_events
@@ -166,3 +168,38 @@ def test_expiry_of_an_unstored_stream_erases_its_context_without_its_gateway(sta
         wait_until(lambda: sum_status_field(other_nodes, "cache_bytes"))
         gateway.stop()
     wait_until_zero(other_nodes, "cache_bytes", 60)
+
+
+def test_request_that_waits_for_the_encoder_keeps_no_embedding_of_a_deleted_record(start_cluster):
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[0]
+    text = (SAMPLES_DIRECTORY / "supply-agreement.txt").read_text()
+    documents = [
+        text[:size].replace(" the ", f" the {size} ") for size in (2000, 15000, 15001, 15002)
+    ]
+    prompts = [f"{document}\n\nQuestion: Who pays?" for document in documents]
+    first_path, *paths = [f"/v1/records/{node.complete_chat(prompt)['id']}" for prompt in prompts]
+    node.request_json(f"{first_path}/sources")  # Loads the encoder.
+    with ThreadPoolExecutor(len(paths)) as executor:
+        # One person has two threads, so the third request waits.
+        replies = [executor.submit(node.open_url, f"{path}/sources") for path in paths]
+        wait(replies, timeout=0.2)
+        for path in paths:
+            node.request_json(path, method="DELETE")
+    for reply in replies:
+        reply.result().close()
+    wait_until_zero([node], "embedding_cache_bytes")
+
+
+def test_gateway_without_a_copy_resumes_no_stream_of_a_deleted_conversation(start_cluster):
+    cluster = start_cluster()
+    laptop = cluster.describe_new_node("laptop", "--lend-only", "--model", cluster.model)
+    cluster.start_node(laptop)
+    for index in range(20):
+        body = build_chat_body("Hello", 20_000, stream=True, metadata={"conversation": str(index)})
+        with laptop.open_url(CHAT_PATH, body) as stream:
+            response_id = next(read_events(stream))["id"]
+            time.sleep(0.2 + index * 0.003)  # Varies the phase of the catalog's exchanges.
+            cluster.nodes[0].request_json(f"/v1/records/conversations/{index}", method="DELETE")
+            with laptop.open_url(f"/v1/streams/{response_id}") as resumed_stream:
+                assert resumed_stream.status == 404

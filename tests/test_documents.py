@@ -100,6 +100,12 @@ def test_text_with_a_byte_order_mark_and_crlf_equals_clean_text(convert, encodin
     assert convert(file_bytes)["text"] == TEXT
 
 
+@pytest.mark.parametrize("encoding", ["windows-1252", "windows-1251", "gb18030"])
+def test_named_code_page_does_not_garble_utf8_text(convert, encoding):
+    text = "Zoë Lefèvre-Šimek pays €900."
+    assert convert(text.encode(), query=f"?encoding={encoding}")["text"] == text
+
+
 def test_ansi_text_is_read_once_its_code_page_is_named(convert):
     file_bytes = ("Title\n" + TEXT).encode("windows-1252")
     assert "Line 2 " in convert(file_bytes, 422)["error"]["message"]

@@ -104,8 +104,8 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   const auto flex_pause = options.is_flex ? nullptr : PauseFlexTasks(services.cluster);
   const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
       services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope());
-  services.settings.selection->NoteScopeUse(context.principal.id,
-                                            context.principal.GetEmbeddingScope());
+  services.settings.selection->NoteScopeUse(
+      context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);
   if (options.repeats_passages) {
     list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
   }
@@ -135,8 +135,8 @@ void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prom
                                                        tokenizer.DecodeTokens(prompt->token_ids))};
     selector->EmbedDocuments(tokenizer, prompt_prefix, ListPromptMessages(metadata),
                              context.principal.GetEmbeddingScope());
-    context.services.settings.selection->NoteScopeUse(context.principal.id,
-                                                      context.principal.GetEmbeddingScope());
+    context.services.settings.selection->NoteScopeUse(
+        context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);
   }
 }
 

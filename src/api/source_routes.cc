@@ -127,7 +127,7 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
   const std::string cache_scope = context.principal.GetEmbeddingScope();
   const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
       decoder, GetWholePromptTokens(header), ListPromptMessages(answer.GetMetadata()), cache_scope);
-  selection.NoteScopeUse(context.principal.id, cache_scope);
+  selection.NoteScopeUse(context.principal.id, cache_scope, context.last_byte_time);
   for (const auto& [range, text, page] : analysis.ListSources(source_count)) {
     json source = messages.LocatePassage(prompt.GetText(range));
     source.update({{"begin", range.begin}, {"end", range.end}, {"text", text}, {"page", page}});

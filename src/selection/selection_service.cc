@@ -71,17 +71,19 @@ std::shared_ptr<Selector> SelectionService::GetLoadedSelector() {
 }
 
 void SelectionService::NoteScopeUse(const std::string& principal,
-                                    const std::string& embedding_scope) {
-  std::unique_lock lock(mutex_);
+                                    const std::string& embedding_scope,
+                                    Clock::time_point request_time) {
+  const std::scoped_lock lock(mutex_);
   scopes_by_principal_[principal].insert(embedding_scope);
-  if (!purged_principals_.contains(principal)) return;
-  lock.unlock();
-  EraseEmbeddings(principal, embedding_scope);
+  const auto erasure = erasure_times_.find(principal);
+  if (erasure != erasure_times_.end() && erasure->second >= request_time)
+    selector_.value()->EraseScope(embedding_scope);
 }
 
 void SelectionService::EraseEmbeddings(const std::string& principal,
                                        const std::string& cache_scope) {
   const std::scoped_lock lock(mutex_);
+  erasure_times_[principal] = std::max(erasure_times_[principal], Clock::now());
   const std::shared_ptr<Selector> selector = selector_.value_or(nullptr);
   if (!selector) return;
   const auto used = scopes_by_principal_.extract(principal);
@@ -93,7 +95,7 @@ void SelectionService::EraseEmbeddings(const std::string& principal,
 void SelectionService::HandlePurge(const std::string& principal) {
   {
     const std::scoped_lock lock(mutex_);
-    purged_principals_.insert(principal);
+    erasure_times_[principal] = Clock::time_point::max();
   }
   EraseEmbeddings(principal, /*cache_scope=*/"");
 }

@@ -42,8 +42,9 @@ class SelectionService {
   std::shared_ptr<Selector> GetLoadedSelector();
 
   // Call it after each call of the Selector that embeds a text of `principal` in `embedding_scope`.
-  // It erases the scope if the principal was purged meanwhile.
-  void NoteScopeUse(const std::string& principal, const std::string& embedding_scope);
+  // It erases the scope if the principal is purged, or has had an erasure since `request_time`.
+  void NoteScopeUse(const std::string& principal, const std::string& embedding_scope,
+                    Clock::time_point request_time);
   // Erases the scope of a record with these fields, and every other scope that `principal` has
   // used.
   void EraseEmbeddings(const std::string& principal, const std::string& cache_scope);
@@ -58,7 +59,7 @@ class SelectionService {
   std::mutex mutex_;
   Result<std::shared_ptr<Selector>> selector_;  // Null until the first load has ended.
   std::map<std::string, std::set<std::string>> scopes_by_principal_;
-  std::set<std::string> purged_principals_;
+  std::map<std::string, Clock::time_point> erasure_times_;  // By principal; max() after a purge.
   Clock::time_point retry_time_;
   Clock::time_point load_deadline_;
   std::shared_future<void> load_;

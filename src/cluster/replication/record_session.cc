@@ -1,6 +1,7 @@
 #include "cluster/replication/record_session.h"
 
 #include "cluster/catalog/retention_entries.h"
+#include "cluster/listed_metadata.h"
 #include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
@@ -21,6 +22,8 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
   metadata.set_created_setting_version(
       std::max(context.catalog.GetVersionOffset(), context.clock.GetSettingVersion()));
+  metadata.set_conversation_hash(
+      ExtractListedMetadata(record.longest_copy.header()).conversation_hash);
   metadata.set_is_background(header_->is_background());
   metadata.set_is_temporary(header_->is_temporary());
   if (header_->is_temporary()) *metadata.mutable_context_erasure() = BuildContextErasure(*header_);
@@ -56,7 +59,10 @@ void RecordSession::PollFinalLength() {
 
 void RecordSession::Poll() {
   if (failure_) return;
+  // Until a replica has the record, only its write can have the conversation's context erased.
+  const bool is_stored = writer_ && writer_->GetCommittedCount();
   if (context_.catalog.IsDeleted(response_id_) ||
+      (is_stored && context_.catalog.IsConversationDeleted(writer_->GetRecord().metadata())) ||
       (header_ && context_.catalog.IsPurged(header_->principal()))) {
     Fail(MakeNotFoundError(response_id_));
     return;

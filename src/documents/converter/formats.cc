@@ -54,9 +54,9 @@ Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::str
   const std::string label = IsHtml(bytes) ? FindHtmlCharset(bytes) : "";
   SEQSPLIT_ASSIGN_OR_RETURN(
       Document document,
-      DecodePlainText(bytes, label.empty()
-                                 ? encoding
-                                 : FindTextEncoding(bytes, label, encoding).value_or(encoding)));
+      DecodePlainText(bytes, (label.empty() ? ResolveValidUtf8(bytes, encoding)
+                                            : FindTextEncoding(bytes, label, encoding))
+                                 .value_or(encoding)));
   if (IsFlatOfficeXml(document.text)) {
     return MakeError(ErrorCode::kUnsupported,
                      "The file is in a flat XML format of an office program, such as Word XML or "

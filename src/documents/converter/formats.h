@@ -52,6 +52,9 @@ Result<Document> DecodePlainText(std::string_view bytes, std::string encoding);
 std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
                                             const std::string& text_encoding);
 
+// If `bytes` are valid UTF-8 and not ASCII, returns the more probable of "UTF-8" and `encoding`.
+std::optional<std::string> ResolveValidUtf8(std::string_view bytes, const std::string& encoding);
+
 // Returns whether `text`, which is the decoded `bytes`, results from a wrong single-byte encoding:
 // most of its words with characters outside ASCII are impossible in any language.
 bool IsMisdecoded(std::string_view bytes, const std::string& text);

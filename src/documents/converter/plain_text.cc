@@ -177,15 +177,18 @@ bool IsMisdecoded(std::string_view bytes, const std::string& text) {
   return 2 * impossible_count > word_count;
 }
 
+std::optional<std::string> ResolveValidUtf8(std::string_view bytes, const std::string& encoding) {
+  const bool is_ascii = std::ranges::all_of(bytes, [](unsigned char code) { return code < 0x80; });
+  if (is_ascii || !DecodePlainText(bytes, "UTF-8")) return std::nullopt;
+  return IsAccidentalUtf8(bytes, GetEncodingOfLabel(encoding)) && DecodePlainText(bytes, encoding)
+             ? encoding
+             : "UTF-8";
+}
+
 std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_view label,
                                             const std::string& text_encoding) {
-  const bool is_ascii = std::ranges::all_of(bytes, [](unsigned char code) { return code < 0x80; });
   std::string label_encoding = GetEncodingOfLabel(label);
-  if (!is_ascii && DecodePlainText(bytes, "UTF-8")) {
-    return IsAccidentalUtf8(bytes, label_encoding) && DecodePlainText(bytes, label_encoding)
-               ? label_encoding
-               : "UTF-8";
-  }
+  if (auto encoding = ResolveValidUtf8(bytes, label_encoding)) return encoding;
   const Result<Document> labelled = DecodePlainText(bytes, label_encoding);
   if (labelled && !IsMisdecoded(bytes, labelled->text)) return label_encoding;
   if (DecodePlainText(bytes, text_encoding)) return text_encoding;

@@ -151,6 +151,17 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A removed node answered lists without records](removed-node-listed-nothing.md)
 - [An absent node undid changes that followed a restore](absent-node-undid-changes.md)
 - [A backup copied over a crashed node was corrupted](backup-over-old-log.md)
+- [A deletion left the context of later turns](erasure-missed-later-turns.md)
+- [An abandoned `store: false` request kept its context](abandoned-unstored-context.md)
+- [A node that became lend-only kept its span files](lend-only-kept-files.md)
+- [The page's "Delete all" missed records on absent machines](delete-all-missed-absent-nodes.md)
+- [A refused background request still ran](refused-background-request-ran.md)
+- [A background response stalled while its holders were drained](background-on-drained-holders.md)
+- [A request got "no scheduler answered" long before its deadline](early-scheduler-timeout.md)
+- [A resumed flex response ran ahead of other work](resumed-flex-class.md)
+- [A flex request got `busy` at a node's quotas](flex-refused-at-quotas.md)
+- [A takeover's inputs were outside the memory ledger](takeover-inputs-outside-ledger.md)
+- [A takeover failed with "input is no longer cached"](orphan-behind-record.md)
 - [Lists moved every record's whole metadata](record-list-metadata.md)
 - [A missing reply counted as an empty one](missing-list-replies.md)
 - [One Idempotency-Key got two responses in a partition](key-in-partition.md)

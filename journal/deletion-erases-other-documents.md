@@ -8,7 +8,7 @@
 A span stays while another document has all its tokens, so the spans of a long system prompt stay too. A key from the first
 user message would have failed for a document in the system message, and for texts after a common instruction.
 
-**Cost.** A text of under about a quarter of its prompt, or under 192 tokens, counts as a question on what precedes it. Deleting an early turn
-leaves the spans of a conversation that has since grown by over an eighth, until that later record is deleted.
+**Cost.** A text of under about a quarter of its prompt, or under 192 tokens, counts as a question on what precedes it. This first
+left the spans of [later turns](erasure-missed-later-turns.md).
 
 **Tests.** `test_deletion_erases_only_its_own_document` and `WorkerErasureTest`.

@@ -7,6 +7,8 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A flipped activation | A checksum shows that data is unchanged since it was written. An activation is computed and used within one pass, and a flip before its checksum, or in a register, gives a valid value. Only a second computation detects that. `verify` is one, and doing it before each token would double all work |
 | Gemma with outliers in two norms | The checkpoint amplifies any rounding; see below |
 | An admin's rotation | No design keeps both promises; see [below](#an-admins-rotation) |
+| The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
+| A program's conversation on absent machines | A store knows a record's conversation, but not whether the page wrote it. A marker for all of a person's conversations would delete the page's too |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
@@ -50,6 +52,8 @@ So wider activations or finer scales do not reach the test's limit of 0.003, and
 
 ## Not reproduced
 
-- Spare copies on a link that falls to 20 Mbit/s: five simulated runs with 12 sessions paused for at most 0.5 s.
-- "input is no longer cached" appeared in none of about 30 simulated runs with crashes, restarts, partitions and short memory.
+- Spare copies on a link that falls to 20 Mbit/s: seven simulated runs with 12 to 20 sessions paused for at most 0.8 s.
+- A slow takeover by a machine that has just restarted: in two simulated runs with 20 sessions, it had complete copies, and no pause exceeded 1.5 s.
+- Calibration reserves each run against the free budget, and drops it when requests need that memory. With a budget of 768 MB, two prompts at the context limit during a calibration
+  peaked at 761 MB resident, against a bound of 1,160 MB. Its second encoder and that encoder's cache of up to 128 MiB are not reserved, and were not measured.
 - The excess memory with two machines off, and the stalls with a full cache, need gigabytes of spans on real machines. They were not tried.

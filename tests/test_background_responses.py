@@ -1,5 +1,7 @@
 """A background response runs to its end although nobody reads it."""
 
+import re
+import signal
 import time
 
 from api_support import SLOW_MODEL, create_key
@@ -41,3 +43,38 @@ def test_response_stops_from_a_revocation_until_a_rotation(start_cluster):
         time.sleep(0.1)
     node.request_json(f"/v1/admin/keys/{key['id']}/rotate", {})
     wait_until(lambda: count_sessions(node) > 0)
+
+
+def test_request_that_is_refused_during_its_first_commit_does_not_run(start_cluster):
+    cluster = start_cluster(node_count=2, model=SLOW_MODEL)
+    node, replica = cluster.nodes  # The founder alone is a majority, but cannot commit.
+    cluster.run_command("drain", replica.id)
+
+    def is_refused_during_commit():
+        wait_until(node.is_ready)
+        node.complete_chat()
+        replica.send_signal(signal.SIGSTOP)
+        try:
+            reply = node.request_json("/v1/responses", BODY | {"deadline_ms": 1000}, 503)
+        finally:
+            replica.send_signal(signal.SIGCONT)
+        return re.search("not stored by|can store the answer", reply["error"]["message"])
+
+    wait_until(is_refused_during_commit)
+    end_time = time.monotonic() + 8  # A replica polls a stalled response within 6 s.
+    wait_until(lambda: count_sessions(node) == 0, 2)
+    while time.monotonic() < end_time:
+        assert count_sessions(node) == 0
+        time.sleep(0.1)
+
+
+def test_response_continues_while_all_its_holders_are_drained(start_cluster):
+    cluster = start_cluster(node_count=2, model=SLOW_MODEL)
+    laptop = cluster.describe_new_node("laptop", "--lend-only")
+    cluster.start_node(laptop)
+    for holder in cluster.nodes[:2]:
+        cluster.run_command("drain", holder.id)
+    laptop.request_json("/v1/responses", BODY)
+    laptop.stop()
+    cluster.start_node(laptop)
+    wait_until(lambda: laptop.get_members()[laptop.id]["generating_session_count"] > 0)

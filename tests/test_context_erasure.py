@@ -104,7 +104,14 @@ def test_prefill_outlasts_other_deletions(start_cluster):
     assert usage["prompt_tokens_details"]["cached_tokens"] > len(lease)
 
 
-@pytest.mark.xfail(reason="a follow-up without a record keeps the context", strict=False)
+def abandon_request(node, body):
+    """Closes the connection once the prefill has progressed, so the request has no record."""
+    body |= {"stream": True, "include_progress": True, "max_tokens": 1}
+    with node.open_url(CHAT_PATH, body) as response:
+        lines = (line.split() for line in response if line.startswith(b": progress"))
+        assert any(0 < float(words[2]) < 1 for words in lines)
+
+
 def test_deletion_erases_an_abandoned_follow_up(start_cluster):
     cluster = start_cluster("--memory-budget-mb", 3072, model=SLOW_MODEL)
     node, content = cluster.nodes[0], build_document("Lease", 30) + "Who pays?"
@@ -115,6 +122,43 @@ def test_deletion_erases_an_abandoned_follow_up(start_cluster):
         response.readline()
     node.request_json(f"/v1/records/{response_id}", method="DELETE")
     wait_until_zero(cluster.nodes, "cache_bytes", 10)
+
+
+@pytest.mark.parametrize("content", ["Hi", "The code is 4711.", build_document("Lease")], ids=len)
+def test_deletion_of_an_early_turn_erases_the_grown_conversation(start_cluster, content):
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[0]
+    response_id = node.complete_chat(content)["id"]
+    node.request_json(CHAT_PATH, build_longer_conversation(content) | {"max_tokens": 8})
+    node.request_json(f"/v1/records/{response_id}", method="DELETE")
+    wait_until_zero(cluster.nodes, "cache_bytes", 10)
+
+
+def test_deletion_of_a_short_prompt_keeps_other_documents(cluster):
+    node, lease = cluster.nodes[0], build_document("Sublease")
+    node.complete_chat(lease + "Who pays?")
+    response_id = node.complete_chat("Suggest a title for a lease.")["id"]
+    node.request_json(f"/v1/records/{response_id}", method="DELETE")
+    usage = node.complete_chat(lease + "How much?")["usage"]
+    assert usage["prompt_tokens_details"]["cached_tokens"] > len(lease) // 2
+
+
+def test_abandoned_unstored_request_keeps_no_context_or_embeddings(start_cluster, monkeypatch):
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    flags = ("--memory-budget-mb", 3072, "--encoder", "random:tiny")
+    cluster = start_cluster(*flags, model=SLOW_MODEL, node_count=2)
+    node = cluster.nodes[0]
+    content = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:5000] + "\n\nQuestion: Rent?"
+    # With more than the default deadline, the prefill is completed without its client.
+    body = build_chat_body(content, 1, store=False, deadline_ms=600_000, repeat_passages=True)
+    abandon_request(node, body)
+    assert sum_status_field([node], "embedding_cache_bytes") > 0
+    wait_until(
+        lambda: not any(r["is_active"] for r in node.request_json("/v1/cluster")["requests"]), 120
+    )
+    assert sum_status_field(cluster.nodes, "cache_bytes") > 0
+    wait_until_zero(cluster.nodes, "cache_bytes")
+    wait_until_zero([node], "embedding_cache_bytes")
 
 
 def test_purge_erases_a_prefill_on_a_node_that_was_away(start_cluster):

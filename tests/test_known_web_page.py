@@ -20,11 +20,11 @@ def test_page_of_a_removed_node_continues(start_cluster, page):
     check_known_issue(page.get_texts(".question") == ["Rent?"], page.get_texts(".notices"))
 
 
-@mark_known_issue("the page deletes only the answers to programs that it can list")
-def test_deletion_of_all_program_records_covers_absent_nodes(start_cluster, page):
+@mark_known_issue("no marker covers a program's conversation that the page cannot list")
+def test_deletion_of_all_program_records_covers_absent_conversations(start_cluster, page):
     cluster = start_cluster(node_count=6)
     founder = cluster.nodes[0]
-    _, holders = stop_all_holders_of_a_record(cluster)
+    _, holders = stop_all_holders_of_a_record(cluster, conversation="a1")
     page.sign_in(founder.url + "/#records", cluster.api_key)
     page.find("#records p button").click()
     page.browser.switch_to.alert.accept()

@@ -278,6 +278,25 @@ def test_deletion_covers_turns_on_absent_nodes(start_cluster, page):
     assert "may lack" in notices[0]
 
 
+def test_deletion_of_all_program_records_covers_absent_nodes(start_cluster, page):
+    cluster = start_cluster(node_count=6)
+    founder, api_key = cluster.nodes[0], cluster.api_key
+    kept_ids = [create_turn(founder, api_key, "Rent?", conversation="a1", turn_index="0")["id"]]
+    # An empty ID names no conversation.
+    _, holders = stop_all_holders_of_a_record(cluster, conversation="")
+    page.sign_in(founder.url + "/#records", api_key)
+    page.find("#records p button").click()
+    page.browser.switch_to.alert.accept()
+    page.wait_for_text("#records", "None are")
+    page.browser.get("about:blank")
+    for node in holders:
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until(lambda: all(node.is_ready() for node in cluster.nodes), 60)
+    kept_ids.insert(0, create_turn(holders[0], api_key, "Fee?")["id"])
+    wait_until(lambda: founder.request_json("/v1/records")["is_complete"])
+    assert [record["id"] for record in founder.request_json("/v1/records")["data"]] == kept_ids
+
+
 def test_random_use_of_two_tabs_while_nodes_fail(start_cluster, page, second_page):
     cluster = start_cluster(node_count=4)
     generator = random.Random(1)

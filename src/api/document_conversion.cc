@@ -50,9 +50,15 @@ std::string FormatProgressEvent(const OcrProgress& progress) {
 
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
                                                 std::string_view bytes, bool streams_progress) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      const SharedQuota::Permit permit,
-      co_await context.services.conversion_quota.AcquirePermit(context.principal.id, 1));
+  SharedQuota::Permit flex_permit;
+  if (context.flex_deadline) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_permit,
+                                 co_await context.services.flex_conversion_quota.AcquirePermit(
+                                     context.principal.id, 1, context.flex_deadline));
+  }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
+                               co_await context.services.conversion_quota.AcquirePermit(
+                                   context.principal.id, 1, context.flex_deadline));
   std::atomic<OcrProgress> latest_progress;
   std::packaged_task<ApiResult<ConvertedFile>(std::stop_token)> task(
       std::bind_front(RunConversion, std::cref(context), bytes, &latest_progress));

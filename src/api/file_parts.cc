@@ -82,12 +82,18 @@ ApiResult<AttachedFile> ReadAttachedFile(const FilePart& file) {
 Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(json body,
                                co_await context.RunOnWorker([&] { return context.ParseBody(); }));
+  const ApiStatus tier_status = co_await context.AdmitServiceTier(body);
+  if (!tier_status) co_return std::unexpected(tier_status.error());
   const std::vector<FilePart> files = ListFileParts(body);
   if (files.empty()) co_return std::move(body);
   if (files.size() > kMaxFileCount) {
     co_return MakeApiError(
         400, "invalid_value",
         fmt::format("The request has {} files; the limit is {}.", files.size(), kMaxFileCount));
+  }
+  if (context.flex_permit) {
+    const ApiStatus quota_status = co_await context.ReserveBodyBytes(context.body.size());
+    if (!quota_status) co_return std::unexpected(quota_status.error());
   }
   size_t text_byte_count = 0;
   for (const FilePart& file : files) {

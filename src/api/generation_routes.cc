@@ -11,6 +11,7 @@
 #include "api/responses_format.h"
 #include "api/tool_prefix.h"
 #include "plan/weight_agreement.h"
+#include "selection/selection_service.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -84,9 +85,9 @@ Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context, std::span<Generate
         fmt::format("With these log probabilities, the token limit is {}.", max_token_count));
   }
   if (total_count <= kMaxSmallCount) co_return ApiStatus();
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      context.logprob_permit,
-      co_await context.services.logprob_quota.AcquirePermit(context.principal.id, total_count));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit,
+                               co_await context.services.logprob_quota.AcquirePermit(
+                                   context.principal.id, total_count, context.flex_deadline));
   co_return ApiStatus();
 }
 
@@ -98,12 +99,6 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     co_return MakeApiError(
         400, "invalid_value",
         fmt::format("Idempotency-Key must be at most {} bytes of UTF-8.", kMaxIdempotencyKeyBytes));
-  }
-  SharedQuota::Permit flex_permit;
-  if (request.metadata.is_flex) {
-    auto permit = co_await context.services.flex_quota.AcquirePermit(context.principal.id, 1);
-    if (!permit) co_return MakeApiError(429, "flex_queue_full", permit.error().message);
-    flex_permit = *std::move(permit);
   }
   const bool is_streamed = request.is_streamed;
   if (!idempotency_key.empty() && !context.request_identity.has_seed) {
@@ -130,6 +125,13 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     return std::move(list.variants);
   };
   const size_t encoder_byte_count = EstimateEncoderBytes(context, request);
+  // A request that is refused or abandoned has no record, whose deletion would erase its
+  // embeddings.
+  bool is_erasure_needed = !request.metadata.is_stored && encoder_byte_count > 0;
+  const std::shared_ptr<void> embedding_eraser(nullptr, [&](void*) {
+    if (is_erasure_needed)
+      services.settings.selection->ScheduleErasure(context.principal.GetEmbeddingScope());
+  });
   const auto build_calls = [&] {
     return BuildGenerateCalls(std::move(request), services.tokenizer,
                               services.settings.context_token_limit, list_variants);
@@ -159,6 +161,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   if (!response && response.error().suggested_deadline.count() > 0 && !selection_obstacle.empty()) {
     response.error().message += fmt::format(" (no passages were selected: {})", selection_obstacle);
   }
+  is_erasure_needed &= !response;
   if (!response) co_await tool_prefix.CacheAfterRefusal(context, response.error());
   co_return response;
 }
@@ -308,12 +311,14 @@ RouteResult RetrieveResponse(RequestContext& context) {
 }  // namespace
 
 std::vector<Route> BuildGenerationRoutes() {
-  return {{"POST", "/v1/chat/completions", Access::kUser, CreateChatCompletion},
-          {"GET", "/v1/chat/completions/{id}", Access::kUser, RetrieveChatCompletion},
-          {"POST", "/v1/completions", Access::kUser, CreateTextCompletion},
-          {"GET", "/v1/streams/{id}", Access::kUser, ResumeStream},
-          {"POST", "/v1/responses", Access::kUser, CreateResponse},
-          {"GET", "/v1/responses/{id}", Access::kUser, RetrieveResponse}};
+  return {
+      {"POST", "/v1/chat/completions", Access::kUser, CreateChatCompletion, 0,
+       /*accepts_flex=*/true},
+      {"GET", "/v1/chat/completions/{id}", Access::kUser, RetrieveChatCompletion},
+      {"POST", "/v1/completions", Access::kUser, CreateTextCompletion, 0, /*accepts_flex=*/true},
+      {"GET", "/v1/streams/{id}", Access::kUser, ResumeStream},
+      {"POST", "/v1/responses", Access::kUser, CreateResponse, 0, /*accepts_flex=*/true},
+      {"GET", "/v1/responses/{id}", Access::kUser, RetrieveResponse}};
 }
 
 }  // namespace seqsplit

@@ -62,7 +62,8 @@ RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
                                 {{"id", context.id}, {"object", object_type}, {"deleted", true}});
 }
 
-// A client chooses this ID, so it can have any character.
+// A client chooses this ID, so it can have any character. A path without one selects the records
+// without a conversation.
 RouteResult DeleteConversation(RequestContext& context) {
   context.id = UnescapePathSegment(context.id);
   if (!IsValidUtf8(context.id)) {
@@ -186,6 +187,7 @@ std::vector<Route> BuildRecordRoutes() {
   const auto delete_response = std::bind_front(DeleteRecord, "response");
   return {{"GET", "/v1/records", Access::kUser, ListRecords},
           {"GET", "/v1/records/{id}", Access::kUser, ReadRecord},
+          {"DELETE", "/v1/records/without-conversation", Access::kUser, DeleteConversation},
           {"DELETE", "/v1/records/{id}", Access::kUser, delete_response},
           {"DELETE", "/v1/records/conversations/{id}", Access::kUser, DeleteConversation},
           {"POST", "/v1/records/{id}/cancel", Access::kUser, CancelRecord},

@@ -3,11 +3,25 @@
 #include <algorithm>
 
 #include "api/answer.h"
+#include "cluster/timing.h"
 #include "grammar/automaton_cache.h"
 
 namespace seqsplit {
 
 using nlohmann::json;
+
+namespace {
+
+Awaitable<ApiResult<SharedQuota::Permit>> AcquireFlexPermit(SharedQuota& quota,
+                                                            std::string principal_id,
+                                                            size_t amount) {
+  ApiResult<SharedQuota::Permit> permit =
+      co_await quota.AcquirePermit(std::move(principal_id), amount);
+  if (!permit) co_return MakeApiError(429, "flex_queue_full", permit.error().message);
+  co_return permit;
+}
+
+}  // namespace
 
 ApiResult<std::shared_ptr<void>> RequestContext::CheckSchemas(const json& parsed_body) const {
   if (!CanHaveSchemas(parsed_body)) return nullptr;
@@ -36,9 +50,30 @@ Awaitable<ApiStatus> RequestContext::ReserveLogprobRead(const wire::ResponseHead
   co_return ApiStatus();
 }
 
+Awaitable<ApiStatus> RequestContext::AdmitServiceTier(const json& parsed_body) {
+  if (!accepts_flex || !parsed_body.contains("service_tier") ||
+      parsed_body["service_tier"] != "flex")
+    co_return body_refusal ? std::unexpected(*body_refusal) : ApiStatus();
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_permit,
+                               co_await AcquireFlexPermit(services.flex_quota, principal.id, 1));
+  // The request's parser rejects an invalid deadline_ms.
+  std::chrono::milliseconds timeout = kFlexDeadline;
+  if (const auto value = parsed_body.find("deadline_ms");
+      value != parsed_body.end() && value->is_number_unsigned())
+    timeout =
+        std::chrono::milliseconds(std::min<uint64_t>(value->get<uint64_t>(), timeout.count()));
+  flex_deadline = last_byte_time + timeout;
+  co_return ApiStatus();
+}
+
 Awaitable<ApiStatus> RequestContext::ReserveBodyBytes(size_t byte_count) {
   body_permit.reset();
   if (byte_count <= kMaxSmallBodyBytes) co_return ApiStatus();
+  if (flex_permit) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(body_permit, co_await AcquireFlexPermit(services.flex_file_quota,
+                                                                         principal.id, byte_count));
+    co_return ApiStatus();
+  }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       body_permit, co_await services.body_quota.AcquirePermit(principal.id, byte_count));
   co_return ApiStatus();

@@ -48,6 +48,12 @@ struct ApiServices {
   SharedQuota logprob_read_quota{"log probabilities of stored answers", kMaxReadLogprobCount,
                                  kMaxReadLogprobCount};
   SharedQuota flex_quota{"open flex requests", 256, 64};
+  // Only a body tells a request's tier, so one that exceeds body_quota is read under this quota.
+  SharedQuota overflow_body_quota{"large bodies beyond their quota", 4, 1};
+  // These two keep waiting flex requests from using up body_quota and conversion_quota.
+  SharedQuota flex_file_quota{"bytes of flex requests with unconverted files", size_t{256} << 20,
+                              size_t{128} << 20};
+  SharedQuota flex_conversion_quota{"file conversions of flex requests", 2, 2};
   WorkerPool workers;
   // For jobs that can wait for the sentence encoder. It embeds short texts first, so long ones must
   // not occupy their threads.
@@ -65,6 +71,10 @@ struct RequestContext {
   std::chrono::steady_clock::time_point last_byte_time;
   SharedQuota::Permit body_permit;
   SharedQuota::Permit logprob_permit;  // Lasts until the reply has been sent.
+  SharedQuota::Permit flex_permit;
+  std::optional<std::chrono::steady_clock::time_point> flex_deadline;  // Set with flex_permit.
+  std::optional<ApiError> body_refusal;  // Of body_quota. It applies unless the tier is flex.
+  bool accepts_flex = false;             // As in Route.
   std::string warnings;
   RequestIdentity request_identity;  // Set if the request generates and has an Idempotency-Key.
 
@@ -84,7 +94,11 @@ struct RequestContext {
   // Takes the share of the read quota for `token_count` tokens of the record with `header`.
   Awaitable<ApiStatus> ReserveLogprobRead(const wire::ResponseHeader& header, size_t token_count);
 
-  // Replaces the request's share of the body quota. A small body takes none.
+  // Gives a flex request its permit and its deadline. Fails for another request with body_refusal.
+  Awaitable<ApiStatus> AdmitServiceTier(const nlohmann::json& parsed_body);
+
+  // Replaces the request's share of the body quota, or of flex_file_quota once it is admitted as a
+  // flex request. A small body takes none.
   Awaitable<ApiStatus> ReserveBodyBytes(size_t byte_count);
 
   // Frees the body and its share of the quota, before a long wait.
@@ -138,6 +152,7 @@ struct Route {
   // Cancelled, by an exception from its next co_await, when the client leaves.
   std::function<RouteResult(RequestContext&)> handler;
   size_t max_body_bytes = 0;  // 0 selects HttpLimits::max_json_body_bytes.
+  bool accepts_flex = false;  // The handler must then call AdmitServiceTier.
 };
 
 // Each is defined in the file with its name.

@@ -8,6 +8,7 @@
 
 #include "api/authentication.h"
 #include "api/node_urls.h"
+#include "cluster/timing.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -104,11 +105,21 @@ Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
           : max_byte_count;
   if (declared_byte_count <= max_byte_count) {
     const ApiStatus status = co_await context.ReserveBodyBytes(declared_byte_count);
-    if (!status) co_return status;
+    if (!status && !context.accepts_flex) co_return status;
+    if (!status) {
+      context.body_refusal = status.error();
+      SEQSPLIT_ASSIGN_OR_CO_RETURN(
+          context.body_permit,
+          co_await context.services.overflow_body_quota.AcquirePermit(
+              context.principal.id, 1, std::chrono::steady_clock::now() + kFlexDeadline));
+    }
   }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_byte_count));
   context.last_byte_time = std::chrono::steady_clock::now();
-  if (context.body.size() <= kMaxSmallBodyBytes) context.body_permit.reset();
+  if (context.body.size() <= kMaxSmallBodyBytes) {
+    context.body_permit.reset();
+    context.body_refusal.reset();
+  }
   co_return ApiStatus();
 }
 
@@ -193,6 +204,7 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
   }
   const bool delays_drain = route.access == Access::kUser && route.method == "POST";
   const auto open_request_token = delays_drain ? services_.open_request_token : nullptr;
+  context.accepts_flex = route.accepts_flex;
   const ApiStatus body_status = co_await ReadBody(context, max_body_bytes);
   if (!body_status) co_return std::unexpected(body_status.error());
   if (route.access != Access::kPublic) {

@@ -11,11 +11,14 @@ constexpr auto kPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
-Awaitable<ApiResult<SharedQuota::Permit>> SharedQuota::AcquirePermit(std::string principal_id,
-                                                                     size_t amount) {
+Awaitable<ApiResult<SharedQuota::Permit>> SharedQuota::AcquirePermit(
+    std::string principal_id, size_t amount,
+    std::optional<std::chrono::steady_clock::time_point> deadline) {
   const auto strand = co_await boost::asio::this_coro::executor;
   boost::asio::steady_timer timer(strand);
-  for (int attempt = 0; attempt < kAcquireTimeout / kPollInterval; ++attempt) {
+  for (int attempt = 0;
+       attempt < kAcquireTimeout / kPollInterval || std::chrono::steady_clock::now() < deadline;
+       ++attempt) {
     Permit permit = TryAcquirePermit(principal_id, amount);
     if (permit) co_return permit;
     timer.expires_after(kPollInterval);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "api/api_error.h"
@@ -22,8 +24,11 @@ class SharedQuota {
         total_limit_(total_limit),
         principal_limit_(principal_limit) {}
 
-  // Waits up to 2 s for `amount` to be free, so that a burst is not refused. Then fails as busy.
-  Awaitable<ApiResult<Permit>> AcquirePermit(std::string principal_id, size_t amount);
+  // Waits for `amount` to be free until `deadline`, and for at least 2 s, so that a burst is not
+  // refused. Then fails as busy.
+  Awaitable<ApiResult<Permit>> AcquirePermit(
+      std::string principal_id, size_t amount,
+      std::optional<std::chrono::steady_clock::time_point> deadline = std::nullopt);
 
  private:
   // Returns null if `amount` is not free.

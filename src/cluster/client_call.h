@@ -78,8 +78,9 @@ struct DeleteCall {
   std::string principal;
   std::string authorizing_key;  // As in ChangeRegistryCall.
   // If set, `response_id` is ignored. Every record of `principal` with this value of
-  // `metadata.conversation` is deleted, also one that is unreachable or not stored yet.
-  std::string conversation;
+  // `metadata.conversation` is deleted, also one that is unreachable or not stored yet. An
+  // empty value selects the stored records without a conversation that exist now.
+  std::optional<std::string> conversation;
 };
 
 // One RecordsListed has at most this many records.

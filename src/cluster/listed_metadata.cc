@@ -4,8 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "plan/record.pb.h"
-
 namespace seqsplit {
 
 using nlohmann::json;
@@ -27,6 +25,11 @@ ListedMetadata ExtractListedMetadata(const std::string& serialized_header) {
     result.conversation_hash = HashConversation(user["conversation"].get<std::string>());
   }
   return result;
+}
+
+bool IsFlexResponse(const wire::ResponseHeader& header) {
+  json metadata = json::parse(header.api_metadata(), nullptr, /*allow_exceptions=*/false);
+  return metadata.is_object() && metadata["flex"] == true;
 }
 
 uint64_t HashConversation(std::string_view conversation) { return HashPromptKey(conversation); }

@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "plan/record.pb.h"
+
 namespace seqsplit {
 
 // What lists need of a header's api_metadata, the rest of which can have megabytes.
@@ -15,6 +17,9 @@ struct ListedMetadata {
 
 // Returns default values if `serialized_header` or its api_metadata is invalid.
 ListedMetadata ExtractListedMetadata(const std::string& serialized_header);
+
+// True if the header's api_metadata names the flex tier.
+bool IsFlexResponse(const wire::ResponseHeader& header);
 
 // The result is stored, so the function never changes. Returns 0 for an empty key.
 uint64_t HashPromptKey(std::string_view prompt_key);

@@ -65,6 +65,7 @@ struct NodeCore::Components {
     scheduler.HandleTick();
     gateway.HandleTick();
     request_log.EndOrphanedRequests(session.view);
+    worker.ExpireUnstoredContexts(std::bind_front(&RequestLog::IsActive, &request_log));
   }
 
   void HandleInput(MessageReceived message) {

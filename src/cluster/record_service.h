@@ -96,6 +96,9 @@ class RecordService {
   virtual void AppendTokens(const std::string& response_id,
                             std::span<const wire::Token> tokens) = 0;
 
+  // Marks an open record as cancelled, so that no gateway continues it.
+  virtual void CancelRecord(const std::string& response_id) = 0;
+
   // Ends the record's events. Its stored tokens are kept and are restored to three replicas.
   virtual void CloseRecord(const std::string& response_id) = 0;
 

@@ -146,8 +146,7 @@ void Replication::HandleTick() {
   parts.audit.HandleTick();
   parts.announcer.HandleTick();
   parts.key_announcer.HandleTick();
-  const ClusterView& view = parts.context.view;
-  parts.background_monitor.HandleTick(CanCommit() && !view.nodes.at(view.self).is_draining);
+  parts.background_monitor.HandleTick(CanCommit());
   parts.Poll();
 }
 
@@ -368,6 +367,10 @@ void Replication::OpenRecord(const std::string& response_id) {
 void Replication::AppendTokens(const std::string& response_id,
                                std::span<const wire::Token> tokens) {
   components_->open_records.AppendTokens(response_id, tokens);
+}
+
+void Replication::CancelRecord(const std::string& response_id) {
+  components_->open_records.Cancel(response_id);
 }
 
 void Replication::CloseRecord(const std::string& response_id) {

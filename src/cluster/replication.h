@@ -97,6 +97,7 @@ class Replication : public RecordService {
   void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) override;
   void OpenRecord(const std::string& response_id) override;
   void AppendTokens(const std::string& response_id, std::span<const wire::Token> tokens) override;
+  void CancelRecord(const std::string& response_id) override;
   void CloseRecord(const std::string& response_id) override;
   void FindIdempotentResponse(CallId call_id, const std::string& principal,
                               const std::string& idempotency_key) override;

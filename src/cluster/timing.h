@@ -17,7 +17,7 @@ struct Timing {
   // Between other renewals, and between the copies of an unanswered request.
   Duration renewal_interval = std::chrono::milliseconds(500);
   Duration lease_duration = std::chrono::seconds(3);
-  // For the reply of a scheduler to a new request.
+  // For the reply of a scheduler to a new request, unless its deadline is later.
   Duration scheduler_timeout = std::chrono::seconds(2);
   // For admitted work: its new plan, its first commit, or its next token from a reachable owner.
   Duration outage_timeout = std::chrono::seconds(15);
@@ -39,6 +39,9 @@ static_assert(Timing().scheduler_timeout > kMaxSilenceTimeout + Timing().renewal
 static_assert(Timing().GetSearchTimeout() > kSuspicionTimeout,
               "a search must wait for every node that is not suspected");
 static_assert(Timing().outage_timeout > Timing().lease_duration + Timing().scheduler_timeout);
+
+// Of a flex request without a deadline of its own.
+inline constexpr std::chrono::hours kFlexDeadline(24);
 
 // A stopping node exits after this time, also with sessions that have not moved.
 inline constexpr Duration kMaxDrainTime = std::chrono::seconds(30);

@@ -32,6 +32,7 @@
 #include "node/self_calibration.h"
 #include "node/stall_monitor.h"
 #include "node/store_retry.h"
+#include "node/store_setup.h"
 #include "node/vocabulary_exchange.h"
 #include "node/weight_monitor.h"
 #include "plan/weight_agreement.h"
@@ -65,13 +66,8 @@ class RunningNode final : public Node {
   Status Initialize() {
     SEQSPLIT_ASSIGN_OR_RETURN(state_file_,
                               StateFile::Open(settings_.data_directory, settings_.node_id));
-    if (!settings_.stores_records &&
-        std::filesystem::exists(settings_.data_directory / "records.db")) {
-      return MakeError(ErrorCode::kConflict,
-                       "a lend-only node keeps no records, but {} has records.db. Remove this node "
-                       "from the cluster, erase the directory and join again",
-                       settings_.data_directory.string());
-    }
+    if (!settings_.stores_records)
+      SEQSPLIT_RETURN_IF_ERROR(PrepareLendOnlyDirectory(settings_.data_directory));
     SEQSPLIT_ASSIGN_OR_RETURN(assets_, PrepareNodeAssets(settings_, *state_file_));
     const wire::NodeState state = state_file_->GetState();
     const MemoryBudget memory_budget = ComputeMemoryBudget(settings_, *assets_.model);

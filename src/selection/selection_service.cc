@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::chrono::seconds kLoadTimeout(30);
 constexpr std::chrono::minutes kRetryInterval(1);
+constexpr std::chrono::seconds kScheduledErasureDelay(20);
 
 }  // namespace
 
@@ -100,8 +101,21 @@ void SelectionService::HandlePurge(const std::string& principal) {
   EraseEmbeddings(principal, /*cache_scope=*/"");
 }
 
+void SelectionService::ScheduleErasure(const std::string& embedding_scope) {
+  const std::scoped_lock lock(mutex_);
+  erasure_times_by_scope_.try_emplace(embedding_scope, Clock::now() + kScheduledErasureDelay);
+}
+
 void SelectionService::EraseIdleEmbeddings(Clock::duration max_idle_time) {
-  if (const auto selector = GetLoadedSelector()) selector->EraseIdleEmbeddings(max_idle_time);
+  const auto selector = GetLoadedSelector();
+  if (!selector) return;
+  selector->EraseIdleEmbeddings(max_idle_time);
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(erasure_times_by_scope_, [&](const auto& entry) {
+    const bool is_due = Clock::now() >= entry.second;
+    if (is_due) selector->EraseScope(entry.first);
+    return is_due;
+  });
 }
 
 }  // namespace seqsplit

@@ -49,6 +49,9 @@ class SelectionService {
   // used.
   void EraseEmbeddings(const std::string& principal, const std::string& cache_scope);
   void HandlePurge(const std::string& principal);
+  // Erases the scope within 20 s. Until then a refused request's retry finds its embeddings.
+  void ScheduleErasure(const std::string& embedding_scope);
+  // Also runs the scheduled erasures that are due.
   void EraseIdleEmbeddings(Clock::duration max_idle_time);
 
  private:
@@ -60,6 +63,7 @@ class SelectionService {
   Result<std::shared_ptr<Selector>> selector_;  // Null until the first load has ended.
   std::map<std::string, std::set<std::string>> scopes_by_principal_;
   std::map<std::string, Clock::time_point> erasure_times_;  // By principal; max() after a purge.
+  std::map<std::string, Clock::time_point> erasure_times_by_scope_;
   Clock::time_point retry_time_;
   Clock::time_point load_deadline_;
   std::shared_future<void> load_;

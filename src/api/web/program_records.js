@@ -54,21 +54,30 @@ function createRecordRow(client, record) {
     if (detailsRow.isConnected) detailsRow.remove();
     else row.after(detailsRow);
   };
+  const deleteRecord = () =>
+    confirmDeletion(client, "this answer", () => deleteRecords(client, [record]));
   const row = createRow([
     new Date(record.created_unix_ms).toLocaleString(),
     record.model,
     record.expires_unix_ms ? formatDate(record.expires_unix_ms) : "Never",
     createButton("Read", () => reportFailure(toggleDetails), "link read"),
-    createButton("Delete", () => confirmDeletion(client, [record]), "link delete"),
+    createButton("Delete", deleteRecord, "link delete"),
   ]);
   return row;
 }
 
-async function confirmDeletion(client, records) {
-  const subject = records.length > 1 ? `these ${records.length} answers` : "this answer";
+/** Returns the IDs of the nodes that the deletion has not reached yet. */
+async function deleteProgramRecords(client, listedRecords) {
+  // The second request covers the records that only absent nodes store.
+  await deleteRecords(client, listedRecords);
+  const reply = await client.requestJson("DELETE", "/v1/records/without-conversation");
+  return reply.unreached_nodes;
+}
+
+async function confirmDeletion(client, subject, runDeletion) {
   if (!confirm(`Delete ${subject} from every machine?`)) return;
   await reportFailure(async () => {
-    const notices = createUnreachedNotices(await deleteRecords(client, records));
+    const notices = createUnreachedNotices(await runDeletion());
     getElement("record-notices").replaceChildren(...notices);
   });
   await showProgramRecords(client);
@@ -80,12 +89,16 @@ export function showProgramRecords(client) {
     const rows = records.slice(0, MAX_ROW_COUNT).map((record) => createRecordRow(client, record));
     const emptyText = isComplete ? "None are stored." : "None are listed.";
     const summary = createElement("p", { className: "muted empty" }, emptyText);
-    const consequence = "Answers that only they store are neither listed nor deleted here.";
+    const consequence = "Answers that only they store are not listed.";
     const notices = createIncompleteListNotices(isComplete, consequence);
     getElement("records").replaceChildren(...notices, summary);
-    if (rows.length === 0) return;
-    const label = isComplete ? "Delete all" : "Delete these";
-    const button = createButton(label, () => confirmDeletion(client, records));
+    const button = createButton("Delete all", () =>
+      confirmDeletion(client, "all answers to programs", () => deleteProgramRecords(client, records)),
+    );
+    if (rows.length === 0) {
+      if (!isComplete) summary.append(" ", button);
+      return;
+    }
     summary.replaceChildren(`The newest ${rows.length} of ${records.length}. `, button);
     summary.after(createTable(HEADINGS, rows));
   });

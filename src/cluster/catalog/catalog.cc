@@ -63,8 +63,9 @@ Catalog::Catalog(LocalStore& store, ClusterClock& clock,
 void Catalog::Merge(const Entries& entries) {
   SaveCatalogEntries save;
   for (const wire::CatalogEntry& entry : entries) {
-    const bool is_new_deletion =
-        entry.kind() == wire::CatalogEntry::DELETION && !IsDeleted(entry.key());
+    // A later marker for the records without a conversation covers more of them.
+    const bool is_new_deletion = entry.kind() == wire::CatalogEntry::DELETION &&
+                                 (!IsDeleted(entry.key()) || ParseConversationKey(entry.key()));
     if (!Insert(entry)) continue;
     save.entries.push_back(entry);
     if (is_new_deletion) new_deletions_.push_back(entry.key());
@@ -173,8 +174,13 @@ bool Catalog::IsRevoked(const std::string& principal) const {
 }
 
 bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
-  return record.conversation_hash() != 0 &&
-         IsDeleted(FormatConversationKey(record.principal(), record.conversation_hash()));
+  const wire::CatalogEntry* marker =
+      Find(wire::CatalogEntry::DELETION,
+           FormatConversationKey(record.principal(), record.conversation_hash()));
+  if (marker == nullptr || record.conversation_hash() != 0) return marker != nullptr;
+  // Both clocks must agree, so that one wrong clock deletes no later record.
+  return !record.is_temporary() && record.created_cluster_time_ms() < marker->version() &&
+         record.created_unix_ms() < marker->record_created_unix_ms();
 }
 
 bool Catalog::IsErased(const wire::RecordMetadata& record) const {

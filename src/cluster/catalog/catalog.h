@@ -15,7 +15,8 @@ namespace seqsplit {
 // Returns the node that `entry` removes from the cluster, if any.
 std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry);
 
-// Returns the key of the deletion marker that covers a conversation's records.
+// Returns the key of the deletion marker that covers a conversation's records. With a hash of 0,
+// it covers the stored records without a conversation that were created before the marker.
 std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash);
 
 // Returns the arguments of FormatConversationKey, or nothing if `key` is not one of its results.

@@ -69,6 +69,10 @@ void Gateway::CloseCall(CallId call_id) {
 }
 
 void Gateway::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
+  if (const std::string& response_id = message.background_handover().response_id();
+      !response_id.empty() && !context_.GetSelf().is_draining) {
+    OpenStream(response_id);
+  }
   if (message.has_plan_reply() || message.has_job_report() || message.has_token_delivery() ||
       message.has_holdings_reply() || message.has_move_advice_for_gateway()) {
     for (ResponseStream& stream : streams_) stream.HandleMessage(sender, message);
@@ -76,17 +80,33 @@ void Gateway::HandleMessage(const NodeId& sender, const wire::SessionMessage& me
 }
 
 void Gateway::HandleRecordEvent(RecordEvent event) {
-  std::visit(
-      Overloaded{[&](const IdempotentResponseFound& outcome) { FinishLookup(outcome); },
-                 [&](const RecordSuperseded& superseded) { RedirectClients(superseded); },
-                 // The stream ends at once if a reachable gateway is generating the response.
-                 [&](const BackgroundRecordPolled& polled) { OpenStream(polled.response_id); },
-                 [&](const auto& record_event) {
-                   const auto stream = std::ranges::find(streams_, record_event.response_id,
-                                                         &ResponseStream::GetResponseId);
-                   if (stream != streams_.end()) stream->HandleRecordEvent(record_event);
-                 }},
-      event);
+  std::visit(Overloaded{[&](const IdempotentResponseFound& outcome) { FinishLookup(outcome); },
+                        [&](const RecordSuperseded& superseded) { RedirectClients(superseded); },
+                        [&](const BackgroundRecordPolled& polled) {
+                          ContinueBackgroundResponse(polled.response_id);
+                        },
+                        [&](const auto& record_event) {
+                          const auto stream = std::ranges::find(streams_, record_event.response_id,
+                                                                &ResponseStream::GetResponseId);
+                          if (stream != streams_.end()) stream->HandleRecordEvent(record_event);
+                        }},
+             event);
+}
+
+// The stream ends at once if a reachable gateway is generating the response. A draining node may
+// be about to exit, so another node opens it.
+void Gateway::ContinueBackgroundResponse(const std::string& response_id) {
+  if (!context_.GetSelf().is_draining) {
+    OpenStream(response_id);
+    return;
+  }
+  std::vector<NodeId> nodes;
+  for (const auto& [node, state] : context_.view.nodes) {
+    if (state.AcceptsTasks()) nodes.push_back(node);
+  }
+  if (nodes.empty()) return;
+  const NodeId& node = nodes[context_.CreateId() % nodes.size()];
+  context_.AddMessage(node).mutable_background_handover()->set_response_id(response_id);
 }
 
 void Gateway::FinishLookup(const IdempotentResponseFound& outcome) {

@@ -31,6 +31,7 @@ class Gateway {
  private:
   bool RefuseIfUnavailable(CallId call_id);
   ResponseStream& OpenStream(const std::string& response_id);
+  void ContinueBackgroundResponse(const std::string& response_id);
   void FinishLookup(const IdempotentResponseFound& outcome);
   void RedirectClients(const RecordSuperseded& superseded);
 

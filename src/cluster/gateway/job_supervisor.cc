@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "cluster/listed_metadata.h"
+
 namespace seqsplit {
 namespace {
 
@@ -38,6 +40,7 @@ JobSupervisor::JobSupervisor(SessionContext& context, RequestStatus& status, Sha
       status_(status),
       replacement_(Replacement{ReplacementReason::kResume}),
       header_(std::move(header)),
+      is_flex_(IsFlexResponse(*header_)),
       is_resuming_(true) {
   tokens_.emplace(*header_, std::move(tokens), context.GetTime());
   if (const Status result = CheckContinuation(*header_, context.GetModel());

@@ -120,6 +120,20 @@ TEST_F(AdmissionTest, KeepsTheJobIfTheSuspectedNodeIsHeardBeforeTheReply) {
   EXPECT_EQ(supervisor_->GetJob()->GetId(), job_id);
 }
 
+TEST_F(AdmissionTest, WaitsForASilentSchedulerUntilTheDeadline) {
+  PlanNegotiation negotiation(
+      context_, 2, {.header = MakeHeader(128, 128, "bob"), .deadline = std::chrono::seconds(60)},
+      false);
+  JobSupervisor supervisor(context_, status_, negotiation);
+  for (int second = 0; second < 61; ++second) {
+    ASSERT_TRUE(second == 60 || !supervisor.GetFailure()) << second;
+    core_.now += std::chrono::seconds(1);
+    supervisor.HandleTick();
+  }
+  ASSERT_TRUE(supervisor.GetFailure());
+  EXPECT_EQ(supervisor.GetFailure()->error.code, ErrorCode::kBusy);
+}
+
 TEST_F(AdmissionTest, KeepsTheJobIfSeveralNodesAreSilent) {
   EXPECT_THAT(SuspectNodes({"n2", "n3"}), testing::IsEmpty());
 }
@@ -206,6 +220,17 @@ class GenerationTest : public SessionTest {
   wire::SessionMessage report_message_;
   std::optional<JobSupervisor> supervisor_;
 };
+
+TEST_F(GenerationTest, ResumesAFlexResponseInItsClass) {
+  wire::ResponseHeader header = *header_;
+  header.set_api_metadata(R"({"flex":true})");
+  supervisor_.emplace(context_, status_, std::make_shared<const wire::ResponseHeader>(header),
+                      std::vector<wire::Token>(1));
+  core_.now += std::chrono::seconds(1);
+  supervisor_->HandleTick();
+  const OutgoingMessage sent = TakeMessages(wire::SessionMessage::kJobAssignment).at(0);
+  EXPECT_EQ(sent.envelope.session().job_assignment().work_class(), wire::WORK_CLASS_FLEX);
+}
 
 TEST_F(GenerationTest, KeepsTheEarlyTakeoverWhenASuspectedOwnerIsLost) {
   const uint64_t job_id = SuspectOwner();

@@ -15,7 +15,6 @@ namespace {
 constexpr std::chrono::seconds kMinParsingDelay(2);
 
 constexpr Duration kSpeculativeDeadline = std::chrono::minutes(10);
-constexpr Duration kFlexDeadline = std::chrono::hours(24);
 constexpr int kMaxRefusalMarginDivisor = 20;
 
 }  // namespace
@@ -115,8 +114,9 @@ bool PlanNegotiation::ResendIfDue() {
   const Timing& timing = context_.timing;
   if (now - send_time_ >= timing.renewal_interval || asked_scheduler_ != SelectScheduler())
     SendRequest();
-  return now - request_time_ <=
-         (request_.is_admitted() ? timing.outage_timeout : timing.scheduler_timeout);
+  return GetRemainingTime() > Duration() ||
+         now - request_time_ <=
+             (request_.is_admitted() ? timing.outage_timeout : timing.scheduler_timeout);
 }
 
 // The scheduler needs no lease, so its floors and its table can predate a confirmed change.

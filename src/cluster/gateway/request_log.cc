@@ -117,6 +117,12 @@ void RequestLog::EndOrphanedRequests(const ClusterView& view) {
   }
 }
 
+bool RequestLog::IsActive(const std::string& response_id) const {
+  return std::ranges::any_of(requests_, [&](const auto& entry) {
+    return entry.second.is_active() && entry.second.response_id() == response_id;
+  });
+}
+
 json RequestLog::FormatRequests() const {
   json list = json::array();
   for (const auto& [gateway, summary] : requests_ | std::views::reverse) {

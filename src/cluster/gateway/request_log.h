@@ -21,6 +21,9 @@ class RequestLog {
   // Marks the requests of unreachable gateways as ended.
   void EndOrphanedRequests(const ClusterView& view);
 
+  // True if a reachable gateway supervises the response.
+  bool IsActive(const std::string& response_id) const;
+
   // Returns the requests, newest first.
   nlohmann::json FormatRequests() const;
   nlohmann::json FormatTotals() const;

@@ -98,18 +98,29 @@ void ResponseStream::HandleTick() {
       context_.is_deleted(response_id_, negotiation_->GetPrincipal())) {
     return EndStream(CallFailed{{ErrorCode::kUnauthenticated, "The API key's person was purged."}});
   }
-  if (negotiation_ && header_ && !has_opened_client_) {
-    const bool is_due = negotiation_->IsRefusalDue(kTickInterval);
-    if (!records_.CanCommit() &&
-        (is_due || negotiation_->GetRemainingTime() < -context_.timing.outage_timeout)) {
-      return EndStream(CallFailed{
-          {ErrorCode::kUnavailable, "fewer than two machines can store the answer"}, kRetryAfter});
-    }
-    if (is_due) return EndStream(MakeBusyRefusal("the first token was not stored by the deadline"));
+  if (const std::optional<CallFailed> refusal = FindCommitRefusal()) {
+    // Its replicas would continue it. With a key, a repeat can have received its ID elsewhere.
+    if (header_->is_background() && header_->idempotency_key().empty())
+      records_.CancelRecord(response_id_);
+    return EndStream(*refusal);
   }
   status_.HandleTick();
   if (supervisor_) supervisor_->HandleTick();
   AdvanceState();
+}
+
+std::optional<CallFailed> ResponseStream::FindCommitRefusal() const {
+  if (!negotiation_ || !header_ || has_opened_client_) return std::nullopt;
+  // A background response with a key is never cancelled here, so it waits for its commit.
+  const bool is_refusable = !header_->is_background() || header_->idempotency_key().empty();
+  const bool is_due = is_refusable && negotiation_->IsRefusalDue(kTickInterval);
+  if (!records_.CanCommit() &&
+      (is_due || negotiation_->GetRemainingTime() < -context_.timing.outage_timeout)) {
+    return CallFailed{{ErrorCode::kUnavailable, "fewer than two machines can store the answer"},
+                      kRetryAfter};
+  }
+  if (is_due) return MakeBusyRefusal("the first token was not stored by the deadline");
+  return std::nullopt;
 }
 
 void ResponseStream::AdvanceState() {

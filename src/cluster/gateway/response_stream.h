@@ -81,6 +81,7 @@ class ResponseStream {
   void AdvanceAdmission(Admitting& state);
   void StartLookupIfDue(Admitting& state);
   void RefuseAtDeadline();
+  std::optional<CallFailed> FindCommitRefusal() const;
   void DeliverTokens(const std::vector<wire::Token>& tokens);
   void SendToClients(const ClientEvent& event);
   void EndStream(const ClientEvent& last_event);

@@ -52,6 +52,23 @@ TEST(ConversationDeletionTest, ErasesARecordWhoseHoldersWereAllOff) {
   EXPECT_THAT(cluster.GetReplication(gateway).ListErasures(), SizeIs(1));
 }
 
+TEST(ConversationDeletionTest, EmptyIdErasesOnlyEarlierRecordsWithoutAConversation) {
+  TestCluster cluster(3);
+  SelectConversation(cluster, "a");
+  const std::string kept_id = cluster.CreateClosedRecord(0, 2);
+  for (const char* metadata : {"{}", R"({"metadata":{"conversation":""}})", "{}"}) {
+    cluster.api_metadata = metadata;
+    const std::string id = cluster.CreateClosedRecord(2, 2);
+    for (const char* principal : {"bob", "ann"}) {
+      EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+      const DeleteCall call{.principal = principal, .conversation = ""};
+      ASSERT_EQ(GetErrorCode(cluster.Call(1, call)), std::nullopt);
+    }
+    EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+  }
+  EXPECT_THAT(cluster.ListHolders(kept_id), SizeIs(3));
+}
+
 TEST(ConversationDeletionTest, LaterRecordFailsBeforeItsFirstTokenIsCommitted) {
   TestCluster cluster(3);
   SelectConversation(cluster, "a");

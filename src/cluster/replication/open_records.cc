@@ -34,6 +34,12 @@ void OpenRecords::AppendTokens(const std::string& response_id,
   if (found != records_.end() && found->second.session) found->second.session->AppendTokens(tokens);
 }
 
+void OpenRecords::Cancel(const std::string& response_id) {
+  const auto found = records_.find(response_id);
+  if (found != records_.end() && found->second.session)
+    found->second.session->AnnounceCancellation();
+}
+
 void OpenRecords::Close(const std::string& response_id) {
   const auto closed = records_.extract(response_id);
   if (closed.empty()) return;

@@ -21,6 +21,7 @@ class OpenRecords {
   void Create(SharedHeader header, std::vector<NodeId> compute_nodes);
   void Open(const std::string& response_id);
   void AppendTokens(const std::string& response_id, std::span<const wire::Token> tokens);
+  void Cancel(const std::string& response_id);
   void Close(const std::string& response_id);
   void FindIdempotentResponse(CallId call_id, const std::string& principal,
                               const std::string& idempotency_key);

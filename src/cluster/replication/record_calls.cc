@@ -27,7 +27,7 @@ PreparedChange PrepareConversationDeletion(const ReplicationContext& context,
                                            const DeleteCall& call) {
   wire::RecordMetadata record;
   record.set_response_id(
-      FormatConversationKey(call.principal, HashConversation(call.conversation)));
+      FormatConversationKey(call.principal, HashConversation(*call.conversation)));
   record.set_created_unix_ms(context.core.unix_ms);
   record.set_retention_ms(context.clock.GetRetentionMs());
   PreparedChange change;
@@ -87,7 +87,7 @@ void RecordCalls::Start(CallId call_id, const ClientCall& call) {
   } else if (const auto* cancel = std::get_if<CancelCall>(&call)) {
     pending.queue_entry.emplace(changes_, cancel->principal);
   } else if (const auto* deletion = std::get_if<DeleteCall>(&call);
-             deletion != nullptr && deletion->conversation.empty()) {
+             deletion != nullptr && !deletion->conversation) {
     pending.queue_entry.emplace(changes_, deletion->principal);
   }
 }
@@ -193,12 +193,7 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
     return MakeFailure(MakeNotFoundError(response_id));
   }
   if (cancels && session.GetState() == RecordState::kInProgress) {
-    // The session's next lookup carries the marker to the replicas. This tells the other nodes.
-    wire::ReplicationMessage message;
-    *message.add_catalog_entries() = context_.catalog.BuildMarker(
-        wire::CatalogEntry::CANCELLATION, session.GetWriter()->GetRecord().metadata(), "");
-    context_.catalog.Merge(message.catalog_entries());
-    const Broadcast announcement(context_, Broadcast::Audience::kAllNodes, std::move(message));
+    session.AnnounceCancellation();
     session.Poll();
     return std::nullopt;
   }
@@ -212,7 +207,7 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
 }
 
 RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteCall& call) {
-  if (!call.conversation.empty()) {
+  if (call.conversation) {
     return StartChange(pending, call.authorizing_key,
                        [this, &call] { return PrepareConversationDeletion(context_, call); });
   }

@@ -2,6 +2,7 @@
 
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/listed_metadata.h"
+#include "cluster/replication/broadcast.h"
 #include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
@@ -94,6 +95,16 @@ void RecordSession::AppendTokens(std::span<const wire::Token> tokens) {
     if (token.index() == writer_->GetRecord().tokens_size()) writer_->AppendToken(token);
   }
   Poll();
+}
+
+// The session's next lookup carries the marker to the replicas. This tells the other nodes.
+void RecordSession::AnnounceCancellation() {
+  if (!writer_) return;
+  wire::ReplicationMessage message;
+  *message.add_catalog_entries() = context_.catalog.BuildMarker(
+      wire::CatalogEntry::CANCELLATION, writer_->GetRecord().metadata(), "");
+  context_.catalog.Merge(message.catalog_entries());
+  const Broadcast announcement(context_, Broadcast::Audience::kAllNodes, std::move(message));
 }
 
 std::vector<wire::Token> RecordSession::CopyTokens() const {

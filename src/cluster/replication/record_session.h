@@ -25,6 +25,9 @@ class RecordSession {
   void Poll();
   const std::optional<Error>& GetFailure() const { return failure_; }
 
+  // Adds a cancellation marker without a final length. Has no effect during a lookup.
+  void AnnounceCancellation();
+
   // Has no effect once the record is cancelled.
   void AppendTokens(std::span<const wire::Token> tokens);
 

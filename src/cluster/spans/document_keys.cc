@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/bytes.h"
+#include "base/crypto.h"
 #include "cluster/spans/span_identity.h"
 #include "plan/record.h"
 
@@ -13,6 +15,9 @@ constexpr int kMinQuestionTokenCount = 2 * kBlockTokenCount;
 constexpr int kQuestionShareDivisor = 8;
 constexpr unsigned kSignificantBitCount = 4;
 constexpr size_t kDocumentKeyByteCount = 8;
+// A prompt without a whole block has a document whose length is a multiple of this. That document
+// also omits this many last tokens, which a chat template can print differently in a later turn.
+constexpr size_t kShortDocumentTokenStep = 8;
 
 // Documents have only these lengths, so an erasure has eight keys for each doubling of its prompt.
 unsigned RoundDownBlockCount(unsigned block_count) {
@@ -35,6 +40,30 @@ std::string GetPrefixKey(const std::string& block_keys, unsigned block_count) {
   return block_keys.substr((block_count - 1) * kKeyByteCount, kDocumentKeyByteCount);
 }
 
+std::vector<std::string> ListBlockPrefixKeys(const wire::ResponseHeader& header) {
+  std::vector<std::string> keys;
+  const std::string block_keys = ComputeWholePromptKeys(header);
+  for (unsigned count = RoundDownBlockCount(block_keys.size() / kKeyByteCount); count > 0;
+       count = RoundDownBlockCount(count - 1)) {
+    keys.push_back(GetPrefixKey(block_keys, count));
+  }
+  return keys;
+}
+
+std::string ComputeShortDocumentKey(const wire::ResponseHeader& header, size_t token_count) {
+  Sha256 digest;
+  digest.Update(header.principal());
+  digest.Update(ViewAsBytes(GetWholePromptTokens(header).first(token_count)));
+  return digest.Finish().substr(0, kDocumentKeyByteCount);
+}
+
+std::string ComputeStoredDocumentKey(const wire::ResponseHeader& header) {
+  const size_t token_count = GetWholePromptTokens(header).size();
+  if (token_count >= kBlockTokenCount) return ComputeDocumentKey(header);
+  const size_t step_count = std::max<size_t>(token_count / kShortDocumentTokenStep, 1) - 1;
+  return ComputeShortDocumentKey(header, step_count * kShortDocumentTokenStep);
+}
+
 }  // namespace
 
 std::string ComputeDocumentKey(const wire::ResponseHeader& header) {
@@ -46,12 +75,11 @@ std::string ComputeDocumentKey(const wire::ResponseHeader& header) {
 }
 
 std::vector<std::string> ListPrefixKeys(const wire::ResponseHeader& header) {
-  std::vector<std::string> keys;
-  const std::string block_keys = ComputeWholePromptKeys(header);
-  for (unsigned count = RoundDownBlockCount(block_keys.size() / kKeyByteCount); count > 0;
-       count = RoundDownBlockCount(count - 1)) {
-    keys.push_back(GetPrefixKey(block_keys, count));
-  }
+  std::vector<std::string> keys = ListBlockPrefixKeys(header);
+  const size_t max_count =
+      std::min<size_t>(GetWholePromptTokens(header).size(), kBlockTokenCount - 1);
+  for (size_t count = 0; count <= max_count; count += kShortDocumentTokenStep)
+    keys.push_back(ComputeShortDocumentKey(header, count));
   return keys;
 }
 
@@ -60,8 +88,8 @@ wire::ContextErasure BuildContextErasure(const wire::ResponseHeader& header) {
   erasure.set_response_id(header.response_id());
   erasure.set_principal(header.principal());
   erasure.set_cache_scope(header.cache_scope());
-  for (const std::string& key : ListPrefixKeys(header)) erasure.add_document_keys(key);
-  if (!header.is_temporary()) erasure.set_stored_document_key(ComputeDocumentKey(header));
+  for (const std::string& key : ListBlockPrefixKeys(header)) erasure.add_document_keys(key);
+  if (!header.is_temporary()) erasure.set_stored_document_key(ComputeStoredDocumentKey(header));
   return erasure;
 }
 

@@ -14,6 +14,8 @@ namespace {
 
 // Forgetting an owner can only make a span's erasure earlier.
 constexpr size_t kMaxOwnerCount = 8;
+// The time for which the record of a broken `store: false` stream lasts.
+constexpr Duration kUnstoredOwnerLifetime = std::chrono::seconds(20);
 
 // Plans with equal keys are the same to the scheduler. A layout key covers the compression.
 using PlanKey = std::pair<std::string, std::vector<int>>;
@@ -32,18 +34,21 @@ wire::SpanOwner SpanOrigin::BuildOwner() const {
   owner.set_principal(principal);
   owner.set_document_key(document_key);
   owner.mutable_prefix_keys()->Assign(prefix_keys.begin(), prefix_keys.end());
+  owner.set_is_unstored(is_unstored);
   return owner;
 }
 
 SpanOrigin BuildSpanOrigin(const wire::ResponseHeader& header, const std::string& block_keys) {
   return {header.response_id(), block_keys.substr(0, kKeyByteCount), header.plan(),
-          header.principal(), ComputeDocumentKey(header)};
+          header.principal(),   ComputeDocumentKey(header),          ListPrefixKeys(header),
+          header.is_temporary()};
 }
 
 SpanOrigin BuildSpanOrigin(const wire::SpanFileMetadata& file) {
   const wire::SpanFileUse& use = file.last_use();
-  return {use.response_id(), file.first_block_key(), file.plan(), use.principal(),
-          use.document_key()};
+  return {use.response_id(),  file.first_block_key(),
+          file.plan(),        use.principal(),
+          use.document_key(), {use.prefix_keys().begin(), use.prefix_keys().end()}};
 }
 
 uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
@@ -73,8 +78,9 @@ void SpanCache::AdoptOwner(const std::string& name, const wire::SpanOwner& owner
   if (found != spans_.end() && found->second->owners.empty()) AddOwner(*found->second, owner);
 }
 
-void SpanCache::AddOwner(CachedSpan& span, wire::SpanOwner owner) const {
+void SpanCache::AddOwner(CachedSpan& span, wire::SpanOwner owner) {
   if (context_.is_deleted(owner.response_id(), owner.principal())) return;
+  if (owner.is_unstored()) unstored_activity_times_[owner.response_id()] = context_.GetTime();
   std::erase_if(span.owners, [&](const wire::SpanOwner& earlier) {
     return earlier.principal() == owner.principal() &&
            earlier.document_key() == owner.document_key();
@@ -128,6 +134,20 @@ void SpanCache::EraseOwners(const SpanOwnerPredicate& is_erased) {
     span->is_erased = true;
     changed_names_.insert(name);
   }
+}
+
+void SpanCache::ExpireUnstoredOwners(const std::function<bool(const std::string&)>& is_active) {
+  const Instant now = context_.GetTime();
+  for (auto& [response_id, time] : unstored_activity_times_) {
+    if (is_active(response_id)) time = now;
+  }
+  const auto is_expired = [&](const auto& entry) {
+    return now - entry.second > kUnstoredOwnerLifetime;
+  };
+  if (std::erase_if(unstored_activity_times_, is_expired) == 0) return;
+  EraseOwners([&](const wire::SpanOwner& owner) {
+    return owner.is_unstored() && !unstored_activity_times_.contains(owner.response_id());
+  });
 }
 
 void SpanCache::EraseCorruptSpans(const std::string& first_block_key) {

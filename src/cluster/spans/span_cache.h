@@ -22,7 +22,8 @@ struct SpanOrigin {
   wire::Plan plan;
   std::string principal;
   std::string document_key;
-  std::vector<std::string> prefix_keys;  // As in SpanOwner.
+  std::vector<std::string> prefix_keys;  // This and the next are as in SpanOwner.
+  bool is_unstored = false;
 
   wire::SpanOwner BuildOwner() const;
 };
@@ -92,6 +93,9 @@ class SpanCache {
 
   // Removes these owners from every span, and erases the spans that lose their last one.
   void EraseOwners(const SpanOwnerPredicate& is_erased);
+  // Removes each owner with `store: false` whose response has not been active for a retry's time.
+  // One that ended before its first token has no record, whose expiry would erase its context.
+  void ExpireUnstoredOwners(const std::function<bool(const std::string& response_id)>& is_active);
   void EraseCorruptSpans(const std::string& first_block_key);
   // Drops the unpinned spans that are incomplete, erased or expired, and then others until all
   // spans take at most `limit_bytes` when they are complete: parts of contexts before whole ones,
@@ -114,13 +118,14 @@ class SpanCache {
   int64_t GetCachedContextBytes() const { return cached_context_bytes_; }
 
  private:
-  void AddOwner(CachedSpan& span, wire::SpanOwner owner) const;
+  void AddOwner(CachedSpan& span, wire::SpanOwner owner);
   void RemoveSpan(const std::string& name);
 
   SessionContext& context_;
   std::map<std::string, std::shared_ptr<CachedSpan>> spans_;
   std::map<std::string, wire::CacheUpdate::Span> listed_files_;
   std::set<std::string> changed_names_;
+  std::map<std::string, Instant> unstored_activity_times_;  // By the response ID of an owner.
   int64_t cached_context_bytes_ = 0;
   std::pair<NodeId, uint64_t> informed_scheduler_;  // Its ID and incarnation.
 };

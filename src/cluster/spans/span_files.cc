@@ -124,6 +124,7 @@ wire::SpanFileUse SpanFiles::BuildUse(const SpanOrigin& origin) const {
   use.set_response_id(origin.response_id);
   use.set_principal(origin.principal);
   use.set_document_key(origin.document_key);
+  use.mutable_prefix_keys()->Assign(origin.prefix_keys.begin(), origin.prefix_keys.end());
   use.set_unix_ms(context_.core.unix_ms);
   return use;
 }

@@ -22,6 +22,9 @@ struct SessionSpans {
     // False if the placement lacked the memory to keep it until a standby has it.
     bool is_reserved = true;
     bool has_file = false;  // On the owner's disk.
+    // The task can hold all its chunks beside its whole cache, so releasing it during the prefill
+    // would free nothing.
+    bool is_held_by_prefill = false;
 
     bool IsOnOwner() const { return pin || has_file; }
   };

@@ -55,8 +55,11 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
   copy.cache_bytes = update.cache_bytes();
   copy.growth_bytes = update.growth_bytes();
   if (update.has_plan()) {
-    copy.origin = {update.response_id(), update.first_block_key(), update.plan(),
-                   update.principal(), update.document_key()};
+    copy.origin = {
+        update.response_id(),  update.first_block_key(),
+        update.plan(),         update.principal(),
+        update.document_key(), {update.prefix_keys().begin(), update.prefix_keys().end()},
+        update.is_unstored()};
     copy.initial_span_count = update.spans_size();
   }
   if (context_.is_deleted(copy.origin.response_id, copy.origin.principal)) return RefuseCopy(key);

@@ -58,6 +58,8 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& sessi
     *update.mutable_plan() = origin.plan;
     update.set_principal(origin.principal);
     update.set_document_key(origin.document_key);
+    update.mutable_prefix_keys()->Assign(origin.prefix_keys.begin(), origin.prefix_keys.end());
+    update.set_is_unstored(origin.is_unstored);
   }
   update.set_first_span_index(known_span_count_);
   for (int index = known_span_count_; index < sent_span_count_; ++index) {

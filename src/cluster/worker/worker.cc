@@ -99,7 +99,12 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
     }
     WorkerJob& job = jobs_.at(key);
     if (job.HasSession()) standby_copies_.MarkAsTakenOver(job.GetResponseId());
-    job.StartTasks(/*is_memory_short=*/!BuildLedger().FitsBudget(MemoryRole::kDuplicate));
+    // Further takeovers can start during a takeover's prefill, and then cannot reclaim its inputs.
+    const MemoryLedger ledger = BuildLedger();
+    const int64_t takeover_bytes =
+        job.IsRecovery() ? ledger.GetSessionMemory().GetMaxTakeoverBytes() : 0;
+    job.StartTasks(/*is_memory_short=*/ledger.CountBytes(MemoryRole::kDuplicate) + takeover_bytes >
+                   ledger.GetBudgetBytes());
   }
   MaintainStandbys();
   jobs_.at(key).SendReport();

@@ -33,6 +33,8 @@ class Worker {
   // Stops the jobs of deleted records and purged principals. Erases their spans, and those of the
   // documents of `new_erasures`, unless another document has all their tokens.
   void ApplyErasures(std::span<const wire::ContextErasure> new_erasures);
+  // See SpanCache::ExpireUnstoredOwners. A response with a job on this node counts as active too.
+  void ExpireUnstoredContexts(const std::function<bool(const std::string& response_id)>& is_active);
   // Erases the files that the previous process left although its catalog had their deletion, their
   // purge or one of `stored_erasures`.
   void EraseStaleFiles(std::span<const wire::ContextErasure> stored_erasures);

@@ -2,51 +2,86 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
-#include <utility>
+#include <optional>
 
 #include "cluster/worker/worker.h"
 
 namespace seqsplit {
+namespace {
+
+// Finds the context erasures that apply to a wire::SpanOwner or wire::SpanFileUse.
+class ErasureIndex {
+ public:
+  explicit ErasureIndex(std::span<const wire::ContextErasure> erasures) {
+    for (const wire::ContextErasure& erasure : erasures) {
+      const auto update_time = [&](int64_t& unix_ms) {
+        unix_ms = std::max(unix_ms, erasure.unix_ms());
+      };
+      update_time(response_times_[erasure.response_id()]);
+      for (const std::string& key : erasure.document_keys()) update_time(document_times_[key]);
+      if (!erasure.stored_document_key().empty())
+        update_time(stored_document_times_[erasure.principal()][erasure.stored_document_key()]);
+    }
+  }
+
+  // Returns the unix_ms of the latest one, or nothing if none applies.
+  std::optional<int64_t> FindLatestTime(const auto& owner) const {
+    std::optional<int64_t> latest = std::max(FindTime(response_times_, owner.response_id()),
+                                             FindTime(document_times_, owner.document_key()));
+    const auto stored = stored_document_times_.find(owner.principal());
+    if (stored == stored_document_times_.end()) return latest;
+    for (const std::string& key : owner.prefix_keys())
+      latest = std::max(latest, FindTime(stored->second, key));
+    // An owner without prefix keys can start with any of its person's documents.
+    if (owner.prefix_keys().empty()) {
+      for (const auto& [key, unix_ms] : stored->second) latest = std::max(latest, {unix_ms});
+    }
+    return latest;
+  }
+
+ private:
+  using TimeMap = std::map<std::string, int64_t>;
+
+  static std::optional<int64_t> FindTime(const TimeMap& times, const std::string& key) {
+    const auto found = times.find(key);
+    return found == times.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  TimeMap response_times_;
+  TimeMap document_times_;
+  std::map<std::string, TimeMap> stored_document_times_;  // By principal.
+};
+
+}  // namespace
 
 void Worker::ApplyErasures(std::span<const wire::ContextErasure> new_erasures) {
   RemoveJobs(&WorkerJob::IsDeleted);
   standby_copies_.RemoveDeletedResponses();
   head_service_.RemoveDeletedResponse();
 
-  std::set<std::string> response_ids;
-  std::set<std::string> document_keys;
-  std::set<std::pair<std::string, std::string>> stored_documents;  // Principal and document key.
-  for (const wire::ContextErasure& erasure : new_erasures) {
-    response_ids.insert(erasure.response_id());
-    document_keys.insert(erasure.document_keys().begin(), erasure.document_keys().end());
-    stored_documents.emplace(erasure.principal(), erasure.stored_document_key());
-  }
+  const ErasureIndex index(new_erasures);
   const auto is_erased = [&](const auto& owner) {
     return context_.is_deleted(owner.response_id(), owner.principal()) ||
-           response_ids.contains(owner.response_id()) ||
-           document_keys.contains(owner.document_key());
+           index.FindLatestTime(owner).has_value();
   };
-  cache_.EraseOwners([&](const wire::SpanOwner& owner) {
-    return is_erased(owner) ||
-           std::ranges::any_of(owner.prefix_keys(), [&](const std::string& key) {
-             return stored_documents.contains({owner.principal(), key});
-           });
-  });
+  cache_.EraseOwners(is_erased);
   files_.EraseUses(is_erased);
   ReclaimMemory();
 }
 
+void Worker::ExpireUnstoredContexts(const std::function<bool(const std::string&)>& is_active) {
+  cache_.ExpireUnstoredOwners([&](const std::string& response_id) {
+    return is_active(response_id) || std::ranges::any_of(jobs_, [&](const auto& entry) {
+             return entry.second.GetResponseId() == response_id;
+           });
+  });
+}
+
 void Worker::EraseStaleFiles(std::span<const wire::ContextErasure> stored_erasures) {
-  std::map<std::string, int64_t> erasure_unix_ms;  // The latest of each document key.
-  for (const wire::ContextErasure& erasure : stored_erasures) {
-    for (const std::string& key : erasure.document_keys())
-      erasure_unix_ms[key] = std::max(erasure_unix_ms[key], erasure.unix_ms());
-  }
+  const ErasureIndex index(stored_erasures);
   files_.EraseUses([&](const wire::SpanFileUse& use) {
-    const auto erasure = erasure_unix_ms.find(use.document_key());
     return context_.is_deleted(use.response_id(), use.principal()) ||
-           (erasure != erasure_unix_ms.end() && use.unix_ms() <= erasure->second);
+           index.FindLatestTime(use) >= use.unix_ms();
   });
 }
 

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "cluster/planner/node_capacity.h"
-#include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -48,7 +47,6 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
       lease_(context) {
   for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
   origin_ = BuildSpanOrigin(*header_, block_keys_.GetKeys());
-  if (work_class_ == wire::WORK_CLASS_SPECULATIVE) origin_.prefix_keys = ListPrefixKeys(*header_);
   session_.is_temporary = header_->is_temporary() || work_class_ == wire::WORK_CLASS_FLEX ||
                           work_class_ == wire::WORK_CLASS_SPECULATIVE;
 }
@@ -79,6 +77,7 @@ Status WorkerJob::OpenTasks(const wire::JobAssignment& assignment) {
 }
 
 void WorkerJob::StartTasks(bool is_memory_short) {
+  const bool allocates_cache_in_advance = !is_memory_short && !session_.HasReleasedSpans();
   for (auto& [task_id, task] : tasks_) {
     task.has_started = true;
     context_.core.outbox.executor_commands.emplace_back(
@@ -90,10 +89,15 @@ void WorkerJob::StartTasks(bool is_memory_short) {
                   .known_tokens = tokens_,
                   .priority = priority_,
                   .is_urgent = task.placed.is_urgent(),
-                  .allocates_cache_in_advance = !is_memory_short && !session_.HasReleasedSpans()});
+                  .allocates_cache_in_advance = allocates_cache_in_advance});
   }
-  for (const SessionSpans::Span& span : session_.spans) {
-    if (span.pin) cache_.MarkAsWholeContext(*span.pin);
+  for (SessionSpans::Span& span : session_.spans) {
+    if (!span.pin) continue;
+    cache_.MarkAsWholeContext(*span.pin);
+    // The remote inputs of a new request are decoded layer by layer, as they are computed.
+    span.is_held_by_prefill =
+        allocates_cache_in_advance &&
+        (is_recovery_ || cache_.IsComplete(*span.pin) || files_.Contains(span.name));
   }
   if (HasSession()) KeepSessionFiles();
   ImportChunks();
@@ -275,10 +279,9 @@ std::optional<double> WorkerJob::HandleLayer(const LayerCompleted& event) {
 }
 
 bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment) {
-  if (assignment.tasks_size() != 1 || !assignment.tasks(0).generates() ||
-      assignment.known_tokens_size() > std::ssize(tokens_)) {
-    return false;
-  }
+  if (assignment.tasks_size() != 1 || !assignment.tasks(0).generates()) return false;
+  // A new task would catch up sooner, but the context can be in this task's cache alone.
+  if (assignment.known_tokens_size() > std::ssize(tokens_) && session_.IsOnOwner()) return false;
   gateway_ = gateway;
   job_id_ = assignment.job_id();
   lease_.Renew();

@@ -53,7 +53,8 @@ class WorkerJob {
   std::optional<double> HandleLayer(const LayerCompleted& event);
 
   // Continues as the job of `assignment`, which is for the same response, and sends the tokens that
-  // `gateway` lacks. Returns false if that job does not generate here, or knows more tokens.
+  // `gateway` lacks. Returns false if that job does not generate here, or knows more tokens and
+  // has its inputs on this node.
   bool ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment);
 
   void HandleHoldingsReply(const NodeId& sender, const wire::HoldingsReply& reply) {

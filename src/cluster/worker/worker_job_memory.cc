@@ -46,6 +46,7 @@ MemoryRole WorkerJob::GetSessionSpanRole(int span_index) const {
   const SessionSpans::Span& span = session_.spans[span_index];
   if (!cache_.IsComplete(*span.pin))
     return session_.is_in_prefill ? GetPrefillRole() : MemoryRole::kStream;
+  if (session_.is_in_prefill && span.is_held_by_prefill) return GetPrefillRole();
   if (span.has_file) return MemoryRole::kDuplicate;
   const bool awaits_file = session_.is_saved && files_.IsWritable();
   const bool awaits_copy = span_index >= standbys_.CountCopiedSpans() && span.is_reserved;

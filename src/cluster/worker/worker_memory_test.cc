@@ -169,6 +169,48 @@ TEST_F(WorkerMemoryTest, ConvertsAStandbyCopyIntoTheCacheOfATakeover) {
   EXPECT_TRUE(IsCached("bob"));
 }
 
+// Such a task has its whole cache beside its inputs, until it has passed all layers.
+TEST_F(WorkerMemoryTest, CountsTheInputsOfATakeoverThatAllocatesItsCacheInAdvance) {
+  SetBudget(2.5);
+  ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0", wire::WORK_CLASS_RECOVERY)));
+  ASSERT_TRUE(task_.allocates_cache_in_advance);
+  SetBudget(3.5);
+  const wire::JobAssignment assignment = MakeAssignment("bob", "n1", wire::WORK_CLASS_RECOVERY);
+  EXPECT_FALSE(AssignJob(assignment));
+  DecodeTokens(1);
+  EXPECT_TRUE(AssignJob(assignment));
+}
+
+TEST_F(WorkerMemoryTest, AllocatesNoCacheInAdvanceIfTheNextTakeoverNeedsTheMemoryOfItsInputs) {
+  SetBudget(3.2);
+  for (const char* principal : {"alice", "bob"}) ASSERT_TRUE(AddStandbyCopy("n1", principal));
+  for (const char* principal : {"alice", "bob"}) {
+    ASSERT_TRUE(AssignJob(MakeAssignment(principal, "n0", wire::WORK_CLASS_RECOVERY)));
+    EXPECT_FALSE(task_.allocates_cache_in_advance);
+  }
+}
+
+TEST_F(WorkerMemoryTest, AdoptsAnOrphanedDecodeThatIsBehindTheRecordIfItHasReleasedItsSpans) {
+  ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
+  SetBudget(1.5);
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0", wire::WORK_CLASS_RECOVERY)));
+  DecodeTokens(2);
+  ASSERT_FALSE(IsCached("alice"));
+  view_.nodes["n5"].is_reachable = false;
+  core_.outbox = {};
+  wire::SessionMessage message;
+  *message.mutable_job_assignment() = MakeAssignment("alice", "n0", wire::WORK_CLASS_RECOVERY);
+  for (int index = 0; index < 3; ++index) message.mutable_job_assignment()->add_known_tokens();
+  worker_.HandleMessage("n4", message, nullptr);
+  const wire::JobReport report = TakeMessage(wire::SessionMessage::kJobReport).job_report();
+  EXPECT_EQ(report.state(), wire::JobReport::STATE_GRANTED) << report.error_message();
+  EXPECT_TRUE(core_.outbox.executor_commands.empty());
+  core_.now += context_.timing.delivery_interval;
+  DecodeTokens(2);
+  EXPECT_EQ(TakeMessages(wire::SessionMessage::kTokenDelivery).at(0).destination, "n4");
+}
+
 TEST_F(WorkerMemoryTest, GivesTheMemoryOfAStandbyToARecoveryButNotToANewRequest) {
   SetBudget(2.2);
   ASSERT_TRUE(AddStandbyCopy("n2", "bob"));

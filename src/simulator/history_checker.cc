@@ -92,7 +92,8 @@ void HistoryChecker::CheckOpening(CallHistory& call, const SharedHeader& header)
     CheckNewHeader(generate->header, *header);
     CheckDurability(call, entry->second);
     if (const std::string& key = header->idempotency_key(); !key.empty()) {
-      const std::string earlier_id = std::exchange(response_ids_by_key_[key], response_id);
+      const std::string earlier_id =
+          std::exchange(response_ids_by_key_[{call.principal, key}], response_id);
       if (!earlier_id.empty() && earlier_id != response_id &&
           !entry->second.is_deletion_requested &&
           !responses_.at(earlier_id).is_deletion_requested) {

@@ -72,7 +72,8 @@ class HistoryChecker {
   Environment& environment_;
   const SimulatedCluster& cluster_;
   std::map<std::string, ResponseHistory> responses_;
-  std::map<std::string, std::string> response_ids_by_key_;
+  // By principal and key.
+  std::map<std::pair<std::string, std::string>, std::string> response_ids_by_key_;
   std::map<std::string, std::optional<Duration>> revocation_times_;
   std::optional<Duration> first_admin_key_time_;
 };

@@ -301,6 +301,15 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Long documents occupied every thread that waits for the encoder](long-documents-occupy-encoder-threads.md)
 - [A retention limit from before a restore erased later records](lost-retention-limit-erases-later-records.md)
 - [`restore` accepted a backup with a damaged record](restore-accepts-damaged-record.md)
+- [The backup of one node lacked the records of its outage](backup-after-outage.md)
+- [A hung disk blocked the event loop](hung-disk-blocks-event-loop.md)
+- [A flipped bit in `state` kept a wrong cluster secret](state-without-checksum.md)
+- [Records that were purged on a full disk were reported as lost](purge-on-full-disk.md)
+- [Two CAs that were created at once both kept signing](concurrent-authorities.md)
+- [A backup's `ca.crt` made a node delete the current `ca.key`](backup-deletes-authority-key.md)
+- [`restore` accepted an empty `records.db`](restore-accepts-empty-database.md)
+- [After a start on a full disk, the write-ahead log had the backup's ID](log-id-after-full-disk.md)
+- [The converter could read a data directory under `/usr`](converter-reads-usr-local.md)
 - [One read error while a store loaded was never retried](read-error-while-loading-is-final.md)
 - [A node with a stale retention period erased the copies that it was sent](stale-period-erases-repaired-copies.md)
 - [An ambiguous number or name confirmed a citation](ambiguous-citations.md)

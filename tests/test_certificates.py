@@ -88,6 +88,55 @@ def test_new_authority_replaces_both_of_two_earlier_ones(create_machine):
     assert not (first.directory / "data/ca.key").exists()
 
 
+def start_two_machines(create_machine):
+    first, second = create_machine("first"), create_machine("second")
+    output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
+    first.start_node()
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    return first, second
+
+
+def test_later_of_two_concurrent_authorities_replaces_the_other(create_machine):
+    first, second = start_two_machines(create_machine)
+    first.processes[0].kill()
+    for machine in (first, second):
+        run_seqsplit("create-ca", *machine.config, "--replace")
+    first.start_node()
+    second.start_node()
+    wait_until_trusted(first, second.directory / "data/ca.crt")
+    assert not (first.directory / "data/ca.key").exists()
+
+
+def test_earlier_certificate_from_a_backup_does_not_delete_the_authority_key(create_machine):
+    first, second = start_two_machines(create_machine)
+    data = second.directory / "data"
+    backup = {path: path.read_bytes() for path in (data / "ca.crt", data / "https.crt")}
+    run_seqsplit("create-ca", *second.config, "--replace")
+    authority_file = second.directory / "new-ca.crt"
+    authority_file.write_bytes((data / "ca.crt").read_bytes())
+    for path, contents in backup.items():
+        path.write_bytes(contents)
+    second.start_node()
+    for machine in (second, first):
+        wait_until_trusted(machine, authority_file)
+    assert (data / "ca.key").exists()
+
+
+def test_hung_read_of_a_certificate_file_does_not_block_the_node(start_cluster):
+    cluster = start_cluster()
+    node, other_node, _ = cluster.nodes
+    path = Path(node.data_dir, "ca.replaced")
+    os.mkfifo(path)
+    other_node.stop()
+    cluster.start_node(other_node, wait_until_ready=False)  # Each new connection causes a read.
+    with path.open("w"):  # The node's read has begun, and ends when this is closed.
+        try:
+            wait_until(node.is_ready)
+            node.complete_chat()
+        finally:
+            path.unlink()
+
+
 def test_removal_reports_the_authority_key_only_for_its_machine(create_machine):
     first, second, third = (create_machine(name) for name in ("first", "second", "third"))
     flags = [*first.flags, "--node-id", "first", "--model", "random:tiny"]

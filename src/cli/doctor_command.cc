@@ -152,7 +152,8 @@ void CheckLostRecords(Report& report, const std::string& subject, const ClusterE
   if (!accepts_loss) {
     return report.RequireCheck(false, subject,
                                problem +
-                                   ". Restore a backup if you have one. Then `seqsplit doctor "
+                                   ". If the backup of a current member has them, restore it; that "
+                                   "of a removed node cannot rejoin. Then `seqsplit doctor "
                                    "--accept-loss` ends this report");
   }
   const Result<json> reply =
@@ -203,6 +204,12 @@ bool CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   warn_if(
       status["nodes"].size() > 1 && node["stores_records"] && !storage.value("is_restored", true),
       "its records are still being restored; replace no other disk until this warning ends");
+  const int under_replicated_count = storage.value("under_replicated_record_count", 0);
+  warn_if(
+      under_replicated_count > 0,
+      fmt::format("{} of its records have too few copies. Repair adds them while enough storage "
+                  "nodes run; replace no disk until this warning ends",
+                  under_replicated_count));
   warn_if(storage.value("is_auditing", false), "it is still searching for lost records");
   CheckLostRecords(report, subject + " records", node_endpoints, storage, accepts_loss);
   const json failure = storage.value("storage_failure", json());

@@ -316,6 +316,8 @@ std::optional<Error> NodeCore::GetStopReason() const {
 
 int64_t NodeCore::CountCacheBytes() const { return components_->worker.GetCache().CountBytes(); }
 
+bool NodeCore::AwaitsCopies() const { return components_->replication.AwaitsCopies(); }
+
 bool NodeCore::IsIdle() const {
   return components_->worker.IsIdle() && components_->gateway.IsIdle() &&
          components_->replication.IsIdle();

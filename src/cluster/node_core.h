@@ -99,6 +99,7 @@ class NodeCore {
 
   // True if this node runs no task and serves no stream, so a draining node can exit.
   bool IsIdle() const;
+  bool AwaitsCopies() const;  // See Replication::AwaitsCopies.
 
   // Returns the bytes of the spans in this node's memory.
   int64_t CountCacheBytes() const;

@@ -31,7 +31,9 @@ struct Replication::Components {
         retainer(context),
         announcer(context, replica),
         key_announcer(context, replica),
-        sync(context, [this](Instant time) { return repair.IsRepairedUpTo(time); }),
+        sync(
+            context, [this](Instant time) { return repair.IsRepairedUpTo(time); },
+            std::bind_front(&RecordRepair::HasPendingRepairs, &repair)),
         lease(context, sync),
         responder(context, sync),
         confirmed_reads(context, sync, lease),
@@ -315,6 +317,15 @@ bool Replication::HasLease() const { return components_->lease.IsHeld(); }
 
 bool Replication::IsIdle() const {
   return components_->open_records.IsIdle() && !components_->calls.HasPendingChange();
+}
+
+bool Replication::AwaitsCopies() const {
+  const ReplicationContext& context = components_->context;
+  if (!HasLease() || !context.directory.IsLongTermReplica(context.view.self)) return false;
+  return std::ranges::any_of(context.storage_set.GetMembers(), [&](const NodeId& node) {
+    const CatalogExchange* exchange = components_->sync.FindExchange(node);
+    return context.view.IsReachable(node) && exchange != nullptr && exchange->has_pending_repairs;
+  });
 }
 
 bool Replication::IsBeingRestored() const {

@@ -79,6 +79,9 @@ class Replication : public RecordService {
   // True if no record that was written here is still being copied to its replicas, and no change
   // awaits its confirmation.
   bool IsIdle() const;
+  // True if this store should have every record, as in a cluster of up to kReplicaCount stores, and
+  // a reachable peer is still copying records that lack a replica.
+  bool AwaitsCopies() const;
 
   // True while the copies of this node's previous store are being restored. False while a storage
   // node is unreachable, because restoration then cannot finish.

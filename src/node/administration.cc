@@ -75,11 +75,13 @@ void CopyMemberState(const NodeCore& core, wire::NodeState& state) {
   for (const auto& [key, value] : core.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
     const NodeId node = key.substr(kRemovalKeyPrefix.size());
     wire::Removal removal;
-    if (state.removals().contains(node) || !removal.ParseFromString(value) ||
+    const bool is_known = state.removals().contains(node);
+    // Under a lease the catalog's value is the confirmed one, and corrects a damaged copy.
+    if ((is_known && !core.HasLease()) || !removal.ParseFromString(value) ||
         removal.secret().empty()) {
       continue;
     }
-    spdlog::info("node {} was removed, and the cluster secret is replaced", node);
+    if (!is_known) spdlog::info("node {} was removed, and the cluster secret is replaced", node);
     (*state.mutable_removals())[node] = removal;
   }
   for (const auto& [key, secret] : core.ListRegistryEntries(std::string(kSecretKeyPrefix))) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <sstream>
 
 #include "base/crypto.h"
@@ -15,6 +17,7 @@ constexpr std::chrono::days kRenewalPeriod(30);
 constexpr std::chrono::milliseconds kQueryPeriod(250);
 constexpr int kQueryCountPerWarning = 16;
 constexpr int kMaxQueryCount = 120;
+constexpr int kMaxQueuedTaskCount = 256;
 
 Result<wire::CertificateRequest> BuildRequest(const NodeSettings& settings) {
   SEQSPLIT_ASSIGN_OR_RETURN(
@@ -56,27 +59,35 @@ Result<bool> AddAuthorityHashes(const std::filesystem::path& path, const std::st
   return true;
 }
 
-void SendReplacedAuthorities(PeerNetwork& network, const CertificateFiles& files,
-                             const NodeId& peer) {
-  wire::PeerMessage message;
-  wire::ReplacedAuthorities& authorities = *message.mutable_replaced_authorities();
-  authorities.set_hashes(ReadFile(files.replaced_authorities).value_or(""));
-  authorities.set_current_hash(HashOwnAuthority(files));
-  if (authorities.ByteSizeLong() == 0) return;
-  network.Send(peer, Channel::kControl, message);
+struct Authority : KeyedCertificate {
+  int64_t creation_unix_ns = 0;  // As in wire::ReplacedAuthorities.
+};
+
+bool IsKeyOfCertificate(const KeyedCertificate& pair) {
+  return IsCertificateUsable(pair, {}, std::chrono::days(0));
 }
 
-// Deletes the CA's key if that CA has been replaced.
+// Returns the CA of this node's key. Fails with kNotFound if it has been replaced, and then deletes
+// the key.
+Result<Authority> LoadAuthority(const CertificateFiles& files) {
+  Authority authority;
+  SEQSPLIT_ASSIGN_OR_RETURN(authority.private_key, ReadFile(files.authority_key));
+  // A backup that is copied over the directory can pair the key with an earlier CA's ca.crt.
+  std::istringstream created(ReadFile(files.created_authority).value_or(""));
+  std::getline(created >> authority.creation_unix_ns >> std::ws, authority.certificate, '\0');
+  if (!IsKeyOfCertificate(authority)) {
+    authority.creation_unix_ns = 0;
+    SEQSPLIT_ASSIGN_OR_RETURN(authority.certificate, ReadFile(files.authority_certificate));
+  }
+  if (!IsReplaced(files, authority.certificate)) return authority;
+  std::error_code ignored;
+  if (IsKeyOfCertificate(authority)) std::filesystem::remove(files.authority_key, ignored);
+  return MakeError(ErrorCode::kNotFound, "another node's CA has replaced this node's");
+}
+
 Result<wire::CertificateReply> AnswerRequest(const CertificateFiles& files,
                                              const wire::CertificateRequest& request) {
-  KeyedCertificate authority;
-  SEQSPLIT_ASSIGN_OR_RETURN(authority.private_key, ReadFile(files.authority_key));
-  SEQSPLIT_ASSIGN_OR_RETURN(authority.certificate, ReadFile(files.authority_certificate));
-  if (IsReplaced(files, authority.certificate)) {
-    std::error_code ignored;
-    std::filesystem::remove(files.authority_key, ignored);
-    return MakeError(ErrorCode::kNotFound, "another node's CA has replaced this node's");
-  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const Authority authority, LoadAuthority(files));
   wire::CertificateReply reply;
   reply.set_authority_certificate(authority.certificate);
   SEQSPLIT_ASSIGN_OR_RETURN(
@@ -117,6 +128,7 @@ Status StoreReply(const NodeSettings& settings, const wire::CertificateReply& re
 CertificateFiles::CertificateFiles(const std::filesystem::path& data_directory)
     : authority_certificate(data_directory / "ca.crt"),
       authority_key(data_directory / "ca.key"),
+      created_authority(data_directory / "ca.created"),
       replaced_authorities(data_directory / "ca.replaced"),
       peer_authorities(data_directory / "ca.peers"),
       server_certificate(data_directory / "https.crt"),
@@ -133,6 +145,11 @@ Status CreateAuthority(const NodeSettings& settings) {
                                  names));
   const std::string replaced_hashes =
       HashOwnAuthority(files) + ReadFile(files.peer_authorities).value_or("");
+  if (!replaced_hashes.empty()) {
+    const std::chrono::nanoseconds time = std::chrono::system_clock::now().time_since_epoch();
+    SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.created_authority,
+                                                 fmt::format("{}\n{}", time.count(), certificate)));
+  }
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_certificate, certificate));
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_key, key));
   SEQSPLIT_RETURN_IF_ERROR(AddAuthorityHashes(files.replaced_authorities, replaced_hashes));
@@ -140,10 +157,7 @@ Status CreateAuthority(const NodeSettings& settings) {
 }
 
 bool HasAuthorityKey(const NodeSettings& settings) {
-  const CertificateFiles files(settings.data_directory);
-  if (!ReadFile(files.authority_key)) return false;
-  const Result<std::string> certificate = ReadFile(files.authority_certificate);
-  return certificate && !IsReplaced(files, *certificate);
+  return LoadAuthority(CertificateFiles(settings.data_directory)).has_value();
 }
 
 bool IsCertificateDue(const NodeSettings& settings) {
@@ -195,61 +209,114 @@ Status RequestCertificate(PeerClient& client, const NodeSettings& settings) {
   return std::unexpected(timeout);
 }
 
-std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings& settings,
-                                       const std::function<void()>& on_renewal) {
-  const auto report_outcome = [on_renewal](const Status& status) {
-    status ? on_renewal() : spdlog::error("{}", status.error().message);
-  };
-  const CertificateFiles files(settings.data_directory);
-  auto renew_certificate = [&network, &settings, files, report_outcome] {
-    const std::vector<NodeId> peers = network.GetTransport().ListConnectedPeers();
-    for (const NodeId& peer : peers) SendReplacedAuthorities(network, files, peer);
-    if (!IsCertificateDue(settings)) return;
-    const Status status = IssueOwnCertificate(settings);
-    if (status || status.error().code != ErrorCode::kNotFound) return report_outcome(status);
-    const Result<wire::CertificateRequest> request = BuildRequest(settings);
-    if (!request) return report_outcome(std::unexpected(request.error()));
-    wire::PeerMessage message;
-    *message.mutable_certificate_request() = *request;
-    for (const NodeId& peer : peers) network.Send(peer, Channel::kControl, message);
-  };
-  network.SubscribeToEvents([&network, files](const NodeId& peer, PeerEvent event) {
-    if (event == PeerEvent::kConnected) SendReplacedAuthorities(network, files, peer);
+CertificateExchange::CertificateExchange(boost::asio::io_context& event_loop, PeerNetwork& network,
+                                         const NodeSettings& settings,
+                                         std::function<bool(const NodeId&)> is_admitted,
+                                         std::function<void()> on_renewal)
+    : event_loop_(event_loop),
+      network_(network),
+      settings_(settings),
+      files_(settings.data_directory),
+      on_renewal_(std::move(on_renewal)),
+      is_authority_holder_(HasAuthorityKey(settings)) {
+  network.SubscribeToEvents([this](const NodeId&, PeerEvent event) {
+    if (event == PeerEvent::kConnected) PostTask([this] { AnnounceAuthorities(); });
   });
-  network.SubscribeToMessages(
-      [&settings, files, report_outcome, renew_certificate](
-          const NodeId&, const wire::PeerMessage& message, const SharedBytes&) {
-        if (message.has_certificate_reply()) {
-          report_outcome(StoreReply(settings, message.certificate_reply()));
-        }
-        if (!message.has_replaced_authorities()) return;
-        const wire::ReplacedAuthorities& authorities = message.replaced_authorities();
-        // After a failure, the peer's next message repeats the write.
-        std::ignore = AddAuthorityHashes(files.peer_authorities, authorities.current_hash());
-        const Result<bool> is_new =
-            AddAuthorityHashes(files.replaced_authorities, authorities.hashes());
-        if (!is_new) return report_outcome(std::unexpected(is_new.error()));
-        if (*is_new) renew_certificate();
-      });
-  return renew_certificate;
+  network.SubscribeToMessages([this, is_admitted = std::move(is_admitted)](
+                                  const NodeId& sender, const wire::PeerMessage& message,
+                                  const SharedBytes&) {
+    if (message.has_certificate_reply()) {
+      PostTask(
+          [this, message] { ReportOutcome(StoreReply(settings_, message.certificate_reply())); });
+    } else if (message.has_replaced_authorities()) {
+      PostTask([this, message] { MergeAuthorities(message.replaced_authorities()); });
+    } else if (message.has_certificate_request() && is_admitted(sender)) {
+      PostTask([this, sender, message] { ServeRequest(sender, message.certificate_request()); });
+    }
+  });
 }
 
-void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory,
-                       std::function<bool(const NodeId&)> is_admitted) {
-  network.SubscribeToMessages(
-      [&network, files = CertificateFiles(data_directory), is_admitted = std::move(is_admitted)](
-          const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
-        if (!message.has_certificate_request() || !is_admitted(sender)) return;
-        const auto reply = AnswerRequest(files, message.certificate_request());
-        if (reply) {
-          wire::PeerMessage wrapper;
-          *wrapper.mutable_certificate_reply() = *reply;
-          network.Send(sender, Channel::kControl, wrapper);
-          spdlog::info("issued an HTTPS certificate to node {}", sender);
-        } else if (reply.error().code != ErrorCode::kNotFound) {
-          spdlog::error("cannot issue a certificate to node {}: {}", sender, reply.error().message);
-        }
-      });
+void CertificateExchange::CheckCertificate() {
+  PostTask([this] { RenewCertificate(); });
+}
+
+void CertificateExchange::PostTask(std::function<void()> task) {
+  if (queued_task_count_ >= kMaxQueuedTaskCount) return;
+  ++queued_task_count_;
+  boost::asio::post(file_thread_, [this, task = std::move(task)] {
+    task();
+    --queued_task_count_;
+  });
+}
+
+void CertificateExchange::RenewCertificate() {
+  AnnounceAuthorities();
+  if (!IsCertificateDue(settings_)) return;
+  const Status status = IssueOwnCertificate(settings_);
+  if (status || status.error().code != ErrorCode::kNotFound) return ReportOutcome(status);
+  const Result<wire::CertificateRequest> request = BuildRequest(settings_);
+  if (!request) return ReportOutcome(std::unexpected(request.error()));
+  wire::PeerMessage message;
+  *message.mutable_certificate_request() = *request;
+  SendToPeers(message);
+}
+
+void CertificateExchange::AnnounceAuthorities() {
+  wire::PeerMessage message;
+  wire::ReplacedAuthorities& authorities = *message.mutable_replaced_authorities();
+  authorities.set_hashes(ReadFile(files_.replaced_authorities).value_or(""));
+  authorities.set_current_hash(HashOwnAuthority(files_));
+  const Result<Authority> authority = LoadAuthority(files_);
+  is_authority_holder_ = authority.has_value();
+  if (authority) {
+    authorities.set_signing_hash(HashAuthority(authority->certificate));
+    authorities.set_creation_unix_ns(authority->creation_unix_ns);
+  }
+  if (authorities.ByteSizeLong() != 0) SendToPeers(message);
+}
+
+// After a failure, the peer's next message repeats the writes.
+void CertificateExchange::MergeAuthorities(const wire::ReplacedAuthorities& authorities) {
+  std::ignore = AddAuthorityHashes(files_.peer_authorities, authorities.current_hash());
+  std::string hashes = authorities.hashes();
+  if (const Result<Authority> own = LoadAuthority(files_);
+      own && IsKeyOfCertificate(*own) && authorities.creation_unix_ns() != 0 &&
+      !ReadFile(files_.replaced_authorities).value_or("").contains(authorities.signing_hash())) {
+    const std::string own_hash = HashAuthority(own->certificate);
+    if (std::pair(own->creation_unix_ns, own_hash) <
+        std::pair(authorities.creation_unix_ns(), authorities.signing_hash())) {
+      hashes += own_hash;
+    }
+  }
+  const Result<bool> is_new = AddAuthorityHashes(files_.replaced_authorities, hashes);
+  if (!is_new) return ReportOutcome(std::unexpected(is_new.error()));
+  if (*is_new) RenewCertificate();
+}
+
+void CertificateExchange::ServeRequest(const NodeId& peer,
+                                       const wire::CertificateRequest& request) {
+  const Result<wire::CertificateReply> reply = AnswerRequest(files_, request);
+  if (reply) {
+    wire::PeerMessage message;
+    *message.mutable_certificate_reply() = *reply;
+    boost::asio::post(event_loop_,
+                      [this, peer, message] { network_.Send(peer, Channel::kControl, message); });
+    spdlog::info("issued an HTTPS certificate to node {}", peer);
+  } else if (reply.error().code != ErrorCode::kNotFound) {
+    spdlog::error("cannot issue a certificate to node {}: {}", peer, reply.error().message);
+  }
+}
+
+void CertificateExchange::ReportOutcome(const Status& status) {
+  if (!status) return spdlog::error("{}", status.error().message);
+  boost::asio::post(event_loop_, on_renewal_);
+}
+
+void CertificateExchange::SendToPeers(const wire::PeerMessage& message) {
+  boost::asio::post(event_loop_, [this, message] {
+    for (const NodeId& peer : network_.GetTransport().ListConnectedPeers())
+      network_.Send(peer, Channel::kControl, message);
+  });
 }
 
 }  // namespace seqsplit

@@ -3,6 +3,8 @@
 // The cluster CA and this node's HTTPS certificate. The CA's key stays on the machine that created
 // it, so a removed node cannot impersonate the others. The other nodes ask it for certificates.
 
+#include <atomic>
+#include <boost/asio/thread_pool.hpp>
 #include <filesystem>
 
 #include "base/error.h"
@@ -15,6 +17,8 @@ struct CertificateFiles {
 
   std::filesystem::path authority_certificate;
   std::filesystem::path authority_key;
+  // The creation time and the certificate of the latest CA that replaced another on this node.
+  std::filesystem::path created_authority;
   std::filesystem::path replaced_authorities;  // See wire::ReplacedAuthorities.
   std::filesystem::path peer_authorities;      // The hashes of the CAs that peers have used.
   std::filesystem::path server_certificate;
@@ -43,15 +47,42 @@ Status IssueOwnCertificate(const NodeSettings& settings);
 // Also fails with kUnauthenticated if the peers reject this node, or with kIoFailure.
 Status RequestCertificate(PeerClient& client, const NodeSettings& settings);
 
-// Returns a task for the event loop, which replaces this node's certificate if it is due, without
-// blocking, and tells the peers which CAs were replaced. `on_renewal` runs once a new one is
-// stored. `settings` must outlive the network.
-std::function<void()> BuildRenewalTask(PeerNetwork& network, const NodeSettings& settings,
-                                       const std::function<void()>& on_renewal);
+// Renews this node's certificate, tells the peers which CAs were replaced, and answers admitted
+// peers' requests whenever the CA's key is in the data directory. Used on the event loop's thread,
+// where it also runs its callbacks; files are read and written on a thread of its own.
+class CertificateExchange {
+ public:
+  // `on_renewal` runs once a new certificate is stored. The references must outlive this object.
+  CertificateExchange(boost::asio::io_context& event_loop, PeerNetwork& network,
+                      const NodeSettings& settings, std::function<bool(const NodeId&)> is_admitted,
+                      std::function<void()> on_renewal);
 
-// Answers admitted peers' requests for certificates, whenever the CA's key is in the data
-// directory.
-void ServeCertificates(PeerNetwork& network, const std::filesystem::path& data_directory,
-                       std::function<bool(const NodeId&)> is_admitted);
+  // Announces the replaced CAs, and replaces this node's certificate if it is due.
+  void CheckCertificate();
+
+  // Returns the result of HasAuthorityKey at the latest check.
+  bool IsAuthorityHolder() const { return is_authority_holder_; }
+
+ private:
+  // Drops `task` if too many are queued behind a hung disk. Each kind is repeated.
+  void PostTask(std::function<void()> task);
+
+  // These run on the file thread.
+  void RenewCertificate();
+  void AnnounceAuthorities();
+  void MergeAuthorities(const wire::ReplacedAuthorities& authorities);
+  void ServeRequest(const NodeId& peer, const wire::CertificateRequest& request);
+  void ReportOutcome(const Status& status);
+  void SendToPeers(const wire::PeerMessage& message);
+
+  boost::asio::io_context& event_loop_;
+  PeerNetwork& network_;
+  const NodeSettings& settings_;
+  const CertificateFiles files_;
+  const std::function<void()> on_renewal_;
+  std::atomic<bool> is_authority_holder_;
+  std::atomic<int> queued_task_count_ = 0;
+  boost::asio::thread_pool file_thread_{1};
+};
 
 }  // namespace seqsplit

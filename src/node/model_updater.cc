@@ -41,12 +41,14 @@ void SetModelChoice(wire::NodeState& state, const NodeSettings& settings,
 void SaveModelChoice(StateFile& state_file, const NodeSettings& settings,
                      const LocatedModel& model) {
   state_file.UpdateState([&](wire::NodeState& state) { SetModelChoice(state, settings, model); });
+  state_file.FlushState();
 }
 
 void SaveModelFailure(StateFile& state_file, wire::ModelTrial trial, const Error& error) {
   spdlog::error("this node keeps its model, because the change failed: {}", error.message);
   trial.set_failure(ReplaceInvalidUtf8(error.message));
   state_file.UpdateState([&](wire::NodeState& state) { *state.mutable_model_trial() = trial; });
+  state_file.FlushState();
 }
 
 ModelUpdater::ModelUpdater(PeerClient& client, const NodeSettings& settings, StateFile& state_file,

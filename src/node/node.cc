@@ -9,6 +9,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/converter_paths.h"
 #include "base/signals.h"
 #include "node/administration.h"
 #include "node/calibration_document_expiry.h"
@@ -47,7 +48,6 @@ constexpr milliseconds kHousekeepingInterval(200);
 
 constexpr std::chrono::seconds kAddressCheckInterval(2);
 constexpr std::chrono::seconds kMemoryLimitCheckInterval(2);
-constexpr std::chrono::seconds kStateRetryInterval(5);
 constexpr std::chrono::seconds kVocabularyCheckInterval(5);
 constexpr std::chrono::seconds kCertificateCheckInterval(10);
 // In this idle time the peers learn of the drain, work that they already assigned arrives, and the
@@ -64,6 +64,7 @@ class RunningNode final : public Node {
   }
 
   Status Initialize() {
+    SEQSPLIT_RETURN_IF_ERROR(CheckConverterCannotRead(settings_.data_directory));
     SEQSPLIT_ASSIGN_OR_RETURN(state_file_,
                               StateFile::Open(settings_.data_directory, settings_.node_id));
     if (!settings_.stores_records)
@@ -98,7 +99,9 @@ class RunningNode final : public Node {
     embedding_exchange_ = std::make_unique<EmbeddingExchange>(event_loop_, *network_,
                                                               driver_->GetView(), *selection_);
     const auto is_admitted = std::bind_front(&NodeCore::IsAdmitted, &driver_->GetCore());
-    ServeCertificates(*network_, settings_.data_directory, is_admitted);
+    certificates_ =
+        std::make_unique<CertificateExchange>(event_loop_, *network_, settings_, is_admitted,
+                                              [this] { StartDrain(NodeExit::kRestartNeeded); });
     ServeMemberList(*network_, *state_file_, is_admitted);
     memory_limits_ = std::make_unique<MemoryLimitExchange>(*network_);
     vocabularies_ = std::make_unique<VocabularyExchange>(event_loop_, *network_,
@@ -168,14 +171,8 @@ class RunningNode final : public Node {
         asio::post(event_loop_, [this] { StartDrain(NodeExit::kRestartNeeded); });
       });
     }
-    StartPeriodicTask(kCertificateCheckInterval, BuildRenewalTask(*network_, settings_, [this] {
-                        StartDrain(NodeExit::kRestartNeeded);
-                      }));
-    has_authority_key_ = HasAuthorityKey(settings_);
-    StartPeriodicTask(kCertificateCheckInterval,
-                      [this] { has_authority_key_ = HasAuthorityKey(settings_); });
+    StartPeriodicTask(kCertificateCheckInterval, [this] { certificates_->CheckCertificate(); });
     StartPeriodicTask(kMemoryLimitCheckInterval, [this] { memory_limits_->UpdateOwnLimit(); });
-    StartPeriodicTask(kStateRetryInterval, [this] { state_file_->RetryFailedWrite(); });
     vocabularies_->AnnounceFiles();
     StartPeriodicTask(kVocabularyCheckInterval, [this] { vocabularies_->AnnounceFiles(); });
     if (settings_.is_peer_address_detected) {
@@ -297,7 +294,12 @@ class RunningNode final : public Node {
       const bool is_idle = driver_->GetCore().IsIdle() &&
                            !driver_->GetCallTable().HasOpenStream() && !has_open_request_();
       if (!is_idle) last_busy_time = steady_clock::now();
-      if (elapsed > kMaxDrainTime || steady_clock::now() - last_busy_time > kMinDrainTime) {
+      // A backup can follow a stop, so the store first receives the records that it lacks.
+      const bool awaits_copies =
+          *outcome_ == NodeExit::kStopped && driver_->GetCore().AwaitsCopies();
+      if (elapsed > kMaxDrainTime ||
+          (!awaits_copies && steady_clock::now() - last_busy_time > kMinDrainTime)) {
+        if (awaits_copies) spdlog::warn("stopping during a repair, so records.db can lack records");
         event_loop_.stop();
       }
     });
@@ -310,18 +312,25 @@ class RunningNode final : public Node {
     std::vector<LocalAddress> addresses = ListLocalAddresses();
     std::erase_if(addresses,
                   [&](const auto& address) { return !source_hosts.contains(address.host); });
-    if (addresses.empty() || outcome_) return;
+    if (addresses.empty() || outcome_ || is_saving_address_) return;
     const std::string& host = settings_.peer_address.host;
-    const bool is_in_use = std::ranges::count(addresses, host, &LocalAddress::host) > 0;
-    const Status status = state_file_->CommitState([&](wire::NodeState& state) {
-      state.set_source_host(is_in_use ? host : addresses.front().host);
+    if (std::ranges::count(addresses, host, &LocalAddress::host) > 0) {
+      return state_file_->UpdateState([&](wire::NodeState& state) { state.set_source_host(host); });
+    }
+    is_saving_address_ = true;
+    address_writer_ = std::jthread([this, new_host = addresses.front().host] {
+      const Status status = state_file_->CommitState(
+          [&](wire::NodeState& state) { state.set_source_host(new_host); });
+      asio::post(event_loop_, [this, new_host, status] {
+        is_saving_address_ = false;
+        // A restart would select the same address again.
+        if (!status)
+          return spdlog::error("this node keeps its address: {}", status.error().message);
+        spdlog::warn("this node now reaches its peers from {}, not from {}", new_host,
+                     settings_.peer_address.host);
+        StartDrain(NodeExit::kRestartNeeded);
+      });
     });
-    if (is_in_use) return;
-    // A restart would select the same address again.
-    if (!status) return spdlog::error("this node keeps its address: {}", status.error().message);
-    spdlog::warn("this node now reaches its peers from {}, not from {}", addresses.front().host,
-                 host);
-    StartDrain(NodeExit::kRestartNeeded);
   }
 
   std::string DescribeShell() {
@@ -337,7 +346,7 @@ class RunningNode final : public Node {
       fields["weight_agreement"] = FormatWeightAgreement(*agreement);
     }
     fields["needs_ca_key"] = !settings_.certificate_hosts.empty();
-    fields["has_ca_key"] = has_authority_key_;
+    fields["has_ca_key"] = certificates_->IsAuthorityHolder();
     if (!model_error_.empty()) fields["model_error"] = model_error_;
     if (const auto& warning = deadline_check_.GetWarning()) fields["deadline_warning"] = *warning;
     if (const auto selector = selection_->GetLoadedSelector())
@@ -419,15 +428,17 @@ class RunningNode final : public Node {
   std::string model_error_;
   std::unique_ptr<MemoryLimitExchange> memory_limits_;
   std::unique_ptr<VocabularyExchange> vocabularies_;
+  std::unique_ptr<CertificateExchange> certificates_;
   std::function<bool()> has_open_request_;
+  bool is_saving_address_ = false;
   bool is_reporting_outcome_ = false;
   bool is_draining_ = false;
   bool has_logged_settings_ = false;
-  bool has_authority_key_ = false;
   bool needs_store_retry_ = false;
   std::atomic<bool> is_idle_ = true;
   std::atomic<bool> is_in_prefill_ = false;
   std::optional<Result<NodeExit>> outcome_;  // Set once the node is on its way to exit.
+  std::jthread address_writer_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include "base/crypto.h"
 #include "base/file.h"
 #include "base/posix_file.h"
 
@@ -13,7 +14,9 @@ namespace {
 
 using google::protobuf::util::MessageDifferencer;
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
+constexpr size_t kChecksumByteCount = 32;
+constexpr std::chrono::seconds kWriteRetryInterval(5);
 constexpr const char* kFileName = "state";
 
 // Deletes what WriteFileAtomically leaves behind when its process is killed.
@@ -25,6 +28,20 @@ void DeleteTemporaryFiles(const std::filesystem::path& data_directory) {
       std::filesystem::remove(entry.path(), ignored);
     }
   }
+}
+
+Status WriteState(const std::filesystem::path& path, const wire::NodeState& state) {
+  const std::string bytes = state.SerializeAsString();
+  return WriteFileAtomically(path, bytes + ComputeSha256(bytes));
+}
+
+// Returns false if `bytes` is corrupt. Version 1 has no checksum.
+bool ParseState(const std::string& bytes, wire::NodeState& state) {
+  if (bytes.size() > kChecksumByteCount) {
+    const std::string message = bytes.substr(0, bytes.size() - kChecksumByteCount);
+    if (bytes.ends_with(ComputeSha256(message))) return state.ParseFromString(message);
+  }
+  return state.ParseFromString(bytes) && state.format_version() == 1;
 }
 
 }  // namespace
@@ -52,7 +69,7 @@ Result<wire::NodeState> ReadNodeState(const std::filesystem::path& data_director
   const Result<std::string> bytes = ReadFile(path);
   if (!bytes && bytes.error().code != ErrorCode::kNotFound) return std::unexpected(bytes.error());
   wire::NodeState state;
-  if (bytes && (!state.ParseFromString(*bytes) || state.format_version() == 0)) {
+  if (bytes && !ParseState(*bytes, state)) {
     spdlog::error("{} is corrupt; its contents are learned again from the peers", path.string());
     state.Clear();
   }
@@ -74,9 +91,16 @@ Result<std::unique_ptr<StateFile>> StateFile::Open(const std::filesystem::path& 
     return MakeError(ErrorCode::kConflict, "the data directory {} belongs to node {}, not to {}",
                      data_directory.string(), file->state_.node_id(), node_id);
   }
+  file->is_unsaved_ = file->state_.format_version() == 1;
   file->state_.set_format_version(kFormatVersion);
   file->state_.set_node_id(node_id);
+  file->writer_ = std::jthread(std::bind_front(&StateFile::RunWriter, file.get()));
   return file;
+}
+
+StateFile::~StateFile() {
+  writer_ = {};
+  FlushState();
 }
 
 wire::NodeState StateFile::GetState() const {
@@ -85,13 +109,17 @@ wire::NodeState StateFile::GetState() const {
 }
 
 Status StateFile::CommitState(const std::function<void(wire::NodeState&)>& change) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard write_lock(write_mutex_);
+  std::unique_lock lock(mutex_);
   wire::NodeState changed = state_;
   change(changed);
   if (!is_unsaved_ && MessageDifferencer::Equals(changed, state_)) return {};
-  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path_, changed.SerializeAsString()));
-  state_ = std::move(changed);
-  is_unsaved_ = false;
+  lock.unlock();
+  SEQSPLIT_RETURN_IF_ERROR(WriteState(path_, changed));
+  lock.lock();
+  change(state_);  // UpdateState can have run meanwhile.
+  is_unsaved_ = !MessageDifferencer::Equals(changed, state_);
+  state_changed_.notify_one();
   return {};
 }
 
@@ -100,14 +128,35 @@ void StateFile::UpdateState(const std::function<void(wire::NodeState&)>& change)
   const wire::NodeState previous = state_;
   change(state_);
   if (MessageDifferencer::Equals(previous, state_)) return;
-  const Status status = WriteFileAtomically(path_, state_.SerializeAsString());
-  is_unsaved_ = !status;
-  if (!status) spdlog::error("{}; the write is retried", status.error().message);
+  is_unsaved_ = true;
+  state_changed_.notify_one();
 }
 
-void StateFile::RetryFailedWrite() {
-  const std::lock_guard lock(mutex_);
-  if (is_unsaved_) is_unsaved_ = !WriteFileAtomically(path_, state_.SerializeAsString());
+bool StateFile::FlushState() {
+  const std::lock_guard write_lock(write_mutex_);
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(is_unsaved_, false)) return true;
+  const wire::NodeState state = state_;
+  lock.unlock();
+  const Status status = WriteState(path_, state);
+  const bool had_write_failed = std::exchange(has_write_failed_, !status);
+  if (status) return true;
+  if (!had_write_failed) spdlog::error("{}; the write is retried", status.error().message);
+  lock.lock();
+  is_unsaved_ = true;
+  state_changed_.notify_one();
+  return false;
+}
+
+void StateFile::RunWriter(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (state_changed_.wait(lock, stop, [this] { return is_unsaved_; }) &&
+         !stop.stop_requested()) {
+    lock.unlock();
+    const bool is_saved = FlushState();
+    lock.lock();
+    if (!is_saved) state_changed_.wait_for(lock, stop, kWriteRetryInterval, [] { return false; });
+  }
 }
 
 }  // namespace seqsplit

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <condition_variable>
 #include <cstdio>
 #include <filesystem>
 #include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
+#include <thread>
 
 #include "base/error.h"
 #include "node/node_state.pb.h"
@@ -38,20 +40,32 @@ class StateFile {
 
   wire::NodeState GetState() const;
 
-  // Applies `change` and syncs the file. If that fails, the state is unchanged.
+  // Waits for a write in progress, and writes what is unsaved.
+  ~StateFile();
+
+  // Applies `change` and syncs the file. If that fails, the state is unchanged. It blocks on the
+  // disk, and calls `change` twice.
   Status CommitState(const std::function<void(wire::NodeState&)>& change);
 
-  // For what must take effect at once and is learned again after a restart. It applies `change`
-  // even if the write fails, which is then logged and left to RetryFailedWrite.
+  // For what must take effect at once and is learned again after a restart. Like GetState, it never
+  // waits for the disk: another thread writes the file, and retries after a failure.
   void UpdateState(const std::function<void(wire::NodeState&)>& change);
-  void RetryFailedWrite();
+
+  // Writes what is unsaved, and blocks on the disk. Returns false after a failure, which it logs.
+  bool FlushState();
 
  private:
+  void RunWriter(const std::stop_token& stop);
+
   std::filesystem::path path_;
   DirectoryLock lock_;
+  std::mutex write_mutex_;         // Held during a write, and acquired before `mutex_`.
+  bool has_write_failed_ = false;  // Guarded by `write_mutex_`.
   mutable std::mutex mutex_;
+  std::condition_variable_any state_changed_;
   wire::NodeState state_;
   bool is_unsaved_ = false;
+  std::jthread writer_;
 };
 
 }  // namespace seqsplit

@@ -47,7 +47,9 @@ struct LoadedStore {
     const bool has_legacy_catalog =
         std::ranges::count(snapshot.catalog, wire::CatalogEntry::LEGACY_STORAGE_NODE,
                            &wire::CatalogEntry::kind) > 0;
-    return LoadedStore{std::move(store), std::move(snapshot.state), has_legacy_catalog};
+    const bool is_empty =
+        snapshot.state.version() == 0 && snapshot.records.empty() && snapshot.catalog.empty();
+    return LoadedStore{std::move(store), std::move(snapshot.state), has_legacy_catalog, is_empty};
   }
 
   Status SaveState() const {
@@ -58,6 +60,7 @@ struct LoadedStore {
   std::unique_ptr<RecordStore> store;
   wire::StoreState state;
   bool has_legacy_catalog = false;  // Written with schema 1 or 2.
+  bool is_empty = false;            // No node has written to it.
 };
 
 }  // namespace
@@ -97,6 +100,10 @@ Result<std::vector<std::string>> MarkStoreAsBackup(const fs::path& data_director
                                                    bool accepts_loss) {
   SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
                             LoadedStore::Open(data_directory, /*must_exist=*/true));
+  if (store.is_empty) {
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "records.db is empty; empty the data directory and copy the backup again");
+  }
   if (Status status = store.store->CheckIntegrity(); !status) {
     status.error().message += "; empty the data directory and copy the backup again";
     return std::unexpected(status.error());

@@ -29,9 +29,11 @@ bool WeightMonitor::ShouldReloadWeights(const ModelWeights& weights, const Statu
         "the weights' digest {:016x} differs from another node's. This node has stopped computing, "
         "and converts them again",
         weights.digest);
-    std::error_code error;
-    if (!weights.cache_path.empty()) std::filesystem::remove(weights.cache_path, error);
-    if (error) spdlog::error("cannot remove {}: {}", weights.cache_path.string(), error.message());
+    removal_thread_ = std::jthread([path = weights.cache_path] {
+      std::error_code error;
+      if (!path.empty()) std::filesystem::remove(path, error);
+      if (error) spdlog::error("cannot remove {}: {}", path.string(), error.message());
+    });
     has_requested_reload_ = true;
   }
   return has_requested_reload_;

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <thread>
 
 #include "base/error.h"
 #include "cluster/view.h"
@@ -20,6 +21,7 @@ class WeightMonitor {
  private:
   std::optional<std::chrono::steady_clock::time_point> dispute_start_time_;
   bool has_requested_reload_ = false;
+  std::jthread removal_thread_;  // The caller must not wait for the disk.
 };
 
 }  // namespace seqsplit

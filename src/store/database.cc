@@ -150,11 +150,19 @@ Result<bool> Database::DiscardForeignLog() {
 
 // Until the second checkpoint the log looks foreign, so it may have no other transaction.
 Status Database::ReplaceLogId() {
-  if (FindOpenFile(connection_.get(), SQLITE_FCNTL_FILE_POINTER) == nullptr) return {};
-  const auto log_id = static_cast<int32_t>(GenerateRandomNumber() >> 33 | 1);
-  if (!EraseLog() || !Execute(fmt::format("PRAGMA application_id = {}", log_id))) return {};
-  log_id_ = log_id;
-  return EraseLog();
+  if (is_log_id_checkpointed_ ||
+      FindOpenFile(connection_.get(), SQLITE_FCNTL_FILE_POINTER) == nullptr) {
+    return {};
+  }
+  if (!is_log_id_replaced_) {
+    const auto log_id = static_cast<int32_t>(GenerateRandomNumber() >> 33 | 1);
+    if (!EraseLog() || !Execute(fmt::format("PRAGMA application_id = {}", log_id))) return {};
+    log_id_ = log_id;
+    is_log_id_replaced_ = true;
+  }
+  SEQSPLIT_RETURN_IF_ERROR(EraseLog());
+  is_log_id_checkpointed_ = true;
+  return {};
 }
 
 Status Database::CommitWithLogId() {

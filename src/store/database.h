@@ -53,7 +53,8 @@ class Database {
   // Overwrites the log if it has another ID. The connection must then be closed, and it writes
   // nothing more. Requires the exclusive locking mode.
   Result<bool> DiscardForeignLog();
-  // Changes the ID, unless the disk is full. After a failure, no transaction may follow.
+  // Changes the ID once for this connection, unless the disk is full. Call it before each
+  // transaction, which must not begin after a failure.
   Status ReplaceLogId();
   // Commits the transaction, with the ID if it has written.
   Status CommitWithLogId();
@@ -76,6 +77,8 @@ class Database {
 
   std::string path_;
   int32_t log_id_ = 0;  // The file's application_id. 0 in memory, and before schema 4.
+  bool is_log_id_replaced_ = false;
+  bool is_log_id_checkpointed_ = false;
   std::unique_ptr<sqlite3, Closer> connection_;
   std::map<std::string, std::unique_ptr<sqlite3_stmt, Closer>, std::less<>> statements_;
 };

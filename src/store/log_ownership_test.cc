@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
+
+#include <csignal>
 
 #include "base/file.h"
 #include "store/record_store.h"
@@ -55,6 +58,22 @@ class LogOwnershipTest : public testing::Test {
 
 TEST_F(LogOwnershipTest, BackupOverACrashedDirectoryIgnoresTheOldLog) {
   CreateBackupAndCrash();
+  CopyDirectory("backup", "crashed");
+  EXPECT_EQ(CountRecords("crashed"), 20);
+}
+
+TEST_F(LogOwnershipTest, LogAfterAStartOnAFullDiskIsNotReplayedOverTheBackup) {
+  WriteRecords(*RecordStore::Open(root_ / "node").value(), 0, 20);
+  CopyDirectory("node", "backup");
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit page_limit{4096, original_limit.rlim_max};  // No frame fits in the log.
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &page_limit);
+  const auto store = RecordStore::Open(root_ / "node");
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  WriteRecords(*store.value(), 20, 40);
+  CopyDirectory("node", "crashed");
   CopyDirectory("backup", "crashed");
   EXPECT_EQ(CountRecords("crashed"), 20);
 }

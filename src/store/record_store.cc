@@ -116,6 +116,7 @@ struct RecordStore::State {
 
   Status RunTransaction(std::span<const StoreCommand> commands, std::span<StoreEvent> events) {
     if (permanent_failure) return std::unexpected(*permanent_failure);
+    SEQSPLIT_RETURN_IF_ERROR(database.ReplaceLogId());
     SEQSPLIT_RETURN_IF_ERROR(database.Execute("BEGIN"));
     for (size_t index = 0; index < commands.size(); ++index) {
       if (write_failure && HasOperation<SaveStoreState>(commands[index])) {

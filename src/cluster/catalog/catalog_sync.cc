@@ -19,9 +19,11 @@ constexpr int kPageEntryCount = 500;
 
 }  // namespace
 
-CatalogSync::CatalogSync(ReplicationContext& context, RepairPredicate is_repaired_up_to)
+CatalogSync::CatalogSync(ReplicationContext& context, RepairPredicate is_repaired_up_to,
+                         PendingRepairPredicate has_pending_repairs)
     : context_(context),
       is_repaired_up_to_(std::move(is_repaired_up_to)),
+      has_pending_repairs_(std::move(has_pending_repairs)),
       quarantine_end_time_(context.core.now + kCatalogLeaseDuration) {}
 
 void CatalogSync::HandleTick() {
@@ -152,6 +154,9 @@ void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncReq
   // Positions are recorded from requests only, and every node sends 20 replies a second.
   reply.mutable_status()->mutable_state()->clear_run_id();
   DescribeVoterState(address.node, request, reply);
+  reply.set_has_pending_repairs(
+      context_.storage_set.GetMembers().size() <= kReplicaCount &&
+      has_pending_repairs_(address.node, request.status().state().disk_id()));
   if (request.digest() == context_.catalog.GetDigest()) {
     reply.set_is_complete(true);
     // With an equal slot, this node knows of every removal that the requester does.
@@ -220,7 +225,7 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
 // Only the first reply's configuration is covered: a later one can have entries in earlier pages.
 void CatalogSync::CompleteExchange(Peer& peer, const wire::SyncReply& first_reply) {
   peer.exchange = {peer.exchange_start_time, peer.started_exchange_count, peer.exchange_disk_id,
-                   first_reply.status()};
+                   first_reply.status(), first_reply.has_pending_repairs()};
   context_.storage_set.AdoptConfiguration(first_reply.configuration());
   if (first_reply.has_acceptor() && context_.store.GetStatus().needs_catch_up() &&
       first_reply.status().slot() == context_.storage_set.GetSlot()) {

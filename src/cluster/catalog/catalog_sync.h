@@ -12,9 +12,10 @@ namespace seqsplit {
 // A completed exchange: this node has everything that the peer had at `start_time`.
 struct CatalogExchange {
   Instant start_time;
-  uint64_t number = 0;       // Counts the exchanges that were started with this peer.
-  uint64_t disk_id = 0;      // This node's, at `start_time`.
-  wire::StoreStatus status;  // The peer's, before it sent any entry.
+  uint64_t number = 0;               // Counts the exchanges that were started with this peer.
+  uint64_t disk_id = 0;              // This node's, at `start_time`.
+  wire::StoreStatus status;          // The peer's, before it sent any entry.
+  bool has_pending_repairs = false;  // As in wire::SyncReply.
 };
 
 // Pulls missing catalog entries, and then the configuration, from each peer in turn. Exchanges also
@@ -29,7 +30,11 @@ class CatalogSync {
   // Tells whether the repairs that were pending here at the given time are complete.
   using RepairPredicate = std::function<bool(Instant)>;
 
-  CatalogSync(ReplicationContext& context, RepairPredicate is_repaired_up_to);
+  // As RecordRepair::HasPendingRepairs.
+  using PendingRepairPredicate = std::function<bool(const NodeId&, uint64_t)>;
+
+  CatalogSync(ReplicationContext& context, RepairPredicate is_repaired_up_to,
+              PendingRepairPredicate has_pending_repairs);
 
   void HandleTick();
   // Restarts restoration if a node has retired since it began.
@@ -85,6 +90,7 @@ class CatalogSync {
 
   ReplicationContext& context_;
   RepairPredicate is_repaired_up_to_;
+  PendingRepairPredicate has_pending_repairs_;
   Instant quarantine_end_time_;
   std::map<NodeId, Peer> peers_;
   uint64_t restoration_id_ = 0;  // Not 0 during the second round.

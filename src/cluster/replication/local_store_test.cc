@@ -89,5 +89,29 @@ TEST(LocalStoreTest, IndexTakesUnder640BytesForARecord) {
   EXPECT_LT(CountHeapBytes() - start_byte_count, kRecordCount * 640);
 }
 
+TEST(LocalStoreTest, RecordWhosePurgeFailedIsNotLostAfterARestart) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateClosedRecord(0, 4);
+  cluster.RunFor(std::chrono::seconds(3));
+  TestNode& node = cluster.GetNode(2);
+  node.fails_erasures = true;
+  cluster.Call(0, ChangeRegistryCall{.build_change = [](const RegistryReader&) {
+                 return RegistryChange{.purged_principals = {"ann"}};
+               }});
+  cluster.RunFor(std::chrono::seconds(3));
+  cluster.Crash(2);
+  node.fails_erasures = false;
+  // A row without its key is read as a released summary.
+  ReleaseStoredRecord release;
+  release.update.set_response_id(id);
+  release.update.set_generation(1);
+  release.update.set_token_count(4);
+  ASSERT_TRUE(cluster.ExecuteOperation(2, release).has_released_copy);
+  cluster.Start(2);
+  cluster.RunFor(std::chrono::seconds(10));
+  EXPECT_EQ(cluster.GetReplication(2).DescribeStatus()["lost_record_count"], 0);
+  EXPECT_EQ(cluster.CountSummaries(), 0);
+}
+
 }  // namespace
 }  // namespace seqsplit

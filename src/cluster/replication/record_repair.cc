@@ -100,6 +100,14 @@ int RecordRepair::CountUnderReplicatedRecords() const {
   return static_cast<int>(std::ssize(pending_) - written_count);
 }
 
+bool RecordRepair::HasPendingRepairs(const NodeId& node, uint64_t disk_id) const {
+  if (replica_.GetRecords().empty()) return false;
+  const auto live = live_disk_ids_.find(node);
+  if (live == live_disk_ids_.end() || live->second != disk_id || scan_cursor_) return true;
+  return context_.directory.GetTargetReplicaCount() >= kCommitMachineCount &&
+         CountUnderReplicatedRecords() > 0;
+}
+
 void RecordRepair::UpdatePendingRepairs() {
   std::map<NodeId, uint64_t> live_disk_ids;
   for (const auto& [node, member] : context_.view.nodes) {

@@ -34,6 +34,8 @@ class RecordRepair {
   int CountRepairsUpTo(Instant time) const;
 
   int CountUnderReplicatedRecords() const;
+  // False once the store `disk_id` of `node` counts as a replica and no record lacks one.
+  bool HasPendingRepairs(const NodeId& node, uint64_t disk_id) const;
 
  private:
   struct PendingRepair {

@@ -107,5 +107,24 @@ TEST(RecordRepairTest, IdleTrafficOf32NodesIsSmallAndIndependentOfRecords) {
   EXPECT_LT(bytes_per_node_and_second, 3000);
 }
 
+TEST(RecordRepairTest, ReturningNodeAwaitsCopiesUntilItHasEveryRecord) {
+  TestCluster cluster(3);
+  cluster.Crash(0);
+  const std::string id = cluster.CreateClosedRecord(1, 4);
+  cluster.stalled_lanes = {Lane::kRepair};
+  cluster.Start(0);
+  cluster.RunFor(5s);
+  EXPECT_TRUE(cluster.GetReplication(0).AwaitsCopies());
+  cluster.stalled_lanes.clear();
+  cluster.RunFor(40s);
+  EXPECT_THAT(cluster.ListHolders(id, 4), SizeIs(3));
+  // Nodes that stop in turn wait for nothing.
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_FALSE(cluster.GetReplication(index).AwaitsCopies()) << index;
+    cluster.Crash(index);
+    cluster.RunFor(2s);
+  }
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -341,6 +341,8 @@ void Replica::ContinuePurges() {
       context_.catalog.MergeEntry(
           context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, metadata, std::nullopt));
     }
+    if (!context_.catalog.IsDeleted(metadata.response_id()))
+      unmarked_purges_[metadata.response_id()] = metadata;
     Erase(metadata.response_id());
   }
 }
@@ -429,6 +431,13 @@ void Replica::SubmitErasure(const std::string& response_id) {
   context_.store.Submit(EraseStoredRecord{response_id},
                         [this, response_id](const StoreEvent& event) {
                           if (!event.status) failed_erasures_.insert(response_id);
+                          // A failed erasure still erases the key. After a restart its row is a
+                          // released summary without a principal, which only a marker can match.
+                          const auto purge = unmarked_purges_.extract(response_id);
+                          if (purge && !event.status) {
+                            context_.catalog.MergeEntry(context_.catalog.BuildMarker(
+                                wire::CatalogEntry::DELETION, purge.mapped(), std::nullopt));
+                          }
                           --pending_erasure_count_;
                           ContinuePurges();
                         });

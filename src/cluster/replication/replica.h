@@ -89,6 +89,8 @@ class Replica {
   std::set<std::string> unfinished_background_ids_;  // Of `records_`.
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
+  // The purged records without a marker whose erasure is in the store's queue, by response ID.
+  std::map<std::string, wire::RecordMetadata> unmarked_purges_;
   std::set<std::string> purged_principals_;  // Those of whom copies can remain.
   std::set<std::string> queued_deletions_;   // IDs of records of deleted conversations.
   std::set<std::string> queued_summary_erasures_;

@@ -31,6 +31,7 @@ struct TestNode {
   bool is_running = false;
   bool is_paused = false;
   bool is_disk_stalled = false;
+  bool fails_erasures = false;
   bool is_store_unreadable = false;  // At its next start.
   bool is_late_member = false;
   bool is_draining = false;
@@ -275,6 +276,15 @@ class TestCluster {
       EXPECT_TRUE(status) << status.error().message;
       if (!node.replication->AdmitSender(sender, envelope)) continue;
       node.replication->HandleMessage(sender, envelope.replication());
+    }
+    if (node.fails_erasures) {
+      std::erase_if(node.unsynced_commands, [&](const StoreCommand& command) {
+        if (!std::holds_alternative<EraseStoredRecord>(command.operation)) return false;
+        node.replication->HandleStoreEvent(
+            {.command_id = command.command_id,
+             .status = std::unexpected(Error{ErrorCode::kIoFailure})});
+        return true;
+      });
     }
     if (!node.is_disk_stalled && !node.unsynced_commands.empty()) {
       has_progress = true;

@@ -13,6 +13,7 @@
 #include <cerrno>
 
 #include "base/child_process.h"
+#include "base/converter_paths.h"
 #include "documents/document.h"
 
 namespace seqsplit {
@@ -32,9 +33,7 @@ bool RestrictFileAccess(const std::string& scratch_directory) {
     syscall(SYS_landlock_add_rule, ruleset_descriptor, LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
     close(rule.parent_fd);
   };
-  // Libraries, character maps, OCR models, fonts and LibreOffice's configuration.
-  for (const char* path : {"/usr", "/etc/fonts", "/var/cache/fontconfig", "/etc/libreoffice",
-                           "/var/lib/libreoffice", "/var/spool/libreoffice"}) {
+  for (const char* path : kConverterReadablePaths) {
     allow_access(path, LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR);
   }
   allow_access(scratch_directory.c_str(), ruleset.handled_access_fs);

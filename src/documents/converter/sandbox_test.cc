@@ -44,6 +44,11 @@ TEST(SandboxTest, DeniesFilesOutsideUsr) {
   std::filesystem::remove(path);
 }
 
+TEST(SandboxTest, DeniesUsrLocal) {
+  ASSERT_TRUE(std::filesystem::is_directory("/usr/local"));
+  ExpectFailureInSandbox([] { return open("/usr/local", O_RDONLY | O_DIRECTORY) >= 0; });
+}
+
 TEST(SandboxTest, FailsWithoutLandlock) {
   if (kIsSanitized) GTEST_SKIP() << "a sanitizer build has no sandbox";
   for (const char* name : {"landlock_create_ruleset", "landlock_restrict_self"}) {

@@ -1,0 +1,49 @@
+"""What a stopped node's files hold, and which files `restore` and `serve` refuse."""
+
+import contextlib
+import signal
+import sqlite3
+from pathlib import Path
+
+from local_cluster import run_seqsplit, wait_until
+
+
+def test_stopping_node_first_receives_the_records_of_its_outage(start_cluster):
+    cluster = start_cluster()
+    node, other_node, _ = cluster.nodes
+    node.stop()
+    wait_until(lambda: not other_node.get_members().get(node.id, {}).get("is_reachable", True))
+    wait_until(other_node.is_ready)
+    body = {"model": "any", "messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1}
+    for _ in range(40):
+        other_node.request_json("/v1/chat/completions", {**body, "n": 16, "temperature": 1})
+    cluster.start_node(node)
+    node.stop(signal.SIGTERM)
+    with contextlib.closing(sqlite3.connect(Path(node.data_dir, "records.db"))) as database:
+        query = "SELECT COUNT(DISTINCT key) FROM record_headers"
+        assert database.execute(query).fetchone() == (640,)
+
+
+def test_doctor_reports_records_with_too_few_copies(start_cluster):
+    cluster = start_cluster(node_count=2)
+    node, other_node = cluster.nodes
+    node.complete_chat()
+    cluster.run_command("remove", other_node.id, "--force", "--accept-loss")
+    expected = "1 of its records have too few copies"
+    wait_until(lambda: expected in cluster.run_command("doctor", check=False).stdout)
+
+
+def test_node_refuses_a_data_directory_that_the_converter_can_read(tmp_path):
+    # Nothing can be created under this file.
+    data_directory = "/usr/share/dict/american-english/data"
+    (tmp_path / "secret").write_text("0123456789abcdef")
+    flags = ["--data-dir", data_directory, "--secret-file", tmp_path / "secret"]
+    result = run_seqsplit("serve", *flags, "--model", "random:tiny", check=False)
+    assert "the file converter can read" in result.stderr
+
+
+def test_restore_refuses_an_empty_database(tmp_path):
+    (tmp_path / "records.db").touch()
+    for flags in ([], ["--accept-loss"]):
+        result = run_seqsplit("restore", "--data-dir", tmp_path, *flags, check=False)
+        assert result.returncode == 1 and "records.db is empty" in result.stderr

@@ -298,6 +298,9 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`init` accepted a directory that the service cannot write](service-cannot-write-data-directory.md)
 - [The memory budget ignored `memory.high`](memory-high-ignored.md)
 - [The default token limit made a fitting prompt too large](default-token-limit-exceeds-memory.md)
+- [The default token limit still refused a fitting prompt above `max_model_len`](default-token-limit-above-context-limit.md)
+- [Nodes on an unconfirmed model refused requests during the next change](unconfirmed-model-counts-as-replaced.md)
+- [A node that missed new sampling defaults answered with the old ones](missed-sampling-defaults.md)
 - [Long documents occupied every thread that waits for the encoder](long-documents-occupy-encoder-threads.md)
 - [A retention limit from before a restore erased later records](lost-retention-limit-erases-later-records.md)
 - [`restore` accepted a backup with a damaged record](restore-accepts-damaged-record.md)

@@ -1,7 +1,7 @@
 """Real nodes whose memory budget is far below what the model's context would need."""
 
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, wait_until
 
 POSITION_COUNT = 16384
 MODEL = f"random:tiny,layers=8,heads=8,kv_heads=8,head_size=128,positions={POSITION_COUNT}"
@@ -40,6 +40,16 @@ def test_default_token_limit_is_what_the_published_limit_leaves(cluster):
     reply = node.request_json("/v1/responses", body)
     assert reply["usage"]["input_tokens"] + reply["max_output_tokens"] == limit
     cluster.verify_response(reply["id"])
+
+
+def test_default_token_limit_admits_a_fitting_prompt_above_the_published_limit(start_cluster):
+    cluster = start_cluster("--memory-budget-mb", 256, model=MODEL)
+    node = cluster.nodes[1]
+    full_limit = get_context_limit(node)
+    cluster.nodes[2].stop()
+    wait_until(lambda: get_context_limit(node) < full_limit)
+    reply = node.request_json("/v1/responses", {"input": "c" * get_context_limit(node)})
+    assert reply["max_output_tokens"] >= 64
 
 
 def test_every_node_publishes_the_limit_that_the_refusal_names(cluster):

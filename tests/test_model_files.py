@@ -248,6 +248,42 @@ def test_node_that_missed_a_change_gives_no_answer_of_the_old_model(start_cluste
     assert_every_node_runs_the_model(cluster)
 
 
+def test_node_that_missed_new_sampling_defaults_gives_no_answer(start_cluster, tmp_path):
+    old_model = save_chat_model(tmp_path / "old")
+    new_model = shutil.copytree(old_model, tmp_path / "new")
+    (new_model / "generation_config.json").write_text('{"do_sample": true, "temperature": 0.7}')
+    cluster = start_cluster(model=old_model)
+    late_node = cluster.nodes[2]
+    late_node.stop()
+    cluster.run_command("set-model", new_model)
+
+    Path(late_node.data_dir, "models").mkdir(exist_ok=True)
+    late_node.command = build_mount_command(Path(late_node.data_dir, "models")) + late_node.command
+    cluster.start_node(late_node, wait_until_ready=False)
+    wait_until(lambda: get_model(late_node))
+    error = late_node.request_json(CHAT_PATH, build_chat_body("Hello"), 503)["error"]
+    assert "the cluster's model" in error["message"]
+
+
+def test_node_on_an_unconfirmed_model_answers_during_the_next_change(start_cluster, tmp_path):
+    cluster = start_cluster()
+    source, follower, full_node = cluster.nodes
+    # `follower` has room for one copy of 5 MiB, and `full_node` for none.
+    for node, size_mib in ((follower, RESERVE_MIB + 8), (full_node, 64)):
+        directory = Path(node.data_dir, "models")
+        directory.mkdir(exist_ok=True)
+        restart_with_prefix(cluster, node, build_mount_command(directory, size_mib))
+    cluster.run_command("set-model", "random:tiny,seed=2")
+    wait_until(lambda: source.request_json("/v1/cluster")["is_model_change_confirmed"])
+
+    first_model = save_chat_model(tmp_path / "first")
+    second_model = save_chat_model(tmp_path / "second", TEMPLATE + " ")
+    for model, failed_node in ((first_model, full_node), (second_model, follower)):
+        result = cluster.run_command("set-model", model, check=False)
+        assert f"{failed_node.id} keeps its model" in result.stderr
+    assert follower.complete_chat()["model"] == str(first_model)
+
+
 def test_withdrawal_returns_every_node_to_the_latest_accepted_model(start_cluster):
     cluster = start_cluster()
     late_node = cluster.nodes[2]

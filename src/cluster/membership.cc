@@ -63,6 +63,7 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
 
   report_.set_incarnation(settings.incarnation);
   report_.set_engine_hash(HashBytes(fmt::format("{}/{}", settings.model_hash, kNumericsVersion)));
+  report_.set_sampling_defaults_hash(settings.sampling_defaults_hash);
   report_.set_weights_digest(settings.weights_digest);
   report_.set_has_converted_weights(settings.has_converted_weights);
   report_.set_is_well_connected(true);

@@ -23,6 +23,7 @@ struct MembershipSettings {
   uint64_t incarnation = 0;  // Not 0, and different at each start.
   bool stores_records = true;
   std::string model_hash;
+  uint64_t sampling_defaults_hash = 0;
   uint64_t weights_digest = 0;
   bool has_converted_weights = false;  // False if they were read from a cache.
   std::string peer_address;

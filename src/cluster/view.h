@@ -45,6 +45,7 @@ struct NodeView {
   bool stores_records = true;  // False for a node that only lends compute.
   bool can_compute = false;    // It has loaded this node's model, with the same numerics version.
   std::string url;             // Its HTTP API.
+  uint64_t sampling_defaults_hash = 0;
 
   int thread_count = 1;
   // The rate of int8 operations of its prefills now, after other programs take their share.

@@ -12,6 +12,7 @@
 #include "engine/memory_pools.h"
 #include "net/certificate.h"
 #include "node/administration.h"
+#include "node/model_rollout.h"
 #include "node/warm_up.h"
 
 namespace seqsplit {
@@ -76,6 +77,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   membership.incarnation = GenerateRandomNumber() | 1;
   membership.stores_records = settings.stores_records;
   membership.model_hash = core.planner.model.model_hash;
+  membership.sampling_defaults_hash = HashSamplingDefaults(assets.model->tokenizer);
   membership.weights_digest = assets.model->weights.digest;
   membership.has_converted_weights = assets.model->weights.cache_path.empty();
   membership.url = settings.url;

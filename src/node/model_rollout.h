@@ -2,25 +2,34 @@
 
 #include <chrono>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "cluster/cluster_service.h"
 #include "cluster/node_core.h"
 #include "node/node_state.pb.h"
+#include "tokenizer/tokenizer.h"
 
 namespace seqsplit {
 
+// The model hash omits the sampling defaults, and a model change can change only those.
+uint64_t HashSamplingDefaults(const Tokenizer& tokenizer);
+
+// Returns the IDs of the changes that nodes have accepted since the confirmed one.
+std::vector<std::string> ListUnconfirmedChanges(const RegistryReader& read_registry);
+
 // True if the cluster has confirmed a model change that a node which runs `loaded` has missed.
-bool IsModelReplaced(const wire::ModelIdentity& loaded, const RegistryReader& read_registry);
+bool IsModelReplaced(const wire::ModelIdentity& loaded, uint64_t sampling_defaults_hash,
+                     const RegistryReader& read_registry);
 
 // Confirms the latest model change in the registry once every reachable node has followed it. Runs
 // on the event loop.
 class ModelRollout {
  public:
   // The references must outlive this object.
-  ModelRollout(const NodeCore& core, ClusterService& service, std::string model_hash)
-      : core_(core), service_(service), model_hash_(std::move(model_hash)) {}
+  ModelRollout(const NodeCore& core, ClusterService& service) : core_(core), service_(service) {}
 
-  void UpdateRegistry();
+  void UpdateRegistry(const wire::ModelIdentity& loaded);
 
   // False while the latest accepted change is not confirmed.
   bool IsConfirmed() const;
@@ -28,7 +37,6 @@ class ModelRollout {
  private:
   const NodeCore& core_;
   ClusterService& service_;
-  const std::string model_hash_;
   // Since this time, every reachable node has run this node's model.
   std::optional<std::chrono::steady_clock::time_point> agreement_start_time_;
   bool is_writing_ = false;

@@ -7,6 +7,7 @@
 
 #include "node/administration.h"
 #include "node/model_copies.h"
+#include "node/model_rollout.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -15,14 +16,19 @@ namespace {
 // A peer that is silent for this long during its turn is taken to be off, not loading.
 constexpr std::chrono::minutes kRestartTimeout(3);
 
-// Returns a call that writes `entry`, unless `change` has been replaced or accepted.
-ChangeRegistryCall BuildConditionalWrite(const wire::ModelChange& change,
-                                         const WriteRegistryCall& entry) {
+// Returns a call that writes `value` at `key`, unless `change` has been replaced or accepted.
+ChangeRegistryCall BuildConditionalWrite(const wire::ModelChange& change, std::string_view key,
+                                         const wire::ModelChange& value) {
   return {.build_change = [=](const RegistryReader& read_registry) {
     RegistryChange registry_change{.is_ordered = true};
     if (ReadModelChange(read_registry, kModelChangeKey).change_id() == change.change_id() &&
         ReadModelChange(read_registry, kAcceptedModelKey).change_id() != change.change_id()) {
-      registry_change.writes.push_back(entry);
+      wire::ModelChange written = value;
+      if (key == kAcceptedModelKey) {
+        const std::vector<std::string> ids = ListUnconfirmedChanges(read_registry);
+        written.mutable_unconfirmed_change_ids()->Assign(ids.begin(), ids.end());
+      }
+      registry_change.writes.push_back({std::string(key), written.SerializeAsString()});
     }
     return registry_change;
   }};
@@ -173,15 +179,13 @@ std::optional<ChangeRegistryCall> ModelUpdater::BuildOutcomeReport() const {
   if (own.change_id() == change_.change_id()) {
     own.set_source_node(change_.source_node());
     own.set_model_hash(loaded_.identity.model_hash());
-    return BuildConditionalWrite(change_,
-                                 {std::string(kAcceptedModelKey), own.SerializeAsString()});
+    return BuildConditionalWrite(change_, kAcceptedModelKey, own);
   }
   if (!IsFirstAttempt() || FindFailure().empty()) return std::nullopt;
   wire::ModelChange withdrawal = accepted_change_.change_id().empty() ? own : accepted_change_;
   withdrawal.set_failed_name(change_.name());
   withdrawal.set_failure(FindFailure());
-  return BuildConditionalWrite(change_,
-                               {std::string(kModelChangeKey), withdrawal.SerializeAsString()});
+  return BuildConditionalWrite(change_, kModelChangeKey, withdrawal);
 }
 
 // The order is the source, and then the node IDs. So one node at a time is out of service.

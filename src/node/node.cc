@@ -80,8 +80,10 @@ class RunningNode final : public Node {
     const RecordStore& opened_store = *store;
     SEQSPLIT_ASSIGN_OR_RETURN(
         network_, PeerNetwork::Start(event_loop_, settings_, assets_.private_key, state));
-    core_settings.is_model_replaced =
-        std::bind_front(IsModelReplaced, assets_.located_model.identity);
+    core_settings.is_model_replaced = [this](const RegistryReader& read_registry) {
+      return IsModelReplaced(GetModelIdentity(), HashSamplingDefaults(GetModel().tokenizer),
+                             read_registry);
+    };
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
     spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
                  settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
@@ -109,7 +111,7 @@ class RunningNode final : public Node {
     SEQSPLIT_RETURN_IF_ERROR(CommitModelTrial(settings_, *state_file_));
     StartModelServices();
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
-    model_rollout_.emplace(driver_->GetCore(), GetService(), GetModel().config.shape.model_hash);
+    model_rollout_.emplace(driver_->GetCore(), GetService());
     document_expiry_.emplace(driver_->GetCore(), GetService());
     self_calibration_ = std::make_unique<SelfCalibration>(
         SelfCalibration::Dependencies{GetModel(), driver_->GetCore(), GetService(), *selection_});
@@ -146,7 +148,7 @@ class RunningNode final : public Node {
         network_->GetTransport().SetMinRoundTripTime(node, member.min_round_trip_time);
       }
       UpdateSelection();
-      model_rollout_->UpdateRegistry();
+      model_rollout_->UpdateRegistry(GetModelIdentity());
       document_expiry_->UpdateRegistry();
       self_calibration_->UpdateJob(perplexity_check_->IsPlausible());
       deadline_check_.UpdateWarning(driver_->GetCore());
@@ -198,6 +200,12 @@ class RunningNode final : public Node {
 
  private:
   const NodeView& GetSelf() const { return driver_->GetView().nodes.at(settings_.node_id); }
+
+  // A node that joins with a model of its own learns the change ID before it opens to its peers.
+  wire::ModelIdentity GetModelIdentity() const {
+    return model_updater_ ? model_updater_->DescribeModel().identity()
+                          : assets_.located_model.identity;
+  }
 
   // Random weights answer nothing, so they need the encoder only to time selection.
   void UpdateSelection() {

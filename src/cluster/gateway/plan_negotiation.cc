@@ -16,6 +16,8 @@ constexpr std::chrono::seconds kMinParsingDelay(2);
 
 constexpr Duration kSpeculativeDeadline = std::chrono::minutes(10);
 constexpr int kMaxRefusalMarginDivisor = 20;
+constexpr int kTokenLimitDivisor = 4;
+constexpr int kMinReducedTokenLimit = 64;
 
 }  // namespace
 
@@ -179,7 +181,7 @@ bool PlanNegotiation::IsRefusalDue(Duration margin) const {
 
 bool PlanNegotiation::ReduceDefaultTokenLimit(const wire::PlanReply::Refusal& refusal) {
   if (static_cast<ErrorCode>(refusal.error_code()) != ErrorCode::kLimitExceeded ||
-      proposal_id_ != 0 || !std::exchange(has_default_token_limit_, false)) {
+      proposal_id_ != 0 || !has_default_token_limit_) {
     return false;
   }
   int prompt_token_count = request_.prompt_token_count();
@@ -187,12 +189,14 @@ bool PlanNegotiation::ReduceDefaultTokenLimit(const wire::PlanReply::Refusal& re
     prompt_token_count = std::min(prompt_token_count, prompt.prompt_token_count());
   const int remaining_count = context_.planner.FindContextLimit(context_.view) - prompt_token_count;
   wire::SamplingSettings& sampling = *header_.mutable_sampling();
-  if (remaining_count < std::max(sampling.min_tokens(), 1) ||
-      remaining_count >= sampling.max_tokens()) {
-    return false;
-  }
-  sampling.set_max_tokens(remaining_count);
-  request_.set_max_answer_token_count(remaining_count);
+  // A prompt above the limit can fit with compression, or once a node that is off has returned.
+  const int token_count = remaining_count >= std::max(sampling.min_tokens(), 1)
+                              ? remaining_count
+                              : std::max({sampling.max_tokens() / kTokenLimitDivisor,
+                                          sampling.min_tokens(), kMinReducedTokenLimit});
+  if (token_count >= sampling.max_tokens()) return false;
+  sampling.set_max_tokens(token_count);
+  request_.set_max_answer_token_count(token_count);
   return true;
 }
 

@@ -26,8 +26,8 @@ class PlanNegotiation {
   [[nodiscard]] bool CheckProposal(wire::PlanReply::Proposal& proposal);
   // Returns the assignment that the nodes of the proposal share.
   wire::JobAssignment AcceptProposal(const wire::PlanReply::Proposal& proposal);
-  // Returns true if a default token limit caused `refusal` and is now what the context limit
-  // leaves.
+  // Returns true if a default token limit caused `refusal` and is now lower: what the context
+  // limit leaves, or else a fraction of its value.
   [[nodiscard]] bool ReduceDefaultTokenLimit(const wire::PlanReply::Refusal& refusal);
   CallFailed DecodeRefusal(const wire::PlanReply::Refusal& refusal) const;
   // Notes the response of an earlier request with the same idempotency key, if there is one.

@@ -41,8 +41,9 @@ void CatalogChecker::CheckMessage(int sender, const OutgoingMessage& message) {
        {&body.quorum_request().configuration(), &body.sync_reply().configuration()}) {
     if (configuration->slot() == 0) continue;
     const std::string bytes = configuration->SerializeAsString();
-    if (configurations_.try_emplace(GetInstanceNumber(*configuration), bytes).first->second !=
-        bytes) {
+    const uint64_t instance_number = GetInstanceNumber(*configuration);
+    if (configurations_.try_emplace(configuration->slot(), bytes).first->second != bytes ||
+        configurations_by_instance_.try_emplace(instance_number, bytes).first->second != bytes) {
       environment_.ReportViolation("agreement", "n{} has another decision for slot {}", sender,
                                    configuration->slot());
     }

@@ -34,6 +34,7 @@ class CatalogChecker {
   Environment& environment_;
   std::map<uint64_t, std::map<BallotRank, ProposedDecision>> proposals_;  // By slot.
   std::map<uint64_t, std::string> configurations_;                        // Serialized, by slot.
+  std::map<uint64_t, std::string> configurations_by_instance_;
   std::map<std::string, uint64_t> instance_numbers_;  // By serialized configuration.
 };
 

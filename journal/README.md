@@ -133,6 +133,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A paused virtual machine answered on an expired lease](stopped-clock.md)
 - [An absent node undid the joins and removals that followed a restore](absent-node-undid-membership.md)
 - [`recover` refused a lost node that had joined after the backups](recover-refused-later-member.md)
+- [A lost node that had joined after the backups could not be removed](remove-refused-later-member.md)
+- [A laptop expelled restored nodes, and their records with them](laptop-expelled-restored-nodes.md)
 - [Two memberships served side by side after a restore](two-memberships-after-restore.md)
 - [A laptop kept refusing a restored node](laptop-refused-restored-node.md)
 - [`recover` let a removed machine start an epoch](recover-on-removed-machine.md)

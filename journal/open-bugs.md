@@ -35,7 +35,7 @@ gives the same reply. A 200 breaks the second promise, and any other reply break
 | A second admin has to agree | An admin can create a second admin key |
 | A rotation deletes the records, or leaves them with the old key | It breaks the first promise, and loses records |
 
-None was built. An admin cannot read unnoticed by a rotation: the person's own key stops working at once, and their `rotation_count` rises.
+None was built. A rotation leaves traces: the person's own key stops working at once, and their `rotation_count` rises. For a person whose key was revoked, the count and the list of keys are the only ones.
 
 ## Gemma's outliers
 

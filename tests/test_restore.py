@@ -175,6 +175,55 @@ def test_recover_names_a_lost_node_that_only_a_laptop_remembers(start_cluster, t
         assert get_storage_status(node)["voters"] == ["node0", "node1"]
 
 
+def test_lost_node_that_joined_after_the_backup_can_be_removed(start_cluster):
+    cluster = start_cluster(node_count=2)
+    nodes = list(cluster.nodes)
+    run_only(cluster, [])
+    run_seqsplit("restore", "--data-dir", nodes[0].data_dir)
+    run_seqsplit("recover", "--data-dir", nodes[0].data_dir, "lost", "--yes")
+    run_only(cluster, nodes)
+    wait_until(lambda: all(node.is_ready() for node in nodes))
+    old_secret = read_secret(cluster, nodes[0])
+    cluster.run_command("remove", "lost")
+    wait_until(lambda: all(read_secret(cluster, node) != old_secret for node in nodes))
+    for node_id in ("lost", "unknown"):
+        nodes[0].request_json(f"/v1/admin/nodes/{node_id}", expected_status=404, method="DELETE")
+
+
+def test_sleeping_laptops_do_not_expel_restored_nodes(start_cluster, tmp_path):
+    cluster = start_cluster()
+    storage_nodes = list(cluster.nodes)
+    laptops = [
+        cluster.describe_new_node(f"laptop{index}", "--model", cluster.model, "--lend-only")
+        for index in range(2)
+    ]
+    for laptop in laptops:
+        cluster.start_node(laptop)
+    run_only(cluster, [])
+    for node in storage_nodes:
+        shutil.copytree(node.data_dir, tmp_path / node.id)
+    run_only(cluster, storage_nodes)
+    wait_until(lambda: all(node.is_ready() for node in (*storage_nodes, *laptops)))
+    old_secret = read_secret(cluster, storage_nodes[0])
+    remove_node(cluster, storage_nodes[0], storage_nodes[2])
+    for laptop in laptops:
+        wait_until(lambda node=laptop: read_secret(cluster, node) != old_secret)
+        laptop.send_signal(signal.SIGSTOP)
+
+    run_only(cluster, [])
+    for node in storage_nodes:
+        shutil.copytree(tmp_path / node.id, node.data_dir, dirs_exist_ok=True)
+        run_seqsplit("restore", "--data-dir", node.data_dir)
+    run_only(cluster, storage_nodes)
+    wait_until(storage_nodes[0].is_ready)
+    for laptop in laptops:
+        laptop.send_signal(signal.SIGCONT)
+        wait_until(lambda node=laptop: node.get_members().get("node2", {}).get("is_reachable"))
+    for node in (*storage_nodes, *laptops):
+        wait_until(node.is_ready)
+        assert sorted(get_storage_status(node)["voters"]) == ["node0", "node1", "node2"]
+
+
 def test_majority_serves_with_a_restored_node_that_missed_the_next_slot(start_cluster):
     cluster = start_cluster()
     first, second, third = cluster.nodes

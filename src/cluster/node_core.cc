@@ -206,10 +206,11 @@ struct NodeCore::Components {
     session.is_model_replaced =
         is_model_replaced &&
         is_model_replaced(std::bind_front(&Replication::ListRegistryEntries, &replication));
-    for (const auto& [key, value] :
-         replication.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
-      membership.RemoveMember(key.substr(kRemovalKeyPrefix.size()));
-    }
+    std::set<NodeId> removed_nodes;
+    for (const auto& [key, value] : replication.ListRegistryEntries(std::string(kRemovalKeyPrefix)))
+      removed_nodes.insert(key.substr(kRemovalKeyPrefix.size()));
+    membership.RetainRemovals(removed_nodes);
+    for (const NodeId& node : removed_nodes) membership.RemoveMember(node);
   }
 
   // The search runs again only when the memory of the computing nodes has changed.
@@ -287,6 +288,10 @@ bool NodeCore::IsAdmitted(const NodeId& node) const {
 
 const wire::MemberKeys& NodeCore::GetMemberKeys() const {
   return components_->replication.GetMemberKeys();
+}
+
+std::set<NodeId> NodeCore::ListLostNodes() const {
+  return components_->replication.ListLostNodes();
 }
 
 KeyFingerprints NodeCore::ListUnrecordedKeys() const {

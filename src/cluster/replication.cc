@@ -7,6 +7,7 @@
 #include "cluster/catalog/identity_check.h"
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
+#include "cluster/catalog/restore_check.h"
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
@@ -35,6 +36,7 @@ struct Replication::Components {
             context, [this](Instant time) { return repair.IsRepairedUpTo(time); },
             std::bind_front(&RecordRepair::HasPendingRepairs, &repair)),
         lease(context, sync),
+        restore_check(context, sync, lease),
         responder(context, sync),
         confirmed_reads(context, sync, lease),
         admission(context, sync, lease, settings.admission),
@@ -106,6 +108,7 @@ struct Replication::Components {
   KeyAnnouncer key_announcer;
   CatalogSync sync;
   CatalogLease lease;
+  RestoreCheck restore_check;
   QuorumResponder responder;
   ConfirmedReads confirmed_reads;
   PeerAdmission admission;
@@ -194,9 +197,11 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
       parts.confirmed_reads.HandleReply(sender, message.digest_reply());
       break;
     case wire::ReplicationMessage::kSyncRequest:
+      parts.restore_check.CheckPeerStatus(sender, message.sync_request().status());
       parts.sync.HandleRequest(address, message.sync_request());
       break;
     case wire::ReplicationMessage::kSyncReply:
+      parts.restore_check.CheckPeerStatus(sender, message.sync_reply().status());
       parts.sync.HandleReply(sender, message);
       parts.UpdateLease();
       break;
@@ -248,6 +253,17 @@ bool Replication::IsAdmitted(const NodeId& node) const {
 
 const wire::MemberKeys& Replication::GetMemberKeys() const {
   return components_->admission.GetMemberKeys();
+}
+
+std::set<NodeId> Replication::ListLostNodes() const {
+  const ReplicationContext& context = components_->context;
+  std::set<NodeId> nodes;
+  for (const auto& lost : context.storage_set.GetConfiguration().identity().lost_nodes()) {
+    const NodeId& node = lost.node_id();
+    if (!context.storage_set.GetMembers().contains(node) && !context.catalog.IsRemoved(node))
+      nodes.insert(node);
+  }
+  return nodes;
 }
 
 KeyFingerprints Replication::ListUnrecordedKeys() const {
@@ -353,6 +369,7 @@ nlohmann::json Replication::DescribeStatus() const {
           {"founder", voters.empty() ? nlohmann::json() : nlohmann::json(voters.front())},
           {"voters", voters},
           {"missing_nodes", components_->lease.ListMissingNodes()},
+          {"lost_nodes", ListLostNodes()},
           {"record_count", components_->replica.GetRecords().size()},
           {"unfinished_background_count", components_->replica.GetUnfinishedBackgroundIds().size()},
           {"lost_record_count", components_->audit.CountLostRecords()},

@@ -52,6 +52,9 @@ class Replication : public RecordService {
   bool IsAdmitted(const NodeId& node) const;
   const wire::MemberKeys& GetMemberKeys() const;
   KeyFingerprints ListUnrecordedKeys() const;
+  // Returns the nodes that `seqsplit recover` declared lost, and that have neither joined again nor
+  // been removed. Those that joined after a restored backup are not among the known members.
+  std::set<NodeId> ListLostNodes() const;
 
   // Returns why the process has to exit, if it has to.
   std::optional<Error> GetStopReason() const;

@@ -71,6 +71,8 @@ void CopyMemberState(const NodeCore& core, wire::NodeState& state) {
   *state.mutable_member_keys() = core.GetMemberKeys();
   const KeyFingerprints unrecorded_keys = core.ListUnrecordedKeys();
   *state.mutable_unrecorded_keys() = {unrecorded_keys.begin(), unrecorded_keys.end()};
+  const std::set<NodeId> lost_nodes = core.ListLostNodes();
+  state.mutable_lost_nodes()->Assign(lost_nodes.begin(), lost_nodes.end());
   DropUndoneRemovals(core, state);
   for (const auto& [key, value] : core.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
     const NodeId node = key.substr(kRemovalKeyPrefix.size());
@@ -118,7 +120,8 @@ PeerIdentities BuildPeerIdentities(const std::map<NodeId, PeerProof>& proofs,
 }
 
 Result<WriteRegistryCall> BuildRemovalEntry(const wire::NodeState& state, const NodeId& node) {
-  SEQSPLIT_RETURN_IF_ERROR(CheckMember(state, node));
+  if (std::ranges::count(state.lost_nodes(), node) == 0)
+    SEQSPLIT_RETURN_IF_ERROR(CheckMember(state, node));
   if (node == state.node_id()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "node {} cannot remove itself; send the request to another node", node);

@@ -40,8 +40,8 @@ AdmissionSettings BuildAdmissionSettings(std::string key_fingerprint, std::strin
 PeerIdentities BuildPeerIdentities(const std::map<NodeId, PeerProof>& proofs,
                                    const wire::NodeState& state);
 
-// These fail with kNotFound if `node` is not a member. A node cannot remove itself, because it
-// would know the new secret.
+// These fail with kNotFound if `node` is not a member, except for the removal of a lost node. A
+// node cannot remove itself, because it would know the new secret.
 Result<WriteRegistryCall> BuildRemovalEntry(const wire::NodeState& state, const NodeId& node);
 Result<WriteRegistryCall> BuildDrainEntry(const wire::NodeState& state, const NodeId& node,
                                           bool is_draining);

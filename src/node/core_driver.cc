@@ -72,7 +72,10 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
 
 void CoreDriver::ApplyInput(CoreInput input) {
   Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock(), ReadUnixMilliseconds());
-  if (core_.GetMembership().GetMemberListHash() != member_list_hash_) SynchronizeMembers();
+  if (core_.GetMembership().GetMemberListHash() != member_list_hash_ ||
+      core_.HasLease() != trust_.has_lease) {
+    SynchronizeMembers();
+  }
   for (ExecutorCommand& command : outbox.executor_commands) executor_.Submit(std::move(command));
   store_.SubmitCommands(std::move(outbox.store_commands));
   for (OutgoingMessage& message : outbox.messages) SendMessage(std::move(message));
@@ -131,8 +134,10 @@ void CoreDriver::SynchronizeMembers() {
   Transport& transport = dependencies_.network.GetTransport();
   PeerTrust trust =
       BuildPeerTrust(dependencies_.settings.secret, dependencies_.state_file.GetState());
-  trust.reported_removals = ListCatalogRemovals(core_);
   trust.has_lease = core_.HasLease();
+  // Without a lease, a node without a store cannot tell whether a restore has undone a removal.
+  if (trust.has_lease || dependencies_.settings.stores_records)
+    trust.reported_removals = ListCatalogRemovals(core_);
   const bool has_new_trust = std::exchange(trust_, trust) != trust;
   if (has_new_trust) {
     transport.SetTrust(trust);

@@ -37,6 +37,11 @@ std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry) {
   return entry.key().substr(kRemovalKeyPrefix.size());
 }
 
+bool HasSecret(const wire::CatalogEntry& entry) {
+  return entry.kind() == wire::CatalogEntry::REGISTRY &&
+         (entry.key().starts_with(kRemovalKeyPrefix) || entry.key().starts_with(kSecretKeyPrefix));
+}
+
 std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash) {
   return fmt::format("{}{:0{}x}{}", kConversationKeyPrefix, conversation_hash,
                      kConversationHashDigitCount, principal);
@@ -229,6 +234,14 @@ void Catalog::DropRegistryValues() {
         entry.version() == 0 && entry.key().starts_with(kSettingKeyPrefix);
     return entry.kind() == wire::CatalogEntry::REGISTRY && !ParseRemovedNode(entry) &&
            !is_initial_setting && registry_values_.erase(entry.key()) > 0;
+  });
+}
+
+void Catalog::DropRemovalsAndSecrets() {
+  ++registry_revision_;
+  removed_nodes_.clear();
+  DropEntries([&](const wire::CatalogEntry& entry) {
+    return HasSecret(entry) && registry_values_.erase(entry.key()) > 0;
   });
 }
 

@@ -14,6 +14,8 @@ namespace seqsplit {
 
 // Returns the node that `entry` removes from the cluster, if any.
 std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry);
+// True if the value of `entry` contains a cluster secret.
+bool HasSecret(const wire::CatalogEntry& entry);
 
 // Returns the key of the deletion marker that covers a conversation's records. With a hash of 0,
 // it covers the stored records without a conversation that were created before the marker.
@@ -94,6 +96,8 @@ class Catalog {
   // Drops every registry entry except the tombstones, the removals of nodes and the settings that
   // no admin has written, which an upgrade merges in any order.
   void DropRegistryValues();
+  // The secrets go too, because none may be sent without the removals that preceded it.
+  void DropRemovalsAndSecrets();
   void SaveAll();
 
  private:

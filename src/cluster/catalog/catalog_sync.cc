@@ -69,6 +69,14 @@ const CatalogExchange* CatalogSync::FindExchange(const NodeId& node) const {
   return exchange ? &*exchange : nullptr;
 }
 
+void CatalogSync::DropExchanges() {
+  for (auto& [node, peer] : peers_) {
+    peer.exchange.reset();
+    peer.request_id.reset();
+    peer.next_exchange_time = context_.core.now;
+  }
+}
+
 void CatalogSync::AppendGrants(wire::QuorumReply& reply) const {
   const auto append_grant = [&](const NodeId& node, Instant end_time, uint64_t process_id) {
     if (end_time <= context_.core.now) return;

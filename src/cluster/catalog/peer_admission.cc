@@ -8,11 +8,6 @@
 namespace seqsplit {
 namespace {
 
-bool HasSecret(const wire::CatalogEntry& entry) {
-  return entry.kind() == wire::CatalogEntry::REGISTRY &&
-         (entry.key().starts_with(kRemovalKeyPrefix) || entry.key().starts_with(kSecretKeyPrefix));
-}
-
 // A receiver that learned a secret before an earlier removal could pass it on to that removed node.
 void AppendRemovals(const Catalog& catalog, Catalog::Entries& entries) {
   for (const NodeId& node : catalog.GetRemovedNodes()) {

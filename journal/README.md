@@ -262,6 +262,12 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A deletion that only its colour shows read as current](deletion-by-colour.md)
 - [A PDF's first body line was taken for a running header](first-body-line-taken-for-header.md)
 - [Invoices, spaced letters, redactions, flat XML and quoted mail were misread](invoices-spacing-and-quotes.md)
+- [Digits of adjacent table cells were joined](adjacent-digits-joined.md)
+- [Current red amounts were marked as deleted](red-amount-marked-deleted.md)
+- [Rows with partial rules lost their columns, and long cells multiplied](partly-ruled-rows-merged.md)
+- [Neutral effects exposed white text](neutral-effects-exposed-white-text.md)
+- [HTML that returns to the screen was left out](html-returned-to-screen.md)
+- [Footnotes, line numbers, footers and code pages were misread by rules for other files](rules-for-other-files.md)
 - [Without Landlock, the converter could read the record store](converter-without-landlock.md)
 - [Admitted requests were late instead of refused](late-instead-of-refused.md)
 - [Idle nodes kept the attention buffers of their largest decode step](idle-attention-buffers.md)

@@ -9,6 +9,6 @@
 | A fragment that ends with untagged paragraphs kept its tags | It resembled Markdown | It is Markdown only with Markdown's syntax or an unknown tag |
 | Text was left out under a `noscript` or Less style, a resolution query, in an object or a shadow root, or in a descendant that undoes its ancestor's indent or overflow | Each counted as hidden | Each follows the browser |
 
-**Limits.** Sorting all boxes by their tops would interleave columns, so other arrangements keep their order. Text that only an unsupported rule displays, or that an off-screen box moves back, is still left out; the README lists it. Text that needs a second look is extracted twice.
+**Limits.** Sorting all boxes by their tops would interleave columns, so other arrangements keep their order. Text that only an unsupported rule displays is still left out; the README lists it. Text that needs a second look is extracted twice.
 
 **Tests.** The HTML tests in `tests/test_documents_appearance.py` and `tests/test_documents_visible_text.py`.

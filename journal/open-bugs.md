@@ -12,7 +12,9 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
-| HTML that an unsupported rule or offset displays | It needs the rest of the cascade, and the sum of all offsets. No fix was tried |
+| HTML that an unsupported rule displays, or a fixed box in a clipped one | It needs the rest of the cascade, and the cause of each clip. No fix was tried |
+| Narrow PDF cells, a wavy strike, and numbers beside full lines | Word spaces, letter spacing, a signature and line numbers have the same geometry. No fix was tried |
+| A mail that is cut at a line end, or has another Latin label | Its bytes are also those of a correct mail |
 | Whole-document requests | A margin and evidence in the document cut the misses on new wordings from 28% to 4% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |

@@ -170,7 +170,7 @@ def test_docx_white_text_with_an_outline_or_over_a_page_shape_is_read():
         ("p {border-image: linear-gradient(navy, navy) fill 0}", ""),
         ("p {display: none} @supports (display: grid) {p {display: grid; color: red}}", ""),
         ("", "<meta name=color-scheme content=dark>"),
-        ("p {animation: darken 1s forwards}", ""),
+        ("p {animation: darken 1s forwards} @keyframes darken {to {color: black}}", ""),
         ("p::first-line {color: black}", ""),
         ("div {height: 0} img {height: 9em}", "<div><img src=a.jpg></div>"),
         ("p {text-shadow: 0 0 2px black}", ""),
@@ -303,7 +303,8 @@ def test_wrong_charset_label_has_a_warning_and_yields_to_a_named_encoding(label,
 def test_truncated_mail_of_one_part_has_a_warning(media_type, content):
     mail = HEADER + build_part(media_type, content)
     assert not convert(mail)["warnings"]
-    assert "incomplete" in str(convert(mail[:-9])["warnings"])
+    for removed_byte_count in (7, 9):
+        assert "incomplete" in str(convert(mail[:-removed_byte_count])["warnings"])
 
 
 @pytest.mark.parametrize("gap", [" ", ""])

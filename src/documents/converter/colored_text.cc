@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/erase.hpp>
 #include <cctype>
 #include <cstdio>
 #include <map>
+#include <regex>
 #include <vector>
 
 #include "documents/converter/ascii_text.h"
@@ -38,10 +38,26 @@ bool HasLowerCase(std::string_view text) {
   return std::ranges::any_of(text, [](unsigned char code) { return std::islower(code); });
 }
 
-bool IsNumber(std::string text) {
-  text = JoinLines(text);
-  for (const char* sign : {"€", "£", "¥"}) boost::erase_first(text, sign);
-  return HasDigit(text) && text.find_first_not_of("0123456789$%.,/") == std::string::npos;
+// Returns whether `old_text` and `new_text` are two numbers with the same unit that touch, or that
+// take the place of one word of a sentence. `following_text` is empty at the end of a line.
+bool AreAlternativeNumbers(std::string_view preceding_text, const std::string& old_text,
+                           const std::string& new_text, std::string_view following_text) {
+  constexpr size_t kMaxContextBytes = 8, kMaxNumberBytes = 32;
+  if (std::max(old_text.size(), new_text.size()) > kMaxNumberBytes) return false;
+  // "|" stands for the change of color. Both numbers can share a "$" or a "%".
+  static const std::regex kNumbers(
+      R"(((?:\$|€|£|¥)?)\d(?:[\d,./]*\d)?(%?)( ?\||\| )\1?\d(?:[\d,./]*\d)?\2%?([.,;]?)(\s*))");
+  static const std::regex kWordEnd(R"([a-z] (\$|€|£|¥)?$)"), kContinuation(R"(^( [a-z]|[.,;%]))");
+  const std::string numbers = old_text + '|' + new_text;
+  std::smatch match;
+  if (!std::regex_match(numbers, match, kNumbers)) return false;
+  if (match[3] == "|") return true;
+  preceding_text.remove_prefix(preceding_text.size() -
+                               std::min(preceding_text.size(), kMaxContextBytes));
+  return std::regex_search(preceding_text.begin(), preceding_text.end(), kWordEnd) &&
+         (match[4].length() > 0 ||
+          std::regex_search(match.str(5).append(following_text.substr(0, kMaxContextBytes)),
+                            kContinuation));
 }
 
 // Adjacent texts of one color, with the white space after them.
@@ -122,11 +138,12 @@ ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts) {
   ColorMarks marks;
   for (size_t index = 1; index + 2 < runs.size(); ++index) {
     const ColoredRun &previous = runs[index - 1], &old_run = runs[index],
-                     &new_run = runs[index + 1];
+                     &new_run = runs[index + 1], &next = runs[index + 2];
     if (old_run.color != TextColor::kRed || new_run.color != TextColor::kOtherHue ||
-        previous.color != TextColor::kPlain || runs[index + 2].color != TextColor::kPlain ||
-        !old_run.continues_line || !new_run.continues_line || !HasLowerCase(previous.text) ||
-        !IsNumber(old_run.text) || !IsNumber(new_run.text)) {
+        previous.color != TextColor::kPlain || next.color != TextColor::kPlain ||
+        !old_run.continues_line || !new_run.continues_line ||
+        !AreAlternativeNumbers(previous.text, old_run.text, new_run.text,
+                               next.continues_line ? next.text : "")) {
       continue;
     }
     const bool is_separated = old_run.text.ends_with(' ') || new_run.text.starts_with(' ');

@@ -22,7 +22,7 @@ TextColor ClassifyColor(double red, double green, double blue);
 TextColor ClassifyHexColor(const char* digits);
 
 struct ColoredText {
-  std::string text;
+  std::string text;  // A tab stands for a gap that is no word space, such as one between cells.
   TextColor color = TextColor::kPlain;
   bool continues_line = false;  // It directly follows the previous text.
 };
@@ -35,8 +35,8 @@ bool HasUnexplainedColor(std::span<const ColoredText> texts);
 // The marks by the index of a ColoredText.
 using ColorMarks = std::map<size_t, Mark>;
 
-// Finds each red number within prose that a number of another hue directly follows, which is no
-// current text. Marks it as deleted, and its replacement as inserted unless a space separates them.
+// Finds each red number within a sentence that a number of another hue and the same unit directly
+// follows. Marks it as deleted, and its replacement as inserted unless a space separates them.
 ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts);
 
 // Returns `text` with its mark in `marks` at `index`, if it has one.

@@ -63,11 +63,12 @@ std::vector<CssDeclaration> ParseDeclarations(std::string_view block) {
     const bool is_important = priority_index < value.size();
     value = TrimWhiteSpace(value.substr(0, priority_index));
     if (value.empty()) continue;
-    AppendLonghands(declarations,
-                    {ConvertToLowerCase(TrimWhiteSpace(text.substr(0, text.find(':')))),
-                     value.contains('"') || value.contains('\'') ? std::string(value)
-                                                                 : ConvertToLowerCase(value),
-                     is_important});
+    // The name of a custom property is case-sensitive.
+    const std::string_view name = TrimWhiteSpace(text.substr(0, text.find(':')));
+    AppendLonghands(
+        declarations,
+        {name.starts_with("--") ? std::string(name) : ConvertToLowerCase(name),
+         value.contains("var(") ? std::string(value) : NormalizeCssValue(value), is_important});
   }
   return declarations;
 }
@@ -77,6 +78,11 @@ bool AffectsText(std::string_view block) {
   return std::ranges::any_of(
       std::array{"display", "visibility", "line-through", "list-style", "counter", "content:"},
       [&](const char* keyword) { return css.contains(keyword); });
+}
+
+bool AffectsColor(std::string_view block) {
+  const std::string css = ConvertToLowerCase(block);
+  return css.contains("color") || css.contains("background");
 }
 
 bool MatchesMediaTerm(std::string_view term) {
@@ -144,9 +150,8 @@ void CssCascade::AddStyleElements(const GumboNode& element) {
 }
 
 void CssCascade::RecordUnsupportedRule(std::string_view block) {
-  const std::string css = ConvertToLowerCase(block);
   has_unsupported_rule_ |= AffectsText(block);
-  has_unsupported_color_rule_ |= css.contains("color") || css.contains("background");
+  has_unsupported_color_rule_ |= AffectsColor(block);
 }
 
 void CssCascade::AddRules(std::string_view css) {
@@ -163,6 +168,8 @@ void CssCascade::AddRules(std::string_view css) {
       AddStyleRule(prelude, block);
     } else if (keyword == "@import") {
       has_external_sheet_ = true;
+    } else if (keyword.ends_with("keyframes")) {
+      has_color_keyframe_ |= AffectsColor(block);
     } else if (keyword == "@media") {
       if (MatchesMedia(prelude.substr(keyword.size()))) AddRules(block);
     } else if (keyword == "@supports" && prelude.contains("display") && !prelude.contains("not") &&

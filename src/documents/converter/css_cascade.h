@@ -37,6 +37,9 @@ class CssCascade {
   // Whether a rule that can set a color or a background has unsupported syntax.
   bool HasUnsupportedColorRule() const { return has_unsupported_color_rule_; }
 
+  // Whether a keyframe can set a color or a background.
+  bool HasColorKeyframe() const { return has_color_keyframe_; }
+
   bool HasPseudoElementRule() const { return has_pseudo_element_rule_; }
 
  private:
@@ -57,6 +60,7 @@ class CssCascade {
   bool has_external_sheet_ = false;
   bool has_unsupported_rule_ = false;
   bool has_unsupported_color_rule_ = false;
+  bool has_color_keyframe_ = false;
   bool has_pseudo_element_rule_ = false;
 };
 

@@ -67,6 +67,11 @@ std::string_view GetCssArguments(std::string_view function) {
   return TrimWhiteSpace(function.substr(0, FindCssDelimiter(function, ")")));
 }
 
+std::string NormalizeCssValue(std::string_view value) {
+  return value.contains('"') || value.contains('\'') ? std::string(value)
+                                                     : ConvertToLowerCase(value);
+}
+
 bool IsCssString(std::string_view token) {
   return token.starts_with('"') || token.starts_with('\'');
 }

@@ -23,6 +23,9 @@ std::vector<std::string_view> SplitCss(std::string_view css, std::string_view de
 // Returns the text between the first "(" of `function` and its ")".
 std::string_view GetCssArguments(std::string_view function);
 
+// Returns `value` in lower case, unless it contains a string.
+std::string NormalizeCssValue(std::string_view value);
+
 bool IsCssString(std::string_view token);
 
 // Resolves the escapes of a string or identifier, and removes the quotation marks of a string.

@@ -122,15 +122,25 @@ Contrast DocxContrast::ClassifyRun(pugi::xml_node run) const {
   const Contrast contrast = CompareWithBackground(run);
   if (contrast == Contrast::kVisible) return contrast;
   // These effects draw the letters in a second color.
-  for (const char* name : {"outline", "shadow", "emboss", "imprint"}) {
+  for (const char* name : {"outline", "emboss", "imprint"}) {
     if (styles_.IsRunPropertyOn(run, name)) return Contrast::kVisible;
   }
-  if (styles_.FindRunProperty(run, "glow").attribute("rad").as_int() > 0 ||
+  // Word 2010 writes "no shadow" as a shadow whose offset and blur are 0.
+  const pugi::xml_node shadow = styles_.FindRunProperty(run, "shadow");
+  const bool is_empty_shadow = shadow.first_child() && shadow.attribute("dist").as_int() == 0 &&
+                               shadow.attribute("blurRad").as_int() == 0;
+  if ((styles_.IsRunPropertyOn(run, "shadow") && !is_empty_shadow) ||
+      styles_.FindRunProperty(run, "glow").attribute("rad").as_int() > 0 ||
       styles_.FindRunProperty(run, "textOutline").child("solidFill") ||
       styles_.FindRunProperty(run, "textFill").child("gradFill")) {
     return Contrast::kVisible;
   }
-  return has_lost_background_ ? Contrast::kDependsOnLayout : contrast;
+  // A redaction's highlight or dark shading lies over any other background.
+  const bool has_own_background =
+      std::string_view(
+          styles_.FindRunProperty(run, "highlight").attribute("val").as_string("none")) != "none" ||
+      CompareShading(styles_.FindRunProperty(run, "shd"), kWhite).value_or(false);
+  return has_lost_background_ && !has_own_background ? Contrast::kDependsOnLayout : contrast;
 }
 
 Contrast DocxContrast::CompareWithBackground(pugi::xml_node run) const {

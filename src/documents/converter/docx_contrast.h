@@ -17,7 +17,8 @@ enum class Contrast : uint8_t {
 // Compares the color of a DOCX file's text with its background.
 class DocxContrast {
  public:
-  // `package` and `styles` must outlive this. With `has_lost_background`, no run is kInvisible.
+  // `package` and `styles` must outlive this. With `has_lost_background`, only a run with a
+  // background of its own is kInvisible.
   DocxContrast(const DocxPackage& package, const DocxStyles& styles, bool has_lost_background);
 
   Contrast ClassifyRun(pugi::xml_node run) const;

@@ -393,7 +393,10 @@ class DocxTextExtractor {
       }
     }
     if (IsStruck(run)) return MarkText(Mark::kDeleted, text);
-    if (!run.child("t")) return text;
+    if (!run.child("t")) {
+      if (!text.empty() && JoinLines(text).empty()) colored_texts_.push_back({"\t"});
+      return text;
+    }
     RecordColor(run, text);
     return ApplyColorMark(color_marks_, colored_texts_.size() - 1, std::move(text));
   }
@@ -470,10 +473,11 @@ class DocxTextExtractor {
       previous_cells = std::move(cells);
     }
     std::string text;
-    for (const auto& [cells, page_break_count] : rows) {
+    for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
+      const auto& [cells, page_break_count] = rows[row_index];
       std::vector<std::string> texts;
       texts.reserve(cells.size());
-      for (const auto& cell : cells) texts.push_back(cell->TakeCopy());
+      for (const auto& cell : cells) texts.push_back(cell->TakeCopy(row_index));
       text += std::string(page_break_count, kPageBreak) + FormatTableRow(texts);
     }
     return text;

@@ -1,11 +1,14 @@
 #include "documents/converter/html_positioning.h"
 
+#include <unicode/uchar.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
 #include <utility>
 
 #include "documents/converter/ascii_text.h"
+#include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
 namespace {
@@ -21,9 +24,17 @@ bool HasAnyProperty(const HtmlStyle& style, std::initializer_list<std::string_vi
   });
 }
 
+bool HasRightToLeftText(const std::string& text) {
+  return std::ranges::any_of(ConvertToUtf32(text), [](char32_t code) {
+    const UCharDirection direction = u_charDirection(static_cast<UChar32>(code));
+    return direction == U_RIGHT_TO_LEFT || direction == U_RIGHT_TO_LEFT_ARABIC;
+  });
+}
+
 }  // namespace
 
-void PositionedBoxes::AddBox(std::string text, const HtmlStyle& style) {
+void PositionedBoxes::AddBox(std::string text, const HtmlStyle& style,
+                             bool has_positioned_descendant) {
   const bool has_offset = HasAnyProperty(style, {"margin", "transform", "translate", "inset"});
   const auto get_pixels = [&](const char* name) {
     return has_offset ? NAN
@@ -43,7 +54,8 @@ void PositionedBoxes::AddBox(std::string text, const HtmlStyle& style) {
                             !(line_count * kLineHeightEm * style.font_pixels <= height);
   boxes_.push_back({std::move(text), get_pixels("left"), get_pixels("top"), width, height,
                     style.GetPixels("z-index"), style.GetValue("position") == "fixed", is_opaque,
-                    can_overflow || HasAnyProperty(style, {"padding", "min-", "line-height"})});
+                    can_overflow || has_positioned_descendant ||
+                        HasAnyProperty(style, {"padding", "min-", "line-height"})});
 }
 
 bool PositionedBoxes::RemoveCoveredText() {
@@ -72,7 +84,8 @@ std::string PositionedBoxes::TakeText() {
   for (const auto& [shared, ordered] :
        std::array{std::pair(&Box::left, &Box::top), std::pair(&Box::top, &Box::left)}) {
     const bool is_aligned = std::ranges::all_of(boxes, [&](const Box& box) {
-      return box.*shared == boxes[0].*shared && !std::isnan(box.*ordered);
+      return box.*shared == boxes[0].*shared && !std::isnan(box.*ordered) &&
+             (ordered == &Box::top || !HasRightToLeftText(box.text));
     });
     if (is_aligned) std::ranges::stable_sort(boxes, {}, ordered);
   }

@@ -12,14 +12,16 @@ namespace seqsplit {
 // Adjacent siblings for which HtmlStyle::IsOutOfFlow holds, in source order.
 class PositionedBoxes {
  public:
-  void AddBox(std::string text, const HtmlStyle& style);
+  // A positioned descendant can lie outside the box, or above the box's siblings.
+  void AddBox(std::string text, const HtmlStyle& style, bool has_positioned_descendant);
   bool IsEmpty() const { return boxes_.empty(); }
 
   // Clears each text that an opaque sibling covers entirely. Returns whether there was one.
   bool RemoveCoveredText();
 
   // Returns the texts and clears the boxes. One column is read from its top, and one row from its
-  // left. Other boxes keep their source order, because they can form several columns.
+  // left unless it has right-to-left text. Other boxes keep their source order, because they can
+  // form several columns.
   std::string TakeText();
 
  private:

@@ -83,6 +83,7 @@ CssProperties GetDefaultProperties(const GumboNode& element) {
     properties.insert(
         {{"color", "fieldtext"}, {"background-color", "field"}, {"font-size", "13px"}});
   }
+  if (name == "table") properties["text-indent"] = "0";
   if (name == "mark") properties["background-color"] = "yellow";
   const auto copy_attribute = [&](const char* attribute, const char* property) {
     if (HasAttribute(element, attribute)) properties[property] = GetAttribute(element, attribute);
@@ -115,18 +116,19 @@ void SubstituteVariables(HtmlStyle& style) {
   }
   if (variables) style.custom_properties = std::move(variables);
   for (auto& [name, value] : style.properties) {
+    if (!value.contains("var(")) continue;
     for (int count = 0; count < kMaxSubstitutionCount && value.contains("var("); ++count) {
       const size_t begin = value.find("var(");
       const size_t size = FindCssDelimiter(std::string_view(value).substr(begin + 4), ")") + 5;
       const std::string call = value.substr(begin, size);
       const auto arguments = SplitCss(GetCssArguments(call), ",");
-      const auto variable =
-          style.custom_properties->find(ConvertToLowerCase(arguments.empty() ? "" : arguments[0]));
+      const auto variable = style.custom_properties->find(arguments.empty() ? "" : arguments[0]);
       value.replace(begin, size,
                     variable != style.custom_properties->end() ? std::string_view(variable->second)
                     : arguments.size() > 1                     ? arguments[1]
                                                                : "");
     }
+    value = NormalizeCssValue(value);
   }
   std::erase_if(style.properties, [](const auto& entry) {
     return entry.second.empty() || entry.second == "inherit" || entry.second == "unset";
@@ -190,7 +192,32 @@ bool HasOtherPaint(const CssCascade& cascade, const GumboNode& element, const Ht
          (element.v.element.tag == GUMBO_TAG_TABLE && HasColumnBackground(cascade, element, style));
 }
 
-bool IsClipped(const HtmlStyle& style) {
+// Returns whether the element's own properties can give its letters a second color. A browser
+// writes neutral values, such as a stroke of 0px, into all HTML that it copies.
+bool HasTextEffect(const CssCascade& cascade, const HtmlStyle& style) {
+  const auto is_set = [&](const char* name, std::string_view neutral_value) {
+    return IsPaint(style.GetValue(name)) &&
+           NormalizeCssColor(style.GetValue(name)) != neutral_value;
+  };
+  const auto is_width = [&](std::string_view token) {
+    return ParseCssLength(token, style.font_pixels, 0).value_or(0) > 0 || token == "thin" ||
+           token == "medium" || token == "thick";
+  };
+  return is_width(style.GetValue("-webkit-text-stroke-width")) ||
+         std::ranges::any_of(SplitCss(style.GetValue("-webkit-text-stroke"), " "), is_width) ||
+         (is_set("-webkit-text-fill-color", "currentcolor") &&
+          is_set("-webkit-text-fill-color", style.color)) ||
+         is_set("mix-blend-mode", "normal") || style.GetValue("filter").contains("invert") ||
+         style.GetValue("filter").contains("shadow") ||
+         (cascade.HasColorKeyframe() && (is_set("animation", "") || is_set("animation-name", "")));
+}
+
+bool IsBox(const HtmlStyle& style) {
+  return style.IsOutOfFlow() || style.IsBlock() || style.GetValue("display") == "inline-block";
+}
+
+// Returns whether the element has no area or no opacity.
+bool IsCollapsed(const HtmlStyle& style) {
   const auto is_at_most = [&](const char* name, double limit) {
     return ParseCssLength(style.GetValue(name), style.font_pixels, kLinePixels)
                .value_or(limit + 1) <= limit;
@@ -199,22 +226,12 @@ bool IsClipped(const HtmlStyle& style) {
     return style.GetValue(name) == "hidden" || style.GetValue("overflow") == "hidden" ||
            style.GetValue("overflow") == "clip";
   };
-  const bool is_box =
-      style.IsOutOfFlow() || style.IsBlock() || style.GetValue("display") == "inline-block";
-  const bool is_positioned = style.IsOutOfFlow() || style.GetValue("position") == "relative";
   const auto clip_edges = SplitCss(GetCssArguments(style.GetValue("clip")), ", ");
-  const double left_offset =
-      (is_positioned ? style.GetPixels("left") : 0) +
-      (is_box ? style.GetPixels("margin-left") + style.GetPixels("padding-left") +
-                    style.GetPixels("text-indent")
-              : 0);
   // A table grows to fit its content, and a flex item can grow to fill its container.
-  const bool has_fixed_size = is_box && !style.GetValue("display").starts_with("table") &&
+  const bool has_fixed_size = IsBox(style) && !style.GetValue("display").starts_with("table") &&
                               !(style.is_layout_item && (!style.GetValue("flex").empty() ||
                                                          style.GetPixels("flex-grow") > 0));
   return is_at_most("opacity", 0) || style.GetValue("transform") == "scale(0)" ||
-         left_offset <= kOffScreenPixels ||
-         (is_positioned && is_at_most("top", kOffScreenPixels)) ||
          (style.IsOutOfFlow() && clip_edges.size() == 4 && clip_edges[0] != "auto" &&
           clip_edges[0] == clip_edges[2]) ||
          (has_fixed_size && ((hides_overflow("overflow-y") && style.GetPixels("min-height") == 0 &&
@@ -227,26 +244,44 @@ bool IsClipped(const HtmlStyle& style) {
                               (is_at_most("width", 1) || is_at_most("max-width", 1)))));
 }
 
+// Returns `inherited_pixels` plus `own_pixels` while that is off the screen, and otherwise 0.
+double AddOffScreenOffset(double inherited_pixels, double own_pixels) {
+  constexpr double kScreenEdgePixels = -100;
+  const double pixels = inherited_pixels + own_pixels;
+  const double limit = inherited_pixels < 0 ? kScreenEdgePixels : kOffScreenPixels;
+  return pixels <= limit || pixels >= -kOffScreenPixels ? pixels : 0;
+}
+
 // Updates the inherited clipping state of `style` for its own properties.
 void UpdateClipping(HtmlStyle& style) {
-  const bool is_indented = style.GetPixels("text-indent") <= kOffScreenPixels;
-  const bool resets_indent =
-      style.IsBlock() && !style.GetValue("text-indent").empty() && !is_indented;
-  if ((style.is_clipped_by_indent && resets_indent) ||
-      (style.is_clipped_by_static_box && style.IsOutOfFlow())) {
-    style.is_clipped = style.is_clipped_by_indent = style.is_clipped_by_static_box = false;
+  const std::string_view position = style.GetValue("position");
+  const bool is_positioned = style.IsOutOfFlow() || position == "relative";
+  const bool is_static =
+      !is_positioned && style.GetValue("transform").empty() && style.GetValue("opacity").empty();
+  if (style.IsOutOfFlow()) style.is_clipped_by_static_box = false;
+  style.is_collapsed |= style.is_clipped_by_static_box && !is_static;
+  if (style.IsOutOfFlow() && !style.GetValue("left").empty())
+    style.off_screen_left_pixels = position == "fixed" ? 0 : style.containing_block_left_pixels;
+  if (position == "fixed" && !style.GetValue("top").empty()) style.off_screen_top_pixels = 0;
+  if (style.GetValue("animation").empty() && style.GetValue("animation-name").empty() &&
+      style.GetValue("display") != "contents") {
+    if (IsCollapsed(style))
+      (is_static ? style.is_clipped_by_static_box : style.is_collapsed) = true;
+    const double left =
+        (is_positioned ? style.GetPixels("left") : 0) +
+        (IsBox(style) ? style.GetPixels("margin-left") + style.GetPixels("padding-left") : 0);
+    const double indent = IsBox(style) ? style.GetPixels("text-indent") : 0;
+    style.off_screen_left_pixels =
+        AddOffScreenOffset(style.off_screen_left_pixels, left + std::max(indent, 0.0));
+    style.off_screen_top_pixels =
+        AddOffScreenOffset(style.off_screen_top_pixels, is_positioned ? style.GetPixels("top") : 0);
+    if (IsBox(style) && !style.GetValue("text-indent").empty())
+      style.is_first_line_off_screen = indent < 0 && left + indent <= kOffScreenPixels;
+    style.is_first_line_off_screen &= style.off_screen_left_pixels <= 0;
   }
-  const bool is_static = !style.IsOutOfFlow() && style.GetValue("position") != "relative" &&
-                         style.GetValue("transform").empty() && style.GetValue("opacity").empty();
-  style.is_clipped_by_static_box &= is_static;
-  if (!style.GetValue("animation").empty() || !style.GetValue("animation-name").empty() ||
-      style.GetValue("display") == "contents" || !IsClipped(style)) {
-    return;
-  }
-  const bool is_outermost = !std::exchange(style.is_clipped, true);
-  style.is_clipped_by_indent = is_outermost && is_static && is_indented;
-  style.is_clipped_by_static_box = is_outermost && is_static && !is_indented &&
-                                   style.GetPixels("margin-left") > kOffScreenPixels;
+  if (is_positioned) style.containing_block_left_pixels = style.off_screen_left_pixels;
+  style.is_clipped = style.is_collapsed || style.is_clipped_by_static_box ||
+                     style.off_screen_left_pixels < 0 || style.off_screen_top_pixels < 0;
 }
 
 }  // namespace
@@ -301,6 +336,15 @@ bool HtmlStyle::IsDisplaced() const {
 
 bool HtmlStyle::HasBackground() const {
   return IsPaint(GetValue("background-color")) || IsPaint(GetValue("background-image"));
+}
+
+bool HtmlStyle::HasContrastingShadow() const {
+  const auto is_invisible = [&](std::string_view token) {
+    return NormalizeCssColor(token) == color || NormalizeCssColor(token) == "transparent";
+  };
+  return std::ranges::any_of(SplitCss(text_shadow, ","), [&](std::string_view shadow) {
+    return std::ranges::none_of(SplitCss(shadow, " "), is_invisible);
+  });
 }
 
 double HtmlStyle::GetBaselineShift(bool is_smaller) const {
@@ -371,11 +415,8 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
       style.background_color = NormalizeCssColor(value);
     } else if (name == "background-image" && value != "none") {
       style.background_color.clear();
-    } else if (name == "text-shadow" || name.starts_with("-webkit-text-stroke") ||
-               name == "-webkit-text-fill-color" || name == "mix-blend-mode" ||
-               name == "animation" || name == "animation-name" ||
-               (name == "filter" && (value.contains("invert") || value.contains("shadow")))) {
-      style.has_text_effect |= IsPaint(value) && value != "normal" && value != "0";
+    } else if (name == "text-shadow") {
+      style.text_shadow = IsPaint(value) ? value : "";
     } else if (name == "visibility") {
       style.is_visible = value != "hidden" && value != "collapse";
     } else if (name == "white-space") {
@@ -389,6 +430,7 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
   // The content of a box without height overflows onto the boxes after it.
   style.is_in_displaced_box |=
       style.GetValue("height") == "0" && style.GetValue("overflow").empty();
+  style.has_text_effect |= HasTextEffect(cascade, style);
   if (HasOtherPaint(cascade, element, style)) style.background_color.clear();
   if (tag == GUMBO_TAG_HTML) style.root_font_pixels = style.font_pixels;
   style.scale *= GetScale(element, style);

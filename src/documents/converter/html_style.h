@@ -18,17 +18,22 @@ inline constexpr const char* kListSetProperty = "-list-set";
 struct InheritedStyle {
   std::string list_style_type = "disc";
   std::string font_family;
+  std::string text_shadow;
   std::string color = "#000000";
   std::string background_color = "#ffffff";  // Empty if an image or another box is behind the text.
   std::shared_ptr<const CssProperties> custom_properties = std::make_shared<CssProperties>();
   double font_pixels = kDefaultFontPixels;
   double root_font_pixels = kDefaultFontPixels;
   double scale = 1;  // An upper bound of the magnification by transforms, zoom and SVG viewports.
-  bool is_visible = true;             // The property visibility, which a descendant can override.
-  bool is_clipped = false;            // Without area or opacity, or off the screen.
-  bool is_clipped_by_indent = false;  // A descendant can reset text-indent.
+  bool is_visible = true;     // The property visibility, which a descendant can override.
+  bool is_clipped = false;    // Without area or opacity, or off the screen.
+  bool is_collapsed = false;  // Clipped, whatever a descendant's style.
   bool is_clipped_by_static_box = false;  // Its overflow does not clip an out-of-flow descendant.
-  bool has_text_effect = false;  // A shadow, an outline, a fill or a filter shows the letters.
+  bool is_first_line_off_screen = false;  // By text-indent.
+  double off_screen_left_pixels = 0, off_screen_top_pixels = 0;  // 0 on the screen.
+  double containing_block_left_pixels = 0;  // That of the nearest positioned element.
+  bool has_text_effect =
+      false;  // An outline, a fill, a filter or an animation can show the letters.
   bool is_preformatted = false;
   bool keeps_line_breaks = false;
   bool is_in_displaced_box = false;
@@ -52,6 +57,9 @@ struct HtmlStyle : InheritedStyle {
 
   // Returns whether the element itself has a background color or image.
   bool HasBackground() const;
+
+  // Returns whether the text has a shadow in a color other than its own.
+  bool HasContrastingShadow() const;
 
   // Returns pixels upwards, or 0 if the shift is too small for a script. `is_smaller` compares the
   // font with that of the preceding text.

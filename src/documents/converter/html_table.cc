@@ -59,7 +59,7 @@ std::string FormatHtmlTable(std::span<const HtmlRow> rows) {
     }
     std::vector<std::string> cells;
     for (Column& column : columns) {
-      cells.push_back(column.text ? column.text->TakeCopy() : "");
+      cells.push_back(column.text ? column.text->TakeCopy(&row - rows.data()) : "");
       if (--column.remaining_row_count <= 0 || row.ends_group) column = {};
     }
     text += FormatTableRow(cells);

@@ -135,12 +135,16 @@ class HtmlTextExtractor {
   }
 
  private:
+  bool IsDisplayed(const HtmlStyle& style) const {
+    return style.is_visible && !style.is_clipped &&
+           !(style.is_first_line_off_screen && is_on_first_line_);
+  }
+
   bool IsTextVisible(std::string_view text, const HtmlStyle& style) {
-    if (!style.is_visible || style.is_clipped || IsIllegible(style)) {
+    if (!IsDisplayed(style) || IsIllegible(style)) {
       has_undisplayed_element_ |= !TrimWhiteSpace(text).empty();
       return false;
     }
-    if (style.has_text_effect) return true;
     if (style.color == "transparent" ? style.background_color.empty()
                                      : style.color != style.background_color) {
       return true;
@@ -148,8 +152,9 @@ class HtmlTextExtractor {
     // An unknown rule can set the background.
     if (cascade_.HasExternalSheet()) return true;
     if (TrimWhiteSpace(text).empty()) return false;
-    if (style.color != "transparent" &&
-        (analysis_.has_backdrop || cascade_.HasUnsupportedColorRule())) {
+    if (style.has_text_effect || style.HasContrastingShadow() ||
+        (style.color != "transparent" &&
+         (analysis_.has_backdrop || cascade_.HasUnsupportedColorRule()))) {
       AddWarning(document_,
                  "Text in the colour of its background is read, although it may be invisible.");
       return true;
@@ -165,6 +170,15 @@ class HtmlTextExtractor {
     colored_texts_.push_back({text,
                               is_explained ? TextColor::kPlain : ClassifyCssColor(style.color),
                               last_font_pixels_ > 0});
+  }
+
+  void RecordGap(const HtmlStyle& style, const std::string& side) {
+    const bool follows_color =
+        !colored_texts_.empty() && colored_texts_.back().color != TextColor::kPlain;
+    if ((follows_color || ClassifyCssColor(style.color) != TextColor::kPlain) &&
+        style.HasGap(side)) {
+      colored_texts_.push_back({"\t"});
+    }
   }
 
   void RecordLayout(const GumboNode& element, const HtmlStyle& style, bool is_pseudo_element) {
@@ -248,7 +262,23 @@ class HtmlTextExtractor {
     if (style->IsBlock() || style->GetValue("display") == "table-cell") last_font_pixels_ = 0;
     RecordLayout(element, *style, !pseudo_element.empty());
     counters_.EnterElement(*style);
+    const bool is_inline_block = style->GetValue("display") == "inline-block";
+    const bool was_on_first_line = is_on_first_line_;
+    if (is_inline_block && !style->IsOutOfFlow() && parent.is_first_line_off_screen &&
+        was_on_first_line)
+      style->is_clipped = style->is_collapsed = true;
+    is_on_first_line_ |= style->IsBlock() || style->IsOutOfFlow() || is_inline_block ||
+                         style->GetValue("display") == "table-cell";
+    positioned_count_ += !style->GetValue("position").empty();
+    RecordGap(*style, "left");
     visit(*style);
+    RecordGap(*style, "right");
+    if (tag == GUMBO_TAG_BR) colored_texts_.push_back({"\t"});
+    if (style->IsOutOfFlow() || is_inline_block) {
+      is_on_first_line_ = was_on_first_line;
+    } else if (style->IsBlock() || tag == GUMBO_TAG_BR) {
+      is_on_first_line_ = false;
+    }
     counters_.LeaveElement();
   }
 
@@ -339,7 +369,8 @@ class HtmlTextExtractor {
         field_style.color = "fieldtext";
         field_style.font_pixels = kDefaultFontPixels;
         // A page draws its own box over a clipped one.
-        if (is_choice && style.GetValue("position") == "absolute") field_style.is_clipped = false;
+        if (is_choice && style.GetValue("position") == "absolute")
+          field_style.is_clipped = field_style.is_first_line_off_screen = false;
         return format_field(FormatText(!is_choice ? GetAttribute(element, "value")
                                        : HasAttribute(element, "checked") ? "☒"
                                                                           : "☐",
@@ -397,8 +428,11 @@ class HtmlTextExtractor {
       std::string child_text;
       if (IsElement(child) || child->type == GUMBO_NODE_TEMPLATE) {
         VisitElement(*child, "", style, [&](const HtmlStyle& child_style) {
+          const size_t initial_positioned_count = positioned_count_;
           child_text = ExtractElement(*child, child_style, style);
-          if (child_style.IsOutOfFlow()) boxes.AddBox(std::exchange(child_text, {}), child_style);
+          if (child_style.IsOutOfFlow())
+            boxes.AddBox(std::exchange(child_text, {}), child_style,
+                         positioned_count_ > initial_positioned_count);
         });
       } else if (child->type != GUMBO_NODE_WHITESPACE || boxes.IsEmpty() || style.is_preformatted) {
         child_text = ExtractNode(*child, style);
@@ -420,7 +454,7 @@ class HtmlTextExtractor {
                                  ? text
                                  : TrimWhiteSpace(text));
     }
-    if (!style.is_visible || style.is_clipped) return " ";
+    if (!IsDisplayed(style)) return " ";
     const std::string text = FormatMathMlElement(element, std::move(arguments));
     return element.v.element.tag == GUMBO_TAG_MATH ? kBoxEdge + text + kBoxEdge : text;
   }
@@ -507,7 +541,9 @@ class HtmlTextExtractor {
   std::vector<ColoredText> colored_texts_;
   Document document_;
   int table_count_ = 0;
-  double last_font_pixels_ = 0;  // Of the last text, or 0 at the start of a block.
+  double last_font_pixels_ = 0;   // Of the last text, or 0 at the start of a block.
+  size_t positioned_count_ = 0;   // Of the visited elements with the property position.
+  bool is_on_first_line_ = true;  // Of the current block.
   bool has_script_ = false;
   bool has_omitted_text_ = false;  // In the color of its background.
   bool has_displaced_paint_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string_view>
+#include <utility>
 
 namespace seqsplit {
 namespace {
@@ -21,14 +22,18 @@ bool HasCheckMarks(const TableCells& table, size_t column) {
 
 }  // namespace
 
-std::string MergedCellText::TakeCopy() {
-  const size_t repeated_bytes = copy_count_++ * text_.size();
+std::string MergedCellText::TakeCopy(size_t row_index) {
+  if (std::exchange(last_row_index_, row_index) != row_index) row_bytes_ = 0;
   const bool is_data =
       text_.size() <= kMaxDataCellBytes || position_count_ <= kMaxDataCellPositionCount;
-  return text_.size() <= kMaxShortCellBytes ||
-                 repeated_bytes <= (is_data ? kMaxRepeatedDataBytes : kMaxRepeatedLayoutBytes)
-             ? text_
-             : "[see merged cell]";
+  if (text_.size() > kMaxShortCellBytes &&
+      (row_bytes_ > kMaxRepeatedLayoutBytes ||
+       total_bytes_ > (is_data ? kMaxRepeatedDataBytes : kMaxRepeatedLayoutBytes))) {
+    return "[see merged cell]";
+  }
+  row_bytes_ += text_.size();
+  total_bytes_ += text_.size();
+  return text_;
 }
 
 bool HasAmbiguousEmptyCell(const TableCells& table) {

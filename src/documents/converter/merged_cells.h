@@ -23,13 +23,15 @@ class MergedCellText {
   // Counts grid positions that the cell spans. All calls precede TakeCopy.
   void AddPositions(size_t count) { position_count_ += count; }
 
-  // Returns the text, or "[see merged cell]" once the copies of a long text exceed the bound.
-  std::string TakeCopy();
+  // Returns the text, or "[see merged cell]" once the copies of a long text exceed the bound
+  // of the table, or that of the row `row_index`.
+  std::string TakeCopy(size_t row_index);
 
  private:
   std::string text_;
   size_t position_count_ = 0;
-  size_t copy_count_ = 0;
+  size_t last_row_index_ = 0;
+  size_t row_bytes_ = 0, total_bytes_ = 0;  // Of the copies so far.
 };
 
 // Returns whether `table`, which has no borders, has an empty cell that can be part of a merged

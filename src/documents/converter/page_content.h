@@ -50,6 +50,7 @@ struct Word {
   int draw_index = 0;  // The same for all words if the order of drawing is unknown.
   bool has_space_after = false;
   double typed_space_width = 0;  // Of the space characters after it.
+  double gap_before_space = 0;   // Between its last glyph and the first of them.
   bool is_deleted = false;
   bool is_inserted = false;
   bool is_underlined = false;  // Set only for text with a hue.

@@ -7,6 +7,7 @@
 #include <numbers>
 #include <numeric>
 #include <optional>
+#include <utility>
 
 #include "documents/converter/paragraphs.h"
 #include "documents/converter/symbol_fonts.h"
@@ -148,15 +149,18 @@ bool IsScript(const Word& previous, const Word& glyph) {
 
 std::vector<Word> JoinGlyphs(std::vector<Word> glyphs) {
   std::vector<Word> words;
+  TextColor last_color = TextColor::kPlain;  // A word has the highest color of its glyphs.
   for (Word& glyph : glyphs) {
     if (glyph.text == " ") {
       if (words.empty() || glyph.box.left <= words.back().box.left) continue;
+      if (!words.back().has_space_after)
+        words.back().gap_before_space = glyph.box.left - words.back().box.right;
       words.back().has_space_after = true;
       words.back().typed_space_width += glyph.box.GetWidth();
       continue;
     }
     // A redline has no space between an old red number and its replacement.
-    if (!words.empty() && words.back().color == TextColor::kRed &&
+    if (std::exchange(last_color, glyph.color) == TextColor::kRed &&
         glyph.color == TextColor::kOtherHue && !words.back().is_deleted &&
         std::isdigit(static_cast<unsigned char>(words.back().text.back())) &&
         (std::isdigit(static_cast<unsigned char>(glyph.text[0])) || glyph.text == "$")) {
@@ -179,38 +183,45 @@ std::vector<Word> JoinGlyphs(std::vector<Word> glyphs) {
   return words;
 }
 
-// Joins each run of single characters with narrow gaps: "R E N T" is one word. A run needs four
-// characters, unless a space character beside it shows that its gaps are no spaces.
+bool IsSingleCharacter(const Word& word) {
+  const std::u32string codes = ConvertToUtf32(word.text.substr(0, 5));
+  return codes.size() == 1 && (u_isalnum(static_cast<UChar32>(codes[0])) ||
+                               std::u32string_view(U"$€£%,.:;/-–()'’").contains(codes[0]));
+}
+
+// Joins letter-spaced text: "R E N T" is one word. Letter spacing precedes a space character too,
+// which the gap between two table cells does not. Without a space character beside it, a run needs
+// four single characters and narrow gaps.
 void JoinSpacedLetters(std::vector<Word>& words) {
-  constexpr double kMaxLetterGapEm = 0.24, kMaxGapBesideSpaceEm = 0.55;
-  const auto is_character = [](const Word& word) {
-    const std::u32string codes = ConvertToUtf32(word.text.substr(0, 5));
-    return codes.size() == 1 && (u_isalnum(static_cast<UChar32>(codes[0])) ||
-                                 std::u32string_view(U"$€£%,.:;/-–()'’").contains(codes[0]));
+  constexpr double kMaxLetterGapEm = 0.24, kMaxGapBesideSpaceEm = 0.55, kMaxKerningEm = 0.07;
+  const auto get_gap_em = [&](size_t index) {
+    return (words[index].box.left - words[index - 1].box.right) / words[index - 1].font_size;
   };
-  for (const bool needs_space : {false, true}) {
-    const auto are_adjacent = [&](const Word& left, const Word& right) {
-      return !left.has_space_after && is_character(left) && is_character(right) &&
-             std::abs(right.box.left - left.box.right) <
-                 (needs_space ? kMaxGapBesideSpaceEm : kMaxLetterGapEm) * left.font_size &&
+  for (const bool needs_space : {true, false}) {
+    const auto continues_run = [&](size_t index) {
+      const Word &left = words[index - 1], &right = words[index];
+      return !left.has_space_after &&
+             (needs_space || (IsSingleCharacter(left) && IsSingleCharacter(right))) &&
+             std::abs(get_gap_em(index)) < (needs_space ? kMaxGapBesideSpaceEm : kMaxLetterGapEm) &&
              std::abs(right.box.bottom - left.box.bottom) < 0.1 * left.font_size;
     };
     for (size_t begin = 0, end = 1; begin < words.size(); begin = end++) {
-      while (end < words.size() && are_adjacent(words[end - 1], words[end])) ++end;
-      // Some producers replace only some spaces by gaps, so a gap of that width needs a neighbor
-      // that is spaced too.
-      const bool is_narrow = end - begin > 1 && words[begin + 1].box.left - words[begin].box.right <
-                                                    kMaxLetterGapEm * words[begin].font_size;
-      const auto is_separator = [&](size_t space_index, size_t neighbor_index) {
-        return space_index < words.size() && words[space_index].has_space_after &&
-               (is_narrow || end - begin >= 4 ||
-                (neighbor_index < words.size() && is_character(words[neighbor_index])));
-      };
-      const bool is_word = needs_space
-                               ? is_separator(end - 1, end) || is_separator(begin - 1, begin - 1)
-                               : end - begin >= 4;
-      for (size_t index = begin + 1; is_word && index < end; ++index)
-        words[index - 1].box.right = words[index].box.left;
+      while (end < words.size() && continues_run(end)) ++end;
+      const bool follows_space =
+          begin > 0 && words[begin - 1].has_space_after &&
+          std::abs(words[begin - 1].box.bottom - words[begin].box.bottom) < words[begin].font_size;
+      const double spacing_em = std::max(words[end - 1].gap_before_space,
+                                         follows_space ? words[begin - 1].gap_before_space : 0) /
+                                words[begin].font_size;
+      for (size_t index = begin + 1; index < end; ++index) {
+        // Kerning mostly narrows a gap.
+        const double excess_em = get_gap_em(index) - spacing_em;
+        const bool is_spaced = spacing_em > kMaxKerningEm && excess_em < kMaxKerningEm &&
+                               excess_em > -2 * kMaxKerningEm;
+        if (needs_space ? is_spaced : end - begin >= 4) {
+          words[index - 1].box.right = words[index].box.left;
+        }
+      }
     }
   }
 }
@@ -307,6 +318,8 @@ std::vector<ColoredText> ListColoredTexts(std::span<const Word> words) {
   std::ranges::transform(words, font_sizes.begin(), &Word::font_size);
   std::ranges::sort(font_sizes);
   const double body_size = font_sizes[font_sizes.size() / 2];
+  constexpr double kMaxWordGapEm = 0.6;
+  const bool has_spaces = std::ranges::any_of(words, &Word::typed_space_width);
   std::vector<ColoredText> texts;
   const auto are_adjacent = [](const Word& left, const Word& right) {
     return std::abs(right.box.bottom - left.box.bottom) < 0.1 * right.font_size &&
@@ -323,8 +336,11 @@ std::vector<ColoredText> ListColoredTexts(std::span<const Word> words) {
       const bool is_explained =
           word.is_deleted || word.is_underlined ||
           (has_own_color && std::abs(word.font_size - body_size) > 0.1 * body_size);
-      texts.push_back(
-          {word.text + " ", is_explained ? TextColor::kPlain : word.color, &word != phrase.data()});
+      const double gap = &word == &phrase.back() ? 0 : (&word)[1].box.left - word.box.right;
+      const bool ends_cell =
+          !word.has_space_after && gap > (has_spaces ? 0.1 : kMaxWordGapEm) * word.font_size;
+      texts.push_back({word.text + (ends_cell ? "\t" : " "),
+                       is_explained ? TextColor::kPlain : word.color, &word != phrase.data()});
     }
   }
   return texts;

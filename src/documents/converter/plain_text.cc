@@ -2,6 +2,7 @@
 #include <iconv.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <map>
 #include <set>
@@ -87,10 +88,14 @@ std::string GetEncodingOfLabel(std::string_view label) {
 
 // Returns whether `bytes`, which are valid UTF-8, are more probably text in `encoding`. In UTF-8,
 // East Asian text has sequences of three bytes, and the lead bytes 0xC9 to 0xCB start only phonetic
-// symbols. In the Latin code pages, they are capital letters, as in "CAFÉ’s".
+// symbols. In the Latin code pages, they are capital letters, as in "CAFÉ’s". The lead byte 0xDF
+// starts only N'Ko letters, and is "ß" there.
 bool IsAccidentalUtf8(std::string_view bytes, const std::string& encoding) {
   static const std::set<std::string> kEastAsianEncodings = {"gb18030", "cp936", "cp932", "cp949",
                                                             "cp950",   "big5",  "euc-jp"};
+  // "×" before "€", a no-break space, "£" or "¥", and "Ø" before a fraction.
+  static const std::set<std::string_view> kSignPairs = {
+      "\xD7\x80", "\xD7\xA0", "\xD7\xA3", "\xD7\xA5", "\xD8\xBC", "\xD8\xBD", "\xD8\xBE"};
   const bool is_east_asian = kEastAsianEncodings.contains(ConvertToLowerCase(encoding));
   constexpr size_t kMaxAccidentalCharacterCount = 3;
   std::set<std::string_view> characters;
@@ -99,7 +104,8 @@ bool IsAccidentalUtf8(std::string_view bytes, const std::string& encoding) {
     if (code < 0xC0) continue;
     const bool is_capital =
         code >= 0xC9 && code <= 0xCB && (index == 0 || !g_ascii_islower(bytes[index - 1]));
-    if (is_east_asian ? code <= 0xC3 || code >= 0xE0 : !is_capital) return false;
+    const bool is_latin = is_capital || code == 0xDF || kSignPairs.contains(bytes.substr(index, 2));
+    if (is_east_asian ? code <= 0xC3 || code >= 0xE0 : !is_latin) return false;
     characters.insert(bytes.substr(index, 2));
   }
   return characters.size() <= kMaxAccidentalCharacterCount;
@@ -135,19 +141,26 @@ void RestoreCurrencySigns(std::string& text, const std::string& encoding) {
   const auto sign = kSigns.find(ConvertToLowerCase(encoding));
   if (sign == kSigns.end()) return;
   std::string result;
+  bool is_in_path = false;  // After "C:\" or "\\", up to white space or a closing punctuation mark.
   for (size_t index = 0; index < text.size(); ++index) {
     bool is_sign = false;
+    is_in_path = is_in_path && !g_ascii_isspace(text[index]) &&
+                 std::ranges::none_of(std::array{"　", "、", "。", "」", "）", ">"},
+                                      [&](const char* mark) { return result.ends_with(mark); });
     if (text[index] == '\\') {
       const size_t begin = index + (text[index + 1] == ' ' ? 2 : 1);
       const char next = text[std::min(text.size(), text.find_first_not_of("0123456789,.", begin))];
-      const bool follows_path =
-          (!result.empty() && (g_ascii_isalnum(result.back()) || result.back() == '\\') &&
-           !result.ends_with("JP")) ||
-          (result.size() >= 2 && result.back() == ':' &&
-           g_ascii_isupper(result[result.size() - 2]) &&
-           (result.size() == 2 || !g_ascii_isalpha(result[result.size() - 3])));
+      is_in_path |= result.ends_with('\\') ||
+                    (result.size() >= 2 && result.back() == ':' &&
+                     g_ascii_isupper(result[result.size() - 2]) &&
+                     (result.size() == 2 || !g_ascii_isalpha(result[result.size() - 3])));
+      const bool follows_path = is_in_path || (!result.empty() && g_ascii_isalnum(result.back()) &&
+                                               !result.ends_with("JP"));
+      const bool is_css_escape =
+          std::ranges::any_of(std::array{"content:'", "content:\"", "content: '", "content: \""},
+                              [&](const char* prefix) { return result.ends_with(prefix); });
       is_sign = g_ascii_isdigit(text[begin]) && !g_ascii_isalpha(next) &&
-                !std::string_view("\\_\"'").contains(next) && !follows_path;
+                !std::string_view("\\_\"'").contains(next) && !follows_path && !is_css_escape;
     }
     result += is_sign ? sign->second : std::string_view(&text[index], 1);
   }

@@ -10,6 +10,7 @@
 
 #include "documents/converter/markup.h"
 #include "documents/converter/page_layout.h"
+#include "documents/converter/symbol_fonts.h"
 #include "documents/converter/unruled_rows.h"
 
 namespace seqsplit {
@@ -113,16 +114,29 @@ bool IsNumber(std::span<const Word> phrase) {
          std::ranges::none_of(text, [](unsigned char code) { return std::isalpha(code); });
 }
 
-// The accounting format puts a currency sign at the left of a cell and its amount at the right.
+// The accounting format puts a currency sign, and the sign of a negative amount, at the left of a
+// cell and the amount at the right.
 bool IsCurrencySign(std::span<const Word> phrase) {
+  std::u32string codes = ConvertToUtf32(FormatWords(phrase));
+  std::erase_if(codes, [](char32_t code) { return std::u32string_view(U"-−( ").contains(code); });
+  return codes.size() == 1 && g_unichar_type(codes[0]) == G_UNICODE_CURRENCY_SYMBOL;
+}
+
+bool IsMinusSign(std::span<const Word> phrase) {
   return phrase.size() == 1 &&
-         g_unichar_type(g_utf8_get_char(phrase[0].text.c_str())) == G_UNICODE_CURRENCY_SYMBOL &&
-         g_utf8_strlen(phrase[0].text.c_str(), -1) == 1;
+         (phrase[0].text == "-" || phrase[0].text == "−" || phrase[0].text == "(");
+}
+
+bool IsCurrencyCode(std::span<const Word> phrase) {
+  const std::string& text = phrase[0].text;
+  return text.size() == 3 &&
+         std::ranges::all_of(text, [](unsigned char code) { return std::isupper(code); });
 }
 
 // A row of headings or totals can lack the rules between its cells. Divides the cell in the columns
 // `begin` to `end` at each boundary that no phrase crosses, if that separates phrases. Unless
-// `can_omit_rules`, the cell is merged, except if it has a number for each of several columns.
+// `can_omit_rules`, the cell is merged, except if it has an amount, several numbers, or a phrase in
+// each of three or more columns or of the whole row.
 // `row_ids` holds the IDs of a row whose first cell has the index `first_cell_index`.
 void DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin, size_t end,
                 const Axis& columns, std::vector<Word> words, bool can_omit_rules) {
@@ -133,15 +147,27 @@ void DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin
   std::vector<Rectangle> phrases;
   for (const TextRow& row : GroupRows(std::move(words))) {
     const auto parts = SplitRow(row, 1);
+    can_omit_rules |=
+        parts.size() >= end - begin && end - begin >= std::min<size_t>(3, row_ids.size());
+    size_t value_count = 0;
     for (size_t index = 0; index < parts.size(); ++index) {
       Rectangle box = GetBounds(parts[index]);
       const bool is_row_label = begin == 0 && phrases.empty();
-      if (IsCurrencySign(parts[index]) && index + 1 < parts.size() && IsNumber(parts[index + 1]))
+      const bool is_unit = IsCurrencySign(parts[index]) ||
+                           (begin > 0 && parts.size() == 2 && parts[index].size() == 1 &&
+                            IsCurrencyCode(parts[index]));
+      if (is_unit && index + 1 < parts.size() && IsNumber(parts[index + 1]))
         box = box.GetUnion(GetBounds(parts[++index]));
-      if (!can_omit_rules && !is_row_label && !IsNumber(parts[index])) return;
+      if (!is_row_label) {
+        const bool is_nil_amount = index + 1 == parts.size() && IsMinusSign(parts[index]);
+        value_count += FormatWords(parts[index]).find_first_of("0123456789") != std::string::npos;
+        can_omit_rules |= value_count > 1 || is_nil_amount || IsNumber(parts[index]) ||
+                          (IsCurrencyCode(parts[index]) && IsNumber(parts[index].subspan(1)));
+      }
       phrases.push_back(box);
     }
   }
+  if (!can_omit_rules) return;
   std::vector<size_t> ids = {first_cell_index + begin};
   bool separates_phrases = false;
   for (size_t column = begin + 1; column < end; ++column) {
@@ -175,7 +201,7 @@ std::vector<double> FindGutters(std::span<const TextRow> lines) {
       const std::string& previous_text = parts[index - 1].back().text;
       if (IsCurrencySign(parts[index - 1]) || previous_text.ends_with(':')) {
         label_gaps.push_back(gap);
-      } else if (IsNumber(parts[index])) {
+      } else if (IsNumber(parts[index]) && !IsMinusSign(parts[index - 1])) {
         number_gaps.push_back(gap);
       }
     }
@@ -220,6 +246,11 @@ std::vector<Rectangle> InferColumnRules(const Axis& rows, const Axis& columns,
             crossed_rows.insert(rows.FindInterval(phrase[0].box.GetCenterY()));
         }
       }
+      // A rule in only a few lines would repeat the text of all others in two columns.
+      const size_t merged_line_count = std::ranges::count_if(lines, [&](const TextRow& line) {
+        return crossed_rows.contains(rows.FindInterval(line[0].box.GetCenterY()));
+      });
+      if (2 * merged_line_count > lines.size()) continue;
       for (size_t row = 0; row < rows.GetIntervalCount(); ++row) {
         if (!crossed_rows.contains(row))
           rules.push_back({x, rows.GetBoundary(row), x, rows.GetBoundary(row + 1)});
@@ -313,7 +344,7 @@ TableCells FormatCells(const Grid& grid, const std::vector<std::vector<size_t>>&
     for (const size_t column : columns) {
       if (grid.multirow_cell_ids.contains(ids[column]))
         table.merged_column_indexes.insert(texts.size());
-      texts.push_back(cells_by_id[ids[column]].TakeCopy());
+      texts.push_back(cells_by_id[ids[column]].TakeCopy(table.rows.size()));
     }
   }
   return table;

@@ -74,7 +74,8 @@ bool IsRepeatedBodyText(const std::vector<std::vector<MarginRow>>& pages, const 
   constexpr size_t kMaxBodyRepeatCount = 3;
   static const std::regex kAmount(R"((\$|€|£|¥) ?\d|\d ?(€|%))");
   if (row.text.empty()) return false;
-  if (std::regex_search(row.text, kAmount)) return true;
+  const bool has_page_number = row.text != row.full_text;
+  if (!has_page_number && std::regex_search(row.text, kAmount)) return true;
   const auto get_label = [](const std::string& text) {
     return text.substr(0, text.find_first_of(":$0123456789"));
   };
@@ -252,7 +253,7 @@ bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<Text
     return false;
   }
   const bool has_sentence = HasMultilineSentence(text_rows);
-  if ((has_sentence || is_page_scale) &&
+  if ((has_sentence || is_page_scale || (follows_numbered_page && is_drawn_as_column)) &&
       ((continuation_count > 0 && ((has_sentence && is_regular && blank_count > 0) || step > 1)) ||
        4 * continuation_count >= numbers.size())) {
     return true;
@@ -318,7 +319,9 @@ std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* 
         std::string full_text;
         for (const auto segment : SplitRow(*row, 2)) {
           const std::string segment_text = FormatWords(segment);
-          if (segment_text != std::to_string(index + 1)) full_text += segment_text + " ";
+          const std::string page_number = std::to_string(index + 1);
+          if (segment_text != page_number && segment_text != "- " + page_number)
+            full_text += segment_text + " ";
         }
         const std::string text = RemovePageNumber(JoinLines(full_text));
         const Rectangle &box = row->front().box, &page_box = pages[index]->page_box;

@@ -104,11 +104,22 @@ std::vector<Fragment> RestoreLogicalOrder(const std::vector<Fragment>& fragments
   return result;
 }
 
-// Returns whether the raised `text` makes the unit of length `base_text` an area or a volume.
-bool IsUnitExponent(std::string_view base_text, std::string_view text) {
+// Returns whether the raised `words[index]` makes a unit of length an area or a volume. The "m" of
+// an amount, such as "£12m" or "EUR 12m", is a million.
+bool IsUnitExponent(std::span<const Word> words, size_t index) {
   static const std::set<std::string_view> kUnits = {"m", "mm", "cm", "km", "ft", "yd", "mi"};
-  return (text == "2" || text == "3") &&
-         kUnits.contains(base_text.substr(base_text.find_last_of("0123456789/(") + 1));
+  static const std::regex kMillions(
+      R"((\$|€|£|¥|\b(USD|EUR|GBP|CHF|CAD|AUD)) ?[\d.,]{1,12} ?mm?$)");
+  constexpr size_t kMaxContextWordCount = 3, kMaxContextWordBytes = 32;
+  const std::string& base_text = words[index - 1].text;
+  if ((words[index].text != "2" && words[index].text != "3") ||
+      !kUnits.contains(base_text.substr(base_text.find_last_of("0123456789/(") + 1))) {
+    return false;
+  }
+  std::string context;
+  for (size_t other = index - std::min(index, kMaxContextWordCount); other < index; ++other)
+    context += " " + words[other].text.substr(0, kMaxContextWordBytes);
+  return !std::regex_search(context, kMillions);
 }
 
 // Raised words by their text, each with the font size of the word before it.
@@ -274,7 +285,7 @@ void LinkFootnotes(std::vector<Word>& words) {
   for (size_t index = 1; index < words.size(); ++index) {
     const bool is_numerator = index + 1 < words.size() && words[index + 1].text.starts_with('/');
     if (words[index].base_word_baseline && GetScriptLevel(words, index) > 0 && !is_numerator &&
-        !IsUnitExponent(words[index - 1].text, words[index].text)) {
+        !IsUnitExponent(words, index)) {
       references.emplace(words[index].text, std::pair(&words[index], words[index - 1].font_size));
     }
   }

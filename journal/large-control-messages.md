@@ -5,9 +5,13 @@
 **Cause.** The sender's purpose selected the lane, not the message's size. A new record's header, a changed setting and a page of the catalog are usually small, and have no small limit.
 Each worker also got the header's `api_metadata`, which it never reads.
 
-**Fix.** Any replication message over 64 KiB takes the repair lane. Only writes depend on their order, so a writer changes a replica's lane only while no write is pending. Assignments omit `api_metadata`.
+**Fix.** Any replication message over 64 KiB takes the repair lane, except those of a catalog change. Only writes depend on their order, so a writer changes a replica's lane only while no write is pending. Assignments omit `api_metadata`.
+
+**Undone.** With a change on the repair lane too, `test_expiry_does_not_overwrite_a_change_that_crosses_a_slow_link` got 503. Catalog exchanges overtook the change and fetched its 500 KB again from every
+peer, and each retry added a copy: up to 32 MB for a node on a 6 Mbit/s link. A longer retry period only prolonged that. On the control lane, 15 of 15 such changes succeeded, in 2 to 8 s. An acceptance no longer
+returns the decision either. So calibration documents or a table, of up to 1 MiB, still delay tokens.
 
 **Cost.** The tokens after a large header wait for its acknowledgement, and the header can wait behind a repair. An assignment still carries the prompt's tokens on the control lane, at about 3 bytes each,
 because its renewals and its release must not overtake it.
 
-**Tests.** `LargeHeaderAvoidsTheControlLaneAndPrecedesItsTokens` and `LargeCatalogEntriesAvoidTheControlLane` in `LoadIsolationTest`.
+**Tests.** `LargeHeaderAvoidsTheControlLaneAndPrecedesItsTokens` and `LargeCatalogPagesAvoidTheControlLane` in `LoadIsolationTest`.

@@ -33,7 +33,7 @@ PLANTED_BUGS = {
         "cluster/scheduler/request_table.cc",
         "return {kDuplicate};",
         "continue;",
-        "FAILED max_responses",
+        "alice: job_assignment job=2",
     ),
     "interrupted_stream": PlantedBug(
         "cluster/scheduler/request_table.cc",

@@ -85,7 +85,7 @@ TEST(CatalogChangeTest, ConcurrentOrderedChangesAreEachAppliedOnce) {
 TEST(CatalogChangeTest, AcceptedDecisionOfACrashedProposerIsCompleted) {
   TestCluster cluster(3);
   cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {
-    return message.quorum_reply().acceptor().has_decision();
+    return message.quorum_reply().acceptor().has_accepted();
   };
   cluster.StartCall(0, MakeCall("", {.writes = {{"key/a", "1"}}, .is_ordered = true}));
   cluster.RunFor(100ms);

@@ -52,7 +52,10 @@ void QuorumResponder::AnswerRequest(const ReplyAddress& address,
                                     const wire::QuorumRequest& request) {
   wire::ReplicationMessage message;
   if (request.has_ballot() && ApplyBallot(address.node, request)) {
-    *message.mutable_quorum_reply()->mutable_acceptor() = context_.store.GetVoterState().acceptor();
+    wire::AcceptorState& acceptor = *message.mutable_quorum_reply()->mutable_acceptor();
+    acceptor = context_.store.GetVoterState().acceptor();
+    // Only the prepare phase reads the accepted decision, which can have a megabyte.
+    if (request.has_decision()) acceptor.clear_decision();
   }
   context_.store.FlushWrites([this, address, message = std::move(message)](bool is_stored) mutable {
     wire::QuorumReply& reply = *message.mutable_quorum_reply();

@@ -4,6 +4,8 @@ namespace seqsplit {
 
 Lane SelectLane(const wire::ReplicationMessage& message) {
   constexpr size_t kMaxControlByteCount = 64 << 10;  // 26 ms at 20 Mbit/s.
+  // Exchanges that overtook a large change would fetch its entries again, from every peer.
+  if (message.has_quorum_request() || message.has_quorum_reply()) return Lane::kControl;
   return message.is_repair() || message.ByteSizeLong() > kMaxControlByteCount ? Lane::kRepair
                                                                               : Lane::kControl;
 }

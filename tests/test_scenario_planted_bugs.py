@@ -33,7 +33,7 @@ PLANTED_BUGS = {
         "cluster/scheduler/request_table.cc",
         "return {kDuplicate};",
         "continue;",
-        "alice: job_assignment job=2",
+        "carol: job_assignment job=2",
     ),
     "interrupted_stream": PlantedBug(
         "cluster/scheduler/request_table.cc",

@@ -157,11 +157,14 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [An abandoned `store: false` request kept its context](abandoned-unstored-context.md)
 - [A node that became lend-only kept its span files](lend-only-kept-files.md)
 - [The page's "Delete all" missed records on absent machines](delete-all-missed-absent-nodes.md)
+- [One wrong clock made "Delete all" delete too much or too little](delete-all-with-wrong-clock.md)
+- [The page discarded an edited question](discarded-edited-question.md)
 - [A refused background request still ran](refused-background-request-ran.md)
 - [A background response stalled while its holders were drained](background-on-drained-holders.md)
 - [A request got "no scheduler answered" long before its deadline](early-scheduler-timeout.md)
 - [A resumed flex response ran ahead of other work](resumed-flex-class.md)
 - [A flex request got `busy` at a node's quotas](flex-refused-at-quotas.md)
+- [Waiting flex files exceeded the memory bound](flex-files-exceeded-memory.md)
 - [A takeover's inputs were outside the memory ledger](takeover-inputs-outside-ledger.md)
 - [A takeover failed with "input is no longer cached"](orphan-behind-record.md)
 - [Lists moved every record's whole metadata](record-list-metadata.md)

@@ -4,8 +4,8 @@
 
 **Cause.** The page deleted the records that it could list, one by one. An empty ID hashes to 0, which means no conversation, and no path can name it.
 
-**Fix.** `DELETE /v1/records/without-conversation` writes a conversation marker for the hash 0. It covers the person's stored records that were created before it, on both the wall clock and cluster time,
-so one wrong clock cannot delete a later record. An empty last path segment was rejected for this, because a script with an unset variable would delete everything.
+**Fix.** `DELETE /v1/records/without-conversation` writes a conversation marker for the hash 0. It covers the person's stored records that were created before it, on both the wall clock and cluster time;
+see [its faults with a wrong clock](delete-all-with-wrong-clock.md). An empty last path segment was rejected for this, because a script with an unset variable would delete everything.
 
 **Limit.** A program's record that names a conversation is deleted only if it is listed, or with that conversation.
 

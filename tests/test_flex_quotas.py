@@ -3,8 +3,11 @@
 import base64
 import contextlib
 import json
+import mmap
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, build_pdf, read_events
@@ -63,3 +66,28 @@ def test_flex_request_waits_for_the_quota_of_conversions(cluster):
                 node.request_json(CHAT_PATH, build_file_body(b"Fee", "default"), 503)
             assert not flex.done()
         assert flex.result()["service_tier"] == "flex"
+
+
+def read_resident_bytes(node):
+    return int(Path(f"/proc/{node.pid}/statm").read_text().split()[1]) * mmap.PAGESIZE
+
+
+def test_waiting_flex_request_holds_its_file_once(start_cluster):
+    node = start_cluster(node_count=2).nodes[0]
+    scan = build_scan(scan_first_page(build_pdf(["The fee is $7,250. " * 100])), 30)
+    part = {"type": "file", "file": {"file_data": "QUFB" * 1_000_000}}
+    body = json.dumps(build_chat_body([part], 1, service_tier="flex"))
+    with contextlib.ExitStack() as stack:
+        for _ in range(CONVERSION_COUNT):
+            next(read_events(stack.enter_context(node.open_url("/v1/documents?stream=true", scan))))
+        start_bytes = read_resident_bytes(node)
+        for _ in range(UPLOAD_COUNT):
+            connection = stack.enter_context(
+                contextlib.closing(HTTPConnection(urlsplit(node.url).netloc, timeout=30))
+            )
+            connection.request("POST", CHAT_PATH, body, {"Authorization": f"Bearer {node.api_key}"})
+            time.sleep(0.1)  # Concurrent parses would raise the allocator's peak.
+        assert read_resident_bytes(node) - start_bytes < 2.3 * UPLOAD_COUNT * len(body)
+        assert (
+            node.request_json(CHAT_PATH, body.encode(), 429)["error"]["code"] == "flex_queue_full"
+        )

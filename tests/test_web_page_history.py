@@ -373,6 +373,19 @@ def test_leaving_an_unstored_question_needs_a_confirmation(page, staff_key):
     assert page.get_texts(".document-name") == ["lease.txt"]
 
 
+def test_leaving_an_edited_question_needs_a_confirmation(page, staff_key):
+    ask_and_wait(page, "Rent?")
+    page.find(".edit").click()
+    page.find(".editor textarea").send_keys(" When?")
+    page.find("#new-conversation").click()
+    page.browser.switch_to.alert.dismiss()
+    page.find(".editor textarea").send_keys("\n")
+    page.wait_for_text(".question", "Rent? When?")
+    wait_until_idle(page)
+    page.find("#new-conversation").click()
+    wait_until(lambda: not page.get_texts(".turn"))
+
+
 def test_search_repeats_a_failed_read(cluster, page, staff_key):
     page.find("textarea")
     create_turn(cluster.nodes[0], staff_key, "Parking?", conversation="a1", turn_index="0")

@@ -50,12 +50,6 @@ std::string FormatProgressEvent(const OcrProgress& progress) {
 
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
                                                 std::string_view bytes, bool streams_progress) {
-  SharedQuota::Permit flex_permit;
-  if (context.flex_deadline) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_permit,
-                                 co_await context.services.flex_conversion_quota.AcquirePermit(
-                                     context.principal.id, 1, context.flex_deadline));
-  }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
                                co_await context.services.conversion_quota.AcquirePermit(
                                    context.principal.id, 1, context.flex_deadline));

@@ -80,20 +80,27 @@ ApiResult<AttachedFile> ReadAttachedFile(const FilePart& file) {
 }  // namespace
 
 Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(json body,
-                               co_await context.RunOnWorker([&] { return context.ParseBody(); }));
+  const auto parse_body = [&] { return context.ParseBody(); };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(json body, co_await context.RunOnWorker(parse_body));
   const ApiStatus tier_status = co_await context.AdmitServiceTier(body);
   if (!tier_status) co_return std::unexpected(tier_status.error());
-  const std::vector<FilePart> files = ListFileParts(body);
+  std::vector<FilePart> files = ListFileParts(body);
   if (files.empty()) co_return std::move(body);
   if (files.size() > kMaxFileCount) {
     co_return MakeApiError(
         400, "invalid_value",
         fmt::format("The request has {} files; the limit is {}.", files.size(), kMaxFileCount));
   }
+  SharedQuota::Permit flex_conversion_permit;
   if (context.flex_permit) {
+    body = nullptr;  // A waiting request holds only `context.body`, which the quota counts.
     const ApiStatus quota_status = co_await context.ReserveBodyBytes(context.body.size());
     if (!quota_status) co_return std::unexpected(quota_status.error());
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_conversion_permit,
+                                 co_await context.services.flex_conversion_quota.AcquirePermit(
+                                     context.principal.id, 1, context.flex_deadline));
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(body, co_await context.RunOnWorker(parse_body));
+    files = ListFileParts(body);
   }
   size_t text_byte_count = 0;
   for (const FilePart& file : files) {

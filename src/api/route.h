@@ -51,8 +51,8 @@ struct ApiServices {
   // Only a body tells a request's tier, so one that exceeds body_quota is read under this quota.
   SharedQuota overflow_body_quota{"large bodies beyond their quota", 4, 1};
   // These two keep waiting flex requests from using up body_quota and conversion_quota.
-  SharedQuota flex_file_quota{"bytes of flex requests with unconverted files", size_t{256} << 20,
-                              size_t{128} << 20};
+  SharedQuota flex_file_quota{"bytes of flex requests with unconverted files", size_t{128} << 20,
+                              size_t{64} << 20};
   SharedQuota flex_conversion_quota{"file conversions of flex requests", 2, 2};
   WorkerPool workers;
   // For jobs that can wait for the sentence encoder. It embeds short texts first, so long ones must

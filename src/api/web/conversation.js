@@ -97,7 +97,8 @@ export class Conversation {
   /** Returns whether closing would discard a question or a file that no record has. */
   hasUnstoredInput() {
     const isQuestionPending = this.#active?.isQuestion && !this.#active.turn?.responseId;
-    return Boolean(isQuestionPending || this.input.value.trim() || this.attachments.hasFiles());
+    const hasText = this.input.value.trim() || this.#turns.some((turn) => turn.hasUnsentEdit());
+    return Boolean(isQuestionPending || hasText || this.attachments.hasFiles());
   }
 
   /** Stops this page's requests. A stored answer continues when it is opened again. */
@@ -325,7 +326,7 @@ export class Conversation {
       // Later turns depend on an earlier answer, so only the last one is replaced.
       askAgain: (turn, ...request) => {
         const isLast = turn === this.#turns.at(-1);
-        this.#askQuestion(isLast ? this.#turns.slice(0, -1) : this.#turns, ...request);
+        return this.#askQuestion(isLast ? this.#turns.slice(0, -1) : this.#turns, ...request);
       },
     });
   }

@@ -33,16 +33,21 @@ export class Turn {
     this.find(".regenerate").onclick = () => actions.askAgain(this, question, REGENERATION_FIELDS);
     const editor = this.find(".editor");
     this.find(".edit").onclick = () => {
-      editor.elements.question.value = question;
+      if (!this.hasUnsentEdit()) editor.elements.question.value = question;
       this.element.classList.add("editing");
       editor.elements.question.focus();
     };
     submitOnEnter(editor.elements.question);
     editor.onreset = () => this.element.classList.remove("editing");
-    editor.onsubmit = (event) => {
+    editor.onsubmit = async (event) => {
       event.preventDefault();
-      actions.askAgain(this, editor.elements.question.value, {});
+      if (await actions.askAgain(this, editor.elements.question.value, {})) editor.reset();
     };
+  }
+
+  hasUnsentEdit() {
+    const text = this.find(".editor").elements.question.value.trim();
+    return this.element.classList.contains("editing") && text !== "" && text !== this.question;
   }
 
   setDocuments(documents) {

@@ -183,8 +183,13 @@ bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
       Find(wire::CatalogEntry::DELETION,
            FormatConversationKey(record.principal(), record.conversation_hash()));
   if (marker == nullptr || record.conversation_hash() != 0) return marker != nullptr;
-  // Both clocks must agree, so that one wrong clock deletes no later record.
+  // A restore moves cluster time back, but raises the setting version of later records. The wall
+  // clock protects them after a rollback without a restore.
+  int64_t setting_version = 0;
+  std::from_chars(marker->value().data(), marker->value().data() + marker->value().size(),
+                  setting_version);
   return !record.is_temporary() && record.created_cluster_time_ms() < marker->version() &&
+         record.created_setting_version() <= setting_version &&
          record.created_unix_ms() < marker->record_created_unix_ms();
 }
 
@@ -277,6 +282,9 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
   }
   ToggleDigests(bucket, entry);
   clock_.ApplyRetentionEntry(entry);
+  // A record that this node creates from now on is later than the marker.
+  if (entry.kind() == wire::CatalogEntry::DELETION && ParseConversationKey(entry.key()))
+    clock_.MergeTime(entry.version());
   if (entry.kind() == wire::CatalogEntry::LEGACY_STORAGE_NODE)
     legacy_storage_nodes_.insert(entry.key());
   if (entry.kind() == wire::CatalogEntry::PURGE) new_purges_.push_back(entry.key());

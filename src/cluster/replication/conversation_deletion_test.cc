@@ -69,6 +69,80 @@ TEST(ConversationDeletionTest, EmptyIdErasesOnlyEarlierRecordsWithoutAConversati
   EXPECT_THAT(cluster.ListHolders(kept_id), SizeIs(3));
 }
 
+void DeleteRecordsWithoutConversation(TestCluster& cluster, int index) {
+  const DeleteCall call{.principal = "ann", .conversation = ""};
+  ASSERT_EQ(GetErrorCode(cluster.Call(index, call)), std::nullopt);
+}
+
+void SetClockOffset(TestCluster& cluster, int index, int64_t offset_ms) {
+  cluster.GetNode(index).stopped_unix_ms = cluster.unix_ms + offset_ms;
+  cluster.RunFor(kTickInterval);
+}
+
+TEST(ConversationDeletionTest, EmptyIdErasesARecordFromAClockThatIsAhead) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  SetClockOffset(cluster, 1, -30'000);
+  DeleteRecordsWithoutConversation(cluster, 1);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+TEST(ConversationDeletionTest, SecondMarkerOfAClockThatIsBehindCoversTheRecordsOfTheFirst) {
+  TestCluster cluster(7);
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  const std::vector<int> holders = cluster.ListHolders(id);
+  int gateway = 0;
+  while (std::ranges::count(holders, gateway) > 0) ++gateway;
+  for (const int holder : holders) cluster.Crash(holder);
+  cluster.RunFor(6s);
+  DeleteRecordsWithoutConversation(cluster, gateway);
+  SetClockOffset(cluster, gateway, -600'000);
+  DeleteRecordsWithoutConversation(cluster, gateway);
+  for (const int holder : holders) cluster.Start(holder);
+  cluster.RunFor(5s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+TEST(ConversationDeletionTest, MarkerOfAClockThatIsAheadKeepsRecordsAfterALossOfClusterTime) {
+  TestCluster cluster(3);
+  cluster.RunFor(30s);
+  SetClockOffset(cluster, 1, 3'600'000);
+  DeleteRecordsWithoutConversation(cluster, 1);
+  for (int index = 0; index < 3; ++index) {
+    cluster.Crash(index);
+    cluster.EditStoreState(index, [](wire::StoreState& state) { state.set_cluster_time_ms(0); });
+  }
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(6s);
+  EXPECT_THAT(cluster.ListHolders(cluster.CreateClosedRecord(0, 2)), SizeIs(3));
+}
+
+void RestartWithEntries(TestCluster& cluster, const std::vector<wire::CatalogEntry>& entries) {
+  for (int index = 0; index < 3; ++index) {
+    cluster.Crash(index);
+    cluster.ExecuteOperation(index, SaveCatalogEntries{entries});
+  }
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(6s);
+}
+
+TEST(ConversationDeletionTest, MarkerOfAClockThatIsAheadKeepsRecordsCreatedAfterARestore) {
+  TestCluster original(3);
+  original.RunFor(30s);
+  SetClockOffset(original, 1, 3'600'000);
+  DeleteRecordsWithoutConversation(original, 1);
+
+  TestCluster restored(3);
+  wire::CatalogEntry offset;  // As from Catalog::RaiseRegistryVersions.
+  offset.set_key("cluster/version_offset");
+  offset.set_is_tombstone(true);
+  offset.set_version(restored.unix_ms);
+  RestartWithEntries(restored, {offset});
+  const std::string id = restored.CreateClosedRecord(0, 2);
+  RestartWithEntries(restored, original.GetNode(1).store->LoadSnapshot().catalog);
+  EXPECT_THAT(restored.ListHolders(id), SizeIs(3));
+}
+
 TEST(ConversationDeletionTest, LaterRecordFailsBeforeItsFirstTokenIsCommitted) {
   TestCluster cluster(3);
   SelectConversation(cluster, "a");

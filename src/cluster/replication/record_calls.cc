@@ -22,17 +22,25 @@ CallFailed MakeFailure(Error error) {
   return {std::move(error), is_transient ? kRetryAfter : Duration(0)};
 }
 
-// The marker lasts as long as that of a record that is created now.
+// The marker lasts as long as that of a record that is created at `unix_ms`.
 PreparedChange PrepareConversationDeletion(const ReplicationContext& context,
-                                           const DeleteCall& call) {
+                                           const DeleteCall& call, int64_t unix_ms) {
   wire::RecordMetadata record;
   record.set_response_id(
       FormatConversationKey(call.principal, HashConversation(*call.conversation)));
-  record.set_created_unix_ms(context.core.unix_ms);
+  // The marker replaces the previous one, so it must cover the same records.
+  if (const auto* previous =
+          context.catalog.Find(wire::CatalogEntry::DELETION, record.response_id()))
+    unix_ms = std::max(unix_ms, previous->record_created_unix_ms());
+  record.set_created_unix_ms(unix_ms);
   record.set_retention_ms(context.clock.GetRetentionMs());
   PreparedChange change;
-  *change.entries.Add() =
+  wire::CatalogEntry& marker = *change.entries.Add() =
       context.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
+  if (call.conversation->empty()) {
+    marker.set_value(std::to_string(
+        std::max(context.catalog.GetVersionOffset(), context.clock.GetSettingVersion())));
+  }
   return change;
 }
 
@@ -208,8 +216,22 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
 
 RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteCall& call) {
   if (call.conversation) {
-    return StartChange(pending, call.authorizing_key,
-                       [this, &call] { return PrepareConversationDeletion(context_, call); });
+    int64_t unix_ms = context_.core.unix_ms;
+    if (call.conversation->empty()) {
+      // The newest record can be from a node whose wall clock is ahead of this node's.
+      if (!pending.listing)
+        pending.listing.emplace(context_, ListRecordsCall{.principal = call.principal, .limit = 1},
+                                "");
+      const std::optional<Result<RecordPage>> page = pending.listing->Poll();
+      if (!page) return std::nullopt;
+      if (!*page) return MakeFailure(page->error());
+      pending.listing.reset();
+      for (const wire::ListedRecord& record : (*page)->records)
+        unix_ms = std::max(unix_ms, record.metadata().created_unix_ms() + 1);
+    }
+    return StartChange(pending, call.authorizing_key, [this, &call, unix_ms] {
+      return PrepareConversationDeletion(context_, call, unix_ms);
+    });
   }
   if (!pending.lookup) pending.lookup.emplace(context_, call.response_id, RecordPurpose::kDeletion);
   const std::optional<Result<FoundRecord>> found = pending.lookup->Poll();

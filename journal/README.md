@@ -324,6 +324,12 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`restore` accepted an empty `records.db`](restore-accepts-empty-database.md)
 - [After a start on a full disk, the write-ahead log had the backup's ID](log-id-after-full-disk.md)
 - [The converter could read a data directory under `/usr`](converter-reads-usr-local.md)
+- [A copy of `ca.key` made the CA replace itself](authority-replaces-itself.md)
+- [A failed `join` made root the owner of `state`](state-owned-by-root.md)
+- [`recover` with a corrupt `state` said that the node is no survivor](recover-with-corrupt-state.md)
+- [`restore` refused a backup from directly after `init`](restore-refuses-unstarted-node.md)
+- [`init` and `join` accepted a data directory that `serve` refuses](setup-accepts-readable-directory.md)
+- [A hung disk blocked the HTTP threads](hung-disk-blocks-http-threads.md)
 - [One read error while a store loaded was never retried](read-error-while-loading-is-final.md)
 - [A node with a stale retention period erased the copies that it was sent](stale-period-erases-repaired-copies.md)
 - [An ambiguous number or name confirmed a citation](ambiguous-citations.md)

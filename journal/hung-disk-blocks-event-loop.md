@@ -5,7 +5,7 @@
 **Cause.** The event loop wrote `state`, whose lock was also held during other threads' writes. It also read and wrote the certificate files every 10 s, and deleted disputed weights.
 
 **Fix.** A thread writes `state`, outside the lock that readers take. The certificate files, a changed address and the deletion have threads too. The loop still reads `/proc` and `/sys`, and writes the log.
-The HTTP threads, which are separate, still read `ca.crt` for `/ca.crt`, and an earlier model's vocabulary at its first use.
+The HTTP threads have [their own fix](hung-disk-blocks-http-threads.md).
 
 **Cost.** A crash can lose the last milliseconds of changes to `state`, which the node learns again from its peers.
 

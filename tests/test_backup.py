@@ -1,10 +1,12 @@
 """What a stopped node's files hold, and which files `restore` and `serve` refuse."""
 
 import contextlib
+import os
 import signal
 import sqlite3
 from pathlib import Path
 
+import pytest
 from local_cluster import run_seqsplit, wait_until
 
 
@@ -40,6 +42,42 @@ def test_node_refuses_a_data_directory_that_the_converter_can_read(tmp_path):
     flags = ["--data-dir", data_directory, "--secret-file", tmp_path / "secret"]
     result = run_seqsplit("serve", *flags, "--model", "random:tiny", check=False)
     assert "the file converter can read" in result.stderr
+
+
+def test_setup_refuses_a_data_directory_that_the_converter_can_read(tmp_path):
+    flags = ["--data-dir", "/usr/share/dict/american-english/data", "--config", tmp_path / "toml"]
+    for command in (["init"], ["join", "127.0.0.1:1", "0123456789abcdef"]):
+        result = run_seqsplit(*command, *flags, "--model", "random:tiny", check=False)
+        assert "the file converter can read" in result.stderr
+
+
+def test_refused_init_keeps_the_owner_of_a_state_file_that_it_migrates(create_machine):
+    if os.geteuid() != 0:
+        pytest.skip("only root changes a file's owner")
+    machine = create_machine("first")
+    flags = [*machine.flags, "--model", "random:tiny"]
+    run_seqsplit("init", *flags)
+    path = machine.directory / "data/state"
+    path.write_bytes(b"\x08\x01")  # format_version: 1
+    for owned_path in (path, path.parent):
+        os.chown(owned_path, 999, 999)
+    assert "already set up" in run_seqsplit("init", *flags, check=False).stderr
+    assert path.stat().st_uid == 999
+
+
+def test_recover_names_a_corrupt_state_file_and_works_after_a_start(create_machine):
+    machine = create_machine("first")
+    run_seqsplit("init", *machine.flags, "--model", "random:tiny")
+    path = machine.directory / "data/state"
+    path.write_bytes(path.read_bytes()[:-1])
+    run_seqsplit("restore", *machine.config)
+    command = ["recover", *machine.config, "lost", "--yes"]
+    assert "state is missing or corrupt" in run_seqsplit(*command, check=False).stderr
+    machine.start_node()
+    wait_until(lambda: "corrupt" not in run_seqsplit("join-command", *machine.config).stderr)
+    machine.processes[0].kill()
+    machine.processes[0].wait()
+    run_seqsplit(*command)
 
 
 def test_restore_refuses_an_empty_database(tmp_path):

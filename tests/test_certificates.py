@@ -1,7 +1,9 @@
 """The cluster CA's name constraints, and the renewal of a node's certificate."""
 
+import hashlib
 import json
 import os
+import shutil
 import ssl
 import subprocess
 from pathlib import Path
@@ -105,6 +107,36 @@ def test_later_of_two_concurrent_authorities_replaces_the_other(create_machine):
     second.start_node()
     wait_until_trusted(first, second.directory / "data/ca.crt")
     assert not (first.directory / "data/ca.key").exists()
+
+
+def test_copy_of_the_authority_key_does_not_replace_its_own_authority(create_machine):
+    first, second = start_two_machines(create_machine)
+    first.processes[0].kill()
+    run_seqsplit("create-ca", *first.config, "--replace")
+    first_data, second_data = first.directory / "data", second.directory / "data"
+    for name in ("ca.key", "ca.crt"):
+        shutil.copy(first_data / name, second_data)
+    first.start_node()
+    second.start_node()
+    # A node writes ca.peers first when it merges an announcement, and then ca.replaced.
+    wait_until((second_data / "ca.peers").exists)
+    wait_until((second_data / "ca.replaced").exists)
+    certificate_hash = hashlib.sha256((first_data / "ca.crt").read_bytes()).hexdigest()
+    assert certificate_hash not in (second_data / "ca.replaced").read_text()
+    assert (second_data / "ca.key").exists()
+
+
+def test_authority_certificate_is_served_without_a_read_of_the_disk(create_machine):
+    machine = create_machine("first")
+    run_seqsplit("init", *machine.flags, "--model", "random:tiny")
+    machine.start_node()
+    path = machine.directory / "data/ca.crt"
+    wait_until_trusted(machine, path)
+    certificate = path.read_bytes()
+    trust = ssl.create_default_context(cafile=path)
+    path.unlink()
+    os.mkfifo(path)  # Each read hangs.
+    assert open_url(machine.url + "/ca.crt", None, tls_context=trust).read() == certificate
 
 
 def test_earlier_certificate_from_a_backup_does_not_delete_the_authority_key(create_machine):

@@ -6,7 +6,6 @@
 #include "api/node_urls.h"
 #include "api/route.h"
 #include "api/web_assets.h"
-#include "base/file.h"
 
 namespace seqsplit {
 namespace {
@@ -60,8 +59,7 @@ RouteResult GetOpenApiFile(RequestContext& /*context*/) {
 }
 
 RouteResult GetAuthorityCertificate(RequestContext& context) {
-  const Result<std::string> certificate =
-      ReadFile(context.services.settings.authority_certificate_file);
+  const Result<std::string>& certificate = context.services.authority_certificate;
   if (!certificate) {
     co_return MakeError(ErrorCode::kNotFound, "This node does not use the cluster's CA.");
   }

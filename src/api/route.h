@@ -20,6 +20,7 @@
 #include "api/shared_quota.h"
 #include "api/vocabulary_archive.h"
 #include "api/worker_pool.h"
+#include "base/file.h"
 
 namespace seqsplit {
 
@@ -36,6 +37,8 @@ struct ApiServices {
   const Tokenizer& tokenizer;
   ApiMetrics metrics;
   VocabularyArchive vocabularies{settings.vocabulary_directory, tokenizer};
+  // Read once, because a hung disk would block an I/O thread. A node restarts when its CA changes.
+  const Result<std::string> authority_certificate = ReadFile(settings.authority_certificate_file);
   std::atomic<bool> is_initial_key_registered = false;
   // Each request that a drain waits for holds a copy.
   const std::shared_ptr<int> open_request_token = std::make_shared<int>();

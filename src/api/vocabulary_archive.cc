@@ -1,5 +1,7 @@
 #include "api/vocabulary_archive.h"
 
+#include <thread>
+
 #include "base/file.h"
 #include "base/json_fields.h"
 #include "base/posix_file.h"
@@ -12,6 +14,7 @@ namespace {
 using nlohmann::json;
 
 constexpr int kFileVersion = 1;
+constexpr std::chrono::seconds kLoadTimeout(5);
 
 std::string SerializeVocabulary(const Tokenizer& tokenizer) {
   json tokens = json::array();
@@ -27,37 +30,9 @@ std::string SerializeVocabulary(const Tokenizer& tokenizer) {
       .dump();
 }
 
-}  // namespace
-
-VocabularyArchive::VocabularyArchive(std::filesystem::path directory, const Tokenizer& tokenizer)
-    : directory_(std::move(directory)),
-      current_file_(SerializeVocabulary(tokenizer)),
-      current_id_(ComputeVocabularyId(current_file_)),
-      decoders_{{current_id_, tokenizer}} {}
-
-Status VocabularyArchive::SaveCurrentVocabulary() const {
-  const std::filesystem::path path = directory_ / (current_id_ + ".json");
-  if (directory_.empty() || ReadFile(path).value_or("") == current_file_) return {};
-  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory_));
-  return WriteFileAtomically(path, current_file_);
-}
-
-ApiResult<Tokenizer> VocabularyArchive::FindDecoder(const std::string& vocabulary_id) {
-  const std::scoped_lock lock(mutex_);
-  if (const auto entry = decoders_.find(vocabulary_id); entry != decoders_.end()) {
-    return entry->second;
-  }
-  const Result<Tokenizer> decoder = LoadDecoder(vocabulary_id);
-  if (!decoder) {
-    return MakeApiError(409, "vocabulary_missing",
-                        "The response is from an earlier model, whose vocabulary this node lacks. "
-                        "It copies it from any running node that has it.");
-  }
-  return decoders_.emplace(vocabulary_id, *decoder).first->second;
-}
-
-Result<Tokenizer> VocabularyArchive::LoadDecoder(const std::string& vocabulary_id) const {
-  const std::filesystem::path path = directory_ / (vocabulary_id + ".json");
+Result<Tokenizer> LoadDecoder(const std::filesystem::path& directory,
+                              const std::string& vocabulary_id) {
+  const std::filesystem::path path = directory / (vocabulary_id + ".json");
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string file, ReadFile(path));
   if (ComputeVocabularyId(file) != vocabulary_id) {
     return MakeError(ErrorCode::kDataCorrupt, "{} has another hash", path.string());
@@ -73,6 +48,50 @@ Result<Tokenizer> VocabularyArchive::LoadDecoder(const std::string& vocabulary_i
   }
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
   return Tokenizer::Create(data);
+}
+
+}  // namespace
+
+VocabularyArchive::VocabularyArchive(std::filesystem::path directory, const Tokenizer& tokenizer)
+    : directory_(std::move(directory)),
+      current_file_(SerializeVocabulary(tokenizer)),
+      current_id_(ComputeVocabularyId(current_file_)),
+      current_decoder_(tokenizer) {}
+
+Status VocabularyArchive::SaveCurrentVocabulary() const {
+  const std::filesystem::path path = directory_ / (current_id_ + ".json");
+  if (directory_.empty() || ReadFile(path).value_or("") == current_file_) return {};
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory_));
+  return WriteFileAtomically(path, current_file_);
+}
+
+ApiResult<Tokenizer> VocabularyArchive::FindDecoder(const std::string& vocabulary_id) {
+  if (vocabulary_id == current_id_) return current_decoder_;
+  std::unique_lock lock(mutex_);
+  const auto [entry, is_new] = loads_.try_emplace(vocabulary_id);
+  if (is_new) {
+    // A read of a hung disk cannot be cancelled, so its thread refers to no member.
+    std::packaged_task<Result<Tokenizer>()> task(
+        std::bind_front(LoadDecoder, directory_, vocabulary_id));
+    entry->second = {task.get_future(), std::chrono::steady_clock::now() + kLoadTimeout};
+    std::thread(std::move(task)).detach();
+  }
+  const DecoderLoad load = entry->second;
+  lock.unlock();
+  if (load.result.wait_until(load.deadline) == std::future_status::timeout) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "The response is from an earlier model, whose vocabulary this node's disk has "
+                     "not returned. Use another node.");
+  }
+  const Result<Tokenizer>& decoder = load.result.get();
+  if (!decoder) {
+    lock.lock();
+    loads_.erase(vocabulary_id);
+    return MakeApiError(409, "vocabulary_missing",
+                        "The response is from an earlier model, whose vocabulary this node lacks. "
+                        "It copies it from any running node that has it.");
+  }
+  return *decoder;
 }
 
 }  // namespace seqsplit

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
+#include <future>
 #include <map>
 #include <mutex>
 #include <string>
@@ -24,17 +26,22 @@ class VocabularyArchive {
   // Returns a hash of the current vocabulary.
   const std::string& GetCurrentId() const { return current_id_; }
 
-  // Returns a tokenizer that can decode the vocabulary with this ID. Fails with status 409.
+  // Returns a tokenizer that can decode the vocabulary with this ID. Fails with status 409, or with
+  // 503 once a read of its file has taken 5 s, as on a hung disk.
   ApiResult<Tokenizer> FindDecoder(const std::string& vocabulary_id);
 
  private:
-  Result<Tokenizer> LoadDecoder(const std::string& vocabulary_id) const;
+  struct DecoderLoad {
+    std::shared_future<Result<Tokenizer>> result;
+    std::chrono::steady_clock::time_point deadline;
+  };
 
   const std::filesystem::path directory_;
   const std::string current_file_;
   const std::string current_id_;
+  const Tokenizer current_decoder_;
   std::mutex mutex_;
-  std::map<std::string, Tokenizer> decoders_;
+  std::map<std::string, DecoderLoad> loads_;  // By vocabulary ID.
 };
 
 }  // namespace seqsplit

@@ -1,7 +1,11 @@
 #include "api/vocabulary_archive.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <fstream>
+#include <future>
 
 #include "base/file.h"
 
@@ -28,6 +32,26 @@ TEST(VocabularyArchiveTest, DecodesAnEarlierVocabularyOrRefuses) {
   EXPECT_EQ(VocabularyArchive(directory, current).FindDecoder(earlier.GetCurrentId()).error().code,
             "vocabulary_missing");
   std::filesystem::remove_all(directory);
+}
+
+TEST(VocabularyArchiveTest, HungReadTimesOutAndDoesNotBlockTheCurrentVocabulary) {
+  const std::filesystem::path directory =
+      fmt::format("{}hung_vocabularies_{}", testing::TempDir(), getpid());
+  std::filesystem::create_directory(directory);
+  ASSERT_EQ(mkfifo((directory / "earlier.json").c_str(), 0600), 0);
+  VocabularyArchive archive(directory, Tokenizer::CreateByteTokenizer());
+  const auto find_decoder = [&](const std::string& id) {
+    return std::async(std::launch::async, [&archive, id] { return archive.FindDecoder(id); });
+  };
+  auto earlier = find_decoder("earlier");
+  // This returns once the read has begun, which ends when the pipe is closed.
+  std::ofstream pipe(directory / "earlier.json");
+  auto current = find_decoder(archive.GetCurrentId());
+  EXPECT_EQ(current.wait_for(std::chrono::seconds(20)), std::future_status::ready);
+  EXPECT_EQ(earlier.wait_for(std::chrono::seconds(20)), std::future_status::ready);
+  std::filesystem::remove_all(directory);
+  pipe.close();
+  EXPECT_EQ(earlier.get().error().status, 503);
 }
 
 }  // namespace

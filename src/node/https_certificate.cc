@@ -283,8 +283,10 @@ void CertificateExchange::MergeAuthorities(const wire::ReplacedAuthorities& auth
       own && IsKeyOfCertificate(*own) && authorities.creation_unix_ns() != 0 &&
       !ReadFile(files_.replaced_authorities).value_or("").contains(authorities.signing_hash())) {
     const std::string own_hash = HashAuthority(own->certificate);
-    if (std::pair(own->creation_unix_ns, own_hash) <
-        std::pair(authorities.creation_unix_ns(), authorities.signing_hash())) {
+    // A copy of ca.key and ca.crt is the same CA, without its creation time.
+    if (own_hash != authorities.signing_hash() &&
+        std::pair(own->creation_unix_ns, own_hash) <
+            std::pair(authorities.creation_unix_ns(), authorities.signing_hash())) {
       hashes += own_hash;
     }
   }

@@ -9,7 +9,6 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "base/converter_paths.h"
 #include "base/signals.h"
 #include "node/administration.h"
 #include "node/calibration_document_expiry.h"
@@ -64,7 +63,6 @@ class RunningNode final : public Node {
   }
 
   Status Initialize() {
-    SEQSPLIT_RETURN_IF_ERROR(CheckConverterCannotRead(settings_.data_directory));
     SEQSPLIT_ASSIGN_OR_RETURN(state_file_,
                               StateFile::Open(settings_.data_directory, settings_.node_id));
     if (!settings_.stores_records)

@@ -4,7 +4,10 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include "base/converter_paths.h"
 #include "base/crypto.h"
 #include "base/file.h"
 #include "base/posix_file.h"
@@ -32,7 +35,11 @@ void DeleteTemporaryFiles(const std::filesystem::path& data_directory) {
 
 Status WriteState(const std::filesystem::path& path, const wire::NodeState& state) {
   const std::string bytes = state.SerializeAsString();
-  return WriteFileAtomically(path, bytes + ComputeSha256(bytes));
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, bytes + ComputeSha256(bytes)));
+  // `init` and `join` run as root, and can fail before they transfer the files to the node's user.
+  if (struct stat directory{}; geteuid() == 0 && stat(path.parent_path().c_str(), &directory) == 0)
+    std::ignore = lchown(path.c_str(), directory.st_uid, directory.st_gid);
+  return {};
 }
 
 // Returns false if `bytes` is corrupt. Version 1 has no checksum.
@@ -82,6 +89,7 @@ Result<wire::NodeState> ReadNodeState(const std::filesystem::path& data_director
 
 Result<std::unique_ptr<StateFile>> StateFile::Open(const std::filesystem::path& data_directory,
                                                    const std::string& node_id) {
+  SEQSPLIT_RETURN_IF_ERROR(CheckConverterCannotRead(data_directory));
   auto file = std::make_unique<StateFile>();
   file->path_ = data_directory / kFileName;
   SEQSPLIT_ASSIGN_OR_RETURN(file->lock_, DirectoryLock::Acquire(data_directory));

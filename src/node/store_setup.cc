@@ -48,7 +48,7 @@ struct LoadedStore {
         std::ranges::count(snapshot.catalog, wire::CatalogEntry::LEGACY_STORAGE_NODE,
                            &wire::CatalogEntry::kind) > 0;
     const bool is_empty =
-        snapshot.state.version() == 0 && snapshot.records.empty() && snapshot.catalog.empty();
+        snapshot.state.ByteSizeLong() == 0 && snapshot.records.empty() && snapshot.catalog.empty();
     return LoadedStore{std::move(store), std::move(snapshot.state), has_legacy_catalog, is_empty};
   }
 
@@ -60,7 +60,7 @@ struct LoadedStore {
   std::unique_ptr<RecordStore> store;
   wire::StoreState state;
   bool has_legacy_catalog = false;  // Written with schema 1 or 2.
-  bool is_empty = false;            // No node has written to it.
+  bool is_empty = false;            // Neither `init` nor a node has written to it.
 };
 
 }  // namespace
@@ -129,6 +129,12 @@ Result<std::set<NodeId>> RecoverCluster(const fs::path& data_directory,
   SEQSPLIT_ASSIGN_OR_RETURN(LoadedStore store,
                             LoadedStore::Open(data_directory, /*must_exist=*/true));
   SEQSPLIT_ASSIGN_OR_RETURN(const wire::NodeState node_state, ReadNodeState(data_directory));
+  if (node_state.node_id().empty()) {
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "{} is missing or corrupt. Start and stop the node, and repeat the command. "
+                     "If no peer runs, first set `model` in its configuration and delete `seed`",
+                     (data_directory / "state").string());
+  }
   SEQSPLIT_RETURN_IF_ERROR(CheckNodeIsNotRemoved(data_directory));
   wire::Configuration& configuration = *store.state.mutable_voter()->mutable_configuration();
   if (configuration.identity().cluster_id() == 0 && store.has_legacy_catalog) {

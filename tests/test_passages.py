@@ -86,6 +86,8 @@ def test_document_beyond_the_context_is_answered_from_its_passages(cluster, layo
         {"question": "Would this hold up in court?"},
         {"question": "Will this survive a legal challenge?"},
         {"question": "Where is the supplier's wiggle room?"},
+        {"question": "Does Section 5 conflict with anything else?"},
+        {"question": "Apart from Section 4, where else is notice required?"},
         {"question": "What ways are there to end up in default?"},
         {"question": f"{LAW_QUESTION} Would this hold up in court?"},
         {"accuracy_floor": 0.5},

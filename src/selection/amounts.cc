@@ -15,7 +15,7 @@ namespace {
 constexpr char kSpace[] = R"((?:\s|\xC2\xA0|\xE2\x80[\x89\xAF]))";
 constexpr char kDigitGroup[] = R"((?:(?:[ ']|’|\xC2\xA0|\xE2\x80[\x89\xAF])\d{3}(?!\d)))";
 constexpr char kTimeUnit[] =
-    R"((?i:\s+(?:business |calendar |working )?(?:hour|day|week|month|year)s|-(?:hour|day))\b)";
+    R"((?i:(?: +|\r?\n(?-i:(?=[a-z])))(?:business |calendar |working )?(?:hour|day|week|month|year)s|-(?:hour|day))\b)";
 constexpr char kMinus[] = "(?:-|−|–)";
 constexpr char kSymbol[] = R"((?:(?:\b(?:U\.?S\.?|[A-Z]{1,3}))?\$|€|(?:\bE)?£))";
 constexpr char kCode[] = R"((?:\b(?:USD|CAD|AUD|NZD|HKD|SGD|MXN|EUR|GBP)(?![A-Za-z])))";

@@ -102,9 +102,10 @@ std::vector<Word> SplitIntoWords(std::string_view text) {
 bool FormOneTerm(const Word& first, const Word& second) {
   const std::string_view gap(first.source.end(), second.source.begin());
   const auto is_separator = [](const Word& word) { return kNumberSeparators.contains(word.key); };
+  static const TextPattern kHyphen(R"(^(?:-|‐|‑|\xC2\xAD)(?:\r?\n[ \t]*)?\z)");
   if (gap == "'" || gap == "’") return second.key == U"t";
-  return gap == "-" || gap == "‐" || gap == "‑" || first.key == U"non" || is_separator(first) ||
-         is_separator(second) ||
+  return kHyphen.OccursIn(gap) || (first.key == U"non" && !gap.contains('.')) ||
+         is_separator(first) || is_separator(second) ||
          (gap == "–" && StartsWithDigit(first.source) && StartsWithDigit(second.source));
 }
 
@@ -203,6 +204,12 @@ class CitationLookup {
       const std::function<std::string_view(const DocumentIndex&)>& find_match) const {
     const StatedDocuments stated = names_.FindStatedDocuments(answer_, text);
     std::vector<std::string_view> matches(documents_.size());
+    // An amendment can cite a section of a contract that the prompt lacks, and repeat its words.
+    for (size_t index = 0; stated.indices.empty() && index < documents_.size(); ++index) {
+      matches[index] = kind == CitationKind::kSection
+                           ? documents_[index].FindQuotation(ListFragments(stated.phrase))
+                           : find_match(documents_[index]);
+    }
     for (const size_t index : stated.indices) {
       matches[index] = find_match(documents_[index]);
       if (matches[index].empty() && stated.matches_names) return {kind, text};
@@ -229,6 +236,32 @@ class CitationLookup {
   std::vector<DocumentIndex> documents_;
   DocumentNames names_;
 };
+
+struct Statute {
+  std::string_view title;
+  std::vector<std::string> phrases;  // How a document can cite the section.
+};
+
+// Returns the statute that `answer` names directly after or before its section `reference`.
+std::optional<Statute> FindStatute(std::string_view answer, std::string_view reference) {
+  constexpr size_t kMaxContextByteCount = 200;
+  static const TextPattern kAfter(
+      R"(^(?:\(\w+\)|(?:,? (?:and|or|to|through|&) |, )\d[\d.]*+)*\** of (?:the )?\**)"
+      R"(((?:\(?[A-Z\d](?:[\w.'-]|’)*+\)? (?:(?:and|of|with|for|on) )?){0,8})"
+      R"((?:Act|Code|Regulations?|Statutes?|Law|GDPR|UCC))\b)");
+  static const TextPattern kBefore(
+      R"(\b((?:[A-Z]\w+ )?(?:Act|Code)|U\.?S\.?C\.?|C\.?F\.?R\.?|GDPR|UCC) \z)");
+  const std::string_view rest(reference.end(), answer.end());
+  if (const auto after = kAfter.FindFirstMatch(rest.substr(0, kMaxContextByteCount)))
+    return Statute{(*after)[1], {std::string(reference.begin(), (*after)[0].end())}};
+  const size_t byte_count =
+      std::min<size_t>(reference.begin() - answer.begin(), kMaxContextByteCount);
+  const auto before = kBefore.FindFirstMatch({reference.begin() - byte_count, reference.begin()});
+  if (!before) return std::nullopt;
+  const std::string title((*before)[1]);
+  const std::string number(reference.substr(reference.find_last_of(' ') + 1));
+  return Statute{(*before)[1], {title + " " + number, title + " Section " + number}};
+}
 
 struct TableCell {
   std::string_view heading;  // Of its column.
@@ -263,8 +296,6 @@ std::vector<Citation> CheckCitations(std::string_view answer,
       R"re(|(?<![^\s(*])(?:'|‘)([A-Za-z].*?)(?:'|’)(?![A-Za-z])|^> +((?:(?!"|“).)+)$))re");
   static const TextPattern kSectionColumn(
       R"((?i)^\W*(?:section|clause|article|§)(?:\(?s\)?|\W|number|no\b|ref\w*|clause|article)*$)");
-  static const TextPattern kStatute(
-      R"(^(?:\(\w+\))*\** of the ((?:[A-Z][\w.]*+ (?:and |of )?){0,8}(?:Act|Code|Regulations?|Statutes?))\b)");
   std::vector<Citation> citations;
   const auto add_citation = [&](const Citation& citation) {
     const bool overlaps = std::ranges::any_of(citations, [&](const Citation& other) {
@@ -278,16 +309,18 @@ std::vector<Citation> CheckCitations(std::string_view answer,
   }
   const auto add_sections = [&](const std::vector<SectionReference>& references) {
     for (const SectionReference& reference : references) {
-      const auto statute = kStatute.FindFirstMatch({reference.text.end(), answer.end()});
+      const std::optional<Statute> statute = FindStatute(answer, reference.text);
       add_citation(lookup.FindCitation(
           CitationKind::kSection, reference.text, [&](const DocumentIndex& document) {
             const std::string_view match = document.FindSection(reference.label);
             if (!statute) return match;
             // The statute is either this document, or one that it cites.
-            return document.HasTitle((*statute)[1])
-                       ? match
-                       : document.FindQuotation(
-                             ListFragments({reference.text.begin(), (*statute)[0].end()}));
+            if (document.HasTitle(statute->title)) return match;
+            for (const std::string& phrase : statute->phrases) {
+              const std::string_view mention = document.FindQuotation(ListFragments(phrase));
+              if (!mention.empty()) return mention;
+            }
+            return std::string_view();
           }));
     }
   };

@@ -265,6 +265,51 @@ TEST(CitationCheckTest, NameThatDocumentsShareDoesNotMatchTheOtherDocument) {
   }
 }
 
+TEST(CitationCheckTest, SectionOfAnotherDocumentIsNotFoundInAnAmendment) {
+  constexpr std::array<std::string_view, 3> kNamed = {
+      "Document: a.txt\n\nFIRST AMENDMENT\n\n2. Cars. Section 7 of the Lease ends.\n\n3. Pets. No.",
+      "Document: lease.txt\n\n1. Rent. Due.\n\n2. Term. A year.",
+      "Document: amendment-2.txt\n\n1. Keys. Two.\n\n2. Bikes. One."};
+  const auto is_found = [&](std::string_view answer, size_t document_count) {
+    return !CheckCitations(answer, std::span(kNamed).first(document_count)).at(0).match.empty();
+  };
+  for (const char* answer :
+       {"Under the Lease, Section 3", "the Lease's Section 3", "(Lease Section 3)",
+        "Section 3 (Pets) of the Lease", "Section 3 of the Second Amendment"}) {
+    EXPECT_FALSE(is_found(answer, 2) || is_found(answer, 3)) << answer;
+  }
+  for (const char* answer : {"Section 3 of the First Amendment", "First Amendment, Section 3",
+                             "However, Section 3", "the Amendment to the Lease, Section 3",
+                             "Unlike the Lease, Section 3 of Amendment No. 1"}) {
+    EXPECT_TRUE(is_found(answer, 2) && is_found(answer, 3)) << answer;
+  }
+  EXPECT_FALSE(is_found("Section 3 of the Lease.", 1));
+  EXPECT_TRUE(is_found("Section 7 of the Lease.", 1));
+  EXPECT_TRUE(is_found("Section 3 of the Lease Amendment.", 1));
+}
+
+TEST(CitationCheckTest, SectionOfAStatuteIsNotFoundAmongAContractsOwn) {
+  for (const std::string answer :
+       {"Section 3 of the Americans with Disabilities Act", "Section 3 of the Sarbanes-Oxley Act",
+        "Section 3 of the Workers' Compensation Act", "Section 3 of the 1954 Act",
+        "Section 3 of the *Landlord and Tenant (Covenants) Act*", "Section 3 of New York Labor Law",
+        "Article 3 of the GDPR", "Civil Code § 3", "42 U.S.C. § 3"}) {
+    const std::string document = "2. Term. A year.\n\n3. Rent. It is due.";
+    EXPECT_FALSE(IsFound(answer, document)) << answer;
+    EXPECT_TRUE(IsFound(answer, document + " See " + answer + ".")) << answer;
+  }
+  EXPECT_THAT(ListVerdicts("Articles 4 and 7 of the Housing Act"),
+              ElementsAre("-Articles 4", "-7"));
+}
+
+TEST(CitationCheckTest, LineEndDoesNotSplitATermOrANumber) {
+  for (const auto& [answer, document] : TextPairs{{R"("five days")", "within forty-\nfive days"},
+                                                  {R"("lawful use")", "any un\u00ADlawful use"},
+                                                  {"€12", "Rent: €12 500\nHours: any"}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
 TEST(CitationCheckTest, SectionIsItsHeadingBeforeItsLineInTheContents) {
   const std::string_view document =
       "CONTENTS\n\n2. Term\t2\n3. Rent\t3\n\f2. TERM\n\nA year.\n\n3. RENT\n\nIt is due.";

@@ -1,15 +1,18 @@
 #include "selection/document_names.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <numeric>
 
+#include "selection/section_labels.h"
 #include "selection/text_pattern.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxSentenceByteCount = 400;
+constexpr size_t kMaxPrecedingByteCount = 80;
 // A shorter word of a name also occurs in sentences that do not mean the document.
 constexpr size_t kMinMentionByteCount = 4;
 
@@ -35,6 +38,30 @@ bool NamesAmendment(std::string_view text) {
   return kWord.OccursIn(text);
 }
 
+// Returns 2 for "Second Amendment" and "amendment-2", and 0 if `text` numbers no amendment.
+int ParseAmendmentNumber(std::string_view text) {
+  static const TextPattern kNumber(
+      R"((?i)(?|(?<![a-z])(first|second|third|fourth|fifth|sixth|seventh|eighth|ninth)[ _-]amendment)"
+      R"(|amendment[ _-]?(?:no\.? ?|#)?([1-9])(?![\w-]|\.\d)))");
+  constexpr std::array kOrdinals = {"first", "second",  "third",  "fourth", "fifth",
+                                    "sixth", "seventh", "eighth", "ninth"};
+  const auto match = kNumber.FindFirstMatch(text);
+  if (!match) return 0;
+  const std::string number = boost::to_lower_copy(std::string((*match)[1]));
+  if (number.size() == 1) return number[0] - '0';
+  return static_cast<int>(std::ranges::find(kOrdinals, number) - kOrdinals.begin()) + 1;
+}
+
+// Returns the capitalised name at the end of `before`, as in "Under the Lease, " and "the Lease's
+// ".
+std::string_view FindPrecedingName(std::string_view before) {
+  static const TextPattern kName(
+      R"(\b([A-Z]\w*+(?:(?: to the | No\. | )[A-Z\d]\w*+){0,5}?)\**(?:'s|’s|,)? \**\z)");
+  const size_t byte_count = std::min(before.size(), kMaxPrecedingByteCount);
+  const auto match = kName.FindFirstMatch(before.substr(before.size() - byte_count));
+  return match ? (*match)[1] : std::string_view();
+}
+
 }  // namespace
 
 DocumentNames::DocumentNames(std::span<const std::string_view> documents) {
@@ -42,7 +69,9 @@ DocumentNames::DocumentNames(std::span<const std::string_view> documents) {
       R"(^(?:(?:Document|File)(?: \d+)?: (.{1,255}?)(?:\.\w{2,5})?\r?\n)?\s*(?:(.{1,80})\n)?)");
   for (const std::string_view document : documents) {
     const auto opening = kOpening.FindFirstMatch(document).value_or(TextPattern::Match());
-    names_.push_back({ListLowerCaseWords(opening[1]), NamesAmendment(opening[0])});
+    const int title_number = ParseAmendmentNumber(opening[2]);
+    names_.push_back({ListLowerCaseWords(opening[1]), NamesAmendment(opening[0]),
+                      title_number > 0 ? title_number : ParseAmendmentNumber(opening[1])});
     all_words_.insert(names_.back().words.begin(), names_.back().words.end());
   }
 }
@@ -51,7 +80,8 @@ DocumentNames::DocumentNames(std::span<const std::string_view> documents) {
 // of the documents' names.
 std::string_view DocumentNames::FindStatedName(std::string_view rest) const {
   static const TextPattern kSource(
-      R"(^(?:\(\w+\)|(?:,? (?:and|or|to|through|&) |, )\d[\d.]*+)*["”*]* (?:of|in) (?:the )?([^\s,;:]++))");
+      R"(^(?: ?\([^()\n]{1,60}\)|(?:,? (?:and|or|to|through|&) |, )\d[\d.]*+)*["”*]*)"
+      R"((?:,? of| in) (?:the )?([^\s,;:]++))");
   static const TextPattern kNextWord(R"(^ (?:No\. )?(\w[^\s,;:]*+))");
   const auto source = kSource.FindFirstMatch(rest.substr(0, kMaxSentenceByteCount));
   if (!source) return {};
@@ -73,7 +103,11 @@ std::string_view DocumentNames::FindStatedName(std::string_view rest) const {
 StatedDocuments DocumentNames::FindStatedDocuments(std::string_view answer,
                                                    std::string_view citation) const {
   static const TextPattern kContract(R"(\b(?:Lease|Agreement|Contract|[Oo]riginal)\b)");
-  const std::string_view name = FindStatedName({citation.end(), answer.end()});
+  static const TextPattern kAmendedContract(R"(^\**(?:Lease\W*$|[Oo]riginal\b))");
+  std::string_view name = FindStatedName({citation.end(), answer.end()});
+  const bool follows_citation = !name.empty();
+  if (!follows_citation && !ListSectionReferences(citation).empty())
+    name = FindPrecedingName({answer.begin(), citation.begin()});
   std::set<std::string> words = ListLowerCaseWords(name);
   std::erase_if(words, [&](const std::string& word) { return !all_words_.contains(word); });
   if (std::ranges::all_of(words, IsAuxiliaryWord)) words.clear();
@@ -89,6 +123,18 @@ StatedDocuments DocumentNames::FindStatedDocuments(std::string_view answer,
   };
   const bool is_amendment = NamesAmendment(name);
   if (words.empty() && !is_amendment && !kContract.OccursIn(name)) return stated;
+  const int number = ParseAmendmentNumber(name);
+  const bool is_absent =
+      number > 0
+          ? std::ranges::any_of(names_, &Name::amendment_number) &&
+                !filter_indices(
+                    [&](const Name& other) { return other.amendment_number == number; }) &&
+                !filter_indices([](const Name& other) {
+                  return other.is_amendment && other.amendment_number == 0;
+                })
+          : kAmendedContract.OccursIn(name) && std::ranges::all_of(names_, &Name::is_amendment);
+  if (is_absent && follows_citation)
+    return {.indices = {}, .phrase = {citation.begin(), name.end()}};
   const auto has_words = [&](const Name& other) {
     return std::ranges::includes(other.words, words);
   };

@@ -12,6 +12,8 @@ namespace seqsplit {
 struct StatedDocuments {
   std::vector<size_t> indices;  // Of the documents that the answer can mean.
   bool matches_names = false;   // The answer uses words of their names.
+  // If `indices` is empty: the citation with the name of its document, which the prompt lacks.
+  std::string_view phrase = {};
 };
 
 // Finds which of several documents an answer speaks of, by the words of their lines
@@ -21,7 +23,8 @@ class DocumentNames {
   explicit DocumentNames(std::span<const std::string_view> documents);
 
   // `citation` is a view of `answer`. Returns the documents that fit the name which directly
-  // follows it, as in "Section 2 of the amendment", or all documents if there is no such name.
+  // follows or precedes it, as in "Section 2 of the amendment" and "the Lease's Section 2", or all
+  // documents if there is no such name.
   StatedDocuments FindStatedDocuments(std::string_view answer, std::string_view citation) const;
 
   // Returns the only document that the sentence of `citation` names.
@@ -32,6 +35,7 @@ class DocumentNames {
   struct Name {
     std::set<std::string> words;
     bool is_amendment = false;  // By its name or its title.
+    int amendment_number = 0;   // 0 if neither states one.
   };
 
   std::string_view FindStatedName(std::string_view rest) const;

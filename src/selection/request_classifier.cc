@@ -202,6 +202,7 @@ RequestScope RequestClassifier::ClassifyRequest(std::string_view request,
   static const TextPattern kMayNeedManyClauses(
       R"((?i)\b(?:various|different|ways|places|situations|circumstances|scenarios|grounds|kinds|sorts|types|altogether|in total)"
       R"(|(?:which|what|many) (?:\w+ )?(?:clauses|sections|provisions|parts)|(?:sections|articles|clauses|pages) (?:\d+|[IVX]+))"
+      R"(|(?:any(?:thing|where)|where) else|elsewhere|(?:with|against) the rest)"
       R"(|keep going|carry on|onwards?|(?:continue|resume|go on) (?:from|with|at))"
       R"(|justified|worth|sensible|realistic|(?:un)?fair|adequate|excessive|too (?:\w+)|enough\W*$|in line with)\b)");
   const float probability = ComputeProbability(weights_, ComputeFeatures(request, embedding));

@@ -343,6 +343,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Two limits of 0.2.1 refused requests that 0.2.0 served](needless-refusals.md)
 - [Choices that did not fit together were refused on every retry](choices-always-busy.md)
 - [Reads of log probabilities exceeded the memory bound](logprob-reads.md)
+- [The quota for reads of log probabilities refused failovers and missed retries](logprob-read-quota-errors.md)
+- [Log probabilities crossed their memory limit now and then](logprob-heap-fragmentation.md)
+- [The status `failed` was retracted](failed-status-retracted.md)
+- [A section of another document was confirmed](citations-of-other-documents.md)
 - [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
 - [Paging `input_items` repeated items](input-item-ids.md)
 - [A named encoding garbled UTF-8 files](named-encoding-garbles-utf8.md)

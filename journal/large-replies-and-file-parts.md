@@ -19,5 +19,4 @@ With 20 alternatives, a choice has at most 16,666 tokens. A node serves large re
 
 ## Tests
 
-The last three tests of `tests/test_request_parameters.py`, and its test of files' text. The memory test sums both nodes: the gateway alone
-grew by 87 to 137 MiB, depending on how many choices it generated itself, which crossed its limit now and then. The sum is 105 to 139 MiB, and over 250 on release 0.2.0.
+The last three tests of `tests/test_request_parameters.py`, and its test of files' text. The memory test [failed now and then](logprob-heap-fragmentation.md).

@@ -4,7 +4,7 @@
 
 **Cause.** Only another numerics version counted as a failure.
 
-**Fix.** So do another XGrammar version and another model. The model counts only once every reachable node has changed, because until then one of them can finish the response. The state is derived, so a return to the old model makes the response resumable again.
+**Fix.** So do another XGrammar version and another model. The model counts only once every reachable node has changed, because until then one of them can finish the response. The failure [is stored](failed-status-retracted.md).
 
 **Not fixed.** The response still cannot continue. Letting answers finish first would not cover one without a reader, which generates nothing until it is resumed.
 

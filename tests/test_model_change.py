@@ -138,3 +138,21 @@ def test_unfinished_response_of_a_replaced_model_fails_and_stays_readable(start_
     assert [chunk["seqsplit"]["token_id"] for chunk in chunks[:5]] == [
         event["seqsplit"]["token_id"] for event in events
     ]
+
+
+def test_failed_response_stays_failed_after_a_change_back(start_cluster):
+    cluster = start_cluster(model=SLOW_MODEL, node_count=2)
+    first, second = cluster.nodes
+    with first.open_url(CHAT_PATH, build_chat_body(token_count=3000, stream=True)) as stream:
+        response_id = next(read_events(stream))["id"]
+    path = f"/v1/responses/{response_id}"
+    cluster.run_command("set-model", "random:tiny")
+    wait_until(lambda: first.is_ready() and second.is_ready())
+    wait_until(lambda: first.request_json(path)["status"] == "failed")
+    expected = first.request_json(path)
+    cluster.run_command("set-model", SLOW_MODEL)
+    wait_until(lambda: first.is_ready() and second.is_ready())
+    assert second.request_json(path) == expected
+    with second.open_url(f"/v1/streams/{response_id}") as stream:
+        assert list(read_events(stream))[-1]["error"]["code"] == "conflict"
+    assert first.request_json(f"{path}/cancel", {}) == expected

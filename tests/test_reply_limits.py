@@ -42,18 +42,29 @@ def test_warning_header_fits_the_buffer_of_a_proxy(cluster):
 def test_reads_of_log_probabilities_share_a_quota(cluster):
     node = cluster.nodes[0]
     body = {"input": "Hi", "temperature": 1, "seed": 1, "top_logprobs": 20}
-    response_id = node.request_json(
-        "/v1/responses", body | {"min_tokens": 2000, "max_output_tokens": 2000}
-    )["id"]
+    body |= {"min_tokens": 2000, "max_output_tokens": 2000}
+    headers = {"Idempotency-Key": "quota"}
+    response_id = node.request_json("/v1/responses", body, headers=headers)["id"]
+    short_body = build_chat_body(
+        max_tokens=4000, stop=list("abcdefghijklmnop"), logprobs=True, top_logprobs=20
+    )
+    short_id = node.request_json(CHAT_PATH, short_body)["id"]
     path = f"/v1/responses/{response_id}?stream=true"
     # Eight such streams fill the quota. Each exceeds the sockets' buffers, so it stays open.
     streams = [node.open_url(path) for _ in range(8)]
     assert [stream.status for stream in streams] == [200] * 8
     paths = [path, f"/v1/responses/{response_id}", f"/v1/records/{response_id}"]
-    with ThreadPoolExecutor() as executor:
+    requests = [(read_path, None) for read_path in paths]
+    requests += [("/v1/responses", body), (f"/v1/records/{response_id}/cancel", {})]
+    with ThreadPoolExecutor(len(requests)) as executor:
         replies = list(
-            executor.map(lambda read_path: node.request_json(read_path, None, 503), paths)
+            executor.map(
+                lambda request: node.request_json(*request, 503, headers=headers), requests
+            )
         )
+    # A resume's share depends on its stored tokens, and not on its token limit.
+    with node.open_url(f"/v1/streams/{short_id}") as stream:
+        assert list(read_events(stream))[-1]["choices"][0]["finish_reason"] == "stop"
     assert {reply["error"]["code"] for reply in replies} == {"busy"}
     for stream in streams:
         with stream:

@@ -121,15 +121,13 @@ def test_text_offset_is_the_character_in_which_a_token_starts(cluster):
 
 
 def test_log_probabilities_take_a_few_times_the_memory_of_their_text(start_cluster):
-    # Either node can generate a choice, so only the sum of their memory is the same in each run.
-    nodes = start_cluster(node_count=2).nodes
+    node = start_cluster(node_count=2).nodes[0]
     body = build_chat_body(token_count=1024, n=16, logprobs=True, top_logprobs=20)
-    # A node's start has a peak of its own, which "5" clears.
-    nodes[0].request_json(CHAT_PATH, body | {"top_logprobs": 0})
-    for node in nodes:
-        Path(f"/proc/{node.pid}/clear_refs").write_text("5")
-    initial_mib = sum(read_memory_mib(node, "VmRSS") for node in nodes)
-    with nodes[0].open_url(CHAT_PATH, body, timeout_s=200) as response:
+    # The node's start has a peak of its own, which "5" clears.
+    node.request_json(CHAT_PATH, body | {"top_logprobs": 0})
+    Path(f"/proc/{node.pid}/clear_refs").write_text("5")
+    initial_mib = read_memory_mib(node, "VmRSS")
+    with node.open_url(CHAT_PATH, body, timeout_s=200) as response:
         body_mib = len(response.read()) / 2**20
     assert body_mib > 15
-    assert sum(read_memory_mib(node, "VmHWM") for node in nodes) - initial_mib < 7.5 * body_mib
+    assert read_memory_mib(node, "VmHWM") - initial_mib < 6 * body_mib

@@ -43,6 +43,7 @@ ApiResult<Answer> Answer::Create(VocabularyArchive& vocabularies, const RecordRe
                             Create(vocabularies, StreamOpened{.header = record.header}));
   for (const wire::Token& token : record.tokens) answer.AppendToken(token);
   answer.SetState(record.state);
+  answer.failure_ = DescribeFailure(record);
   return answer;
 }
 
@@ -58,6 +59,11 @@ Answer::Answer(const Tokenizer& decoder, const StreamOpened& opened, RecordMetad
 
 void Answer::AppendToken(wire::Token token) {
   const TokenId token_id = token.token_id();
+  google::protobuf::RepeatedPtrField<wire::TokenLogprob> alternatives;
+  alternatives.Swap(token.mutable_top_logprobs());  // Clear would keep the messages allocated.
+  for (const wire::TokenLogprob& top : alternatives)
+    top_logprobs_.emplace_back(top.token_id(), top.logprob());
+  top_logprob_offsets_.push_back(top_logprobs_.size());
   tokens_.push_back(std::move(token));
   TokenText token_text = response_text_.AppendToken(token_id);
   const std::string_view bytes = tokenizer_.GetTokenBytes(token_id);
@@ -215,9 +221,10 @@ void Answer::VisitLogprobs(int begin, int end,
     if (index + 1 == positions_.back().released_token_count) bytes.remove_suffix(stop_byte_count_);
     json entry = FormatTokenLogprob(bytes, token.logprob());
     json& alternatives = entry["top_logprobs"] = json::array();
-    for (const wire::TokenLogprob& top : token.top_logprobs()) {
-      alternatives.push_back(
-          FormatTokenLogprob(tokenizer_.GetTokenBytes(top.token_id()), top.logprob()));
+    for (size_t offset = top_logprob_offsets_[index]; offset < top_logprob_offsets_[index + 1];
+         ++offset) {
+      const auto [token_id, logprob] = top_logprobs_[offset];
+      alternatives.push_back(FormatTokenLogprob(tokenizer_.GetTokenBytes(token_id), logprob));
     }
     visit_entry(entry, character_offsets_[index]);
   }
@@ -258,6 +265,12 @@ std::optional<std::string> DescribeReleaseMismatch(const wire::ResponseHeader& h
       "This response was started with {}, and this release, with {}, cannot continue it. Send the "
       "request again.",
       library, GetGrammarLibrary());
+}
+
+std::optional<std::string> DescribeFailure(const RecordRead& record) {
+  if (record.is_failure) return kReplacedModelMessage;
+  if (record.state != RecordState::kInProgress) return std::nullopt;
+  return DescribeReleaseMismatch(*record.header);
 }
 
 const char* GetStateName(RecordState state) {

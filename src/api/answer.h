@@ -33,9 +33,8 @@ class Answer {
 
   void AppendToken(wire::Token token);
   void SetState(RecordState state) { state_ = state; }
-  void SetFailure(std::optional<std::string> failure) { failure_ = std::move(failure); }
 
-  // Returns why an unfinished response can never continue, if SetFailure has said so.
+  // Returns DescribeFailure of the record that the answer was created from.
   const std::optional<std::string>& GetFailure() const { return failure_; }
 
   const wire::ResponseHeader& GetHeader() const { return *header_; }
@@ -113,7 +112,11 @@ class Answer {
   ThinkingSplitter splitter_;
   ToolCallSplitter call_splitter_;
   RecordState state_ = RecordState::kInProgress;
-  std::vector<wire::Token> tokens_;
+  std::vector<wire::Token> tokens_;  // Without their top_logprobs.
+  // Those of token i are in the range [top_logprob_offsets_[i], top_logprob_offsets_[i + 1]). As
+  // messages, they take seven times the memory, and fragment the heap that the reply could reuse.
+  std::vector<std::pair<TokenId, float>> top_logprobs_;
+  std::vector<size_t> top_logprob_offsets_{0};
   std::string text_;
   std::string thinking_;
   int thinking_token_count_ = 0;
@@ -131,6 +134,9 @@ class Answer {
 
 // Returns why this release cannot continue the response with `header`, or else nothing.
 std::optional<std::string> DescribeReleaseMismatch(const wire::ResponseHeader& header);
+
+// Returns why `record` has ended as a failure, or else nothing.
+std::optional<std::string> DescribeFailure(const RecordRead& record);
 
 // Returns "in_progress", "completed" or "cancelled".
 const char* GetStateName(RecordState state);

@@ -134,22 +134,20 @@ class Delivery {
       AppendProgress(*advanced);
     } else if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
       retry_call_.reset();
-      if (!is_new_request_) {
-        const ApiStatus quota_status = co_await context_.ReserveLogprobRead(
-            *opened->header, opened->header->sampling().max_tokens());
-        if (!quota_status) co_return quota_status;
+      if (!is_new_request_ || idempotent_header_) {
+        if (!opened->has_ended) live_token_index_ = opened->stored_token_count;
+        SEQSPLIT_ASSIGN_OR_CO_RETURN(
+            read_permit_,
+            co_await context_.ReserveLogprobRead(*opened->header, opened->stored_token_count));
       }
       co_return OpenAnswer(*opened);
     } else if (auto* committed = std::get_if<TokensCommitted>(&*event)) {
-      // Stored tokens come in batches. A resume that gets them singly is a live stream again.
-      if (!is_new_request_ && committed->tokens.size() == 1 &&
-          committed->tokens[0].finish_reason() == wire::FINISH_REASON_NONE) {
-        context_.logprob_permit.reset();
-      }
       for (wire::Token& token : committed->tokens) {
         AppendToken(std::move(token));
         if (output_.size() >= kMaxBufferedBytes) co_await FlushOutput();
       }
+      // An unfinished response whose stored tokens are sent is a live stream again.
+      if (live_token_index_ && answer_->GetTokenCount() >= *live_token_index_) read_permit_.reset();
     } else {
       answer_->SetState(std::get<StreamEnded>(*event).state);
       if (is_streamed_) output_ += format_.FormatEndEvents(*answer_);
@@ -221,6 +219,8 @@ class Delivery {
   std::optional<ClientCall> retry_call_;
   int retry_count_ = 0;
   Clock::time_point retry_time_ = Clock::time_point::max();
+  std::optional<int> live_token_index_;
+  SharedQuota::Permit read_permit_;
   std::optional<Answer> answer_;
   std::string output_;
 };

@@ -172,13 +172,11 @@ RouteResult ResumeAnswer(RequestContext& context, AnswerFormat& format) {
 }
 
 RouteResult ReadAnswer(RequestContext& context, const AnswerFormat& format) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  const ApiStatus quota_status =
-      co_await context.ReserveLogprobRead(*record.header, record.tokens.size());
-  if (!quota_status) co_return std::unexpected(quota_status.error());
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(Answer answer,
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecordOutcome());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit, co_await context.ReserveLogprobRead(
+                                                           *record.header, record.tokens.size()));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
                                Answer::Create(context.services.vocabularies, record));
-  answer.SetFailure(co_await context.DescribeFailure(record));
   co_return BuildJsonResponse(format.FormatBody(answer));
 }
 

@@ -40,21 +40,30 @@ void AppendJson(const nlohmann::json& value, std::string& text) {
 
 std::string SerializeJson(const nlohmann::json& json) {
   std::string text;
-  text.reserve(2 *
-               CountSerializedBytes(json));  // Growing would copy it; spare pages stay untouched.
+  // Growing would copy the text. A far larger block would be mapped anew, and not reuse the heap.
+  const size_t byte_count = CountSerializedBytes(json);
+  text.reserve(byte_count + byte_count / 8);
   AppendJson(json, text);
   return text;
 }
 
 void SerializedArray::AppendElement(const nlohmann::json& element) {
-  if (bytes_.size() > 1) bytes_.push_back(',');
+  constexpr size_t kChunkByteCount = 4096;
   const std::string text = SerializeJson(element);
-  bytes_.insert(bytes_.end(), text.begin(), text.end());
+  if (!chunks_.empty() && chunks_.back().size() + text.size() < kChunkByteCount) {
+    chunks_.back().push_back(',');
+  } else {
+    if (!chunks_.empty()) chunks_.back().shrink_to_fit();
+    chunks_.emplace_back();
+  }
+  chunks_.back().insert(chunks_.back().end(), text.begin(), text.end());
 }
 
 nlohmann::json SerializedArray::Finish() && {
-  bytes_.push_back(']');
-  return nlohmann::json::binary(std::move(bytes_));
+  nlohmann::json array = nlohmann::json::array();
+  for (std::vector<uint8_t>& chunk : chunks_)
+    array.push_back(nlohmann::json::binary(std::move(chunk)));
+  return array;
 }
 
 std::string FormatDataEvent(const nlohmann::json& data) {

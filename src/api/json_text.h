@@ -16,7 +16,8 @@ class SerializedArray {
   nlohmann::json Finish() &&;
 
  private:
-  std::vector<uint8_t> bytes_{'['};
+  // Each has whole elements, with commas between them. Small chunks fit into a fragmented heap.
+  std::vector<std::vector<uint8_t>> chunks_;
 };
 
 // Returns `json` on one line. Invalid UTF-8 becomes U+FFFD.

@@ -14,36 +14,39 @@ namespace {
 
 using nlohmann::json;
 
-RouteResult BuildRecordResponse(const RequestContext& context, const RecordRead& record) {
+HttpResponse BuildRecordResponse(const RequestContext& context, const RecordRead& record) {
   json body = FormatRecordJson(*record.header, record.tokens);
   body["state"] = GetStateName(record.state);
-  const std::optional<std::string> failure = co_await context.DescribeFailure(record);
-  if (failure) body["error"] = *failure;
+  if (const auto failure = DescribeFailure(record)) body["error"] = *failure;
   const ApiResult<Answer> answer = Answer::Create(context.services.vocabularies, record);
   body["text"] = answer ? json(answer->GetText()) : json();
   if (answer && !answer->GetThinking().empty()) body["reasoning_text"] = answer->GetThinking();
   if (answer && !answer->GetToolCalls().empty()) {
     body["tool_calls"] = FormatChatToolCalls(answer->GetToolCalls());
   }
-  co_return BuildJsonResponse(body);
+  return BuildJsonResponse(body);
 }
 
-Awaitable<ApiResult<RecordRead>> CancelGeneration(const RequestContext& context) {
-  return context.RunCall<RecordRead, CancelCall>(context.id, context.principal.id,
-                                                 context.principal.registry_key);
+// The generation stops even if the reply gets no share of the read quota.
+Awaitable<ApiResult<RecordRead>> CancelGeneration(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      RecordRead record, (co_await context.RunCall<RecordRead, CancelCall>(
+                             context.id, context.principal.id, context.principal.registry_key)));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit, co_await context.ReserveLogprobRead(
+                                                           *record.header, record.tokens.size()));
+  co_return record;
 }
 
 RouteResult ReadRecord(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
-  const ApiStatus quota_status =
-      co_await context.ReserveLogprobRead(*record.header, record.tokens.size());
-  if (!quota_status) co_return std::unexpected(quota_status.error());
-  co_return co_await BuildRecordResponse(context, record);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecordOutcome());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit, co_await context.ReserveLogprobRead(
+                                                           *record.header, record.tokens.size()));
+  co_return BuildRecordResponse(context, record);
 }
 
 RouteResult CancelRecord(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await CancelGeneration(context));
-  co_return co_await BuildRecordResponse(context, record);
+  co_return BuildRecordResponse(context, record);
 }
 
 RouteResult CancelResponse(RequestContext& context) {

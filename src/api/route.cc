@@ -39,15 +39,14 @@ void RequestContext::AddWarning(std::string_view sentence) {
   exchange.AddResponseHeader("Seqsplit-Warning", warnings);
 }
 
-Awaitable<ApiStatus> RequestContext::ReserveLogprobRead(const wire::ResponseHeader& header,
-                                                        size_t token_count) {
+Awaitable<ApiResult<SharedQuota::Permit>> RequestContext::ReserveLogprobRead(
+    const wire::ResponseHeader& header, size_t token_count) const {
   constexpr size_t kMaxSmallCount = 8192;
   const size_t count = token_count * (1 + header.sampling().top_logprob_count());
-  if (!header.sampling().logprobs() || count <= kMaxSmallCount) co_return ApiStatus();
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(logprob_permit,
-                               co_await services.logprob_read_quota.AcquirePermit(
-                                   principal.id, std::min(count, kMaxReadLogprobCount)));
-  co_return ApiStatus();
+  if (logprob_permit || !header.sampling().logprobs() || count <= kMaxSmallCount)
+    co_return SharedQuota::Permit();
+  co_return co_await services.logprob_read_quota.AcquirePermit(
+      principal.id, std::min(count, kMaxReadLogprobCount));
 }
 
 Awaitable<ApiStatus> RequestContext::AdmitServiceTier(const json& parsed_body) {
@@ -111,24 +110,23 @@ ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json
                             {"has_more", end != items.end()}});
 }
 
-Awaitable<std::optional<std::string>> RequestContext::DescribeFailure(
-    const RecordRead& record) const {
-  if (record.state != RecordState::kInProgress) co_return std::nullopt;
-  if (auto mismatch = DescribeReleaseMismatch(*record.header)) co_return mismatch;
-  if (record.header->plan().model_hash() == services.settings.model_shape.model_hash)
-    co_return std::nullopt;
+Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecordOutcome() const {
+  ApiResult<RecordRead> record = co_await ReadRecord();
+  if (!record || record->state != RecordState::kInProgress ||
+      DescribeReleaseMismatch(*record->header) ||
+      record->header->plan().model_hash() == services.settings.model_shape.model_hash) {
+    co_return record;
+  }
   // During a change of the model, a node that has not changed yet can still finish the response.
   const ApiResult<StatusRead> status = co_await ReadStatus();
-  if (!status) co_return std::nullopt;
+  if (!status) co_return record;
   const auto has_other_model = [](const nlohmann::json& node) {
     return node.value("is_reachable", false) && !node.value("can_compute", false);
   };
   const nlohmann::json cluster = nlohmann::json::parse(status->json);
-  if (std::ranges::any_of(cluster.at("nodes"), has_other_model)) co_return std::nullopt;
-  co_return fmt::format(
-      "This response was started with a model that {} has replaced, so it cannot be continued. "
-      "Send the request again.",
-      services.settings.model_name);
+  if (std::ranges::any_of(cluster.at("nodes"), has_other_model)) co_return record;
+  co_return co_await RunCall<RecordRead, CancelCall>(id, principal.id, principal.registry_key,
+                                                     /*is_failure=*/true);
 }
 
 }  // namespace seqsplit

@@ -94,8 +94,10 @@ struct RequestContext {
   // Appends a sentence to the response's Seqsplit-Warning header.
   void AddWarning(std::string_view sentence);
 
-  // Takes the share of the read quota for `token_count` tokens of the record with `header`.
-  Awaitable<ApiStatus> ReserveLogprobRead(const wire::ResponseHeader& header, size_t token_count);
+  // Returns the share of the read quota for `token_count` tokens of the record with `header`. It is
+  // null for a small record, and if the request has a logprob_permit.
+  Awaitable<ApiResult<SharedQuota::Permit>> ReserveLogprobRead(const wire::ResponseHeader& header,
+                                                               size_t token_count) const;
 
   // Gives a flex request its permit and its deadline. Fails for another request with body_refusal.
   Awaitable<ApiStatus> AdmitServiceTier(const nlohmann::json& parsed_body);
@@ -139,8 +141,9 @@ struct RequestContext {
     return RunCall<RecordRead, ReadRecordCall>(id, principal.id);
   }
 
-  // Returns why no node can continue `record`, or nothing if it is finished or one may.
-  Awaitable<std::optional<std::string>> DescribeFailure(const RecordRead& record) const;
+  // As ReadRecord, but first ends an unfinished record as a failure if no reachable node runs its
+  // model. That is stored, so a later change of the model does not revert it.
+  Awaitable<ApiResult<RecordRead>> ReadRecordOutcome() const;
 };
 
 enum class Access : uint8_t { kPublic, kUser, kMetrics, kAdmin };

@@ -70,6 +70,7 @@ struct CancelCall {
   std::string response_id;
   std::string principal;
   std::string authorizing_key;  // As in ChangeRegistryCall.
+  bool is_failure = false;      // The response ends because no node runs its model.
 };
 
 // Deletes the record and the context cached for it. Event: ChangeApplied.
@@ -175,6 +176,8 @@ enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 struct StreamOpened {
   SharedHeader header;
   Duration predicted_first_token_time{0};  // 0 on a resume.
+  int stored_token_count = 0;              // The tokens that existed when the stream opened.
+  bool has_ended = false;                  // No token follows the stored ones.
 };
 
 // The next tokens, in order from index 0. Each is synced on two machines.
@@ -200,7 +203,12 @@ struct RecordRead {
   SharedHeader header;
   std::vector<wire::Token> tokens;
   RecordState state = RecordState::kInProgress;
+  bool is_failure = false;  // The state is kCancelled, by a CancelCall with is_failure.
 };
+
+inline constexpr char kReplacedModelMessage[] =
+    "This response was started with a model that has been replaced, so it cannot be continued. "
+    "Send the request again.";
 
 struct RecordListEntry {
   std::string response_id;

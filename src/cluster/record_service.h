@@ -19,6 +19,7 @@ struct RecordOpened {
   SharedHeader header;
   std::vector<wire::Token> tokens;
   bool is_cancelled = false;
+  bool is_failure = false;  // As in RecordRead.
 };
 
 // The header and the first `token_count` tokens are now synced on two machines. Emitted once the
@@ -34,6 +35,7 @@ struct RecordCommitted {
 struct RecordCancelled {
   std::string response_id;
   std::vector<wire::Token> tokens;
+  bool is_failure = false;  // As in RecordRead.
 };
 
 // The record is no longer open here. kNotFound: it does not exist or was deleted. kUnavailable: too

@@ -63,15 +63,15 @@ void ResponseStream::HandleMessage(const NodeId& sender, const wire::SessionMess
 
 void ResponseStream::HandleRecordEvent(RecordEvent event) {
   if (std::holds_alternative<Ended>(state_)) return;
-  const auto cancel_response = [&](std::vector<wire::Token> tokens) {
+  const auto cancel_response = [&](auto& record_event) {
     if (supervisor_) supervisor_->ReleaseJobs();
     supervisor_.reset();
-    state_ = Cancelled{std::move(tokens)};
+    state_ = Cancelled{std::move(record_event.tokens), record_event.is_failure};
   };
   std::visit(Overloaded{[&](RecordOpened& opened) {
                           header_ = std::move(opened.header);
                           status_.RecordHeader(*header_);
-                          if (opened.is_cancelled) return cancel_response(std::move(opened.tokens));
+                          if (opened.is_cancelled) return cancel_response(opened);
                           state_ = Streaming{static_cast<int>(opened.tokens.size())};
                           supervisor_.emplace(context_, status_, header_, std::move(opened.tokens));
                         },
@@ -80,7 +80,7 @@ void ResponseStream::HandleRecordEvent(RecordEvent event) {
                         },
                         [&](RecordCancelled& cancelled) {
                           committed_token_count_ = static_cast<int>(cancelled.tokens.size());
-                          cancel_response(std::move(cancelled.tokens));
+                          cancel_response(cancelled);
                         },
                         [&](const RecordFailed& failed) {
                           const bool can_retry = failed.error.code == ErrorCode::kUnavailable;
@@ -203,6 +203,8 @@ void ResponseStream::DeliverTokens(const std::vector<wire::Token>& tokens) {
     status_.RecordFirstToken(*first_token_time_);
   }
   const bool is_cancelled = std::holds_alternative<Cancelled>(state_);
+  const bool is_finished =
+      !tokens.empty() && tokens.back().finish_reason() != wire::FINISH_REASON_NONE;
   const bool has_visible_id =
       !negotiation_ || token_count > 0 ||
       (committed_token_count_ && (header_->is_background() || is_cancelled));
@@ -212,7 +214,8 @@ void ResponseStream::DeliverTokens(const std::vector<wire::Token>& tokens) {
       has_opened_client_ = true;
       events.emplace_back(
           call_id,
-          StreamOpened{header_, negotiation_ ? negotiation_->GetPredictedTime() : Duration()});
+          StreamOpened{header_, negotiation_ ? negotiation_->GetPredictedTime() : Duration(),
+                       static_cast<int>(tokens.size()), is_finished || is_cancelled});
     }
     if (client.delivered_token_count >= token_count) continue;
     events.emplace_back(call_id, TokensCommitted{{tokens.begin() + client.delivered_token_count,
@@ -221,8 +224,10 @@ void ResponseStream::DeliverTokens(const std::vector<wire::Token>& tokens) {
   }
 
   if (committed_token_count_ != std::ssize(tokens)) return;
-  if (!tokens.empty() && tokens.back().finish_reason() != wire::FINISH_REASON_NONE) {
+  if (is_finished) {
     EndStream(StreamEnded{RecordState::kCompleted});
+  } else if (is_cancelled && std::get<Cancelled>(state_).is_failure) {
+    EndStream(CallFailed{{ErrorCode::kConflict, kReplacedModelMessage}});
   } else if (is_cancelled) {
     EndStream(StreamEnded{RecordState::kCancelled});
   } else if (supervisor_->GetFailure()) {

@@ -67,6 +67,7 @@ class ResponseStream {
   };
   struct Cancelled {
     std::vector<wire::Token> tokens;
+    bool is_failure = false;
   };
   struct Ended {};
 

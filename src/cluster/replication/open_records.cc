@@ -132,7 +132,8 @@ std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, Ope
     record.has_reported_opening = true;
     record.has_reported_cancellation = session.IsCancelled();
     events_.emplace_back(RecordOpened{response_id, session.GetHeader(), session.CopyTokens(),
-                                      session.GetState() == RecordState::kCancelled});
+                                      session.GetState() == RecordState::kCancelled,
+                                      session.IsCancelledAsFailure()});
   }
   if (session.IsCancelled() && !record.has_reported_cancellation) {
     if (!writer->IsFullyCommitted()) return std::nullopt;
@@ -142,7 +143,8 @@ std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, Ope
     }
     record.has_reported_cancellation = true;
     record.reported_count = writer->GetCommittedCount();
-    events_.emplace_back(RecordCancelled{response_id, session.CopyTokens()});
+    events_.emplace_back(
+        RecordCancelled{response_id, session.CopyTokens(), session.IsCancelledAsFailure()});
   } else if (writer->GetCommittedCount() > record.reported_count) {
     record.reported_count = writer->GetCommittedCount();
     events_.emplace_back(RecordCommitted{response_id, *record.reported_count});

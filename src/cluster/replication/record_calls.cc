@@ -201,12 +201,13 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
     return MakeFailure(MakeNotFoundError(response_id));
   }
   if (cancels && session.GetState() == RecordState::kInProgress) {
-    session.AnnounceCancellation();
+    session.AnnounceCancellation(std::get<CancelCall>(pending.call).is_failure);
     session.Poll();
     return std::nullopt;
   }
   if (!session.GetWriter()->IsFullyCommitted()) return std::nullopt;
-  RecordRead read{session.GetHeader(), session.CopyTokens(), session.GetState()};
+  RecordRead read{session.GetHeader(), session.CopyTokens(), session.GetState(),
+                  session.IsCancelledAsFailure()};
   if (read.state == RecordState::kInProgress && read.header->is_background()) {
     open_records_.AddEvent(BackgroundRecordPolled{read.header->response_id()});
   }

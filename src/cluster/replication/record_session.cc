@@ -51,10 +51,11 @@ void RecordSession::PollFinalLength() {
     awaits_final_length_ = false;
     if (*final_length != record.tokens_size()) StartLookup();
   } else if (writer_->IsFullyCommitted()) {
-    context_.proposed_cancellations.try_emplace(
-        response_id_,
-        context_.catalog.BuildMarker(wire::CatalogEntry::CANCELLATION, record.metadata(),
-                                     std::to_string(record.tokens_size())));
+    // is_failure is decided together with the final length, so it never changes after a read.
+    wire::CatalogEntry marker = context_.catalog.BuildMarker(
+        wire::CatalogEntry::CANCELLATION, record.metadata(), std::to_string(record.tokens_size()));
+    marker.set_is_failure(IsCancelledAsFailure());
+    context_.proposed_cancellations.try_emplace(response_id_, std::move(marker));
   }
 }
 
@@ -98,11 +99,12 @@ void RecordSession::AppendTokens(std::span<const wire::Token> tokens) {
 }
 
 // The session's next lookup carries the marker to the replicas. This tells the other nodes.
-void RecordSession::AnnounceCancellation() {
+void RecordSession::AnnounceCancellation(bool is_failure) {
   if (!writer_) return;
   wire::ReplicationMessage message;
   *message.add_catalog_entries() = context_.catalog.BuildMarker(
       wire::CatalogEntry::CANCELLATION, writer_->GetRecord().metadata(), "");
+  message.mutable_catalog_entries(0)->set_is_failure(is_failure);
   context_.catalog.Merge(message.catalog_entries());
   const Broadcast announcement(context_, Broadcast::Audience::kAllNodes, std::move(message));
 }
@@ -114,6 +116,11 @@ std::vector<wire::Token> RecordSession::CopyTokens() const {
 RecordState RecordSession::GetState() const {
   if (IsFinished(writer_->GetRecord())) return RecordState::kCompleted;
   return is_cancelled_ ? RecordState::kCancelled : RecordState::kInProgress;
+}
+
+bool RecordSession::IsCancelledAsFailure() const {
+  const auto* marker = context_.catalog.Find(wire::CatalogEntry::CANCELLATION, response_id_);
+  return GetState() == RecordState::kCancelled && marker != nullptr && marker->is_failure();
 }
 
 void RecordSession::FinishLookup(Result<FoundRecord> found) {

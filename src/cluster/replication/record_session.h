@@ -26,7 +26,7 @@ class RecordSession {
   const std::optional<Error>& GetFailure() const { return failure_; }
 
   // Adds a cancellation marker without a final length. Has no effect during a lookup.
-  void AnnounceCancellation();
+  void AnnounceCancellation(bool is_failure = false);
 
   // Has no effect once the record is cancelled.
   void AppendTokens(std::span<const wire::Token> tokens);
@@ -41,6 +41,7 @@ class RecordSession {
   std::vector<wire::Token> CopyTokens() const;
   RecordState GetState() const;
   bool IsCancelled() const { return is_cancelled_; }
+  bool IsCancelledAsFailure() const;
 
  private:
   void StartLookup();

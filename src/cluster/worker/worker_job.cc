@@ -19,6 +19,19 @@ int64_t ComputePriority(wire::WorkClass work_class, int64_t admission_order) {
          (admission_order & ((int64_t{1} << kAdmissionOrderBitCount) - 1));
 }
 
+std::vector<std::string> SerializeTokens(
+    const google::protobuf::RepeatedPtrField<wire::Token>& tokens) {
+  std::vector<std::string> serialized_tokens;
+  for (const wire::Token& token : tokens) serialized_tokens.push_back(token.SerializeAsString());
+  return serialized_tokens;
+}
+
+std::vector<wire::Token> ParseTokens(std::span<const std::string> serialized_tokens) {
+  std::vector<wire::Token> tokens;
+  for (const std::string& bytes : serialized_tokens) tokens.emplace_back().ParseFromString(bytes);
+  return tokens;
+}
+
 }  // namespace
 
 wire::WorkClass DecodeWorkClass(int64_t priority) {
@@ -41,11 +54,12 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
       header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
       plan_(DecodePlan(header_->plan())),
       block_keys_(*header_),
-      tokens_(assignment.known_tokens().begin(), assignment.known_tokens().end()),
+      tokens_(SerializeTokens(assignment.known_tokens())),
       standbys_(context, assignment),
       start_time_(context.GetTime()),
       lease_(context) {
-  for (const wire::Token& token : tokens_) block_keys_.AppendToken(token.token_id());
+  for (const wire::Token& token : assignment.known_tokens())
+    block_keys_.AppendToken(token.token_id());
   origin_ = BuildSpanOrigin(*header_, block_keys_.GetKeys());
   session_.is_temporary = header_->is_temporary() || work_class_ == wire::WORK_CLASS_FLEX ||
                           work_class_ == wire::WORK_CLASS_SPECULATIVE;
@@ -86,7 +100,7 @@ void WorkerJob::StartTasks(bool is_memory_short) {
                   .range = DecodeRange(task.placed.range()),
                   .outputs = task.outputs,
                   .generates = task.placed.generates(),
-                  .known_tokens = tokens_,
+                  .known_tokens = ParseTokens(tokens_),
                   .priority = priority_,
                   .is_urgent = task.placed.is_urgent(),
                   .allocates_cache_in_advance = allocates_cache_in_advance});
@@ -219,7 +233,7 @@ void WorkerJob::HandleToken(const TokenProduced& event) {
 }
 
 void WorkerJob::AppendToken(const wire::Token& token) {
-  tokens_.push_back(token);
+  tokens_.push_back(token.SerializeAsString());
   block_keys_.AppendToken(token.token_id());
   SendNewTokens();
 }
@@ -232,7 +246,8 @@ void WorkerJob::SendTokens(int first_index) {
   if (first_index < 0 || first_index >= std::ssize(tokens_)) return;
   wire::TokenDelivery& delivery = *context_.AddMessage(gateway_).mutable_token_delivery();
   delivery.set_job_id(job_id_);
-  delivery.mutable_tokens()->Add(tokens_.begin() + first_index, tokens_.end());
+  for (const std::string& bytes : std::span(tokens_).subspan(first_index))
+    delivery.add_tokens()->ParseFromString(bytes);
   sent_token_count_ = CountTokens();
   next_delivery_time_ = context_.GetTime() + context_.timing.delivery_interval;
 }

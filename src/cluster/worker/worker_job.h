@@ -149,7 +149,8 @@ class WorkerJob {
   std::unique_ptr<const CostModel> cost_model_;  // Set once the plan is known to be valid.
   BlockKeyChain block_keys_;
   SpanOrigin origin_;
-  std::vector<wire::Token> tokens_;
+  // Serialized, because a token with 20 top_logprobs takes six times the memory as a message.
+  std::vector<std::string> tokens_;
   int sent_token_count_ = CountTokens();
   Instant next_delivery_time_ = Instant::min();
   // Withheld until the task has ended and the scheduler has been sent its spans, so that the

@@ -175,6 +175,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Deleted text stayed in records.db](deleted-text-in-database.md)
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
 - [One Idempotency-Key still got two responses, or waited for slow links](key-decided-by-a-majority.md)
+- [A record that lost its Idempotency-Key stayed](losing-record-stays.md)
+- [A request with an Idempotency-Key got 404](key-of-an-erased-record.md)
 - [Cancelled background responses loaded the event loop](cancelled-background-load.md)
 - [A burst of reads stalled the node](burst-of-reads.md)
 - [Large headers and catalog pages delayed tokens](large-control-messages.md)

@@ -19,6 +19,9 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A mail that is cut at a line end, or has another Latin label | Its bytes are also those of a correct mail |
 | Whole-document requests | A margin and evidence in the document cut the misses on new wordings from 28% to 4% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
+| A key after the loss of a disk | The emptied store would have to stay out of keys' majorities until it has every vote again, which it cannot know while a node is absent. The page, which sends a key with every request, would then need more nodes than a request without one. No fix was tried |
+| A repeat whose previous response is gone; a list after a deleted record | The first needs a lookup of the key before the prompt is built. The second needs a cursor that holds a time, because a deletion marker names no owner and an expired record leaves none. No fix was tried |
+| 413 after the scheduler's restart | A scheduler knows an absent machine's memory only from its own last five minutes. No fix was tried |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |
 
 ## An admin's rotation

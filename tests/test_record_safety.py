@@ -4,7 +4,9 @@ import shutil
 import signal
 from pathlib import Path
 
+from api_support import CHAT_PATH, build_chat_body
 from local_cluster import run_seqsplit, wait_until
+from store_support import find_record_key, has_copy
 
 
 def get_storage_status(node):
@@ -139,6 +141,27 @@ def test_doctor_fails_if_every_node_that_held_a_record_is_emptied(start_cluster)
     assert "emptied at once" in result.stdout
     cluster.run_command("doctor", "--accept-loss")
     assert "emptied at once" not in cluster.run_command("doctor").stdout
+
+
+def test_key_of_a_lost_record_gets_503_until_the_loss_is_accepted(start_cluster):
+    cluster = start_cluster(node_count=4)
+    wait_until_restored(cluster.nodes)
+    headers = {"Idempotency-Key": "lost"}
+    lost_id = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(), headers=headers)["id"]
+    wait_until(lambda: all(find_record_key(node, lost_id) for node in cluster.nodes))
+    # The retry tells every store the decision, unless one has it already.
+    cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(), headers=headers)
+    for node in cluster.nodes:
+        node.stop(signal.SIGTERM)
+    for node in cluster.nodes:
+        if has_copy(node, lost_id):
+            erase_store(node)
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until_restored(cluster.nodes)
+    cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(), 503, headers=headers)
+    cluster.run_command("doctor", "--accept-loss")
+    reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(), headers=headers)
+    assert reply["id"] != lost_id
 
 
 def test_backups_taken_in_turn_survive_outages_of_all_three_holders(start_cluster):

@@ -226,6 +226,25 @@ TEST_F(RecordStoreTest, CopyWithOneTokenInEachRowIsReadAndExtended) {
             MakeWrite("a", 0, 70).request.copy().SerializeAsString());
 }
 
+TEST_F(RecordStoreTest, ReleaseKeepsOnlyThePrivateFieldsThatAKeyVoteNeeds) {
+  for (const std::string key : {"", "key"}) {
+    const std::string id = "a" + key;
+    WriteStoredRecord write = MakeWrite(id, 0, 3);
+    wire::RecordMetadata& metadata = *write.request.mutable_copy()->mutable_metadata();
+    metadata.set_principal("ann");
+    metadata.set_idempotency_key(key);
+    metadata.set_prompt_key_hash(1);
+    metadata.mutable_context_erasure()->set_response_id(id);
+    Execute(write);
+    ASSERT_TRUE(Execute(ReleaseStoredRecord{MakeUpdate(id, 3, 1)}).has_released_copy);
+    const wire::RecordMetadata released = Execute(ReadStoredRecord{id}).summary.value().metadata();
+    EXPECT_EQ(released.principal(), key.empty() ? "" : "ann");
+    EXPECT_EQ(released.idempotency_key(), key);
+    EXPECT_EQ(released.prompt_key_hash(), 0);
+    EXPECT_FALSE(released.has_context_erasure());
+  }
+}
+
 TEST_F(RecordStoreTest, ReleaseNeedsGreaterGenerationAndEveryToken) {
   WriteStoredRecord write = MakeWrite("a", 0, 3);
   write.request.mutable_copy()->mutable_metadata()->set_idempotency_key(std::string(kSecretText));

@@ -201,6 +201,7 @@ Status StoreTables::AllocateKey(std::optional<RecordKey>& key) {
 Status StoreTables::AddKeyFields(const wire::RecordMetadata& source, StoredRecord& record) {
   record.summary.mutable_metadata()->set_principal(source.principal());
   record.summary.mutable_metadata()->set_idempotency_key(source.idempotency_key());
+  record.summary.mutable_metadata()->set_conversation_hash(source.conversation_hash());
   return AllocateKey(record.summary_key);
 }
 

@@ -49,7 +49,8 @@ class StoreTables {
   Result<std::optional<StoredRecord>> FindRecord(const std::string& response_id);
   Status PutSummary(const StoredRecord& record);
   Status AllocateKey(std::optional<RecordKey>& key);
-  // Gives a released summary the private fields of `source` that find it by its idempotency key.
+  // Gives a released summary the private fields of `source` that find it by its idempotency key and
+  // its conversation.
   Status AddKeyFields(const wire::RecordMetadata& source, StoredRecord& record);
   // Also sets the summary's prompt_key_hash and conversation_hash.
   Status PutHeader(StoredRecord& record, const std::string& header);

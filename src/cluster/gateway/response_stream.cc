@@ -57,6 +57,18 @@ std::map<CallId, std::string> ResponseStream::ReleaseClients() {
   return principals;
 }
 
+// The record that their lookup found has expired, or was deleted or lost. A 404 would be final.
+void ResponseStream::RefuseKeyClients() {
+  std::erase_if(clients_, [&](const auto& entry) {
+    if (entry.second.knows_id) return false;
+    context_.core.outbox.client_events.emplace_back(
+        entry.first, CallFailed{{ErrorCode::kUnavailable,
+                                 "no node has a copy of the Idempotency-Key's response"},
+                                kRetryAfter});
+    return true;
+  });
+}
+
 void ResponseStream::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
   if (supervisor_ && supervisor_->HandleMessage(sender, message)) AdvanceState();
 }
@@ -83,6 +95,8 @@ void ResponseStream::HandleRecordEvent(RecordEvent event) {
                           cancel_response(cancelled);
                         },
                         [&](const RecordFailed& failed) {
+                          if (failed.error.code == ErrorCode::kNotFound && !header_)
+                            RefuseKeyClients();
                           const bool can_retry = failed.error.code == ErrorCode::kUnavailable;
                           EndStream(CallFailed{failed.error, can_retry ? kRetryAfter : Duration()});
                         },

@@ -82,6 +82,7 @@ class ResponseStream {
   void AdvanceAdmission(Admitting& state);
   void StartLookupIfDue(Admitting& state);
   void RefuseAtDeadline();
+  void RefuseKeyClients();
   std::optional<CallFailed> FindCommitRefusal() const;
   void DeliverTokens(const std::vector<wire::Token>& tokens);
   void SendToClients(const ClientEvent& event);

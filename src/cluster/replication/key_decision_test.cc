@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::SizeIs;
 
 // Returns the ID of a delivered record with the key "key" that only nodes 3 to 5 hold.
 std::string CreateRecordOnLastNodes(TestCluster& cluster) {
@@ -52,6 +53,86 @@ TEST(KeyDecisionTest, RecordOfACutOffGatewayIsSupersededAndDeleted) {
     EXPECT_EQ(cluster.FindLastEvent<RecordSuperseded>(4).value().decided_response_id, retry_id);
     EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
   }
+}
+
+TEST(KeyDecisionTest, LosingRecordIsDeletedAfterItsGatewayCrashedOrLostItsClient) {
+  for (const bool crashes : {false, true}) {
+    TestCluster cluster(5);
+    cluster.Partition({0, 0, 0, 1, 1});
+    const std::string first_id = cluster.CreateRecord(4, 2, "key");
+    cluster.RunFor(2s);
+    crashes ? cluster.Crash(4) : cluster.GetReplication(4).CloseRecord(first_id);
+    const std::string retry_id = cluster.CreateRecord(0, 1, "key");
+    cluster.RunFor(1s);
+    ASSERT_EQ(cluster.GetCommittedCount(0), 1);
+    if (crashes) cluster.Start(4);
+    cluster.Partition({0, 0, 0, 0, 0});
+    cluster.RunFor(16s);
+    EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
+    EXPECT_THAT(cluster.ListHolders(retry_id), SizeIs(3));
+    EXPECT_EQ(cluster.CountSummaries(), 5);
+  }
+}
+
+TEST(KeyDecisionTest, HoldersThatMissedTheDecisionKeepTheDeliveredRecord) {
+  TestCluster cluster(5);
+  cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {
+    return message.key_vote_request().key_vote().is_decided();
+  };
+  const std::string id = cluster.CreateRecord(0, 1, "key");
+  cluster.RunFor(100ms);
+  ASSERT_EQ(cluster.GetCommittedCount(0), 1);
+  cluster.GetReplication(0).CloseRecord(id);
+  cluster.Partition({0, 0, 0, 0, 1});
+  const std::string later_id = cluster.CreateRecord(4, 1, "key");
+  cluster.GetReplication(4).CloseRecord(later_id);
+  cluster.Partition({0, 0, 0, 0, 0});
+  cluster.RunFor(25s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+  EXPECT_THAT(cluster.ListHolders(later_id), IsEmpty());
+  cluster.sent_message_counts.clear();
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.sent_message_counts[wire::ReplicationMessage::kListRequest], 0);
+}
+
+// Releases up to 0.2.1 could deliver two records with one key.
+TEST(KeyDecisionTest, RecordsThatRequireNoDecisionAreKept) {
+  TestCluster cluster(3);
+  const std::vector ids = {cluster.CreateClosedRecord(0, 1), cluster.CreateClosedRecord(0, 1)};
+  cluster.RestartOnly({});
+  for (int index = 0; index < 3; ++index) {
+    for (const std::string& id : ids) {
+      WriteStoredRecord write;
+      write.request.set_response_id(id);
+      *write.request.mutable_copy() = cluster.ReadCopy(index, id).value();
+      write.request.mutable_copy()->mutable_metadata()->set_idempotency_key("key");
+      cluster.ExecuteOperation(index, EraseStoredRecord{id});
+      cluster.ExecuteOperation(index, write);
+    }
+  }
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(2s);
+  EXPECT_EQ(FindKey(cluster, 0, "key").response_id, ids[1]);
+  cluster.RunFor(20s);
+  for (const std::string& id : ids) EXPECT_THAT(cluster.ListHolders(id, 1), SizeIs(3));
+}
+
+TEST(KeyDecisionTest, VotesAreErasedOnlyWithTheirConversationWhileTheHoldersAreAbsent) {
+  TestCluster cluster(6);
+  cluster.api_metadata = R"({"metadata": {"conversation": "matter"}})";
+  const std::string id = CreateRecordOnLastNodes(cluster);
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(6s);
+  const auto delete_conversation = [&](const char* conversation) {
+    const DeleteCall call{.principal = "ann", .conversation = conversation};
+    EXPECT_FALSE(GetErrorCode(cluster.Call(0, call)));
+  };
+  delete_conversation("");
+  EXPECT_EQ(FindKey(cluster, 1, "key").response_id, id);
+  delete_conversation("matter");
+  EXPECT_FALSE(FindKey(cluster, 1, "key").response_id);
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.CountSummaries(), 3);
 }
 
 TEST(KeyDecisionTest, OneOfSimultaneousRecordsIsCommitted) {

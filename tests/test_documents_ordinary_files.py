@@ -25,11 +25,38 @@ def draw_adjacent_cells(canvas, cells, gap):
         (["Tier 1", "5 days"], 2.5),
         (["Week 1", "2", "3", "4"], 6),
         (["1", "2", "3", "4 rooms"], 3),
+        (["Fee", "2", "-", "3", "3"], 2.5),
     ],
 )
 def test_pdf_digits_of_adjacent_cells_are_not_joined(texts, gap):
     cells = [(text, "black") for text in texts]
     assert read_words(lambda canvas: draw_adjacent_cells(canvas, cells, gap)) == " ".join(texts)
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        ["Rent", " ", "100", "200"],
+        ["2026", "100", " 5"],
+        ["10", "20", " "],
+        ["Ana", "Y", "N", "x", " ", "1", "2"],
+    ],
+)
+def test_pdf_cells_beside_a_cell_with_a_space_are_not_joined(texts):
+    cells = [(text, "black") for text in texts]
+    text = read_words(lambda canvas: draw_adjacent_cells(canvas, cells, 3))
+    assert text.split() == " ".join(texts).split()
+
+
+def test_pdf_strike_through_a_value_and_its_padding_spaces_deletes_it():
+    prefix, value = "Notice is ", "30".center(18)
+
+    def paint(canvas):
+        canvas.drawString(72, 700, prefix + value + " 90.")
+        x = 72 + canvas.stringWidth(prefix)
+        canvas.line(x, 704, x + canvas.stringWidth(value), 704)
+
+    assert read_words(paint) == "Notice is [deleted: 30] 90."
 
 
 def test_pdf_letter_spaced_number_with_a_kerned_pair_is_not_divided():
@@ -117,8 +144,8 @@ def test_pdf_gutter_that_a_line_of_the_body_crosses_repeats_no_text():
     assert read_words(paint).count("Fee") == 1
 
 
-@pytest.mark.parametrize("sign", ["-", "-£"])
-def test_pdf_minus_sign_at_the_left_of_a_cell_stays_with_its_amount(sign):
+@pytest.mark.parametrize("sign", ["-", "-£", "USD", "R$"])
+def test_pdf_sign_or_unit_at_the_left_of_a_cell_stays_with_its_amount(sign):
     def paint(canvas):
         canvas.grid([72, 150, 300], range(715, 654, -20))
         for x, texts in [(76, ["Fee"] * 3), (154, [sign] * 3), (260, ["500", "600", "700"])]:

@@ -78,6 +78,34 @@ def test_pdf_text_under_a_wavy_line_is_deleted():
     check_known_issue("[deleted:" in text, text)
 
 
+@mark_known_issue("a line far past both ends of a text resembles the line of a chart")
+def test_pdf_text_under_a_much_longer_line_is_deleted():
+    def paint(canvas):
+        canvas.drawString(120, 700, "Parking $500")
+        canvas.line(72, 704, 250, 704)
+
+    document = convert(draw_pdf(paint))
+    assert document["warnings"]
+    check_known_issue("[deleted:" in document["text"], document["text"])
+
+
+@mark_known_issue("the converter does not compute which box or rule paints behind a text")
+@pytest.mark.parametrize(
+    "style_sheet", ["img {position: absolute; top: 9em}", "b:has(i) {background: gray}"]
+)
+def test_html_white_text_is_left_out_despite_an_unrelated_paint(style_sheet):
+    document = convert(build_page("p {color: white}" + style_sheet, "A<p>Fee</p><img src=a.png>"))
+    assert "colour of its background" in str(document["warnings"])
+    check_known_issue("Fee" not in document["text"], document["text"])
+
+
+@mark_known_issue("any fill that LibreOffice drops counts as a background of the whole file")
+def test_rtf_white_text_on_a_white_fill_is_left_out():
+    document = convert(rb"{\rtf1{\colortbl;\red255\green255\blue255;}\cb1 A {\cf1 Fee}\par}")
+    assert document["warnings"]
+    check_known_issue(document["text"] == "A", document["text"])
+
+
 @mark_known_issue("the bytes are also those of a correct mail")
 @pytest.mark.parametrize(
     "part",

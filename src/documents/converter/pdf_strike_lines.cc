@@ -52,6 +52,17 @@ std::pair<double, double> ProjectPoint(const PdfLine& line, const Rectangle& poi
   return {x * cosine + y * sine, y * cosine - x * sine};
 }
 
+// Returns whether the space characters that precede `glyph`, an element of `glyphs`, extend to the
+// start of `line`, as those of a struck blank do.
+bool StartsAtSpace(const PdfLine& line, std::span<const PdfGlyph> glyphs, const PdfGlyph* glyph) {
+  while (glyph != glyphs.data() && glyph[-1].text == U" ") {
+    --glyph;
+    const auto [position, distance] = ProjectPoint(line, glyph->GetCenter());
+    if (std::abs(position) < glyph->advance && std::abs(distance) < glyph->font_size) return true;
+  }
+  return false;
+}
+
 // A strike-through ends with its text. The line of a blank is longer, and is drawn before a value
 // that was placed too low, or runs through only its bottom. A chart's line extends past both ends
 // of a label.
@@ -79,12 +90,14 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
     begin = std::min(begin, position - glyph->advance / 2);
     end = std::max(end, position + glyph->advance / 2);
   }
+  if (crossings.empty()) return;
+  const bool is_padded = StartsAtSpace(line, drawing.glyphs, std::ranges::min(crossings).first);
   for (const auto& [glyph, height_em] : crossings) {
     const bool is_longer = length - (end - begin) > std::max(2 * glyph->font_size, 0.2 * length);
     const bool can_be_highlight = line.thickness > kMaxRuleThickness && !line.is_opaque;
-    const bool can_be_drawing =
-        line.path_breadth > kMaxStrikeBreadthEm * glyph->font_size ||
-        (std::min(begin, length - end) > glyph->font_size && end - begin < 0.7 * length);
+    const bool can_be_drawing = line.path_breadth > kMaxStrikeBreadthEm * glyph->font_size ||
+                                (!is_padded && std::min(begin, length - end) > glyph->font_size &&
+                                 end - begin < 0.7 * length);
     if (can_be_highlight || can_be_drawing ||
         (is_longer && (line.glyph_count <= glyph->draw_index || height_em < kMaxBlankHeightEm))) {
       drawing.has_ambiguous_line = true;

@@ -7,6 +7,7 @@
 #include <numbers>
 #include <numeric>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "documents/converter/paragraphs.h"
@@ -186,22 +187,48 @@ std::vector<Word> JoinGlyphs(std::vector<Word> glyphs) {
 bool IsSingleCharacter(const Word& word) {
   const std::u32string codes = ConvertToUtf32(word.text.substr(0, 5));
   return codes.size() == 1 && (u_isalnum(static_cast<UChar32>(codes[0])) ||
-                               std::u32string_view(U"$€£%,.:;/-–()'’").contains(codes[0]));
+                               std::u32string_view(U"$€£,.").contains(codes[0]));
+}
+
+// Returns for each of `words` whether it is in a phrase of mostly single characters, besides
+// kerned pairs and ligatures, that has more distinct letters than a row of cells such as "Y N 5".
+std::vector<bool> FindLetterSpacedPhrases(std::span<const Word> words) {
+  constexpr size_t kMaxKernedLength = 3, kMinDistinctLetterCount = 4;
+  std::vector<bool> is_in_phrase(words.size());
+  for (size_t begin = 0, end = 0; begin < words.size(); begin = end = std::max(end, begin + 1)) {
+    size_t single_count = 0;
+    std::set<char32_t> letters;
+    for (; end < words.size(); ++end) {
+      const std::u32string codes = ConvertToUtf32(words[end].text);
+      if (codes.size() > kMaxKernedLength ||
+          std::abs(words[end].box.bottom - words[begin].box.bottom) > words[begin].font_size / 2) {
+        break;
+      }
+      single_count += codes.size() == 1;
+      if (codes.size() < kMaxKernedLength)
+        std::ranges::copy_if(codes, std::inserter(letters, letters.end()), u_isalpha);
+    }
+    std::fill(is_in_phrase.begin() + begin, is_in_phrase.begin() + end,
+              letters.size() >= kMinDistinctLetterCount && 2 * single_count > end - begin);
+  }
+  return is_in_phrase;
 }
 
 // Joins letter-spaced text: "R E N T" is one word. Letter spacing precedes a space character too,
-// which the gap between two table cells does not. Without a space character beside it, a run needs
-// four single characters and narrow gaps.
+// but so does the padding of a table cell that holds a no-break space. Without a space character
+// beside it, a run needs four single characters and narrow gaps.
 void JoinSpacedLetters(std::vector<Word>& words) {
   constexpr double kMaxLetterGapEm = 0.24, kMaxGapBesideSpaceEm = 0.55, kMaxKerningEm = 0.07;
   const auto get_gap_em = [&](size_t index) {
     return (words[index].box.left - words[index - 1].box.right) / words[index - 1].font_size;
   };
+  const std::vector<bool> is_in_phrase = FindLetterSpacedPhrases(words);
   for (const bool needs_space : {true, false}) {
     const auto continues_run = [&](size_t index) {
       const Word &left = words[index - 1], &right = words[index];
       return !left.has_space_after &&
-             (needs_space || (IsSingleCharacter(left) && IsSingleCharacter(right))) &&
+             (needs_space ? is_in_phrase[index - 1] && is_in_phrase[index]
+                          : IsSingleCharacter(left) && IsSingleCharacter(right)) &&
              std::abs(get_gap_em(index)) < (needs_space ? kMaxGapBesideSpaceEm : kMaxLetterGapEm) &&
              std::abs(right.box.bottom - left.box.bottom) < 0.1 * left.font_size;
     };

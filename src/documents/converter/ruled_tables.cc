@@ -190,10 +190,13 @@ std::vector<double> FindGutters(std::span<const TextRow> lines) {
   constexpr size_t kMinLineCount = 3;
   std::vector<Rectangle> phrases, number_gaps, label_gaps;
   size_t divided_count = 0;
+  std::map<std::string, size_t> line_counts_by_unit;  // Such as "USD" at the left of an amount.
   for (const TextRow& line : lines) {
     const auto parts = SplitRow(line, kMinGutterEm);
     if (parts.size() < 2) continue;
     ++divided_count;
+    if (parts.size() == 2 && parts[0].size() == 1 && !IsNumber(parts[0]))
+      ++line_counts_by_unit[parts[0][0].text];
     for (size_t index = 0; index < parts.size(); ++index) {
       phrases.push_back(GetBounds(parts[index]));
       if (index == 0) continue;
@@ -207,6 +210,8 @@ std::vector<double> FindGutters(std::span<const TextRow> lines) {
     }
   }
   if (divided_count < kMinLineCount || 2 * divided_count < lines.size()) return {};
+  if (line_counts_by_unit.size() == 1 && line_counts_by_unit.begin()->second == divided_count)
+    return {};
   std::ranges::sort(phrases, {}, &Rectangle::left);
   std::vector<double> gutters;
   double right = phrases[0].right;

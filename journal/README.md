@@ -135,6 +135,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`recover` refused a lost node that had joined after the backups](recover-refused-later-member.md)
 - [A lost node that had joined after the backups could not be removed](remove-refused-later-member.md)
 - [A laptop expelled restored nodes, and their records with them](laptop-expelled-restored-nodes.md)
+- [A later member expels restored nodes, and their records with them](later-member-expels-restored-nodes.md)
 - [Two memberships served side by side after a restore](two-memberships-after-restore.md)
 - [A laptop kept refusing a restored node](laptop-refused-restored-node.md)
 - [`recover` let a removed machine start an epoch](recover-on-removed-machine.md)
@@ -158,6 +159,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A node that became lend-only kept its span files](lend-only-kept-files.md)
 - [The page's "Delete all" missed records on absent machines](delete-all-missed-absent-nodes.md)
 - [One wrong clock made "Delete all" delete too much or too little](delete-all-with-wrong-clock.md)
+- [A "Delete all" from before a restore undid a later one](delete-all-before-restore.md)
 - [The page discarded an edited question](discarded-edited-question.md)
 - [A refused background request still ran](refused-background-request-ran.md)
 - [A background response stalled while its holders were drained](background-on-drained-holders.md)

@@ -9,6 +9,8 @@ Each has an expected failure in `tests/test_known_*.py`.
 | An admin's rotation | No design keeps both promises; see [below](#an-admins-rotation) |
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
 | A program's conversation on absent machines | A store knows a record's conversation, but not whether the page wrote it. A marker for all of a person's conversations would delete the page's too |
+| A record on absent machines, with clocks that differ | A marker that ignored the wall clock would delete later records after disk snapshots are put back ([delete-all-with-wrong-clock.md](delete-all-with-wrong-clock.md)) |
+| A surviving storage node's removals after a restore | A handover needs connections to machines that can have been stolen, and dropping the removals gives those a vote. No fix was tried ([later-member-expels-restored-nodes.md](later-member-expels-restored-nodes.md)) |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A backup's earlier `ca.key` | It has the current key's file name. A second copy under another name would have to be found and erased at each replacement, and a backup that is put into an emptied directory would still lack it ([backup-deletes-authority-key.md](backup-deletes-authority-key.md)) |
 | A purge on a full disk just before a crash | The disk cannot store the marker, and no peer has pulled it yet ([purge-on-full-disk.md](purge-on-full-disk.md)). Ignoring every row without a key would also hide the loss after a `records.db` is restored with a later `records.db-keys` |

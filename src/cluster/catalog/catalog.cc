@@ -20,11 +20,22 @@ size_t ComputeBucketIndex(const std::string& key) {
   return XXH3_64bits(key.data(), key.size()) % Catalog::kBucketCount;
 }
 
+// Returns the setting version and the version of a marker for the records without a conversation,
+// and 0 and the version of any other entry. A restore moves cluster time back, but raises the
+// setting version.
+std::pair<int64_t, int64_t> GetLogicalTime(const wire::CatalogEntry& entry) {
+  const std::string& value = entry.value();
+  int64_t setting_version = 0;
+  if (entry.kind() == wire::CatalogEntry::DELETION)
+    std::from_chars(value.data(), value.data() + value.size(), setting_version);
+  return {setting_version, entry.version()};
+}
+
 auto GetPrecedence(const wire::CatalogEntry& entry) {
   const bool has_final_length =
       entry.kind() == wire::CatalogEntry::CANCELLATION && !entry.value().empty();
-  return std::tuple<bool, int64_t, const std::string&>(entry.is_tombstone() || has_final_length,
-                                                       entry.version(), entry.value());
+  return std::tuple<bool, std::pair<int64_t, int64_t>, const std::string&>(
+      entry.is_tombstone() || has_final_length, GetLogicalTime(entry), entry.value());
 }
 
 }  // namespace
@@ -183,13 +194,10 @@ bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
       Find(wire::CatalogEntry::DELETION,
            FormatConversationKey(record.principal(), record.conversation_hash()));
   if (marker == nullptr || record.conversation_hash() != 0) return marker != nullptr;
-  // A restore moves cluster time back, but raises the setting version of later records. The wall
-  // clock protects them after a rollback without a restore.
-  int64_t setting_version = 0;
-  std::from_chars(marker->value().data(), marker->value().data() + marker->value().size(),
-                  setting_version);
-  return !record.is_temporary() && record.created_cluster_time_ms() < marker->version() &&
-         record.created_setting_version() <= setting_version &&
+  // The wall clock protects later records after a rollback without a restore.
+  return !record.is_temporary() &&
+         std::pair(record.created_setting_version(), record.created_cluster_time_ms()) <
+             GetLogicalTime(*marker) &&
          record.created_unix_ms() < marker->record_created_unix_ms();
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/catalog/catalog.h"
 #include "cluster/replication/test_cluster.h"
 
 namespace seqsplit {
@@ -126,6 +127,15 @@ void RestartWithEntries(TestCluster& cluster, const std::vector<wire::CatalogEnt
   cluster.RunFor(6s);
 }
 
+// As from Catalog::RaiseRegistryVersions.
+wire::CatalogEntry BuildVersionOffset(int64_t unix_ms) {
+  wire::CatalogEntry offset;
+  offset.set_key("cluster/version_offset");
+  offset.set_is_tombstone(true);
+  offset.set_version(unix_ms);
+  return offset;
+}
+
 TEST(ConversationDeletionTest, MarkerOfAClockThatIsAheadKeepsRecordsCreatedAfterARestore) {
   TestCluster original(3);
   original.RunFor(30s);
@@ -133,14 +143,57 @@ TEST(ConversationDeletionTest, MarkerOfAClockThatIsAheadKeepsRecordsCreatedAfter
   DeleteRecordsWithoutConversation(original, 1);
 
   TestCluster restored(3);
-  wire::CatalogEntry offset;  // As from Catalog::RaiseRegistryVersions.
-  offset.set_key("cluster/version_offset");
-  offset.set_is_tombstone(true);
-  offset.set_version(restored.unix_ms);
-  RestartWithEntries(restored, {offset});
+  RestartWithEntries(restored, {BuildVersionOffset(restored.unix_ms)});
   const std::string id = restored.CreateClosedRecord(0, 2);
   RestartWithEntries(restored, original.GetNode(1).store->LoadSnapshot().catalog);
   EXPECT_THAT(restored.ListHolders(id), SizeIs(3));
+}
+
+// Returns the entries that a peer would merge, without the markers of single records.
+std::vector<wire::CatalogEntry> ListConversationMarkers(TestCluster& cluster) {
+  std::vector<wire::CatalogEntry> entries = cluster.GetNode(1).store->LoadSnapshot().catalog;
+  std::erase_if(entries, [](const auto& entry) { return !ParseConversationKey(entry.key()); });
+  return entries;
+}
+
+TEST(ConversationDeletionTest, MarkerFromBeforeARestoreDoesNotReplaceALaterOne) {
+  TestCluster original(3);
+  original.RunFor(60s);
+  DeleteRecordsWithoutConversation(original, 1);
+
+  TestCluster restored(7);
+  restored.unix_ms = original.unix_ms;
+  const auto restart_with_entries = [&](int index, const std::vector<wire::CatalogEntry>& entries) {
+    restored.Crash(index);
+    restored.ExecuteOperation(index, SaveCatalogEntries{entries});
+    restored.Start(index);
+    restored.RunFor(6s);
+  };
+  restart_with_entries(0, {BuildVersionOffset(restored.unix_ms)});
+  const std::string id = restored.CreateClosedRecord(0, 2);
+  const std::vector<int> holders = restored.ListHolders(id);
+  int gateway = 0;
+  while (std::ranges::count(holders, gateway) > 0) ++gateway;
+  for (const int holder : holders) restored.Crash(holder);
+  restored.RunFor(6s);
+  DeleteRecordsWithoutConversation(restored, gateway);
+  restart_with_entries(gateway, ListConversationMarkers(original));
+  for (const int holder : holders) restored.Start(holder);
+  restored.RunFor(5s);
+  EXPECT_THAT(restored.ListHolders(id), IsEmpty());
+}
+
+TEST(ConversationDeletionTest, MarkerFromAfterARestoreErasesASurvivorsRecordWithALaterClusterTime) {
+  TestCluster original(3);
+  original.RunFor(60s);
+  const std::string id = original.CreateClosedRecord(0, 2);
+
+  TestCluster restored(3);
+  restored.unix_ms = original.unix_ms;
+  RestartWithEntries(restored, {BuildVersionOffset(restored.unix_ms)});
+  DeleteRecordsWithoutConversation(restored, 1);
+  RestartWithEntries(original, ListConversationMarkers(restored));
+  EXPECT_THAT(original.ListHolders(id), IsEmpty());
 }
 
 TEST(ConversationDeletionTest, LaterRecordFailsBeforeItsFirstTokenIsCommitted) {

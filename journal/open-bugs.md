@@ -18,6 +18,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | HTML that an unsupported rule displays, or a fixed box in a clipped one | It needs the rest of the cascade, and the cause of each clip. No fix was tried |
 | A long line through a PDF's text, and white text in a file with an unrelated paint | A chart's line has the same geometry, and the converter does not compute what lies behind a text. Both keep the text and warn. No fix was tried |
+| A merged PDF cell with a gap before an amount | A row of totals without inner rules has the same geometry. No fix was tried |
 | Narrow PDF cells, a wavy strike, and numbers beside full lines | Word spaces, letter spacing, a signature and line numbers have the same geometry. No fix was tried |
 | A mail that is cut at a line end, or has another Latin label | Its bytes are also those of a correct mail |
 | Whole-document requests | A margin and evidence in the document cut the misses on new wordings from 28% to 4% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |

@@ -144,6 +144,19 @@ def test_pdf_gutter_that_a_line_of_the_body_crosses_repeats_no_text():
     assert read_words(paint).count("Fee") == 1
 
 
+@pytest.mark.parametrize("first_row_text", ["Terms", ""])
+def test_pdf_schedule_inside_a_ruled_cell_keeps_each_amount_with_its_label(first_row_text):
+    def paint(canvas):
+        canvas.grid([72, 150, 350], [735, 715, 650])
+        draw_lines(canvas, ["Rent", "", ""], x=76, pitch=20)
+        draw_lines(canvas, ["Year 1", "Year 2", "Year 3"], x=154, pitch=20)
+        draw_lines(canvas, ["500", "600", "700"], x=300, pitch=20)
+        canvas.drawString(76, 720, "Clause")
+        canvas.drawString(154, 720, first_row_text)
+
+    assert read_words(paint).endswith("| Rent | Year 1 500 Year 2 600 Year 3 700 |")
+
+
 @pytest.mark.parametrize("sign", ["-", "-£", "USD", "R$"])
 def test_pdf_sign_or_unit_at_the_left_of_a_cell_stays_with_its_amount(sign):
     def paint(canvas):

@@ -54,6 +54,19 @@ def test_pdf_row_of_narrow_cells_without_inner_rules_keeps_its_columns():
     check_known_issue(text.endswith("| 300 | 400 |"), text)
 
 
+@mark_known_issue("a merged cell with a gap resembles a row of totals without inner rules")
+def test_pdf_merged_cell_with_a_label_and_an_amount_is_not_divided():
+    def paint(canvas):
+        canvas.grid([72, 150, 250, 350], [715, 695])
+        canvas.grid([72, 150, 350], [695, 675])
+        for x, texts in [(76, ["Item", "Rent"]), (154, ["2027", "Net"]), (310, ["2028", "500"])]:
+            draw_lines(canvas, texts, x=x, pitch=20)
+
+    text = read_words(paint)
+    assert text.startswith("| Item | 2027 | 2028 |")
+    check_known_issue(text.endswith("| Rent | Net 500 | Net 500 |"), text)
+
+
 @mark_known_issue("a full page of numbered lines resembles a page with line numbers")
 def test_pdf_column_of_numbers_beside_unpunctuated_full_lines_stays():
     def paint(canvas):

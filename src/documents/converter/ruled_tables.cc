@@ -243,13 +243,24 @@ std::vector<Rectangle> InferColumnRules(const Axis& rows, const Axis& columns,
   for (auto& [column, column_words] : words_by_column) {
     const std::vector<TextRow> lines = GroupRows(std::move(column_words));
     for (const double x : FindGutters(lines)) {
-      std::set<size_t> crossed_rows;
+      const auto has_text_on_both_sides = [&](const TextRow& line) {
+        return line.front().box.right < x && line.back().box.left > x;
+      };
+      std::set<size_t> crossed_rows, divided_rows;
       for (const TextRow& line : lines) {
+        if (has_text_on_both_sides(line))
+          divided_rows.insert(rows.FindInterval(line[0].box.GetCenterY()));
         for (const auto phrase : SplitRow(line, 1)) {
           const Rectangle box = GetBounds(phrase);
           if (box.ContainsPoint(x, box.top))
             crossed_rows.insert(rows.FindInterval(phrase[0].box.GetCenterY()));
         }
+      }
+      // A schedule inside one cell has a gutter too, but no heading on each side of it.
+      if (!has_text_on_both_sides(lines[0]) ||
+          crossed_rows.contains(rows.FindInterval(lines[0][0].box.GetCenterY())) ||
+          divided_rows.size() < std::min<size_t>(2, rows.GetIntervalCount())) {
+        continue;
       }
       // A rule in only a few lines would repeat the text of all others in two columns.
       const size_t merged_line_count = std::ranges::count_if(lines, [&](const TextRow& line) {

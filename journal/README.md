@@ -356,3 +356,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A named encoding garbled UTF-8 files](named-encoding-garbles-utf8.md)
 - [A waiting request embedded a deleted record](queued-request-embeds-deleted-record.md)
 - [A stream resumed after its conversation was deleted](stream-resumed-after-conversation-deletion.md)
+- [A starting node ignored SIGINT](sigint-ignored-during-start.md)

@@ -42,3 +42,12 @@ def test_crash_just_after_the_standbys_restart_pauses_briefly(tmp_path):
 @mark_known_issue("a side of a partition without the context has to recompute it")
 def test_partition_pauses_a_whole_contract_briefly(tmp_path):
     check_longest_pause(tmp_path, "isolate owner", "isolate standby", "isolate n4", "wait 20")
+
+
+@mark_known_issue("a catalog change must precede the exchanges on the control lane")
+def test_large_setting_avoids_the_connection_of_tokens():
+    command = [BINARY_PATH.with_name("replication_test"), "--gtest_also_run_disabled_tests"]
+    command.append("--gtest_filter=*LargeCatalogChangeAvoidsTheControlLane")
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    check_known_issue("max_control_byte_count" not in output, output)
+    assert "PASSED  ] 1 test" in output

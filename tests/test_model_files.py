@@ -197,6 +197,24 @@ def test_signal_stops_a_node_during_a_download(start_cluster, monkeypatch, is_dr
             assert time.monotonic() - start_time < 10
 
 
+def test_sigint_stops_a_starting_node_whose_shell_ignores_it(tmp_path, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as silent_hub:
+        monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{silent_hub.getsockname()[1]}")
+        monkeypatch.setenv("HF_HUB_OFFLINE", "0")
+        monkeypatch.setenv("no_proxy", "*")
+        (tmp_path / "secret").write_text("s" * 32)
+        command = ["env", "--ignore-signal=INT", BINARY_PATH, "serve", "--model", NAME]
+        command += ["--node-id", "first", "--data-dir", tmp_path]
+        process = subprocess.Popen(command)
+        try:
+            silent_hub.settimeout(30)
+            with contextlib.closing(silent_hub.accept()[0]):
+                process.send_signal(signal.SIGINT)
+                process.wait(timeout=10)
+        finally:
+            process.kill()
+
+
 def test_restored_source_copies_the_model_from_its_peers(start_cluster, tmp_path):
     cluster = start_cluster()
     source = cluster.nodes[0]

@@ -30,7 +30,7 @@ TEST(LoadIsolationTest, LargeHeaderAvoidsTheControlLaneAndPrecedesItsTokens) {
   EXPECT_EQ(cluster.sent_message_counts[wire::ReplicationMessage::kWriteRequest], 0);
 }
 
-// A known issue; see "Known issues" in README.md.
+// tests/test_known_pauses.py runs it as an expected failure.
 TEST(LoadIsolationTest, DISABLED_LargeCatalogChangeAvoidsTheControlLane) {
   TestCluster cluster(3);
   EXPECT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{"a", std::string(1 << 20, 'v')})));

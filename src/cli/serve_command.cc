@@ -103,6 +103,7 @@ void ConfigureProcess(const NodeOptions& options) {
   UseSingleHeap();
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGINT, SIG_DFL);  // A background job of a shell inherits SIG_IGN.
   // The usual soft limit of 1,024 descriptors is below HttpLimits::max_connection_count.
   rlimit descriptor_limit{};
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);

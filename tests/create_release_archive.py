@@ -60,7 +60,14 @@ def write_archive(output_path, directory):
     expected["peer_addresses"] = [node.get_option("--peer-listen") for node in cluster.nodes]
     (directory / "expected.json").write_text(json.dumps(expected))
     with tarfile.open(output_path, "w:xz") as archive:
-        for pattern in ("expected.json", "admin.key", "*/records.db*", "*/state", "*/vocabularies"):
+        for pattern in (
+            "expected.json",
+            "admin.key",
+            "*/records.db*",
+            "*/state",
+            "*/node.key",
+            "*/vocabularies",
+        ):
             for path in sorted(directory.glob(pattern)):
                 archive.add(path, path.relative_to(directory))
 

@@ -1,7 +1,7 @@
 """The data directories of earlier releases open whole.
 
 create_release_archive.py wrote the archives with the builds of a6120b4 (records.db schema 1),
-331a16c (schema 2) and 5648026 (schema 3).
+331a16c (schema 2), 5648026 (schema 3) and e62d11d (schema 4).
 """
 
 import contextlib
@@ -50,7 +50,7 @@ def unpack_cluster(directory, archive_name):
         yield cluster, expected
 
 
-@pytest.fixture(scope="module", params=["schema-1", "schema-2", "schema-3"])
+@pytest.fixture(scope="module", params=["schema-1", "schema-2", "schema-3", "schema-4"])
 def upgraded(request, tmp_path_factory):
     """Returns the running cluster, and what the earlier release answered."""
     with unpack_cluster(tmp_path_factory.mktemp(request.param), request.param) as (
@@ -62,7 +62,7 @@ def upgraded(request, tmp_path_factory):
         for node in cluster.nodes:
             wait_until(node.is_ready)
             node.api_key = expected["keys"]["Ana"]["api_key"]
-        expected["is_resumable"] = request.param == "schema-3"
+        expected["is_resumable"] = request.param in ("schema-3", "schema-4")
         yield cluster, expected
 
 

@@ -5,11 +5,11 @@ listed beside the delivered one, with its prompt, also after the client had dele
 
 **Cause.** Only the record's gateway deleted a losing record, and only if its client was still waiting when the decision ended.
 
-**Fix.** The holder of a copy that is still undecided after the decision's timeout of 15 s looks its key up, which completes the decision, and deletes the record if it has lost. Only records with `requires_decision`
-are considered, because earlier releases could deliver two records with one key. A record that any store knows as decided is kept.
+**Failed fix.** Holders completed the decision of a copy that was still undecided after 15 s, and deleted it if it had lost. That left 0 of 841 keys with two records. But the tester of that fix listed and resumed
+losing records within the 15 s: 4 and 3 of 30 were delivered whole and then gave 404. Losing delivered tokens is worse than a second record, so the fix was undone. A right one has to decide the key before any read
+or resume of an undecided record.
 
-Rejected: continuing the decision on the gateway after its client has left, which does not survive a crash; and deleting every other record when a store learns a decision, which can be that of a response that was since deleted.
+Rejected: continuing the decision on the gateway after its client has left, which does not survive a crash; deleting every other record when a store learns a decision, which can be that of a response that was since
+deleted; and deleting only records of one token, because a holder can have missed later ones.
 
-**Cost.** A losing record is listed for about 15 s. If the key's response is deleted before the other record is resolved, that one stays, like the record of any abandoned request.
-
-**Tests.** `LosingRecordIsDeletedAfterItsGatewayCrashedOrLostItsClient`, `HoldersThatMissedTheDecisionKeepTheDeliveredRecord` and `RecordsThatRequireNoDecisionAreKept` in `KeyDecisionTest`.
+**Tests.** `test_record_that_lost_its_key_is_deleted` is an expected failure. `KeyDecisionTest.LosingRecordThatAClientHasReadIsKept` guards against the failed fix.

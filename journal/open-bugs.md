@@ -14,6 +14,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A backup's earlier `ca.key` | It has the current key's file name. A second copy under another name would have to be found and erased at each replacement, and a backup that is put into an emptied directory would still lack it ([backup-deletes-authority-key.md](backup-deletes-authority-key.md)) |
 | A purge on a full disk just before a crash | The disk cannot store the marker, and no peer has pulled it yet ([purge-on-full-disk.md](purge-on-full-disk.md)). Ignoring every row without a key would also hide the loss after a `records.db` is restored with a later `records.db-keys` |
+| A record that lost its key | A fix deleted delivered tokens, and was undone ([losing-record-stays.md](losing-record-stays.md)) |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | HTML that an unsupported rule displays, or a fixed box in a clipped one | It needs the rest of the cascade, and the cause of each clip. No fix was tried |

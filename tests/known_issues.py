@@ -1,6 +1,9 @@
 """Marks the tests of the known issues in README.md."""
 
+import subprocess
+
 import pytest
+from local_cluster import BINARY_PATH
 
 
 class KnownIssueError(AssertionError):
@@ -14,3 +17,10 @@ def mark_known_issue(reason, is_strict=True):
 def check_known_issue(is_correct, observation):
     if not is_correct:
         raise KnownIssueError(observation)
+
+
+def run_disabled_test(program_name, test_name):
+    """Returns the output of the disabled C++ test that shows a known issue."""
+    command = [BINARY_PATH.with_name(program_name), "--gtest_also_run_disabled_tests"]
+    command.append(f"--gtest_filter=*{test_name}")
+    return subprocess.run(command, capture_output=True, text=True).stdout

@@ -1,14 +1,13 @@
 """The known issues in README.md that concern the contents of answers."""
 
 import random
-import subprocess
 
 import torch
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
 from engine_probe.measure_kl import compute_divergence, compute_engine_logits
 from gemma_checkpoints import OUTLIER_CHANNELS, OUTLIER_FACTOR, build_config, build_gemma
-from known_issues import check_known_issue, mark_known_issue
-from local_cluster import BINARY_PATH, wait_until
+from known_issues import check_known_issue, mark_known_issue, run_disabled_test
+from local_cluster import wait_until
 from test_passages import SUPPLY_AGREEMENT, build_question, create_cluster
 from tiny_checkpoints import save_checkpoint
 
@@ -41,9 +40,7 @@ def test_request_for_a_list_worded_as_a_question_reads_the_whole_document(tmp_pa
 
 @mark_known_issue("activations have no checksum")
 def test_flipped_activation_is_detected():
-    command = [BINARY_PATH.with_name("engine_test"), "--gtest_also_run_disabled_tests"]
-    command.append("--gtest_filter=*FlippedActivationChangesNoLogit")
-    output = subprocess.run(command, capture_output=True, text=True).stdout
+    output = run_disabled_test("engine_test", "FlippedActivationChangesNoLogit")
     check_known_issue("changed the logits undetected" not in output, output)
     assert "PASSED  ] 1 test" in output
 

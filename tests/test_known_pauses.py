@@ -3,7 +3,7 @@
 import re
 import subprocess
 
-from known_issues import check_known_issue, mark_known_issue
+from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from local_cluster import BINARY_PATH
 
 # The target for a stream without a ready standby.
@@ -46,8 +46,6 @@ def test_partition_pauses_a_whole_contract_briefly(tmp_path):
 
 @mark_known_issue("a catalog change must precede the exchanges on the control lane")
 def test_large_setting_avoids_the_connection_of_tokens():
-    command = [BINARY_PATH.with_name("replication_test"), "--gtest_also_run_disabled_tests"]
-    command.append("--gtest_filter=*LargeCatalogChangeAvoidsTheControlLane")
-    output = subprocess.run(command, capture_output=True, text=True).stdout
+    output = run_disabled_test("replication_test", "LargeCatalogChangeAvoidsTheControlLane")
     check_known_issue("max_control_byte_count" not in output, output)
     assert "PASSED  ] 1 test" in output

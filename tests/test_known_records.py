@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 from api_support import CHAT_PATH, build_chat_body
-from known_issues import check_known_issue, mark_known_issue
+from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from local_cluster import wait_until
 from store_support import has_copy
 
@@ -96,3 +96,10 @@ def test_prompt_that_needs_an_absent_node_gets_503_after_a_restart(start_cluster
         return code if code != "unavailable" else None
 
     check_known_issue(wait_until(get_refusal_code) == "busy", "the refusal is final")
+
+
+@mark_known_issue("a holder cannot tell whether a client has read a record that lost its key")
+def test_record_that_lost_its_key_is_deleted():
+    output = run_disabled_test("replication_test", "LosingRecordIsDeletedAfterItsGateway*")
+    check_known_issue("ListHolders(first_id)" not in output, output)
+    assert "PASSED  ] 1 test" in output

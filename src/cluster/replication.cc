@@ -12,7 +12,6 @@
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
 #include "cluster/replication/key_announcer.h"
-#include "cluster/replication/key_resolver.h"
 #include "cluster/replication/location_announcer.h"
 #include "cluster/replication/record_audit.h"
 #include "cluster/replication/record_calls.h"
@@ -45,7 +44,6 @@ struct Replication::Components {
         cancellation_finalizer({context, sync, lease}),
         identity_check(context),
         open_records(context, lease),
-        key_resolver(context, lease, replica),
         background_monitor(context, replica, open_records),
         calls({context, sync, lease}, open_records) {
     if (!context.storage_set.GetMembers().empty())
@@ -118,7 +116,6 @@ struct Replication::Components {
   CancellationFinalizer cancellation_finalizer;
   IdentityCheck identity_check;
   OpenRecords open_records;
-  KeyResolver key_resolver;
   BackgroundMonitor background_monitor;
   RecordCalls calls;
   std::vector<std::string> new_purges;
@@ -154,7 +151,6 @@ void Replication::HandleTick() {
   parts.audit.HandleTick();
   parts.announcer.HandleTick();
   parts.key_announcer.HandleTick();
-  parts.key_resolver.HandleTick();
   parts.background_monitor.HandleTick(CanCommit());
   parts.Poll();
 }

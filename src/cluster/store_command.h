@@ -30,7 +30,6 @@ inline void MergeKeyVote(const wire::RecordMetadata& source, wire::RecordMetadat
   vote.set_accepted_ballot(std::max(vote.accepted_ballot(), other.accepted_ballot()));
   vote.set_is_decided(vote.is_decided() || other.is_decided());
   vote.set_is_committed(vote.is_committed() || other.is_committed());
-  vote.set_requires_decision(vote.requires_decision() || other.requires_decision());
 }
 
 inline void ApplyLocationUpdate(const wire::LocationUpdate& update, wire::RecordSummary& summary) {

@@ -8,6 +8,7 @@
 namespace seqsplit {
 namespace {
 
+constexpr std::chrono::seconds kDecisionTimeout(15);
 // The low bits of a ballot are random, so that two proposers do not have the same one.
 constexpr uint64_t kBallotStep = uint64_t{1} << 44;
 // The limit of a retry's random delay starts at this value, and doubles.
@@ -22,7 +23,7 @@ KeyDecision::KeyDecision(ReplicationContext& context, wire::RecordMetadata candi
     : context_(context),
       candidate_(std::move(candidate)),
       is_candidate_committed_(candidate_.key_vote().is_committed()),
-      deadline_(context.core.now + kTimeout),
+      deadline_(context.core.now + kDecisionTimeout),
       greatest_ballot_(candidate_.key_vote().promised_ballot()) {
   StartBallot();
 }
@@ -83,7 +84,7 @@ std::optional<Result<std::string>> KeyDecision::Poll(const RecordWriter* writer)
   if (context_.core.now >= deadline_) {
     return MakeError(ErrorCode::kUnavailable,
                      "No majority of the storage nodes stored the Idempotency-Key within {} s.",
-                     kTimeout.count());
+                     kDecisionTimeout.count());
   }
   if (retry_time_) return std::nullopt;
   if (greatest_ballot_ > ballot_) {

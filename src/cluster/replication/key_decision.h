@@ -16,8 +16,6 @@ namespace seqsplit {
 // if they have a greater one. Only a committed record is proposed.
 class KeyDecision {
  public:
-  static constexpr std::chrono::seconds kTimeout{15};
-
   // Starts the first phase, which needs no commit. `candidate` has an idempotency key.
   KeyDecision(ReplicationContext& context, wire::RecordMetadata candidate);
 

@@ -22,11 +22,6 @@ std::optional<Result<std::string>> KeyLookup::Poll() {
     if (!page) return std::nullopt;
     if (!*page) return std::unexpected(page->error());
     if ((*page)->records.empty()) return std::string();
-    for (const wire::ListedRecord& record : (*page)->records) {
-      const wire::RecordMetadata& metadata = record.metadata();
-      if (metadata.response_id() == preferred_id_ && metadata.key_vote().is_decided())
-        return preferred_id_;
-    }
     const wire::RecordMetadata& candidate =
         std::ranges::max_element((*page)->records, {}, ComputeRank)->metadata();
     if (candidate.key_vote().is_decided()) return candidate.response_id();

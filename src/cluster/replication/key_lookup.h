@@ -13,12 +13,9 @@ namespace seqsplit {
 // as after the loss of their gateway or for those of release 0.2.1, it proposes one of them.
 class KeyLookup {
  public:
-  // If the loss of a disk has left the key with two decided records, `preferred_id` is returned.
   KeyLookup(ReplicationContext& context, const std::string& principal,
-            const std::string& idempotency_key, std::string preferred_id = "")
-      : context_(context),
-        listing_(context, ListRecordsCall{principal}, idempotency_key),
-        preferred_id_(std::move(preferred_id)) {}
+            const std::string& idempotency_key)
+      : context_(context), listing_(context, ListRecordsCall{principal}, idempotency_key) {}
 
   // Returns the response's ID, an empty one if none was found, or nothing while it waits. Fails
   // with kUnavailable.
@@ -27,7 +24,6 @@ class KeyLookup {
  private:
   ReplicationContext& context_;
   RecordListing listing_;
-  std::string preferred_id_;
   std::optional<KeyDecision> decision_;
   std::optional<RecordSession> session_;  // Commits a candidate that can have a single copy.
 };

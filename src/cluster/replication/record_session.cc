@@ -19,7 +19,6 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_response_id(response_id_);
   metadata.set_principal(header_->principal());
   metadata.set_idempotency_key(header_->idempotency_key());
-  if (!header_->idempotency_key().empty()) metadata.mutable_key_vote()->set_requires_decision(true);
   metadata.set_created_unix_ms(header_->created_unix_ms());
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
   metadata.set_created_setting_version(

@@ -247,18 +247,6 @@ void Replica::HandleKeyVote(const ReplyAddress& address, const wire::RecordMetad
   });
 }
 
-void Replica::ApplyKeyDecision(const std::string& response_id, const std::string& decided_id) {
-  if (!undecided_ids_.contains(response_id)) return;
-  if (response_id != decided_id) return DeleteRecord(response_id);
-  SaveKeyVote save{records_.at(response_id).Unpack().metadata()};
-  save.record.mutable_key_vote()->set_is_committed(true);
-  save.record.mutable_key_vote()->set_is_decided(true);
-  undecided_ids_.erase(response_id);
-  context_.store.Submit(std::move(save), [this](const StoreEvent& event) {
-    if (event.summary) IndexRecord(*event.summary);
-  });
-}
-
 void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   const auto found = records_.find(update.response_id());
   if (found == records_.end()) return;
@@ -374,7 +362,6 @@ void Replica::Erase(const std::string& response_id) {
 
 bool Replica::UnindexRecord(const std::string& response_id) {
   unfinished_background_ids_.erase(response_id);
-  undecided_ids_.erase(response_id);
   const auto found = records_.find(response_id);
   if (found == records_.end()) return false;
   list_index_.Remove(found->first, found->second.Unpack().metadata());
@@ -439,10 +426,6 @@ void Replica::IndexRecord(const wire::RecordSummary& summary) {
     if (summary.metadata().is_background() && !summary.has_last_token()) {
       unfinished_background_ids_.insert(response_id);
     }
-    // A temporary record is never listed, and expires within seconds.
-    const wire::KeyVote& vote = summary.metadata().key_vote();
-    if (vote.requires_decision() && !vote.is_decided() && !summary.metadata().is_temporary())
-      undecided_ids_.insert(response_id);
     changed_records_.insert(response_id);
     // The reply to the write carries the record's marker, which ends its response.
     if (context_.catalog.IsConversationDeleted(summary.metadata())) DeleteRecord(response_id);

@@ -59,11 +59,6 @@ class Replica {
   // A cancelled response never gets a last token.
   void DropCancelledBackgroundIds();
 
-  // The copies that require a decision on their idempotency key, of which this store knows none.
-  const std::set<std::string>& GetUndecidedIds() const { return undecided_ids_; }
-  // Marks the undecided copy `response_id` as decided if it is `decided_id`, and else deletes it.
-  void ApplyKeyDecision(const std::string& response_id, const std::string& decided_id);
-
   // Returns and clears the IDs of the records whose summary changed or was erased.
   std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }
 
@@ -92,7 +87,6 @@ class Replica {
   ListIndex released_index_;  // Of those released summaries that have an idempotency key.
   std::set<std::string> temporary_ids_;              // Their expiry is checked in a shorter cycle.
   std::set<std::string> unfinished_background_ids_;  // Of `records_`.
-  std::set<std::string> undecided_ids_;              // Of `records_`.
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
   // The purged records without a marker whose erasure is in the store's queue, by response ID.

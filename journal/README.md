@@ -357,3 +357,5 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A waiting request embedded a deleted record](queued-request-embeds-deleted-record.md)
 - [A stream resumed after its conversation was deleted](stream-resumed-after-conversation-deletion.md)
 - [A starting node ignored SIGINT](sigint-ignored-during-start.md)
+- [A first token was delivered on a commit from before its key was decided](commit-predates-key-decision.md)
+- [A response of the new model failed during a model change](new-model-response-fails.md)

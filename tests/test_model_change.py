@@ -3,6 +3,7 @@
 import itertools
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
@@ -138,6 +139,27 @@ def test_unfinished_response_of_a_replaced_model_fails_and_stays_readable(start_
     assert [chunk["seqsplit"]["token_id"] for chunk in chunks[:5]] == [
         event["seqsplit"]["token_id"] for event in events
     ]
+
+
+def test_response_of_the_new_model_does_not_fail_on_a_node_that_keeps_the_old_one(start_cluster):
+    cluster = start_cluster()
+    source, *followers = cluster.nodes
+    for node in followers:
+        Path(node.data_dir, "state").unlink()
+        Path(node.data_dir, "state").mkdir()  # The node cannot record the change, so it fails it.
+    assert cluster.run_command("set-model", SLOW_MODEL, check=False).returncode == 1
+    wait_until(source.is_ready)
+    with source.open_url(CHAT_PATH, build_chat_body(token_count=3000, stream=True)) as stream:
+        response_id = next(read_events(stream))["id"]
+    source.stop()
+    reader = followers[0]
+    wait_until(
+        lambda: all(
+            node["is_reachable"] == (node["id"] != source.id)
+            for node in reader.request_json("/v1/cluster")["nodes"]
+        )
+    )
+    assert reader.request_json(f"/v1/responses/{response_id}")["status"] == "in_progress"
 
 
 def test_failed_response_stays_failed_after_a_change_back(start_cluster):

@@ -124,7 +124,13 @@ Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecordOutcome() const {
     return node.value("is_reachable", false) && !node.value("can_compute", false);
   };
   const nlohmann::json cluster = nlohmann::json::parse(status->json);
-  if (std::ranges::any_of(cluster.at("nodes"), has_other_model)) co_return record;
+  // So can a node that has changed and is now restarting, while this one has the earlier model.
+  const nlohmann::json change = cluster.value("model_change", nlohmann::json());
+  const bool is_model_final = status->is_ready &&
+                              cluster.value("is_model_change_confirmed", true) &&
+                              (change.is_null() || change["state"] != "preparing");
+  if (!is_model_final || std::ranges::any_of(cluster.at("nodes"), has_other_model))
+    co_return record;
   co_return co_await RunCall<RecordRead, CancelCall>(id, principal.id, principal.registry_key,
                                                      /*is_failure=*/true);
 }

@@ -158,8 +158,9 @@ void HistoryChecker::CheckDurability(const CallHistory& call, const ResponseHist
     if (!node.hardware.stores_records) continue;
     bool has_copy = HasTokens(node.disk->GetWrittenCounts(), call.response_id, call.received_count);
     for (const LostDisk& disk : node.lost_disks) {
-      const bool is_loss_unknown = view.IsReachable(GetNodeId(index)) &&
-                                   view.nodes.at(GetNodeId(index)).incarnation == disk.incarnation;
+      const bool is_loss_unknown =
+          view.IsReachable(GetNodeId(index)) &&
+          disk.incarnations.contains(view.nodes.at(GetNodeId(index)).incarnation);
       has_copy |= (is_loss_unknown || may_join_stream) &&
                   HasTokens(disk.written_counts, call.response_id, call.received_count);
     }

@@ -62,6 +62,7 @@ void SimulatedCluster::Start(int index) {
   if (!node.hardware.stores_records) ReplaceDisk(index);
   node.has_joined = true;
   node.incarnation = environment_.DrawBits() | 1;
+  node.disk_incarnations.insert(node.incarnation);
   node.monotonic_clock_offset = environment_.DrawDuration(0s, 100h);
   node.active_time = environment_.GetTime();
   node.process = std::make_unique<Process>(environment_);
@@ -119,7 +120,8 @@ void SimulatedCluster::ReplaceDisk(int index) {
 void SimulatedCluster::RestoreDisk(int index, std::unique_ptr<FakeDisk> backup,
                                    std::vector<wire::Member> members) {
   SimulatedNode& node = nodes_[index];
-  node.lost_disks.push_back({node.incarnation, node.disk->GetWrittenCounts()});
+  node.lost_disks.push_back(
+      {std::exchange(node.disk_incarnations, {}), node.disk->GetWrittenCounts()});
   node.disk = std::move(backup);
   node.stored_members = std::move(members);
 }

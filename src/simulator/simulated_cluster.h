@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "simulator/catalog_checker.h"
@@ -15,9 +16,9 @@
 
 namespace seqsplit::simulator {
 
-// A disk that was emptied or corrupted, and the process that last wrote to it.
+// A disk that was emptied or corrupted, and the processes that used it.
 struct LostDisk {
-  uint64_t incarnation = 0;
+  std::set<uint64_t> incarnations;
   FakeDisk::TokenCounts written_counts;
 };
 
@@ -37,7 +38,8 @@ struct SimulatedNode {
   std::unique_ptr<NodeCore> core;
   std::unique_ptr<FakeExecutor> executor;
   uint64_t incarnation = 0;
-  Duration active_time{0};  // Of the latest start or resumption.
+  std::set<uint64_t> disk_incarnations;  // Of the processes that have used `disk`.
+  Duration active_time{0};               // Of the latest start or resumption.
 
   bool IsActive() const { return process && !process->IsPaused(); }
   const ClusterView& GetView() const { return core->GetMembership().GetView(); }

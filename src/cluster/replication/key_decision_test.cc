@@ -90,6 +90,24 @@ TEST(KeyDecisionTest, LosingRecordThatAClientHasReadIsKept) {
   EXPECT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{first_id, "ann"})));
 }
 
+TEST(KeyDecisionTest, CopyThatIsLostDuringTheDecisionDoesNotCountTowardTheCommit) {
+  TestCluster cluster(5);
+  for (const int index : {2, 3, 4}) cluster.GetNode(index).is_disk_stalled = true;
+  cluster.drops_message = [](int, int destination, const wire::ReplicationMessage& message) {
+    return destination >= 2 && message.has_write_request();
+  };
+  const std::string id = cluster.CreateRecord(0, 1, "key");
+  cluster.RunFor(1s);
+  ASSERT_THAT(cluster.ListHolders(id, 1), ElementsAre(0, 1));
+  cluster.Crash(1);
+  for (const int index : {2, 3, 4}) cluster.GetNode(index).is_disk_stalled = false;
+  cluster.RunFor(1s);
+  EXPECT_LT(cluster.GetCommittedCount(0), 1);
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  cluster.RunFor(12s);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 1);
+}
+
 TEST(KeyDecisionTest, VotesAreErasedOnlyWithTheirConversationWhileTheHoldersAreAbsent) {
   TestCluster cluster(6);
   cluster.api_metadata = R"({"metadata": {"conversation": "matter"}})";

@@ -100,12 +100,13 @@ std::optional<RecordEvent> OpenRecords::PollKeyDecision(const std::string& respo
   record.session->Poll();
   if (const std::optional<Error>& failure = record.session->GetFailure())
     return RecordFailed{response_id, *failure};
-  const RecordWriter* writer = record.session->GetWriter();
+  RecordWriter* writer = record.session->GetWriter();
   const std::optional<Result<std::string>> decided_id = record.key_decision->Poll(writer);
   if (!decided_id) return std::nullopt;
   if (!*decided_id) return RecordFailed{response_id, decided_id->error()};
   if (**decided_id == response_id) {
     record.key_decision.reset();
+    if (writer != nullptr) writer->RecountCommit();  // A replica can have been lost meanwhile.
     return std::nullopt;
   }
   context_.catalog.MergeEntry(context_.catalog.BuildMarker(

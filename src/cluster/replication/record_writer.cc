@@ -117,6 +117,12 @@ void RecordWriter::DropInvalidReplicas() {
   });
 }
 
+void RecordWriter::RecountCommit() {
+  committed_count_.reset();
+  DropInvalidReplicas();
+  UpdateCommittedCount();
+}
+
 void RecordWriter::UpdateCommittedCount() {
   if (IsFullyCommitted()) return;
   std::map<std::string_view, std::optional<int>> counts_by_machine;

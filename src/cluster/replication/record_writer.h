@@ -30,6 +30,9 @@ class RecordWriter {
   // Returns nothing until the header is committed.
   std::optional<int> GetCommittedCount() const { return committed_count_; }
   bool IsFullyCommitted() const { return committed_count_ == record_.tokens_size(); }
+  // Counts the commit again from the replicas that are still valid. No token may have been
+  // delivered.
+  void RecountCommit();
   bool HasConflict() const { return has_conflict_; }
 
   // Once the target number of replicas have the whole record, selects them as the retained replicas

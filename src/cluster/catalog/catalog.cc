@@ -111,6 +111,11 @@ int64_t Catalog::GetVersionOffset() const {
   return offset != nullptr ? offset->version() : 0;
 }
 
+int64_t Catalog::ComputeSettingVersion() const {
+  const int64_t offset = GetVersionOffset();
+  return std::max(offset > 0 ? offset + clock_.GetTimeMs() : 0, clock_.GetSettingVersion());
+}
+
 // Less cluster time than wall-clock time has passed since the previous offset.
 void Catalog::RaiseRegistryVersions(int64_t unix_ms) {
   wire::CatalogEntry offset;

@@ -54,6 +54,9 @@ class Catalog {
   void RaiseRegistryVersions(int64_t unix_ms);
   // Returns the latest argument of RaiseRegistryVersions on any node, or 0.
   int64_t GetVersionOffset() const;
+  // Returns a version that is at least that of every earlier retention setting, also of one that a
+  // restore has lost, and at most that of every later one.
+  int64_t ComputeSettingVersion() const;
 
   // Returns null if there is no entry. The pointer is valid until the next change.
   const wire::CatalogEntry* Find(wire::CatalogEntry::Kind kind, const std::string& key) const;

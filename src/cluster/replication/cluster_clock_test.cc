@@ -204,6 +204,32 @@ TEST(RetentionTest, LimitThatARecoveryLostSparesLaterRecordsWithoutANewSetting) 
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
+TEST(RetentionTest, RecordAfterASecondRestoreFollowsTheSettingsThatItLost) {
+  TestCluster cluster(3, 1h);
+  cluster.RunFor(120s);  // Longer than the time between the restores.
+  std::vector<std::unique_ptr<RecordStore>> backups;
+  for (int index = 0; index < 3; ++index)
+    backups.push_back(cluster.GetNode(index).store->CopyToMemory().value());
+  const auto restore_all = [&] {
+    cluster.RestartOnly({});
+    for (int index = 0; index < 3; ++index) {
+      cluster.GetNode(index).store = backups[index]->CopyToMemory().value();
+      cluster.EditStoreState(index, AnnounceBackup);
+    }
+    cluster.RestartOnly({0, 1, 2});
+    cluster.RunFor(10s);
+  };
+  const auto read_new_record_version = [&] {
+    const std::string id = cluster.CreateClosedRecord(0, 1);
+    return cluster.ReadCopy(0, id).value().metadata().created_setting_version();
+  };
+  restore_all();
+  WriteRetentionSetting(cluster, 2h);
+  const int64_t lost_version = read_new_record_version();
+  restore_all();
+  EXPECT_GT(read_new_record_version(), lost_version);
+}
+
 // Node 3 gets `copy` directly, and has not learned that an admin has lengthened the period.
 class StalePeriodTest : public testing::Test {
  protected:

@@ -38,8 +38,7 @@ PreparedChange PrepareConversationDeletion(const ReplicationContext& context,
   wire::CatalogEntry& marker = *change.entries.Add() =
       context.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
   if (call.conversation->empty()) {
-    marker.set_value(std::to_string(
-        std::max(context.catalog.GetVersionOffset(), context.clock.GetSettingVersion())));
+    marker.set_value(std::to_string(context.catalog.ComputeSettingVersion()));
   }
   return change;
 }

@@ -21,8 +21,7 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_idempotency_key(header_->idempotency_key());
   metadata.set_created_unix_ms(header_->created_unix_ms());
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
-  metadata.set_created_setting_version(
-      std::max(context.catalog.GetVersionOffset(), context.clock.GetSettingVersion()));
+  metadata.set_created_setting_version(context.catalog.ComputeSettingVersion());
   metadata.set_conversation_hash(
       ExtractListedMetadata(record.longest_copy.header()).conversation_hash);
   metadata.set_is_background(header_->is_background());

@@ -360,3 +360,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A first token was delivered on a commit from before its key was decided](commit-predates-key-decision.md)
 - [A response of the new model failed during a model change](new-model-response-fails.md)
 - [After a second restore, an earlier deletion covered later records](second-restore-keeps-setting-version.md)
+- [A vocabulary read that ended during the exit crashed the process](vocabulary-read-crashes-exit.md)

@@ -30,10 +30,9 @@ std::string SerializeVocabulary(const Tokenizer& tokenizer) {
       .dump();
 }
 
-Result<Tokenizer> LoadDecoder(const std::filesystem::path& directory,
-                              const std::string& vocabulary_id) {
-  const std::filesystem::path path = directory / (vocabulary_id + ".json");
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string file, ReadFile(path));
+Result<Tokenizer> ParseDecoder(const std::filesystem::path& path, const std::string& vocabulary_id,
+                               const std::shared_future<Result<std::string>>& read) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string file, Result<std::string>(read.get()));
   if (ComputeVocabularyId(file) != vocabulary_id) {
     return MakeError(ErrorCode::kDataCorrupt, "{} has another hash", path.string());
   }
@@ -70,15 +69,19 @@ ApiResult<Tokenizer> VocabularyArchive::FindDecoder(const std::string& vocabular
   std::unique_lock lock(mutex_);
   const auto [entry, is_new] = loads_.try_emplace(vocabulary_id);
   if (is_new) {
-    // A read of a hung disk cannot be cancelled, so its thread refers to no member.
-    std::packaged_task<Result<Tokenizer>()> task(
-        std::bind_front(LoadDecoder, directory_, vocabulary_id));
-    entry->second = {task.get_future(), std::chrono::steady_clock::now() + kLoadTimeout};
+    // A read of a hung disk cannot be cancelled, so its thread can outlive this object and run
+    // during the process's exit. The first caller therefore hashes and parses the file.
+    const std::filesystem::path path = directory_ / (vocabulary_id + ".json");
+    std::packaged_task<Result<std::string>()> task([path] { return ReadFile(path); });
+    const std::shared_future<Result<std::string>> read = task.get_future();
+    entry->second = {read,
+                     std::async(std::launch::deferred, ParseDecoder, path, vocabulary_id, read),
+                     std::chrono::steady_clock::now() + kLoadTimeout};
     std::thread(std::move(task)).detach();
   }
   const DecoderLoad load = entry->second;
   lock.unlock();
-  if (load.result.wait_until(load.deadline) == std::future_status::timeout) {
+  if (load.read.wait_until(load.deadline) == std::future_status::timeout) {
     return MakeError(ErrorCode::kUnavailable,
                      "The response is from an earlier model, whose vocabulary this node's disk has "
                      "not returned. Use another node.");

@@ -32,6 +32,7 @@ class VocabularyArchive {
 
  private:
   struct DecoderLoad {
+    std::shared_future<Result<std::string>> read;
     std::shared_future<Result<Tokenizer>> result;
     std::chrono::steady_clock::time_point deadline;
   };

@@ -296,7 +296,8 @@ TEST(CitationCheckTest, SectionOfAStatuteIsNotFoundAmongAContractsOwn) {
         "Article 3 of the GDPR", "Civil Code § 3", "42 U.S.C. § 3"}) {
     const std::string document = "2. Term. A year.\n\n3. Rent. It is due.";
     EXPECT_FALSE(IsFound(answer, document)) << answer;
-    EXPECT_TRUE(IsFound(answer, document + " See " + answer + ".")) << answer;
+    EXPECT_TRUE(IsFound(answer, std::string(document).append(" See ").append(answer).append(".")))
+        << answer;
   }
   EXPECT_THAT(ListVerdicts("Articles 4 and 7 of the Housing Act"),
               ElementsAre("-Articles 4", "-7"));

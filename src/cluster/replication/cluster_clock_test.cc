@@ -207,9 +207,9 @@ TEST(RetentionTest, LimitThatARecoveryLostSparesLaterRecordsWithoutANewSetting) 
 TEST(RetentionTest, RecordAfterASecondRestoreFollowsTheSettingsThatItLost) {
   TestCluster cluster(3, 1h);
   cluster.RunFor(120s);  // Longer than the time between the restores.
-  std::vector<std::unique_ptr<RecordStore>> backups;
+  std::vector<std::unique_ptr<RecordStore>> backups(3);
   for (int index = 0; index < 3; ++index)
-    backups.push_back(cluster.GetNode(index).store->CopyToMemory().value());
+    backups[index] = cluster.GetNode(index).store->CopyToMemory().value();
   const auto restore_all = [&] {
     cluster.RestartOnly({});
     for (int index = 0; index < 3; ++index) {

@@ -361,3 +361,5 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A response of the new model failed during a model change](new-model-response-fails.md)
 - [After a second restore, an earlier deletion covered later records](second-restore-keeps-setting-version.md)
 - [A vocabulary read that ended during the exit crashed the process](vocabulary-read-crashes-exit.md)
+- [`up` printed "Ready" and then restarted its nodes](up-ready-before-model.md)
+- [A node with a hung disk did not exit on SIGTERM](stop-with-hung-disk.md)

@@ -1,11 +1,13 @@
 """Stops, restarts and repeated set-up commands keep what the operator has configured."""
 
 import json
+import os
 import shutil
 import signal
 import threading
 import time
 from http.client import HTTPConnection
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -115,3 +117,30 @@ def test_member_starts_without_its_initial_calibration_file(tmp_path):
         assert wait_until(lambda: node.is_ready() and node.request_json("/v1/models/any"))[
             "selects_passages"
         ]
+
+
+def test_up_keeps_the_clusters_model_despite_another_option(tmp_path):
+    model = "random:tiny,layers=3"
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        cluster.run_command("set-model", model)
+    cluster.log_path.unlink()
+    with LocalCluster(tmp_path / "cluster", model="random:tiny,layers=5") as cluster:
+        log = cluster.log_path.read_text()
+        assert "runs random:tiny,layers=5" not in log
+        assert f"chose {model}, which takes precedence" in log
+        assert [node.complete_chat()["model"] for node in cluster.nodes] == [model] * 3
+
+
+def test_node_with_a_hung_disk_exits_on_sigterm(start_cluster):
+    cluster = start_cluster()
+    node, other_node, _ = cluster.nodes
+    path = Path(node.data_dir, "ca.replaced")
+    os.mkfifo(path)
+    other_node.stop()
+    cluster.start_node(other_node, wait_until_ready=False)  # Each new connection causes a read.
+    with path.open("w"):  # The node's read has begun, and ends when this is closed.
+        path.unlink()
+        node.stop(signal.SIGTERM)
+    assert "check the disk" in cluster.log_path.read_text()
+    cluster.start_node(node)
+    node.complete_chat()

@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "api/api_key.h"
 #include "api/http_server.h"
@@ -21,6 +23,7 @@ namespace seqsplit {
 namespace {
 
 constexpr char kSchemaTrialName[] = "schema-trial";
+constexpr std::chrono::seconds kShutdownTimeout(20);
 
 Result<WriteRegistryCall> ParseModelChange(const Node& node, const std::string& body) {
   const nlohmann::json json = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
@@ -80,6 +83,17 @@ Result<HttpServerSettings> BuildHttpSettings(const NodeOptions& options) {
   return http;
 }
 
+// The destructors join threads that can be blocked on a disk. The stored data tolerates an exit at
+// any point.
+void StartShutdownTimer() {
+  std::thread([logger = spdlog::default_logger()] {
+    std::this_thread::sleep_for(kShutdownTimeout);
+    logger->error("exiting after {} s with a thread that has not ended; check the disk",
+                  kShutdownTimeout.count());
+    std::_Exit(EXIT_FAILURE);
+  }).detach();
+}
+
 Result<NodeExit> RunNode(const NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(NodeSettings settings, options.BuildSettings());
   SEQSPLIT_ASSIGN_OR_RETURN(HttpServerSettings http, BuildHttpSettings(options));
@@ -94,7 +108,9 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
       const std::unique_ptr<HttpServer> server,
       HttpServer::Start(http, node->GetService(), node->GetModel().tokenizer));
   spdlog::info("serving at {}", options.GetUrl());
-  return node->Run([&] { return server->HasOpenRequest(); });
+  const Result<NodeExit> exit = node->Run([&] { return server->HasOpenRequest(); });
+  if (exit != NodeExit::kRestartNeeded) StartShutdownTimer();
+  return exit;
 }
 
 void ConfigureProcess(const NodeOptions& options) {

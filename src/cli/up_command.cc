@@ -79,10 +79,13 @@ Result<std::map<std::string, wire::NodeState>> ReadNodeStates(const UpOptions& o
 // Leaves out the nodes that were removed from the cluster.
 Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto states, ReadNodeStates(options));
-  const bool has_changed_model =
-      std::ranges::any_of(std::views::values(states), [&](const wire::NodeState& state) {
-        return state.configured_model() == options.model.name && !state.model().change_id().empty();
-      });
+  const auto changed_state = std::ranges::find_if(
+      states, [](const auto& entry) { return !entry.second.model().change_id().empty(); });
+  const bool has_changed_model = changed_state != states.end();
+  if (has_changed_model && changed_state->second.model().name() != options.model.name) {
+    fmt::print(stderr, "`seqsplit set-model` chose {}, which takes precedence over --model {}.\n",
+               changed_state->second.model().name(), options.model.name);
+  }
   std::vector<std::string> http_addresses(options.node_count);
   std::vector<std::string> peer_addresses(options.node_count);
   for (int index = 0; index < options.node_count; ++index) {
@@ -115,10 +118,11 @@ Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
     }
     add_option("--secret-file", (options.data_directory / "secret").string());
     add_option("--initial-api-key-file", (options.data_directory / "admin.key").string());
-    // A node that is added after `set-model` copies the cluster's model.
-    if (!has_changed_model || states.at(id).configured_model() == options.model.name) {
-      add_option("--model", options.model.name);
-    }
+    // A node loads a changed --model instead of the cluster's. Without one, it copies the
+    // cluster's.
+    const std::string& model =
+        has_changed_model ? states.at(id).configured_model() : options.model.name;
+    if (!model.empty()) add_option("--model", model);
     add_option("--weight-bits", options.model.weight_bit_count);
     add_option("--threads", options.model.thread_count);
     add_option("--memory-budget-mb", options.memory_budget_mb / options.node_count);

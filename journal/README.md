@@ -363,3 +363,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A vocabulary read that ended during the exit crashed the process](vocabulary-read-crashes-exit.md)
 - [`up` printed "Ready" and then restarted its nodes](up-ready-before-model.md)
 - [A node with a hung disk did not exit on SIGTERM](stop-with-hung-disk.md)
+- [A record was returned with status 200 and no text](record-text-null.md)
+- [An old rejection made every `set-model` fail](stale-rejection.md)
+- [`set-model` never returned before the second machine had joined](set-model-on-one-machine.md)
+- [The service could not write to its `--cache-dir`](cache-directory-owner.md)
+- [The steps to join a removed machine again failed](rejoin-instructions.md)

@@ -2,12 +2,15 @@
 
 import itertools
 import re
+import shutil
+import ssl
 import subprocess
 from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
-from local_cluster import BINARY_PATH, LocalCluster, run_seqsplit, wait_until
+from local_cluster import BINARY_PATH, LocalCluster, open_url, run_seqsplit, wait_until
+from machine import parse_join_arguments
 from tiny_checkpoints import build_model, save_checkpoint
 
 LARGE_MODEL = "random:granite-4.0-350m"
@@ -178,3 +181,38 @@ def test_failed_response_stays_failed_after_a_change_back(start_cluster):
     with second.open_url(f"/v1/streams/{response_id}") as stream:
         assert list(read_events(stream))[-1]["error"]["code"] == "conflict"
     assert first.request_json(f"{path}/cancel", {}) == expected
+
+
+def test_cluster_of_one_machine_changes_its_model(create_machine):
+    first, second = create_machine("first"), create_machine("second")
+    output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
+    first.start_node()
+    wait_until(lambda: run_seqsplit("status", *first.config, check=False).returncode == 0)
+    new_model = "random:tiny,layers=3"
+    assert f"runs {new_model} now" in run_seqsplit("set-model", new_model, *first.config).stdout
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    second.start_node()
+    trust = ssl.create_default_context(cafile=first.directory / "data/ca.crt")
+    wait_until(lambda: open_url(second.url + "/health", None, tls_context=trust).status == 200)
+
+
+def test_model_change_continues_despite_a_rejection_by_another_cluster(start_cluster):
+    cluster = start_cluster(node_count=2)
+    other_cluster = start_cluster(name="other", node_count=2)
+    follower = cluster.nodes[1]
+    follower.stop()
+    follower.command += ["--seed", other_cluster.nodes[0].get_option("--peer-listen")]
+    cluster.start_node(follower)
+    cluster.model = "random:tiny,layers=3"
+    cluster.run_command("set-model", cluster.model)
+    assert_every_node_runs_the_model(cluster)
+
+
+def test_record_is_refused_without_its_vocabulary(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    path = f"/v1/records/{cluster.nodes[0].complete_chat()['id']}"
+    cluster.run_command("set-model", save_chat_model(tmp_path / "model"))
+    for node in cluster.nodes:
+        shutil.rmtree(Path(node.data_dir, "vocabularies"))
+    reply = cluster.nodes[0].request_json(path, expected_status=409)
+    assert reply["error"]["code"] == "vocabulary_missing"

@@ -53,13 +53,13 @@ def test_node_accepts_more_connections_than_its_soft_descriptor_limit(start_clus
         assert node.is_ready()
 
 
-def run_service_init(directory, setup_script, flags):
+def run_service_init(directory, setup_script, flags, check_script="true"):
     """Runs `init` as for the packaged service, with an empty file system at /mnt."""
     if os.geteuid() != 0:
         pytest.skip("only root sets up the service")
     (directory / "passwd").write_text("seqsplit:x:999:999::/:/bin/false\n")
     script = f"""mount --bind passwd /etc/passwd && mount -t tmpfs none /mnt &&
-        {setup_script} && exec "$0" init {flags}"""
+        {setup_script} && "$0" init {flags} && {check_script}"""
     command = ["unshare", "--mount", "sh", "-c", script, BINARY_PATH]
     return subprocess.run(command, cwd=directory, capture_output=True, text=True)
 
@@ -84,3 +84,16 @@ def test_init_refuses_a_model_that_the_service_cannot_read(mode, is_refused, tmp
     setup_script = f"chmod {mode} /mnt && mkdir -m 755 /mnt/model"
     result = run_service_init(tmp_path, setup_script, "--data-dir /mnt/data --model /mnt/model")
     assert ("the service" in result.stderr) == is_refused
+
+
+def test_init_gives_the_cache_directory_to_the_service(tmp_path):
+    setup_script = "mkdir etc && cp passwd /etc/hosts etc && mount --bind etc /etc"
+    flags = "--data-dir /mnt/data --cache-dir /mnt/cache --model random:tiny --threads 1"
+    result = run_service_init(tmp_path, setup_script, flags, "stat -c 'owner %u' /mnt/cache")
+    assert result.stdout.endswith("owner 999\n"), result.stderr
+
+
+def test_init_refuses_a_cache_directory_with_other_users_files(tmp_path):
+    setup_script = "mkdir /mnt/model /mnt/shared && touch /mnt/shared/file"
+    flags = "--data-dir /mnt/data --cache-dir /mnt/shared --model /mnt/model"
+    assert "files of another user" in run_service_init(tmp_path, setup_script, flags).stderr

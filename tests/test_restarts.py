@@ -119,6 +119,25 @@ def test_member_starts_without_its_initial_calibration_file(tmp_path):
         ]
 
 
+def test_removed_machine_joins_again_as_its_error_says(create_machine):
+    first, second, third = (create_machine(name) for name in ("first", "second", "third"))
+    join = parse_join_arguments(run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout)
+    first.start_node()
+    for machine in (second, third):
+        run_seqsplit(*join, *machine.flags, "--node-id", machine.directory.name)
+        machine.start_node()
+    wait_until(lambda: "third" in run_seqsplit("status", *first.config, check=False).stdout)
+    wait_until(lambda: run_seqsplit("remove", "third", *first.config, check=False).returncode == 0)
+    first.processes[2].kill()
+    first.processes[2].wait()
+    join = parse_join_arguments(run_seqsplit("join-command", *first.config).stdout)
+    shutil.rmtree(third.directory / "data")
+    error = run_seqsplit(*join, *third.flags, "--lend-only", check=False).stderr
+    assert "erase its data directory and configuration file" in error
+    shutil.rmtree(third.directory)
+    run_seqsplit(*join, *third.flags, "--lend-only")
+
+
 def test_up_keeps_the_clusters_model_despite_another_option(tmp_path):
     model = "random:tiny,layers=3"
     with LocalCluster(tmp_path / "cluster") as cluster:

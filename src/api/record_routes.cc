@@ -14,16 +14,17 @@ namespace {
 
 using nlohmann::json;
 
-HttpResponse BuildRecordResponse(const RequestContext& context, const RecordRead& record) {
+ApiResult<HttpResponse> BuildRecordResponse(const RequestContext& context,
+                                            const RecordRead& record) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Answer answer,
+                            Answer::Create(context.services.vocabularies, record));
   json body = FormatRecordJson(*record.header, record.tokens);
   body["state"] = GetStateName(record.state);
   if (const auto failure = DescribeFailure(record)) body["error"] = *failure;
-  const ApiResult<Answer> answer = Answer::Create(context.services.vocabularies, record);
-  body["text"] = answer ? json(answer->GetText()) : json();
-  if (answer && !answer->GetThinking().empty()) body["reasoning_text"] = answer->GetThinking();
-  if (answer && !answer->GetToolCalls().empty()) {
-    body["tool_calls"] = FormatChatToolCalls(answer->GetToolCalls());
-  }
+  body["text"] = answer.GetText();
+  if (!answer.GetThinking().empty()) body["reasoning_text"] = answer.GetThinking();
+  if (!answer.GetToolCalls().empty())
+    body["tool_calls"] = FormatChatToolCalls(answer.GetToolCalls());
   return BuildJsonResponse(body);
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <pwd.h>
 #include <sys/fsuid.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -120,13 +121,11 @@ Status CheckServiceAccess(const NodeOptions& options) {
   return {};
 }
 
-Status TransferToServiceUser(const NodeOptions& options) {
-  const passwd* user = FindServiceUser(options);
-  if (user == nullptr) return {};
-  std::vector<fs::path> paths{options.settings.data_directory};
-  paths.insert(paths.end(), fs::recursive_directory_iterator(options.settings.data_directory), {});
+Status TransferDirectory(const fs::path& directory, const passwd& user) {
+  std::vector<fs::path> paths{fs::canonical(directory)};
+  paths.insert(paths.end(), fs::recursive_directory_iterator(directory), {});
   for (const fs::path& path : paths) {
-    if (lchown(path.c_str(), user->pw_uid, user->pw_gid) != 0) {
+    if (lchown(path.c_str(), user.pw_uid, user.pw_gid) != 0) {
       return MakeError(ErrorCode::kIoFailure, "cannot give {} to the user {}", path.string(),
                        kServiceUser);
     }
@@ -134,8 +133,41 @@ Status TransferToServiceUser(const NodeOptions& options) {
   return {};
 }
 
+// Links are not resolved, because the service can create them in its data directory.
+bool IsCacheInDataDirectory(const NodeSettings& settings) {
+  const auto normalize = [](const fs::path& path) {
+    return (fs::absolute(path) / "").lexically_normal().string();
+  };
+  return normalize(settings.cache_directory).starts_with(normalize(settings.data_directory));
+}
+
+// Runs before the first download, and refuses other users' files, whose owner FinishSetup would
+// change.
+Status PrepareCacheDirectory(const NodeOptions& options) {
+  const passwd* user = FindServiceUser(options);
+  if (user == nullptr || IsCacheInDataDirectory(options.settings)) return {};
+  const fs::path& directory = options.settings.cache_directory;
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory));
+  if (fs::is_empty(directory)) return TransferDirectory(directory, *user);
+  struct stat attributes{};
+  if (stat(directory.c_str(), &attributes) == 0 && attributes.st_uid == user->pw_uid) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "the service cannot write to {0}, which has files of another user; choose an "
+                   "empty --cache-dir, or run `chown -R {1}: {0}`",
+                   directory.string(), kServiceUser);
+}
+
+Status TransferToServiceUser(const NodeOptions& options) {
+  const passwd* user = FindServiceUser(options);
+  return user == nullptr ? Status() : TransferDirectory(options.settings.data_directory, *user);
+}
+
 Status FinishSetup(const NodeOptions& options) {
   SEQSPLIT_RETURN_IF_ERROR(TransferToServiceUser(options));
+  if (const passwd* user = FindServiceUser(options);
+      user != nullptr && !IsCacheInDataDirectory(options.settings)) {
+    SEQSPLIT_RETURN_IF_ERROR(TransferDirectory(options.settings.cache_directory, *user));
+  }
   fmt::print("Wrote {}. Start this node with:\n\n    {}\n\n", options.config_file.string(),
              FindServiceUser(options) != nullptr
                  ? "sudo systemctl enable --now seqsplit"
@@ -179,6 +211,7 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   if (options.config_file.empty()) options.config_file = GetDefaultConfigFile();
   SetMachineDefaults(parser, options);
   SEQSPLIT_RETURN_IF_ERROR(CheckServiceAccess(options));
+  SEQSPLIT_RETURN_IF_ERROR(PrepareCacheDirectory(options));
   const fs::path& directory = options.settings.data_directory;
   SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
                             StateFile::Open(directory, options.settings.node_id));
@@ -262,6 +295,7 @@ Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& se
   if (fs::exists(options.config_file)) SEQSPLIT_RETURN_IF_ERROR(options.ApplyConfigFile(parser));
   SetMachineDefaults(parser, options);
   SEQSPLIT_RETURN_IF_ERROR(CheckServiceAccess(options));
+  SEQSPLIT_RETURN_IF_ERROR(PrepareCacheDirectory(options));
   const fs::path& directory = options.settings.data_directory;
   SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
                             StateFile::Open(directory, options.settings.node_id));

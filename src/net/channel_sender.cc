@@ -168,6 +168,7 @@ asio::awaitable<void> ChannelSender::Connect() {
         }
       });
   is_connected_ = true;
+  state_.last_dial_rejection.clear();
   delivered_bytes_ = sent_bytes_;
   on_state_change_();
   if (std::exchange(has_unreported_loss_, false)) ReportEvent(PeerEvent::kReset);

@@ -131,7 +131,10 @@ PeerProof Connection::GetPeerProof() const {
 std::string Connection::FindRejection() const {
   const PeerTrust& trust = credentials_.trust;
   const std::string& peer = peer_hello_.node_id();
-  if (trust.removed_nodes.contains(peer)) return fmt::format("node {} was removed", peer);
+  if (trust.removed_nodes.contains(peer))
+    return fmt::format(
+        "node {} was removed; to join again, erase its data directory and configuration file",
+        peer);
   if (!GetPeerProof().knows_secret && !HasListedKey(trust.member_keys, peer)) {
     return kSecretRejection;
   }

@@ -149,7 +149,8 @@ class Transport {
   virtual int64_t CountDeliveredBytes() = 0;
   virtual int64_t CountReceivedBytes() const = 0;
 
-  // Returns the latest reason why a peer rejected this node or was not accepted when dialled.
+  // Returns the latest reason why a peer rejected this node or was not accepted when dialled. It is
+  // empty if a connection has succeeded since.
   virtual std::string GetLastRejection() const = 0;
 };
 

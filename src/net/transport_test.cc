@@ -180,6 +180,14 @@ TEST_F(TransportTest, RejectsAnotherSecret) {
   EXPECT_THAT(member.events, IsEmpty());
 }
 
+TEST_F(TransportTest, ConnectionClearsAnEarlierRejection) {
+  TestNode& node = StartNode("node");
+  ASSERT_FALSE(Connect(node, StartNode("non_member", {{"another secret"}})));
+  node.transport->AddSeed(StartNode("member").transport->GetAdvertisedAddress());
+  ASSERT_TRUE(RunUntil([&] { return node.IsConnected(); }));
+  EXPECT_FALSE(node.IsRejected());
+}
+
 TEST_F(TransportTest, RejectsADuplicateOfItsOwnNodeId) {
   TestNode& member = StartNode("member");
   TestNode& duplicate = StartNode("member");

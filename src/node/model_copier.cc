@@ -209,7 +209,8 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
   auto warning_time = steady_clock::now();
   while (!stop.stop_requested()) {
     std::vector<PeerClient::Reply> replies = CollectModelOffers(client, stop);
-    SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
+    // A member's source restarts for the change, so a third node's rejection is no failure.
+    if (!change_id) SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
     std::erase_if(replies, [&](const auto& reply) {
       return change_id && reply.message.model_offer().identity().change_id() != *change_id;
     });

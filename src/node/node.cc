@@ -379,6 +379,16 @@ class RunningNode final : public Node {
     ApplyModelChange();
   }
 
+  // A cluster of one machine commits no token, but can change its registry.
+  bool IsBackInService() const {
+    const auto is_on_this_machine = [this](const wire::Member& member) {
+      return member.machine_id() == settings_.machine_id;
+    };
+    return driver_->GetCore().CanCommit() ||
+           (driver_->GetCore().HasLease() &&
+            std::ranges::all_of(state_file_->GetState().members(), is_on_this_machine));
+  }
+
   void ApplyModelChange() {
     wire::ModelChange change;
     wire::ModelChange accepted_change;
@@ -388,7 +398,7 @@ class RunningNode final : public Node {
                                     memory_limits_->ListLimits(driver_->GetView()));
     }
     if (auto report = model_updater_->BuildOutcomeReport();
-        report && !is_reporting_outcome_ && driver_->GetCore().CanCommit()) {
+        report && !is_reporting_outcome_ && IsBackInService()) {
       is_reporting_outcome_ = true;
       GetService().StartCall(*std::move(report),
                              [this](const ClientEvent&) { is_reporting_outcome_ = false; });

@@ -82,7 +82,7 @@ Status PrepareLendOnlyDirectory(const fs::path& data_directory) {
     if (!PathExists(data_directory / name)) continue;
     return MakeError(ErrorCode::kConflict,
                      "a lend-only node keeps no records, but {} has {}. Remove this node from the "
-                     "cluster, erase the directory and join again",
+                     "cluster, erase the directory and the configuration file, and join again",
                      data_directory.string(), name);
   }
   const SpanStore store(data_directory / "spans");

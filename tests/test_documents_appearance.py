@@ -127,6 +127,22 @@ def test_rtf_white_text_on_a_dark_background_is_read(body):
     assert "Fee" in convert(rf"{{\rtf1\ansi{colors}\pard Lease\par{body}}}".encode())["text"]
 
 
+@pytest.mark.parametrize(
+    ("fill", "expected_text"),
+    [
+        (r"\cb1 ", "A"),
+        (r"{\*\background{\shp{\*\shpinst{\sp{\sn fillColor}{\sv 16777215}}}}}", "A"),
+        (r"\trowd\trcbpat2\cellx4000\pard\intbl\cell\row\pard ", "A"),
+        (r"\cb2 ", "A Fee"),
+    ],
+    ids=["white", "white_page", "row", "dark"],
+)
+def test_rtf_white_text_is_left_out_beside_a_white_or_unrelated_fill(fill, expected_text):
+    colors = r"{\colortbl;\red255\green255\blue255;\red0\green0\blue128;}"
+    text = convert(rf"{{\rtf1{colors}{fill}A {{\cf1 Fee}}\par}}".encode())["text"]
+    assert text.endswith(expected_text)
+
+
 @pytest.mark.parametrize(("color", "expected_text"), [("#000080", "A B"), ("#ffffff", "A")])
 def test_odt_white_text_is_left_out_only_on_white(color, expected_text):
     body = (
@@ -164,7 +180,10 @@ def test_docx_white_text_with_an_outline_or_over_a_page_shape_is_read():
     [
         ("p {position: relative} div {position: absolute; inset: 0; background: navy}", "<div>"),
         ("p {position: relative} img {position: absolute; z-index: -1}", "<img src=a.jpg>"),
-        ("p::before {content: ''; position: absolute; inset: 0; background: navy}", ""),
+        (
+            "p::before {content: ''; position: absolute; inset: 0; background: navy; z-index: -1}",
+            "",
+        ),
         ("p {margin-top: -40px}", ""),
         ("p {box-shadow: inset 0 0 0 99px navy}", ""),
         ("p {border-image: linear-gradient(navy, navy) fill 0}", ""),

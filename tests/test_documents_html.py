@@ -86,7 +86,7 @@ def test_page_reads_as_displayed(style_sheet, body, expected_text):
     [
         ("", "<link rel=Stylesheet href=a.css>A"),
         ("@import 'a.css';", "A"),
-        ("p:has(b) {display: none}", "A"),
+        ("p:lang(en) {display: none}", "A"),
         ("ol {list-style: georgian}", "<ol><li>A"),
     ],
 )

@@ -150,3 +150,67 @@ def test_zero_byte_does_not_end_the_body():
 def test_wrong_boundary_keeps_the_text():
     mail = HEADER + build_part("multipart/mixed; boundary=absent", b"Fee: $5")
     assert "Fee: $5" in convert(mail)["text"]
+
+
+@pytest.mark.parametrize(
+    ("encoding", "label", "text"),
+    [
+        ("iso-8859-2", "iso-8859-1", "Opłata 500 zł."),
+        ("windows-1250", "iso-8859-2", "Umowa wiąże strony przez miesiąc, są zgodne i płacą."),
+        (
+            "windows-1250",
+            "windows-1252",
+            "Nájem se zvyšuje každý měsíc o tři procenta, bez výpovědi.",
+        ),
+        ("windows-1254", "iso-8859-1", "Üç ay için ödeme şartları değişti, çünkü."),  # noqa: RUF001
+        ("iso-8859-15", "iso-8859-1", "Le loyer est de 500 €."),
+    ],
+)
+def test_label_of_another_latin_code_page_warns_and_yields_to_the_named_one(encoding, label, text):
+    mail = HEADER + build_part(f"text/plain; charset={label}", text.encode(encoding))
+    assert "label seems wrong" in str(run_converter(mail)["warnings"])
+    assert run_converter(mail, encoding)["text"].endswith(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["Søren Müller and Hélène Núñez agree.", "The café has 50 m² for US$9 or £7.", "¿Qué año?"],
+)
+def test_correct_latin_label_has_no_warning_and_overrides_the_named_encoding(text):
+    mail = HEADER + build_part("text/plain; charset=iso-8859-1", text.encode("iso-8859-1"))
+    reply = run_converter(mail, "windows-1250")
+    assert reply["text"].endswith(text)
+    assert not reply["warnings"]
+
+
+@pytest.mark.parametrize("line_end", [b"\n", b"\r\n"])
+def test_mail_that_is_shorter_than_its_content_length_has_a_warning(line_end):
+    body = b"The fee is $500.\r\nIt is due in May.\r\nIt is waived.\r\n"
+    mail = HEADER + b"Content-Length: %d\r\n\r\n" % len(body) + body
+    assert not run_converter(mail.replace(b"\r\n", line_end))["warnings"]
+    cut_mail = mail.removesuffix(b"It is waived.\r\n").replace(b"\r\n", line_end)
+    assert "Content-Length" in str(run_converter(cut_mail)["warnings"])
+
+
+@pytest.mark.parametrize(
+    ("body", "has_warning"),
+    [
+        (b"The fee is $500", True),
+        (
+            b"Dear Bo,\r\n\r\nThe tenant pays a fee of $500 for each month of the delay, unless",
+            True,
+        ),
+        (b"The fee is $500.\r\n\r\nKind regards\r\nAna", False),
+        (b"The fee is $500.\r\n\r\nSent from my phone", False),
+    ],
+)
+def test_mail_that_ends_inside_a_sentence_has_a_warning(body, has_warning):
+    reply = run_converter(HEADER + build_part("text/plain", body))
+    assert ("may be incomplete" in str(reply["warnings"])) == has_warning
+
+
+def test_multipart_that_is_cut_at_a_line_end_has_a_warning():
+    mail = HEADER + build_multipart("mixed", build_part("text/plain", b"The fee is $500."))
+    assert "may be incomplete" in str(
+        run_converter(mail.removesuffix(b"--mixed--\r\n"))["warnings"]
+    )

@@ -1,5 +1,8 @@
 #include "documents/converter/css_cascade.h"
 
+#include <boost/algorithm/string/replace.hpp>
+#include <tuple>
+
 #include "documents/converter/css_syntax.h"
 #include "documents/converter/html_element.h"
 
@@ -85,6 +88,37 @@ bool AffectsColor(std::string_view block) {
   return css.contains("color") || css.contains("background");
 }
 
+bool AffectsStacking(std::string_view block) {
+  const std::string css = ConvertToLowerCase(block);
+  return std::ranges::any_of(
+      std::array{"position", "z-index", "transform", "opacity", "filter", "isolation"},
+      [&](const char* keyword) { return css.contains(keyword); });
+}
+
+// Returns whether `declaration` overrides a value of `properties` that hides the element.
+bool RevealsElement(const CssDeclaration& declaration, const CssProperties& properties) {
+  const auto entry = properties.find(declaration.name);
+  const std::string_view value = entry == properties.end() ? std::string_view() : entry->second;
+  return (declaration.name == "display" && value == "none") ||
+         (declaration.name == "opacity" && value == "0") ||
+         (declaration.name == "visibility" && declaration.value == "visible");
+}
+
+// Returns the selector list `nested` with its references to the enclosing list `parent` resolved.
+std::string ResolveNestedSelectors(std::string_view nested, const std::string& parent) {
+  const std::string group = ":is(" + parent + ")";
+  const bool is_single = SplitCss(parent, ",").size() == 1;
+  std::string result;
+  for (const std::string_view part : SplitCss(nested, ",")) {
+    const bool is_relative = !part.contains('&') || std::string_view(">+~").contains(part[0]);
+    std::string selector = (is_relative ? "& " : "") + std::string(part);
+    // Without :is(), the selector keeps the class by which it is indexed.
+    if (is_single && selector[0] == '&') selector.replace(0, 1, parent);
+    result += (result.empty() ? "" : ",") + boost::replace_all_copy(selector, "&", group);
+  }
+  return result;
+}
+
 bool MatchesMediaTerm(std::string_view term) {
   if (!term.starts_with('('))
     return term == "screen" || term == "all" || term == "only" || term == "and";
@@ -143,55 +177,111 @@ void CssCascade::AddStyleElements(const GumboNode& element) {
       if (GetElementName(*element.parent) == "noscript" && css.contains("none")) {
         RecordUnsupportedRule(css);
       } else {
-        AddRules(css);
+        AddRules(css, {});
       }
     }
   }
 }
 
-void CssCascade::RecordUnsupportedRule(std::string_view block) {
+void CssCascade::RecordUnsupportedRule(std::string_view block, bool has_known_subject) {
   has_unsupported_rule_ |= AffectsText(block);
-  has_unsupported_color_rule_ |= AffectsColor(block);
+  has_unsupported_stacking_rule_ |= AffectsStacking(block);
+  has_unsupported_color_rule_ |=
+      AffectsColor(block) && (!has_known_subject || AffectsStacking(block));
 }
 
-void CssCascade::AddRules(std::string_view css) {
+CssCascade::LayerOrder CssCascade::DeclareLayer(LayerOrder parent, std::string_view name) {
+  // No identifier starts with "#".
+  const std::string path =
+      name.empty() ? "#" + std::to_string(layer_indexes_.size()) : std::string(name);
+  for (const std::string_view part : SplitCss(path, ".")) {
+    const size_t index =
+        layer_indexes_.try_emplace({parent, std::string(part)}, layer_indexes_.size())
+            .first->second;
+    parent.insert(parent.end() - 1, index);
+  }
+  return parent;
+}
+
+void CssCascade::AddRules(std::string_view css, const RuleContext& context) {
+  const bool is_nested = !context.selectors.empty();
+  std::string declarations;
+  const auto flush_declarations = [&] {
+    if (!declarations.empty()) AddDeclarations(std::exchange(declarations, {}), context);
+  };
   while (!(css = TrimWhiteSpace(css)).empty()) {
-    const std::string_view prelude =
-        css.substr(0, FindCssDelimiter(css, css[0] == '@' ? "{;" : "{"));
+    const char* delimiters = is_nested && css.starts_with("--") ? ";"
+                             : is_nested || css[0] == '@'       ? "{;"
+                                                                : "{";
+    const std::string_view prelude = css.substr(0, FindCssDelimiter(css, delimiters));
+    std::optional<std::string_view> block;
     const bool has_block = css.substr(prelude.size()).starts_with('{');
     css.remove_prefix(std::min(css.size(), prelude.size() + 1));
-    const std::string_view block = css.substr(0, has_block ? FindCssDelimiter(css, "}") : 0);
-    if (has_block) css.remove_prefix(std::min(css.size(), block.size() + 1));
-    const std::string keyword =
-        ConvertToLowerCase(prelude.substr(0, prelude.find_first_of(" \t\r\n(\"'")));
-    if (!keyword.starts_with('@')) {
-      AddStyleRule(prelude, block);
-    } else if (keyword == "@import") {
-      has_external_sheet_ = true;
-    } else if (keyword.ends_with("keyframes")) {
-      has_color_keyframe_ |= AffectsColor(block);
-    } else if (keyword == "@media") {
-      if (MatchesMedia(prelude.substr(keyword.size()))) AddRules(block);
-    } else if (keyword == "@supports" && prelude.contains("display") && !prelude.contains("not") &&
-               !prelude.contains("-ms-")) {
-      AddRules(block);  // A desktop browser supports the standard values of display.
-    } else if (keyword == "@supports" || keyword == "@layer" || keyword == "@container" ||
-               keyword == "@scope") {
-      RecordUnsupportedRule(block);
+    if (has_block) {
+      block = css.substr(0, FindCssDelimiter(css, "}"));
+      css.remove_prefix(std::min(css.size(), block->size() + 1));
+    }
+    if (is_nested && !has_block) {
+      (declarations += prelude) += ';';
+    } else {
+      flush_declarations();
+      AddRule(TrimWhiteSpace(prelude), block, context);
     }
   }
+  flush_declarations();
 }
 
-void CssCascade::AddStyleRule(std::string_view selectors, std::string_view block) {
-  const bool has_nested_rule = FindCssDelimiter(block, "{") < block.size();
-  if (has_nested_rule) RecordUnsupportedRule(block);
-  blocks_.push_back(ParseDeclarations(block));
-  for (const std::string_view text : SplitCss(selectors, ",")) {
+void CssCascade::AddRule(std::string_view prelude, std::optional<std::string_view> block,
+                         RuleContext context) {
+  const std::string keyword =
+      ConvertToLowerCase(prelude.substr(0, prelude.find_first_of(" \t\r\n(\"'")));
+  const std::string_view argument = TrimWhiteSpace(prelude.substr(keyword.size()));
+  has_external_sheet_ |= keyword == "@import";
+  if (!block) {
+    for (const std::string_view name : SplitCss(keyword == "@layer" ? argument : "", ","))
+      DeclareLayer(context.layer, name);
+    return;
+  }
+  if (!keyword.starts_with('@')) {
+    if (prelude.empty()) return;
+    if (context.selectors.empty()) {
+      context.selectors = prelude;
+    } else if (std::max(prelude.size(), context.selectors.size()) <= kMaxSelectorBytes) {
+      context.selectors = ResolveNestedSelectors(prelude, context.selectors);
+      if (context.selectors.empty()) return;
+    } else {
+      RecordUnsupportedRule(*block);
+      return;
+    }
+  } else if (keyword == "@layer") {
+    context.layer = DeclareLayer(std::move(context.layer), argument);
+  } else if (keyword == "@supports") {
+    // A desktop browser supports the standard values of display.
+    context.is_uncertain |=
+        !argument.contains("display") || argument.contains("not") || argument.contains("-ms-");
+  } else if (keyword == "@container" || keyword == "@scope") {
+    context.is_uncertain = true;
+    if (keyword == "@scope" && argument.starts_with('('))
+      context.selectors = GetCssArguments(argument);
+  } else if (keyword != "@media" || !MatchesMedia(argument)) {
+    has_color_keyframe_ |= keyword.ends_with("keyframes") && AffectsColor(*block);
+    return;
+  }
+  AddRules(*block, context);
+}
+
+void CssCascade::AddDeclarations(std::string_view block, const RuleContext& context) {
+  blocks_.push_back({ParseDeclarations(block), context.layer});
+  for (const std::string_view text : SplitCss(context.selectors, ",")) {
     std::optional<CssSelector> selector = ParseCssSelector(text);
-    if (!selector) {
+    // A partial selector without another condition on its subject would match every element.
+    if (!selector || (selector->is_partial && selector->compounds.back().element_name.empty() &&
+                      selector->compounds.back().conditions.empty())) {
       RecordUnsupportedRule(block);
       continue;
     }
+    const bool is_uncertain = context.is_uncertain || selector->is_partial;
+    if (is_uncertain) RecordUnsupportedRule(block, selector->pseudo_element.empty());
     has_unsupported_color_rule_ |=
         selector->pseudo_element.starts_with("first-") && block.contains("color");
     has_pseudo_element_rule_ |= !selector->pseudo_element.empty();
@@ -201,7 +291,7 @@ void CssCascade::AddStyleRule(std::string_view selectors, std::string_view block
         key = ConvertToLowerCase(condition.value);
       }
     }
-    rules_.emplace(key, Rule{std::move(*selector), blocks_.size() - 1});
+    rules_.emplace(key, Rule{std::move(*selector), blocks_.size() - 1, is_uncertain});
   }
 }
 
@@ -213,28 +303,44 @@ CssProperties CssCascade::ResolveProperties(const GumboNode& element,
                          GetAttribute(element, "id"));
   std::vector<std::string_view> keys = SplitCss(names, kAsciiWhiteSpace);
   keys.emplace_back();
-  std::vector<std::pair<int, size_t>> matches;  // Specificities and block indexes.
+  std::vector<const Rule*> matches;
   for (const std::string_view key : keys) {
     for (auto [entry, end] = rules_.equal_range(std::string(key)); entry != end; ++entry) {
-      const auto& [selector, block_index] = entry->second;
+      const CssSelector& selector = entry->second.selector;
       if (selector.pseudo_element == pseudo_element &&
-          MatchesCssSelector(selector, element, sibling_counts_)) {
-        matches.emplace_back(selector.specificity, block_index);
+          MatchesCssSelector(selector, element, selector_cache_)) {
+        matches.push_back(&entry->second);
       }
     }
   }
-  std::ranges::sort(matches);
   const auto inline_block = ParseDeclarations(
       pseudo_element.empty() ? RemoveCssComments(GetAttribute(element, "style")) : "");
   for (const bool is_important : {false, true}) {
-    const auto apply_block = [&](const std::vector<CssDeclaration>& block) {
+    const auto apply_block = [&](const std::vector<CssDeclaration>& block, bool is_uncertain) {
       for (const CssDeclaration& declaration : block) {
-        if (declaration.is_important == is_important)
+        if (declaration.is_important != is_important) continue;
+        if (!is_uncertain || RevealsElement(declaration, defaults)) {
           defaults[declaration.name] = declaration.value;
+        } else if (AffectsColor(declaration.name) || declaration.name.starts_with("--")) {
+          defaults[kUncertainColorProperty] = "true";
+        }
       }
     };
-    for (const auto& [specificity, block_index] : matches) apply_block(blocks_[block_index]);
-    apply_block(inline_block);
+    // Important declarations have the reverse order of layers.
+    std::ranges::sort(matches, [&](const Rule* left, const Rule* right) {
+      return std::tie(blocks_[(is_important ? right : left)->block_index].layer,
+                      left->selector.specificity, left->block_index) <
+             std::tie(blocks_[(is_important ? left : right)->block_index].layer,
+                      right->selector.specificity, right->block_index);
+    });
+    for (const Rule* rule : matches) {
+      // No condition displays a script or a style sheet.
+      if (rule->is_uncertain &&
+          (element.v.element.tag == GUMBO_TAG_SCRIPT || element.v.element.tag == GUMBO_TAG_STYLE))
+        continue;
+      apply_block(blocks_[rule->block_index].declarations, rule->is_uncertain);
+    }
+    apply_block(inline_block, /*is_uncertain=*/false);
   }
   return defaults;
 }

@@ -12,6 +12,9 @@ namespace seqsplit {
 // Values by the name of a longhand property. Values without strings are in lower case.
 using CssProperties = std::map<std::string, std::string, std::less<>>;
 
+// A pseudo-property. It is set if a rule that may apply to the element has a color or a background.
+inline constexpr const char* kUncertainColorProperty = "-uncertain-color";
+
 struct CssDeclaration {
   std::string name;
   std::string value;
@@ -34,8 +37,11 @@ class CssCascade {
   // Whether a rule that can hide, strike through or number text has unsupported syntax.
   bool HasUnsupportedRule() const { return has_unsupported_rule_; }
 
-  // Whether a rule that can set a color or a background has unsupported syntax.
+  // Whether a rule can set a color or a background of elements that are not known.
   bool HasUnsupportedColorRule() const { return has_unsupported_color_rule_; }
+
+  // Whether a rule that can change the painting order of boxes has unsupported syntax.
+  bool HasUnsupportedStackingRule() const { return has_unsupported_stacking_rule_; }
 
   // Whether a keyframe can set a color or a background.
   bool HasColorKeyframe() const { return has_color_keyframe_; }
@@ -43,23 +49,46 @@ class CssCascade {
   bool HasPseudoElementRule() const { return has_pseudo_element_rule_; }
 
  private:
+  // The declaration indexes of a cascade layer's ancestors and of the layer, and then SIZE_MAX,
+  // because a layer's own rules follow those of its sublayers.
+  using LayerOrder = std::vector<size_t>;
+
+  // What the enclosing rules contribute to a rule.
+  struct RuleContext {
+    std::string selectors;  // Empty outside a style rule.
+    LayerOrder layer = {SIZE_MAX};
+    bool is_uncertain = false;  // A condition is not evaluated.
+  };
+
+  struct Block {
+    std::vector<CssDeclaration> declarations;
+    LayerOrder layer;
+  };
+
   struct Rule {
     CssSelector selector;
     size_t block_index;
+    bool is_uncertain;  // It can display an element, and has no other effect on the text.
   };
 
   void AddStyleElements(const GumboNode& element);
-  void RecordUnsupportedRule(std::string_view block);
-  void AddRules(std::string_view css);
-  void AddStyleRule(std::string_view selectors, std::string_view block);
+  void RecordUnsupportedRule(std::string_view block, bool has_known_subject = false);
+  // `name` is relative to `parent`, and empty for an anonymous layer.
+  LayerOrder DeclareLayer(LayerOrder parent, std::string_view name);
+  void AddRules(std::string_view css, const RuleContext& context);
+  void AddRule(std::string_view prelude, std::optional<std::string_view> block,
+               RuleContext context);
+  void AddDeclarations(std::string_view block, const RuleContext& context);
 
-  std::vector<std::vector<CssDeclaration>> blocks_;
+  std::vector<Block> blocks_;
+  std::map<std::pair<LayerOrder, std::string>, size_t> layer_indexes_;  // By parent and name.
   // By a class or ID, or else the element name, of the selector's last compound, in lower case.
   std::multimap<std::string, Rule> rules_;
-  mutable SiblingCountCache sibling_counts_;
+  mutable SelectorCache selector_cache_;
   bool has_external_sheet_ = false;
   bool has_unsupported_rule_ = false;
   bool has_unsupported_color_rule_ = false;
+  bool has_unsupported_stacking_rule_ = false;
   bool has_color_keyframe_ = false;
   bool has_pseudo_element_rule_ = false;
 };

@@ -11,10 +11,14 @@ namespace {
 
 constexpr int kIdSpecificity = 1 << 16;
 constexpr int kClassSpecificity = 1 << 8;
-constexpr size_t kMaxSelectorBytes = 2000;
 
 const std::set<std::string> kInteractiveClasses = {
     "hover", "focus", "active", "visited", "target", "focus-within", "focus-visible"};
+
+// These can match without a user's action, but are not evaluated.
+const std::set<std::string> kUnevaluatedClasses = {
+    "any-link", "defined",           "dir",       "enabled",    "invalid",  "lang", "open",
+    "optional", "placeholder-shown", "read-only", "read-write", "required", "valid"};
 
 std::string TakeIdentifier(std::string_view& text) {
   size_t size = 0;
@@ -57,11 +61,18 @@ bool ParsePseudoSelector(std::string_view& text, CssSelector& selector) {
   }
   CssCondition condition;
   int specificity = kClassSpecificity;
-  if (name == "not" || name == "is" || name == "where") {
+  bool is_omitted = false;
+  if (kUnevaluatedClasses.contains(name) ||
+      (name.starts_with("nth-") && argument.contains(" of "))) {
+    is_omitted = true;
+  } else if (name == "not" || name == "is" || name == "where" || name == "has") {
     specificity = 0;
     for (const std::string_view part : SplitCss(argument, ",")) {
-      std::optional<CssSelector> parsed = ParseCssSelector(part);
+      // The first compound of a relative selector is empty, and stands for the anchor element.
+      std::optional<CssSelector> parsed =
+          ParseCssSelector((name == "has" ? " " : "") + std::string(part));
       if (!parsed) return false;
+      is_omitted |= parsed->is_partial;
       if (name != "where") specificity = std::max(specificity, parsed->specificity);
       condition.arguments.push_back(std::move(*parsed));
     }
@@ -85,7 +96,8 @@ bool ParsePseudoSelector(std::string_view& text, CssSelector& selector) {
   }
   condition.name = ":" + name;
   selector.specificity += specificity;
-  selector.compounds.back().conditions.push_back(std::move(condition));
+  selector.is_partial |= is_omitted;
+  if (!is_omitted) selector.compounds.back().conditions.push_back(std::move(condition));
   return true;
 }
 
@@ -93,7 +105,8 @@ std::span<GumboNode*> ListSiblings(const GumboNode& element) {
   return IsElement(element.parent) ? ListChildren(*element.parent) : std::span<GumboNode*>();
 }
 
-SiblingCounts CountSiblings(const GumboNode& element, SiblingCountCache& cache) {
+SiblingCounts CountSiblings(const GumboNode& element,
+                            std::unordered_map<const GumboNode*, SiblingCounts>& cache) {
   if (!cache.contains(&element)) {
     int count = 0;
     std::map<GumboTag, int> counts_by_tag;
@@ -113,8 +126,52 @@ SiblingCounts CountSiblings(const GumboNode& element, SiblingCountCache& cache) 
   return cache[&element];
 }
 
+bool MatchesCompound(const CssCompound& compound, const GumboNode& element, SelectorCache& cache);
+bool HasRelativeMatch(std::span<const CssCompound> compounds, const GumboNode& anchor,
+                      SelectorCache& cache);
+
+bool StartsRelativeMatch(std::span<const CssCompound> compounds, const GumboNode& element,
+                         SelectorCache& cache) {
+  return MatchesCompound(compounds[0], element, cache) &&
+         (compounds.size() == 1 || HasRelativeMatch(compounds.subspan(1), element, cache));
+}
+
+// Returns the last child of `parent` at which a match of `compounds` starts, or null. After a
+// descendant combinator, the match can also start below that child.
+const GumboNode* FindLastMatchingChild(std::span<const CssCompound> compounds,
+                                       const GumboNode& parent, SelectorCache& cache) {
+  const std::pair key(compounds.data(), &parent);
+  if (const auto entry = cache.last_matching_children.find(key);
+      entry != cache.last_matching_children.end())
+    return entry->second;
+  const auto children = ListChildren(parent);
+  if (std::ranges::none_of(children, IsElement)) return nullptr;
+  const auto match = std::find_if(children.rbegin(), children.rend(), [&](const GumboNode* child) {
+    return IsElement(child) &&
+           (StartsRelativeMatch(compounds, *child, cache) ||
+            (compounds[0].combinator == ' ' && FindLastMatchingChild(compounds, *child, cache)));
+  });
+  return cache.last_matching_children[key] = match == children.rend() ? nullptr : *match;
+}
+
+// Matches from left to right. The combinator of `compounds[0]` relates it to `anchor`.
+bool HasRelativeMatch(std::span<const CssCompound> compounds, const GumboNode& anchor,
+                      SelectorCache& cache) {
+  const char combinator = compounds[0].combinator;
+  if (combinator == ' ' || combinator == '>')
+    return FindLastMatchingChild(compounds, anchor, cache) != nullptr;
+  if (!IsElement(anchor.parent)) return false;
+  if (combinator == '~') {
+    const GumboNode* sibling = FindLastMatchingChild(compounds, *anchor.parent, cache);
+    return sibling && sibling->index_within_parent > anchor.index_within_parent;
+  }
+  const auto siblings = ListSiblings(anchor).subspan(anchor.index_within_parent + 1);
+  const auto next = std::ranges::find_if(siblings, IsElement);
+  return next != siblings.end() && StartsRelativeMatch(compounds, **next, cache);
+}
+
 bool MatchesPseudoClass(const CssCondition& condition, const GumboNode& element,
-                        SiblingCountCache& cache) {
+                        SelectorCache& cache) {
   const std::string name = condition.name.substr(1);
   if (kInteractiveClasses.contains(name)) return false;
   if (name == "root") return !IsElement(element.parent);
@@ -126,8 +183,13 @@ bool MatchesPseudoClass(const CssCondition& condition, const GumboNode& element,
              return MatchesCssSelector(argument, element, cache);
            });
   }
+  if (name == "has") {
+    return std::ranges::any_of(condition.arguments, [&](const CssSelector& argument) {
+      return HasRelativeMatch(std::span(argument.compounds).subspan(1), element, cache);
+    });
+  }
   const bool is_same_type = name.ends_with("-of-type");
-  const SiblingCounts counts = CountSiblings(element, cache);
+  const SiblingCounts counts = CountSiblings(element, cache.sibling_counts);
   const int preceding_count = is_same_type ? counts.preceding_of_type : counts.preceding;
   const int following_count = is_same_type ? counts.following_of_type : counts.following;
   if (name.starts_with("only-") && following_count > 0) return false;
@@ -138,7 +200,7 @@ bool MatchesPseudoClass(const CssCondition& condition, const GumboNode& element,
 }
 
 bool MatchesCondition(const CssCondition& condition, const GumboNode& element,
-                      SiblingCountCache& cache) {
+                      SelectorCache& cache) {
   if (condition.name.starts_with(':')) return MatchesPseudoClass(condition, element, cache);
   if (!HasAttribute(element, condition.name.c_str())) return false;
   std::string actual = GetAttribute(element, condition.name.c_str()), expected = condition.value;
@@ -166,17 +228,21 @@ bool MatchesCondition(const CssCondition& condition, const GumboNode& element,
   }
 }
 
+bool MatchesCompound(const CssCompound& compound, const GumboNode& element, SelectorCache& cache) {
+  return (compound.element_name.empty() || compound.element_name == GetElementName(element)) &&
+         std::ranges::all_of(compound.conditions, [&](const CssCondition& condition) {
+           return MatchesCondition(condition, element, cache);
+         });
+}
+
 // How many candidates a mismatch excludes. Without the last two, a search takes exponential time.
 enum class MatchResult : uint8_t { kMatch, kMismatch, kNoSiblingMatches, kNoAncestorMatches };
 
 MatchResult MatchCompounds(std::span<const CssCompound> compounds, const GumboNode& element,
-                           SiblingCountCache& cache) {
+                           SelectorCache& cache) {
   using enum MatchResult;
-  const auto& [combinator, element_name, conditions] = compounds.back();
-  if (!element_name.empty() && element_name != GetElementName(element)) return kMismatch;
-  for (const CssCondition& condition : conditions) {
-    if (!MatchesCondition(condition, element, cache)) return kMismatch;
-  }
+  if (!MatchesCompound(compounds.back(), element, cache)) return kMismatch;
+  const char combinator = compounds.back().combinator;
   compounds = compounds.first(compounds.size() - 1);
   if (compounds.empty()) return kMatch;
   if (combinator == ' ' || combinator == '>') {
@@ -231,7 +297,7 @@ std::optional<CssSelector> ParseCssSelector(std::string_view text) {
 }
 
 bool MatchesCssSelector(const CssSelector& selector, const GumboNode& element,
-                        SiblingCountCache& cache) {
+                        SelectorCache& cache) {
   return MatchCompounds(selector.compounds, element, cache) == MatchResult::kMatch;
 }
 

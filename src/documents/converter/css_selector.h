@@ -2,6 +2,7 @@
 
 #include <gumbo.h>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,8 @@
 #include <vector>
 
 namespace seqsplit {
+
+inline constexpr size_t kMaxSelectorBytes = 2000;
 
 struct CssSelector;
 
@@ -18,7 +21,7 @@ struct CssCondition {
   std::string operation;  // Of an attribute: "", "=", "~=" and so on.
   std::string value;
   int step = 0, offset = 1;            // Of :nth-child(step n + offset) and its variants.
-  std::vector<CssSelector> arguments;  // Of :not() and :is().
+  std::vector<CssSelector> arguments;  // Of :not(), :is() and :has().
 };
 
 struct CssCompound {
@@ -31,6 +34,7 @@ struct CssSelector {
   std::vector<CssCompound> compounds;
   std::string pseudo_element;
   int specificity = 0;
+  bool is_partial = false;  // It omits a pseudo-class, and so can match further elements.
 };
 
 // Has no result if `text` is invalid or has an unsupported pseudo-class.
@@ -40,10 +44,16 @@ std::optional<CssSelector> ParseCssSelector(std::string_view text);
 struct SiblingCounts {
   int preceding = 0, following = 0, preceding_of_type = 0, following_of_type = 0;
 };
-using SiblingCountCache = std::unordered_map<const GumboNode*, SiblingCounts>;
+
+struct SelectorCache {
+  std::unordered_map<const GumboNode*, SiblingCounts> sibling_counts;
+  // The results of FindLastMatchingChild, by a compound in :has() and a parent.
+  std::map<std::pair<const CssCompound*, const GumboNode*>, const GumboNode*>
+      last_matching_children;
+};
 
 // Ignores the pseudo-element of `selector`. No element is hovered or focused.
 bool MatchesCssSelector(const CssSelector& selector, const GumboNode& element,
-                        SiblingCountCache& cache);
+                        SelectorCache& cache);
 
 }  // namespace seqsplit

@@ -68,10 +68,10 @@ bool CanReachBody(pugi::xml_node shape) {
 }  // namespace
 
 DocxContrast::DocxContrast(const DocxPackage& package, const DocxStyles& styles,
-                           bool has_lost_background)
+                           LostBackground lost_background)
     : styles_(styles),
       page_background_(package.GetPart("officeDocument").child("background")),
-      has_lost_background_(has_lost_background) {
+      lost_background_(lost_background) {
   const pugi::xml_node body = package.GetPart("officeDocument").child("body");
   for (const pugi::xpath_node& reference :
        body.select_nodes(".//headerReference | .//footerReference")) {
@@ -140,7 +140,11 @@ Contrast DocxContrast::ClassifyRun(pugi::xml_node run) const {
       std::string_view(
           styles_.FindRunProperty(run, "highlight").attribute("val").as_string("none")) != "none" ||
       CompareShading(styles_.FindRunProperty(run, "shd"), kWhite).value_or(false);
-  return has_lost_background_ && !has_own_background ? Contrast::kDependsOnLayout : contrast;
+  const bool can_have_lost_background =
+      lost_background_ == LostBackground::kAnywhere ||
+      (lost_background_ == LostBackground::kInTables &&
+       (FindAncestor(run, "tc") || FindAncestor(run, "txbxContent")));
+  return can_have_lost_background && !has_own_background ? Contrast::kDependsOnLayout : contrast;
 }
 
 Contrast DocxContrast::CompareWithBackground(pugi::xml_node run) const {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "documents/converter/docx_styles.h"
+#include "documents/converter/lost_background.h"
 
 namespace seqsplit {
 
@@ -17,9 +18,10 @@ enum class Contrast : uint8_t {
 // Compares the color of a DOCX file's text with its background.
 class DocxContrast {
  public:
-  // `package` and `styles` must outlive this. With `has_lost_background`, only a run with a
-  // background of its own is kInvisible.
-  DocxContrast(const DocxPackage& package, const DocxStyles& styles, bool has_lost_background);
+  // `package` and `styles` must outlive this. Within the scope of `lost_background`, only a run
+  // with a background of its own is kInvisible.
+  DocxContrast(const DocxPackage& package, const DocxStyles& styles,
+               LostBackground lost_background);
 
   Contrast ClassifyRun(pugi::xml_node run) const;
 
@@ -33,7 +35,7 @@ class DocxContrast {
   const DocxStyles& styles_;
   pugi::xml_node page_background_;
   std::set<pugi::xml_node> paragraphs_near_shapes_;
-  bool has_lost_background_;
+  LostBackground lost_background_;
   bool has_header_shape_ = false;  // In a header or a footer.
   bool has_page_shape_ = false;    // Such a shape can reach into the body.
 };

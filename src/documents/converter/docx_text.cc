@@ -94,11 +94,12 @@ bool IsInDeletion(pugi::xml_node element) {
 class DocxTextExtractor {
  public:
   // `color_marks` is the result of FindColorMarks after an earlier extraction, or is empty.
-  DocxTextExtractor(const DocxPackage& package, bool has_lost_background, ColorMarks color_marks)
+  DocxTextExtractor(const DocxPackage& package, LostBackground lost_background,
+                    ColorMarks color_marks)
       : package_(package),
         color_marks_(std::move(color_marks)),
         styles_(package),
-        contrast_(package, styles_, has_lost_background),
+        contrast_(package, styles_, lost_background),
         numbering_(package, styles_) {
     for (const std::string kind : {"footnote", "endnote", "comment"}) {
       notes_by_kind_[kind] = IndexChildren(package.GetPart(kind + "s"), kind.c_str(), "id");
@@ -531,17 +532,17 @@ class DocxTextExtractor {
 
 }  // namespace
 
-Document ExtractDocxPackageText(const DocxPackage& package, bool has_lost_background) {
-  DocxTextExtractor extractor(package, has_lost_background, {});
+Document ExtractDocxPackageText(const DocxPackage& package, LostBackground lost_background) {
+  DocxTextExtractor extractor(package, lost_background, {});
   Document document = extractor.ExtractDocument();
   if (ColorMarks marks = extractor.FindColorMarks(); !marks.empty())
-    return DocxTextExtractor(package, has_lost_background, std::move(marks)).ExtractDocument();
+    return DocxTextExtractor(package, lost_background, std::move(marks)).ExtractDocument();
   return document;
 }
 
 Result<Document> ExtractDocxText(std::string_view bytes) {
   SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(bytes));
-  return ExtractDocxPackageText(package, /*has_lost_background=*/false);
+  return ExtractDocxPackageText(package, LostBackground::kNone);
 }
 
 }  // namespace seqsplit

@@ -56,7 +56,8 @@ std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_
 std::optional<std::string> ResolveValidUtf8(std::string_view bytes, const std::string& encoding);
 
 // Returns whether `text`, which is the decoded `bytes`, results from a wrong single-byte encoding:
-// most of its words with characters outside ASCII are impossible in any language.
+// most of its words with characters outside ASCII are impossible in any language, or they fit a
+// language only in another Latin code page.
 bool IsMisdecoded(std::string_view bytes, const std::string& text);
 
 inline constexpr std::string_view kWrongCharsetWarning =

@@ -203,7 +203,8 @@ bool HasTextEffect(const CssCascade& cascade, const HtmlStyle& style) {
     return ParseCssLength(token, style.font_pixels, 0).value_or(0) > 0 || token == "thin" ||
            token == "medium" || token == "thick";
   };
-  return is_width(style.GetValue("-webkit-text-stroke-width")) ||
+  return style.properties.contains(kUncertainColorProperty) ||
+         is_width(style.GetValue("-webkit-text-stroke-width")) ||
          std::ranges::any_of(SplitCss(style.GetValue("-webkit-text-stroke"), " "), is_width) ||
          (is_set("-webkit-text-fill-color", "currentcolor") &&
           is_set("-webkit-text-fill-color", style.color)) ||
@@ -216,7 +217,41 @@ bool IsBox(const HtmlStyle& style) {
   return style.IsOutOfFlow() || style.IsBlock() || style.GetValue("display") == "inline-block";
 }
 
-// Returns whether the element has no area or no opacity.
+// Returns whether one of the properties `names` has a value other than "auto" and "none".
+bool HasAnyValue(const HtmlStyle& style, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(names, [&](std::string_view name) {
+    const std::string_view value = style.GetValue(name);
+    return !value.empty() && value != "auto" && value != "none" && value != "initial";
+  });
+}
+
+bool IsPositioned(const HtmlStyle& style) {
+  return style.IsOutOfFlow() || style.GetValue("position") == "relative" ||
+         style.GetValue("position") == "sticky";
+}
+
+// Returns whether the element is the containing block of its descendants with a fixed position.
+bool ContainsFixedBoxes(const HtmlStyle& style) {
+  return HasAnyValue(style, {"filter", "backdrop-filter"}) ||
+         (IsBox(style) &&
+          (HasAnyValue(style, {"transform", "translate", "rotate", "scale", "perspective"}) ||
+           style.GetValue("will-change").contains("transform") ||
+           std::ranges::any_of(
+               std::array{"paint", "layout", "strict", "content"},
+               [&](const char* keyword) { return style.GetValue("contain").contains(keyword); })));
+}
+
+// Returns whether the element hides all of its descendants, whatever their positions.
+bool HidesDescendants(const HtmlStyle& style) {
+  const auto clip_edges = SplitCss(GetCssArguments(style.GetValue("clip")), ", ");
+  return ParseCssLength(style.GetValue("opacity"), style.font_pixels, kLinePixels).value_or(1) <=
+             0 ||
+         style.GetValue("transform") == "scale(0)" ||
+         (style.IsOutOfFlow() && clip_edges.size() == 4 && clip_edges[0] != "auto" &&
+          clip_edges[0] == clip_edges[2]);
+}
+
+// Returns whether the element has no area and hides its overflow.
 bool IsCollapsed(const HtmlStyle& style) {
   const auto is_at_most = [&](const char* name, double limit) {
     return ParseCssLength(style.GetValue(name), style.font_pixels, kLinePixels)
@@ -226,22 +261,18 @@ bool IsCollapsed(const HtmlStyle& style) {
     return style.GetValue(name) == "hidden" || style.GetValue("overflow") == "hidden" ||
            style.GetValue("overflow") == "clip";
   };
-  const auto clip_edges = SplitCss(GetCssArguments(style.GetValue("clip")), ", ");
   // A table grows to fit its content, and a flex item can grow to fill its container.
   const bool has_fixed_size = IsBox(style) && !style.GetValue("display").starts_with("table") &&
                               !(style.is_layout_item && (!style.GetValue("flex").empty() ||
                                                          style.GetPixels("flex-grow") > 0));
-  return is_at_most("opacity", 0) || style.GetValue("transform") == "scale(0)" ||
-         (style.IsOutOfFlow() && clip_edges.size() == 4 && clip_edges[0] != "auto" &&
-          clip_edges[0] == clip_edges[2]) ||
-         (has_fixed_size && ((hides_overflow("overflow-y") && style.GetPixels("min-height") == 0 &&
-                              style.GetPixels("padding-bottom") < style.font_pixels &&
-                              style.GetValue("position") != "relative" &&
-                              (is_at_most("height", 1) || is_at_most("max-height", 1))) ||
-                             (hides_overflow("overflow-x") && !style.is_layout_item &&
-                              style.GetPixels("min-width") == 0 &&
-                              style.GetPixels("padding-right") < style.font_pixels &&
-                              (is_at_most("width", 1) || is_at_most("max-width", 1)))));
+  return has_fixed_size && ((hides_overflow("overflow-y") && style.GetPixels("min-height") == 0 &&
+                             style.GetPixels("padding-bottom") < style.font_pixels &&
+                             style.GetValue("position") != "relative" &&
+                             (is_at_most("height", 1) || is_at_most("max-height", 1))) ||
+                            (hides_overflow("overflow-x") && !style.is_layout_item &&
+                             style.GetPixels("min-width") == 0 &&
+                             style.GetPixels("padding-right") < style.font_pixels &&
+                             (is_at_most("width", 1) || is_at_most("max-width", 1))));
 }
 
 // Returns `inherited_pixels` plus `own_pixels` while that is off the screen, and otherwise 0.
@@ -256,17 +287,16 @@ double AddOffScreenOffset(double inherited_pixels, double own_pixels) {
 void UpdateClipping(HtmlStyle& style) {
   const std::string_view position = style.GetValue("position");
   const bool is_positioned = style.IsOutOfFlow() || position == "relative";
-  const bool is_static =
-      !is_positioned && style.GetValue("transform").empty() && style.GetValue("opacity").empty();
-  if (style.IsOutOfFlow()) style.is_clipped_by_static_box = false;
-  style.is_collapsed |= style.is_clipped_by_static_box && !is_static;
-  if (style.IsOutOfFlow() && !style.GetValue("left").empty())
+  const bool has_box = style.GetValue("display") != "contents";
+  if (has_box && position == "fixed") style.clips_absolute_box = style.clips_fixed_box;
+  if (has_box && style.IsOutOfFlow()) style.clips_in_flow_box = style.clips_absolute_box;
+  if (style.IsOutOfFlow() && HasAnyValue(style, {"left", "right", "inset"}))
     style.off_screen_left_pixels = position == "fixed" ? 0 : style.containing_block_left_pixels;
-  if (position == "fixed" && !style.GetValue("top").empty()) style.off_screen_top_pixels = 0;
-  if (style.GetValue("animation").empty() && style.GetValue("animation-name").empty() &&
-      style.GetValue("display") != "contents") {
-    if (IsCollapsed(style))
-      (is_static ? style.is_clipped_by_static_box : style.is_collapsed) = true;
+  if (position == "fixed" && HasAnyValue(style, {"top", "bottom", "inset"}))
+    style.off_screen_top_pixels = 0;
+  if (style.GetValue("animation").empty() && style.GetValue("animation-name").empty() && has_box) {
+    style.is_collapsed |= HidesDescendants(style);
+    style.clips_in_flow_box |= IsCollapsed(style);
     const double left =
         (is_positioned ? style.GetPixels("left") : 0) +
         (IsBox(style) ? style.GetPixels("margin-left") + style.GetPixels("padding-left") : 0);
@@ -280,8 +310,24 @@ void UpdateClipping(HtmlStyle& style) {
     style.is_first_line_off_screen &= style.off_screen_left_pixels <= 0;
   }
   if (is_positioned) style.containing_block_left_pixels = style.off_screen_left_pixels;
-  style.is_clipped = style.is_collapsed || style.is_clipped_by_static_box ||
+  if (has_box && ContainsFixedBoxes(style))
+    style.clips_absolute_box = style.clips_fixed_box = style.clips_in_flow_box;
+  if (has_box && IsPositioned(style)) style.clips_absolute_box = style.clips_in_flow_box;
+  style.is_clipped = style.is_collapsed || style.clips_in_flow_box ||
                      style.off_screen_left_pixels < 0 || style.off_screen_top_pixels < 0;
+}
+
+// Updates the inherited painting order of `style` for the properties of `element`.
+void UpdateStacking(const GumboNode& element, HtmlStyle& style) {
+  style.is_in_positioned_box |= IsPositioned(style) && style.GetValue("display") != "contents";
+  style.has_negative_z_index |= style.GetValue("z-index").contains('-');
+  style.can_have_stacking_context |=
+      IsPositioned(style) || ContainsFixedBoxes(style) || HasAttribute(element, "popover") ||
+      GetElementName(element) == "dialog" ||
+      HasAnyValue(style,
+                  {"z-index", "opacity", "isolation", "will-change", "clip-path", "mask",
+                   "mask-image", "mix-blend-mode", "animation", "animation-name", "transform",
+                   "-webkit-transform", "container-type", "view-transition-name"});
 }
 
 }  // namespace
@@ -445,6 +491,7 @@ HtmlStyle ComputeHtmlStyle(const CssCascade& cascade, const GumboNode& element,
   if (is_page) style.is_visible = true;
   if (is_page && style.GetValue("display") == "none") style.properties.erase("display");
   if (!is_page) UpdateClipping(style);
+  if (!is_page) UpdateStacking(element, style);
   if (!style.GetValue("display").contains("list-item")) style.properties.erase(kListSetProperty);
   // A page replaces the alignment of a script to keep its line height.
   if (pseudo_element.empty() && (tag == GUMBO_TAG_SUP || tag == GUMBO_TAG_SUB)) {

@@ -28,8 +28,10 @@ struct InheritedStyle {
   bool is_visible = true;     // The property visibility, which a descendant can override.
   bool is_clipped = false;    // Without area or opacity, or off the screen.
   bool is_collapsed = false;  // Clipped, whatever a descendant's style.
-  bool is_clipped_by_static_box = false;  // Its overflow does not clip an out-of-flow descendant.
-  bool is_first_line_off_screen = false;  // By text-indent.
+  // Whether the overflow of a box without area clips a descendant with this kind of position. It
+  // does if that box is or contains the descendant's containing block.
+  bool clips_in_flow_box = false, clips_absolute_box = false, clips_fixed_box = false;
+  bool is_first_line_off_screen = false;                         // By text-indent.
   double off_screen_left_pixels = 0, off_screen_top_pixels = 0;  // 0 on the screen.
   double containing_block_left_pixels = 0;  // That of the nearest positioned element.
   bool has_text_effect =
@@ -37,6 +39,10 @@ struct InheritedStyle {
   bool is_preformatted = false;
   bool keeps_line_breaks = false;
   bool is_in_displaced_box = false;
+  // A positioned box is painted after the text of all boxes that are in no stacking context of
+  // their own, unless it has a negative z-index (CSS 2.1, appendix E).
+  bool is_in_positioned_box = false, can_have_stacking_context = false,
+       has_negative_z_index = false;
   bool is_underlined = false;
   bool is_deleted = false;
   bool is_inserted = false;

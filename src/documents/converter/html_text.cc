@@ -94,6 +94,7 @@ TextColor ClassifyCssColor(const std::string& color) {
 // What one extraction finds out about earlier text from later elements, for a second extraction.
 struct PageAnalysis {
   bool has_backdrop = false;  // Text in the color of its background can lie over a displaced box.
+  bool has_overlay = false;   // The same, but only for text that can have a stacking context.
   ColorMarks color_marks;
 };
 
@@ -104,7 +105,8 @@ class HtmlTextExtractor {
 
   // Follows ExtractDocument.
   PageAnalysis AnalyzePage() const {
-    return {has_omitted_text_ && has_displaced_paint_, FindReplacedNumbers(colored_texts_)};
+    return {has_omitted_text_ && has_displaced_paint_, has_omitted_text_ && has_overlay_,
+            FindReplacedNumbers(colored_texts_)};
   }
 
   Document ExtractDocument() {
@@ -154,7 +156,8 @@ class HtmlTextExtractor {
     if (TrimWhiteSpace(text).empty()) return false;
     if (style.has_text_effect || style.HasContrastingShadow() ||
         (style.color != "transparent" &&
-         (analysis_.has_backdrop || cascade_.HasUnsupportedColorRule()))) {
+         (analysis_.has_backdrop || (analysis_.has_overlay && style.can_have_stacking_context) ||
+          cascade_.HasUnsupportedColorRule()))) {
       AddWarning(document_,
                  "Text in the colour of its background is read, although it may be invisible.");
       return true;
@@ -197,8 +200,11 @@ class HtmlTextExtractor {
           !(style.GetValue("top").empty() && style.GetValue("bottom").empty());
     }
     if (style.is_in_displaced_box &&
-        (style.HasBackground() || kPictureTags.contains(GetElementName(element)))) {
-      has_displaced_paint_ = true;
+        (style.HasBackground() || style.properties.contains(kUncertainColorProperty) ||
+         kPictureTags.contains(GetElementName(element)))) {
+      const bool is_overlay = style.is_in_positioned_box && !style.has_negative_z_index &&
+                              !cascade_.HasUnsupportedStackingRule();
+      (is_overlay ? has_overlay_ : has_displaced_paint_) = true;
       has_displaced_content_ |= !is_pseudo_element && style.IsDisplaced();
     }
   }
@@ -547,6 +553,8 @@ class HtmlTextExtractor {
   bool has_script_ = false;
   bool has_omitted_text_ = false;  // In the color of its background.
   bool has_displaced_paint_ = false;
+  bool has_overlay_ =
+      false;  // A displaced paint that is above all text without a stacking context.
   bool has_displaced_content_ = false;
   bool has_undisplayed_element_ = false;
 };
@@ -561,7 +569,7 @@ Document ExtractHtmlText(std::string_view html) {
   HtmlTextExtractor extractor(*output->root, {});
   Document document = extractor.ExtractDocument();
   if (PageAnalysis analysis = extractor.AnalyzePage();
-      analysis.has_backdrop || !analysis.color_marks.empty()) {
+      analysis.has_backdrop || analysis.has_overlay || !analysis.color_marks.empty()) {
     document = HtmlTextExtractor(*output->root, std::move(analysis)).ExtractDocument();
   }
   gumbo_destroy_output(&options, output);

@@ -1,5 +1,7 @@
 #include "documents/converter/mail_source.h"
 
+#include <glib.h>
+
 #include <regex>
 #include <set>
 
@@ -92,6 +94,42 @@ std::string RepairHeader(std::string_view message) {
 }
 
 }  // namespace
+
+bool IsShorterThanContentLength(std::string_view message, size_t content_length) {
+  while (!message.empty() && !TrimWhiteSpace(TakeLine(message)).empty()) {
+  }
+  const size_t size = message.size();
+  size_t transport_size = size, tolerance = 2;  // Programs differ on the last line end.
+  while (!message.empty()) {
+    const std::string_view line = TakeLine(message);
+    transport_size += !line.ends_with("\r\n");
+    tolerance += line.starts_with("From ");  // SplitMailMessages removes the ">" before it.
+  }
+  // An empty line follows each message of an mbox.
+  return content_length > size + tolerance &&
+         (content_length > transport_size + tolerance || content_length + 4 < transport_size);
+}
+
+bool EndsInsideSentence(std::string_view text) {
+  constexpr size_t kMinWordCount = 4, kMinWrappedLineBytes = 60;
+  text = TrimWhiteSpace(text);
+  if (text.contains("\n-- \n") || text.contains("\n-- \r\n")) return false;
+  const size_t line_begin = text.rfind('\n') + 1;
+  const std::string_view line = text.substr(line_begin);
+  // A short line after other text can be a signature, such as "Sent from my phone".
+  if (line.empty() || (line_begin > 0 && line.size() < kMinWrappedLineBytes) ||
+      line.find_first_of("@|\t") != std::string_view::npos || line.contains("://") ||
+      line.contains("www.") || !(g_ascii_isalnum(line.back()) || line.back() == ',')) {
+    return false;
+  }
+  size_t word_count = 1, lower_case_count = g_ascii_islower(line[0]);
+  for (size_t index = 1; index < line.size(); ++index) {
+    if (line[index - 1] != ' ' || line[index] == ' ') continue;
+    ++word_count;
+    lower_case_count += g_ascii_islower(line[index]);
+  }
+  return word_count >= kMinWordCount && 2 * lower_case_count >= word_count;
+}
 
 std::string RemoveLinePadding(std::string_view text) {
   std::string result;

@@ -18,6 +18,14 @@ inline constexpr std::string_view kInvalidLineField = "X-Invalid-Line";
 // Returns each message of an mbox, or the only message, with a syntactically valid header.
 std::vector<std::string> SplitMailMessages(std::string_view bytes);
 
+// Returns whether the body of `message` has fewer bytes than `content_length`, the value of its
+// Content-Length field, with the line ends of either the file or the transport.
+bool IsShorterThanContentLength(std::string_view message, size_t content_length);
+
+// Returns whether the last line of the plain `text` is prose without a closing punctuation mark,
+// and no greeting or signature.
+bool EndsInsideSentence(std::string_view text);
+
 // Returns `text` with "\n" line ends, and without white space before them.
 std::string RemoveLinePadding(std::string_view text);
 

@@ -89,8 +89,9 @@ class MailTextExtractor {
       AddWarning(document_, "A part of the mail has no end marker, so the mail may be incomplete.");
     }
     if (has_unterminated_body_ && !is_truncated_) {
-      AddWarning(document_,
-                 "The mail ends inside a line or an HTML page, so it may be incomplete.");
+      AddWarning(
+          document_,
+          "The mail ends inside a line, a sentence or an HTML page, so it may be incomplete.");
     }
     document_.text = ReplaceC1Controls(document_.text);
     return std::move(document_);
@@ -119,6 +120,13 @@ class MailTextExtractor {
     const auto message = AdoptObject(g_mime_parser_construct_message(parser.get(), options.get()));
     if (!document_.text.empty()) document_.text += '\n';
     AppendMessage(message.get());
+    if (GMimeObject* body = message ? g_mime_message_get_mime_part(message.get()) : nullptr;
+        body && !GMIME_IS_MULTIPART(body)) {
+      const char* length = g_mime_object_get_header(body, "Content-Length");
+      if (length && IsShorterThanContentLength(bytes, std::strtoul(length, nullptr, 10)))
+        AddWarning(document_,
+                   "The mail is shorter than its Content-Length, so it may be incomplete.");
+    }
     has_unterminated_body_ = message && IsUnterminated(message.get(), bytes);
     return message != nullptr;
   }
@@ -128,7 +136,8 @@ class MailTextExtractor {
   bool IsUnterminated(GMimeMessage* message, std::string_view source) {
     GMimeObject* body = g_mime_message_get_mime_part(message);
     if (!body || !GMIME_IS_PART(body) || !HasType(body, "text", "*")) return false;
-    const std::string content = ConvertToLowerCase(DecodeContent(GMIME_PART(body)));
+    const std::string bytes = DecodeContent(GMIME_PART(body)), content = ConvertToLowerCase(bytes);
+    if (HasType(body, "text", "plain") && EndsInsideSentence(bytes)) return true;
     if (HasType(body, "text", "html") && content.contains("<html"))
       return !content.contains("</html") && !content.contains("</body");
     // A program that writes a file can omit the line end after a complete sentence or element.

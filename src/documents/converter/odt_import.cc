@@ -216,7 +216,8 @@ std::optional<PreparedImport> PrepareOdtImport(std::string_view bytes, Document&
   std::string result(entry.size, '\0');
   if (zip_source_read(source.get(), result.data(), result.size()) != std::ssize(result))
     return std::nullopt;
-  return PreparedImport{std::move(result), has_lost_background};
+  return PreparedImport{std::move(result),
+                        has_lost_background ? LostBackground::kAnywhere : LostBackground::kNone};
 }
 
 }  // namespace seqsplit

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "documents/converter/lost_background.h"
 #include "documents/document.h"
 
 namespace seqsplit {
@@ -27,7 +28,7 @@ inline constexpr std::string_view kOpaqueFieldPrefix = "OPAQUE ";
 
 struct PreparedImport {
   std::string bytes;
-  bool has_lost_background = false;  // The file has a background that the DOCX can lack.
+  LostBackground lost_background = LostBackground::kNone;
 };
 
 // Each function returns nothing for an encrypted or malformed file.

@@ -67,7 +67,8 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
   if (prepared && extension != "odt") DecodeListLevels(package.GetPart("numbering"));
   for (const char* type : {"officeDocument", "footnotes", "endnotes"})
     DecodeOpaqueFields(package.GetPart(type));
-  Document result = ExtractDocxPackageText(package, !prepared || prepared->has_lost_background);
+  Document result = ExtractDocxPackageText(
+      package, prepared ? prepared->lost_background : LostBackground::kAnywhere);
   for (const std::string& warning : preparation.warnings) AddWarning(result, warning);
   if (!prepared) {
     AddWarning(result,

@@ -11,6 +11,7 @@
 
 #include "documents/converter/ascii_text.h"
 #include "documents/converter/formats.h"
+#include "documents/converter/latin_alphabets.h"
 
 namespace seqsplit {
 namespace {
@@ -167,10 +168,30 @@ void RestoreCurrencySigns(std::string& text, const std::string& encoding) {
   text = std::move(result);
 }
 
-}  // namespace
+bool HasOneCharacterPerByte(std::string_view bytes, const std::string& text) {
+  return g_utf8_strlen(text.c_str(), -1) == std::ssize(bytes);
+}
 
-bool IsMisdecoded(std::string_view bytes, const std::string& text) {
-  if (g_utf8_strlen(text.c_str(), -1) != std::ssize(bytes)) return false;
+// Returns whether `bytes` have far fewer misplaced characters in a Latin code page than in `text`,
+// which is their decoding in a single-byte encoding.
+bool FitsOtherLatinCodePage(std::string_view bytes, const std::string& text) {
+  constexpr size_t kMaxSampleBytes = 100'000, kMinMisplacedCount = 2, kMinImprovementFactor = 4;
+  bytes = bytes.substr(0, kMaxSampleBytes);
+  const std::string_view sample(text.c_str(),
+                                g_utf8_offset_to_pointer(text.c_str(), std::ssize(bytes)));
+  const size_t count = CountMisplacedCharacters(ReplaceC1Controls(sample));
+  return count >= kMinMisplacedCount &&
+         std::ranges::any_of(
+             std::array{"CP1250", "CP1252", "CP1254", "CP1257", "ISO-8859-2", "ISO-8859-15"},
+             [&](const char* encoding) {
+               const Result<Document> other = DecodePlainText(bytes, encoding);
+               return other && kMinImprovementFactor *
+                                       CountMisplacedCharacters(ReplaceC1Controls(other->text)) <
+                                   count;
+             });
+}
+
+bool HasImpossibleWords(const std::string& text) {
   size_t word_count = 0, impossible_count = 0;
   std::vector<gunichar> word;
   for (const char* position = text.c_str(); *position || !word.empty();) {
@@ -190,6 +211,13 @@ bool IsMisdecoded(std::string_view bytes, const std::string& text) {
   return 2 * impossible_count > word_count;
 }
 
+}  // namespace
+
+bool IsMisdecoded(std::string_view bytes, const std::string& text) {
+  return text.size() > bytes.size() && HasOneCharacterPerByte(bytes, text) &&
+         (HasImpossibleWords(text) || FitsOtherLatinCodePage(bytes, text));
+}
+
 std::optional<std::string> ResolveValidUtf8(std::string_view bytes, const std::string& encoding) {
   const bool is_ascii = std::ranges::all_of(bytes, [](unsigned char code) { return code < 0x80; });
   if (is_ascii || !DecodePlainText(bytes, "UTF-8")) return std::nullopt;
@@ -204,7 +232,12 @@ std::optional<std::string> FindTextEncoding(std::string_view bytes, std::string_
   if (auto encoding = ResolveValidUtf8(bytes, label_encoding)) return encoding;
   const Result<Document> labelled = DecodePlainText(bytes, label_encoding);
   if (labelled && !IsMisdecoded(bytes, labelled->text)) return label_encoding;
-  if (DecodePlainText(bytes, text_encoding)) return text_encoding;
+  // A label whose words are possible yields only to an encoding that is not misdecoded too.
+  if (const Result<Document> named = DecodePlainText(bytes, text_encoding);
+      named &&
+      (!labelled || HasImpossibleWords(labelled->text) || !IsMisdecoded(bytes, named->text))) {
+    return text_encoding;
+  }
   return labelled ? std::optional(label_encoding) : std::nullopt;
 }
 

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "documents/converter/ascii_text.h"
 #include "documents/converter/docx_fields.h"
 #include "documents/converter/office_import.h"
 
@@ -220,15 +221,72 @@ class RtfRewriter {
   bool is_paragraph_open_ = false;
 };
 
-// Returns whether `token` fills a row, a table style, a shape or the page, or sets a pattern.
-// LibreOffice keeps only the plain shading of characters, paragraphs and cells.
-bool IsLostBackground(const Token& token) {
-  static const std::set<std::string_view> kWords = {
-      "background", "cb",      "cfpat",       "chcfpat",     "chshdng",  "clcbpatraw",
-      "clcfpat",    "clshdng", "clshdngraw",  "dpfillpat",   "shading",  "trcbpat",
-      "trcfpat",    "trshdng", "tscellcbpat", "tscellcfpat", "tscellpct"};
-  return (kWords.contains(token.word) && token.parameter != 0) || token.source == "fillColor" ||
-         token.source == "fillType";
+constexpr int kWhite = 0xFFFFFF, kAutomaticColor = -1;
+
+// Returns the entries of the color table as 0xRRGGBB.
+std::vector<int> ReadColorTable(std::span<const Token> tokens) {
+  std::vector<int> colors;
+  int color = kAutomaticColor;
+  for (auto token = std::ranges::find(tokens, "colortbl", &Token::word);
+       token != tokens.end() && token->source != "}"; ++token) {
+    if (token->word == "red" || token->word == "green" || token->word == "blue") {
+      const int shift = token->word == "red" ? 16 : token->word == "green" ? 8 : 0;
+      color = std::max(color, 0) | (token->parameter & 0xFF) << shift;
+    }
+    for (auto count = std::ranges::count(token->source, ';'); count > 0; --count)
+      colors.push_back(std::exchange(color, kAutomaticColor));
+  }
+  return colors;
+}
+
+// Returns the value of the shape property whose name is `tokens[0]`: {\sn NAME}{\sv VALUE}.
+std::string_view GetShapePropertyValue(std::span<const Token> tokens) {
+  constexpr size_t kMaxTokenCount = 8;
+  tokens = tokens.first(std::min(tokens.size(), kMaxTokenCount)).subspan(1);
+  const auto value = std::ranges::find_if(tokens, &Token::IsText);
+  return value == tokens.end() ? "" : TrimWhiteSpace(value->source);
+}
+
+// Returns where a fill of a row, a table style, a shape or the page, or a pattern, can make text
+// visible. LibreOffice keeps only the plain shading of characters, paragraphs and cells. A white
+// fill matters only over such a shading in the color of a text.
+LostBackground FindLostBackground(std::span<const Token> tokens) {
+  static const std::set<std::string_view> kColorWords = {
+      "cb",      "cfpat",   "chcfpat",     "clcbpatraw", "clcfpat",
+      "trcbpat", "trcfpat", "tscellcbpat", "tscellcfpat"};
+  static const std::set<std::string_view> kPatternWords = {
+      "chshdng", "clshdng", "clshdngraw", "dpfillpat", "shading", "trshdng", "tscellpct"};
+  const std::vector<int> colors = ReadColorTable(tokens);
+  std::set<int> text_colors, shading_colors;
+  bool has_white_fill = false;
+  LostBackground result = LostBackground::kNone;
+  for (size_t index = 0; index < tokens.size(); ++index) {
+    const Token& token = tokens[index];
+    const int color = static_cast<size_t>(token.parameter) < colors.size() ? colors[token.parameter]
+                                                                           : kAutomaticColor;
+    if (token.word == "cf") text_colors.insert(color);
+    if (token.word == "cbpat" || token.word == "chcbpat" || token.word == "clcbpat")
+      shading_colors.insert(color);
+    const bool is_fill = kColorWords.contains(token.word) && token.parameter != 0;
+    if ((is_fill && color != kWhite) ||
+        (kPatternWords.contains(token.word) && token.parameter != 0) ||
+        (token.source == "fillColor" &&
+         GetShapePropertyValue(tokens.subspan(index)) != std::to_string(kWhite)) ||
+        (token.source == "fillType" && GetShapePropertyValue(tokens.subspan(index)) != "0") ||
+        token.source == "fillBlip") {
+      // The control words of cells, rows and table styles have these prefixes.
+      if (!token.word.starts_with("cl") && !token.word.starts_with("tr") &&
+          !token.word.starts_with("ts"))
+        return LostBackground::kAnywhere;
+      result = LostBackground::kInTables;
+    }
+    has_white_fill |= is_fill || token.source == "fillColor";
+  }
+  const bool can_show_text =
+      has_white_fill && std::ranges::any_of(text_colors, [&](int color) {
+        return color != kWhite && color != kAutomaticColor && shading_colors.contains(color);
+      });
+  return can_show_text ? LostBackground::kAnywhere : result;
 }
 
 }  // namespace
@@ -236,8 +294,8 @@ bool IsLostBackground(const Token& token) {
 std::optional<PreparedImport> PrepareRtfImport(std::string_view bytes) {
   std::vector<Token> tokens = ReadTokens(bytes);
   if (tokens.empty()) return std::nullopt;
-  const bool has_lost_background = std::ranges::any_of(tokens, IsLostBackground);
-  return PreparedImport{RtfRewriter(std::move(tokens)).RewriteDocument(), has_lost_background};
+  const LostBackground lost_background = FindLostBackground(tokens);
+  return PreparedImport{RtfRewriter(std::move(tokens)).RewriteDocument(), lost_background};
 }
 
 }  // namespace seqsplit

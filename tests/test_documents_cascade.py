@@ -1,0 +1,86 @@
+"""HTML text is read where the cascade, the clipping and the painting order of a browser show it."""
+
+import pytest
+from document_support import convert
+from test_documents_html import build_page, convert_to_lines
+
+BODY = "<div><p>Fee <b></b></p></div><i></i><section><p>Tax</p></section>"
+
+
+@pytest.mark.parametrize(
+    "style_sheet",
+    [
+        "p {display: none} div:has(p) p {display: block}",
+        "p {display: none} :has(> p > b) > p {display: block}",
+        "p {display: none} :has(+ i) p {display: block}",
+        "p {display: none} :has(~ section p) p {display: block}",
+        "p:not(:has(b, u)), div:has(> b), div:has(+ section) {display: none}",
+        "@layer base {div p {display: block !important}} p {display: none !important}",
+        "@layer base {body div p, section p {display: none}} div p {display: block}",
+        "@layer a, b; @layer b {div p {display: block}} @layer a {body div p, p {display: none}}",
+        "@layer a {div p {display: block} @layer b {body div p, p {display: none}}}",
+        "p {display: none} div {p {display: block}}",
+        "p {display: none; div > & {@media (width >= 48rem) {display: block}}}",
+        "div, section {& p {display: none} &:first-child p {display: block}}",
+    ],
+)
+def test_relational_layered_and_nested_rules_apply(style_sheet):
+    document = convert(build_page(style_sheet, BODY))
+    assert (document["text"].strip(), document["warnings"]) == ("Fee", [])
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "@container (width > 9em) {{div p {{{}}}}}",
+        "@supports (gap: 1em) {{div p {{{}}}}}",
+        "@scope (div) {{p {{{}}}}}",
+        "div p:lang(en) {{{}}}",
+    ],
+)
+def test_rule_with_an_unevaluated_condition_displays_text_and_hides_none(template):
+    document = convert(build_page("p {display: none}" + template.format("display: block"), BODY))
+    assert document["text"].strip() == "Fee"
+    assert "not applied" in str(document["warnings"])
+    assert convert_to_lines(build_page(template.format("display: none"), BODY)) == "Fee\nTax"
+
+
+def test_relational_selector_of_many_elements_is_matched_within_the_time_limit():
+    style_sheet = "p:has(~ i), font:has(font font i) {display: none}"
+    page = build_page(style_sheet, "<p>x" * 50_000 + "<font>x " * 2000)
+    assert convert(page)["text"].count("x") == 52_000
+
+
+@pytest.mark.parametrize(
+    ("outer_style", "inner_style", "expected_text"),
+    [
+        ("position: absolute", "position: fixed; top: 4em", "A\nFee"),
+        ("position: fixed", "position: fixed; top: 4em", "A\nFee"),
+        ("opacity: .9", "position: absolute; top: 4em", "A\nFee"),
+        ("position: absolute; top: -9999px", "position: fixed; bottom: 0", "A\nFee"),
+        ("position: absolute", "position: absolute; top: 4em", "A"),
+        ("transform: translateX(1px)", "position: fixed; top: 4em", "A"),
+        ("position: absolute; clip: rect(0, 0, 0, 0)", "position: fixed; top: 4em", "A"),
+    ],
+)
+def test_overflow_clips_only_within_the_containing_block(outer_style, inner_style, expected_text):
+    style_sheet = f"div {{height: 0; overflow: hidden; {outer_style}}} p {{{inner_style}}}"
+    assert convert_to_lines(build_page(style_sheet, "A<div><p>Fee")) == expected_text
+
+
+@pytest.mark.parametrize(
+    ("style_sheet", "is_visible"),
+    [
+        ("img {position: absolute; top: 9em}", False),
+        ("b:has(i) {background: gray}", False),
+        ("@container (width > 9em) {b {background: gray}}", False),
+        ("@container (width > 9em) {p {background: gray}}", True),
+        ("img {position: absolute; top: 0; z-index: -1}", True),
+        ("img {position: absolute; top: 0} p {position: relative}", True),
+        ("img {position: absolute; top: 0} p {opacity: .9}", True),
+    ],
+)
+def test_white_text_is_read_only_if_a_paint_can_be_behind_it(style_sheet, is_visible):
+    document = convert(build_page("p {color: white}" + style_sheet, "A<img src=a.png><p>Fee"))
+    assert "colour of its background" in str(document["warnings"])
+    assert ("Fee" in document["text"]) == is_visible

@@ -270,6 +270,15 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A PDF's first body line was taken for a running header](first-body-line-taken-for-header.md)
 - [Invoices, spaced letters, redactions, flat XML and quoted mail were misread](invoices-spacing-and-quotes.md)
 - [Digits of adjacent table cells were joined](adjacent-digits-joined.md)
+- [HTML that only `:has()` or `@layer` displays was left out](html-rules-not-applied.md)
+- [A fixed box inside a clipped one was left out](fixed-box-in-clipped-box.md)
+- [Narrow PDF cells were read as one cell or one number](narrow-pdf-cells.md)
+- [A merged PDF cell with a gap was divided without a warning](merged-cell-with-a-gap.md)
+- [Numbers beside full lines were left out as line numbers](numbers-beside-full-lines.md)
+- [A wavy or long strike left deleted text current](wavy-and-long-strikes.md)
+- [An unrelated paint exposed white text](unrelated-paint-exposed-white-text.md)
+- [A mail that was cut at a line end had no warning](mail-cut-at-a-line-end.md)
+- [Text under the label of another Latin code page had no warning](latin-label-mix-up.md)
 - [Current red amounts were marked as deleted](red-amount-marked-deleted.md)
 - [Rows with partial rules lost their columns, and long cells multiplied](partly-ruled-rows-merged.md)
 - [Neutral effects exposed white text](neutral-effects-exposed-white-text.md)

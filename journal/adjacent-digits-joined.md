@@ -12,6 +12,6 @@ The width of the whole gap between two words was rejected as evidence, because j
 That alone was too wide, as a second tester found: a cell with a no-break space has the same gap before it, so "100" and "200" beside one read "100200". The phrase must now consist mostly of
 single characters and have four distinct letters. Dashes, slashes and "%" no longer count toward a run of four, since they fill cells too. Of 500 random tables, 82 had joined cells that 0.2.1 kept apart; now none has.
 
-**Limits.** Outside such a phrase, a letter-spaced number of up to three digits stays divided, and four digits in narrow cells are joined.
+**Limits.** Outside such a phrase, a letter-spaced number of up to three digits stays divided. Four digits in narrow cells have [their own fix](narrow-pdf-cells.md).
 
 **Tests.** The tests of adjacent cells and letter spacing in `tests/test_documents_ordinary_files.py`.

@@ -10,6 +10,6 @@
 | A memo with "Received: 3 March" lost its first lines | It counted as a mail | That field must name a host |
 | UTF-8 Russian labelled GB2312 read as Chinese | It is valid in both | Four different characters are no accident |
 
-**Cost and limits.** A complete mail that a program wrote without a last line end or full stop gets the warning. A cut at a line end, and a mix-up of two Latin code pages, leave a valid file.
+**Cost and limits.** A complete mail that a program wrote without a last line end or full stop gets the warning. [A cut at a line end](mail-cut-at-a-line-end.md) and [a mix-up of two Latin code pages](latin-label-mix-up.md) have their own fixes.
 
 **Tests.** The mail tests in `tests/test_documents_appearance.py`.

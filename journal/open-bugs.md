@@ -17,11 +17,10 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A record that lost its key | A fix deleted delivered tokens, and was undone ([losing-record-stays.md](losing-record-stays.md)) |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
-| HTML that an unsupported rule displays, or a fixed box in a clipped one | It needs the rest of the cascade, and the cause of each clip. No fix was tried |
-| A long line through a PDF's text, and white text in a file with an unrelated paint | A chart's line has the same geometry, and the converter does not compute what lies behind a text. Both keep the text and warn. No fix was tried |
-| A merged PDF cell with a gap before an amount | A row of totals without inner rules has the same geometry. No fix was tried |
-| Narrow PDF cells, a wavy strike, and numbers beside full lines | Word spaces, letter spacing, a signature and line numbers have the same geometry. No fix was tried |
-| A mail that is cut at a line end, or has another Latin label | Its bytes are also those of a correct mail |
+| A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |
+| White text in a file with a paint that can be behind it | The painting order and the scope of a fill exclude the other paints. The rest needs the coordinates of text, and so a layout engine ([unrelated-paint-exposed-white-text.md](unrelated-paint-exposed-white-text.md)) |
+| A merged cell with a gap before an amount, in a PDF without tags | Two cells without a border between them have the same drawing ([merged-cell-with-a-gap.md](merged-cell-with-a-gap.md)) |
+| A mail that is cut after a sentence, or fits a language under another Latin label | Its bytes are also those of a correct mail ([mail-cut-at-a-line-end.md](mail-cut-at-a-line-end.md), [latin-label-mix-up.md](latin-label-mix-up.md)) |
 | Whole-document requests | A margin and evidence in the document cut the misses on new wordings from 28% to 4% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | A key after the loss of a disk | The emptied store would have to stay out of keys' majorities until it has every vote again, which it cannot know while a node is absent. The page, which sends a key with every request, would then need more nodes than a request without one. No fix was tried |

@@ -11,6 +11,6 @@
 A wrapped line counts only if the line before it has a number too. Each removal gets a warning. A first version required a lower-case start of each continued line, and missed "90 days".
 
 **Cost and limits.** A first page of pleading paper with only headings keeps its numbers. Twenty unpunctuated full lines whose numbers from 1 are drawn as one column
-have the drawing of numbered lines, and lose them with the warning.
+have the drawing of numbered lines, and have [their own fix](numbers-beside-full-lines.md).
 
 **Tests.** `tests/test_documents_appearance.py` and `tests/test_documents_visible_text.py`. Of 200 generated tables that Chromium printed, none loses a word or number that `pdftotext` has; 0.2.1 lost 92 in 6 of the 40 files.

@@ -175,12 +175,14 @@ def test_pdf_footnote_of_an_amount_in_millions_is_no_exponent(amount):
 
 
 def test_pdf_line_numbers_that_continue_on_the_next_page_are_left_out():
+    lines = [FULL_LINE + ";"] + [FULL_LINE] * 47
+
     def paint(canvas, first_number):
-        draw_lines(canvas, [FULL_LINE] * 24, x=100)
+        draw_lines(canvas, lines[first_number - 1 :][:24], x=100)
         draw_lines(canvas, map(str, range(first_number, first_number + 24)), x=46)
 
     text = read_words(lambda canvas: paint(canvas, 1), lambda canvas: paint(canvas, 25))
-    assert text == " ".join([FULL_LINE] * 48)
+    assert text == " ".join(lines)
 
 
 @pytest.mark.parametrize(

@@ -70,7 +70,7 @@ def test_pdf_numbers_of_items_that_end_with_a_comma_stay():
 
 @pytest.mark.parametrize("line_pitch", [12, 24])
 def test_pdf_numbers_of_pleading_paper_are_left_out(line_pitch):
-    lines = [FULL_LINE] * (600 // line_pitch)
+    lines = [FULL_LINE] * (600 // line_pitch - 1) + [FULL_LINE + "."]
 
     def paint(canvas):
         draw_lines(canvas, map(str, range(1, 26)), x=46, pitch=24)
@@ -81,11 +81,13 @@ def test_pdf_numbers_of_pleading_paper_are_left_out(line_pitch):
 
 @pytest.mark.parametrize("step", [1, 5])
 def test_pdf_numbers_of_wrapped_lines_are_left_out(step):
+    lines = [FULL_LINE] * 29 + [FULL_LINE + ("." if step == 1 else "")]
+
     def paint(canvas):
-        draw_lines(canvas, [FULL_LINE] * 30, x=80)
+        draw_lines(canvas, lines, x=80)
         draw_lines(canvas, [str(line) if line % step == 0 else "" for line in range(1, 31)], x=46)
 
-    assert read_words(paint) == " ".join([FULL_LINE] * 30)
+    assert read_words(paint) == " ".join(lines)
 
 
 def test_pdf_cell_that_is_aligned_at_the_bottom_stays_in_its_row():

@@ -88,7 +88,7 @@ std::vector<std::span<const Word>> SplitCells(const TextRow& row) {
   };
   size_t stretched_count = 0;
   for (size_t index = 2; index < parts.size(); ++index) {
-    stretched_count += IsNear(get_gap(index), get_gap(index - 1)) &&
+    stretched_count += !parts[index][0].starts_cell && IsNear(get_gap(index), get_gap(index - 1)) &&
                        std::islower(static_cast<unsigned char>(parts[index][0].text[0]));
   }
   if (stretched_count >= 2) parts = {row};

@@ -47,7 +47,10 @@ struct Word {
   std::string text;  // In visual order, from left to right.
   Rectangle box;     // From the baseline up to the height of a capital letter.
   double font_size = 0;
-  int draw_index = 0;  // The same for all words if the order of drawing is unknown.
+  int draw_index = 0;         // The same for all words if the order of drawing is unknown.
+  int text_object_index = 0;  // Of its first glyph. See PdfGlyph.
+  int table_cell_id = 0;      // See PdfGlyph.
+  bool starts_cell = false;   // Set only after a gap that is too narrow to show it.
   bool has_space_after = false;
   double typed_space_width = 0;  // Of the space characters after it.
   double gap_before_space = 0;   // Between its last glyph and the first of them.
@@ -62,13 +65,22 @@ struct Word {
   double GetLineBaseline() const { return base_word_baseline.value_or(box.bottom); }
 };
 
+// Both are false unless the tags of a PDF assign each word to a table cell.
+inline bool AreInSameCell(const Word& first, const Word& second) {
+  return first.table_cell_id != 0 && first.table_cell_id == second.table_cell_id;
+}
+inline bool AreInDifferentCells(const Word& first, const Word& second) {
+  return first.table_cell_id != 0 && second.table_cell_id != 0 && !AreInSameCell(first, second);
+}
+
 inline constexpr double kCapitalHeightEm = 0.7;
 
 // The part of a page whose text has one direction.
 struct PageContent {
   Rectangle page_box;
   std::vector<Word> words;
-  std::vector<Rectangle> rules;  // Horizontal and vertical lines.
+  std::vector<Rectangle> rules;       // Horizontal and vertical lines.
+  bool has_ambiguous_digits = false;  // Spaced digits can be one number or several.
 };
 
 }  // namespace seqsplit

@@ -14,11 +14,13 @@ constexpr double kAlignmentTolerance = 2;
 constexpr size_t kMinProseLineBytes = 15;
 
 // Adds the text of `row` to `intervals`, which are ordered by x and separated by gutters.
-std::vector<Rectangle> AddOccupiedIntervals(std::vector<Rectangle> intervals, const TextRow& row) {
+std::vector<Rectangle> AddOccupiedIntervals(std::vector<Rectangle> intervals, const TextRow& row,
+                                            bool has_narrow_cells) {
   for (const auto segment : SplitRow(row, kMinGutterEm)) intervals.push_back(GetBounds(segment));
   std::ranges::sort(intervals, {}, &Rectangle::left);
   // The gutter does not widen with a heading's font.
-  const double min_gutter = kMinGutterEm * std::min(row[0].font_size, 12.0);
+  const double min_gutter =
+      (has_narrow_cells ? kMinSpaceEm : kMinGutterEm) * std::min(row[0].font_size, 12.0);
   std::vector<Rectangle> merged;
   for (const Rectangle& interval : intervals) {
     if (merged.empty() || interval.left - merged.back().right >= min_gutter)
@@ -141,9 +143,12 @@ std::vector<TextLine> OrderLines(std::vector<Word> words,
   const Rectangle bounds = GetBounds(rows);
   std::vector<TextLine> lines;
   for (size_t begin = 0, end = 0; begin < rows.size(); begin = end) {
-    std::vector<Rectangle> intervals = AddOccupiedIntervals({}, rows[begin]);
+    bool has_narrow_cells = std::ranges::any_of(rows[begin], &Word::starts_cell);
+    std::vector<Rectangle> intervals = AddOccupiedIntervals({}, rows[begin], has_narrow_cells);
     for (end = begin + 1; end < rows.size(); ++end) {
-      std::vector<Rectangle> extended = AddOccupiedIntervals(intervals, rows[end]);
+      has_narrow_cells |= std::ranges::any_of(rows[end], &Word::starts_cell);
+      std::vector<Rectangle> extended =
+          AddOccupiedIntervals(intervals, rows[end], has_narrow_cells);
       if (extended.size() < 2) break;
       intervals = std::move(extended);
     }

@@ -72,23 +72,25 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
   std::vector<PageContent*> main_contents;
   std::set<int> ambiguous_page_numbers;
   std::vector<RuledTable> tables;
-  std::vector<int> line_numbered_page_numbers;
-  bool has_line_numbers = false;
+  std::vector<int> divided_page_numbers;
   for (std::vector<PageContent>& page : pages) {
     if (page.empty()) page.emplace_back();
+    main_contents.push_back(page.data());
+  }
+  const LineNumberPages line_number_pages = RemoveLineNumbers(main_contents);
+  int page_number = 0;
+  for (std::vector<PageContent>& page : pages) {
+    ++page_number;
     const std::vector<RuledTable> previous_page_tables = std::exchange(tables, {});
-    has_line_numbers = RemoveLineNumbers(page[0], has_line_numbers);
-    if (has_line_numbers)
-      line_numbered_page_numbers.push_back(static_cast<int>(main_contents.size()) + 1);
     for (PageContent& content : page) {
       LinkFootnotes(content.words);
       std::ranges::move(FormatRuledTables(content, previous_page_tables),
                         std::back_inserter(tables));
     }
-    main_contents.push_back(page.data());
-    if (std::ranges::any_of(tables, &RuledTable::has_ambiguous_cell)) {
-      ambiguous_page_numbers.insert(static_cast<int>(main_contents.size()));
-    }
+    if (std::ranges::any_of(tables, &RuledTable::has_ambiguous_cell))
+      ambiguous_page_numbers.insert(page_number);
+    if (std::ranges::any_of(tables, &RuledTable::has_ambiguous_division))
+      divided_page_numbers.push_back(page_number);
   }
   const auto running_lines = ExtractRunningText(main_contents);
   LineSequence sequence;
@@ -114,7 +116,15 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
                  "break, on these pages",
                  {ambiguous_page_numbers.begin(), ambiguous_page_numbers.end()});
   AddPageWarning(document, "Line numbers in the margin were left out on these pages",
-                 line_numbered_page_numbers);
+                 line_number_pages.removed);
+  AddPageWarning(
+      document,
+      "Numbers in the margin are read as text, although they may be line numbers, on these pages",
+      line_number_pages.ambiguous);
+  AddPageWarning(document,
+                 "Table cells without a border between them are read as separate, although they "
+                 "may be one merged cell, on these pages",
+                 divided_page_numbers);
   return sequence.FormatText();
 }
 

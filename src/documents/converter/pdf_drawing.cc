@@ -13,7 +13,9 @@
 #include <utility>
 
 #include "documents/converter/pdf_annotations.h"
+#include "documents/converter/pdf_curves.h"
 #include "documents/converter/pdf_strike_lines.h"
+#include "documents/converter/pdf_structure.h"
 #include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
@@ -26,6 +28,8 @@ constexpr double kAlignmentTolerance = 0.5;
 constexpr int kBandCount = 64;
 constexpr double kMaxCheckMarkSide = 45;
 constexpr double kMaxStrikeThickness = 8;
+// Of a page. One with more is a plan or a chart.
+constexpr size_t kMaxCurvePointCount = 20'000;
 // Less invisible text over a picture is a tag for a signing service, or covers only a part of it.
 constexpr size_t kMinOcrLayerGlyphCount = 300, kMinOcrLayerLineCount = 4;
 constexpr GfxRGB kWhite = {gfxColorComp1, gfxColorComp1, gfxColorComp1};
@@ -116,6 +120,22 @@ Outline MeasureSubpath(GfxState* state, const GfxSubpath& subpath) {
   return outline;
 }
 
+// Returns the points of `outline`, which was measured from `subpath`, with points along each curve
+// in place of its control points.
+std::vector<Rectangle> FlattenOutline(const Outline& outline, const GfxSubpath& subpath) {
+  const std::vector<Rectangle>& source = outline.points;
+  std::vector<Rectangle> points = {source[0]};
+  for (int index = 1; index < std::ssize(source); ++index) {
+    if (subpath.getCurve(index) && index + 2 < std::ssize(source)) {
+      AppendBezierPoints(points, source[index], source[index + 1], source[index + 2]);
+      index += 2;
+    } else {
+      points.push_back(source[index]);
+    }
+  }
+  return points;
+}
+
 PdfSmallPath::Shape ClassifyShape(const Outline& outline) {
   using enum PdfSmallPath::Shape;
   const auto [thickness, length] = std::minmax({outline.box.GetWidth(), outline.box.GetHeight()});
@@ -194,13 +214,16 @@ class DrawingRecorder : public OutputDev {
                 CharCode code, int, const Unicode* characters, int character_count) override {
     const GfxFont& font = *state->getFont();
     const Rectangle origin = TransformPoint(state, x, y);
-    PdfGlyph glyph{.text = {characters, characters + character_count},
-                   .x = origin.left,
-                   .y = origin.top,
-                   .font_size = std::abs(state->getTransformedFontSize()),
-                   .font_id = font.getID()->num,
-                   .draw_index = glyphs_.size(),
-                   .is_annotation = is_in_annotation_};
+    PdfGlyph glyph{
+        .text = {characters, characters + character_count},
+        .x = origin.left,
+        .y = origin.top,
+        .font_size = std::abs(state->getTransformedFontSize()),
+        .font_id = font.getID()->num,
+        .draw_index = glyphs_.size(),
+        .text_object_index = text_object_count_,
+        .marked_content_id = form_depth_ > 0 || is_in_annotation_ ? -1 : marked_content_ids_.back(),
+        .is_annotation = is_in_annotation_};
     state->transformDelta(dx, dy, &dx, &dy);
     glyph.advance = std::hypot(dx, dy);
     // The font size of a Type 3 font has no fixed relation to the size of its glyphs.
@@ -245,6 +268,20 @@ class DrawingRecorder : public OutputDev {
          entry->second.empty() &&
              (glyph.text.contains(kUnknownCharacter) || HasOnlyGlyphIndexes(font)),
          state->getRender() == 7});
+  }
+
+  void beginTextObject(GfxState*) override { ++text_object_count_; }
+
+  // A form has marked-content IDs of its own.
+  void beginForm(Ref) override { ++form_depth_; }
+  void endForm(Ref) override { --form_depth_; }
+
+  void beginMarkedContent(const char*, Dict* properties) override {
+    const Object id = properties ? properties->lookup("MCID") : Object(objNull);
+    marked_content_ids_.push_back(id.isInt() ? id.getInt() : marked_content_ids_.back());
+  }
+  void endMarkedContent(GfxState*) override {
+    if (marked_content_ids_.size() > 1) marked_content_ids_.pop_back();
   }
 
   void beginActualText(GfxState*, const GooString* text) override {
@@ -294,6 +331,18 @@ class DrawingRecorder : public OutputDev {
   void drawSoftMaskedImage(GfxState* state, Object* reference, Stream*, int, int, GfxImageColorMap*,
                            bool, Stream*, int, int, GfxImageColorMap*, bool) override {
     RecordImage(state, reference, /*is_opaque=*/false);
+    // Chromium draws a wavy line as a thin strip of a pattern, whose tile is a large picture.
+    const Rectangle& box = paints_.back().box;
+    const Rectangle tile = TransformPoint(state, 0, 0).GetUnion(TransformPoint(state, 1, 1));
+    if (box.GetHeight() > 0 && box.GetHeight() <= kMaxStrikeThickness && box.IsHorizontal() &&
+        tile.GetHeight() > 10 * box.GetHeight()) {
+      lines_.push_back({.start = Rectangle::MakePoint(box.left, box.GetCenterY()),
+                        .end = Rectangle::MakePoint(box.right, box.GetCenterY()),
+                        .glyph_count = glyphs_.size(),
+                        .path_breadth = box.GetHeight(),
+                        .is_wave = true});
+      line_paints_.push_back({std::nullopt, box, paints_.size(), false});
+    }
   }
 
   void saveState(GfxState*) override { mask_stack_.push_back(mask_stack_.back()); }
@@ -461,7 +510,8 @@ class DrawingRecorder : public OutputDev {
     }
   }
 
-  void RecordLines(GfxState* state, const Outline& outline, bool is_filled) {
+  void RecordLines(GfxState* state, const GfxSubpath& subpath, const Outline& outline,
+                   bool is_filled) {
     const Rectangle& box = outline.box;
     const auto [thickness, length] = std::minmax({box.GetWidth(), box.GetHeight()});
     const auto add_line = [&](const Rectangle& start, const Rectangle& end, bool is_diagonal) {
@@ -470,6 +520,7 @@ class DrawingRecorder : public OutputDev {
                         glyphs_.size(),
                         opacity > 1 - kMinContrast && state->getBlendMode() == gfxBlendNormal,
                         is_diagonal, is_filled ? 0 : thickness});
+      lines_.back().is_annotation = is_in_annotation_;
       line_paints_.push_back(
           {is_filled ? GetFillColor(state) : GetStrokeColor(state), GetClipBox(state),
            paints_.size(),
@@ -498,8 +549,19 @@ class DrawingRecorder : public OutputDev {
         const Rectangle edge = start.GetUnion(end);
         add_line(start, end, std::min(edge.GetWidth(), edge.GetHeight()) > kMaxRuleThickness);
       }
-    } else if (is_flat) {
-      add_center_line(box);
+    } else {
+      std::vector<Rectangle> points = FlattenOutline(outline, subpath);
+      if (const std::optional<Rectangle> wave_box = FindWaveBounds(points)) {
+        add_center_line(*wave_box);
+        lines_.back().path_breadth = wave_box->GetHeight();
+        lines_.back().is_wave = true;
+      } else if (is_flat) {
+        add_center_line(box);
+      } else if (curve_point_count_ < kMaxCurvePointCount) {
+        curve_point_count_ += points.size();
+        add_center_line(box);
+        lines_.back().curve_points = std::move(points);
+      }
     }
   }
 
@@ -522,7 +584,7 @@ class DrawingRecorder : public OutputDev {
           {box, shape, is_filled, is_mark ? SampleOutline(outline) : std::vector<Rectangle>()});
       if (!is_filled && !is_mark) return;
     }
-    RecordLines(state, outline, is_filled);
+    RecordLines(state, subpath, outline, is_filled);
     if (!is_filled) {
       drawing_.rules.insert(drawing_.rules.end(), edges.begin(), edges.end());
     } else if (thickness <= kMaxRuleThickness && is_rectilinear && !edges.empty()) {
@@ -549,7 +611,11 @@ class DrawingRecorder : public OutputDev {
   std::vector<Paint> paints_;
   std::vector<PdfLine> lines_;
   std::vector<LinePaint> line_paints_;  // For each of `lines_`.
+  size_t curve_point_count_ = 0;
   bool is_in_annotation_ = false;
+  int text_object_count_ = 0;
+  int form_depth_ = 0;
+  std::vector<int> marked_content_ids_ = {-1};  // Of the open sequences.
   std::vector<size_t> group_paint_counts_;
   // For each saved state, whether a soft mask or a clip that is not a rectangle applies.
   std::vector<bool> mask_stack_ = {false};
@@ -578,6 +644,7 @@ PdfDrawing ReadPdfDrawing(PDFDoc& pdf, int page_number) {
                   /*useMediaBox=*/false, /*crop=*/true, /*printing=*/false, nullptr, nullptr,
                   begin_annotation, &recorder);
   PdfDrawing drawing = recorder.TakeDrawing();
+  AssignTableCells(pdf, page_number, drawing);
   ApplyPdfAnnotations(*pdf.getPage(page_number), drawing);
   return drawing;
 }

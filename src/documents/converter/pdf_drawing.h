@@ -21,6 +21,9 @@ struct PdfGlyph {
   bool is_deleted = false;
   std::string annotation;
   size_t draw_index = 0;
+  int text_object_index = 0;  // Counts the BT operators. Most producers start one for each cell.
+  int marked_content_id = -1;
+  int table_cell_id = 0;       // 0 unless the file's tags assign it to a table cell.
   bool is_annotation = false;  // It is drawn by a form field or another annotation.
 
   // Returns the point above the middle of the baseline, at `height_em` times the font size.

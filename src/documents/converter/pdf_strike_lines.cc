@@ -10,7 +10,8 @@ namespace {
 constexpr double kMinStrikeHeightEm = 0.15, kMaxStrikeHeightEm = 0.52, kMaxBlankHeightEm = 0.22;
 constexpr double kMaxStrikeThicknessEm = 0.55;
 // A broader path leaves the height of the letters, as a signature, a graph or a frame does.
-constexpr double kMaxStrikeBreadthEm = 0.5;
+constexpr double kMaxStrikeBreadthEm = 0.5, kMaxWaveBreadthEm = 0.9;
+constexpr size_t kMinCurveCrossingCount = 3;
 // A single diagonal across fewer glyphs can be a graph across its labels.
 constexpr size_t kMinCrossedOutGlyphCount = 40;
 // A page with more is a plan or a chart.
@@ -63,9 +64,39 @@ bool StartsAtSpace(const PdfLine& line, std::span<const PdfGlyph> glyphs, const 
   return false;
 }
 
+// Returns whether the horizontal `line` runs through several cells of a table row: the crossed
+// glyphs `first` and `last` have a vertical rule between them, and rules closely above and below.
+bool CrossesTableRow(const PdfLine& line, std::span<const Rectangle> rules, const PdfGlyph& first,
+                     const PdfGlyph& last) {
+  constexpr double kMaxRuleDistanceEm = 2;
+  const double y = line.start.top, font_size = first.font_size;
+  const auto [left, right] = std::minmax(first.x, last.x);
+  const auto has_horizontal_rule = [&](double direction) {
+    return std::ranges::any_of(rules, [&](const Rectangle& rule) {
+      const double distance_em = direction * (rule.GetCenterY() - y) / font_size;
+      return rule.IsHorizontal() && rule.ContainsPoint(first.x, rule.top) && distance_em > 0.3 &&
+             distance_em < kMaxRuleDistanceEm;
+    });
+  };
+  return std::ranges::any_of(rules,
+                             [&](const Rectangle& rule) {
+                               return !rule.IsHorizontal() && rule.left > left &&
+                                      rule.left < right && rule.ContainsPoint(rule.left, y);
+                             }) &&
+         has_horizontal_rule(-1) && has_horizontal_rule(1);
+}
+
+// Returns whether a gap of at least the font size lies between two of `crossings`.
+bool HasSeveralPhrases(std::vector<std::pair<PdfGlyph*, double>> crossings) {
+  std::ranges::sort(crossings, {}, [](const auto& crossing) { return crossing.first->x; });
+  return std::ranges::adjacent_find(crossings, [](const auto& left, const auto& right) {
+           return right.first->x - left.first->x - left.first->advance >= right.first->font_size;
+         }) != crossings.end();
+}
+
 // A strike-through ends with its text. The line of a blank is longer, and is drawn before a value
 // that was placed too low, or runs through only its bottom. A chart's line extends past both ends
-// of a label.
+// of a label, but is no annotation and crosses no table cells.
 void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& line,
                        const std::function<bool(const Rectangle&)>& is_visible) {
   const double length = GetLength(line);
@@ -92,12 +123,21 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
   }
   if (crossings.empty()) return;
   const bool is_padded = StartsAtSpace(line, drawing.glyphs, std::ranges::min(crossings).first);
+  const PdfGlyph &first = *std::ranges::min(crossings).first,
+                 &last = *std::ranges::max(crossings).first;
+  const bool has_overhangs =
+      !is_padded && std::min(begin, length - end) > first.font_size && end - begin < 0.7 * length;
+  const bool can_be_chart_line =
+      has_overhangs && !(line.is_annotation && !first.is_annotation) &&
+      !(HasSeveralPhrases(crossings) && CrossesTableRow(line, drawing.rules, first, last));
   for (const auto& [glyph, height_em] : crossings) {
     const bool is_longer = length - (end - begin) > std::max(2 * glyph->font_size, 0.2 * length);
     const bool can_be_highlight = line.thickness > kMaxRuleThickness && !line.is_opaque;
-    const bool can_be_drawing = line.path_breadth > kMaxStrikeBreadthEm * glyph->font_size ||
-                                (!is_padded && std::min(begin, length - end) > glyph->font_size &&
-                                 end - begin < 0.7 * length);
+    // A wave that is drawn before the text can be an ornament behind it.
+    const bool can_be_drawing =
+        can_be_chart_line || (line.is_wave && line.glyph_count <= glyph->draw_index) ||
+        line.path_breadth >
+            (line.is_wave ? kMaxWaveBreadthEm : kMaxStrikeBreadthEm) * glyph->font_size;
     if (can_be_highlight || can_be_drawing ||
         (is_longer && (line.glyph_count <= glyph->draw_index || height_em < kMaxBlankHeightEm))) {
       drawing.has_ambiguous_line = true;
@@ -163,6 +203,24 @@ void ApplyDiagonal(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& 
   for (PdfGlyph* glyph : struck_glyphs) glyph->is_deleted = true;
 }
 
+// Returns whether the curve `line` is drawn over several letters, as a scribble or a signature is.
+bool CrossesGlyphs(const GlyphIndex& index, const PdfLine& line,
+                   const std::function<bool(const Rectangle&)>& is_visible) {
+  std::set<const PdfGlyph*> glyphs;
+  for (size_t point = 1; point < line.curve_points.size() && glyphs.size() < kMinCurveCrossingCount;
+       ++point) {
+    const PdfLine segment{line.curve_points[point - 1], line.curve_points[point]};
+    if (GetLength(segment) == 0) continue;
+    for (const PdfGlyph* glyph : index.FindGlyphs(segment.start.GetUnion(segment.end), 0.2)) {
+      if (line.glyph_count > glyph->draw_index &&
+          std::abs(ProjectPoint(segment, glyph->GetCenter()).second) < 0.2 * glyph->font_size &&
+          is_visible(glyph->GetCenter()))
+        glyphs.insert(glyph);
+    }
+  }
+  return glyphs.size() >= kMinCurveCrossingCount;
+}
+
 }  // namespace
 
 void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
@@ -176,7 +234,10 @@ void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
   }
   std::vector<size_t> diagonal_indexes;
   for (size_t line_index = 0; line_index < lines.size(); ++line_index) {
-    if (lines[line_index].is_diagonal) {
+    if (!lines[line_index].curve_points.empty()) {
+      drawing.has_ambiguous_line |=
+          CrossesGlyphs(index, lines[line_index], std::bind_front(is_visible, line_index));
+    } else if (lines[line_index].is_diagonal) {
       diagonal_indexes.push_back(line_index);
     } else if (GetLength(lines[line_index]) > 0) {
       ApplyParallelLine(drawing, index, lines[line_index], std::bind_front(is_visible, line_index));

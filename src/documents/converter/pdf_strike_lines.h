@@ -2,12 +2,13 @@
 
 #include <functional>
 #include <span>
+#include <vector>
 
 #include "documents/converter/pdf_drawing.h"
 
 namespace seqsplit {
 
-// A straight line that can strike text through or cross it out.
+// A line that can strike text through or cross it out.
 struct PdfLine {
   Rectangle start, end;  // Points.
   double thickness = 0;
@@ -15,6 +16,9 @@ struct PdfLine {
   bool is_opaque = true;
   bool is_diagonal = false;
   double path_breadth = 0;  // The shorter side of the bounding box of its stroked subpath.
+  bool is_wave = false;     // It is the center line of a wave, whose height is `path_breadth`.
+  bool is_annotation = false;
+  std::vector<Rectangle> curve_points;  // Of any other curve, which deletes nothing.
 };
 
 // Returns whether the line with this index shows at this point.

@@ -189,6 +189,8 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
     pages[number - 1] = BuildPdfWords(drawing);
     if (!pages[number - 1].empty() && !drawing.has_ocr_layer) {
       PageContent& content = pages[number - 1].front();
+      if (content.has_ambiguous_digits)
+        add_warning("Closely spaced digits may be one number or several, on these pages");
       FormatStackedFractions(content);
       if (HasUnreadEquation(content)) add_warning("Equations may be misread on these pages");
       const std::vector<ColoredText> texts = ListColoredTexts(content.words);

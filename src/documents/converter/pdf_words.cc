@@ -10,6 +10,7 @@
 #include <set>
 #include <utility>
 
+#include "documents/converter/narrow_cells.h"
 #include "documents/converter/paragraphs.h"
 #include "documents/converter/symbol_fonts.h"
 #include "documents/converter/text_rows.h"
@@ -39,6 +40,8 @@ Word ConvertGlyph(const PdfGlyph& glyph, int angle_degrees) {
           .box = {origin.left, origin.top - kCapitalHeightEm * glyph.font_size,
                   origin.left + glyph.advance, origin.top},
           .font_size = glyph.font_size,
+          .text_object_index = glyph.text_object_index,
+          .table_cell_id = glyph.table_cell_id,
           .is_deleted = glyph.is_deleted,
           .color = glyph.color,
           .annotation = glyph.annotation};
@@ -214,10 +217,44 @@ std::vector<bool> FindLetterSpacedPhrases(std::span<const Word> words) {
   return is_in_phrase;
 }
 
+// Returns false if nearly each of `glyphs` is a text object of its own.
+bool HasLongTextObjects(std::span<const Word> glyphs) {
+  size_t object_count = 0;
+  for (size_t index = 1; index < glyphs.size(); ++index)
+    object_count += glyphs[index].text_object_index != glyphs[index - 1].text_object_index;
+  return 10 * (object_count + 1) < 9 * glyphs.size();
+}
+
+enum class RunKind : uint8_t { kWord, kProbablyWord, kProbablyCells };
+
+// Classifies the single characters `words[begin]` to `words[end - 1]`, which narrow gaps separate.
+// A producer draws a letter-spaced word as one text object, and most draw each cell as another.
+// `has_long_text_objects` is false for a producer that draws each glyph as one.
+RunKind ClassifyRun(std::span<const Word> words, size_t begin, size_t end,
+                    bool has_long_text_objects) {
+  const std::span<const Word> run = words.subspan(begin, end - begin);
+  const auto has_digit = [](const Word& word) {
+    return std::isdigit(static_cast<unsigned char>(word.text[0]));
+  };
+  const bool has_digits = std::ranges::count_if(run, has_digit) >= 2;
+  if (AreInSameCell(run.front(), run.back())) return RunKind::kWord;
+  if (run.front().text_object_index != run.back().text_object_index) {
+    if (!has_digits) return RunKind::kWord;
+    return has_long_text_objects ? RunKind::kProbablyCells : RunKind::kProbablyWord;
+  }
+  // Some producers draw a whole page as one text object.
+  const bool has_other_text = std::ranges::any_of(std::array{begin - 1, end}, [&](size_t index) {
+    return index < words.size() && words[index].text_object_index == run[0].text_object_index &&
+           !words[std::min(index, end - 1)].has_space_after && words[index].text.size() > 1;
+  });
+  return has_digits && has_other_text ? RunKind::kProbablyWord : RunKind::kWord;
+}
+
 // Joins letter-spaced text: "R E N T" is one word. Letter spacing precedes a space character too,
 // but so does the padding of a table cell that holds a no-break space. Without a space character
 // beside it, a run needs four single characters and narrow gaps.
-void JoinSpacedLetters(std::vector<Word>& words) {
+void JoinSpacedLetters(PageContent& content, bool has_long_text_objects) {
+  std::vector<Word>& words = content.words;
   constexpr double kMaxLetterGapEm = 0.24, kMaxGapBesideSpaceEm = 0.55, kMaxKerningEm = 0.07;
   const auto get_gap_em = [&](size_t index) {
     return (words[index].box.left - words[index - 1].box.right) / words[index - 1].font_size;
@@ -226,7 +263,7 @@ void JoinSpacedLetters(std::vector<Word>& words) {
   for (const bool needs_space : {true, false}) {
     const auto continues_run = [&](size_t index) {
       const Word &left = words[index - 1], &right = words[index];
-      return !left.has_space_after &&
+      return !left.has_space_after && !right.starts_cell &&
              (needs_space ? is_in_phrase[index - 1] && is_in_phrase[index]
                           : IsSingleCharacter(left) && IsSingleCharacter(right)) &&
              std::abs(get_gap_em(index)) < (needs_space ? kMaxGapBesideSpaceEm : kMaxLetterGapEm) &&
@@ -234,6 +271,11 @@ void JoinSpacedLetters(std::vector<Word>& words) {
     };
     for (size_t begin = 0, end = 1; begin < words.size(); begin = end++) {
       while (end < words.size() && continues_run(end)) ++end;
+      if (!needs_space && end - begin >= 4 && words[begin].box.right < words[begin + 1].box.left) {
+        const RunKind kind = ClassifyRun(words, begin, end, has_long_text_objects);
+        content.has_ambiguous_digits |= kind != RunKind::kWord;
+        if (kind == RunKind::kProbablyCells) continue;
+      }
       const bool follows_space =
           begin > 0 && words[begin - 1].has_space_after &&
           std::abs(words[begin - 1].box.bottom - words[begin].box.bottom) < words[begin].font_size;
@@ -323,8 +365,10 @@ std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
     RemoveFilledLeaders(content.words);
     ResolveOverprinting(content.words);
     MarkInsertedWords(content);
+    const bool has_long_text_objects = HasLongTextObjects(content.words);
     content.words = JoinGlyphs(std::move(content.words));
-    JoinSpacedLetters(content.words);
+    MarkNarrowCells(content.words, has_long_text_objects);
+    JoinSpacedLetters(content, has_long_text_objects);
     if (!content.words.empty()) directions.emplace_back(angle, std::move(content));
   }
   std::ranges::stable_sort(directions, std::greater(),

@@ -133,19 +133,41 @@ bool IsCurrencyCode(std::span<const Word> phrase) {
          std::ranges::all_of(text, [](unsigned char code) { return std::isupper(code); });
 }
 
+// Returns whether two numbers are on either side of a column boundary, with a gap that is no word
+// space.
+bool AreValuesOfTwoColumns(const Word& left, const Word& right, const Axis& columns) {
+  constexpr double kMaxWordSpaceEm = 0.4;
+  return !left.has_space_after &&
+         right.box.left - left.box.right > kMaxWordSpaceEm * right.font_size &&
+         columns.FindInterval(left.box.right) != columns.FindInterval(right.box.left) &&
+         IsNumber({&left, 1}) && IsNumber({&right, 1});
+}
+
 // A row of headings or totals can lack the rules between its cells. Divides the cell in the columns
 // `begin` to `end` at each boundary that no phrase crosses, if that separates phrases. Unless
 // `can_omit_rules`, the cell is merged, except if it has an amount, several numbers, or a phrase in
 // each of three or more columns or of the whole row.
-// `row_ids` holds the IDs of a row whose first cell has the index `first_cell_index`.
-void DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin, size_t end,
-                const Axis& columns, std::vector<Word> words, bool can_omit_rules) {
+// `row_ids` holds the IDs of a row whose first cell has the index `first_cell_index`. Returns
+// whether it divided a cell that can be a merged one with a label and a value.
+bool DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin, size_t end,
+                const Axis& columns, std::vector<Word> words,
+                const std::map<int, size_t>& word_counts_by_tag, bool can_omit_rules) {
   std::erase_if(words, [&](const Word& word) {
     const size_t column = columns.FindInterval(word.box.GetCenterX());
     return column < begin || column >= end;
   });
+  if (words.empty()) return false;
+  // The tags of a PDF state its cells, unless one of theirs holds more of the table.
+  const bool is_one_cell = std::ranges::all_of(words, std::bind_front(AreInSameCell, words[0]));
+  if (is_one_cell && word_counts_by_tag.at(words[0].table_cell_id) == words.size()) return false;
+  const bool is_tagged = !is_one_cell && std::ranges::all_of(words, &Word::table_cell_id);
+  const bool can_be_merged = !can_omit_rules && !is_tagged && end - begin < row_ids.size();
+  bool has_label = false;
+  can_omit_rules |= is_tagged;
   std::vector<Rectangle> phrases;
-  for (const TextRow& row : GroupRows(std::move(words))) {
+  for (TextRow& row : GroupRows(std::move(words))) {
+    for (size_t index = 1; index < row.size(); ++index)
+      row[index].starts_cell |= AreValuesOfTwoColumns(row[index - 1], row[index], columns);
     const auto parts = SplitRow(row, 1);
     can_omit_rules |=
         parts.size() >= end - begin && end - begin >= std::min<size_t>(3, row_ids.size());
@@ -164,10 +186,11 @@ void DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin
         can_omit_rules |= value_count > 1 || is_nil_amount || IsNumber(parts[index]) ||
                           (IsCurrencyCode(parts[index]) && IsNumber(parts[index].subspan(1)));
       }
+      has_label |= !IsNumber(parts[index]);
       phrases.push_back(box);
     }
   }
-  if (!can_omit_rules) return;
+  if (!can_omit_rules) return false;
   std::vector<size_t> ids = {first_cell_index + begin};
   bool separates_phrases = false;
   for (size_t column = begin + 1; column < end; ++column) {
@@ -181,6 +204,7 @@ void DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin
     separates_phrases |= !is_crossed && left_count > 0 && right_count > 0;
   }
   if (separates_phrases) std::ranges::copy(ids, row_ids.subspan(begin).begin());
+  return separates_phrases && can_be_merged && has_label;
 }
 
 // Returns the x coordinates of the gutters before the columns of numbers among `lines`, which lie
@@ -412,11 +436,14 @@ std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
   }
   std::map<size_t, std::vector<Word>> words_by_cell, words_by_row;
   std::vector<Word> outside_words;
+  std::map<int, size_t> word_counts_by_tag;
+  bool has_ambiguous_division = false;
   for (const Word& word : words) {
     const size_t row = rows.FindInterval(word.box.GetCenterY());
     const size_t column = columns.FindInterval(word.box.GetCenterX());
     if (row < row_count && column < column_count) {
       words_by_row[row].push_back(word);
+      ++word_counts_by_tag[word.table_cell_id];
     } else {
       outside_words.push_back(word);
     }
@@ -434,7 +461,8 @@ std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
                                         unruled_rows.contains(row + 1)));
     for (const auto& [begin, end] : ListCellRanges(ids)) {
       if (end - begin > 1 && !grid.multirow_cell_ids.contains(ids[begin]))
-        DivideCell(ids, row * column_count, begin, end, columns, row_words, can_omit_rules);
+        has_ambiguous_division |= DivideCell(ids, row * column_count, begin, end, columns,
+                                             row_words, word_counts_by_tag, can_omit_rules);
     }
     for (const Word& word : row_words)
       words_by_cell[ids[columns.FindInterval(word.box.GetCenterX())]].push_back(word);
@@ -450,6 +478,7 @@ std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
     texts_by_cell[id] = FormatCellWords(std::move(cell_words));
   }
   RuledTable result{.box = bounds,
+                    .has_ambiguous_division = has_ambiguous_division,
                     .ends_page = IsAtPageEdge(table, outside_words, /*is_top_edge=*/false)};
   std::vector<std::vector<size_t>> table_rows;
   for (auto& [row, row_words] : words_by_row) {

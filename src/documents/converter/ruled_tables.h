@@ -8,7 +8,8 @@ namespace seqsplit {
 struct RuledTable {
   Rectangle box;
   TableCells cells;
-  bool has_ambiguous_cell = false;  // See merged_cells.h.
+  bool has_ambiguous_cell = false;      // See merged_cells.h.
+  bool has_ambiguous_division = false;  // Cells without a rule between them can be one merged cell.
   bool ends_page = false;
 };
 

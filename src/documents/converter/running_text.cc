@@ -203,11 +203,15 @@ bool IsInsideTextArea(std::span<const Word* const> numbers, const PageContent& p
          std::ranges::any_of(GroupRows(page.words), is_crossing_prose);
 }
 
+enum class NumberColumn : uint8_t { kContent, kAmbiguous, kLineNumbers };
+
 // Line numbers count the lines, whatever the text beside them. The numbers of a list or a table
 // each belong to an item, and stay unless the text beside them is prose.
-bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<TextRow>& text_rows,
-                    const Rectangle& page_box, bool follows_numbered_page) {
-  if (numbers.size() < kMinLineNumberCount) return false;
+NumberColumn ClassifyNumbers(std::span<const Word* const> numbers,
+                             const std::vector<TextRow>& text_rows, const Rectangle& page_box,
+                             bool has_numbered_neighbor) {
+  using enum NumberColumn;
+  if (numbers.size() < kMinLineNumberCount) return kContent;
   const auto get_value = [&](size_t index) { return std::stoi(numbers[index]->text); };
   const int step = get_value(1) - get_value(0);
   double text_right = page_box.left + kMinTextRightShare * page_box.GetWidth();
@@ -215,13 +219,18 @@ bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<Text
   size_t continuation_count = 0, blank_count = 0, equal_pitch_count = 0;
   size_t unnumbered_start_count = 0, aligned_row_count = 0;
   bool is_drawn_as_column = true;  // A table is drawn row by row.
+  // A line ends with a punctuation mark, or a wrapped line is short.
+  bool has_paragraph_end = std::ranges::any_of(text_rows, [](const TextRow& row) {
+    return std::string_view(".;:").contains(row.back().text.back());
+  });
   auto previous_row = text_rows.end();
   for (size_t index = 0; index < numbers.size(); ++index) {
     const Word& number = *numbers[index];
-    if (index > 0 && (step <= 0 || get_value(index) - get_value(index - 1) != step)) return false;
+    if (index > 0 && (step <= 0 || get_value(index) - get_value(index - 1) != step))
+      return kContent;
     if (index > 0 &&
         number.box.bottom - numbers[index - 1]->box.bottom < 0.8 * step * number.font_size)
-      return false;
+      return kContent;
     equal_pitch_count +=
         index >= 2 && std::abs(number.box.bottom - 2 * numbers[index - 1]->box.bottom +
                                numbers[index - 2]->box.bottom) < 2;
@@ -237,6 +246,7 @@ bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<Text
     aligned_row_count += std::abs(row->front().box.bottom - number.box.bottom) < 2;
     if (row != text_rows.begin() && IsWrappedLine(row[-1], *row, text_right)) {
       ++continuation_count;
+      has_paragraph_end |= 2 * GetBounds(*row).GetWidth() < GetBounds(row[-1]).GetWidth();
       unnumbered_start_count += step == 1 && row - 1 != previous_row;
     }
     previous_row = row;
@@ -250,34 +260,51 @@ bool AreLineNumbers(std::span<const Word* const> numbers, const std::vector<Text
   // A number at the middle or bottom of a table row is beside a wrapped line, but counts no lines.
   if (!is_pleading_paper && (2 * std::ssize(text_rows) > 3 * line_count ||
                              2 * unnumbered_start_count > continuation_count)) {
-    return false;
+    return kContent;
   }
   const bool has_sentence = HasMultilineSentence(text_rows);
-  if ((has_sentence || is_page_scale || (follows_numbered_page && is_drawn_as_column)) &&
+  if ((has_sentence || is_page_scale || (has_numbered_neighbor && is_drawn_as_column)) &&
       ((continuation_count > 0 && ((has_sentence && is_regular && blank_count > 0) || step > 1)) ||
        4 * continuation_count >= numbers.size())) {
-    return true;
+    // Each line of a list has a number too. Only the end of a sentence or a paragraph shows prose.
+    const bool can_be_list =
+        step == 1 && aligned_row_count == text_rows.size() && !has_paragraph_end;
+    return can_be_list && !has_sentence && !has_numbered_neighbor ? kAmbiguous : kLineNumbers;
   }
   // A list with empty rows has each of its texts on the baseline of a number.
   const bool is_off_grid = 4 * aligned_row_count < 3 * text_rows.size();
-  return is_pleading_paper && 4 * blank_count >= numbers.size() &&
-         (has_sentence || is_off_grid || follows_numbered_page) &&
-         std::ranges::none_of(text_rows,
-                              [](const TextRow& row) { return SplitRow(row, 2).size() > 2; });
+  const bool are_line_numbers = is_pleading_paper && 4 * blank_count >= numbers.size() &&
+                                (has_sentence || is_off_grid || has_numbered_neighbor) &&
+                                std::ranges::none_of(text_rows, [](const TextRow& row) {
+                                  return SplitRow(row, 2).size() > 2;
+                                });
+  return are_line_numbers ? kLineNumbers : kContent;
 }
 
-}  // namespace
+bool CanBeLineNumber(const Word& word) {
+  return word.text.size() <= 4 && word.text.find_first_not_of("0123456789") == std::string::npos;
+}
 
-bool RemoveLineNumbers(PageContent& page, bool follows_numbered_page) {
-  const size_t word_count = page.words.size();
-  const auto is_number = [](const Word& word) {
-    return word.text.size() <= 4 && word.text.find_first_not_of("0123456789") == std::string::npos;
-  };
+// Gives a number at either end of a line the draw index of the word beside it. A column that is
+// drawn at once would otherwise read as one cell.
+void AttachNumbersToLines(PageContent& page) {
+  for (TextRow& row : GroupRows(std::exchange(page.words, {}))) {
+    if (row.size() > 1 && CanBeLineNumber(row[0])) row[0].draw_index = row[1].draw_index;
+    if (row.size() > 1 && CanBeLineNumber(row.back()))
+      row.back().draw_index = row.end()[-2].draw_index;
+    std::ranges::move(row, std::back_inserter(page.words));
+  }
+  std::ranges::stable_sort(page.words, {}, &Word::draw_index);
+}
+
+NumberColumn RemovePageLineNumbers(PageContent& page, bool has_numbered_neighbor) {
+  NumberColumn result = NumberColumn::kContent;
   const Rectangle& box = page.page_box;
   for (const bool is_left : {true, false}) {
     const auto get_depth = [&](double x) { return is_left ? x - box.left : box.right - x; };
     const auto is_candidate = [&](const Word& word) {
-      return is_number(word) && get_depth(word.box.GetCenterX()) < kMarginShare * box.GetWidth();
+      return CanBeLineNumber(word) &&
+             get_depth(word.box.GetCenterX()) < kMarginShare * box.GetWidth();
     };
     std::vector<const Word*> numbers;
     for (const Word& word : page.words) {
@@ -299,11 +326,34 @@ bool RemoveLineNumbers(PageContent& page, bool follows_numbered_page) {
       return is_candidate(word) && get_depth(word.box.GetCenterX()) < text_depth;
     };
     std::erase_if(numbers, [&](const Word* word) { return !is_in_margin(*word); });
-    if (AreLineNumbers(numbers, GroupRows(std::move(text_words)), box, follows_numbered_page) &&
-        !IsInsideTextArea(numbers, page))
-      std::erase_if(page.words, is_in_margin);
+    const NumberColumn column =
+        ClassifyNumbers(numbers, GroupRows(std::move(text_words)), box, has_numbered_neighbor);
+    if (column == NumberColumn::kContent || IsInsideTextArea(numbers, page)) continue;
+    if (column == NumberColumn::kLineNumbers) std::erase_if(page.words, is_in_margin);
+    result = std::max(result, column);
   }
-  return page.words.size() < word_count;
+  return result;
+}
+
+}  // namespace
+
+LineNumberPages RemoveLineNumbers(std::span<PageContent* const> pages) {
+  using enum NumberColumn;
+  std::vector<NumberColumn> columns;
+  for (PageContent* page : pages)
+    columns.push_back(
+        RemovePageLineNumbers(*page, !columns.empty() && columns.back() == kLineNumbers));
+  for (size_t index = pages.size(); index-- > 1;) {
+    if (columns[index - 1] == kAmbiguous && columns[index] == kLineNumbers)
+      columns[index - 1] = RemovePageLineNumbers(*pages[index - 1], /*has_numbered_neighbor=*/true);
+  }
+  LineNumberPages result;
+  for (int index = 0; index < std::ssize(columns); ++index) {
+    if (columns[index] == kAmbiguous) AttachNumbersToLines(*pages[index]);
+    if (columns[index] != kContent)
+      (columns[index] == kAmbiguous ? result.ambiguous : result.removed).push_back(index + 1);
+  }
+  return result;
 }
 
 std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* const> pages) {

@@ -8,9 +8,14 @@
 
 namespace seqsplit {
 
-// Removes the line numbers in the left or right margin of `page`, as on a court's paper.
-// Returns whether `page` had any. `follows_numbered_page` is that result for the previous page.
-bool RemoveLineNumbers(PageContent& page, bool follows_numbered_page);
+// The pages of a file by number, in ascending order.
+struct LineNumberPages {
+  std::vector<int> removed;
+  std::vector<int> ambiguous;  // Their numbers stay, because they can also be a column of a list.
+};
+
+// Removes the line numbers in the left or right margin of each of `pages`, as on a court's paper.
+LineNumberPages RemoveLineNumbers(std::span<PageContent* const> pages);
 
 // Removes page numbers, and the headers and footers that repeat, from `pages`. Returns for each
 // page those that first appear on it, as lines such as "[header: DRAFT]".

@@ -16,6 +16,7 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxLabelBytes = 12;
+constexpr double kMaxCellGapEm = 1;
 
 bool IsAscii(std::string_view text) {
   return std::ranges::all_of(text, [](unsigned char code) { return code < 0x80; });
@@ -202,7 +203,7 @@ std::vector<TextRow> GroupRows(std::vector<Word> words) {
 std::vector<std::span<const Word>> SplitRow(const TextRow& row, double min_gap_em) {
   std::vector<std::span<const Word>> segments;
   for (size_t begin = 0, end = 1; end <= row.size(); ++end) {
-    if (end == row.size() ||
+    if (end == row.size() || (row[end].starts_cell && min_gap_em <= kMaxCellGapEm) ||
         row[end].box.left - row[end - 1].box.right >=
             min_gap_em * std::max(row[end - 1].font_size, row[end].font_size)) {
       segments.emplace_back(&row[begin], end - begin);

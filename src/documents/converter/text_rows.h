@@ -16,7 +16,8 @@ using TextRow = std::vector<Word>;
 // Returns the rows from top to bottom. A table is a row by itself.
 std::vector<TextRow> GroupRows(std::vector<Word> words);
 
-// Splits `row` at each gap of at least `min_gap_em` times the font size.
+// Splits `row` at each gap of at least `min_gap_em` times the font size. If that is at most 1, also
+// splits it before each word with `starts_cell`.
 std::vector<std::span<const Word>> SplitRow(const TextRow& row, double min_gap_em);
 
 Rectangle GetBounds(std::span<const Word> words);

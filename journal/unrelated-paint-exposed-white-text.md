@@ -1,0 +1,17 @@
+# An unrelated paint exposed white text
+
+**Found by** the tester of the document fixes.
+
+**Symptom.** Invisible white text was read, with a warning, if its HTML had any positioned picture or unapplied colour rule, or its RTF any fill, even a white one.
+
+**Cause.** Each of these counted as a background of the whole file.
+
+**Fix.** A positioned box without a negative `z-index` is painted above text that has no stacking context, so it is no background of that text. A rule with an unevaluated condition affects only the elements that it matches.
+In RTF, a fill's colour is looked up, and a fill of a row or a table style counts only in tables and text boxes.
+
+**Result.** Of 150 random pages with white text and a dark box, none loses text that Chromium's screenshot shows. Invisible text is read in 50, and was in 96.
+
+**Limits.** Where the order allows a paint to be behind the text, only their coordinates decide, and those need a layout engine. Rewriting RTF's `\cb` to a shading that LibreOffice keeps was rejected:
+a white one would then hide white text in a dark cell, which a program that ignores `\cb` displays. Such text stays, with the warning.
+
+**Tests.** `test_white_text_is_read_only_if_a_paint_can_be_behind_it` and `test_rtf_white_text_is_left_out_beside_a_white_or_unrelated_fill`.

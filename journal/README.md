@@ -377,3 +377,5 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`set-model` never returned before the second machine had joined](set-model-on-one-machine.md)
 - [The service could not write to its `--cache-dir`](cache-directory-owner.md)
 - [The steps to join a removed machine again failed](rejoin-instructions.md)
+- [`up` could not add a node after a removal](up-after-removal.md)
+- [`doctor`'s advice made a key file unreadable](doctor-advice-stopped-service.md)

@@ -97,3 +97,23 @@ def test_init_refuses_a_cache_directory_with_other_users_files(tmp_path):
     setup_script = "mkdir /mnt/model /mnt/shared && touch /mnt/shared/file"
     flags = "--data-dir /mnt/data --cache-dir /mnt/shared --model /mnt/model"
     assert "files of another user" in run_service_init(tmp_path, setup_script, flags).stderr
+
+
+@pytest.mark.parametrize(
+    ("owner_id", "mode", "remedy"),
+    [(0, 0o640, None), (0, 0o644, "`chown 999 "), (999, 0o640, "run `chmod go= ")],
+)
+def test_doctor_keeps_a_credential_readable_for_the_service(create_machine, owner_id, mode, remedy):
+    if os.geteuid() != 0:
+        pytest.skip("only root changes a file's owner")
+    machine = create_machine("first")
+    path = machine.directory / "admin.key"
+    run_seqsplit("init", *machine.flags, "--model", "random:tiny")
+    (machine.directory / "data/admin.key").rename(path)
+    machine.config[1].write_text(machine.config[1].read_text().replace("data/admin", "admin"))
+    os.chown(machine.directory / "data", 999, 999)
+    os.chown(path, owner_id, 999)
+    path.chmod(mode)
+    output = run_seqsplit("doctor", *machine.config, check=False).stdout
+    assert f"file mode of {path}" in output
+    assert remedy in output if remedy else "other users have access" not in output

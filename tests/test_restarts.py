@@ -50,6 +50,17 @@ def test_up_starts_after_a_node_was_taken_out(tmp_path, command):
         restarted.nodes[0].complete_chat()
 
 
+def test_up_adds_a_node_after_a_removal(tmp_path):
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        cluster.run_command("remove", "node2")
+    for _ in range(2):
+        restarted = LocalCluster(tmp_path / "cluster", node_count=4)
+        restarted.command = ["timeout", "--foreground", 60, *restarted.command]
+        with restarted:
+            assert restarted.nodes[-1].id == "node3"
+            restarted.nodes[-1].complete_chat()
+
+
 def test_up_adds_a_node_after_a_change_of_the_model(tmp_path):
     with LocalCluster(tmp_path / "cluster", node_count=2) as cluster:
         cluster.run_command("set-model", "random:tiny,seed=2")

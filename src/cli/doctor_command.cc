@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <set>
@@ -66,6 +67,20 @@ void CheckMachine() {
       "to the sysctl net.ipv4.tcp_allowed_congestion_control");
 }
 
+// The node runs as the owner of `data_directory`, and reads another user's file through its group.
+void CheckFileMode(Report& report, const fs::path& path, const fs::path& data_directory) {
+  struct stat file{};
+  struct stat directory{};
+  if (stat(path.c_str(), &file) != 0 || stat(data_directory.c_str(), &directory) != 0) return;
+  const bool needs_group = file.st_uid != directory.st_uid;
+  const mode_t forbidden_bits = S_IRWXO | (needs_group ? S_IWGRP : S_IRWXG);
+  report.RequireCheck((file.st_mode & forbidden_bits) == 0, "file mode of " + path.string(),
+                      "other users have access; run " +
+                          (needs_group ? fmt::format("`chown {0} {1}` and `chmod go= {1}`",
+                                                     directory.st_uid, path.string())
+                                       : fmt::format("`chmod go= {}`", path.string())));
+}
+
 // Returns the node's ID, unless its configuration is invalid.
 std::optional<std::string> CheckLocalNode(Report& report, const fs::path& config_file) {
   const Result<NodeOptions> options = ReadNodeOptions(config_file);
@@ -74,17 +89,10 @@ std::optional<std::string> CheckLocalNode(Report& report, const fs::path& config
   report.RequireCheck(settings.has_value(), "configuration", GetErrorMessage(settings));
   if (!settings) return std::nullopt;
   const fs::path& directory = settings->data_directory;
-  const auto is_private = [](const fs::path& path) {
-    std::error_code error;
-    const fs::perms permissions = fs::status(path, error).permissions();
-    return error ||
-           (permissions & (fs::perms::group_all | fs::perms::others_all)) == fs::perms::none;
-  };
   for (const fs::path& path : {directory, options->secret_file, options->initial_api_key_file,
                                options->private_key_file}) {
     if (path.empty()) continue;
-    report.RequireCheck(is_private(path), "file mode of " + path.string(),
-                        "other users have access; run `chmod go= " + path.string() + "`");
+    CheckFileMode(report, path, directory);
   }
   std::error_code error;
   const uintmax_t free_bytes = fs::space(directory, error).available;

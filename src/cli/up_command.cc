@@ -76,6 +76,21 @@ Result<std::map<std::string, wire::NodeState>> ReadNodeStates(const UpOptions& o
   return states;
 }
 
+// A node that is added after a removal needs the secret that replaced the first one.
+Result<fs::path> PrepareSecretFile(const fs::path& directory, const std::string& id,
+                                   const std::map<std::string, wire::NodeState>& states) {
+  const fs::path own_path = directory / id / "secret";
+  const wire::NodeState& latest_state = std::ranges::max_element(states, {}, [](const auto& entry) {
+                                          return entry.second.removals_size();
+                                        })->second;
+  if (states.at(id).member_keys().keys().empty() && latest_state.removals_size() > 0) {
+    SEQSPLIT_RETURN_IF_ERROR(CreatePrivateDirectory(directory / id));
+    SEQSPLIT_RETURN_IF_ERROR(
+        WriteFileAtomically(own_path, BuildPeerTrust("", latest_state).secrets.back() + "\n"));
+  }
+  return fs::exists(own_path) ? own_path : directory / "secret";
+}
+
 // Leaves out the nodes that were removed from the cluster.
 Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto states, ReadNodeStates(options));
@@ -116,7 +131,9 @@ Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
     for (int offset = 1; offset < std::min(options.node_count, 4); ++offset) {
       add_option("--seed", peer_addresses[(index + offset) % options.node_count]);
     }
-    add_option("--secret-file", (options.data_directory / "secret").string());
+    SEQSPLIT_ASSIGN_OR_RETURN(const fs::path secret_file,
+                              PrepareSecretFile(options.data_directory, id, states));
+    add_option("--secret-file", secret_file.string());
     add_option("--initial-api-key-file", (options.data_directory / "admin.key").string());
     // A node loads a changed --model instead of the cluster's. Without one, it copies the
     // cluster's.

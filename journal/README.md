@@ -178,6 +178,12 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
 - [One Idempotency-Key still got two responses, or waited for slow links](key-decided-by-a-majority.md)
 - [A record that lost its Idempotency-Key stayed](losing-record-stays.md)
+- ["Delete all" missed a record on absent machines if clocks differed](delete-all-with-differing-clocks.md)
+- [The page's "Delete all" missed a program's conversation on absent machines](delete-all-missed-program-conversations.md)
+- [An Idempotency-Key got a second response after a disk was emptied](key-after-emptied-disk.md)
+- [A list did not continue after a deleted record](list-after-deleted-record.md)
+- [A repeated request got 404 once its previous response was gone](repeat-without-previous-response.md)
+- [A retry of a request of release 0.2.0 got 422 for its lowered token limit](retry-with-lowered-token-limit.md)
 - [A request with an Idempotency-Key got 404](key-of-an-erased-record.md)
 - [Cancelled background responses loaded the event loop](cancelled-background-load.md)
 - [A burst of reads stalled the node](burst-of-reads.md)

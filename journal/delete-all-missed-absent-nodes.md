@@ -7,6 +7,6 @@
 **Fix.** `DELETE /v1/records/without-conversation` writes a conversation marker for the hash 0. It covers the person's stored records that were created before it, on both the wall clock and cluster time;
 see [its faults with a wrong clock](delete-all-with-wrong-clock.md). An empty last path segment was rejected for this, because a script with an unset variable would delete everything.
 
-**Limit.** A program's record that names a conversation is deleted only if it is listed, or with that conversation.
+A program's record that names a conversation needed [a second marker](delete-all-missed-program-conversations.md).
 
 **Tests.** `test_deletion_of_all_program_records_covers_absent_nodes` and `EmptyIdErasesOnlyEarlierRecordsWithoutAConversation`.

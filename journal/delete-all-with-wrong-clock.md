@@ -13,6 +13,6 @@ Its wall-clock time is the latest of the node's own, the previous marker's and t
 
 **Rejected.** Without the wall clock, or with the latest time that any clock has ever shown, the marker would delete later records after disk snapshots are put back without `seqsplit restore`.
 
-**Cost.** The deletion first lists one record. **Limit.** With clocks that differ, a record that only absent machines store stays if it is dated after all three times.
+**Cost.** The deletion first lists one record. A record on absent machines needed [a further fix](delete-all-with-differing-clocks.md).
 
 **Tests.** The four tests with a clock in their name in `conversation_deletion_test.cc`.

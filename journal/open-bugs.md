@@ -8,13 +8,10 @@ Each has an expected failure in `tests/test_known_*.py`.
 | Gemma with outliers in two norms | The checkpoint amplifies any rounding; see below |
 | An admin's rotation | No design keeps both promises; see [below](#an-admins-rotation) |
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
-| A program's conversation on absent machines | A store knows a record's conversation, but not whether the page wrote it. A marker for all of a person's conversations would delete the page's too |
-| A record on absent machines, with clocks that differ | A marker that ignored the wall clock would delete later records after disk snapshots are put back ([delete-all-with-wrong-clock.md](delete-all-with-wrong-clock.md)) |
 | A surviving storage node's removals after a restore | A handover needs connections to machines that can have been stolen, and dropping the removals gives those a vote. No fix was tried ([later-member-expels-restored-nodes.md](later-member-expels-restored-nodes.md)) |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A backup's earlier `ca.key` | It has the current key's file name. A second copy under another name would have to be found and erased at each replacement, and a backup that is put into an emptied directory would still lack it ([backup-deletes-authority-key.md](backup-deletes-authority-key.md)) |
 | A purge on a full disk just before a crash | The disk cannot store the marker, and no peer has pulled it yet ([purge-on-full-disk.md](purge-on-full-disk.md)). Ignoring every row without a key would also hide the loss after a `records.db` is restored with a later `records.db-keys` |
-| A record that lost its key | A fix deleted delivered tokens, and was undone ([losing-record-stays.md](losing-record-stays.md)) |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |
@@ -23,8 +20,6 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A mail that is cut after a sentence, or fits a language under another Latin label | Its bytes are also those of a correct mail ([mail-cut-at-a-line-end.md](mail-cut-at-a-line-end.md), [latin-label-mix-up.md](latin-label-mix-up.md)) |
 | Whole-document requests | A margin and evidence in the document cut the misses on new wordings from 28% to 4% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
-| A key after the loss of a disk | The emptied store would have to stay out of keys' majorities until it has every vote again, which it cannot know while a node is absent. The page, which sends a key with every request, would then need more nodes than a request without one. No fix was tried |
-| A repeat whose previous response is gone; a list after a deleted record | The first needs a lookup of the key before the prompt is built. The second needs a cursor that holds a time, because a deletion marker names no owner and an expired record leaves none. No fix was tried |
 | 413 after the scheduler's restart | A scheduler knows an absent machine's memory only from its own last five minutes. No fix was tried |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |
 

@@ -1,15 +1,9 @@
 """The known issues in README.md that concern keys and erasure."""
 
-import signal
-from pathlib import Path
-
 from api_support import create_key, read_prompt
 from known_issues import check_known_issue, mark_known_issue
 from local_cluster import wait_until
-from test_known_operations import read_record_status
-from test_majority import run_only
 from test_stated_limits import get_key_status, roll_back_revocation
-from test_web_page_history import stop_all_holders_of_a_record
 
 KEYS_PATH = "/v1/admin/keys"
 
@@ -38,24 +32,6 @@ def test_deleted_turn_is_erased_from_later_turns(cluster):
     node.request_json(f"/v1/records/{first_id}", method="DELETE")
     is_deleted = node.open_url(f"/v1/records/{second_id}").status == 404
     check_known_issue(is_deleted or "4711" not in read_prompt(cluster, second_id), "it is readable")
-
-
-@mark_known_issue("the record's wall-clock time is after the marker's")
-def test_deletion_through_a_clock_that_is_behind_covers_a_record_on_absent_nodes(start_cluster):
-    cluster = start_cluster(node_count=6)
-    response, holders = stop_all_holders_of_a_record(cluster)
-    node = next(node for node in cluster.nodes[1:] if node not in holders)
-    node.stop(signal.SIGINT)
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    environment = [f"LD_PRELOAD={library}", "FAKETIME=-600", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
-    node.command = ["env", *environment, *node.command]
-    cluster.start_node(node)
-    path = "/v1/records/without-conversation"
-    wait_until(lambda: node.open_url(path, method="DELETE").status == 200)
-    run_only(cluster, cluster.nodes)
-    wait_until(lambda: all(holder.is_ready() for holder in holders))
-    status = wait_until(lambda: read_record_status(holders[0], response["id"]))
-    check_known_issue(status == 404, f"status {status}")
 
 
 @mark_known_issue("no running node has a trace of the revocation")

@@ -1,3 +1,4 @@
+#include "api/record_metadata.h"
 #include "api/server_test_support.h"
 
 namespace seqsplit {
@@ -202,6 +203,25 @@ TEST(AnswerDeliveryTest, RejectsAnIdempotencyKeyThatFindsAnotherRequest) {
     const auto retry =
         node.Open(kChat, BuildChatBody({{"temperature", temperature}}), "Idempotency-Key: k\r\n");
     EmitAnswer(node.cluster.WaitForCall(), BuildOpenedEvent(first_call.call), "a");
+    EXPECT_THAT(retry->ReadUntil(), StartsWith(std::string("HTTP/1.1 ") + status));
+  }
+}
+
+TEST(AnswerDeliveryTest, RetryWithALoweredTokenLimitMatchesARecordWithoutAFingerprint) {
+  TestNode node;
+  const std::string body =
+      BuildChatBody({{"logprobs", true}, {"top_logprobs", 20}, {"max_tokens", 20000}});
+  for (const auto& [stored_limit, status] : {std::pair{20000, "200"}, {19999, "422"}}) {
+    const auto retry = node.Open(kChat, body, "Idempotency-Key: k\r\n");
+    auto call = node.cluster.WaitForCall();
+    // Release 0.2.0 stored the limit as it was requested.
+    wire::ResponseHeader& header = std::get<GenerateCall>(call.call).header;
+    ASSERT_LT(header.sampling().max_tokens(), 19999);
+    header.mutable_sampling()->set_max_tokens(stored_limit);
+    RecordMetadata metadata = DecodeRecordMetadata(header.api_metadata());
+    metadata.request_fingerprint.clear();
+    header.set_api_metadata(EncodeRecordMetadata(metadata));
+    EmitAnswer(call, BuildOpenedEvent(call.call), "a");
     EXPECT_THAT(retry->ReadUntil(), StartsWith(std::string("HTTP/1.1 ") + status));
   }
 }

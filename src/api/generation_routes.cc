@@ -49,6 +49,10 @@ Awaitable<void> WarnIfThinkingIsUnavailable(RequestContext& context,
   }
 }
 
+bool IsValidIdempotencyKey(const std::string& key) {
+  return key.size() <= kMaxIdempotencyKeyBytes && IsValidUtf8(key);
+}
+
 // No header has a line break, so a derived key differs from every client's own.
 std::string GetChoiceKey(const std::string& idempotency_key, size_t choice_index) {
   if (idempotency_key.empty() || choice_index == 0) return idempotency_key;
@@ -77,6 +81,7 @@ Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context, std::span<Generate
   for (GenerateCall& call : choices) {
     wire::SamplingSettings& sampling = *call.header.mutable_sampling();
     is_lowered = is_lowered || sampling.max_tokens() > max_token_count;
+    context.request_identity.requested_token_limits.insert(sampling.max_tokens());
     sampling.set_max_tokens(std::min(sampling.max_tokens(), max_token_count));
     total_count += sampling.max_tokens() * count_per_token;
   }
@@ -95,7 +100,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
                            AnswerFormat& format) {
   const ApiServices& services = context.services;
   const std::string idempotency_key = context.GetRequest().GetHeader("idempotency-key");
-  if (idempotency_key.size() > kMaxIdempotencyKeyBytes || !IsValidUtf8(idempotency_key)) {
+  if (!IsValidIdempotencyKey(idempotency_key)) {
     co_return MakeApiError(
         400, "invalid_value",
         fmt::format("Idempotency-Key must be at most {} bytes of UTF-8.", kMaxIdempotencyKeyBytes));
@@ -221,6 +226,40 @@ std::vector<ChatMessage> RestoreConversation(const Answer& answer) {
   return messages;
 }
 
+// Replaces all messages of `request` but its instructions, and gives it the date of `answer`.
+void ReplaceMessages(std::vector<ChatMessage> messages, const Answer& answer,
+                     GenerationRequest& request) {
+  request.messages.resize(request.has_instructions);
+  std::ranges::move(messages, std::back_inserter(request.messages));
+  if (const auto& time = answer.GetMetadata().prompt_time) {
+    request.chat_options.unix_time_s = time->local_time_s;
+  }
+}
+
+// For a repeated request whose previous response is gone: takes the earlier messages from the
+// response of its Idempotency-Key. Fails with `not_found_error` if there is none.
+Awaitable<ApiStatus> RestoreRepeatedConversation(const RequestContext& context,
+                                                 GenerationRequest& request,
+                                                 ApiError not_found_error) {
+  const std::string key = context.GetRequest().GetHeader("idempotency-key");
+  if (key.empty() || !IsValidIdempotencyKey(key)) co_return std::unexpected(not_found_error);
+  const ApiResult<RecordRead> record = co_await context.RunCall<RecordRead, ReadRecordCall>(
+      std::string(), context.principal.id, key);
+  if (!record)
+    co_return std::unexpected(record.error().status == 404 ? not_found_error : record.error());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, *record));
+  if (answer.GetMetadata().previous_response_id != request.metadata.previous_response_id)
+    co_return std::unexpected(not_found_error);
+  // The request keeps its own input, by which a record without a fingerprint is compared.
+  std::vector<ChatMessage> messages = answer.RestorePromptMessages();
+  const auto input = std::span(request.messages).subspan(request.has_instructions);
+  messages.resize(messages.size() - std::min(messages.size(), input.size()));
+  std::ranges::move(input, std::back_inserter(messages));
+  ReplaceMessages(std::move(messages), answer, request);
+  co_return ApiStatus();
+}
+
 // Inserts the messages and the answer of an earlier response into `request`, and keeps its date.
 Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::string response_id,
                                           GenerationRequest& request) {
@@ -228,7 +267,8 @@ Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::st
       co_await context.RunCall<RecordRead, ReadRecordCall>(response_id, context.principal.id);
   if (!record) {
     record.error().parameter = "previous_response_id";
-    co_return std::unexpected(record.error());
+    if (record.error().status != 404) co_return std::unexpected(record.error());
+    co_return co_await RestoreRepeatedConversation(context, request, record.error());
   }
   if (record->state == RecordState::kInProgress) {
     co_return MakeApiError(400, "previous_response_in_progress",
@@ -252,11 +292,7 @@ Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::st
       messages.push_back(std::move(message));
     }
   }
-  request.messages.resize(request.has_instructions);
-  std::ranges::move(messages, std::back_inserter(request.messages));
-  if (const auto& time = answer.GetMetadata().prompt_time) {
-    request.chat_options.unix_time_s = time->local_time_s;
-  }
+  ReplaceMessages(std::move(messages), answer, request);
   co_return ApiStatus();
 }
 

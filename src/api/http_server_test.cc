@@ -199,12 +199,9 @@ TEST(HttpServerTest, RetrievesAModelWhoseNameHasASlash) {
 TEST(HttpServerTest, ListsRecordsFromTheCursorAndPastATruncatedList) {
   TestNode node;
   const auto client = node.Open("GET /v1/records?after=resp_4");
-  const auto cursor_header = std::make_shared<wire::ResponseHeader>();
-  cursor_header->set_created_unix_ms(40);
-  node.cluster.WaitForCall().emit(RecordRead{cursor_header});
   const auto first = node.cluster.WaitForCall();
   EXPECT_EQ(std::get<ListRecordsCall>(first.call).cursor_response_id, "resp_4");
-  EXPECT_EQ(std::get<ListRecordsCall>(first.call).cursor_created_unix_ms, 40);
+  EXPECT_EQ(std::get<ListRecordsCall>(first.call).cursor_created_unix_ms, std::nullopt);
   first.emit(RecordsListed{{{"resp_3", 30}, {"resp_2", 20}}, true});
   const auto second = node.cluster.WaitForCall();
   EXPECT_EQ(std::get<ListRecordsCall>(second.call).cursor_response_id, "resp_2");

@@ -53,6 +53,8 @@ bool HasSameSampling(const RequestIdentity& identity, const wire::ResponseHeader
   if (original.plan().numerics_version() != kNumericsVersion) return true;
   wire::SamplingSettings sampling = retry.sampling();
   sampling.set_seed(original.sampling().seed());
+  if (identity.requested_token_limits.contains(original.sampling().max_tokens()))
+    sampling.set_max_tokens(original.sampling().max_tokens());
   // The prompt states the schema, and its grammar differs between releases.
   if (sampling.has_grammar() && original.sampling().has_grammar()) {
     *sampling.mutable_grammar() = original.sampling().grammar();

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,8 @@ struct RequestIdentity {
   // These two are compared with a record of release 0.1.0 or 0.2.0, which has no fingerprint.
   bool has_seed = false;
   std::optional<double> accuracy_floor;
+  // The choices' token limits before the limit on log probabilities, which those releases lacked.
+  std::set<int> requested_token_limits;
 };
 
 // `body` is the parsed `body_text`. White space, null parameters and the order of keys do not

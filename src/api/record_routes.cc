@@ -81,13 +81,23 @@ RouteResult DeleteConversation(RequestContext& context) {
       change, {{"id", context.id}, {"object", "conversation"}, {"deleted", true}});
 }
 
-Awaitable<ApiResult<int64_t>> ReadCursorTime(const RequestContext& context,
-                                             std::string response_id) {
-  if (IsValidUtf8(response_id)) {
-    const ApiResult<RecordRead> record =
-        co_await context.RunCall<RecordRead, ReadRecordCall>(response_id, context.principal.id);
-    if (record) co_return record->header->created_unix_ms();
-    if (record.error().status != 404) co_return std::unexpected(record.error());
+RouteResult DeleteProgramRecords(RequestContext& context) {
+  const DeleteCall call{.principal = context.principal.id,
+                        .authorizing_key = context.principal.registry_key,
+                        .conversation = "",
+                        .includes_program_conversations = true};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change,
+                               (co_await context.RunCall<ChangeApplied, DeleteCall>(call)));
+  co_return BuildChangeResponse(change,
+                                {{"id", ""}, {"object", "conversation"}, {"deleted", true}});
+}
+
+Awaitable<ApiResult<RecordsListed>> ReadRecordList(const RequestContext& context,
+                                                   const ListRecordsCall& call) {
+  if (IsValidUtf8(call.cursor_response_id)) {
+    ApiResult<RecordsListed> listed =
+        co_await context.RunCall<RecordsListed, ListRecordsCall>(call);
+    if (listed || listed.error().status != 404) co_return listed;
   }
   co_return MakeApiError(400, "invalid_value", "Parameter 'after' names no record.", "after");
 }
@@ -152,15 +162,11 @@ RouteResult ListRecords(RequestContext& context) {
   constexpr size_t kMaxSmallPageByteCount = 128 << 10;
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const int limit, ParseListLimit(context.GetRequest(), 100));
   ListRecordsCall call{context.principal.id, context.GetRequest().GetQueryValue("after")};
-  if (!call.cursor_response_id.empty()) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(call.cursor_created_unix_ms,
-                                 co_await ReadCursorTime(context, call.cursor_response_id));
-  }
   RecordListPage page(limit);
   while (true) {
     call.limit = page.GetRemainingCount() + 1;
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
-                                 (co_await context.RunCall<RecordsListed, ListRecordsCall>(call)));
+                                 co_await ReadRecordList(context, call));
     co_await context.RunOnWorker([&] { page.AddRecords(listed); });
     if (page.IsFinished()) break;
     call.cursor_response_id = listed.records.back().response_id;
@@ -192,6 +198,7 @@ std::vector<Route> BuildRecordRoutes() {
   return {{"GET", "/v1/records", Access::kUser, ListRecords},
           {"GET", "/v1/records/{id}", Access::kUser, ReadRecord},
           {"DELETE", "/v1/records/without-conversation", Access::kUser, DeleteConversation},
+          {"DELETE", "/v1/records/from-programs", Access::kUser, DeleteProgramRecords},
           {"DELETE", "/v1/records/{id}", Access::kUser, delete_response},
           {"DELETE", "/v1/records/conversations/{id}", Access::kUser, DeleteConversation},
           {"POST", "/v1/records/{id}/cancel", Access::kUser, CancelRecord},

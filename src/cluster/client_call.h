@@ -63,6 +63,7 @@ struct PrefillCall {
 struct ReadRecordCall {
   std::string response_id;
   std::string principal;
+  std::string idempotency_key;  // If set, its response is read in place of `response_id`.
 };
 
 // Stops generation and keeps every stored token. Event: RecordRead.
@@ -82,6 +83,8 @@ struct DeleteCall {
   // `metadata.conversation` is deleted, also one that is unreachable or not stored yet. An
   // empty value selects the stored records without a conversation that exist now.
   std::optional<std::string> conversation;
+  // With an empty `conversation`, also selects those that have one but no `metadata.turn_index`.
+  bool includes_program_conversations = false;
 };
 
 // One RecordsListed has at most this many records.
@@ -90,9 +93,10 @@ inline constexpr int kMaxListedRecordCount = 500;
 // Event: RecordsListed.
 struct ListRecordsCall {
   std::string principal;
-  // If set, only records older than the one with these values are listed.
+  // If set, only records older than the one with these values are listed. Without its time, the
+  // call fails with kNotFound unless `principal` has that record, or had it until recently.
   std::string cursor_response_id;
-  int64_t cursor_created_unix_ms = 0;
+  std::optional<int64_t> cursor_created_unix_ms;
   int limit = kMaxListedRecordCount;
   std::string prompt_key;  // If set, only records with this PromptTime::prompt_key are listed.
 };

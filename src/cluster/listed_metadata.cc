@@ -11,11 +11,15 @@ using nlohmann::json;
 ListedMetadata ExtractListedMetadata(const std::string& serialized_header) {
   wire::ResponseHeader header;
   if (!header.ParseFromString(serialized_header)) return {};
+  return ParseListedMetadata(header.api_metadata());
+}
+
+ListedMetadata ParseListedMetadata(const std::string& api_metadata) {
   const auto is_listed = [](int depth, json::parse_event_t event, const json& key) {
     return depth != 1 || event != json::parse_event_t::key || key == "model" || key == "metadata" ||
            key == "prompt_time";
   };
-  json listed = json::parse(header.api_metadata(), is_listed, /*allow_exceptions=*/false);
+  json listed = json::parse(api_metadata, is_listed, /*allow_exceptions=*/false);
   if (!listed.is_object()) return {};
   ListedMetadata result{.json = listed.dump()};
   if (json& time = listed["prompt_time"]; time.is_object() && time["prompt_key"].is_string()) {
@@ -23,6 +27,7 @@ ListedMetadata ExtractListedMetadata(const std::string& serialized_header) {
   }
   if (json& user = listed["metadata"]; user.is_object() && user["conversation"].is_string()) {
     result.conversation_hash = HashConversation(user["conversation"].get<std::string>());
+    result.has_turn_index = user.contains("turn_index");
   }
   return result;
 }

@@ -13,10 +13,14 @@ struct ListedMetadata {
   std::string json = "{}";         // As in RecordListEntry.
   uint64_t prompt_key_hash = 0;    // As in wire::RecordMetadata.
   uint64_t conversation_hash = 0;  // As in wire::RecordMetadata.
+  bool has_turn_index = false;     // As in wire::RecordMetadata.
 };
 
 // Returns default values if `serialized_header` or its api_metadata is invalid.
 ListedMetadata ExtractListedMetadata(const std::string& serialized_header);
+
+// The same for a header's api_metadata, or for ListedMetadata::json.
+ListedMetadata ParseListedMetadata(const std::string& api_metadata);
 
 // True if the header's api_metadata names the flex tier.
 bool IsFlexResponse(const wire::ResponseHeader& header);

@@ -12,6 +12,7 @@
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
 #include "cluster/replication/key_announcer.h"
+#include "cluster/replication/key_resolver.h"
 #include "cluster/replication/location_announcer.h"
 #include "cluster/replication/record_audit.h"
 #include "cluster/replication/record_calls.h"
@@ -44,6 +45,7 @@ struct Replication::Components {
         cancellation_finalizer({context, sync, lease}),
         identity_check(context),
         open_records(context, lease),
+        key_resolver(context, lease, replica),
         background_monitor(context, replica, open_records),
         calls({context, sync, lease}, open_records) {
     if (!context.storage_set.GetMembers().empty())
@@ -116,6 +118,7 @@ struct Replication::Components {
   CancellationFinalizer cancellation_finalizer;
   IdentityCheck identity_check;
   OpenRecords open_records;
+  KeyResolver key_resolver;
   BackgroundMonitor background_monitor;
   RecordCalls calls;
   std::vector<std::string> new_purges;
@@ -151,6 +154,7 @@ void Replication::HandleTick() {
   parts.audit.HandleTick();
   parts.announcer.HandleTick();
   parts.key_announcer.HandleTick();
+  parts.key_resolver.HandleTick();
   parts.background_monitor.HandleTick(CanCommit());
   parts.Poll();
 }
@@ -180,6 +184,9 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
       break;
     case wire::ReplicationMessage::kKeyOfferRequest:
       parts.key_announcer.HandleOffer(address, message.key_offer_request());
+      break;
+    case wire::ReplicationMessage::kKeyVotesSent:
+      parts.key_announcer.HandleVotesSent(sender, message.key_votes_sent());
       break;
     case wire::ReplicationMessage::kHandoverRequest:
       parts.handover.HandleRequest(address, message.handover_request());
@@ -362,8 +369,10 @@ nlohmann::json Replication::DescribeStatus() const {
            store.GetFailure() ? nlohmann::json(store.GetFailure()->message) : nlohmann::json()},
           {"has_lease", HasLease()},
           {"can_commit", CanCommit()},
-          {"is_restored", status.state().is_restored() && !status.needs_catch_up()},
+          {"is_restored",
+           status.state().is_restored() && !status.needs_catch_up() && !status.lacks_key_votes()},
           {"is_voting", IsVoting(status)},
+          {"lacks_key_votes", status.lacks_key_votes()},
           {"cluster_id", fmt::format("{:016x}", configuration.identity().cluster_id())},
           {"epoch", configuration.identity().epoch()},
           {"founder", voters.empty() ? nlohmann::json() : nlohmann::json(voters.front())},

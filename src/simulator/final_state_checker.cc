@@ -61,6 +61,7 @@ std::optional<std::string> FindStorageProblem(
     }
     if (!snapshot.state.is_restored()) return fmt::format("n{} is not restored", index);
     if (snapshot.state.voter().needs_catch_up()) return fmt::format("n{} does not vote", index);
+    if (snapshot.state.voter().lacks_key_votes()) return fmt::format("n{} lacks key votes", index);
     storage_machines.insert(node.hardware.machine_id);
     for (const wire::RecordSummary& summary : snapshot.records) {
       const std::string& response_id = summary.metadata().response_id();

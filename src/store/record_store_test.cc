@@ -12,6 +12,7 @@
 
 #include "base/file.h"
 #include "store/row_table.h"
+#include "store/rows.pb.h"
 
 namespace seqsplit {
 namespace {
@@ -224,6 +225,33 @@ TEST_F(RecordStoreTest, CopyWithOneTokenInEachRowIsReadAndExtended) {
   EXPECT_EQ(Execute(MakeWrite("a", 35, 70)).outcome, wire::WriteReply::SYNCED);
   EXPECT_EQ(Execute(ReadStoredRecord{"a"}).copy.value().SerializeAsString(),
             MakeWrite("a", 0, 70).request.copy().SerializeAsString());
+}
+
+TEST_F(RecordStoreTest, SummaryOfAnEarlierReleaseGetsItsTurnIndexFlag) {
+  for (const std::string id : {"other", "turn_index"}) {
+    wire::ResponseHeader header;
+    header.set_api_metadata(fmt::format(R"({{"metadata":{{"conversation":"a","{}":"0"}}}})", id));
+    WriteStoredRecord write = MakeWrite(id, 0, 1);
+    write.request.mutable_copy()->set_header(header.SerializeAsString());
+    Execute(write);
+    store_.reset();
+    {
+      Database database = Database::Open(GetPath()).value();
+      RowTable summaries(database, "record_summaries");
+      wire::SummaryRow row;
+      ASSERT_TRUE(row.ParseFromString(summaries.Find(id).value().value()));
+      row.mutable_summary()->mutable_metadata()->clear_has_turn_index();
+      ASSERT_TRUE(summaries.Put(id, 0, row.SerializeAsString()));
+    }
+    Reopen();
+  }
+  const StoreSnapshot snapshot = store_->LoadSnapshot();
+  ASSERT_EQ(snapshot.records.size(), 2);
+  for (const wire::RecordSummary& summary : snapshot.records) {
+    EXPECT_TRUE(summary.metadata().has_has_turn_index());
+    EXPECT_EQ(summary.metadata().has_turn_index(),
+              summary.metadata().response_id() == "turn_index");
+  }
 }
 
 TEST_F(RecordStoreTest, ReleaseKeepsOnlyThePrivateFieldsThatAKeyVoteNeeds) {

@@ -155,7 +155,7 @@ Status StoreTables::ImportRecord(wire::RecordSummary summary,
   return PutSummary(record);
 }
 
-Result<StoreTables::StoredRecord> StoreTables::DecodeSummary(std::string_view value) const {
+Result<StoreTables::StoredRecord> StoreTables::DecodeSummary(std::string_view value) {
   wire::SummaryRow row;
   SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(value, row));
   StoredRecord record{std::move(*row.mutable_summary())};
@@ -166,7 +166,14 @@ Result<StoreTables::StoredRecord> StoreTables::DecodeSummary(std::string_view va
   if (!key) return StoredRecord{BuildReleasedSummary(record.summary, record.summary.generation())};
   wire::RecordMetadata private_fields;
   SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(key->Decrypt(row.private_fields()), private_fields));
-  record.summary.mutable_metadata()->MergeFrom(private_fields);
+  wire::RecordMetadata& metadata = *record.summary.mutable_metadata();
+  metadata.MergeFrom(private_fields);
+  // Releases up to 0.2.2 did not store this field.
+  if (record.key && metadata.conversation_hash() != 0 && !metadata.has_has_turn_index()) {
+    // A damaged row is reported when it is listed. It must not prevent the record's erasure.
+    if (const auto json = ReadDecryptedValue(listed_metadata_, metadata.response_id(), *key))
+      metadata.set_has_turn_index(ParseListedMetadata(*json).has_turn_index);
+  }
   return record;
 }
 
@@ -210,6 +217,7 @@ Status StoreTables::PutHeader(StoredRecord& record, const std::string& header) {
   ListedMetadata listed = ExtractListedMetadata(header);
   metadata.set_prompt_key_hash(listed.prompt_key_hash);
   metadata.set_conversation_hash(listed.conversation_hash);
+  if (listed.conversation_hash != 0) metadata.set_has_turn_index(listed.has_turn_index);
   SEQSPLIT_RETURN_IF_ERROR(
       listed_metadata_.Put(metadata.response_id(), 0, record.key->Encrypt(std::move(listed.json))));
   return headers_.Put(metadata.response_id(), 0, record.key->Encrypt(header));
@@ -236,9 +244,11 @@ Status StoreTables::WriteRecord(const wire::WriteRequest& request, StoreEvent& e
     }
     // A copy whose key was erased on a full disk still has its rows.
     if (summary.is_released()) SEQSPLIT_RETURN_IF_ERROR(tokens_.Erase(response_id));
-    const wire::RecordMetadata previous =
+    wire::RecordMetadata previous =
         std::exchange(*summary.mutable_metadata(), request.copy().metadata());
-    MergeKeyVote(previous, *summary.mutable_metadata());
+    MergeKeyVote(summary.metadata(), previous);
+    if (previous.has_key_vote())
+      *summary.mutable_metadata()->mutable_key_vote() = previous.key_vote();
     summary.set_is_released(false);
     summary.set_row_token_count(kRowTokenCount);
     record.key = std::exchange(record.summary_key, std::nullopt);

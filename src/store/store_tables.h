@@ -45,7 +45,7 @@ class StoreTables {
     std::optional<RecordKey> summary_key;  // As in SummaryRow.
   };
 
-  Result<StoredRecord> DecodeSummary(std::string_view value) const;
+  Result<StoredRecord> DecodeSummary(std::string_view value);
   Result<std::optional<StoredRecord>> FindRecord(const std::string& response_id);
   Status PutSummary(const StoredRecord& record);
   Status AllocateKey(std::optional<RecordKey>& key);

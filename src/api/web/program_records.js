@@ -70,7 +70,7 @@ function createRecordRow(client, record) {
 async function deleteProgramRecords(client, listedRecords) {
   // The second request covers the records that only absent nodes store.
   await deleteRecords(client, listedRecords);
-  const reply = await client.requestJson("DELETE", "/v1/records/without-conversation");
+  const reply = await client.requestJson("DELETE", "/v1/records/from-programs");
   return reply.unreached_nodes;
 }
 

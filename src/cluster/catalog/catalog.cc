@@ -31,6 +31,18 @@ std::pair<int64_t, int64_t> GetLogicalTime(const wire::CatalogEntry& entry) {
   return {setting_version, entry.version()};
 }
 
+bool PrecedesMarker(const wire::RecordMetadata& record, const wire::CatalogEntry& marker) {
+  if (std::pair(record.created_setting_version(), record.created_cluster_time_ms()) >=
+      GetLogicalTime(marker)) {
+    return false;
+  }
+  // The wall clocks protect later records after a rollback without a restore.
+  if (record.created_unix_ms() < marker.record_created_unix_ms()) return true;
+  return record.created_majority_unix_ms() == 0
+             ? marker.follows_legacy_records()
+             : record.created_majority_unix_ms() < marker.record_created_unix_ms();
+}
+
 auto GetPrecedence(const wire::CatalogEntry& entry) {
   const bool has_final_length =
       entry.kind() == wire::CatalogEntry::CANCELLATION && !entry.value().empty();
@@ -195,15 +207,17 @@ bool Catalog::IsRevoked(const std::string& principal) const {
 }
 
 bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
-  const wire::CatalogEntry* marker =
-      Find(wire::CatalogEntry::DELETION,
-           FormatConversationKey(record.principal(), record.conversation_hash()));
-  if (marker == nullptr || record.conversation_hash() != 0) return marker != nullptr;
-  // The wall clock protects later records after a rollback without a restore.
-  return !record.is_temporary() &&
-         std::pair(record.created_setting_version(), record.created_cluster_time_ms()) <
-             GetLogicalTime(*marker) &&
-         record.created_unix_ms() < marker->record_created_unix_ms();
+  const auto find_marker = [&](uint64_t hash) {
+    return Find(wire::CatalogEntry::DELETION, FormatConversationKey(record.principal(), hash));
+  };
+  const wire::CatalogEntry* marker = find_marker(record.conversation_hash());
+  if (record.conversation_hash() != 0) {
+    if (marker != nullptr) return true;
+    // A released summary of release 0.2.2 does not have the field.
+    if (!record.has_has_turn_index() || record.has_turn_index()) return false;
+    marker = find_marker(kProgramConversationsHash);
+  }
+  return marker != nullptr && !record.is_temporary() && PrecedesMarker(record, *marker);
 }
 
 bool Catalog::IsErased(const wire::RecordMetadata& record) const {

@@ -21,6 +21,10 @@ bool HasSecret(const wire::CatalogEntry& entry);
 // it covers the stored records without a conversation that were created before the marker.
 std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash);
 
+// In place of 0, this covers the stored records with a conversation but no `metadata.turn_index`.
+// No conversation has an even hash.
+inline constexpr uint64_t kProgramConversationsHash = 2;
+
 // Returns the arguments of FormatConversationKey, or nothing if `key` is not one of its results.
 std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::string& key);
 

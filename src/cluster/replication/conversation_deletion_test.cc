@@ -104,6 +104,66 @@ TEST(ConversationDeletionTest, SecondMarkerOfAClockThatIsBehindCoversTheRecordsO
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
+// Every HTTP request starts with such a read.
+void SampleClocks(TestCluster& cluster, int index) {
+  ASSERT_FALSE(GetErrorCode(cluster.Call(index, ReadRegistryCall{.requires_confirmation = true})));
+}
+
+// Crashes the holders of a record, and returns a node that still runs.
+int CrashHolders(TestCluster& cluster, const std::vector<int>& holders) {
+  for (const int holder : holders) cluster.Crash(holder);
+  cluster.RunFor(6s);
+  int gateway = 0;
+  while (std::ranges::count(holders, gateway) > 0) ++gateway;
+  return gateway;
+}
+
+TEST(ConversationDeletionTest, EmptyIdErasesARecordOnAbsentNodesWhateverTheClocks) {
+  for (const bool is_creator_ahead : {false, true}) {
+    TestCluster cluster(7);
+    if (is_creator_ahead) SetClockOffset(cluster, 0, 600'000);
+    SampleClocks(cluster, 0);
+    const int64_t unix_ms = cluster.unix_ms;
+    cluster.unix_ms = cluster.GetNode(0).context.unix_ms;
+    const std::string id = cluster.CreateRecord(0, 2);
+    cluster.unix_ms = unix_ms;
+    cluster.GetReplication(0).CloseRecord(id);
+    const std::vector<int> holders = cluster.ListHolders(id);
+    const int gateway = CrashHolders(cluster, holders);
+    SetClockOffset(cluster, gateway, -600'000);
+    SampleClocks(cluster, gateway);
+    DeleteRecordsWithoutConversation(cluster, gateway);
+    SampleClocks(cluster, gateway);
+    const std::string later_id = cluster.CreateClosedRecord(gateway, 2);
+    for (const int holder : holders) cluster.Start(holder);
+    cluster.RunFor(5s);
+    EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+    EXPECT_THAT(cluster.ListHolders(later_id), SizeIs(3));
+  }
+}
+
+TEST(ConversationDeletionTest, ProgramConversationsOnAbsentNodesAreErasedOnlyOnRequest) {
+  for (const std::string_view turn_field : {"", R"(,"turn_index":"0")"}) {
+    for (const bool includes_conversations : {false, true}) {
+      TestCluster cluster(7);
+      cluster.api_metadata = fmt::format(R"({{"metadata":{{"conversation":"a"{}}}}})", turn_field);
+      const std::string id = cluster.CreateClosedRecord(0, 2);
+      const std::vector<int> holders = cluster.ListHolders(id);
+      const int gateway = CrashHolders(cluster, holders);
+      const DeleteCall call{.principal = "ann",
+                            .conversation = "",
+                            .includes_program_conversations = includes_conversations};
+      ASSERT_EQ(GetErrorCode(cluster.Call(gateway, call)), std::nullopt);
+      const std::string later_id = cluster.CreateClosedRecord(gateway, 2);
+      for (const int holder : holders) cluster.Start(holder);
+      cluster.RunFor(5s);
+      const bool is_erased = includes_conversations && turn_field.empty();
+      EXPECT_THAT(cluster.ListHolders(id), SizeIs(is_erased ? 0 : 3));
+      EXPECT_THAT(cluster.ListHolders(later_id), SizeIs(3));
+    }
+  }
+}
+
 TEST(ConversationDeletionTest, MarkerOfAClockThatIsAheadKeepsRecordsAfterALossOfClusterTime) {
   TestCluster cluster(3);
   cluster.RunFor(30s);
@@ -147,6 +207,22 @@ TEST(ConversationDeletionTest, MarkerOfAClockThatIsAheadKeepsRecordsCreatedAfter
   const std::string id = restored.CreateClosedRecord(0, 2);
   RestartWithEntries(restored, original.GetNode(1).store->LoadSnapshot().catalog);
   EXPECT_THAT(restored.ListHolders(id), SizeIs(3));
+}
+
+TEST(ConversationDeletionTest, MarkerKeepsRecordsCreatedAfterARollbackWithoutARestore) {
+  TestCluster original(3);
+  original.RunFor(60s);
+  SetClockOffset(original, 2, 3'600'000);
+  SampleClocks(original, 1);
+  DeleteRecordsWithoutConversation(original, 1);
+
+  TestCluster rolled_back(3);
+  rolled_back.unix_ms = original.unix_ms + 1000;
+  SetClockOffset(rolled_back, 2, -3'600'000);
+  SampleClocks(rolled_back, 0);
+  const std::string id = rolled_back.CreateClosedRecord(0, 2);
+  RestartWithEntries(rolled_back, original.GetNode(1).store->LoadSnapshot().catalog);
+  EXPECT_THAT(rolled_back.ListHolders(id), SizeIs(3));
 }
 
 // Returns the entries that a peer would merge, without the markers of single records.

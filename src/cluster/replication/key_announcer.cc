@@ -1,11 +1,22 @@
 #include "cluster/replication/key_announcer.h"
 
+#include <algorithm>
+#include <set>
+
 namespace seqsplit {
 namespace {
 
 constexpr int kMaxVisitedRecordCount = 128;
+// Keyed requests can wait for a full pass, so it has larger batches.
+constexpr int kFullPassBatchFactor = 8;
 // Commits wait for the votes before them in the receiver's store queue.
 constexpr int kMaxPendingVoteCount = 16;
+constexpr Duration kReplyTimeout = std::chrono::seconds(10);
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
+
+bool IsCommitted(const wire::RecordSummary& summary) {
+  return !summary.locations().empty() || summary.metadata().key_vote().is_committed();
+}
 
 }  // namespace
 
@@ -13,74 +24,149 @@ void KeyAnnouncer::HandleOffer(const ReplyAddress& address, const wire::RecordId
   wire::ReplicationMessage message;
   wire::RecordIdList& reply = *message.mutable_key_offer_reply();
   for (const std::string& response_id : offer.response_ids()) {
-    const auto released = replica_.GetReleasedSummaries().find(response_id);
-    bool is_known = replica_.GetRecords().contains(response_id);
-    if (released != replica_.GetReleasedSummaries().end()) {
-      const wire::RecordSummary summary = released->second.Unpack();
-      is_known = !summary.metadata().idempotency_key().empty() && ProvesCommit(summary);
+    bool is_known = false;
+    if (const PackedSummary* packed = FindSummary(response_id)) {
+      const wire::RecordSummary summary = packed->Unpack();
+      const bool has_key = !summary.metadata().idempotency_key().empty();
+      is_known = context_.store.GetStatus().lacks_key_votes()
+                     ? has_key && summary.metadata().key_vote().is_decided()
+                     : !summary.is_released() || (has_key && ProvesCommit(summary));
     }
     if (!is_known) reply.add_response_ids(response_id);
   }
   context_.messenger.Reply(address, std::move(message));
 }
 
+void KeyAnnouncer::HandleVotesSent(const NodeId& sender, const wire::KeyVotesSent& report) {
+  reports_[sender] = report;
+}
+
+bool KeyAnnouncer::HasRestoredVotes() const {
+  const wire::StoreStatus& status = context_.store.GetStatus();
+  if (status.needs_catch_up() || !status.accepts_writes()) return false;
+  std::set<NodeId> complete_senders;
+  bool has_all_peers = true;
+  for (const NodeId& node : context_.storage_set.GetMembers()) {
+    const auto report = reports_.find(node);
+    const bool has_report =
+        report != reports_.end() && report->second.disk_id() == status.state().disk_id();
+    if (has_report && report->second.is_complete()) complete_senders.insert(node);
+    has_all_peers &= has_report || node == context_.view.self || context_.catalog.IsRemoved(node);
+  }
+  return has_all_peers || context_.storage_set.HasQuorum(complete_senders);
+}
+
 void KeyAnnouncer::HandleTick() {
+  if (context_.store.GetStatus().lacks_key_votes() && HasRestoredVotes())
+    context_.store.MarkKeyVotesRestored();
   std::erase_if(passes_, [&](const auto& entry) {
     const auto& [node, pass] = entry;
-    return !context_.directory.IsWritable(node) ||
-           context_.messenger.GetEpoch(node) != pass.epoch ||
-           context_.directory.GetStatus(node).state().disk_id() != pass.disk_id;
+    const bool has_timed_out = pass.parameters.is_full && pass.pending_reply_count > 0 &&
+                               context_.core.now >= pass.send_time + kReplyTimeout;
+    return has_timed_out || !context_.directory.IsWritable(node) ||
+           SelectParameters(node) != pass.parameters ||
+           context_.core.now >= pass.restart_time.value_or(Instant::max());
   });
   for (const NodeId& node : context_.storage_set.GetMembers()) {
     if (node == context_.view.self || !context_.directory.IsWritable(node)) continue;
     if (!passes_.contains(node)) StartPass(node);
-    Pass& pass = passes_.at(node);
-    if (pass.pending_reply_count > 0) continue;
-    if (!pass.requested_ids.empty()) {
-      SendVotes(node, pass);
-    } else if (pass.cursor) {
-      SendOffer(node, pass);
-    }
+    AdvancePass(node, passes_.at(node));
   }
+}
+
+KeyAnnouncer::PassParameters KeyAnnouncer::SelectParameters(const NodeId& node) const {
+  const wire::StoreStatus& status = context_.directory.GetStatus(node);
+  const wire::StoreStatus& own_status = context_.store.GetStatus();
+  // By the end of the catch-up, the ballots that counted the lost store have reached the others.
+  const bool is_full =
+      status.lacks_key_votes() && !status.needs_catch_up() && own_status.is_loaded();
+  return {.epoch = context_.messenger.GetEpoch(node),
+          .disk_id = status.state().disk_id(),
+          .is_full = is_full,
+          .is_complete = is_full && IsVoting(own_status) && !own_status.lacks_key_votes()};
 }
 
 void KeyAnnouncer::StartPass(const NodeId& node) {
   Pass& pass = passes_[node];
-  pass.epoch = context_.messenger.GetEpoch(node);
-  pass.disk_id = context_.directory.GetStatus(node).state().disk_id();
-  pass.subscription =
-      context_.messenger.Subscribe([&pass](const NodeId&, const wire::ReplicationMessage& reply) {
+  pass.parameters = SelectParameters(node);
+  pass.subscription = context_.messenger.Subscribe(
+      [this, &pass](const NodeId& sender, const wire::ReplicationMessage& reply) {
         --pass.pending_reply_count;
         const auto& ids = reply.key_offer_reply().response_ids();
         pass.requested_ids.insert(pass.requested_ids.end(), ids.begin(), ids.end());
+        if (!pass.parameters.is_full) return;
+        if (reply.key_vote_reply().has_failed())
+          pass.restart_time = context_.core.now + kRetryDelay;
+        if (!pass.requested_ids.empty()) AdvancePass(sender, pass);
       });
 }
 
-void KeyAnnouncer::SendOffer(const NodeId& node, Pass& pass) {
-  const SummaryMap& records = replica_.GetRecords();
-  wire::ReplicationMessage message;
-  auto record = records.upper_bound(*pass.cursor);
-  for (int count = 0; count < kMaxVisitedRecordCount && record != records.end();
-       ++count, ++record) {
-    pass.cursor = record->first;
-    const wire::RecordSummary summary = record->second.Unpack();
-    const bool is_committed =
-        !summary.locations().empty() || summary.metadata().key_vote().is_committed();
-    if (is_committed && !summary.metadata().idempotency_key().empty())
-      message.mutable_key_offer_request()->add_response_ids(record->first);
+void KeyAnnouncer::AdvancePass(const NodeId& node, Pass& pass) {
+  if (pass.pending_reply_count > 0 || pass.restart_time) return;
+  if (!pass.requested_ids.empty()) {
+    SendVotes(node, pass);
+  } else if (pass.cursor) {
+    SendOffer(node, pass);
+  } else if (pass.parameters.is_full && context_.core.now >= pass.next_report_time) {
+    pass.next_report_time = context_.core.now + kRetryDelay;
+    wire::ReplicationMessage message;
+    message.mutable_key_votes_sent()->set_disk_id(pass.parameters.disk_id);
+    message.mutable_key_votes_sent()->set_is_complete(pass.parameters.is_complete);
+    context_.messenger.Send(node, std::move(message));
   }
-  if (record == records.end()) pass.cursor.reset();
+}
+
+const PackedSummary* KeyAnnouncer::FindSummary(const std::string& response_id) const {
+  for (const SummaryMap* summaries : {&replica_.GetRecords(), &replica_.GetReleasedSummaries()}) {
+    if (const auto found = summaries->find(response_id); found != summaries->end())
+      return &found->second;
+  }
+  return nullptr;
+}
+
+// One cursor serves both maps, because a summary can move between them.
+const SummaryMap::value_type* KeyAnnouncer::FindNextSummary(const Pass& pass) const {
+  const auto find_next = [&](const SummaryMap& summaries) {
+    const auto next = summaries.upper_bound(*pass.cursor);
+    return next == summaries.end() ? nullptr : &*next;
+  };
+  const auto* copy = find_next(replica_.GetRecords());
+  const auto* released =
+      pass.parameters.is_full ? find_next(replica_.GetReleasedSummaries()) : nullptr;
+  return released == nullptr || (copy != nullptr && copy->first < released->first) ? copy
+                                                                                   : released;
+}
+
+void KeyAnnouncer::SendOffer(const NodeId& node, Pass& pass) {
+  const bool is_full = pass.parameters.is_full;
+  wire::ReplicationMessage message;
+  for (int count = 0; count < kMaxVisitedRecordCount * (is_full ? kFullPassBatchFactor : 1);
+       ++count) {
+    const auto* entry = FindNextSummary(pass);
+    if (entry == nullptr) {
+      pass.cursor.reset();
+      break;
+    }
+    pass.cursor = entry->first;
+    const wire::RecordSummary summary = entry->second.Unpack();
+    if ((is_full || IsCommitted(summary)) && !summary.metadata().idempotency_key().empty())
+      message.mutable_key_offer_request()->add_response_ids(entry->first);
+  }
   if (message.has_key_offer_request()) SendRequest(node, pass, std::move(message));
 }
 
 void KeyAnnouncer::SendVotes(const NodeId& node, Pass& pass) {
   while (!pass.requested_ids.empty() && pass.pending_reply_count < kMaxPendingVoteCount) {
-    const auto record = replica_.GetRecords().find(pass.requested_ids.back());
+    const PackedSummary* packed = FindSummary(pass.requested_ids.back());
     pass.requested_ids.pop_back();
-    if (record == replica_.GetRecords().end()) continue;
+    if (packed == nullptr) continue;
+    const wire::RecordSummary summary = packed->Unpack();
+    // The receiver does not reply to a vote without a key.
+    if (summary.metadata().idempotency_key().empty()) continue;
     wire::ReplicationMessage message;
-    *message.mutable_key_vote_request() = record->second.Unpack().metadata();
-    message.mutable_key_vote_request()->mutable_key_vote()->set_is_committed(true);
+    *message.mutable_key_vote_request() = summary.metadata();
+    message.mutable_key_vote_request()->mutable_key_vote()->set_is_committed(IsCommitted(summary) ||
+                                                                             ProvesCommit(summary));
     SendRequest(node, pass, std::move(message));
   }
 }
@@ -89,6 +175,7 @@ void KeyAnnouncer::SendRequest(const NodeId& node, Pass& pass, wire::Replication
   message.set_request_id(pass.subscription.request_id);
   message.set_is_repair(true);
   ++pass.pending_reply_count;
+  pass.send_time = context_.core.now;
   context_.messenger.Send(node, std::move(message));
 }
 

@@ -1,14 +1,12 @@
 #include "cluster/replication/key_decision.h"
 
 #include <algorithm>
-#include <set>
 
 #include "cluster/failure_detector.h"
 
 namespace seqsplit {
 namespace {
 
-constexpr std::chrono::seconds kDecisionTimeout(15);
 // The low bits of a ballot are random, so that two proposers do not have the same one.
 constexpr uint64_t kBallotStep = uint64_t{1} << 44;
 // The limit of a retry's random delay starts at this value, and doubles.
@@ -19,11 +17,21 @@ constexpr Duration kQuorumRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
+bool CountsInQuorum(const ReplicationContext& context, const wire::KeyVoteReply& reply) {
+  return reply.is_valid() && reply.slot() <= context.storage_set.GetSlot();
+}
+
+const wire::KeyVote& FindKeyVote(const wire::KeyVoteReply& reply, const std::string& response_id) {
+  const auto record =
+      std::ranges::find(reply.records(), response_id, &wire::RecordMetadata::response_id);
+  return record == reply.records().end() ? wire::KeyVote::default_instance() : record->key_vote();
+}
+
 KeyDecision::KeyDecision(ReplicationContext& context, wire::RecordMetadata candidate)
     : context_(context),
       candidate_(std::move(candidate)),
       is_candidate_committed_(candidate_.key_vote().is_committed()),
-      deadline_(context.core.now + kDecisionTimeout),
+      deadline_(context.core.now + kTimeout),
       greatest_ballot_(candidate_.key_vote().promised_ballot()) {
   StartBallot();
 }
@@ -60,6 +68,20 @@ std::string KeyDecision::AnnounceDecision(const wire::RecordMetadata& record) {
   return response_id;
 }
 
+void KeyDecision::ApplyRejections(std::set<NodeId>& voters) {
+  std::set<NodeId> rejecting_voters;
+  for (const auto& [node, message] : broadcast_->GetReplies()) {
+    if (FindKeyVote(message.key_vote_reply(), proposal_->response_id()).is_rejected() &&
+        voters.erase(node) > 0) {
+      rejecting_voters.insert(node);
+    }
+  }
+  if (!context_.storage_set.HasQuorum(rejecting_voters)) return;
+  context_.catalog.MergeEntry(
+      context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, *proposal_, std::nullopt));
+  ScheduleRetry(Duration(0));
+}
+
 std::optional<Result<std::string>> KeyDecision::Poll(const RecordWriter* writer) {
   if (writer != nullptr) {
     is_candidate_committed_ |= writer->GetCommittedCount().has_value();
@@ -71,7 +93,7 @@ std::optional<Result<std::string>> KeyDecision::Poll(const RecordWriter* writer)
   const wire::RecordMetadata* latest = nullptr;  // The record with the greatest accepted ballot.
   for (const auto& [node, message] : broadcast_->GetReplies()) {
     const wire::KeyVoteReply& reply = message.key_vote_reply();
-    if (reply.is_valid() && reply.slot() <= context_.storage_set.GetSlot()) voters.insert(node);
+    if (CountsInQuorum(context_, reply)) voters.insert(node);
     for (const wire::RecordMetadata& record : reply.records()) {
       const wire::KeyVote& vote = record.key_vote();
       greatest_ballot_ = std::max(greatest_ballot_, vote.promised_ballot());
@@ -84,8 +106,9 @@ std::optional<Result<std::string>> KeyDecision::Poll(const RecordWriter* writer)
   if (context_.core.now >= deadline_) {
     return MakeError(ErrorCode::kUnavailable,
                      "No majority of the storage nodes stored the Idempotency-Key within {} s.",
-                     kDecisionTimeout.count());
+                     kTimeout.count());
   }
+  if (proposal_ && !retry_time_) ApplyRejections(voters);
   if (retry_time_) return std::nullopt;
   if (greatest_ballot_ > ballot_) {
     ScheduleRetry(std::min<Duration>(broadcast_->GetElapsedTime(), kMaxSilenceTimeout));

@@ -55,8 +55,7 @@ TEST(KeyDecisionTest, RecordOfACutOffGatewayIsSupersededAndDeleted) {
   }
 }
 
-// tests/test_known_records.py runs it as an expected failure.
-TEST(KeyDecisionTest, DISABLED_LosingRecordIsDeletedAfterItsGatewayCrashedOrLostItsClient) {
+TEST(KeyDecisionTest, LosingRecordIsDeletedAfterItsGatewayCrashedOrLostItsClient) {
   for (const bool crashes : {false, true}) {
     TestCluster cluster(5);
     cluster.Partition({0, 0, 0, 1, 1});
@@ -75,19 +74,175 @@ TEST(KeyDecisionTest, DISABLED_LosingRecordIsDeletedAfterItsGatewayCrashedOrLost
   }
 }
 
-TEST(KeyDecisionTest, LosingRecordThatAClientHasReadIsKept) {
+std::vector<std::string> ListIds(TestCluster& cluster, int index, int limit = 10) {
+  const ClientEvent event =
+      cluster.Call(index, ListRecordsCall{.principal = "ann", .limit = limit});
+  std::vector<std::string> ids;
+  for (const RecordListEntry& record : std::get<RecordsListed>(event).records)
+    ids.push_back(record.response_id);
+  return ids;
+}
+
+// Leaves a record of gateway 4 with the key "key" that only the first `acceptor_count` of the nodes
+// 4, 3, 2 and so on have accepted, and of which no store knows a decision.
+std::string CreateUndecidedRecord(TestCluster& cluster, int acceptor_count) {
+  cluster.drops_message = [=](int, int receiver, const wire::ReplicationMessage& message) {
+    const wire::KeyVote& vote = message.key_vote_request().key_vote();
+    return vote.is_decided() || (vote.accepted_ballot() > 0 && receiver < 5 - acceptor_count);
+  };
+  const std::string id = cluster.CreateRecord(4, 2, "key");
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetCommittedCount(4), acceptor_count >= 3 ? 2 : -1);
+  cluster.GetReplication(4).CloseRecord(id);
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  return id;
+}
+
+TEST(KeyDecisionTest, LosingRecordIsNeverDeliveredAlsoAfterTheResponseIsDeleted) {
+  for (const int acceptor_count : {0, 2}) {
+    for (const bool deletes_response : {false, true}) {
+      TestCluster cluster(5);
+      const std::string older_id = cluster.CreateClosedRecord(0, 1);
+      const std::string first_id = CreateUndecidedRecord(cluster, acceptor_count);
+      cluster.Partition({0, 0, 0, 1, 1});
+      const std::string retry_id = cluster.CreateRecord(0, 1, "key");
+      cluster.RunFor(1s);
+      ASSERT_EQ(cluster.GetCommittedCount(0), 1);
+      if (deletes_response) {
+        ASSERT_FALSE(GetErrorCode(cluster.Call(0, DeleteCall{retry_id, "ann"})));
+      }
+      cluster.Partition({0, 0, 0, 0, 0});
+      cluster.RunFor(2s);
+      ASSERT_THAT(cluster.ListHolders(first_id), testing::Not(IsEmpty()));
+      EXPECT_THAT(ListIds(cluster, 1), testing::Not(testing::Contains(first_id)));
+      EXPECT_THAT(ListIds(cluster, 1, 1), ElementsAre(deletes_response ? older_id : retry_id));
+      EXPECT_EQ(GetErrorCode(cluster.Call(3, ReadRecordCall{first_id, "ann"})),
+                ErrorCode::kNotFound);
+      EXPECT_EQ(GetErrorCode(cluster.Call(3, CancelCall{first_id, "ann"})), ErrorCode::kNotFound);
+      cluster.GetReplication(2).OpenRecord(first_id);
+      cluster.RunFor(16s);
+      EXPECT_FALSE(cluster.FindLastEvent<RecordOpened>(2));
+      EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
+      EXPECT_THAT(cluster.ListHolders(retry_id), SizeIs(deletes_response ? 0 : 3));
+    }
+  }
+}
+
+TEST(KeyDecisionTest, DeliveredRecordIsKeptAlthoughNoStoreLearnedTheDecision) {
+  for (const bool is_read : {false, true}) {
+    TestCluster cluster(5);
+    const std::string id = CreateUndecidedRecord(cluster, 3);
+    cluster.RunFor(1s);
+    // One acceptor remains.
+    for (const int index : {3, 4}) cluster.Crash(index);
+    cluster.RunFor(1s);
+    const auto check_resume = [&](int index) {
+      cluster.GetReplication(index).OpenRecord(id);
+      EXPECT_THAT(ListIds(cluster, index), ElementsAre(id));
+      cluster.RunFor(1s);
+      EXPECT_EQ(cluster.GetCommittedCount(index), 2);
+    };
+    if (is_read) check_resume(0);
+    cluster.RunFor(20s);
+    cluster.sent_message_counts.clear();
+    check_resume(1);
+    EXPECT_EQ(cluster.sent_message_counts[wire::ReplicationMessage::kKeyVoteRequest], 0);
+  }
+}
+
+TEST(KeyDecisionTest, RetryDoesNotDeliverARecordThatAMajorityHasRejected) {
   TestCluster cluster(5);
-  cluster.Partition({0, 0, 0, 1, 1});
-  const std::string first_id = cluster.CreateRecord(4, 2, "key");
-  cluster.RunFor(2s);
-  cluster.GetReplication(4).CloseRecord(first_id);
+  const std::string id = CreateUndecidedRecord(cluster, 1);
+  // No holder learns the outcome of its rejection.
+  cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {
+    return std::ranges::any_of(message.key_vote_reply().records(),
+                               [](const auto& record) { return record.key_vote().is_rejected(); });
+  };
+  cluster.RunFor(16s);
+  ASSERT_THAT(cluster.ListHolders(id), SizeIs(3));
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  const IdempotentResponseFound found = FindKey(cluster, 0, "key");
+  EXPECT_FALSE(found.response_id);
+  EXPECT_FALSE(found.error);
   cluster.CreateRecord(0, 1, "key");
   cluster.RunFor(1s);
-  cluster.Partition({0, 0, 0, 0, 0});
-  cluster.RunFor(2s);
-  ASSERT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{first_id, "ann"})));
-  cluster.RunFor(25s);
-  EXPECT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{first_id, "ann"})));
+  EXPECT_EQ(cluster.GetCommittedCount(0), 1);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+// Releases up to 0.2.2 could deliver a record that had lost its key.
+TEST(KeyDecisionTest, LosingRecordOfAnEarlierReleaseIsKept) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateClosedRecord(0, 1);
+  cluster.CreateRecord(0, 1, "key");
+  cluster.RunFor(1s);
+  cluster.RestartOnly({});
+  for (int index = 0; index < 3; ++index) {
+    WriteStoredRecord write;
+    write.request.set_response_id(id);
+    *write.request.mutable_copy() = cluster.ReadCopy(index, id).value();
+    write.request.mutable_copy()->mutable_metadata()->set_idempotency_key("key");
+    cluster.ExecuteOperation(index, EraseStoredRecord{id});
+    cluster.ExecuteOperation(index, write);
+  }
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(20s);
+  EXPECT_THAT(ListIds(cluster, 0), testing::Contains(id));
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})));
+}
+
+TEST(KeyDecisionTest, EmptiedStoreDoesNotCountUntilItHasItsVotesAgain) {
+  for (const bool receives_votes : {false, true}) {
+    TestCluster cluster(7);
+    cluster.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {
+      return receiver < 5 && message.has_write_request();
+    };
+    cluster.RestartOnly({3, 4, 5, 6});
+    cluster.RunFor(2s);
+    const std::string id = cluster.CreateRecord(6, 1, "key");
+    cluster.RunFor(1s);
+    ASSERT_EQ(cluster.GetCommittedCount(6), 1);
+    // Of the nodes that know the key, only 4 returns, and it has no copy.
+    cluster.RestartOnly({0, 1, 2, 4});
+    cluster.drops_message = [=](int, int, const wire::ReplicationMessage& message) {
+      return !receives_votes && message.has_key_vote_request() && message.is_repair();
+    };
+    cluster.RestartWithEmptyDisk(3);
+    cluster.RunFor(8s);
+    ASSERT_TRUE(cluster.GetReplication(3).DescribeStatus()["is_voting"]);
+    cluster.Crash(4);
+    cluster.RunFor(2s);
+    cluster.CreateRecord(0, 1, "key");
+    cluster.CreateRecord(1, 1, "new key");
+    cluster.RunFor(2s);
+    EXPECT_EQ(cluster.GetCommittedCount(0), -1);
+    EXPECT_EQ(cluster.GetCommittedCount(1), receives_votes ? 1 : -1);
+    if (!receives_votes) {
+      cluster.drops_message = [](int, int, const auto&) { return false; };
+      cluster.Start(4);
+      cluster.RunFor(11s);
+      EXPECT_FALSE(cluster.GetReplication(3).DescribeStatus()["lacks_key_votes"]);
+    } else {
+      EXPECT_EQ(cluster.FindLastEvent<RecordSuperseded>(0).value().decided_response_id, id);
+    }
+  }
+}
+
+TEST(KeyDecisionTest, StoresThatAllLackVotesCountOnceTheyHaveEachOthers) {
+  TestCluster cluster(3);
+  cluster.RestartOnly({});
+  for (int index = 0; index < 3; ++index) {
+    cluster.EditStoreState(index, [](wire::StoreState& state) {
+      state.set_disk_id(state.disk_id() + 2);
+      state.mutable_voter()->clear_peer_positions();
+      state.mutable_voter()->set_needs_catch_up(true);
+    });
+  }
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(6s);
+  cluster.CreateRecord(0, 1, "key");
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 1);
 }
 
 TEST(KeyDecisionTest, CopyThatIsLostDuringTheDecisionDoesNotCountTowardTheCommit) {

@@ -27,7 +27,8 @@ std::optional<Result<std::string>> KeyLookup::Poll() {
     if (candidate.key_vote().is_decided()) return candidate.response_id();
     decision_.emplace(context_, candidate);
     if (!candidate.key_vote().is_committed())
-      session_.emplace(context_, candidate.response_id(), RecordPurpose::kClient);
+      session_.emplace(context_, candidate.response_id(), RecordPurpose::kClient,
+                       /*resolves_key=*/false);
   }
   // A caller that finds nothing creates a record, which cannot displace a decided one.
   if (context_.catalog.IsErased(decision_->GetCandidate())) return std::string();

@@ -38,6 +38,8 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
     status_.mutable_state()->set_disk_id(random_id);
     voter_.set_needs_catch_up(stores_records);
   }
+  if (voter_.needs_catch_up()) voter_.set_lacks_key_votes(true);
+  status_.set_lacks_key_votes(voter_.lacks_key_votes());
   status_.set_process_id(random_id);
   status_.set_accepts_writes(stores_records);
   status_.set_is_loaded(stores_records && !snapshot.failure);
@@ -153,6 +155,7 @@ void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
   status_.mutable_state()->set_disk_id(new_disk_id);
   status_.mutable_state()->set_is_restored(false);
   voter_.set_needs_catch_up(true);
+  voter_.set_lacks_key_votes(true);
   is_replacement_ = true;
   PublishStatus();
 }
@@ -178,6 +181,16 @@ void LocalStore::MarkVerified() {
 
 void LocalStore::MarkCaughtUp() {
   voter_.set_needs_catch_up(false);
+  // The store with which a node joins has never voted.
+  if (std::ranges::count(voter_.configuration().nodes(), status_.state().disk_id(),
+                         &wire::StorageNode::joining_disk_id) > 0) {
+    voter_.set_lacks_key_votes(false);
+  }
+  PublishStatus();
+}
+
+void LocalStore::MarkKeyVotesRestored() {
+  voter_.set_lacks_key_votes(false);
   PublishStatus();
 }
 
@@ -209,6 +222,7 @@ void LocalStore::PublishStatus() {
     status_.mutable_state()->clear_is_emptied();
   status_.set_slot(voter_.configuration().slot());
   status_.set_needs_catch_up(voter_.needs_catch_up());
+  status_.set_lacks_key_votes(voter_.lacks_key_votes());
   status_.set_sequence(status_.sequence() + 1);
   has_unversioned_write_ = true;
   if (!failure_) SaveState();

@@ -50,6 +50,7 @@ class LocalStore {
   void MarkRolledBack(uint64_t new_disk_id);
   void MarkVerified();
   void MarkCaughtUp();
+  void MarkKeyVotesRestored();
   void MarkRestored();
   void MarkUnrestored(uint64_t retired_digest);
 

@@ -98,8 +98,18 @@ std::optional<RecordEvent> OpenRecords::PollKeyDecision(const std::string& respo
                                                         OpenRecord& record) {
   if (!record.key_decision) return std::nullopt;
   record.session->Poll();
-  if (const std::optional<Error>& failure = record.session->GetFailure())
-    return RecordFailed{response_id, *failure};
+  if (const std::optional<Error>& failure = record.session->GetFailure()) {
+    const wire::RecordMetadata& candidate = record.key_decision->GetCandidate();
+    if (!context_.catalog.IsDeleted(response_id) ||
+        context_.catalog.IsConversationDeleted(candidate) ||
+        context_.catalog.IsPurged(candidate.principal())) {
+      return RecordFailed{response_id, *failure};
+    }
+    // A KeyResolver has deleted it. A 404 would be final for the client.
+    return RecordFailed{response_id,
+                        {ErrorCode::kUnavailable,
+                         "The record was deleted before its Idempotency-Key was decided."}};
+  }
   RecordWriter* writer = record.session->GetWriter();
   const std::optional<Result<std::string>> decided_id = record.key_decision->Poll(writer);
   if (!decided_id) return std::nullopt;

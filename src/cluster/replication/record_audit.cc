@@ -92,6 +92,8 @@ std::map<NodeId, uint64_t> RecordAudit::ListRestoredDisks() const {
   std::map<NodeId, uint64_t> disk_ids;
   for (const NodeId& node : context_.storage_set.GetMembers()) {
     if (!context_.view.IsReachable(node) || !context_.directory.IsRestored(node)) return {};
+    // Votes that are still being sent can be on lost records.
+    if (context_.directory.GetStatus(node).lacks_key_votes()) return {};
     disk_ids[node] = context_.directory.GetStatus(node).state().disk_id();
   }
   return disk_ids;

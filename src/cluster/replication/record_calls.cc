@@ -23,22 +23,34 @@ CallFailed MakeFailure(Error error) {
 }
 
 // The marker lasts as long as that of a record that is created at `unix_ms`.
-PreparedChange PrepareConversationDeletion(const ReplicationContext& context,
-                                           const DeleteCall& call, int64_t unix_ms) {
+wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
+                                           const std::string& principal, uint64_t conversation_hash,
+                                           int64_t unix_ms) {
   wire::RecordMetadata record;
-  record.set_response_id(
-      FormatConversationKey(call.principal, HashConversation(*call.conversation)));
+  record.set_response_id(FormatConversationKey(principal, conversation_hash));
   // The marker replaces the previous one, so it must cover the same records.
   if (const auto* previous =
           context.catalog.Find(wire::CatalogEntry::DELETION, record.response_id()))
     unix_ms = std::max(unix_ms, previous->record_created_unix_ms());
   record.set_created_unix_ms(unix_ms);
   record.set_retention_ms(context.clock.GetRetentionMs());
-  PreparedChange change;
-  wire::CatalogEntry& marker = *change.entries.Add() =
+  wire::CatalogEntry marker =
       context.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
-  if (call.conversation->empty()) {
+  if (conversation_hash == 0 || conversation_hash == kProgramConversationsHash) {
     marker.set_value(std::to_string(context.catalog.ComputeSettingVersion()));
+    marker.set_follows_legacy_records(true);
+  }
+  return marker;
+}
+
+PreparedChange PrepareConversationDeletion(const ReplicationContext& context,
+                                           const DeleteCall& call, int64_t unix_ms) {
+  PreparedChange change;
+  *change.entries.Add() = BuildConversationMarker(context, call.principal,
+                                                  HashConversation(*call.conversation), unix_ms);
+  if (call.includes_program_conversations) {
+    *change.entries.Add() =
+        BuildConversationMarker(context, call.principal, kProgramConversationsHash, unix_ms);
   }
   return change;
 }
@@ -129,8 +141,8 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
   const bool is_queued = pending.queue_entry && !pending.queue_entry->IsActive();
   // The queue, a listing and a transfer have their own timeouts, which run from their last
   // progress.
-  if (services_.lease.IsHeld() &&
-      (is_queued || pending.listing || (pending.session && pending.session->IsTransferring()))) {
+  if (services_.lease.IsHeld() && (is_queued || pending.listing || pending.page ||
+                                   (pending.session && pending.session->IsTransferring()))) {
     pending.start_time = context_.core.now;
   }
   const Duration elapsed_time = context_.core.now - pending.start_time;
@@ -153,7 +165,8 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
     return MakeFailure({ErrorCode::kUnavailable, "Fewer than two machines can store the record."});
   }
   return std::visit(
-      Overloaded{[&](const ReadRecordCall& call) {
+      Overloaded{[&](ReadRecordCall& call) {
+                   if (!call.idempotency_key.empty()) return PollKeyLookup(pending, call);
                    return PollRead(pending, call.response_id, call.principal, /*cancels=*/false);
                  },
                  [&](const CancelCall& call) -> Outcome {
@@ -163,7 +176,7 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                    return PollRead(pending, call.response_id, call.principal, /*cancels=*/true);
                  },
                  [&](const DeleteCall& call) { return PollDelete(pending, call); },
-                 [&](const ListRecordsCall& call) { return PollList(pending, call); },
+                 [&](ListRecordsCall& call) { return PollList(pending, call); },
                  [&](const WriteRegistryCall& call) {
                    return StartChange(pending, "", [this, &call] {
                      return PrepareRegistryChange(context_, {.writes = {call}});
@@ -184,6 +197,20 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                  },
                  [](const auto&) -> Outcome { return std::nullopt; }},
       pending.call);
+}
+
+RecordCalls::Outcome RecordCalls::PollKeyLookup(PendingCall& pending, ReadRecordCall& call) {
+  if (!pending.key_lookup)
+    pending.key_lookup.emplace(context_, call.principal, call.idempotency_key);
+  const std::optional<Result<std::string>> response_id = pending.key_lookup->Poll();
+  if (!response_id) return std::nullopt;
+  if (!*response_id) return MakeFailure(response_id->error());
+  if ((*response_id)->empty())
+    return MakeFailure({ErrorCode::kNotFound, "The Idempotency-Key has no response."});
+  call = {**response_id, call.principal};
+  pending.key_lookup.reset();
+  pending.start_time = context_.core.now;
+  return PollRead(pending, call.response_id, call.principal, /*cancels=*/false);
 }
 
 RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::string& response_id,
@@ -226,6 +253,7 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
       if (!page) return std::nullopt;
       if (!*page) return MakeFailure(page->error());
       pending.listing.reset();
+      unix_ms = std::max(unix_ms, context_.majority_clock.ComputeUpperBoundMs());
       for (const wire::ListedRecord& record : (*page)->records)
         unix_ms = std::max(unix_ms, record.metadata().created_unix_ms() + 1);
     }
@@ -258,14 +286,46 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
       });
 }
 
-RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, const ListRecordsCall& call) {
-  if (!pending.listing) pending.listing.emplace(context_, call, "");
-  std::optional<Result<RecordPage>> page = pending.listing->Poll();
-  if (!page) return std::nullopt;
-  if (!*page) return MakeFailure(page->error());
-  RecordsListed listed{.is_truncated = (*page)->is_truncated,
-                       .missing_nodes = std::move((*page)->missing_nodes)};
-  for (const wire::ListedRecord& record : (*page)->records) {
+// A record whose resolution fails stays in the page, because a client can have received it.
+bool RecordCalls::PollKeyResolutions(PendingCall& pending) {
+  auto& resolutions = pending.key_resolutions;
+  for (auto entry = resolutions.begin(); entry != resolutions.end();) {
+    const std::optional<Result<bool>> is_response = entry->second.Poll();
+    if (is_response && !is_response->value_or(true)) {
+      std::erase_if(pending.page->records, [&](const wire::ListedRecord& record) {
+        return record.metadata().response_id() == entry->first;
+      });
+    }
+    entry = is_response ? resolutions.erase(entry) : ++entry;
+  }
+  return resolutions.empty();
+}
+
+RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, ListRecordsCall& call) {
+  if (!pending.page) {
+    if (!pending.listing) pending.listing.emplace(context_, call, "");
+    std::optional<Result<RecordPage>> result = pending.listing->Poll();
+    if (!result) return std::nullopt;
+    if (!*result) return MakeFailure(result->error());
+    pending.page = **std::move(result);
+    pending.listing.reset();
+    for (const wire::ListedRecord& record : pending.page->records) {
+      const wire::RecordMetadata& metadata = record.metadata();
+      call.cursor_response_id = metadata.response_id();
+      call.cursor_created_unix_ms = metadata.created_unix_ms();
+      if (call.prompt_key.empty() && AwaitsKeyDecision(metadata)) {
+        pending.key_resolutions.try_emplace(metadata.response_id(), context_, metadata,
+                                            /*is_final=*/false);
+      }
+    }
+  }
+  if (!PollKeyResolutions(pending)) return std::nullopt;
+  RecordPage page = *std::exchange(pending.page, std::nullopt);
+  // A truncated page may not be empty, so the list continues at the cursor.
+  if (page.is_truncated && page.records.empty()) return PollList(pending, call);
+  RecordsListed listed{.is_truncated = page.is_truncated,
+                       .missing_nodes = std::move(page.missing_nodes)};
+  for (const wire::ListedRecord& record : page.records) {
     const wire::RecordMetadata& metadata = record.metadata();
     listed.records.push_back(
         {metadata.response_id(), metadata.created_unix_ms(), record.listed_metadata()});

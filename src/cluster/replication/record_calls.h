@@ -31,6 +31,9 @@ class RecordCalls {
     std::unique_ptr<RecordSession> session;
     std::optional<RecordLookup> lookup;
     std::optional<RecordListing> listing;
+    std::optional<RecordPage> page;                        // The result of `listing`.
+    std::map<std::string, KeyResolution> key_resolutions;  // Of the records of `page`, by ID.
+    std::optional<KeyLookup> key_lookup;
     std::optional<CatalogChange> change;
     bool is_closed = false;
   };
@@ -41,7 +44,10 @@ class RecordCalls {
   Outcome PollRead(PendingCall& pending, const std::string& response_id,
                    const std::string& principal, bool cancels);
   Outcome PollDelete(PendingCall& pending, const DeleteCall& call);
-  Outcome PollList(PendingCall& pending, const ListRecordsCall& call);
+  Outcome PollKeyLookup(PendingCall& pending, ReadRecordCall& call);
+  Outcome PollList(PendingCall& pending, ListRecordsCall& call);
+  // Removes the records that are not their key's response from the page. Returns true when done.
+  static bool PollKeyResolutions(PendingCall& pending);
   Outcome StartChange(PendingCall& pending, std::string authorizing_key,
                       CatalogChange::Builder build_change);
   Status CheckKey(const std::string& authorizing_key) const;

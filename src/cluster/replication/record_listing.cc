@@ -33,9 +33,11 @@ RecordListing::RecordListing(ReplicationContext& context, const ListRecordsCall&
   request_.set_idempotency_key(idempotency_key);
   request_.set_prompt_key_hash(HashPromptKey(call.prompt_key));
   request_.set_limit(call.limit);
-  if (!call.cursor_response_id.empty()) {
+  if (!call.cursor_created_unix_ms) {
+    request_.set_position_response_id(call.cursor_response_id);
+  } else if (!call.cursor_response_id.empty()) {
     request_.mutable_cursor()->set_response_id(call.cursor_response_id);
-    request_.mutable_cursor()->set_created_unix_ms(call.cursor_created_unix_ms);
+    request_.mutable_cursor()->set_created_unix_ms(*call.cursor_created_unix_ms);
   }
   if (IsSearch()) {
     deadline_ = context.core.now + kListingTimeout;
@@ -56,6 +58,18 @@ void RecordListing::SendRequest() {
   broadcast_.emplace(context_, Broadcast::Audience::kStorageNodes, std::move(message));
 }
 
+bool RecordListing::ApplyCursorPosition() {
+  for (const auto& [node, message] : broadcast_->GetReplies()) {
+    if (!message.list_reply().has_next_cursor()) continue;
+    *request_.mutable_cursor() = message.list_reply().next_cursor();
+    request_.clear_position_response_id();
+    deadline_ = context_.core.now + kListingTimeout;
+    SendRequest();
+    return true;
+  }
+  return false;
+}
+
 std::optional<Result<RecordPage>> RecordListing::Poll() {
   const Instant now = context_.core.now;
   if (!broadcast_) {
@@ -69,6 +83,10 @@ std::optional<Result<RecordPage>> RecordListing::Poll() {
   }
   const bool has_all_replies = broadcast_->Poll();
   const Duration elapsed_time = broadcast_->GetElapsedTime();
+  const std::string& position_id = request_.position_response_id();
+  // The slowest store can be the only one that has not restarted since an erasure.
+  if (!position_id.empty() && (ApplyCursorPosition() || (!has_all_replies && now < deadline_)))
+    return std::nullopt;
   if (!has_all_replies && elapsed_time < kSingleStragglerTimeout) return std::nullopt;
 
   std::vector<NodeId> missing_nodes = ListMissingNodes();
@@ -76,6 +94,11 @@ std::optional<Result<RecordPage>> RecordListing::Poll() {
       std::ssize(missing_nodes) <
       std::min<int64_t>(kCommitMachineCount, std::ssize(context_.storage_set.GetMembers()));
   const bool has_required_replies = is_complete || HasRequiredReplies(missing_nodes);
+  if (!position_id.empty() && has_required_replies) {
+    if (is_complete) return std::unexpected(MakeNotFoundError(position_id));
+    return MakeError(ErrorCode::kUnavailable, "Only these storage nodes can know response {}: {}.",
+                     position_id, fmt::join(missing_nodes, ", "));
+  }
   // Any record will do for a prompt key. For an idempotency key, a late reply can have a later one.
   const bool accepts_any_record =
       request_.prompt_key_hash() != 0 || (IsSearch() && now >= deadline_);

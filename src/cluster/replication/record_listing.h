@@ -27,12 +27,14 @@ class RecordListing {
   RecordListing(ReplicationContext& context, const ListRecordsCall& call,
                 const std::string& idempotency_key);
 
-  // Returns nothing while it waits. Fails with kUnavailable.
+  // Returns nothing while it waits. Fails with kUnavailable, or with kNotFound for the cursor.
   std::optional<Result<RecordPage>> Poll();
 
  private:
   bool IsSearch() const;
   void SendRequest();
+  // Requests the page, and returns true, if a reply has the cursor's position.
+  bool ApplyCursorPosition();
   std::vector<NodeId> ListMissingNodes() const;
   bool IsAwaited(const NodeId& node) const;
   bool HasRequiredReplies(const std::vector<NodeId>& missing_nodes) const;

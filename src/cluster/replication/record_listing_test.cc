@@ -21,6 +21,27 @@ std::vector<std::string> ListAllIds(TestCluster& cluster, int index) {
   }
 }
 
+TEST(RecordListingTest, ListContinuesAfterADeletedOrExpiredRecordOfThePrincipal) {
+  for (const bool expires : {false, true}) {
+    TestCluster cluster(6);
+    const std::string older_id = cluster.CreateClosedRecord(0, 1);
+    cluster.GetReplication(1).SetRetentionPeriod(expires ? 5s : 600s);
+    const std::string cursor_id = cluster.CreateClosedRecord(1, 1);
+    cluster.GetReplication(1).SetRetentionPeriod(600s);
+    cluster.CreateClosedRecord(2, 1);
+    if (!expires) cluster.Call(0, DeleteCall{cursor_id, "ann"});
+    cluster.RunFor(6s);
+    ASSERT_THAT(cluster.ListHolders(cursor_id), IsEmpty());
+    for (int index = 0; index < 6; ++index) {
+      const ClientEvent event = cluster.Call(index, ListRecordsCall{"ann", cursor_id});
+      EXPECT_THAT(std::get<RecordsListed>(event).records,
+                  ElementsAre(testing::Field(&RecordListEntry::response_id, older_id)));
+    }
+    for (const std::string& id : {cursor_id, older_id})
+      EXPECT_EQ(GetErrorCode(cluster.Call(0, ListRecordsCall{"bob", id})), ErrorCode::kNotFound);
+  }
+}
+
 // Returns the ID of a record with the key "key" that only nodes 3 to 5 hold.
 std::string CreateRecordOnLastNodes(TestCluster& cluster) {
   cluster.Partition({0, 0, 0, 1, 1, 1});

@@ -204,6 +204,8 @@ Result<FoundRecord> RecordLookup::CollectCopies(wire::RecordCopy longest_copy) c
                        response_id_, *index);
     }
     MergeActivityTime(reply.copy().metadata(), *found.longest_copy.mutable_metadata());
+    if (reply.copy().metadata().key_vote().is_decided())
+      MergeKeyVote(reply.copy().metadata(), *found.longest_copy.mutable_metadata());
     // A holder that has restarted since its reply can have another disk.
     if (!broadcast_->IsCurrent(node)) continue;
     found.copies[node] = {reply.disk_id(), std::min(token_count_, reply.extent().token_count()),

@@ -19,11 +19,15 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_response_id(response_id_);
   metadata.set_principal(header_->principal());
   metadata.set_idempotency_key(header_->idempotency_key());
+  metadata.set_requires_key_decision(!header_->idempotency_key().empty() &&
+                                     !header_->is_temporary());
   metadata.set_created_unix_ms(header_->created_unix_ms());
+  metadata.set_created_majority_unix_ms(context.majority_clock.ComputeLowerBoundMs());
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
   metadata.set_created_setting_version(context.catalog.ComputeSettingVersion());
-  metadata.set_conversation_hash(
-      ExtractListedMetadata(record.longest_copy.header()).conversation_hash);
+  const ListedMetadata listed = ParseListedMetadata(header_->api_metadata());
+  metadata.set_conversation_hash(listed.conversation_hash);
+  if (listed.conversation_hash != 0) metadata.set_has_turn_index(listed.has_turn_index);
   metadata.set_is_background(header_->is_background());
   metadata.set_is_temporary(header_->is_temporary());
   if (header_->is_temporary()) *metadata.mutable_context_erasure() = BuildContextErasure(*header_);
@@ -33,8 +37,11 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
 }
 
 RecordSession::RecordSession(ReplicationContext& context, std::string response_id,
-                             RecordPurpose purpose)
-    : context_(context), response_id_(std::move(response_id)), purpose_(purpose) {
+                             RecordPurpose purpose, bool resolves_key)
+    : context_(context),
+      response_id_(std::move(response_id)),
+      purpose_(purpose),
+      resolves_key_(resolves_key && purpose != RecordPurpose::kRepair) {
   StartLookup();
 }
 
@@ -76,6 +83,7 @@ void RecordSession::Poll() {
   if (lookup_) {
     if (std::optional<Result<FoundRecord>> found = lookup_->Poll()) FinishLookup(*std::move(found));
   }
+  if (key_resolution_) PollKeyResolution();
   if (!writer_) return;
   writer_->Poll();
   if (writer_->HasConflict()) {
@@ -138,13 +146,24 @@ void RecordSession::FinishLookup(Result<FoundRecord> found) {
   header_ = std::move(header);
   is_cancelled_ = found->is_cancelled;
   awaits_final_length_ = is_cancelled_ && !had_final_length_ && purpose_ != RecordPurpose::kRepair;
+  if (resolves_key_ && AwaitsKeyDecision(found->longest_copy.metadata()))
+    key_resolution_.emplace(context_, found->longest_copy.metadata(), /*is_final=*/false);
   writer_.emplace(context_, *std::move(found), purpose_, std::vector<NodeId>());
+}
+
+void RecordSession::PollKeyResolution() {
+  const std::optional<Result<bool>> is_response = key_resolution_->Poll();
+  if (!is_response) return;
+  key_resolution_.reset();
+  if (!*is_response) return Fail(is_response->error());
+  if (!**is_response) Fail(MakeNotFoundError(response_id_));
 }
 
 void RecordSession::Fail(Error error) {
   failure_ = std::move(error);
   lookup_.reset();
   writer_.reset();
+  key_resolution_.reset();
 }
 
 }  // namespace seqsplit

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/replication/key_resolution.h"
 #include "cluster/replication/record_writer.h"
 
 namespace seqsplit {
@@ -18,8 +19,10 @@ class RecordSession {
   // Creates a record.
   RecordSession(ReplicationContext& context, SharedHeader header,
                 std::vector<NodeId> compute_nodes);
-  // Opens a stored record.
-  RecordSession(ReplicationContext& context, std::string response_id, RecordPurpose purpose);
+  // Opens a stored record. With `resolves_key`, a client does not find one that awaits its key's
+  // decision, unless that is the key's response.
+  RecordSession(ReplicationContext& context, std::string response_id, RecordPurpose purpose,
+                bool resolves_key = true);
 
   // Does nothing after a failure, which is kNotFound, kUnavailable, kConflict or kDataCorrupt.
   void Poll();
@@ -33,8 +36,11 @@ class RecordSession {
 
   bool IsTransferring() const { return lookup_ && lookup_->IsTransferring(); }
 
-  // Returns null during a lookup, while a cancellation has no final length, and after a failure.
-  RecordWriter* GetWriter() { return writer_ && !awaits_final_length_ ? &*writer_ : nullptr; }
+  // Returns null during a lookup or a key's resolution, while a cancellation has no final length,
+  // and after a failure.
+  RecordWriter* GetWriter() {
+    return writer_ && !key_resolution_ && !awaits_final_length_ ? &*writer_ : nullptr;
+  }
 
   // These require a writer.
   const SharedHeader& GetHeader() const { return header_; }
@@ -47,14 +53,17 @@ class RecordSession {
   void StartLookup();
   void PollFinalLength();
   void FinishLookup(Result<FoundRecord> found);
+  void PollKeyResolution();
   void Fail(Error error);
 
   ReplicationContext& context_;
   std::string response_id_;
   RecordPurpose purpose_;
+  bool resolves_key_ = false;
   SharedHeader header_;
   std::optional<RecordLookup> lookup_;
   std::optional<RecordWriter> writer_;
+  std::optional<KeyResolution> key_resolution_;
   bool is_cancelled_ = false;
   bool had_final_length_ = false;  // When the latest lookup started.
   bool awaits_final_length_ = false;

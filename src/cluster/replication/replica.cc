@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "cluster/replication/copy_transfer.h"
+#include "cluster/replication/key_resolution.h"
 #include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
@@ -163,6 +164,14 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   for (const auto& [node, member] : context_.view.nodes) {
     if (member.is_reachable) reply.add_reachable_nodes(node);
   }
+  if (const std::string& response_id = request.position_response_id(); !response_id.empty()) {
+    if (const std::optional<int64_t> unix_ms = FindCreationTime(request.principal(), response_id)) {
+      reply.mutable_next_cursor()->set_created_unix_ms(*unix_ms);
+      reply.mutable_next_cursor()->set_response_id(response_id);
+    }
+    context_.messenger.Reply(address, std::move(message));
+    return;
+  }
   if (!request.idempotency_key().empty()) {
     ListKeyRecords(request, reply);
     context_.messenger.Reply(address, std::move(message));
@@ -179,7 +188,7 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
     }
     wire::ListedRecord& listed = *reply.add_records();
     *listed.mutable_metadata() = summary.metadata();
-    listed.mutable_metadata()->clear_idempotency_key();
+    if (!AwaitsKeyDecision(summary.metadata())) listed.mutable_metadata()->clear_idempotency_key();
     listed.set_token_count(summary.token_count());
     read.response_ids.push_back(response_id);
     return true;
@@ -197,6 +206,14 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   } else {
     context_.store.Submit(std::move(read), std::move(send_reply));
   }
+}
+
+std::optional<int64_t> Replica::FindCreationTime(const std::string& principal,
+                                                 const std::string& response_id) const {
+  const auto found = records_.find(response_id);
+  if (found == records_.end()) return erased_positions_.FindCreationTime(principal, response_id);
+  const wire::RecordMetadata record = found->second.Unpack().metadata();
+  return record.principal() == principal ? std::optional(record.created_unix_ms()) : std::nullopt;
 }
 
 void Replica::VisitSummaries(const wire::ListRequest& request,
@@ -225,7 +242,9 @@ void Replica::HandleKeyVote(const ReplyAddress& address, const wire::RecordMetad
   const auto send_reply = [this, address, request](bool is_synced) {
     wire::ReplicationMessage message;
     wire::KeyVoteReply& reply = *message.mutable_key_vote_reply();
-    reply.set_is_valid(is_synced && IsVoting(context_.store.GetStatus()));
+    const wire::StoreStatus& status = context_.store.GetStatus();
+    reply.set_is_valid(is_synced && IsVoting(status) && !status.lacks_key_votes());
+    reply.set_has_failed(!is_synced && !context_.catalog.IsErased(request));
     reply.set_slot(context_.storage_set.GetSlot());
     wire::ListRequest query;
     query.set_principal(request.principal());
@@ -244,6 +263,17 @@ void Replica::HandleKeyVote(const ReplyAddress& address, const wire::RecordMetad
   context_.store.Submit(SaveKeyVote{request}, [this, send_reply](const StoreEvent& event) {
     if (event.summary) IndexRecord(*event.summary);
     send_reply(event.summary && !context_.catalog.IsErased(event.summary->metadata()));
+  });
+}
+
+void Replica::ApplyKeyResolution(const std::string& response_id, bool is_response) {
+  if (!undecided_ids_.contains(response_id)) return;
+  if (!is_response) return DeleteRecord(response_id);
+  SaveKeyVote save{records_.at(response_id).Unpack().metadata()};
+  save.record.mutable_key_vote()->set_is_committed(true);
+  save.record.mutable_key_vote()->set_is_decided(true);
+  context_.store.Submit(std::move(save), [this](const StoreEvent& event) {
+    if (event.summary) IndexRecord(*event.summary);
   });
 }
 
@@ -285,6 +315,8 @@ void Replica::PurgeRecords(const std::string& principal) {
 }
 
 void Replica::EraseConversation(const std::string& principal, uint64_t conversation_hash) {
+  // With a hash of 0, an index visits all records of the principal.
+  if (conversation_hash == kProgramConversationsHash) conversation_hash = 0;
   list_index_.VisitConversation(principal, conversation_hash, [&](const std::string& response_id) {
     if (context_.catalog.IsConversationDeleted(records_.at(response_id).Unpack().metadata()))
       queued_deletions_.insert(response_id);
@@ -355,6 +387,8 @@ void Replica::ContinuePurges() {
 }
 
 void Replica::Erase(const std::string& response_id) {
+  if (const auto found = records_.find(response_id); found != records_.end())
+    erased_positions_.AddRecord(found->second.Unpack().metadata());
   if (UnindexRecord(response_id) || UnindexReleasedSummary(response_id)) {
     SubmitErasure(response_id);
   }
@@ -362,6 +396,7 @@ void Replica::Erase(const std::string& response_id) {
 
 bool Replica::UnindexRecord(const std::string& response_id) {
   unfinished_background_ids_.erase(response_id);
+  undecided_ids_.erase(response_id);
   const auto found = records_.find(response_id);
   if (found == records_.end()) return false;
   list_index_.Remove(found->first, found->second.Unpack().metadata());
@@ -426,6 +461,7 @@ void Replica::IndexRecord(const wire::RecordSummary& summary) {
     if (summary.metadata().is_background() && !summary.has_last_token()) {
       unfinished_background_ids_.insert(response_id);
     }
+    if (AwaitsKeyDecision(summary.metadata())) undecided_ids_.insert(response_id);
     changed_records_.insert(response_id);
     // The reply to the write carries the record's marker, which ends its response.
     if (context_.catalog.IsConversationDeleted(summary.metadata())) DeleteRecord(response_id);

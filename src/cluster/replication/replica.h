@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/replication/erased_positions.h"
 #include "cluster/replication/list_index.h"
 #include "cluster/replication/packed_summary.h"
 #include "cluster/replication/replication_context.h"
@@ -59,6 +60,11 @@ class Replica {
   // A cancelled response never gets a last token.
   void DropCancelledBackgroundIds();
 
+  // The copies that await their key's decision.
+  const std::set<std::string>& GetUndecidedIds() const { return undecided_ids_; }
+  // Marks such a copy as decided, or deletes its record.
+  void ApplyKeyResolution(const std::string& response_id, bool is_response);
+
   // Returns and clears the IDs of the records whose summary changed or was erased.
   std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }
 
@@ -73,6 +79,9 @@ class Replica {
   void VisitSummaries(const wire::ListRequest& request,
                       const std::function<bool(wire::RecordSummary)>& visit) const;
   void ListKeyRecords(const wire::ListRequest& request, wire::ListReply& reply) const;
+  // Returns the creation time of the principal's record, also of one that was erased recently.
+  std::optional<int64_t> FindCreationTime(const std::string& principal,
+                                          const std::string& response_id) const;
   void ContinuePurges();
   // Adds the deletion marker and the context erasure of an indexed record, and erases it.
   void DeleteRecord(const std::string& response_id);
@@ -87,6 +96,8 @@ class Replica {
   ListIndex released_index_;  // Of those released summaries that have an idempotency key.
   std::set<std::string> temporary_ids_;              // Their expiry is checked in a shorter cycle.
   std::set<std::string> unfinished_background_ids_;  // Of `records_`.
+  std::set<std::string> undecided_ids_;              // Of `records_`.
+  ErasedPositions erased_positions_;
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;
   // The purged records without a marker whose erasure is in the store's queue, by response ID.

@@ -10,7 +10,6 @@ A hyphen joins words across a line end.
 
 **Cost.** "Unlike the Lease, Section 3 allows pets" is looked up in the lease.
 
-**Not fixed.** A name elsewhere in the sentence, as in "The lease sets a fee of $75", only chooses among the documents that have a match, because people also call a lease with its amendments "the lease". The match names its document.
-A section "of the Amendment" is still found in a lease that is sent alone, because one file often has both.
+Names elsewhere in the answer were [fixed later](citation-source-ignored.md).
 
 **Tests.** `SectionOfAnotherDocumentIsNotFoundInAnAmendment`, `SectionOfAStatuteIsNotFoundAmongAContractsOwn` and `LineEndDoesNotSplitATermOrANumber` of `CitationCheckTest`.

@@ -194,28 +194,32 @@ class DocumentIndex {
 
 class CitationLookup {
  public:
-  CitationLookup(std::string_view answer, std::span<const std::string_view> documents)
-      : answer_(answer), documents_(documents.begin(), documents.end()), names_(documents) {}
+  CitationLookup(std::string_view answer, std::span<const std::string_view> quotations,
+                 std::span<const std::string_view> documents)
+      : names_(documents, answer, quotations),
+        documents_(names_.GetTexts().begin(), names_.GetTexts().end()),
+        whole_document_count_(documents.size()) {}
 
   // A citation that the answer ascribes to one document is not found in another. If that name fits
   // several documents, each must have the citation.
   Citation FindCitation(
       CitationKind kind, std::string_view text,
       const std::function<std::string_view(const DocumentIndex&)>& find_match) const {
-    const StatedDocuments stated = names_.FindStatedDocuments(answer_, text);
+    const StatedDocuments stated = names_.FindStatedDocuments(text, kind == CitationKind::kSection);
     std::vector<std::string_view> matches(documents_.size());
     // An amendment can cite a section of a contract that the prompt lacks, and repeat its words.
-    for (size_t index = 0; stated.indices.empty() && index < documents_.size(); ++index) {
-      matches[index] = kind == CitationKind::kSection
-                           ? documents_[index].FindQuotation(ListFragments(stated.phrase))
-                           : find_match(documents_[index]);
+    for (size_t index = 0; stated.indices.empty() && index < whole_document_count_; ++index) {
+      if (kind == CitationKind::kSection && !stated.phrase.empty()) {
+        matches[index] = documents_[index].FindQuotation(ListFragments(stated.phrase));
+      } else if (stated.can_be_recited) {
+        matches[index] = find_match(documents_[index]);
+      }
     }
     for (const size_t index : stated.indices) {
       matches[index] = find_match(documents_[index]);
       if (matches[index].empty() && stated.matches_names) return {kind, text};
     }
-    if (const auto index = names_.FindMentionedDocument(answer_, text);
-        index && !matches[*index].empty()) {
+    if (const auto index = names_.FindMentionedDocument(text); index && !matches[*index].empty()) {
       return {kind, text, matches[*index]};
     }
     std::erase(matches, "");
@@ -232,9 +236,9 @@ class CitationLookup {
   }
 
  private:
-  std::string_view answer_;
-  std::vector<DocumentIndex> documents_;
   DocumentNames names_;
+  std::vector<DocumentIndex> documents_;  // Of each text of `names_`.
+  size_t whole_document_count_;
 };
 
 struct Statute {
@@ -303,9 +307,12 @@ std::vector<Citation> CheckCitations(std::string_view answer,
     });
     if (!overlaps) citations.push_back(citation);
   };
-  const CitationLookup lookup(answer, documents);
-  for (const TextPattern::Match& quotation : kQuotation.FindAllMatches(answer)) {
-    if (const auto citation = lookup.FindQuotation(quotation[1])) add_citation(*citation);
+  std::vector<std::string_view> quotations;
+  for (const TextPattern::Match& quotation : kQuotation.FindAllMatches(answer))
+    quotations.push_back(quotation[1]);
+  const CitationLookup lookup(answer, quotations, documents);
+  for (const std::string_view quotation : quotations) {
+    if (const auto citation = lookup.FindQuotation(quotation)) add_citation(*citation);
   }
   const auto add_sections = [&](const std::vector<SectionReference>& references) {
     for (const SectionReference& reference : references) {

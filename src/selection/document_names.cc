@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxSentenceByteCount = 400;
 constexpr size_t kMaxPrecedingByteCount = 80;
+constexpr size_t kMaxOpeningByteCount = 1500;
 // A shorter word of a name also occurs in sentences that do not mean the document.
 constexpr size_t kMinMentionByteCount = 4;
 
@@ -64,16 +65,53 @@ std::string_view FindPrecedingName(std::string_view before) {
 
 }  // namespace
 
-DocumentNames::DocumentNames(std::span<const std::string_view> documents) {
+DocumentNames::DocumentNames(std::span<const std::string_view> documents, std::string_view answer,
+                             std::span<const std::string_view> quotations)
+    : answer_(answer), mentions_(answer, quotations), texts_(documents.begin(), documents.end()) {
   static const TextPattern kOpening(
-      R"(^(?:(?:Document|File)(?: \d+)?: (.{1,255}?)(?:\.\w{2,5})?\r?\n)?\s*(?:(.{1,80})\n)?)");
+      R"(^(?:(?:Document|File)(?: \d+)?: ((.{1,255}?)(?:\.\w{2,5})?)\r?\n)?\s*(?:(.{1,80})\n)?)");
+  static const TextPattern kSelfReference(R"(\b(?:[Tt]his|THIS)((?:\s[A-Z][\w-]*+){1,5}))");
   for (const std::string_view document : documents) {
     const auto opening = kOpening.FindFirstMatch(document).value_or(TextPattern::Match());
-    const int title_number = ParseAmendmentNumber(opening[2]);
-    names_.push_back({ListLowerCaseWords(opening[1]), NamesAmendment(opening[0]),
-                      title_number > 0 ? title_number : ParseAmendmentNumber(opening[1])});
+    const int title_number = ParseAmendmentNumber(opening[3]);
+    names_.push_back({ListLowerCaseWords(opening[2]), ListLowerCaseWords(opening[3]),
+                      NamesAmendment(opening[0]),
+                      title_number > 0 ? title_number : ParseAmendmentNumber(opening[2])});
+    file_names_.emplace_back(opening[1]);
     all_words_.insert(names_.back().words.begin(), names_.back().words.end());
+    self_description_words_.merge(ListLowerCaseWords(document.substr(0, kMaxOpeningByteCount)));
+    for (const TextPattern::Match& reference : kSelfReference.FindAllMatches(document))
+      self_description_words_.merge(ListLowerCaseWords(reference[1]));
   }
+  for (size_t index = 0; index < documents.size(); ++index) AddEmbeddedAmendments(index);
+}
+
+// One file can hold a contract and its amendments. Each starts at its title, or at "This
+// Amendment".
+void DocumentNames::AddEmbeddedAmendments(size_t document_index) {
+  static const TextPattern kStart(
+      R"((?m)(?:^|\f)[ \t#*]*(?:[A-Z][A-Za-z]*+ ){0,3})"
+      R"((?=[A-Z])(?i:amendment|amended|addendum|rider|supplement|variation|side letter)\b)"
+      R"((?:[^\n.]|(?<=No|NO)\.){0,80}$)"
+      R"(|^.{0,200}?\b(?:[Tt]his|THIS) (?:[A-Z]\w++ ){0,2})"
+      R"((?=[A-Z])(?i:amendment|addendum|rider|supplement|variation|side letter)\b(?: No\. \d)?)");
+  const std::string_view document = texts_[document_index];
+  Name current = names_[document_index];
+  for (const TextPattern::Match& start : kStart.FindAllMatches(document)) {
+    const int number = ParseAmendmentNumber(start[0]);
+    if (current.is_amendment && (number == 0 || number == current.amendment_number)) continue;
+    if (texts_.size() > file_names_.size() && texts_.back().end() == document.end())
+      texts_.back() = {texts_.back().begin(), start[0].begin()};
+    current = {.words = {}, .is_amendment = true, .amendment_number = number};
+    names_.push_back(current);
+    texts_.emplace_back(start[0].begin(), document.end());
+  }
+}
+
+std::vector<size_t> DocumentNames::ListDocumentIndices() const {
+  std::vector<size_t> indices(file_names_.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
 }
 
 // `rest` follows a citation. After its first word, a name has capitalised words, numbers and words
@@ -100,20 +138,22 @@ std::string_view DocumentNames::FindStatedName(std::string_view rest) const {
   return name;
 }
 
-StatedDocuments DocumentNames::FindStatedDocuments(std::string_view answer,
-                                                   std::string_view citation) const {
-  static const TextPattern kContract(R"(\b(?:Lease|Agreement|Contract|[Oo]riginal)\b)");
+std::optional<StatedDocuments> DocumentNames::ResolveName(std::string_view name) const {
+  static const TextPattern kContract(R"(\b(?:[Ll]ease|Agreement|Contract|[Oo]riginal)\b)");
   static const TextPattern kAmendedContract(R"(^\**(?:Lease\W*$|[Oo]riginal\b))");
-  std::string_view name = FindStatedName({citation.end(), answer.end()});
-  const bool follows_citation = !name.empty();
-  if (!follows_citation && !ListSectionReferences(citation).empty())
-    name = FindPrecedingName({answer.begin(), citation.begin()});
+  // In lower case, "rider" and "supplement" have other meanings.
+  static const TextPattern kDefiniteAmendment(
+      R"(^(?!(?:an?|any|each|every|no|such|future)\b).*)"
+      R"(\b(?:(?i:amendment|addendum)|Rider|Supplement|Side Letter)\b)");
   std::set<std::string> words = ListLowerCaseWords(name);
   std::erase_if(words, [&](const std::string& word) { return !all_words_.contains(word); });
   if (std::ranges::all_of(words, IsAuxiliaryWord)) words.clear();
+  const bool is_amendment = NamesAmendment(name);
+  if (words.empty() && !is_amendment && !kContract.OccursIn(name)) return std::nullopt;
 
-  StatedDocuments stated{.indices = std::vector<size_t>(names_.size())};
-  std::iota(stated.indices.begin(), stated.indices.end(), 0);
+  StatedDocuments stated{.indices = ListDocumentIndices()};
+  for (size_t index = file_names_.size(); is_amendment && index < names_.size(); ++index)
+    stated.indices.push_back(index);
   // Returns false, and keeps all indices, if `predicate` holds for none.
   const auto filter_indices = [&](const auto& predicate) {
     const auto is_rejected = [&](size_t index) { return !predicate(names_[index]); };
@@ -121,8 +161,8 @@ StatedDocuments DocumentNames::FindStatedDocuments(std::string_view answer,
     std::erase_if(stated.indices, is_rejected);
     return true;
   };
-  const bool is_amendment = NamesAmendment(name);
-  if (words.empty() && !is_amendment && !kContract.OccursIn(name)) return stated;
+  if (kDefiniteAmendment.OccursIn(name) && std::ranges::none_of(names_, &Name::is_amendment))
+    return StatedDocuments();
   const int number = ParseAmendmentNumber(name);
   const bool is_absent =
       number > 0
@@ -133,30 +173,122 @@ StatedDocuments DocumentNames::FindStatedDocuments(std::string_view answer,
                   return other.is_amendment && other.amendment_number == 0;
                 })
           : kAmendedContract.OccursIn(name) && std::ranges::all_of(names_, &Name::is_amendment);
-  if (is_absent && follows_citation)
-    return {.indices = {}, .phrase = {citation.begin(), name.end()}};
-  const auto has_words = [&](const Name& other) {
-    return std::ranges::includes(other.words, words);
-  };
+  if (is_absent) {
+    // An amendment can repeat the words of its contract, and of an earlier amendment.
+    const auto is_later = [&](const Name& other) { return other.amendment_number > number; };
+    return StatedDocuments{.indices = {},
+                           .can_be_recited = number == 0 || std::ranges::any_of(names_, is_later)};
+  }
   stated.matches_names = !words.empty() && filter_indices([&](const Name& other) {
     return other.words == words && (other.is_amendment || !is_amendment);
   });
   if (stated.matches_names) return stated;
   filter_indices([&](const Name& other) { return other.is_amendment == is_amendment; });
-  stated.matches_names = !words.empty() && filter_indices(has_words);
+  stated.matches_names = !words.empty() && filter_indices([&](const Name& other) {
+    return std::ranges::includes(other.words, words);
+  });
+  if (!stated.matches_names && ListLowerCaseWords(name).contains("lease") && !is_amendment)
+    filter_indices([](const Name& other) { return other.title_words.contains("lease"); });
   return stated;
 }
 
-std::optional<size_t> DocumentNames::FindMentionedDocument(std::string_view answer,
-                                                           std::string_view citation) const {
+std::optional<std::vector<size_t>> DocumentNames::ResolveMention(
+    const DocumentMention& mention) const {
+  static const TextPattern kContract(R"(\b(?i:lease|original)\b|^\W*(?:Agreement|Contract)\W*$)");
+  static const TextPattern kGenericName(R"((?i)^\W*(?:agreement|contract|document|file)\W*$)");
+  std::vector<size_t> indices = ListDocumentIndices();
+  if (std::ranges::find(file_names_, mention.name) != file_names_.end()) {
+    std::erase_if(indices, [&](size_t index) { return file_names_[index] != mention.name; });
+    return indices;
+  }
+  if (NamesAmendment(mention.name) || kContract.OccursIn(mention.name)) {
+    const std::optional<StatedDocuments> stated = ResolveName(mention.name);
+    // Without a determiner, "Amendment:" can be the label of a contract's clause.
+    if (!stated || (stated->indices.empty() && (stated->can_be_recited || !mention.has_determiner)))
+      return std::nullopt;
+    return stated->indices;
+  }
+  // "The pet policy" is not insurance-policy.pdf, so a document must have every word.
+  const std::set<std::string> words = ListLowerCaseWords(mention.name);
+  std::erase_if(indices, [&](size_t index) {
+    const Name& name = names_[index];
+    if (kGenericName.OccursIn(mention.name)) return name.words != words;
+    return !std::ranges::all_of(words, [&](const std::string& word) {
+      return name.words.contains(word) || name.title_words.contains(word);
+    });
+  });
+  if (indices.empty()) return std::nullopt;
+  const auto is_amendment = [&](size_t index) { return names_[index].is_amendment; };
+  if (!std::ranges::all_of(indices, is_amendment)) std::erase_if(indices, is_amendment);
+  return indices;
+}
+
+// Returns true for "Guaranty" or "Purchase Agreement" if no document describes itself with such a
+// word. An acronym or "Lease" can denote a document with any title.
+bool DocumentNames::IsUnknownDocument(std::string_view name) const {
+  static const TextPattern kSpecificWord(
+      R"(\b(?!Agreement|Contract|Lease|Original|Amended|Main)[A-Z][a-z]{2,}\b)");
+  const std::vector<TextPattern::Match> words = kSpecificWord.FindAllMatches(name);
+  return EndsWithDocumentNoun(name) && !NamesAmendment(name) && !words.empty() &&
+         std::ranges::none_of(words, [&](const TextPattern::Match& word) {
+           return self_description_words_.contains(boost::to_lower_copy(std::string(word[0])));
+         });
+}
+
+// Returns the documents that the narrowest context with a source mentions.
+std::optional<std::vector<size_t>> DocumentNames::FindSourceDocuments(
+    std::string_view citation) const {
+  std::set<size_t> indices;
+  for (const std::string_view context :
+       mentions_.ListContexts(citation.begin() - answer_.begin())) {
+    bool has_source = false;
+    for (const DocumentMention& mention : ListDocumentMentions(context, file_names_)) {
+      const std::optional<std::vector<size_t>> resolved = ResolveMention(mention);
+      if (!resolved) continue;
+      has_source = has_source || mention.is_source;
+      indices.insert(resolved->begin(), resolved->end());
+    }
+    if (has_source) return std::vector(indices.begin(), indices.end());
+  }
+  return std::nullopt;
+}
+
+StatedDocuments DocumentNames::FindStatedDocuments(std::string_view citation,
+                                                   bool is_section) const {
+  static const TextPattern kProperName(R"(^\**[A-Z])");
+  if (const std::string_view name = FindStatedName({citation.end(), answer_.end()});
+      !name.empty()) {
+    std::optional<StatedDocuments> stated =
+        is_section && IsUnknownDocument(name) ? StatedDocuments() : ResolveName(name);
+    if (stated) {
+      stated->phrase = {citation.begin(), name.end()};
+      if (!stated->matches_names && !stated->indices.empty())
+        stated->indices = ResolveMention({.name = name}).value_or(stated->indices);
+      return *stated;
+    }
+    if (is_section && kProperName.OccursIn(name)) {
+      return {ResolveMention({.name = name}).value_or(ListDocumentIndices())};
+    }
+  } else if (!ListSectionReferences(citation).empty()) {
+    const std::string_view preceding = FindPrecedingName({answer_.begin(), citation.begin()});
+    std::optional<StatedDocuments> stated = ResolveName(preceding);
+    if (stated && (!stated->indices.empty() || stated->can_be_recited)) {
+      stated->phrase = std::string(citation).append(" of the ").append(preceding);
+      return *stated;
+    }
+  }
+  return {FindSourceDocuments(citation).value_or(ListDocumentIndices())};
+}
+
+std::optional<size_t> DocumentNames::FindMentionedDocument(std::string_view citation) const {
   static const TextPattern kSentenceEnd(R"([.!?]["”)]? |\n)");
-  const size_t offset = citation.begin() - answer.begin();
+  const size_t offset = citation.begin() - answer_.begin();
   const size_t byte_count = std::min(offset, kMaxSentenceByteCount);
-  std::string_view before = answer.substr(offset - byte_count, byte_count);
+  std::string_view before = answer_.substr(offset - byte_count, byte_count);
   if (const auto ends = kSentenceEnd.FindAllMatches(before); !ends.empty()) {
     before = {ends.back()[0].end(), before.end()};
   }
-  std::string_view after = answer.substr(offset + citation.size(), kMaxSentenceByteCount);
+  std::string_view after = answer_.substr(offset + citation.size(), kMaxSentenceByteCount);
   if (const auto end = kSentenceEnd.FindFirstMatch(after))
     after = {after.begin(), (*end)[0].begin()};
   return FindOnlyDocument(std::string(before).append(" ").append(after));

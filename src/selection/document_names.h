@@ -7,42 +7,63 @@
 #include <string_view>
 #include <vector>
 
+#include "selection/document_mentions.h"
+
 namespace seqsplit {
 
 struct StatedDocuments {
-  std::vector<size_t> indices;  // Of the documents that the answer can mean.
+  std::vector<size_t> indices;  // Of the texts that the answer can mean; see GetTexts.
   bool matches_names = false;   // The answer uses words of their names.
-  // If `indices` is empty: the citation with the name of its document, which the prompt lacks.
-  std::string_view phrase = {};
+  // If `indices` is empty, the prompt lacks the document. This is how another can cite its section.
+  std::string phrase = {};
+  bool can_be_recited = false;  // Another document can repeat the absent one's words and amounts.
 };
 
-// Finds which of several documents an answer speaks of, by the words of their lines
-// "Document: NAME".
+// Finds which of several documents an answer speaks of, by their titles and the words of their
+// lines "Document: NAME".
 class DocumentNames {
  public:
-  explicit DocumentNames(std::span<const std::string_view> documents);
+  // `quotations` are views of `answer`.
+  DocumentNames(std::span<const std::string_view> documents, std::string_view answer,
+                std::span<const std::string_view> quotations);
 
-  // `citation` is a view of `answer`. Returns the documents that fit the name which directly
-  // follows or precedes it, as in "Section 2 of the amendment" and "the Lease's Section 2", or all
-  // documents if there is no such name.
-  StatedDocuments FindStatedDocuments(std::string_view answer, std::string_view citation) const;
+  // Returns the documents, followed by the amendments that are parts of them.
+  std::span<const std::string_view> GetTexts() const { return texts_; }
 
-  // Returns the only document that the sentence of `citation` names.
-  std::optional<size_t> FindMentionedDocument(std::string_view answer,
-                                              std::string_view citation) const;
+  // `citation` is a view of the answer. Returns the documents that fit the name which directly
+  // follows or precedes it, as in "Section 2 of the amendment" and "the Lease's Section 2", or else
+  // those to which its context ascribes it, or else all documents.
+  StatedDocuments FindStatedDocuments(std::string_view citation, bool is_section) const;
+
+  // Returns the only document of whose name the sentence of `citation` has a word.
+  std::optional<size_t> FindMentionedDocument(std::string_view citation) const;
 
  private:
   struct Name {
     std::set<std::string> words;
+    std::set<std::string> title_words = {};
     bool is_amendment = false;  // By its name or its title.
     int amendment_number = 0;   // 0 if neither states one.
   };
 
+  void AddEmbeddedAmendments(size_t document_index);
+  std::vector<size_t> ListDocumentIndices() const;
   std::string_view FindStatedName(std::string_view rest) const;
+  // Both return no value if `name` denotes no particular document.
+  std::optional<StatedDocuments> ResolveName(std::string_view name) const;
+  std::optional<std::vector<size_t>> ResolveMention(const DocumentMention& mention) const;
+  bool IsUnknownDocument(std::string_view name) const;
+  std::optional<std::vector<size_t>> FindSourceDocuments(std::string_view citation) const;
   std::optional<size_t> FindOnlyDocument(std::string_view text) const;
 
-  std::vector<Name> names_;
+  std::string_view answer_;
+  DocumentMentions mentions_;
+  std::vector<std::string_view> texts_;
+  std::vector<Name> names_;              // Of each text.
+  std::vector<std::string> file_names_;  // Of each document.
   std::multiset<std::string> all_words_;
+  // The words with which the documents open or refer to themselves, as in "this Guaranty".
+  std::set<std::string> self_description_words_;
 };
 
 }  // namespace seqsplit

@@ -1,0 +1,169 @@
+#include "selection/document_mentions.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "selection/text_pattern.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxContextByteCount = 600;
+constexpr size_t kMaxIntroductionDistanceBytes = 4000;
+constexpr size_t kMaxPrefixByteCount = 40;
+
+const std::string& GetNounPattern() {
+  static const std::string kNoun =
+      R"((?:(?:sub)?lease|agreement|contract|amendment|addendum|rider|supplement|variation|letter)"
+      R"(|guarant(?:y|ee)|policy|licen[cs]e|deed|invoice|order|memo(?:randum)?|report|handbook)"
+      R"(|proposal|statement|bylaws|e-?mail|nda|msa|sow|dpa|sla)\b)";
+  return kNoun;
+}
+
+std::string_view GetSuffix(std::string_view text, size_t max_byte_count) {
+  return text.substr(text.size() - std::min(text.size(), max_byte_count));
+}
+
+// `before` and `after` are the parts of a line around a citation.
+void AppendClauses(std::string_view before, std::string_view after,
+                   std::vector<std::string_view>& contexts) {
+  static const TextPattern kBoundary(
+      R"((?<!\bNo|\bSec|\bArt|\bInc|\bLtd|\bCo)[.!?]["*)]*(?:”)? (?![a-z(])|; )"
+      R"(|,? (?:and|but|while|whereas) )");
+  // Such a clause has the subject of the previous one.
+  static const TextPattern kContinuation(R"(^(?:,? and | but |.{1,12}?\b[Ii]t (?!is\b|was\b)))");
+  const auto next = kBoundary.FindFirstMatch(after);
+  const char* end = next ? (*next)[0].begin() : after.end();
+  const std::vector<TextPattern::Match> boundaries = kBoundary.FindAllMatches(before);
+  for (const TextPattern::Match& boundary : std::views::reverse(boundaries)) {
+    contexts.emplace_back(boundary[0].end(), end);
+    if (!kContinuation.OccursIn({boundary[0].begin(), end})) return;
+    end = boundary[0].begin();
+  }
+  contexts.emplace_back(before.begin(), end);
+}
+
+std::string_view GetTableCell(std::string_view row, size_t column_index) {
+  for (const auto cell : std::views::split(row, '|') | std::views::drop(column_index))
+    return {cell.begin(), cell.end()};
+  return {};
+}
+
+// Returns the line among `earlier_lines` that introduces `line`, or an empty view.
+std::string_view FindIntroduction(std::span<const std::string_view> earlier_lines,
+                                  std::string_view line) {
+  static const TextPattern kHeading(R"(^(?:#+ .*|\*\*[^*]+\*\*:?)\s*$)");
+  static const TextPattern kItem(R"(^\s*(?:(?:[-*+]|•|\d+[.)]) |[>|]))");
+  static const TextPattern kFinalColon(R"(:\**\s*$)");
+  const auto get_indent = [](std::string_view text) { return text.find_first_not_of(" \t"); };
+  bool is_adjacent = true;  // Only items of the same list lie between.
+  for (const std::string_view earlier : std::views::reverse(earlier_lines)) {
+    if (kHeading.OccursIn(earlier)) return earlier;
+    const bool is_item = kItem.OccursIn(earlier);
+    if (is_adjacent &&
+        (is_item ? get_indent(earlier) < get_indent(line) : kFinalColon.OccursIn(earlier))) {
+      return earlier;
+    }
+    is_adjacent = is_adjacent && is_item && kItem.OccursIn(line);
+  }
+  return {};
+}
+
+}  // namespace
+
+DocumentMentions::DocumentMentions(std::string_view answer,
+                                   std::span<const std::string_view> quotations)
+    : text_(answer) {
+  for (const std::string_view quotation : quotations) {
+    // One word can be a name. The last byte can end the sentence.
+    if (quotation.contains(' '))
+      std::fill_n(text_.begin() + (quotation.begin() - answer.begin()), quotation.size() - 1, 'X');
+  }
+}
+
+std::vector<std::string_view> DocumentMentions::ListContexts(size_t offset) const {
+  static const TextPattern kLineEnd(R"(\s*\n)");
+  std::string_view earlier_text =
+      GetSuffix(std::string_view(text_).substr(0, offset), kMaxIntroductionDistanceBytes);
+  const std::string_view before = earlier_text.substr(earlier_text.rfind('\n') + 1);
+  earlier_text.remove_suffix(before.size());
+  std::string_view after = std::string_view(text_).substr(offset, kMaxContextByteCount);
+  after = after.substr(0, after.find('\n'));
+  const std::string_view line(before.begin(), after.end());
+  const std::vector<std::string_view> earlier_lines = kLineEnd.SplitText(earlier_text);
+
+  std::vector<std::string_view> contexts;
+  if (line.starts_with('|')) {
+    std::string_view heading_row = line;
+    for (const std::string_view earlier : std::views::reverse(earlier_lines)) {
+      if (!earlier.starts_with('|')) break;
+      heading_row = earlier;
+    }
+    const size_t column_index = std::ranges::count(before, '|');
+    contexts = {GetTableCell(line, column_index), GetTableCell(heading_row, column_index), line};
+  } else {
+    AppendClauses(GetSuffix(before, kMaxContextByteCount), after, contexts);
+  }
+  static const TextPattern kSentenceEnd(R"((?<!\bNo)[.!?] (?=[A-Z]))");
+  const std::vector<std::string_view> sentences =
+      kSentenceEnd.SplitText(FindIntroduction(earlier_lines, line));
+  if (!sentences.empty()) contexts.push_back(sentences.back());
+  return contexts;
+}
+
+std::vector<DocumentMention> ListDocumentMentions(std::string_view context,
+                                                  std::span<const std::string> file_names) {
+  static const std::string kWord =
+      R"((?!(?:the|an?|of|in|to|for|and|or|by|under|with|that|is|was|per|from|unlike)\b)[\w-]++)";
+  static const std::string kNouns = GetNounPattern() + "(?: " + GetNounPattern() +
+                                    R"()*+(?: (?:No\. ?|#)?\d{1,4}\b(?![.,]\d))?+)" +
+                                    "(?: to (?:the )?(?:" + kWord + " ){0,2}?" + GetNounPattern() +
+                                    ")?+";
+  // The groups are the determiner and the name. Before a reporting verb, any noun can be a name.
+  static const TextPattern kName(
+      R"((?i)\b(?|(the|this|your|our) \**((?:)" + kWord + " ){0,3}?(?:" + kNouns + "|" + kWord +
+      R"((?= (?:says|states|lists|shows)\b)))|(?<=according to )(the) ((?:)" + kWord + " ){0,2}" +
+      kWord + R"()(?=[,.]|$)|()((?:(?=(?-i:[A-Z\d])))" + kWord + " ){0,2}?" + kNouns + "))");
+  static const TextPattern kSourcePrefix(
+      R"((?i)(?:^|[,:(\[|>#-]|–|—|^\s*\d+[.)]|\b(?:under|per|in|from|by|see|that|because|since|as)"
+      R"(|although|however|also|both|only|according to|based on)|[\d)] of)(?:[\s*"`_]|“)*\z)");
+  static const TextPattern kContrastPrefix(R"((?i)\b(?:unlike|not(?: in)?|instead of) \**\z)");
+  // The noun modifies another, or denotes a document that does not exist yet.
+  static const TextPattern kOtherUse(
+      R"((?i)^ (?:(?:term|payment|year|period|rate|price|value|date|clause|section|provision)s?)"
+      R"(|process|start|end|commencement|expiration|renewal|must|would|should|needs|has to)\b)");
+  static const TextPattern kLabelEnd(R"(^[*"]*(?:”)?\s*(?:[:,()\]|-]|–|—|§|Section|\z))");
+  static const TextPattern kNumber(R"(\d)");
+  static const TextPattern kAmended(R"((?i)\b(?:amended|amendments)\b)");
+
+  std::vector<DocumentMention> mentions;
+  for (const std::string& file_name : file_names) {
+    if (file_name.contains('.') && context.contains(file_name))
+      mentions.push_back({.name = file_name, .is_source = true});
+  }
+  const bool has_file_name = !mentions.empty();
+  for (const TextPattern::Match& match : kName.FindAllMatches(context)) {
+    const std::string_view prefix(context.begin(), match[0].begin());
+    const std::string_view rest(match[0].end(), context.end());
+    const bool has_determiner = !match[1].empty();
+    if (kContrastPrefix.OccursIn(GetSuffix(prefix, kMaxPrefixByteCount)) ||
+        (has_file_name && !has_determiner)) {
+      continue;
+    }
+    const bool is_phrase =
+        has_determiner ? !kOtherUse.OccursIn(rest)
+                       : rest.empty() || kLabelEnd.OccursIn(rest) || kNumber.OccursIn(match[2]);
+    mentions.push_back({match[2], is_phrase && (prefix.empty() || kSourcePrefix.OccursIn(prefix)),
+                        has_determiner});
+  }
+  // "The lease, as amended" includes its amendments.
+  if (kAmended.OccursIn(context)) mentions.push_back({.name = "amendment"});
+  return mentions;
+}
+
+bool EndsWithDocumentNoun(std::string_view name) {
+  static const TextPattern kNoun(R"((?i)\b)" + GetNounPattern() + R"(\W*$)");
+  return kNoun.OccursIn(name);
+}
+
+}  // namespace seqsplit

@@ -61,5 +61,5 @@ So wider activations or finer scales do not reach the test's limit of 0.003, and
 - Spare copies on a link that falls to 20 Mbit/s: seven simulated runs with 12 to 20 sessions paused for at most 0.8 s.
 - A slow takeover by a machine that has just restarted: in two simulated runs with 20 sessions, it had complete copies, and no pause exceeded 1.5 s.
 - Calibration reserves each run against the free budget, and drops it when requests need that memory. With a budget of 768 MB, two prompts at the context limit during a calibration
-  peaked at 761 MB resident, against a bound of 1,160 MB. Its second encoder and that encoder's cache of up to 128 MiB are not reserved, and were not measured.
+  peaked at 761 MB resident, against a bound of 1,160 MB.
 - The excess memory with two machines off, and the stalls with a full cache, need gigabytes of spans on real machines. They were not tried.

@@ -119,7 +119,12 @@ Result<CalibrationTable> AddSelectionSteps(Runtime& runtime, StageRunner& runner
       QuestionScorer::Create(runtime, runner, ListBuiltInDocuments(), questions));
   if (scorer.GetDocumentCount() < kMinSampleCount) return table;
   const Result<std::shared_ptr<Selector>> selector = load_selector();
-  if (!selector) return table;
+  if (!selector) {
+    const ErrorCode code = selector.error().code;
+    if (code == ErrorCode::kBusy || code == ErrorCode::kCancelled)
+      return std::unexpected(selector.error());
+    return table;
+  }
   const SelectorLoader get_selector = [&] { return *selector; };
   SEQSPLIT_ASSIGN_OR_RETURN(
       const auto scored_table,

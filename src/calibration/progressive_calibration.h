@@ -35,7 +35,8 @@ Result<RoundCosts> EstimateRoundCosts(Runtime& runtime, const CalibrationScope& 
 using TableCallback = std::function<void(int round_count, const CalibrationTable& table)>;
 
 // `runner` must return the results of all units. A model with a built-in table keeps its steps and
-// gets further measurements. If `load_selector` fails, no selection step is added.
+// gets further measurements. If `load_selector` fails, no selection step is added, except that
+// kBusy and kCancelled end the rounds.
 Status RunCalibrationRounds(Runtime& runtime, StageRunner& runner, const CalibrationScope& scope,
                             const SelectorLoader& load_selector, const TableCallback& on_table);
 

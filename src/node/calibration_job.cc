@@ -95,7 +95,20 @@ Status CalibrationJob::RunRounds(IdleTask& task) {
     latest_table_ = std::make_shared<const RoundTable>(RoundTable{round_count, table});
     spdlog::info("calibration table {} of {} is measured", round_count, kCalibrationRoundCount);
   };
-  return RunCalibrationRounds(runtime, *this, options_.scope, options_.load_selector, store_table);
+  return RunCalibrationRounds(
+      runtime, *this, options_.scope, [&] { return LoadReservedSelector(task); }, store_table);
+}
+
+Result<std::shared_ptr<Selector>> CalibrationJob::LoadReservedSelector(IdleTask& task) {
+  std::shared_ptr<void> reservation;
+  while (!reservation) {
+    SEQSPLIT_RETURN_IF_ERROR(task.WaitUntilRunnable());
+    reservation = task.TryReserveAdditionalMemory(kScoringSelectorBytes);
+    lacks_memory_ = !reservation;
+    if (!reservation) std::this_thread::sleep_for(kResultPollInterval);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::shared_ptr<Selector> selector, options_.load_selector());
+  return std::shared_ptr<Selector>(selector.get(), [selector, reservation](Selector*) {});
 }
 
 Result<std::optional<std::vector<json>>> CalibrationJob::RunStage(const std::string& label,

@@ -12,6 +12,11 @@
 
 namespace seqsplit {
 
+// The selector that scores selection steps shares the weights of the node's encoder. Its
+// reservation covers its cache, one document's analysis and its threads' activations.
+inline constexpr size_t kScoringCacheBytes = size_t{16} << 20;
+inline constexpr int64_t kScoringSelectorBytes = int64_t{48} << 20;
+
 // Returns the memory of a calibration run whose contexts have `token_count` tokens.
 int64_t EstimateCalibrationBytes(const ModelShape& shape, int token_count);
 
@@ -47,6 +52,8 @@ class CalibrationJob final : private StageRunner {
 
  private:
   Status RunRounds(IdleTask& task);
+  // Waits for kScoringSelectorBytes, which stay reserved until the result is destroyed.
+  Result<std::shared_ptr<Selector>> LoadReservedSelector(IdleTask& task);
   Result<std::optional<std::vector<nlohmann::json>>> RunStage(
       const std::string& label, std::span<const WorkUnit> units) override;
 

@@ -62,9 +62,21 @@ void IdleTask::AttachRuntime(Runtime& runtime) {
 
 bool IdleTask::TryReserveMemory(int64_t byte_count) {
   const std::scoped_lock lock(mutex_);
-  if (byte_count > resources_.free_bytes) return false;
+  if (byte_count + additional_bytes_ > resources_.free_bytes) return false;
   reserved_bytes_ = std::max(reserved_bytes_, byte_count);
   return true;
+}
+
+std::shared_ptr<void> IdleTask::TryReserveAdditionalMemory(int64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  if (byte_count + additional_bytes_ > resources_.free_bytes) return nullptr;
+  additional_bytes_ += byte_count;
+  UpdateYieldFlag();
+  return {this, [byte_count](IdleTask* task) {
+            const std::scoped_lock release_lock(task->mutex_);
+            task->additional_bytes_ -= byte_count;
+            task->UpdateYieldFlag();
+          }};
 }
 
 IdleTask::Clock::duration IdleTask::GetPausedTime() const {

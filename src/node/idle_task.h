@@ -4,6 +4,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -57,12 +58,18 @@ class IdleTask {
   // Raises the function's reservation to `byte_count`. Returns false if that much is not free.
   bool TryReserveMemory(int64_t byte_count);
 
+  // Adds `byte_count` to that reservation until the result is destroyed, which must happen before
+  // the function returns. Returns null if that much is not free.
+  std::shared_ptr<void> TryReserveAdditionalMemory(int64_t byte_count);
+
   Clock::duration GetPausedTime() const;
 
  private:
   void RunFunction(const Function& function);
   // Require `mutex_`.
-  bool IsShortOfMemory() const { return reserved_bytes_ > resources_.free_bytes; }
+  bool IsShortOfMemory() const {
+    return reserved_bytes_ + additional_bytes_ > resources_.free_bytes;
+  }
   void UpdateYieldFlag();
 
   const Clock::duration pause_timeout_;
@@ -70,6 +77,7 @@ class IdleTask {
   std::condition_variable has_changed_;
   SpareResources resources_;
   int64_t reserved_bytes_ = 0;
+  int64_t additional_bytes_ = 0;
   bool is_cancelled_ = false;
   std::atomic<bool> should_yield_ = true;
   Clock::duration paused_time_{0};

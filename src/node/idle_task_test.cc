@@ -64,6 +64,21 @@ TEST(IdleTaskTest, RepeatsTheFunctionAfterItHasFreedItsMemory) {
   EXPECT_EQ(call_count, 2);
 }
 
+TEST(IdleTaskTest, AdditionalMemoryCountsUntilItsReservationIsDestroyed) {
+  IdleTask task([](IdleTask& self) -> Status {
+    EXPECT_FALSE(self.TryReserveAdditionalMemory(101));
+    std::shared_ptr<void> reservation = self.TryReserveAdditionalMemory(40);
+    EXPECT_FALSE(self.TryReserveMemory(61));
+    EXPECT_TRUE(self.TryReserveMemory(60));
+    self.SetResources({.is_idle = true, .free_bytes = 99});
+    EXPECT_FALSE(self.WaitUntilRunnable());
+    reservation.reset();
+    return self.WaitUntilRunnable();
+  });
+  task.SetResources({.is_idle = true, .free_bytes = 100});
+  EXPECT_TRUE(WaitForResult(task));
+}
+
 TEST(IdleTaskTest, PauseEndsWithIdlenessOrCancellation) {
   for (const bool is_cancelled : {false, true}) {
     std::binary_semaphore is_paused(0);

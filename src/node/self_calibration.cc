@@ -28,18 +28,16 @@ int CountCoveringRounds(const RegistryEntries& version_entries, const wire::Tabl
   return covers_scope ? version.round_count() : 0;
 }
 
-// Returns a copy of the node's encoder, whose threads have the caller's priority.
+// Returns a selector with the node's encoder, whose threads have the caller's priority.
 Result<std::shared_ptr<Selector>> LoadScoringSelector(SelectionService& selection,
                                                       const Model& model, int thread_count) {
-  SelectorOptions options{.encoder_name = std::string(kRandomEncoderName),
-                          .load = {.thread_count = thread_count},
-                          .selects_for_every_request = true};
-  if (!model.files.empty()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto selector, selection.GetSelector());
-    const std::span<const ModelFile> files = selector->GetEncoderFiles();
-    if (!files.empty()) options.encoder_name = files.front().path.parent_path();
-  }
-  return Selector::Load(options);
+  const SelectorOptions options{.encoder_name = std::string(kRandomEncoderName),
+                                .load = {.thread_count = thread_count},
+                                .cache_byte_count = kScoringCacheBytes,
+                                .selects_for_every_request = true};
+  if (model.files.empty()) return Selector::Load(options);
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto selector, selection.GetSelector());
+  return selector->ShareEncoder(options);
 }
 
 std::vector<CorpusDocument> ListDocuments(const ClusterSettings& settings) {
@@ -65,7 +63,10 @@ int ChooseMaxPromptLength(const ModelShape& shape, const ClusterView& view) {
   }
   std::ranges::sort(budgets);
   for (const int length : {kLongestCalibratedLength, 12800, 8000, 4096, 2048}) {
-    if (EstimateCalibrationBytes(shape, std::min(length, shape.max_position_count)) <=
+    // Only the longest length scores selection steps.
+    const int64_t selector_bytes = length == kLongestCalibratedLength ? kScoringSelectorBytes : 0;
+    if (EstimateCalibrationBytes(shape, std::min(length, shape.max_position_count)) +
+            selector_bytes <=
         budgets[budgets.size() / 2]) {
       return length;
     }

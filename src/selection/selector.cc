@@ -76,19 +76,23 @@ std::expected<DocumentSentences, Selectability> SplitDocuments(const DecodedProm
 }  // namespace
 
 struct Selector::State {
-  State(std::unique_ptr<ThreadPool> thread_pool, SentenceEncoder sentence_encoder,
-        size_t cache_byte_count)
+  State(std::unique_ptr<ThreadPool> thread_pool,
+        std::shared_ptr<const SentenceEncoder> sentence_encoder,
+        std::vector<ModelFile> encoder_files, const SelectorOptions& options)
       : pool(std::move(thread_pool)),
         encoder(std::move(sentence_encoder)),
-        classifier(*pool, encoder),
-        cache(cache_byte_count) {}
+        classifier(*pool, *encoder),
+        cache(options.cache_byte_count),
+        files(std::move(encoder_files)),
+        selects_for_every_request(options.selects_for_every_request),
+        distribute_job(options.distribute_job) {}
 
   PassageEmbeddings GetEmbeddings(const std::string& cache_scope,
                                   const DocumentSentences& documents) {
     return cache.GetEmbeddings(cache_scope, documents.texts,
                                [this](std::span<const std::string> texts) {
                                  const std::scoped_lock lock(pool_mutex);
-                                 return EmbedPassages(*pool, encoder, texts, distribute_job);
+                                 return EmbedPassages(*pool, *encoder, texts, distribute_job);
                                });
   }
 
@@ -98,7 +102,7 @@ struct Selector::State {
 
   std::mutex pool_mutex;  // A second caller of the pool would run on one thread.
   std::unique_ptr<ThreadPool> pool;
-  SentenceEncoder encoder;
+  std::shared_ptr<const SentenceEncoder> encoder;
   RequestClassifier classifier;
   EmbeddingCache cache;
   std::vector<ModelFile> files;
@@ -111,7 +115,7 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            const std::string& cache_scope, AnalyzedPrompt& result) {
   auto documents = SplitDocuments(prompt, turns);
   if (!documents) return documents.error();
-  const std::vector<TurnQuestion> questions = ReadTurnQuestions(encoder, classifier, turns);
+  const std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, classifier, turns);
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
            (selects_for_every_request || question.scope != RequestScope::kWholeDocument);
@@ -166,11 +170,15 @@ Result<std::shared_ptr<Selector>> Selector::Load(const SelectorOptions& options)
   auto pool = std::make_unique<ThreadPool>(std::max(options.load.thread_count, 1));
   Result<SentenceEncoder> encoder = SentenceEncoder::Create(*pool, *checkpoint);
   if (!encoder) return add_name(encoder.error());
-  auto state =
-      std::make_unique<State>(std::move(pool), *std::move(encoder), options.cache_byte_count);
-  state->files = std::move(checkpoint->files);
-  state->selects_for_every_request = options.selects_for_every_request;
-  state->distribute_job = options.distribute_job;
+  auto state = std::make_unique<State>(std::move(pool),
+                                       std::make_shared<const SentenceEncoder>(*std::move(encoder)),
+                                       std::move(checkpoint->files), options);
+  return std::shared_ptr<Selector>(new Selector(std::move(state)));
+}
+
+std::shared_ptr<Selector> Selector::ShareEncoder(const SelectorOptions& options) const {
+  auto pool = std::make_unique<ThreadPool>(std::max(options.load.thread_count, 1));
+  auto state = std::make_unique<State>(std::move(pool), state_->encoder, state_->files, options);
   return std::shared_ptr<Selector>(new Selector(std::move(state)));
 }
 
@@ -196,7 +204,7 @@ void Selector::EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenI
 void Selector::ContributeEmbeddings(std::span<const std::string> texts,
                                     const EmbeddingConsumer& consume_embedding) {
   const std::unique_lock lock(state_->pool_mutex, std::try_to_lock);
-  if (lock) EmbedAndSerializePassages(*state_->pool, state_->encoder, texts, consume_embedding);
+  if (lock) EmbedAndSerializePassages(*state_->pool, *state_->encoder, texts, consume_embedding);
 }
 
 void Selector::EraseScope(const std::string& cache_scope) { state_->cache.EraseScope(cache_scope); }

@@ -39,6 +39,10 @@ class Selector {
   static Result<std::shared_ptr<Selector>> Load(const SelectorOptions& options);
   ~Selector();
 
+  // Returns a selector with this one's weights, and with the threads, the cache and the behaviour
+  // of `options`.
+  std::shared_ptr<Selector> ShareEncoder(const SelectorOptions& options) const;
+
   // `prompt` is a whole prompt from `tokenizer`, with no ranges applied; see ListUserTurns for
   // `messages`. Calls share cached embeddings only if their `cache_scope` is equal. Documents are
   // embedded only if the result has sources.

@@ -218,6 +218,17 @@ TEST_F(SelectorTest, DependentFollowUpOfListNeedsWholeDocument) {
             Selectability::kWholeDocumentRequest);
 }
 
+TEST_F(SelectorTest, SelectorWithASharedEncoderOutlivesItAndHasItsOwnCache) {
+  const std::vector<ChatMessage> messages = {{"user", BuildLeaseText() + kDepositQuestion}};
+  const auto expected_ranges = AnalyzeChat(messages).SelectRanges(kTokenBudget);
+  const size_t cache_byte_count = selector_->GetCachedByteCount() / 4;
+  selector_ =
+      selector_->ShareEncoder({.load = {.thread_count = 1}, .cache_byte_count = cache_byte_count});
+  EXPECT_EQ(selector_->GetCachedByteCount(), 0);
+  EXPECT_EQ(AnalyzeChat(messages).SelectRanges(kTokenBudget), expected_ranges);
+  EXPECT_LE(selector_->GetCachedByteCount(), cache_byte_count);
+}
+
 TEST_F(SelectorTest, RequestThatContinuesAListReadsTheWholeDocument) {
   std::vector<ChatMessage> messages = {{"user", lease_ + "\n\nList every duty of the tenant."}};
   for (const char* request : {"Keep going from Article 9", "Section 10 and after",

@@ -167,6 +167,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A resumed flex response ran ahead of other work](resumed-flex-class.md)
 - [A flex request got `busy` at a node's quotas](flex-refused-at-quotas.md)
 - [Waiting flex files exceeded the memory bound](flex-files-exceeded-memory.md)
+- [Concurrent uploads exceeded the memory bound](request-bodies-exceeded-memory.md)
+- [Calibration's encoder was outside the memory budget](scoring-encoder-outside-budget.md)
 - [A takeover's inputs were outside the memory ledger](takeover-inputs-outside-ledger.md)
 - [A takeover failed with "input is no longer cached"](orphan-behind-record.md)
 - [Lists moved every record's whole metadata](record-list-metadata.md)
@@ -366,6 +368,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Log probabilities crossed their memory limit now and then](logprob-heap-fragmentation.md)
 - [The status `failed` was retracted](failed-status-retracted.md)
 - [A section of another document was confirmed](citations-of-other-documents.md)
+- [A citation was found outside the document that the answer names](citation-source-ignored.md)
 - [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
 - [Paging `input_items` repeated items](input-item-ids.md)
 - [A named encoding garbled UTF-8 files](named-encoding-garbles-utf8.md)

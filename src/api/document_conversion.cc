@@ -48,11 +48,13 @@ std::string FormatProgressEvent(const OcrProgress& progress) {
 
 }  // namespace
 
+Awaitable<ApiResult<SharedQuota::Permit>> AcquireConversionPermit(const RequestContext& context) {
+  return context.services.conversion_quota.AcquirePermit(context.principal.id, 1,
+                                                         context.flex_deadline);
+}
+
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
                                                 std::string_view bytes, bool streams_progress) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
-                               co_await context.services.conversion_quota.AcquirePermit(
-                                   context.principal.id, 1, context.flex_deadline));
   std::atomic<OcrProgress> latest_progress;
   std::packaged_task<ApiResult<ConvertedFile>(std::stop_token)> task(
       std::bind_front(RunConversion, std::cref(context), bytes, &latest_progress));

@@ -56,6 +56,7 @@ std::optional<std::string> DecodeBase64(std::string_view text) {
 }
 
 struct AttachedFile {
+  std::string path;
   std::string name;  // Empty if the part has none.
   std::string bytes;
 };
@@ -74,40 +75,38 @@ ApiResult<AttachedFile> ReadAttachedFile(const FilePart& file) {
   }
   if (!bytes) fields.RejectValue("file_data", "the file's bytes in base64, or such a data: URL");
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  return AttachedFile{name, *std::move(bytes)};
+  return AttachedFile{file.path, name, *std::move(bytes)};
 }
 
-}  // namespace
-
-Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
-  const auto parse_body = [&] { return context.ParseBody(); };
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(json body, co_await context.RunOnWorker(parse_body));
-  const ApiStatus tier_status = co_await context.AdmitServiceTier(body);
-  if (!tier_status) co_return std::unexpected(tier_status.error());
-  std::vector<FilePart> files = ListFileParts(body);
-  if (files.empty()) co_return std::move(body);
-  if (files.size() > kMaxFileCount) {
-    co_return MakeApiError(
-        400, "invalid_value",
-        fmt::format("The request has {} files; the limit is {}.", files.size(), kMaxFileCount));
+ApiResult<std::vector<AttachedFile>> ReadAttachedFiles(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
+  std::vector<AttachedFile> files;
+  for (const FilePart& part : ListFileParts(body)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(files.emplace_back(), ReadAttachedFile(part));
   }
+  return files;
+}
+
+// Returns the text that replaces each file part.
+Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestContext& context) {
   SharedQuota::Permit flex_conversion_permit;
   if (context.flex_permit) {
-    body = nullptr;  // A waiting request holds only `context.body`, which the quota counts.
-    const ApiStatus quota_status = co_await context.ReserveBodyBytes(context.body.size());
-    if (!quota_status) co_return std::unexpected(quota_status.error());
+    const ApiStatus queue_status = co_await context.QueueFlexBody();
+    if (!queue_status) co_return std::unexpected(queue_status.error());
     SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_conversion_permit,
                                  co_await context.services.flex_conversion_quota.AcquirePermit(
                                      context.principal.id, 1, context.flex_deadline));
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(body, co_await context.RunOnWorker(parse_body));
-    files = ListFileParts(body);
   }
+  // It also bounds the decoded files, and the texts until they have their permit.
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
+                               co_await AcquireConversionPermit(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const std::vector<AttachedFile> files,
+      co_await context.RunOnWorker([&] { return ReadAttachedFiles(context); }));
+  std::vector<std::string> texts;
   size_t text_byte_count = 0;
-  for (const FilePart& file : files) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(const AttachedFile attached, co_await context.RunOnWorker([&] {
-      return ReadAttachedFile(file);
-    }));
-    ApiResult<ConvertedFile> converted = co_await ConvertFile(context, attached.bytes);
+  for (const AttachedFile& file : files) {
+    ApiResult<ConvertedFile> converted = co_await ConvertFile(context, file.bytes);
     if (!converted) {
       converted.error().parameter = file.path;
       co_return std::unexpected(converted.error());
@@ -120,18 +119,60 @@ Awaitable<ApiResult<json>> ParseBodyAndConvertFiles(RequestContext& context) {
           fmt::format("The text of the request's files exceeds the limit of {} bytes.", limit),
           file.path);
     }
-    const ApiStatus quota_status =
-        co_await context.ReserveBodyBytes(context.body.size() + text_byte_count);
-    if (!quota_status) co_return std::unexpected(quota_status.error());
     for (const std::string& warning : converted->document.warnings) {
       context.AddWarning(fmt::format("{}: {}", file.path, warning));
     }
-    const std::string heading = attached.name.empty() ? "" : "Document: " + attached.name + "\n\n";
+    const std::string heading = file.name.empty() ? "" : "Document: " + file.name + "\n\n";
     // Parts are joined with one newline, so a blank line follows the document, as on the page.
-    *file.part = {
-        {"type", "text"}, {"text", heading + converted->document.text + "\n"}, {"is_file", true}};
+    texts.push_back(fmt::format("{}{}\n", heading, converted->document.text));
   }
-  co_return std::move(body);
+  const ApiStatus quota_status = co_await context.ReserveDerivedBytes(text_byte_count);
+  if (!quota_status) co_return std::unexpected(quota_status.error());
+  co_return texts;
+}
+
+}  // namespace
+
+Awaitable<ApiStatus> ParseBodyAndConvertFiles(RequestContext& context,
+                                              std::function<ApiStatus(const json&)> read_body) {
+  const auto read_and_free_body = [&](const json& body) {
+    ApiStatus status = read_body(body);
+    std::string().swap(context.body);
+    return status;
+  };
+  ServiceTier tier;
+  size_t file_count = 0;
+  // Returns whether it has read the body, which it does if no wait has to come first.
+  const auto inspect_body = [&]() -> ApiResult<bool> {
+    SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
+    tier = context.ReadServiceTier(body);
+    file_count = ListFileParts(body).size();
+    if (tier.is_flex || file_count > 0 || context.body_refusal) return false;
+    SEQSPLIT_RETURN_IF_ERROR(read_and_free_body(body));
+    return true;
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const bool is_read, co_await context.RunOnWorker(inspect_body));
+  if (is_read) co_return ApiStatus();
+  const ApiStatus tier_status = co_await context.AdmitServiceTier(tier);
+  if (!tier_status) co_return tier_status;
+  if (file_count > kMaxFileCount) {
+    co_return MakeApiError(
+        400, "invalid_value",
+        fmt::format("The request has {} files; the limit is {}.", file_count, kMaxFileCount));
+  }
+  std::vector<std::string> texts;
+  if (file_count > 0) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(texts, co_await ConvertAttachedFiles(context));
+  }
+  const auto replace_files = [&]() -> ApiStatus {
+    SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
+    const std::vector<FilePart> files = ListFileParts(body);
+    for (size_t index = 0; index < files.size(); ++index) {
+      *files[index].part = {{"type", "text"}, {"text", std::move(texts[index])}, {"is_file", true}};
+    }
+    return read_and_free_body(body);
+  };
+  co_return co_await context.RunOnWorker(replace_files);
 }
 
 }  // namespace seqsplit

@@ -24,8 +24,8 @@ constexpr int kMaxEventIndex = std::numeric_limits<int>::max() / 2;
 
 Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
                                                      decltype(&ParseChatRequest) parse) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
-  const auto parse_request = [&]() -> ApiResult<GenerationRequest> {
+  GenerationRequest request;
+  const auto parse_request = [&](const json& body) -> ApiStatus {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto compilation_permit, context.CheckSchemas(body));
     if (!context.GetRequest().GetHeader("idempotency-key").empty()) {
       // `body` has the text of each file in place of its bytes.
@@ -33,9 +33,12 @@ Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
       context.request_identity =
           ComputeRequestIdentity(context.GetRequest().path, std::move(sent_body), context.body);
     }
-    return parse(body, context.body, context.services.tokenizer);
+    SEQSPLIT_ASSIGN_OR_RETURN(request, parse(body, context.body, context.services.tokenizer));
+    return {};
   };
-  co_return co_await context.RunOnWorker(parse_request);
+  const ApiStatus status = co_await ParseBodyAndConvertFiles(context, parse_request);
+  if (!status) co_return std::unexpected(status.error());
+  co_return std::move(request);
 }
 
 Awaitable<void> WarnIfThinkingIsUnavailable(RequestContext& context,

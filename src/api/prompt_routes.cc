@@ -1,5 +1,7 @@
 // The routes that process a prompt without generating an answer.
 
+#include <fmt/format.h>
+
 #include "api/authentication.h"
 #include "api/chat_options.h"
 #include "api/file_parts.h"
@@ -51,13 +53,15 @@ ApiResult<PromptRequest> ParsePrefillFields(const RequestContext& context, Reque
 
 Awaitable<ApiResult<PromptRequest>> ParseRequest(RequestContext& context,
                                                  decltype(&ParsePrefillFields) parse_fields) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, co_await ParseBodyAndConvertFiles(context));
-  RequestFields fields(body);
-  const auto parse_request = [&]() -> ApiResult<PromptRequest> {
+  PromptRequest request;
+  const auto parse_request = [&](const json& body) -> ApiStatus {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto compilation_permit, context.CheckSchemas(body));
-    return parse_fields(context, fields);
+    RequestFields fields(body);
+    SEQSPLIT_ASSIGN_OR_RETURN(request, parse_fields(context, fields));
+    return {};
   };
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(PromptRequest request, co_await context.RunOnWorker(parse_request));
+  const ApiStatus status = co_await ParseBodyAndConvertFiles(context, parse_request);
+  if (!status) co_return std::unexpected(status.error());
   const auto time = co_await SelectPromptTime(context, request.messages, request.options);
   if (!time) co_return std::unexpected(time.error());
   co_return request;
@@ -81,9 +85,11 @@ ApiResult<HttpResponse> BuildTokenizeResponse(const ApiServices& services,
                             request.text
                                 ? services.tokenizer.EncodeText(*request.text)
                                 : services.tokenizer.EncodeChat(request.messages, request.options));
-  return BuildJsonResponse({{"tokens", tokens},
-                            {"count", tokens.size()},
-                            {"max_model_len", services.settings.context_token_limit}});
+  // A JSON tree would take 16 bytes for each token.
+  HttpResponse response = BuildJsonResponse(nullptr);
+  response.body = fmt::format(R"({{"count":{},"max_model_len":{},"tokens":[{}]}})", tokens.size(),
+                              services.settings.context_token_limit, fmt::join(tokens, ","));
+  return response;
 }
 
 ApiResult<std::vector<TokenId>> PreparePrefix(const RequestContext& context,
@@ -100,8 +106,16 @@ ApiResult<std::vector<TokenId>> PreparePrefix(const RequestContext& context,
 RouteResult TokenizePrompt(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const PromptRequest request,
                                co_await ParseRequest(context, ParseTokenizeFields));
-  co_return co_await context.RunOnWorker(
-      [&] { return BuildTokenizeResponse(context.services, request); });
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(HttpResponse response, co_await context.RunOnWorker([&] {
+    return BuildTokenizeResponse(context.services, request);
+  }));
+  // The reply replaces the text, and lasts until the client has read it.
+  const size_t text_byte_count =
+      request.text ? request.text->size() : CountContentBytes(request.messages);
+  const ApiStatus status = co_await context.ReserveDerivedBytes(
+      response.body.size() - std::min(response.body.size(), text_byte_count));
+  if (!status) co_return std::unexpected(status.error());
+  co_return std::move(response);
 }
 
 RouteResult PrefillPrompt(RequestContext& context) {

@@ -173,10 +173,8 @@ RouteResult ListRecords(RequestContext& context) {
     call.cursor_created_unix_ms = listed.records.back().created_unix_ms;
     if (page.GetByteCount() <= kMaxSmallPageByteCount || context.body_permit) continue;
     // Without the memory for a large page, the page ends here.
-    auto permit = co_await context.services.body_quota.AcquirePermit(
-        context.principal.id, 2 * RecordListPage::kMaxByteCount);
-    if (!permit) break;
-    context.body_permit = *std::move(permit);
+    const ApiStatus status = co_await context.ReserveBodyBytes(2 * RecordListPage::kMaxByteCount);
+    if (!status) break;
   }
   co_return page.BuildResponse();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/large_input_lock.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -14,6 +15,12 @@ constexpr size_t kMaxQuotedNameBytes = 64;
 constexpr size_t kMaxLabelBytes = 1024;
 // A parsed value takes up to 100 bytes, although its text can be two.
 constexpr int kMaxValueCount = 32'768;
+
+// The lexer's buffers take up to five times the size of a string.
+std::unique_lock<std::mutex> LockParser(std::string_view body) {
+  static std::mutex mutex;
+  return LockForLargeInput(mutex, body.size());
+}
 
 }  // namespace
 
@@ -49,6 +56,7 @@ ApiResult<json> ParseJsonBody(std::string_view body, int max_depth) {
     return MakeApiError(400, "invalid_json", "The request body is not valid UTF-8.");
   }
   SEQSPLIT_RETURN_IF_ERROR(CheckStructureLimits(body, max_depth));
+  const auto lock = LockParser(body);
   try {
     json value = json::parse(body);
     if (value.is_object()) return value;
@@ -66,6 +74,7 @@ nlohmann::ordered_json ParseParameterInOrder(std::string_view body, const std::s
   const auto keeps_value = [&](int depth, ordered_json::parse_event_t event, ordered_json& value) {
     return depth != 1 || event != ordered_json::parse_event_t::key || value == name;
   };
+  const auto lock = LockParser(body);
   return ordered_json::parse(body, keeps_value)[name];
 }
 

@@ -12,13 +12,12 @@ using nlohmann::json;
 
 namespace {
 
-Awaitable<ApiResult<SharedQuota::Permit>> AcquireFlexPermit(SharedQuota& quota,
-                                                            std::string principal_id,
-                                                            size_t amount) {
-  ApiResult<SharedQuota::Permit> permit =
-      co_await quota.AcquirePermit(std::move(principal_id), amount);
-  if (!permit) co_return MakeApiError(429, "flex_queue_full", permit.error().message);
-  co_return permit;
+// The limit of connections bounds the sum of these.
+constexpr size_t kMaxUncountedBodyBytes = size_t{8} << 10;
+
+ApiResult<SharedQuota::Permit> ConvertFlexRefusal(ApiResult<SharedQuota::Permit> permit) {
+  if (!permit) return MakeApiError(429, "flex_queue_full", permit.error().message);
+  return permit;
 }
 
 }  // namespace
@@ -49,32 +48,72 @@ Awaitable<ApiResult<SharedQuota::Permit>> RequestContext::ReserveLogprobRead(
       principal.id, std::min(count, kMaxReadLogprobCount));
 }
 
-Awaitable<ApiStatus> RequestContext::AdmitServiceTier(const json& parsed_body) {
+ServiceTier RequestContext::ReadServiceTier(const json& parsed_body) const {
   if (!accepts_flex || !parsed_body.contains("service_tier") ||
       parsed_body["service_tier"] != "flex")
-    co_return body_refusal ? std::unexpected(*body_refusal) : ApiStatus();
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_permit,
-                               co_await AcquireFlexPermit(services.flex_quota, principal.id, 1));
+    return {};
   // The request's parser rejects an invalid deadline_ms.
   std::chrono::milliseconds timeout = kFlexDeadline;
   if (const auto value = parsed_body.find("deadline_ms");
       value != parsed_body.end() && value->is_number_unsigned())
     timeout =
         std::chrono::milliseconds(std::min<uint64_t>(value->get<uint64_t>(), timeout.count()));
-  flex_deadline = last_byte_time + timeout;
+  return {.is_flex = true, .flex_timeout = timeout};
+}
+
+Awaitable<ApiStatus> RequestContext::AdmitServiceTier(ServiceTier tier) {
+  if (!tier.is_flex) co_return body_refusal ? std::unexpected(*body_refusal) : ApiStatus();
+  const auto permit = co_await services.flex_quota.AcquirePermit(principal.id, 1);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_permit, ConvertFlexRefusal(permit));
+  flex_deadline = last_byte_time + tier.flex_timeout;
   co_return ApiStatus();
 }
 
 Awaitable<ApiStatus> RequestContext::ReserveBodyBytes(size_t byte_count) {
-  body_permit.reset();
-  if (byte_count <= kMaxSmallBodyBytes) co_return ApiStatus();
-  if (flex_permit) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(body_permit, co_await AcquireFlexPermit(services.flex_file_quota,
-                                                                         principal.id, byte_count));
-    co_return ApiStatus();
+  SharedQuota::Permit share_permit;
+  SharedQuota::Permit memory_permit;
+  if (byte_count > kMaxSmallBodyBytes) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        share_permit, co_await services.body_quota.AcquirePermit(principal.id, byte_count));
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        memory_permit,
+        co_await services.large_body_memory_quota.AcquirePermit(principal.id, byte_count));
+  } else if (byte_count > kMaxUncountedBodyBytes) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        memory_permit,
+        co_await services.small_body_memory_quota.AcquirePermit(principal.id, byte_count));
   }
+  body_permit = std::move(share_permit);
+  memory_permits.assign(1, memory_permit);
+  co_return ApiStatus();
+}
+
+Awaitable<ApiStatus> RequestContext::QueueFlexBody() {
+  if (body.size() <= kMaxUncountedBodyBytes) co_return ApiStatus();
+  // A wait would keep the body in body_quota, which other requests need.
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      body_permit, co_await services.body_quota.AcquirePermit(principal.id, byte_count));
+      SharedQuota::Permit share_permit,
+      ConvertFlexRefusal(services.flex_file_quota.TryAcquirePermit(principal.id, body.size())));
+  const bool is_chunked = !GetRequest().GetHeader("transfer-encoding").empty();
+  if (body_refusal || is_chunked || body.size() <= kMaxSmallBodyBytes) {
+    const auto permit =
+        co_await services.large_body_memory_quota.AcquirePermit(principal.id, body.size());
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit memory_permit,
+                                 ConvertFlexRefusal(permit));
+    memory_permits.assign(1, memory_permit);
+  }
+  body_permit = std::move(share_permit);
+  co_return ApiStatus();
+}
+
+Awaitable<ApiStatus> RequestContext::ReserveDerivedBytes(size_t byte_count) {
+  if (byte_count <= kMaxUncountedBodyBytes) co_return ApiStatus();
+  SharedQuota& quota = byte_count > kMaxSmallBodyBytes ? services.large_body_memory_quota
+                                                       : services.small_body_memory_quota;
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      SharedQuota::Permit permit,
+      co_await quota.AcquirePermit(principal.id, byte_count, flex_deadline));
+  memory_permits.push_back(std::move(permit));
   co_return ApiStatus();
 }
 

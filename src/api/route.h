@@ -25,6 +25,8 @@
 namespace seqsplit {
 
 inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
+// With the tokenizer's and the parser's buffers, this fits the 256 MB beside the memory budget.
+inline constexpr size_t kMaxLargeBodyMemoryBytes = size_t{104} << 20;
 // Counts each possible token of each choice, and each of its alternatives.
 inline constexpr size_t kMaxRequestLogprobCount = 1'400'000;
 // A read also holds the record, and a Responses stream's four end events.
@@ -44,7 +46,14 @@ struct ApiServices {
   const std::shared_ptr<int> open_request_token = std::make_shared<int>();
   ConversationTimes conversation_times;
   SchemaTrials schema_trials{settings.schema_trial_command};
-  SharedQuota body_quota{"bytes of large request bodies", size_t{256} << 20, size_t{64} << 20};
+  // These two count each body until its prompt is tokenized, and the text of its files.
+  SharedQuota large_body_memory_quota{"bytes of large request bodies", kMaxLargeBodyMemoryBytes,
+                                      size_t{96} << 20, /*reserved_amount=*/size_t{8} << 20};
+  SharedQuota small_body_memory_quota{"bytes of small request bodies", size_t{24} << 20,
+                                      size_t{12} << 20, /*reserved_amount=*/size_t{2} << 20};
+  // A large body also counts in one of body_quota and flex_file_quota.
+  SharedQuota body_quota{"bytes of large request bodies", kMaxLargeBodyMemoryBytes,
+                         size_t{64} << 20, /*reserved_amount=*/size_t{8} << 20};
   SharedQuota conversion_quota{"open file conversions", 4, 3};
   SharedQuota logprob_quota{"log probabilities of large requests", kMaxRequestLogprobCount,
                             kMaxRequestLogprobCount};
@@ -54,7 +63,7 @@ struct ApiServices {
   // Only a body tells a request's tier, so one that exceeds body_quota is read under this quota.
   SharedQuota overflow_body_quota{"large bodies beyond their quota", 4, 1};
   // These two keep waiting flex requests from using up body_quota and conversion_quota.
-  SharedQuota flex_file_quota{"bytes of flex requests with unconverted files", size_t{128} << 20,
+  SharedQuota flex_file_quota{"bytes of flex requests with unconverted files", size_t{72} << 20,
                               size_t{64} << 20};
   SharedQuota flex_conversion_quota{"file conversions of flex requests", 2, 2};
   WorkerPool workers;
@@ -62,6 +71,12 @@ struct ApiServices {
   // not occupy their threads.
   WorkerPool encoder_workers;
   WorkerPool long_text_encoder_workers;
+};
+
+// What decides the admission of a request, from its parsed body.
+struct ServiceTier {
+  bool is_flex = false;
+  std::chrono::milliseconds flex_timeout{0};
 };
 
 // An authenticated request whose body has been read.
@@ -72,8 +87,9 @@ struct RequestContext {
   std::string id;       // The path segment that matched "{id}".
   std::string body;
   std::chrono::steady_clock::time_point last_byte_time;
-  SharedQuota::Permit body_permit;
-  SharedQuota::Permit logprob_permit;  // Lasts until the reply has been sent.
+  SharedQuota::Permit body_permit;  // Of body_quota, flex_file_quota or overflow_body_quota.
+  std::vector<SharedQuota::Permit> memory_permits;  // Of the two memory quotas.
+  SharedQuota::Permit logprob_permit;               // Lasts until the reply has been sent.
   SharedQuota::Permit flex_permit;
   std::optional<std::chrono::steady_clock::time_point> flex_deadline;  // Set with flex_permit.
   std::optional<ApiError> body_refusal;  // Of body_quota. It applies unless the tier is flex.
@@ -99,17 +115,27 @@ struct RequestContext {
   Awaitable<ApiResult<SharedQuota::Permit>> ReserveLogprobRead(const wire::ResponseHeader& header,
                                                                size_t token_count) const;
 
-  // Gives a flex request its permit and its deadline. Fails for another request with body_refusal.
-  Awaitable<ApiStatus> AdmitServiceTier(const nlohmann::json& parsed_body);
+  ServiceTier ReadServiceTier(const nlohmann::json& parsed_body) const;
 
-  // Replaces the request's share of the body quota, or of flex_file_quota once it is admitted as a
-  // flex request. A small body takes none.
+  // Gives a flex request its permit and its deadline. Fails for another request with body_refusal.
+  Awaitable<ApiStatus> AdmitServiceTier(ServiceTier tier);
+
+  // Replaces the request's permits with those for a body of `byte_count` bytes. Keeps them if it
+  // fails.
   Awaitable<ApiStatus> ReserveBodyBytes(size_t byte_count);
 
-  // Frees the body and its share of the quota, before a long wait.
+  // Moves the body of an admitted flex request to flex_file_quota, where it can wait.
+  Awaitable<ApiStatus> QueueFlexBody();
+
+  // Adds `byte_count` bytes that are derived from the body. A flex request waits until its
+  // deadline.
+  Awaitable<ApiStatus> ReserveDerivedBytes(size_t byte_count);
+
+  // Frees the body and its permits, before a long wait.
   void ReleaseBody() {
     std::string().swap(body);
     body_permit.reset();
+    memory_permits.clear();
   }
 
   // Returns the result of `function`, which runs as a job of a worker pool, and which gives the

@@ -96,7 +96,7 @@ RouteResult RunHandler(const Route& route, RequestContext& context) {
   }
 }
 
-// A large body, or one of unknown size, takes its share of the quota before it is read.
+// A body takes its permits before it is read. One of unknown size counts as `max_byte_count`.
 Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
   const HttpRequest& request = context.GetRequest();
   const size_t declared_byte_count =
@@ -116,9 +116,10 @@ Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
   }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_byte_count));
   context.last_byte_time = std::chrono::steady_clock::now();
-  if (context.body.size() <= kMaxSmallBodyBytes) {
-    context.body_permit.reset();
-    context.body_refusal.reset();
+  context.body.shrink_to_fit();
+  if (context.body.size() <= kMaxSmallBodyBytes && declared_byte_count > kMaxSmallBodyBytes) {
+    const ApiStatus status = co_await context.ReserveBodyBytes(context.body.size());
+    if (status) context.body_refusal.reset();
   }
   co_return ApiStatus();
 }

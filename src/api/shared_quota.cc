@@ -16,24 +16,25 @@ Awaitable<ApiResult<SharedQuota::Permit>> SharedQuota::AcquirePermit(
     std::optional<std::chrono::steady_clock::time_point> deadline) {
   const auto strand = co_await boost::asio::this_coro::executor;
   boost::asio::steady_timer timer(strand);
-  for (int attempt = 0;
-       attempt < kAcquireTimeout / kPollInterval || std::chrono::steady_clock::now() < deadline;
-       ++attempt) {
-    Permit permit = TryAcquirePermit(principal_id, amount);
-    if (permit) co_return permit;
+  for (int attempt = 0;; ++attempt) {
+    ApiResult<Permit> permit = TryAcquirePermit(principal_id, amount);
+    const bool has_time =
+        attempt < kAcquireTimeout / kPollInterval || std::chrono::steady_clock::now() < deadline;
+    if (permit || !has_time) co_return permit;
     timer.expires_after(kPollInterval);
     co_await timer.async_wait(boost::asio::use_awaitable);
   }
-  co_return MakeError(ErrorCode::kBusy,
-                      "This node has reached its limit of {} {}, or of {} for one person.",
-                      total_limit_, unit_name_, principal_limit_);
 }
 
-SharedQuota::Permit SharedQuota::TryAcquirePermit(const std::string& principal_id, size_t amount) {
+ApiResult<SharedQuota::Permit> SharedQuota::TryAcquirePermit(const std::string& principal_id,
+                                                             size_t amount) {
   const std::scoped_lock lock(mutex_);
   size_t& principal_amount = principal_amounts_[principal_id];
-  if (total_amount_ + amount > total_limit_ || principal_amount + amount > principal_limit_) {
-    return nullptr;
+  const size_t usable_amount = total_limit_ - (principal_amount > 0 ? reserved_amount_ : 0);
+  if (total_amount_ + amount > usable_amount || principal_amount + amount > principal_limit_) {
+    return MakeError(ErrorCode::kBusy,
+                     "This node has reached its limit of {} {}, or of {} for one person.",
+                     total_limit_, unit_name_, principal_limit_);
   }
   total_amount_ += amount;
   principal_amount += amount;

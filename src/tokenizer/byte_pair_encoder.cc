@@ -16,10 +16,11 @@ uint64_t PackPair(uint32_t high, uint32_t low) { return uint64_t{high} << 32 | l
 
 // An element of a doubly linked list over the tokens of a piece.
 struct Symbol {
+  static constexpr TokenId kRemoved = -1;
+
   TokenId token_id = 0;
   int32_t previous_index = 0;
   int32_t next_index = 0;
-  bool is_removed = false;
 };
 
 }  // namespace
@@ -143,14 +144,18 @@ void BytePairEncoder::EncodePiece(std::string_view piece, std::vector<TokenId>& 
   });
   const auto symbol_count = static_cast<int32_t>(symbols.size());
   const auto find_merge_at = [&](int32_t index) -> const Merge* {
-    if (index < 0 || symbols[index].is_removed || symbols[index].next_index == symbol_count) {
+    if (index < 0 || symbols[index].token_id == Symbol::kRemoved ||
+        symbols[index].next_index == symbol_count) {
       return nullptr;
     }
     return FindMerge(symbols[index].token_id, symbols[symbols[index].next_index].token_id);
   };
 
   // Holds (rank, index of the left symbol). An entry is stale once either symbol has changed.
-  std::priority_queue<uint64_t, std::vector<uint64_t>, std::greater<>> candidates;
+  // A merge removes one entry and adds at most two. Growing would copy them all.
+  std::vector<uint64_t> storage;
+  storage.reserve(2 * symbols.size());
+  std::priority_queue candidates(std::greater<>(), std::move(storage));
   const auto add_candidate = [&](int32_t index) {
     if (const Merge* merge = find_merge_at(index)) candidates.push(PackPair(merge->rank, index));
   };
@@ -165,7 +170,7 @@ void BytePairEncoder::EncodePiece(std::string_view piece, std::vector<TokenId>& 
     Symbol& right = symbols[left.next_index];
     left.token_id = merge->token_id;
     left.next_index = right.next_index;
-    right.is_removed = true;
+    right.token_id = Symbol::kRemoved;
     if (left.next_index < symbol_count) symbols[left.next_index].previous_index = index;
     add_candidate(left.previous_index);
     add_candidate(index);

@@ -1,9 +1,11 @@
 #include "tokenizer/tokenizer.h"
 
 #include <algorithm>
+#include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "base/large_input_lock.h"
 #include "tokenizer/added_token_matcher.h"
 #include "tokenizer/byte_alphabet.h"
 #include "tokenizer/byte_pair_encoder.h"
@@ -21,8 +23,24 @@ constexpr size_t kUnstablePieceCount = 3;
 
 struct Encoding {
   std::vector<TokenId> token_ids;
-  std::vector<size_t> piece_offsets;  // The index of each piece's first token.
+  // The index of the first token of each of the last pieces.
+  boost::circular_buffer<size_t> piece_offsets{kUnstablePieceCount + 1};
 };
+
+// Rendering and encoding take 15 to 30 times the size of a text.
+std::unique_lock<std::mutex> LockEncoder(size_t byte_count) {
+  static std::mutex mutex;
+  return LockForLargeInput(mutex, byte_count);
+}
+
+std::unique_lock<std::mutex> LockEncoder(std::span<const ChatMessage> messages) {
+  size_t byte_count = 0;
+  for (const ChatMessage& message : messages) {
+    byte_count += message.content.size();
+    for (const ToolCall& call : message.tool_calls) byte_count += call.arguments.size();
+  }
+  return LockEncoder(byte_count);
+}
 
 }  // namespace
 
@@ -157,11 +175,13 @@ Result<Tokenizer> Tokenizer::Create(const TokenizerData& data) {
 Tokenizer Tokenizer::CreateByteTokenizer() { return Create(BuildByteTokenizerData()).value(); }
 
 Result<std::vector<TokenId>> Tokenizer::EncodeText(std::string_view text) const {
+  const auto lock = LockEncoder(text.size());
   SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(PromptText::FromUser(text)));
   return std::move(encoding.token_ids);
 }
 
 Result<std::vector<TokenId>> Tokenizer::EncodeRawPrompt(std::string_view text) const {
+  const auto lock = LockEncoder(text.size());
   PromptText prompt = PromptText::FromTemplate(state_->start_token_text);
   prompt.Append(PromptText::FromUser(text));
   SEQSPLIT_ASSIGN_OR_RETURN(const Encoding encoding, state_->Encode(prompt));
@@ -173,6 +193,7 @@ Result<std::vector<TokenId>> Tokenizer::EncodeRawPrompt(std::string_view text) c
 
 Result<std::vector<TokenId>> Tokenizer::EncodeChat(std::span<const ChatMessage> messages,
                                                    const ChatOptions& options) const {
+  const auto lock = LockEncoder(messages);
   SEQSPLIT_ASSIGN_OR_RETURN(const PromptText prompt, state_->RenderChat(messages, options));
   SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(prompt));
   return std::move(encoding.token_ids);
@@ -180,6 +201,7 @@ Result<std::vector<TokenId>> Tokenizer::EncodeChat(std::span<const ChatMessage> 
 
 Result<ChatPrompt> Tokenizer::BuildChatPrompt(std::span<const ChatMessage> messages,
                                               const ChatOptions& options) const {
+  const auto lock = LockEncoder(messages);
   SEQSPLIT_ASSIGN_OR_RETURN(const PromptText text, state_->RenderChat(messages, options));
   SEQSPLIT_ASSIGN_OR_RETURN(Encoding encoding, state_->Encode(text));
   ChatPrompt prompt{std::move(encoding.token_ids), text.FindMessageRanges(messages.size()),
@@ -207,6 +229,7 @@ Result<ChatPrompt> Tokenizer::BuildChatPrompt(std::span<const ChatMessage> messa
 
 bool Tokenizer::HasThinkingSwitch(std::span<const ChatMessage> messages,
                                   ChatOptions options) const {
+  const auto lock = LockEncoder(messages);
   const Result<PromptText> first = state_->RenderChat(messages, options);
   options.enable_thinking = !options.enable_thinking;
   const Result<PromptText> second = state_->RenderChat(messages, options);
@@ -230,6 +253,7 @@ const SamplingDefaults& Tokenizer::GetSamplingDefaults() const { return state_->
 
 Result<std::vector<TokenId>> Tokenizer::EncodeChatPrefix(std::span<const ChatMessage> messages,
                                                          const ChatOptions& options) const {
+  const auto lock = LockEncoder(messages);
   SEQSPLIT_ASSIGN_OR_RETURN(const PromptText prompt, state_->RenderChat(messages, options));
   std::vector<ChatMessage> extended_messages(messages.begin(), messages.end());
   extended_messages.back().content += '\x01';

@@ -1,0 +1,24 @@
+# Concurrent uploads exceeded the memory bound
+
+**Found by** the tester of the flex quotas. 122 clients with files of up to 3 MB took a node 441 MB above its start, where 256 MB are allowed beside a full cache.
+A flex request could also get 429 after its conversion.
+
+**Cause.** The quotas allowed 256 MiB of bodies and 128 MiB of flex bodies, and counted neither their parsed form nor bodies of up to 128 KiB. A request gave up its permit before it waited 2 s for the next one, also after
+each conversion. Each of 12 threads could render and tokenise a text of 4 MiB, which takes 15 to 30 times its size.
+
+**Fix.** Two quotas of 104 and 24 MiB count all bodies above 8 KiB and the text of their files. A request keeps its permit until it has the next, and a flex request waits for the memory of its text.
+Parsed JSON lasts for one job of a worker thread, and the body is freed once it is read into messages. Texts above 256 KiB are parsed one at a time, and tokenised one at a time.
+The last part of each quota is for people who hold nothing, so that a burst does not exclude them.
+
+A lock around the encoding alone was not enough: the waiting threads held their rendered prompts, at 3 bytes a character, and the node still grew by 373 MiB.
+
+| 72 concurrent requests of six people, with Granite 4.0's tokenizer | Growth before | After |
+|---|---|---|
+| 3.9 MB of a contract | 527 MiB | 186 MiB |
+| A text file of 1.9 MB | 439 MiB | 159 MiB |
+| 4.1 million letters without a space | Not measured | 132 MiB |
+
+**Cost.** Bursts are refused sooner: 35 of the 72 contracts were tokenised (before, all), and 13 of the files (57). Waiting flex files have 72 MiB instead of 128, and a full queue refuses at once.
+A flex request is parsed twice, and one with files three times.
+
+**Tests.** `tests/test_request_memory.py`.

@@ -1,0 +1,120 @@
+"""The bodies of all people's requests, and their parsing, fit the 256 MB beside the budget."""
+
+import base64
+import contextlib
+import json
+import re
+import select
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from api_support import CHAT_PATH, build_chat_body, create_key
+
+ALLOWANCE_BYTES = 256 << 20
+TEXT_BYTE_COUNT = 2_000_000  # The test model has a token for each byte.
+
+
+def read_memory_bytes(node, field_name):
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    return int(re.search(rf"{field_name}:\s*(\d+)", status)[1]) << 10
+
+
+def create_keys(cluster, count):
+    return [create_key(cluster, f"person{index}")["api_key"] for index in range(count)]
+
+
+def send_header(
+    stack,
+    node,
+    api_key,
+    byte_count,
+):
+    """Returns a connection on which the node replies 100 once it has admitted the body."""
+    url = urlsplit(node.url)
+    connection = stack.enter_context(socket.create_connection((url.hostname, url.port), 120))
+    connection.sendall(
+        f"POST {CHAT_PATH} HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\n"
+        f"Authorization: Bearer {api_key}\r\nContent-Length: {byte_count}\r\n\r\n".encode()
+    )
+    return connection
+
+
+def read_status(connection):
+    with connection.makefile("rb", buffering=0) as reply:
+        status = int(reply.readline().split()[1])
+        while reply.readline().strip():
+            pass
+    return status
+
+
+def build_file_body(file_bytes, **parameters):
+    part = {"type": "file", "file": {"file_data": base64.b64encode(file_bytes).decode()}}
+    return build_chat_body([part], 1, **parameters)
+
+
+LARGE_REQUESTS = {
+    "flex_file": lambda: build_file_body(b"\0" * 3_000_000, service_tier="flex"),
+    "text": lambda: build_chat_body("word " * (TEXT_BYTE_COUNT // 5), 1),
+}
+
+
+@pytest.mark.parametrize("kind", LARGE_REQUESTS)
+def test_burst_of_large_bodies_stays_within_the_allowance(start_cluster, kind):
+    cluster = start_cluster(node_count=2)
+    node, keys = cluster.nodes[0], create_keys(cluster, 6)
+    body = json.dumps(LARGE_REQUESTS[kind]()).encode()
+
+    def send_request(index):
+        with contextlib.ExitStack() as stack:
+            connection = send_header(stack, node, keys[index % len(keys)], len(body))
+            if (status := read_status(connection)) != 100:
+                return status
+            connection.sendall(body)
+            return read_status(connection)
+
+    start_bytes = read_memory_bytes(node, "VmRSS")
+    with ThreadPoolExecutor(72) as executor:
+        statuses = set(executor.map(send_request, range(72)))
+    growth_bytes = read_memory_bytes(node, "VmHWM") - start_bytes
+    assert growth_bytes < ALLOWANCE_BYTES
+    expected = {"flex_file": {415, 429}, "text": {400, 503}}[kind]
+    assert min(expected) in statuses and statuses <= expected
+
+
+@pytest.mark.parametrize(
+    "byte_count, request_count, max_byte_count",
+    [(4 << 20, 16, 104 << 20), (128 << 10, 80, 24 << 20)],
+)
+def test_bodies_of_all_people_share_a_quota_with_room_for_a_newcomer(
+    start_cluster, byte_count, request_count, max_byte_count
+):
+    cluster = start_cluster(node_count=2)
+    node, (newcomer_key, *keys) = cluster.nodes[0], create_keys(cluster, 5)
+    with contextlib.ExitStack() as stack:
+        connections = [
+            send_header(stack, node, key, byte_count) for _ in range(request_count) for key in keys
+        ]
+        statuses = [read_status(connection) for connection in connections]
+        assert set(statuses) == {100, 503}
+        assert statuses.count(100) * byte_count <= max_byte_count
+        assert read_status(send_header(stack, node, newcomer_key, byte_count)) == 100
+
+
+def test_flex_request_waits_for_the_memory_of_its_converted_file(start_cluster):
+    cluster = start_cluster(node_count=2)
+    node, (flex_key, *keys) = cluster.nodes[0], create_keys(cluster, 3)
+    body = json.dumps(build_file_body(b"word " * 300_000, service_tier="flex")).encode()
+    with contextlib.ExitStack() as flex_stack:
+        connection = send_header(flex_stack, node, flex_key, len(body))
+        assert read_status(connection) == 100
+        with contextlib.ExitStack() as stack:
+            # With the flex request's body, these leave less than its text needs.
+            for index in range(23):
+                assert read_status(send_header(stack, node, keys[index % 2], 4 << 20)) == 100
+            assert read_status(send_header(stack, node, keys[0], 2_000_000)) == 100
+            connection.sendall(body)
+            assert select.select([connection], [], [], 4)[0] == []
+        assert read_status(connection) == 400  # The text exceeds the context.

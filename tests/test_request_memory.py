@@ -26,17 +26,12 @@ def create_keys(cluster, count):
     return [create_key(cluster, f"person{index}")["api_key"] for index in range(count)]
 
 
-def send_header(
-    stack,
-    node,
-    api_key,
-    byte_count,
-):
+def send_header(stack, node, api_key, byte_count, path=CHAT_PATH):
     """Returns a connection on which the node replies 100 once it has admitted the body."""
     url = urlsplit(node.url)
     connection = stack.enter_context(socket.create_connection((url.hostname, url.port), 120))
     connection.sendall(
-        f"POST {CHAT_PATH} HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\n"
+        f"POST {path} HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\n"
         f"Authorization: Bearer {api_key}\r\nContent-Length: {byte_count}\r\n\r\n".encode()
     )
     return connection
@@ -95,12 +90,16 @@ def test_bodies_of_all_people_share_a_quota_with_room_for_a_newcomer(
     node, (newcomer_key, *keys) = cluster.nodes[0], create_keys(cluster, 5)
     with contextlib.ExitStack() as stack:
         connections = [
-            send_header(stack, node, key, byte_count) for _ in range(request_count) for key in keys
+            send_header(stack, node, key, byte_count, "/v1/tokenize")
+            for _ in range(request_count)
+            for key in keys
         ]
         statuses = [read_status(connection) for connection in connections]
         assert set(statuses) == {100, 503}
         assert statuses.count(100) * byte_count <= max_byte_count
-        assert read_status(send_header(stack, node, newcomer_key, byte_count)) == 100
+        assert (
+            read_status(send_header(stack, node, newcomer_key, byte_count, "/v1/tokenize")) == 100
+        )
 
 
 def test_flex_request_waits_for_the_memory_of_its_converted_file(start_cluster):

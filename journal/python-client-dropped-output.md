@@ -4,6 +4,9 @@
 
 **Cause.** It read only `content`. The second choice's token 0 looked like a fault, and the resume of the first choice then ended the stream.
 
-**Fix.** `Stream.tool_calls` and `TokenEvent.reasoning_text` have the rest of a delta. `n` above 1 is refused, because a resume follows one response.
+**Fix.** `Stream.tool_calls` and `TokenEvent.reasoning_text` have the rest of a delta. Each choice has its own state and a `choice_index` in its tokens. A resume follows one response, so after a failure a request for several
+is repeated with its idempotency key. Releases 0.2.1 and 0.2.2 refused `n` above 1 instead, although the client promises every parameter.
 
-**Tests.** The last two in `tests/test_python_client.py`.
+**Cost.** That failover reads the returned tokens again.
+
+**Tests.** `test_stream_returns_reasoning_and_tool_calls`, and `tests/test_python_client_choices.py`.

@@ -218,11 +218,6 @@ def test_calls_of_one_node_fail_over_to_different_nodes():
     assert {order[1] for order in orders if order[0] == urls[0]} == set(urls[1:])
 
 
-def test_further_choices_are_refused():
-    with pytest.raises(ValueError, match="n is 2"):
-        Client("http://127.0.0.1:1", "key").stream_chat(MESSAGES, n=2)
-
-
 def test_stream_returns_reasoning_and_tool_calls(start_node):
     call = {"index": 0, "id": "call_1", "function": {"name": "find", "arguments": '{"a"'}}
     rest = {"index": 0, "function": {"arguments": ": 1}"}}

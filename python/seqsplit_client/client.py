@@ -52,8 +52,6 @@ class Client:
         **parameters: Any,
     ) -> Stream:
         """Streams a chat completion. `parameters` are further fields of the request body."""
-        if parameters.get("n") not in (None, 1):
-            raise ValueError(f"a stream has one choice, but n is {parameters['n']!r}")
         body = {
             "model": "default",
             "messages": list(messages),

@@ -3,7 +3,7 @@
 import json
 import time
 from collections.abc import Generator, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self
 from urllib.parse import quote
 
@@ -30,6 +30,25 @@ class TokenEvent:
     node_url: str
     arrival_time_s: float
     reasoning_text: str = ""
+    choice_index: int = 0
+
+
+@dataclass
+class Choice:
+    """The state of one of a stream's `n` answers, each of which is a response of its own."""
+
+    response_id: str | None = None
+    last_index: int = -1
+    finish_reason: str | None = None
+    # As in a message, with the arguments so far.
+    tool_calls: list[dict[str, Any]] = field(default_factory=list)
+
+    def apply_call_delta(self, delta: dict[str, Any]) -> None:
+        call = next((call for call in self.tool_calls if call["index"] == delta["index"]), None)
+        if call is None:
+            self.tool_calls.append(delta)
+        else:
+            call["function"]["arguments"] += delta["function"]["arguments"]
 
 
 def build_resume_request(response_id: str, starting_after: int) -> Request:
@@ -54,7 +73,8 @@ class Stream:
     """An iterator of TokenEvent, with no gap or duplicate. Not thread-safe.
 
     The request is sent when iteration starts. Closing the stream ends its connection; the response
-    can still be resumed by `response_id`.
+    can still be resumed by `response_id`. That, `last_index`, `finish_reason` and `tool_calls` are
+    those of the first of `choices`, whose tokens arrive one choice after another.
     """
 
     def __init__(
@@ -65,20 +85,35 @@ class Stream:
         response_id: str | None = None,
         last_index: int = -1,
     ) -> None:
-        self.response_id = response_id
-        self.last_index = last_index
-        self.finish_reason: str | None = None
+        self.choices = [Choice(response_id, last_index)]  # Those that have started, or the first.
         self.is_cancelled = False
-        self.tool_calls: list[dict[str, Any]] = []  # As in a message, with the arguments so far.
         self.usage: dict[str, Any] | None = None
         self.predicted_first_token_ms: float | None = None
         self.read_share = 1.0  # Of the prompt. Below 1 if passages were selected.
         self.start_time_s: float | None = None
         self.failovers: list[Failover] = retry_state.failovers
         self._is_queued = False  # A node has kept the request waiting for its first token.
+        # A resume follows one response, so a request for several is repeated with its key instead.
+        self._repeats_request = (request.body or {}).get("n") not in (None, 1)
         self._transport = transport
         self._retry_state = retry_state
         self._tokens = self._generate_tokens(request)
+
+    @property
+    def response_id(self) -> str | None:
+        return self.choices[0].response_id
+
+    @property
+    def last_index(self) -> int:
+        return self.choices[0].last_index
+
+    @property
+    def finish_reason(self) -> str | None:
+        return self.choices[0].finish_reason
+
+    @property
+    def tool_calls(self) -> list[dict[str, Any]]:
+        return self.choices[0].tool_calls
 
     def __iter__(self) -> Self:
         return self
@@ -96,8 +131,8 @@ class Stream:
         self._tokens.close()
 
     def read_text(self) -> str:
-        """Returns the text of the remaining tokens."""
-        return "".join(token.text for token in self)
+        """Reads the stream to its end, and returns the rest of the first choice's text."""
+        return "".join(token.text for token in self if token.choice_index == 0)
 
     def _generate_tokens(self, request: Request) -> Generator[TokenEvent, None, None]:
         self.start_time_s = time.monotonic()
@@ -112,7 +147,7 @@ class Stream:
                 # An admitted response is never given up for `busy_timeout_s`.
                 is_paused = isinstance(error, BusyError) and self.response_id is not None
                 self._retry_state.prepare_retry(ConnectionError(error) if is_paused else error)
-            if self.response_id is not None:
+            if self.response_id is not None and not self._repeats_request:
                 request = build_resume_request(self.response_id, self.last_index)
 
     def _read_tokens(self, url: str, request: Request) -> Generator[TokenEvent, None, bool]:
@@ -145,19 +180,32 @@ class Stream:
         if "error" in chunk:
             raise build_api_error(200, chunk["error"])
         choice = chunk["choices"][0] if chunk["choices"] else {}
+        choice_index = choice.get("index", 0)
+        if choice_index == len(self.choices):
+            self.choices.append(Choice())
+        state = self.choices[choice_index]
         if "seqsplit" not in chunk:
-            self.finish_reason = choice.get("finish_reason") or self.finish_reason
+            state.finish_reason = choice.get("finish_reason") or state.finish_reason
             self.is_cancelled = self.is_cancelled or chunk.get("cancelled", False)
             self.usage = chunk.get("usage") or self.usage
             return None
         fields = chunk["seqsplit"]
-        if fields["index"] != self.last_index + 1 or self.response_id not in (None, chunk["id"]):
+        response_id = fields.get("id", chunk["id"])
+        is_own_response = state.response_id in (None, response_id)
+        is_repeated = (
+            state.finish_reason is not None
+            or state is not self.choices[-1]
+            or (is_own_response and fields["index"] <= state.last_index)
+        )
+        if self._repeats_request and is_repeated:
+            return None
+        if fields["index"] != state.last_index + 1 or not is_own_response:
             raise ProtocolError(
-                f"{url} sent token {fields['index']} of {chunk['id']}; "
-                f"expected token {self.last_index + 1} of {self.response_id}"
+                f"{url} sent token {fields['index']} of {response_id}; "
+                f"expected token {state.last_index + 1} of {state.response_id}"
             )
         token = TokenEvent(
-            response_id=chunk["id"],
+            response_id=response_id,
             index=fields["index"],
             token_id=fields["token_id"],
             text=choice["delta"].get("content") or "",
@@ -168,19 +216,13 @@ class Stream:
             node_url=url,
             arrival_time_s=time.monotonic(),
             reasoning_text=choice["delta"].get("reasoning_content") or "",
+            choice_index=choice_index,
         )
         for delta in choice["delta"].get("tool_calls") or []:
-            self._apply_call_delta(delta)
-        self.response_id, self.last_index = token.response_id, token.index
-        self.finish_reason = token.finish_reason
+            state.apply_call_delta(delta)
+        state.response_id, state.last_index = token.response_id, token.index
+        state.finish_reason = token.finish_reason
         if "predicted_first_token_ms" in fields:
             self.predicted_first_token_ms = fields["predicted_first_token_ms"]
         self.read_share = fields.get("read_share", self.read_share)
         return token
-
-    def _apply_call_delta(self, delta: dict[str, Any]) -> None:
-        call = next((call for call in self.tool_calls if call["index"] == delta["index"]), None)
-        if call is None:
-            self.tool_calls.append(delta)
-        else:
-            call["function"]["arguments"] += delta["function"]["arguments"]

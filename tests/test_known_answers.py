@@ -32,7 +32,7 @@ def test_request_for_a_list_worded_as_a_question_reads_the_whole_document(tmp_pa
         node = cluster.nodes[0]
         # The document exceeds the context, so a whole-document request is refused.
         node.request_json(CHAT_PATH, build_question(SUPPLY_AGREEMENT, "Summarize this."), 400)
-        body = build_question(SUPPLY_AGREEMENT, "What needs the other side's approval?")
+        body = build_question(SUPPLY_AGREEMENT, "When is silence treated as consent?")
         status = node.open_url(CHAT_PATH, body).status
     assert status in (200, 400)
     check_known_issue(status == 400, "the answer is from selected passages")

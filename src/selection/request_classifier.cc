@@ -107,6 +107,21 @@ std::array<float, 5> ComputeNeighborFeatures(const TokenSimilarities& similariti
           8 * margins.sum() / token_count, 3 * margins.min(), 3 * margins.max()};
 }
 
+// "What is the fee?" presupposes one answer. A question without such a singular asks for every
+// answer, and those can be in any part of the document.
+bool AsksForEveryAnswer(std::string_view request) {
+  static const TextPattern kQuestion(
+      // "What" is the object or the subject of a verb.
+      R"((?i)\bwhat (?:(?:do|does|did|must|can|cannot|could|may|might|shall|should|will|would|has|have|am)\b)"
+      R"((?![^.?]*\b(?:say|mean|cost|happen if)\b)|(?:is|are) (?:we|they|not|\w{3,}ed)\b(?! by\b)))"
+      // A verb in the third person, or a plural noun.
+      R"(|\b(?:what|which) (?:(?!does\b|happens (?:if|when|after|to|on|at|in)\b)\w{2,}[^\Wsui]s\b(?!'|’))"
+      R"(|\w+ \w{2,}[^\Wsui]s (?:do|are|must|can|could|may|will|should|have)\b))"
+      // Every occasion or manner that is possible.
+      R"(|(?:^|[.,?] |and )(?:when|where|how) (?:can|could|may|might)\b)");
+  return kQuestion.OccursIn(request);
+}
+
 float ComputeProbability(std::span<const float> weights, std::span<const float> features) {
   return static_cast<float>(1 / (1 + ComputeExp(-ComputeDotProduct(weights, features))));
 }
@@ -211,6 +226,7 @@ RequestScope RequestClassifier::ClassifyRequest(std::string_view request,
   }
   if (kMayNeedManyClauses.OccursIn(request)) return RequestScope::kUncertain;
   if (kAsksForOneFactOrClause.OccursIn(request)) return RequestScope::kClause;
+  if (AsksForEveryAnswer(request)) return RequestScope::kUncertain;
   if (kHasDocumentAsSubject.OccursIn(request)) {
     return probability < kMaxClauseProbabilityWithDocumentAsSubject ? RequestScope::kClause
                                                                     : RequestScope::kUncertain;

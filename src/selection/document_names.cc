@@ -89,10 +89,13 @@ DocumentNames::DocumentNames(std::span<const std::string_view> documents, std::s
 // One file can hold a contract and its amendments. Each starts at its title, or at "This
 // Amendment".
 void DocumentNames::AddEmbeddedAmendments(size_t document_index) {
+  // "Amendment" alone, or "Amendment and Waiver", is also the heading of a contract's clause. A
+  // line with a tab or dots is one of a table of contents.
   static const TextPattern kStart(
-      R"((?m)(?:^|\f)[ \t#*]*(?:[A-Z][A-Za-z]*+ ){0,3})"
-      R"((?=[A-Z])(?i:amendment|amended|addendum|rider|supplement|variation|side letter)\b)"
-      R"((?:[^\n.]|(?<=No|NO)\.){0,80}$)"
+      R"((?m)(?:^|\f)[ #*]*+(?=[A-Z])(?i:(?:(?:first|second|third|(?:four|fif|six|seven|eigh|nin)th) )"
+      R"(|lease |contract )++amendment|amendment (?:no\.? ?\d|#?\d|to (?!this))|amended and restated)"
+      R"(|(?:\w++ )?(?:addendum|rider|side letter|deed of variation)\b)[^\n\t.]{0,80}$)"
+      R"(|\f[\s#*]*+(?i:amendment)\**$)"
       R"(|^.{0,200}?\b(?:[Tt]his|THIS) (?:[A-Z]\w++ ){0,2})"
       R"((?=[A-Z])(?i:amendment|addendum|rider|supplement|variation|side letter)\b(?: No\. \d)?)");
   const std::string_view document = texts_[document_index];

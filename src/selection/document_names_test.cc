@@ -114,6 +114,9 @@ TEST(DocumentNamesTest, AmendmentInsideAFileHasOnlyItsOwnText) {
                           {"Sections 3 and 5 of the First Amendment", "+-"},
                           {"The second amendment sets $4,000, $75 or $9.", "--+"},
                           {"Sections 1 and 5", "++"}});
+  ExpectVerdicts(
+      {"LEASE\n\nRider\t9\n\nAMENDMENT\n\nAmendment and Waiver\n\n1. Rent. Due.\n\n2. Term."},
+      {{"Section 1 of the Amendment", "-"}});
   EXPECT_FALSE(CheckCitations("It is $75.", std::vector<std::string_view>{file})[0].is_ambiguous);
 }
 

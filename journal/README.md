@@ -388,3 +388,5 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [The steps to join a removed machine again failed](rejoin-instructions.md)
 - [`up` could not add a node after a removal](up-after-removal.md)
 - [`doctor`'s advice made a key file unreadable](doctor-advice-stopped-service.md)
+- [After a restore, a shorter retention period missed some records](retention-change-after-restore.md)
+- [Deleting 30,000 records stopped the cluster](mass-deletion-stops-cluster.md)

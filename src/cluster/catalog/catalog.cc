@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_settings.h"
 #include "cluster/current_key.h"
+#include "cluster/timing.h"
 
 namespace seqsplit {
 namespace {
@@ -15,6 +16,10 @@ namespace {
 constexpr const char* kVersionOffsetKey = "cluster/version_offset";
 constexpr std::string_view kConversationKeyPrefix = "conversation/";
 constexpr size_t kConversationHashDigitCount = 16;
+// After a restore, a record's setting version follows cluster time. A new retention period has to
+// exceed that of the records which are created until every node with a lease has learned it.
+constexpr int64_t kRetentionVersionLeadMs =
+    2 * kCatalogLeaseDuration / std::chrono::milliseconds(1);
 
 size_t ComputeBucketIndex(const std::string& key) {
   return XXH3_64bits(key.data(), key.size()) % Catalog::kBucketCount;
@@ -113,7 +118,8 @@ wire::CatalogEntry Catalog::BuildEntry(wire::CatalogEntry::Kind kind, const std:
   entry.set_key(key);
   entry.set_value(value.value_or(""));
   entry.set_is_tombstone(!value);
-  const int64_t offset = kind == wire::CatalogEntry::REGISTRY ? GetVersionOffset() : 0;
+  int64_t offset = kind == wire::CatalogEntry::REGISTRY ? GetVersionOffset() : 0;
+  if (offset > 0 && key == kRetentionSettingKey) offset += kRetentionVersionLeadMs;
   entry.set_version(std::max(clock_.GetTimeMs() + offset, previous ? previous->version() + 1 : 0));
   return entry;
 }
@@ -159,9 +165,9 @@ wire::CatalogEntry Catalog::BuildErasureEntry(wire::ContextErasure erasure, int6
 std::vector<wire::ContextErasure> Catalog::ListErasures() const {
   std::vector<wire::ContextErasure> erasures;
   for (const Bucket& bucket : buckets_) {
-    for (const auto& [key, entry] : bucket.entries) {
-      if (entry.kind() == wire::CatalogEntry::CONTEXT_ERASURE)
-        erasures.emplace_back().ParseFromString(entry.value());
+    for (const auto& [key, held] : bucket.entries) {
+      if (held.entry.kind() == wire::CatalogEntry::CONTEXT_ERASURE)
+        erasures.emplace_back().ParseFromString(held.entry.value());
     }
   }
   return erasures;
@@ -171,7 +177,7 @@ const wire::CatalogEntry* Catalog::Find(wire::CatalogEntry::Kind kind,
                                         const std::string& key) const {
   const auto& entries = buckets_[ComputeBucketIndex(key)].entries;
   const auto found = entries.find({kind, key});
-  return found == entries.end() ? nullptr : &found->second;
+  return found == entries.end() ? nullptr : &found->second.entry;
 }
 
 bool Catalog::IsDeleted(const std::string& response_id) const {
@@ -235,8 +241,14 @@ std::vector<std::pair<std::string, std::string>> Catalog::ListRegistry(
   return entries;
 }
 
-void Catalog::AppendBucket(int bucket, Entries& output) const {
-  for (const auto& [key, entry] : buckets_[bucket].entries) *output.Add() = entry;
+void Catalog::AppendBucket(int bucket, uint64_t known_change_count, Entries& output) const {
+  for (const auto& [key, held] : buckets_[bucket].entries) {
+    if (held.entry.kind() != wire::CatalogEntry::REGISTRY) break;
+    *output.Add() = held.entry;
+  }
+  const auto& markers = buckets_[bucket].markers;
+  for (auto marker = markers.upper_bound(known_change_count); marker != markers.end(); ++marker)
+    *output.Add() = *marker->second;
 }
 
 void Catalog::DropExpiredMarkers() {
@@ -280,10 +292,13 @@ void Catalog::DropRemovalsAndSecrets() {
 void Catalog::DropEntries(const std::function<bool(const wire::CatalogEntry&)>& should_drop) {
   EraseCatalogEntries erase;
   for (Bucket& bucket : buckets_) {
-    std::erase_if(bucket.entries, [&](const auto& held) {
-      if (!should_drop(held.second)) return false;
-      ToggleDigests(bucket, held.second);
-      erase.entries.push_back(held.second);
+    std::erase_if(bucket.entries, [&](const auto& item) {
+      const HeldEntry& held = item.second;
+      if (!should_drop(held.entry)) return false;
+      ToggleDigests(bucket, held.entry);
+      bucket.markers.erase(held.change_number);
+      ++change_count_;
+      erase.entries.push_back(held.entry);
       return true;
     });
   }
@@ -293,7 +308,7 @@ void Catalog::DropEntries(const std::function<bool(const wire::CatalogEntry&)>& 
 void Catalog::SaveAll() {
   SaveCatalogEntries save;
   for (const Bucket& bucket : buckets_) {
-    for (const auto& [key, entry] : bucket.entries) save.entries.push_back(entry);
+    for (const auto& [key, held] : bucket.entries) save.entries.push_back(held.entry);
   }
   store_.Submit(std::move(save));
 }
@@ -301,12 +316,15 @@ void Catalog::SaveAll() {
 bool Catalog::Insert(const wire::CatalogEntry& entry) {
   if (CheckExpiry(entry)) return false;
   Bucket& bucket = buckets_[ComputeBucketIndex(entry.key())];
-  const auto [held, is_new] = bucket.entries.try_emplace({entry.kind(), entry.key()}, entry);
+  const auto [item, is_new] = bucket.entries.try_emplace({entry.kind(), entry.key()});
+  HeldEntry& held = item->second;
   if (!is_new) {
-    if (GetPrecedence(entry) <= GetPrecedence(held->second)) return false;
-    ToggleDigests(bucket, held->second);
-    held->second = entry;
+    if (GetPrecedence(entry) <= GetPrecedence(held.entry)) return false;
+    ToggleDigests(bucket, held.entry);
+    bucket.markers.erase(held.change_number);
   }
+  held = {entry, ++change_count_};
+  if (entry.kind() != wire::CatalogEntry::REGISTRY) bucket.markers[change_count_] = &held.entry;
   ToggleDigests(bucket, entry);
   clock_.ApplyRetentionEntry(entry);
   // A record that this node creates from now on is later than the marker.

@@ -97,7 +97,10 @@ class Catalog {
 
   uint64_t GetDigest() const { return digest_; }
   uint64_t GetBucketDigest(int bucket) const { return buckets_[bucket].digest; }
-  void AppendBucket(int bucket, Entries& output) const;
+  // Counts the entries that this object has inserted, replaced or dropped.
+  uint64_t GetChangeCount() const { return change_count_; }
+  // Appends the registry's entries, and the markers that are from after `known_change_count`.
+  void AppendBucket(int bucket, uint64_t known_change_count, Entries& output) const;
 
   void DropExpiredMarkers();
   // Drops every registry entry except the tombstones, the removals of nodes and the settings that
@@ -109,9 +112,14 @@ class Catalog {
 
  private:
   using Key = std::pair<wire::CatalogEntry::Kind, std::string>;
+  struct HeldEntry {
+    wire::CatalogEntry entry;
+    uint64_t change_number = 0;
+  };
   struct Bucket {
     uint64_t digest = 0;
-    std::map<Key, wire::CatalogEntry> entries;
+    std::map<Key, HeldEntry> entries;                       // Those of the registry come first.
+    std::map<uint64_t, const wire::CatalogEntry*> markers;  // By change number.
   };
 
   // Returns true if `entry` has expired, and otherwise lowers the time of the next expiry to its
@@ -125,6 +133,7 @@ class Catalog {
   ClusterClock& clock_;
   std::array<Bucket, kBucketCount> buckets_;
   uint64_t digest_ = 0;
+  uint64_t change_count_ = 0;
   std::map<std::string, std::string> registry_values_;  // Without the tombstones.
   uint64_t registry_revision_ = 0;
   std::set<NodeId> legacy_storage_nodes_;

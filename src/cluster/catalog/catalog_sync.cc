@@ -16,6 +16,8 @@ static_assert(kCatalogLeaseDuration > kMaxExchangeInterval * 3 / 2 + kMaxSilence
 constexpr Duration kExchangeIntervalPerMember = milliseconds(50);  // 20 exchanges a second.
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr int kPageEntryCount = 500;
+// Catalogs that still differ this long after their last change are compared in full.
+constexpr Duration kFullComparisonDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -142,6 +144,10 @@ void CatalogSync::SendRequest(const NodeId& node, Peer& peer, std::optional<int>
     for (int bucket = 0; bucket < Catalog::kBucketCount; ++bucket) {
       request.add_bucket_digests(context_.catalog.GetBucketDigest(bucket));
     }
+    if (peer.exchange && context_.core.now < peer.change_time + kFullComparisonDelay) {
+      request.set_known_process_id(peer.exchange->status.process_id());
+      request.set_known_change_count(peer.exchange->peer_change_count);
+    }
   }
   context_.messenger.Send(node, std::move(message));
 }
@@ -161,6 +167,7 @@ void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncReq
                                         request.digest() != context_.catalog.GetDigest());
   // Positions are recorded from requests only, and every node sends 20 replies a second.
   reply.mutable_status()->mutable_state()->clear_run_id();
+  reply.set_change_count(context_.catalog.GetChangeCount());
   DescribeVoterState(address.node, request, reply);
   reply.set_has_pending_repairs(
       context_.storage_set.GetMembers().size() <= kReplicaCount &&
@@ -177,11 +184,14 @@ void CatalogSync::HandleRequest(const ReplyAddress& address, const wire::SyncReq
       reply.set_is_repair_complete(is_repaired_up_to_(peer.restoration_start_time));
     }
   } else if (request.bucket_digests_size() == Catalog::kBucketCount) {
+    const uint64_t known_change_count = request.known_process_id() == reply.status().process_id()
+                                            ? request.known_change_count()
+                                            : 0;
     int bucket = std::max(0, request.first_bucket());
     for (; bucket < Catalog::kBucketCount && message.catalog_entries_size() < kPageEntryCount;
          ++bucket) {
       if (request.bucket_digests(bucket) == context_.catalog.GetBucketDigest(bucket)) continue;
-      context_.catalog.AppendBucket(bucket, *message.mutable_catalog_entries());
+      context_.catalog.AppendBucket(bucket, known_change_count, *message.mutable_catalog_entries());
     }
     reply.set_next_bucket(bucket);
     reply.set_is_complete(bucket >= Catalog::kBucketCount);
@@ -222,6 +232,9 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
   peer.has_checked_position = true;
   peer.has_completed_repairs |= reply.is_repair_complete();
   if (!peer.first_reply) peer.first_reply = reply;
+  const std::pair change_counts(reply.change_count(), context_.catalog.GetChangeCount());
+  if (std::exchange(peer.change_counts, change_counts) != change_counts)
+    peer.change_time = context_.core.now;
   if (!reply.is_complete()) {
     SendRequest(sender, peer, reply.next_bucket());
     return;
@@ -232,8 +245,9 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
 
 // Only the first reply's configuration is covered: a later one can have entries in earlier pages.
 void CatalogSync::CompleteExchange(Peer& peer, const wire::SyncReply& first_reply) {
-  peer.exchange = {peer.exchange_start_time, peer.started_exchange_count, peer.exchange_disk_id,
-                   first_reply.status(), first_reply.has_pending_repairs()};
+  peer.exchange = {
+      peer.exchange_start_time, peer.started_exchange_count,       peer.exchange_disk_id,
+      first_reply.status(),     first_reply.has_pending_repairs(), first_reply.change_count()};
   context_.storage_set.AdoptConfiguration(first_reply.configuration());
   if (first_reply.has_acceptor() && context_.store.GetStatus().needs_catch_up() &&
       first_reply.status().slot() == context_.storage_set.GetSlot()) {

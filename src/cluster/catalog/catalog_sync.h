@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "cluster/replication/replication_context.h"
 #include "cluster/timing.h"
@@ -16,10 +17,12 @@ struct CatalogExchange {
   uint64_t disk_id = 0;              // This node's, at `start_time`.
   wire::StoreStatus status;          // The peer's, before it sent any entry.
   bool has_pending_repairs = false;  // As in wire::SyncReply.
+  uint64_t peer_change_count = 0;    // Catalog::GetChangeCount of the peer, with `status`.
 };
 
 // Pulls missing catalog entries, and then the configuration, from each peer in turn. Exchanges also
-// carry store statuses and cluster time. CatalogLease derives the lease from them.
+// carry store statuses and cluster time. CatalogLease derives the lease from them. While either
+// catalog changes, an exchange leaves out the markers that the previous one covered.
 //
 // A new store becomes restored in two rounds. After the first, no gateway still counts an
 // acknowledgement from the previous store. In the second, every storage node reports that the
@@ -68,6 +71,8 @@ class CatalogSync {
     uint64_t exchange_disk_id = 0;
     std::optional<wire::SyncReply> first_reply;  // Of the exchange in flight.
     std::optional<CatalogExchange> exchange;
+    std::pair<uint64_t, uint64_t> change_counts;  // Of the peer's catalog and of this node's.
+    Instant change_time;                          // When those were last seen to change.
     bool has_checked_position = false;
     uint64_t announced_sequence = 0;  // Of this node's status.
     // Of the peer's latest request.

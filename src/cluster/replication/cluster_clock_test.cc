@@ -230,6 +230,26 @@ TEST(RetentionTest, RecordAfterASecondRestoreFollowsTheSettingsThatItLost) {
   EXPECT_GT(read_new_record_version(), lost_version);
 }
 
+TEST(RetentionTest, ShorterPeriodAfterARestoreCoversARecordFromDuringItsChange) {
+  TestCluster cluster(5, 1h);
+  cluster.RestartOnly({});
+  for (int index = 0; index < 5; ++index) cluster.EditStoreState(index, AnnounceBackup);
+  cluster.RestartOnly({0, 1, 2, 3, 4});
+  cluster.RunFor(10s);
+  cluster.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {
+    return receiver == 4 && !message.catalog_entries().empty();
+  };
+  const CallId call_id =
+      cluster.StartCall(0, WriteRegistryCall{"setting/retention_days", "0.0002"});
+  cluster.RunFor(1s);
+  const std::string id = cluster.CreateClosedRecord(4, 1);
+  ASSERT_THAT(cluster.ListHolders(id), SizeIs(3));
+  cluster.drops_message = [](int, int, const wire::ReplicationMessage&) { return false; };
+  ASSERT_EQ(GetErrorCode(cluster.WaitForEvent(call_id)), std::nullopt);
+  cluster.RunFor(30s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
 // Node 3 gets `copy` directly, and has not learned that an admin has lengthened the period.
 class StalePeriodTest : public testing::Test {
  protected:

@@ -98,6 +98,15 @@ def start_two_machines(create_machine):
     return first, second
 
 
+def test_member_with_a_new_address_starts_despite_a_rejection(create_machine, cluster):
+    first, second = start_two_machines(create_machine)
+    first.processes[0].kill()
+    url = second.url.replace("127.0.0.1", "127.0.0.2")
+    second.config += ["--url", url, "--seed", cluster.nodes[0].get_option("--peer-listen")]
+    second.start_node()
+    wait_until_trusted(second, second.directory / "data/ca.crt")
+
+
 def test_later_of_two_concurrent_authorities_replaces_the_other(create_machine):
     first, second = start_two_machines(create_machine)
     first.processes[0].kill()

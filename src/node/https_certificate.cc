@@ -201,7 +201,8 @@ Status RequestCertificate(PeerClient& client, const NodeSettings& settings) {
       const Status status = StoreReply(settings, reply.message.certificate_reply());
       return has_certificate ? Status() : status;  // The renewal task retries, and logs the error.
     }
-    SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
+    // A member can dial an address that another machine has now, and finds its peers later.
+    if (!has_certificate) SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
     if (query_count % kQueryCountPerWarning != 0) continue;
     spdlog::warn("{}", timeout.message);
     if (has_certificate) return {};

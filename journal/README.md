@@ -368,6 +368,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Log probabilities crossed their memory limit now and then](logprob-heap-fragmentation.md)
 - [The status `failed` was retracted](failed-status-retracted.md)
 - [A section of another document was confirmed](citations-of-other-documents.md)
+- [Repeated passages read as a part of another document](passages-under-another-name.md)
 - [A citation was found outside the document that the answer names](citation-source-ignored.md)
 - [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
 - [Paging `input_items` repeated items](input-item-ids.md)

@@ -13,6 +13,7 @@ struct PromptSentence {
   // Includes the white space after the sentence, so a document's sentences cover it exactly.
   SourcePassage passage;
   bool is_always_kept = false;
+  TokenRange document_heading;  // The first line of its document, which has the name or the title.
 };
 
 // The result for one turn that asks about clauses.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -18,7 +19,8 @@ constexpr int kMaxRepeatedTokenCount = 720;
 constexpr int kMinSuffixTokenCount = 16;
 
 // Chooses the sentences of one search. Those from `first_new_index` on stay where they are. Earlier
-// ones are inserted at the search's passage position.
+// ones are inserted at the search's passage position. With several documents, those of each follow
+// its heading, because they would otherwise read as a part of the document that precedes them.
 class SentenceChoice {
  public:
   SentenceChoice(const AnalyzedPrompt& prompt, const TurnSearch& search, size_t first_new_index)
@@ -41,13 +43,18 @@ class SentenceChoice {
     std::ranges::stable_sort(order, std::greater(), [&](size_t index) {
       return search_.relevances[index] / (GetRange(index).GetLength() + gap_token_count_);
     });
+    std::set<TokenRange> counted_headings;
     for (const size_t index : order) {
       const int gap_count =
           1 - int{JoinsKeptText(index, index - 1)} - int{JoinsKeptText(index, index + 1)};
-      const int token_count = GetRange(index).GetLength() + gap_count * gap_token_count_;
+      int token_count = GetRange(index).GetLength() + gap_count * gap_token_count_;
+      const TokenRange heading = GetInsertedHeading(index);
+      if (heading.GetLength() > 0 && !counted_headings.contains(heading))
+        token_count += heading.GetLength() + gap_token_count_;
       if (!is_read[index] && !is_chosen_[index] && token_count <= token_budget) {
         token_budget -= token_count;
         is_chosen_[index] = true;
+        counted_headings.insert(heading);
       }
       if (is_chosen_[index]) is_read[index] = true;
     }
@@ -67,14 +74,27 @@ class SentenceChoice {
       append_range({std::exchange(segment.begin, GetRange(index).end), GetRange(index).begin});
     }
     append_range({segment.begin, search_.passage_position});
+    TokenRange previous_heading;
     for (size_t index = 0; index < first_new_index_; ++index) {
-      if (is_chosen_[index]) append_range(GetRange(index));
+      if (!is_chosen_[index]) continue;
+      const TokenRange heading = GetInsertedHeading(index);
+      if (std::exchange(previous_heading, heading) != heading)
+        append_range({heading.begin, std::min(heading.end, GetRange(index).begin)});
+      append_range(GetRange(index));
     }
     append_range({search_.passage_position, segment.end});
   }
 
  private:
   TokenRange GetRange(size_t index) const { return sentences_[index].passage.range; }
+
+  // Returns an empty range if the sentence stays where it is, or if there is only one document.
+  TokenRange GetInsertedHeading(size_t index) const {
+    const bool has_one_document =
+        sentences_.front().document_heading == sentences_.back().document_heading;
+    return index >= first_new_index_ || has_one_document ? TokenRange()
+                                                         : sentences_[index].document_heading;
+  }
 
   // Returns whether the sentence needs no gap marker on the side of `neighbor_index`, which can be
   // out of range. The text around a new document is kept.

@@ -8,6 +8,7 @@
 #include "selection/embedding_cache.h"
 #include "selection/prompt_layout.h"
 #include "selection/sentence_ranker.h"
+#include "selection/text_pattern.h"
 #include "selection/turn_questions.h"
 #include "tokenizer/utf8.h"
 
@@ -31,6 +32,11 @@ struct DocumentSentences {
   void AppendDocument(const DecodedPrompt& prompt, const DocumentRange& document) {
     const std::string_view text = prompt.GetText(document.range);
     const char* counted_end = text.begin();
+    static const TextPattern kFirstLine(R"(^\s*.{0,300}\n*)");
+    const auto first_line = kFirstLine.FindFirstMatch(text);
+    const TokenRange heading{
+        document.range.begin,
+        prompt.FindPosition(first_line ? (*first_line)[0].end() : text.begin())};
 
     int page = 1;
     for (Sentence& sentence : SplitIntoSentences(text)) {
@@ -44,7 +50,8 @@ struct DocumentSentences {
           std::cmp_less(text.end() - sentence.source.end(), document.kept_back_byte_count);
       prompt_sentences.push_back(
           {.passage = {range, ReplaceInvalidUtf8(sentence.source), page},
-           .is_always_kept = sentence.text_offset < kOpeningByteCount || may_be_request});
+           .is_always_kept = sentence.text_offset < kOpeningByteCount || may_be_request,
+           .document_heading = heading});
 
       texts.push_back(sentence.text);
       sentences.push_back(std::move(sentence));

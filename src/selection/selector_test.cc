@@ -229,6 +229,26 @@ TEST_F(SelectorTest, SelectorWithASharedEncoderOutlivesItAndHasItsOwnCache) {
   EXPECT_LE(selector_->GetCachedByteCount(), cache_byte_count);
 }
 
+TEST_F(SelectorTest, InsertedPassageFollowsTheNameOfItsOwnDocument) {
+  const std::string documents = "Document: shop.txt\n\n" + BuildLeaseText() +
+                                "\n\nDocument: warehouse.txt\n\n" + BuildFillerSections(20, 40);
+  // Expects that the last copy of `clause` is under the name of the lease.
+  const auto expect_lease_name = [](const std::string& text, std::string_view clause) {
+    const size_t offset = text.rfind(clause);
+    ASSERT_NE(offset, std::string::npos) << text;
+    EXPECT_GT(offset, text.find("Document: warehouse.txt"));
+    EXPECT_THAT(text.substr(text.rfind("Document: ", offset)), StartsWith("Document: shop.txt\n"));
+  };
+  PromptAnalysis analysis = AnalyzeChat({{"user", documents + kDepositQuestion}});
+  expect_lease_name(DecodeRanges(analysis, analysis.RepeatBestPassages()), "security deposit of");
+
+  analysis = AnalyzeChat({{"user", documents + kDepositQuestion},
+                          {"assistant", "It is $15,900."},
+                          {"user", "How much liability insurance shall the Tenant carry?"}});
+  expect_lease_name(DecodeRanges(analysis, analysis.SelectRanges(2 * kTokenBudget, 1)),
+                    "$2,000,000");
+}
+
 TEST_F(SelectorTest, RequestThatContinuesAListReadsTheWholeDocument) {
   std::vector<ChatMessage> messages = {{"user", lease_ + "\n\nList every duty of the tenant."}};
   for (const char* request : {"Keep going from Article 9", "Section 10 and after",

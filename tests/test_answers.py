@@ -201,7 +201,7 @@ def test_names_reach_the_model_and_no_printed_text_reaches_the_metadata(node):
     file = {"filename": "secret\nlease.txt", "file_data": base64.b64encode(b"Rent").decode()}
     messages = [
         {"role": "user", "content": "\u00a0secret contract"},
-        {"role": "assistant", "content": "<think>Hm.</think> secret answer"},
+        {"role": "assistant", "content": "<think>omitted thought</think> secret answer"},
         {"role": "user", "name": "Ann", "content": [{"type": "file", "file": file}]},
     ]
     reply = complete_chat(node, messages)
@@ -211,6 +211,11 @@ def test_names_reach_the_model_and_no_printed_text_reaches_the_metadata(node):
     record = read_record(node, reply)
     assert file_text in build_tokenizer().decode(record["prompt_tokens"])
     assert "secret" not in record["api_metadata"]
+    # A follow-up needs the text that the template omits. Only the record's header has it.
+    assert record["api_metadata"].count("omitted thought") == 1
+    listing = json.dumps(node.request_json("/v1/records"))
+    assert reply["id"] in listing
+    assert "omitted thought" not in listing and "secret" not in listing
 
 
 def test_verify_rejects_each_change_of_a_record(scripted_cluster, node, tmp_path):

@@ -234,9 +234,11 @@ def test_docx_has_its_header_comment_and_diagram():
     body = build_paragraph("Net 90", '<w:r><w:commentReference w:id="4"/></w:r>')
     body += build_paragraph('<w:r><relIds dm="diagramData"/></w:r>')
     body += '<sectPr><headerReference type="default" id="header"/></sectPr>'
+    field = '<w:fldSimple w:instr="{}"><w:r><w:t>{}</w:t></w:r></w:fldSimple>'
+    page, page_count = field.format("PAGE", 1), field.format("NUMPAGES", 3)
     file_bytes = build_docx(
         body,
-        header=build_paragraph("DRAFT Page ", build_field("PAGE"), " of ", build_field("NUMPAGES")),
+        header=build_paragraph("DRAFT Page ", page, " of ", page_count),
         comments=f'<comment id="4" author="Ana">{build_paragraph("Too long")}</comment>',
         diagramData=f"<ptLst><pt><t>{build_paragraph('Holding')}</t></pt></ptLst>",
     )

@@ -120,6 +120,13 @@ PLANTED_BUGS = {
         "generation != 0",
         "release",
     ),
+    "a dead node's removal is always refused": PlantedBug(
+        "cluster/catalog/removal_check.cc",
+        "!awaits_handover && IsLastRetirementRepaired()",
+        "false",
+        "removal",
+        "fault: removal",
+    ),
     "removal without a check": PlantedBug(
         "cluster/catalog/catalog_change.cc",
         "return removal_check_->Poll();",

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/generate_calls.h"
+#include "cluster/listed_metadata.h"
 
 namespace seqsplit {
 namespace {
@@ -108,6 +109,12 @@ TEST(RecordMetadataTest, RestoresMessagesExactlyAndCopiesOnlyWhatThePromptLacks)
   const wire::ResponseHeader header =
       BuildGenerateCalls(request, tokenizer, kContextTokenLimit)->front().header;
   EXPECT_THAT(header.api_metadata(), Not(HasSubstr("secret")));
+  // The copied text stays in the header, of which lists get only a part.
+  const std::string listed_metadata = ExtractListedMetadata(header.SerializeAsString()).json;
+  for (const char* text : {"dropped", "normalized", "Hm.", "replaced"}) {
+    EXPECT_THAT(header.api_metadata(), HasSubstr(text));
+    EXPECT_THAT(listed_metadata, Not(HasSubstr(text)));
+  }
   std::vector<std::string> contents;
   const std::vector<TokenId> tokens(header.prompt_tokens().begin(), header.prompt_tokens().end());
   for (const ChatMessage& message : RestoreMessages(

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <iostream>
 #include <string>
 #include <thread>
 #include <vector>
@@ -133,11 +135,17 @@ TEST_F(HeapTrimmerTest, MeasuresWithinTheBudgetOnlyWhenIdleAndEveryThirtySeconds
   EXPECT_LT(trimmer.GetAllocatedBytes(), initial_allocated_bytes + kBlockBytes);
 }
 
+// A new thread reuses the heap of one that ended before UseSingleHeap, so this needs a new process.
 TEST_F(HeapTrimmerTest, AnotherThreadReusesFreedPages) {
-  UseSingleHeap();
-  FragmentHeap();
-  std::thread([this] { FragmentHeap(); }).join();
-  EXPECT_LT(CountAddedBytes(), kTotalBytes * 3 / 2);
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto fragment_in_two_threads = [this] {
+    UseSingleHeap();
+    FragmentHeap();
+    std::thread([this] { FragmentHeap(); }).join();
+    std::cerr << CountAddedBytes() << " bytes were added";
+    std::_Exit(CountAddedBytes() < kTotalBytes * 3 / 2 ? 0 : 1);
+  };
+  EXPECT_EXIT(fragment_in_two_threads(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

@@ -82,11 +82,12 @@ TEST_F(SelectorTest, FillsEachBudgetWithoutExceedingIt) {
   const ChatMessage plain_text{.role = "user", .content = lease_ + kDepositQuestion};
   ChatMessage file_part = plain_text;
   file_part.file_ranges = {{0, lease_.size()}};
-  // The end of plain text is always kept, so its smallest usable budget is larger.
-  for (const auto& [message, min_budget] : {std::pair(file_part, 1200), {plain_text, 1400}}) {
+  // The end of plain text is always kept. Below `min_budget`, it may be read whole instead.
+  for (const auto& [message, min_budget] : {std::pair(file_part, 1200), {plain_text, 1300}}) {
     const PromptAnalysis analysis = AnalyzeChat({message});
-    for (int token_budget = min_budget; token_budget < std::ssize(prompt_); token_budget += 97) {
+    for (int token_budget = 1200; token_budget < std::ssize(prompt_); token_budget += 97) {
       const auto ranges = analysis.SelectRanges(token_budget);
+      if (token_budget < min_budget && ranges.empty()) continue;
       const int token_count = ApplyKeptRanges(prompt_, ranges, analysis.GetGapTokens()).size();
       EXPECT_LE(token_count, token_budget);
       EXPECT_GT(token_count, token_budget - 150);

@@ -324,7 +324,18 @@ void FaultInjector::StopRemovedNode(int node) {
   if (cluster_.GetNode(node).process) cluster_.Crash(node, environment_.DrawPercent(50));
 }
 
-// The operator accepts a loss that the cluster cannot rule out. CanLoseDisk has ruled it out.
+// Only a restored store shows the cluster that every record has two copies.
+bool FaultInjector::HasRestoredStore() const {
+  for (int index = 0; index < cluster_.CountNodes(); ++index) {
+    if (index != removed_node_ && cluster_.GetNode(index).hardware.stores_records &&
+        cluster_.GetNode(index).disk->LoadSnapshot().state.is_restored())
+      return true;
+  }
+  return false;
+}
+
+// The operator accepts a loss only if the cluster cannot rule it out; CanLoseDisk has. Any other
+// refusal must end with the faults, or the final check fails.
 void FaultInjector::WriteRemoval(int node, bool accepts_record_loss) {
   environment_.Schedule(environment_.DrawDuration(1ms, 500ms), [=, this] {
     if (!cluster_.GetNode(0).process) return WriteRemoval(node, accepts_record_loss);
@@ -334,11 +345,18 @@ void FaultInjector::WriteRemoval(int node, bool accepts_record_loss) {
         0, ChangeRegistryCall{.build_change = [change](const RegistryReader&) { return change; }},
         [=, this](const std::optional<ClientEvent>& event) {
           const CallFailed* failure = event ? std::get_if<CallFailed>(&*event) : nullptr;
-          if (event && failure == nullptr) return;
-          WriteRemoval(node, accepts_record_loss || (failure != nullptr &&
-                                                     failure->error.code == ErrorCode::kConflict));
+          is_removal_confirmed_ = event && failure == nullptr;
+          if (is_removal_confirmed_) return;
+          const bool is_refused = failure != nullptr && failure->error.code == ErrorCode::kConflict;
+          if (is_refused) environment_.Count("client: removal refused");
+          WriteRemoval(node, accepts_record_loss || (is_refused && !HasRestoredStore()));
         });
   });
+}
+
+std::optional<std::string> FaultInjector::FindPendingRemoval() const {
+  if (!removed_node_ || is_removal_confirmed_) return std::nullopt;
+  return fmt::format("the removal of n{} is not confirmed", *removed_node_);
 }
 
 bool FaultInjector::DrainNode(int node) {

@@ -17,6 +17,8 @@ class FaultInjector {
 
   // Injects faults until `end_time`. All are undone by then.
   void Run(Duration end_time);
+  // Describes a removal that the cluster has not confirmed yet.
+  std::optional<std::string> FindPendingRemoval() const;
 
  private:
   struct FaultKind {
@@ -28,6 +30,7 @@ class FaultInjector {
   void ScheduleRestart(int node);
   bool CanLoseDisk(int node) const;
   bool IsRollbackDetectable(int node, const wire::StoreState& backup) const;
+  bool HasRestoredStore() const;
   void StopRemovedNode(int node);
   void WriteRemoval(int node, bool accepts_record_loss = false);
   void BlockLinks(const std::vector<std::pair<int, int>>& directions);
@@ -61,6 +64,7 @@ class FaultInjector {
   Duration end_time_{0};
   bool has_corrupt_disk_ = false;
   std::optional<int> removed_node_;
+  bool is_removal_confirmed_ = false;
   uint64_t rolled_back_disk_id_ = 0;
 };
 

@@ -158,9 +158,14 @@ void HistoryChecker::CheckDurability(const CallHistory& call, const ResponseHist
     if (!node.hardware.stores_records) continue;
     bool has_copy = HasTokens(node.disk->GetWrittenCounts(), call.response_id, call.received_count);
     for (const LostDisk& disk : node.lost_disks) {
+      // Only the tokens that the process in the gateway's view had synced are excused.
+      const auto process =
+          view.IsReachable(GetNodeId(index))
+              ? disk.process_counts.find(view.nodes.at(GetNodeId(index)).incarnation)
+              : disk.process_counts.end();
       const bool is_loss_unknown =
-          view.IsReachable(GetNodeId(index)) &&
-          disk.incarnations.contains(view.nodes.at(GetNodeId(index)).incarnation);
+          process != disk.process_counts.end() &&
+          HasTokens(process->second, call.response_id, call.received_count);
       has_copy |= (is_loss_unknown || may_join_stream) &&
                   HasTokens(disk.written_counts, call.response_id, call.received_count);
     }
@@ -217,7 +222,9 @@ void HistoryChecker::CheckFailure(const CallHistory& call, const CallFailed& fai
       environment_.Count("client: unavailable");
       break;
     case ErrorCode::kBusy:
-      is_valid = is_new_request && failure.retry_after > Duration(0);
+      // A missing input says nothing about the load.
+      is_valid = is_new_request && failure.retry_after > Duration(0) &&
+                 !failure.error.message.contains("is no longer cached");
       environment_.Count("client: busy");
       break;
     case ErrorCode::kDeadlineUnreachable:

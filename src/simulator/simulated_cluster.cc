@@ -62,7 +62,6 @@ void SimulatedCluster::Start(int index) {
   if (!node.hardware.stores_records) ReplaceDisk(index);
   node.has_joined = true;
   node.incarnation = environment_.DrawBits() | 1;
-  node.disk_incarnations.insert(node.incarnation);
   node.monotonic_clock_offset = environment_.DrawDuration(0s, 100h);
   node.active_time = environment_.GetTime();
   node.process = std::make_unique<Process>(environment_);
@@ -70,7 +69,9 @@ void SimulatedCluster::Start(int index) {
       environment_, *node.process, node.hardware, profile_.model_hash,
       [this, index](ExecutorEvent event) { HandleInput(index, std::move(event)); });
   StoreSnapshot snapshot = node.disk->Attach(*node.process, [this, index](StoreEvent event) {
-    if (event.has_released_copy) CheckRelease(index, *event.summary);
+    // The summary of a key's vote is released too, but its store never had a copy.
+    if (event.summary && event.summary->is_released() && event.summary->released_length() > 0)
+      CheckRelease(index, *event.summary);
     HandleInput(index, std::move(event));
   });
   node.core = std::make_unique<NodeCore>(BuildSettings(index), std::move(snapshot),
@@ -91,6 +92,7 @@ void SimulatedCluster::Crash(int index, bool is_silent) {
   environment_.Log("n{} crashes{}", index, is_silent ? " silently" : "");
   SimulatedNode& node = nodes_[index];
   node.stored_members = node.core->GetMembership().ListMembers();
+  node.process_counts[node.incarnation] = node.disk->GetWrittenCounts();
   node.core.reset();
   node.executor.reset();
   node.process.reset();
@@ -121,7 +123,7 @@ void SimulatedCluster::RestoreDisk(int index, std::unique_ptr<FakeDisk> backup,
                                    std::vector<wire::Member> members) {
   SimulatedNode& node = nodes_[index];
   node.lost_disks.push_back(
-      {std::exchange(node.disk_incarnations, {}), node.disk->GetWrittenCounts()});
+      {std::exchange(node.process_counts, {}), node.disk->GetWrittenCounts()});
   node.disk = std::move(backup);
   node.stored_members = std::move(members);
 }

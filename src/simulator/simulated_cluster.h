@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "simulator/catalog_checker.h"
@@ -16,9 +15,12 @@
 
 namespace seqsplit::simulator {
 
-// A disk that was emptied or corrupted, and the processes that used it.
+// By incarnation, a disk's written counts at the end of each process that used it.
+using ProcessTokenCounts = std::map<uint64_t, FakeDisk::TokenCounts>;
+
+// A disk that was emptied or corrupted.
 struct LostDisk {
-  std::set<uint64_t> incarnations;
+  ProcessTokenCounts process_counts;
   FakeDisk::TokenCounts written_counts;
 };
 
@@ -31,6 +33,7 @@ struct SimulatedNode {
 
   std::unique_ptr<FakeDisk> disk;
   std::vector<wire::Member> stored_members;
+  ProcessTokenCounts process_counts;  // Of `disk`.
   std::vector<LostDisk> lost_disks;
 
   // Null while the node is off.
@@ -38,8 +41,7 @@ struct SimulatedNode {
   std::unique_ptr<NodeCore> core;
   std::unique_ptr<FakeExecutor> executor;
   uint64_t incarnation = 0;
-  std::set<uint64_t> disk_incarnations;  // Of the processes that have used `disk`.
-  Duration active_time{0};               // Of the latest start or resumption.
+  Duration active_time{0};  // Of the latest start or resumption.
 
   bool IsActive() const { return process && !process->IsPaused(); }
   const ClusterView& GetView() const { return core->GetMembership().GetView(); }

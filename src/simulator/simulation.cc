@@ -60,6 +60,7 @@ void RunSimulation(Environment& environment, std::string_view fault_name) {
     if (cluster.CountOpenCalls() == 0) return std::nullopt;
     return fmt::format("{} calls have had no last event", cluster.CountOpenCalls());
   });
+  RunUntilResolved(environment, "removal", 30s, [&] { return faults.FindPendingRemoval(); });
   RunUntilResolved(environment, "leak", 30s, [&] { return FindLeak(cluster); });
   const auto find_storage_problem = [&] {
     return FindStorageProblem(cluster, checker.GetResponses());

@@ -9,8 +9,11 @@
 #include <cerrno>
 #include <cstdlib>
 #include <random>
+#include <ranges>
+#include <set>
 
 #include "base/file.h"
+#include "plan/record.pb.h"
 #include "store/row_table.h"
 #include "store/rows.pb.h"
 
@@ -67,6 +70,24 @@ class RecordStoreTest : public testing::Test {
       if (ReadFile(file.path())->contains(secret)) return true;
     }
     return false;
+  }
+
+  // A record's rows are encrypted, so its text is erased only when its key is.
+  std::set<std::string> ReadKeys() const {
+    const std::string bytes = ReadFile(directory_ / "records.db-keys").value();
+    std::set<std::string> keys;
+    for (size_t offset = 0; offset < bytes.size(); offset += 32)
+      keys.insert(bytes.substr(offset, 16));
+    return keys;
+  }
+
+  // Returns the keys that `commands` removed from the key file.
+  std::vector<std::string> ExecuteErasures(const std::vector<StoreCommand>& commands) {
+    const std::set<std::string> earlier_keys = ReadKeys();
+    store_->ExecuteBatch(commands);
+    std::vector<std::string> keys;
+    std::ranges::set_difference(earlier_keys, ReadKeys(), std::back_inserter(keys));
+    return keys;
   }
 
   // Requires that the store is closed.
@@ -134,7 +155,10 @@ TEST_F(RecordStoreTest, ErasedRecordsLeaveNoTraceInFilesOrFreedBlocks) {
     store_->ExecuteBatch(writes);
     if (round % 2 == 0) Reopen();
     std::ranges::shuffle(erasures, random);
-    store_->ExecuteBatch(std::exchange(erasures, {}));
+    const std::vector<std::string> erased_keys = ExecuteErasures(erasures);
+    EXPECT_EQ(erased_keys.size(), std::exchange(erasures, {}).size()) << round;
+    for (const std::string& key : erased_keys | std::views::take(3))
+      EXPECT_FALSE(HasSecretInFiles(key) || freed_bytes.contains(key)) << round;
     EXPECT_FALSE(HasSecretInFiles()) << round;
   }
   vfs->xSetSystemCall(vfs, nullptr, nullptr);
@@ -142,8 +166,8 @@ TEST_F(RecordStoreTest, ErasedRecordsLeaveNoTraceInFilesOrFreedBlocks) {
   EXPECT_FALSE(freed_bytes.contains(kSecretText));
 }
 
-// A search for a record's text finds nothing even while it is stored. This searches for what the
-// files do have: its encrypted rows, and a registry value.
+// A search for a record's text shows only that it is encrypted. This searches for what the files
+// do have: its encrypted rows, and a registry value.
 TEST_F(RecordStoreTest, ErasedRowsLeaveNoTraceInFilesOrFreedBlocks) {
   sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
   vfs->xSetSystemCall(vfs, "ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(TruncateAndCapture));
@@ -270,6 +294,38 @@ TEST_F(RecordStoreTest, ReleaseKeepsOnlyThePrivateFieldsThatAKeyVoteNeeds) {
     EXPECT_EQ(released.idempotency_key(), key);
     EXPECT_EQ(released.prompt_key_hash(), 0);
     EXPECT_FALSE(released.has_context_erasure());
+  }
+}
+
+TEST_F(RecordStoreTest, ReleaseErasesTheApiMetadataAndTheKeyOfTheRows) {
+  wire::ResponseHeader header;
+  header.set_api_metadata(fmt::format(R"({{"metadata":{{"title":"{}"}}}})", kSecretText));
+  for (const std::string idempotency_key : {"", "key"}) {
+    const std::string id = "a" + idempotency_key;
+    WriteStoredRecord write = MakeWrite(id, 0, 3);
+    write.request.mutable_copy()->set_header(header.SerializeAsString());
+    write.request.mutable_copy()->mutable_metadata()->set_idempotency_key(idempotency_key);
+    Execute(write);
+    const auto has_listed_secret = [&] {
+      return Execute(ReadListedMetadata{{id}})
+          .listed_metadata.at(0)
+          .value_or("")
+          .contains(kSecretText);
+    };
+    ASSERT_TRUE(has_listed_secret());
+    store_.reset();
+    const std::string listed_row = ReadRowStart("record_listed_metadata", id);
+    Reopen();
+    ASSERT_TRUE(HasSecretInFiles(listed_row));
+
+    const std::vector<std::string> erased_keys =
+        ExecuteErasures({{1, ReleaseStoredRecord{MakeUpdate(id, 3, 1)}}});
+    ASSERT_EQ(erased_keys.size(), 1);
+    EXPECT_FALSE(HasSecretInFiles(erased_keys[0]));
+    EXPECT_FALSE(HasSecretInFiles(listed_row));
+    EXPECT_FALSE(has_listed_secret());
+    EXPECT_FALSE(
+        Execute(ReadStoredRecord{id}).summary.value().SerializeAsString().contains(kSecretText));
   }
 }
 

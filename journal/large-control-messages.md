@@ -9,9 +9,8 @@ Each worker also got the header's `api_metadata`, which it never reads.
 
 **Undone.** With a change on the repair lane too, `test_expiry_does_not_overwrite_a_change_that_crosses_a_slow_link` got 503. Catalog exchanges overtook the change and fetched its 500 KB again from every
 peer, and each retry added a copy: up to 32 MB for a node on a 6 Mbit/s link. A longer retry period only prolonged that. On the control lane, 15 of 15 such changes succeeded, in 2 to 8 s. An acceptance no longer
-returns the decision either. So calibration documents or a table, of up to 1 MiB, still delay tokens.
+returns the decision either. [A later change](prompts-and-settings-delay-tokens.md) moved settings and prompts without that.
 
-**Cost.** The tokens after a large header wait for its acknowledgement, and the header can wait behind a repair. An assignment still carries the prompt's tokens on the control lane, at about 3 bytes each,
-because its renewals and its release must not overtake it.
+**Cost.** The tokens after a large header wait for its acknowledgement, and the header can wait behind a repair.
 
 **Tests.** `LargeHeaderAvoidsTheControlLaneAndPrecedesItsTokens` and `LargeCatalogPagesAvoidTheControlLane` in `LoadIsolationTest`.

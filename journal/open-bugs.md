@@ -20,7 +20,6 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A mail that is cut after a sentence, or fits a language under another Latin label | Its bytes are also those of a correct mail ([mail-cut-at-a-line-end.md](mail-cut-at-a-line-end.md), [latin-label-mix-up.md](latin-label-mix-up.md)) |
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
-| 413 after the scheduler's restart | A scheduler knows an absent machine's memory only from its own last five minutes. No fix was tried |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |
 
 ## An admin's rotation
@@ -62,4 +61,4 @@ So wider activations or finer scales do not reach the test's limit of 0.003, and
 - A slow takeover by a machine that has just restarted: in two simulated runs with 20 sessions, it had complete copies, and no pause exceeded 1.5 s.
 - Calibration reserves each run against the free budget, and drops it when requests need that memory. With a budget of 768 MB, two prompts at the context limit during a calibration
   peaked at 761 MB resident, against a bound of 1,160 MB.
-- The excess memory with two machines off, and the stalls with a full cache, need gigabytes of spans on real machines. They were not tried.
+- The excess memory with two machines off, the stalls with a full cache, and the pause on a falling link: see [their tests](real-machine-issues.md).

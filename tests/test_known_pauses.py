@@ -3,7 +3,7 @@
 import re
 import subprocess
 
-from known_issues import check_known_issue, mark_known_issue, run_disabled_test
+from known_issues import check_known_issue, mark_known_issue
 from local_cluster import BINARY_PATH
 
 # The target for a stream without a ready standby.
@@ -42,10 +42,3 @@ def test_crash_just_after_the_standbys_restart_pauses_briefly(tmp_path):
 @mark_known_issue("a side of a partition without the context has to recompute it")
 def test_partition_pauses_a_whole_contract_briefly(tmp_path):
     check_longest_pause(tmp_path, "isolate owner", "isolate standby", "isolate n4", "wait 20")
-
-
-@mark_known_issue("a catalog change must precede the exchanges on the control lane")
-def test_large_setting_avoids_the_connection_of_tokens():
-    output = run_disabled_test("replication_test", "LargeCatalogChangeAvoidsTheControlLane")
-    check_known_issue("max_control_byte_count" not in output, output)
-    assert "PASSED  ] 1 test" in output

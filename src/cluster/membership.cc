@@ -58,6 +58,7 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
   self.set_url(settings.url);
   self.set_stores_records(settings.stores_records);
   self.set_key_fingerprint(settings.key_fingerprint);
+  self.set_memory_budget_bytes(settings.memory_budget_bytes);
   StoreMember(self);
   for (const wire::Member& member : settings.known_members) MergeMember(member);
 
@@ -233,6 +234,7 @@ void Membership::StoreMember(const wire::Member& member) {
   view.machine_id = member.machine_id();
   view.url = member.url();
   view.stores_records = member.stores_records();
+  if (view.incarnation == 0) view.memory_budget_bytes = member.memory_budget_bytes();
   std::string encoded_list;
   for (const auto& [id, entry] : members_) entry.AppendToString(&encoded_list);
   member_list_hash_ = HashBytes(encoded_list);

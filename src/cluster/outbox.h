@@ -26,6 +26,13 @@ struct OutgoingMessage {
   SendOrder order;           // Only for Lane::kBulk.
 };
 
+// A large message would delay tokens and heartbeats on a slow link. On the repair lane, later
+// messages on the control lane can overtake it.
+inline Lane SelectLaneBySize(const google::protobuf::MessageLite& message) {
+  constexpr size_t kMaxControlByteCount = 64 << 10;  // 26 ms at 20 Mbit/s.
+  return message.ByteSizeLong() > kMaxControlByteCount ? Lane::kRepair : Lane::kControl;
+}
+
 struct LogEntry {
   enum class Level : uint8_t { kInfo, kWarning, kError };
   Level level = Level::kInfo;

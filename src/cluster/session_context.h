@@ -53,9 +53,9 @@ struct SessionContext {
     return last_admission_order += 1 + static_cast<uint16_t>(CreateId());
   }
 
-  // Queues an empty control message. The reference is valid until the next message is queued.
-  wire::SessionMessage& AddMessage(const NodeId& destination) {
-    core.outbox.messages.push_back({.destination = destination});
+  // Queues an empty message. The reference is valid until the next message is queued.
+  wire::SessionMessage& AddMessage(const NodeId& destination, Lane lane = Lane::kControl) {
+    core.outbox.messages.push_back({.destination = destination, .lane = lane});
     return *core.outbox.messages.back().envelope.mutable_session();
   }
 

@@ -36,7 +36,7 @@ enum class Lane : uint8_t {
   kControl,     // Heartbeats, plans, tokens and acknowledgements.
   kBulk,        // Context that a computation waits for.
   kBackground,  // Standby copies and model files.
-  kRepair,      // Copies of records that have too few replicas.
+  kRepair,  // Copies of records that have too few replicas, and messages too large for kControl.
 };
 
 }  // namespace seqsplit

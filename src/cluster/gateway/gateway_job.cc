@@ -29,23 +29,30 @@ void GatewayJob::ReleaseTasks() {
 }
 
 void GatewayJob::SendAssignment(const NodeId& node) {
-  wire::JobAssignment& assignment = *context_.AddMessage(node).mutable_job_assignment();
-  assignment = assignment_;
+  wire::JobAssignment assignment = assignment_;
   assignment.mutable_header()->clear_api_metadata();  // It can have megabytes.
   for (const wire::PlacedTask& task : progress_.GetPlacement().tasks()) {
     if (task.node() == node) *assignment.add_tasks() = task;
   }
+  const Lane lane = assignment_lanes_[node] = SelectLaneBySize(assignment);
+  *context_.AddMessage(node, lane).mutable_job_assignment() = std::move(assignment);
 }
 
 void GatewayJob::SendRenewal(const NodeId& node, std::optional<int> resend_from_token_index) {
-  wire::LeaseRenewal& renewal = *context_.AddMessage(node).mutable_lease_renewal();
+  // A renewal that overtook the assignment would be answered with STATE_UNKNOWN, and repeat it.
+  const auto grant = grants_.find(node);
+  const Lane lane =
+      grant != grants_.end() && !grant->second ? assignment_lanes_.at(node) : Lane::kControl;
+  wire::LeaseRenewal& renewal = *context_.AddMessage(node, lane).mutable_lease_renewal();
   renewal.set_job_id(GetId());
   renewal.set_move_target(move_target_);
   if (resend_from_token_index) renewal.set_resend_from_token_index(*resend_from_token_index);
 }
 
+// One release stops a running job at once, and the other follows an assignment in transit.
 void GatewayJob::SendRelease(const NodeId& node) {
-  context_.AddMessage(node).mutable_job_release()->set_job_id(GetId());
+  for (const Lane lane : std::set{Lane::kControl, assignment_lanes_.at(node)})
+    context_.AddMessage(node, lane).mutable_job_release()->set_job_id(GetId());
 }
 
 void GatewayJob::SetMoveTarget(const NodeId& target) {
@@ -72,7 +79,7 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
                                   : report.state() == wire::JobReport::STATE_FAILED ? kFailed
                                                                                     : kLost;
     if (kind != kLost || progress_.ListRequiredNodes().contains(sender)) {
-      failure_ = {kind, {sender}, report.error_message()};
+      failure_ = {kind, {sender}, report.error_message(), report.lacks_input()};
     }
     return;
   }

@@ -32,6 +32,7 @@ struct JobFailure {
   Kind kind = Kind::kLost;
   std::set<NodeId> nodes;
   std::string cause;
+  bool lacks_input = false;  // As in wire::JobReport.
 };
 
 // A job that is well behind its prediction.
@@ -97,6 +98,7 @@ class GatewayJob {
   wire::JobAssignment assignment_;
   JobProgress progress_;
   std::map<NodeId, bool> grants_;  // For each node that is not released, whether it has granted.
+  std::map<NodeId, Lane> assignment_lanes_;
   Lease lease_;
   NodeId move_target_;
   std::optional<JobFailure> failure_;

@@ -213,6 +213,11 @@ void JobSupervisor::HandleFailure(const JobFailure& failure) {
                                    .avoided_nodes = excluded_nodes_,
                                    .ready_standbys = job_->ListReadyStandbys()});
   retry_time_ = context_.GetTime();
+  // The plan came from an outdated report of the node's cache, so the next one recomputes the span.
+  if (!header_ && failure.lacks_input && negotiation_->IgnoreCache(*failure.nodes.begin())) {
+    negotiation_->DescribeReplacedJob(*job_, failure.nodes);
+    return RetireJob(failure.nodes);
+  }
   // A node whose lease ended still has the spans of a fixed plan.
   if (!header_ || failure.kind != kLost)
     replacement_->avoided_nodes.insert(failure.nodes.begin(), failure.nodes.end());

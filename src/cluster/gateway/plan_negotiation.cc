@@ -82,6 +82,12 @@ void PlanNegotiation::DescribeReplacedJob(const GatewayJob& job,
   }
 }
 
+bool PlanNegotiation::IgnoreCache(const NodeId& node) {
+  if (std::ranges::count(request_.stale_cache_nodes(), node) > 0) return false;
+  request_.add_stale_cache_nodes(node);
+  return true;
+}
+
 void PlanNegotiation::RequestPlan(const std::set<NodeId>& excluded_nodes) {
   request_.set_request_id(context_.CreateId());
   prompt_variants_.DescribePrompts(header_, request_);

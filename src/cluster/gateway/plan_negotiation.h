@@ -17,6 +17,8 @@ class PlanNegotiation {
   // Tells the scheduler, with later requests, which spans the tasks of `job` that can finish
   // without `failed_nodes` will hold, and which reservations in its view belong to the other tasks.
   void DescribeReplacedJob(const GatewayJob& job, const std::set<NodeId>& failed_nodes);
+  // Later plans reuse no span from the cache of `node`. Returns false if that was so already.
+  [[nodiscard]] bool IgnoreCache(const NodeId& node);
   void RequestPlan(const std::set<NodeId>& excluded_nodes);
   // Call it while the reply is awaited. Returns false once that has timed out.
   [[nodiscard]] bool ResendIfDue();

@@ -137,7 +137,7 @@ void HeadScheduler::StartBestMove(const std::vector<HeadCandidate>& candidates) 
 
 void HeadScheduler::RequestLease(const HeadCandidate& candidate, const NodeId& server,
                                  HeadSplit split) {
-  wire::HeadLease& lease = *context_.AddMessage(server).mutable_head_lease();
+  wire::HeadLease lease;
   lease.set_lease_id(context_.CreateId());
   *lease.mutable_header() = *candidate.header;
   lease.mutable_heads()->Add(split.heads.begin(), split.heads.end());
@@ -156,7 +156,9 @@ void HeadScheduler::RequestLease(const HeadCandidate& candidate, const NodeId& s
   delegation_ = {.move = std::move(move),
                  .command = {candidate.task_id, std::move(split.heads), candidate.context_end,
                              timeout.count()},
-                 .start_time = context_.GetTime()};
+                 .start_time = context_.GetTime(),
+                 .lane = SelectLaneBySize(lease)};
+  *context_.AddMessage(server, delegation_->lane).mutable_head_lease() = std::move(lease);
 }
 
 void HeadScheduler::ReviewDelegation(const std::vector<HeadCandidate>& candidates) {
@@ -175,11 +177,14 @@ void HeadScheduler::ReviewDelegation(const std::vector<HeadCandidate>& candidate
                        : !IsIdle(context_.view.nodes.at(move.target()))) {
     return EndDelegation("no predicted gain", false);
   }
-  context_.AddMessage(move.target()).mutable_head_lease()->set_lease_id(move.move_id());
+  context_.AddMessage(move.target(), delegation_->lane)
+      .mutable_head_lease()
+      ->set_lease_id(move.move_id());
 }
 
 void HeadScheduler::HandleStatus(const NodeId& server, const wire::HeadLeaseStatus& status) {
   if (!HasLease(server, status.lease_id())) return;
+  delegation_->lane = Lane::kControl;
   if (!status.is_granted()) return EndDelegation("lease ended", true);
   wire::HeadMove& move = delegation_->move;
   // A prefill's server gets each layer's context no later than the queries that need it.
@@ -241,7 +246,9 @@ bool HeadScheduler::HasLease(const NodeId& server, uint64_t lease_id) const {
 void HeadScheduler::EndDelegation(std::string_view reason, bool is_failure) {
   Delegation delegation = *std::exchange(delegation_, std::nullopt);
   wire::HeadMove& move = delegation.move;
-  context_.AddMessage(move.target()).mutable_head_release()->set_lease_id(move.move_id());
+  context_.AddMessage(move.target(), delegation.lane)
+      .mutable_head_release()
+      ->set_lease_id(move.move_id());
   if (is_failure) {
     retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
     next_decision_time_ = context_.GetTime() + retry_delay_;

@@ -57,6 +57,8 @@ class HeadScheduler {
     wire::HeadMove move;  // Its ID is that of the lease. It is active once the task has been told.
     DelegateHeads command;
     Instant start_time;
+    // That of the first message until the server has answered, so that no later one overtakes it.
+    Lane lane = Lane::kControl;
     // A decode's step interval before the move, and the steps that have completed since.
     Duration previous_step_interval{0};
     int step_count = 0;

@@ -78,6 +78,22 @@ class HeadSchedulerTest : public SessionTest {
                             [this](TaskId, const wire::HeadMove& move) { move_ = move; }}};
 };
 
+TEST_F(HeadSchedulerTest, LargeLeaseAvoidsTheControlLaneAndPrecedesItsRenewals) {
+  const auto take_next_message = [&] {
+    core_.now += milliseconds(250);
+    scheduler_.HandleTick();
+    return TakeMessages(Body::kHeadLease).at(0);
+  };
+  const OutgoingMessage request = take_next_message();
+  ASSERT_GT(request.envelope.ByteSizeLong(), 64 << 10);
+  EXPECT_EQ(request.lane, Lane::kRepair);
+  EXPECT_EQ(take_next_message().lane, Lane::kRepair);
+  lease_ = request.envelope.session().head_lease();
+  server_id_ = request.destination;
+  GrantLease();
+  EXPECT_EQ(take_next_message().lane, Lane::kControl);
+}
+
 TEST_F(HeadSchedulerTest, MovesHalfTheHeadsOfLongContextOnceTheStandbyIsReady) {
   ASSERT_TRUE(RequestsLease());
   EXPECT_EQ(server_id_, "n1");

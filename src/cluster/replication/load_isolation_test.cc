@@ -30,11 +30,39 @@ TEST(LoadIsolationTest, LargeHeaderAvoidsTheControlLaneAndPrecedesItsTokens) {
   EXPECT_EQ(cluster.sent_message_counts[wire::ReplicationMessage::kWriteRequest], 0);
 }
 
-// tests/test_known_pauses.py runs it as an expected failure.
-TEST(LoadIsolationTest, DISABLED_LargeCatalogChangeAvoidsTheControlLane) {
+TEST(LoadIsolationTest, LargeCatalogChangeAvoidsTheControlLane) {
   TestCluster cluster(3);
-  EXPECT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{"a", std::string(1 << 20, 'v')})));
-  EXPECT_LT(cluster.max_control_byte_count, 100'000);
+  for (const bool is_ordered : {false, true}) {
+    RegistryChange change{.writes = {{"a", std::string(1 << 20, is_ordered ? 'v' : 'w')}},
+                          .is_ordered = is_ordered};
+    EXPECT_FALSE(GetErrorCode(cluster.Call(
+        0, ChangeRegistryCall{.build_change = [&](const RegistryReader&) { return change; }})));
+    EXPECT_LT(cluster.max_control_byte_count, 100'000);
+  }
+  // The exchanges are back on the control lane, so no repair delays the leases.
+  cluster.RunFor(100ms);
+  cluster.stalled_lanes = {Lane::kRepair};
+  cluster.RunFor(6s);
+  EXPECT_TRUE(cluster.GetReplication(0).HasLease());
+}
+
+TEST(LoadIsolationTest, NoExchangeOvertakesALargeCatalogChange) {
+  TestCluster cluster(3);
+  cluster.stalled_lanes = {Lane::kRepair};
+  cluster.StartCall(0, WriteRegistryCall{"a", std::string(1 << 20, 'v')});
+  cluster.RunFor(100ms);
+  ASSERT_THAT(cluster.GetReplication(0).ListRegistryEntries("a"), SizeIs(1));
+  int overtaking_count = 0;
+  cluster.drops_message = [&](int sender, int receiver, const wire::ReplicationMessage& message) {
+    overtaking_count +=
+        sender == 0 && receiver != 0 && (message.has_sync_request() || message.has_sync_reply());
+    return false;
+  };
+  cluster.RunFor(3s);
+  EXPECT_EQ(overtaking_count, 0);
+  // A change that is never answered does not keep the exchanges on the repair lane.
+  cluster.RunFor(30s);
+  EXPECT_GT(overtaking_count, 0);
 }
 
 TEST(LoadIsolationTest, LargeCatalogPagesAvoidTheControlLane) {
@@ -43,7 +71,6 @@ TEST(LoadIsolationTest, LargeCatalogPagesAvoidTheControlLane) {
   for (const char* key : {"a", "b", "c"}) {
     EXPECT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{key, std::string(1 << 20, 'v')})));
   }
-  cluster.max_control_byte_count = 0;
   cluster.Start(2);
   EXPECT_THAT(ReadRegistry(cluster, 2, ""), SizeIs(3));
   EXPECT_LT(cluster.max_control_byte_count, 100'000);

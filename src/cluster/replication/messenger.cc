@@ -1,13 +1,20 @@
 #include "cluster/replication/messenger.h"
 
 namespace seqsplit {
+namespace {
+
+// A responder drops a request that it cannot answer in time.
+constexpr Duration kLargeChangeTimeout = std::chrono::seconds(20);
+
+bool IsCatalogMessage(const wire::ReplicationMessage& message) {
+  return message.has_quorum_request() || message.has_quorum_reply() || message.has_sync_request() ||
+         message.has_sync_reply();
+}
+
+}  // namespace
 
 Lane SelectLane(const wire::ReplicationMessage& message) {
-  constexpr size_t kMaxControlByteCount = 64 << 10;  // 26 ms at 20 Mbit/s.
-  // Exchanges that overtook a large change would fetch its entries again, from every peer.
-  if (message.has_quorum_request() || message.has_quorum_reply()) return Lane::kControl;
-  return message.is_repair() || message.ByteSizeLong() > kMaxControlByteCount ? Lane::kRepair
-                                                                              : Lane::kControl;
+  return message.is_repair() ? Lane::kRepair : SelectLaneBySize(message);
 }
 
 Messenger::Subscription Messenger::Subscribe(ReplyHandler handler) {
@@ -18,6 +25,9 @@ Messenger::Subscription Messenger::Subscribe(ReplyHandler handler) {
 }
 
 void Messenger::DispatchReply(const NodeId& sender, const wire::ReplicationMessage& message) {
+  if (const auto change = large_changes_.find(sender);
+      change != large_changes_.end() && change->second.request_id == message.request_id())
+    large_changes_.erase(change);
   const auto found = handlers_.find(message.request_id());
   if (found == handlers_.end()) return;
   if (const auto handler = found->second.lock()) (*handler)(sender, message);
@@ -32,7 +42,20 @@ void Messenger::Send(const NodeId& destination, wire::ReplicationMessage message
   OutgoingMessage& outgoing = context_.outbox.messages.emplace_back();
   outgoing.destination = destination;
   outgoing.lane = SelectLane(message);
+  if (message.has_quorum_request() && outgoing.lane == Lane::kRepair) {
+    large_changes_[destination] = {message.request_id(), GetEpoch(destination),
+                                   context_.now + kLargeChangeTimeout};
+  }
+  // Exchanges that overtook a large change would fetch its entries again.
+  if (IsCatalogMessage(message) && HasLargeChangeInTransit(destination))
+    outgoing.lane = Lane::kRepair;
   *outgoing.envelope.mutable_replication() = std::move(message);
+}
+
+bool Messenger::HasLargeChangeInTransit(const NodeId& peer) const {
+  const auto change = large_changes_.find(peer);
+  return change != large_changes_.end() && change->second.epoch == GetEpoch(peer) &&
+         context_.now < change->second.timeout_time;
 }
 
 void Messenger::Reply(const ReplyAddress& address, wire::ReplicationMessage message) {

@@ -27,8 +27,7 @@ struct ReplyAddress {
   bool is_repair = false;
 };
 
-// Returns the lane of `message`. A large one would delay tokens and heartbeats on a slow link, so
-// it takes the repair lane, where later messages on the control lane can overtake it.
+// Returns the repair lane for a repair's message, and otherwise the result of SelectLaneBySize.
 Lane SelectLane(const wire::ReplicationMessage& message);
 
 // Sends replication messages and routes replies to the objects that wait for them.
@@ -67,6 +66,15 @@ class Messenger {
   Duration GetUnreachableDuration(const NodeId& peer) const;
 
  private:
+  // A quorum request on the repair lane that its peer has not answered.
+  struct LargeChange {
+    uint64_t request_id = 0;
+    ConnectionEpoch epoch;
+    Instant timeout_time;
+  };
+
+  bool HasLargeChangeInTransit(const NodeId& peer) const;
+
   CoreContext& context_;
   const ClusterView& view_;
   const Catalog& catalog_;
@@ -74,6 +82,7 @@ class Messenger {
   std::map<uint64_t, std::weak_ptr<ReplyHandler>> handlers_;
   std::map<NodeId, uint64_t> reset_counts_;
   std::map<NodeId, Instant> unreachable_times_;
+  std::map<NodeId, LargeChange> large_changes_;  // The latest for each peer.
 };
 
 }  // namespace seqsplit

@@ -23,6 +23,8 @@ bool IsImpaired(const NodeView& node, const NodeView& peak) {
 }  // namespace
 
 void HealthyRates::RecordView(const ClusterView& view, Instant now) {
+  if (!start_time_) start_time_ = now;
+  is_recently_started_ = now - *start_time_ <= kMaxFaultDuration;
   std::erase_if(samples_,
                 [&](const auto& entry) { return now - entry.second.time > kMaxFaultDuration; });
   for (const auto& [id, node] : view.nodes) {
@@ -39,6 +41,14 @@ ClusterView HealthyRates::RestoreView(ClusterView view) const {
     const auto sample = samples_.find(id);
     if (sample != samples_.end() && IsImpaired(node, sample->second.node))
       node = sample->second.node;
+  }
+  for (auto& [id, node] : view.nodes) {
+    if (!is_recently_started_ || node.is_reachable || !node.stores_records) continue;
+    NodeView assumed = view.nodes.at(view.self);
+    assumed.machine_id = node.machine_id;
+    // A member list that an earlier release stored has no budgets.
+    if (node.memory_budget_bytes > 0) assumed.memory_budget_bytes = node.memory_budget_bytes;
+    node = std::move(assumed);
   }
   RemoveReservations(view);
   return view;

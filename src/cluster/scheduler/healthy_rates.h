@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "cluster/view.h"
 
@@ -12,7 +13,8 @@ class HealthyRates {
  public:
   void RecordView(const ClusterView& view, Instant now);
 
-  // Returns `view` without reservations, slowdowns and outages.
+  // Returns `view` without reservations, slowdowns and outages. A member that has been absent since
+  // this node's start went down at that time, and gets this node's rates.
   ClusterView RestoreView(ClusterView view) const;
 
  private:
@@ -22,6 +24,8 @@ class HealthyRates {
   };
 
   std::map<NodeId, Sample> samples_;
+  std::optional<Instant> start_time_;
+  bool is_recently_started_ = true;
 };
 
 }  // namespace seqsplit

@@ -70,7 +70,10 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
   if (request.is_admitted() && !request.has_replaced_plan()) {
     for (auto& [id, node] : view.nodes) node.is_reachable = view.IsResponsive(id);
   }
+  // Such a request has released its earlier proposals, which workers refused.
+  const bool follows_missing_input = !request.is_admitted() && !request.stale_cache_nodes().empty();
   for (const Entry& entry : entries_) {
+    if (follows_missing_input && entry.request_key == key) continue;
     const bool is_unreported = now - entry.time < kReportDelay;
     const bool yields = entry.request.work_class() > wire::WORK_CLASS_DEADLINE;
     const bool is_ahead = entry.request.work_class() <= request.work_class() &&

@@ -54,6 +54,8 @@ wire::PlanReply EncodeDeferral(const std::string& response_id = {}) {
 
 void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& message) {
   if (message.has_cache_update()) directory_.ApplyUpdate(sender, message.cache_update());
+  if (const uint64_t update_id = message.cache_update().update_id(); update_id != 0)
+    context_.AddMessage(sender).mutable_cache_update_ack()->set_update_id(update_id);
   if (message.has_request_lease()) HandleLease(sender, message.request_lease());
   if (message.has_plan_request()) {
     const wire::PlanRequest& request = message.plan_request();
@@ -115,9 +117,10 @@ bool Scheduler::NeedsFlexWork() const {
 
 std::vector<SpanDirectory::Match> Scheduler::FindMatches(const ClusterView& view,
                                                          const wire::PlanRequest& request) const {
+  std::set<NodeId> ignored_nodes(request.excluded_nodes().begin(), request.excluded_nodes().end());
+  ignored_nodes.insert(request.stale_cache_nodes().begin(), request.stale_cache_nodes().end());
   std::vector<SpanDirectory::Match> matches =
-      directory_.FindMatches(view, request.block_keys(),
-                             {request.excluded_nodes().begin(), request.excluded_nodes().end()});
+      directory_.FindMatches(view, request.block_keys(), ignored_nodes);
   if (request.kept_spans().empty() || !request.has_replaced_plan()) return matches;
   const Plan plan = DecodePlan(request.replaced_plan());
   HoldingSet holdings(plan, request.block_keys());

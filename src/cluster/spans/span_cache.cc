@@ -226,7 +226,7 @@ void SpanCache::PublishChanges() {
     for (const auto& [name, span] : spans_) changed_names_.insert(name);
     for (const auto& [name, span] : listed_files_) changed_names_.insert(name);
   }
-  wire::CacheUpdate& update = *context_.AddMessage(scheduler).mutable_cache_update();
+  wire::CacheUpdate update;
   update.set_replaces_all(replaces_all);
   std::map<PlanKey, std::vector<const wire::SpanIdentity*>> identities;
   std::map<PlanKey, const wire::Plan*> plans;
@@ -252,6 +252,18 @@ void SpanCache::PublishChanges() {
       if (identity == group.front()) *added.mutable_plan() = *plans.at(key);
     }
   }
+  // No update may overtake an earlier one.
+  const Lane lane =
+      unacknowledged_update_ids_.contains(scheduler) ? Lane::kRepair : SelectLaneBySize(update);
+  if (lane == Lane::kRepair)
+    update.set_update_id(unacknowledged_update_ids_[scheduler] = context_.CreateId());
+  *context_.AddMessage(scheduler, lane).mutable_cache_update() = std::move(update);
+}
+
+void SpanCache::HandleUpdateAck(const NodeId& scheduler, const wire::CacheUpdateAck& ack) {
+  const auto found = unacknowledged_update_ids_.find(scheduler);
+  if (found != unacknowledged_update_ids_.end() && found->second == ack.update_id())
+    unacknowledged_update_ids_.erase(found);
 }
 
 void SpanCache::HandleConnectionReset(const NodeId& peer) {

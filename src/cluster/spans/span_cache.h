@@ -108,6 +108,7 @@ class SpanCache {
 
   // Sends the changes since the last call to the scheduler, or all spans if it has changed.
   void PublishChanges();
+  void HandleUpdateAck(const NodeId& scheduler, const wire::CacheUpdateAck& ack);
 
   void HandleConnectionReset(const NodeId& peer);
 
@@ -128,6 +129,8 @@ class SpanCache {
   std::map<std::string, Instant> unstored_activity_times_;  // By the response ID of an owner.
   int64_t cached_context_bytes_ = 0;
   std::pair<NodeId, uint64_t> informed_scheduler_;  // Its ID and incarnation.
+  // By scheduler, the latest update on the repair lane.
+  std::map<NodeId, uint64_t> unacknowledged_update_ids_;
 };
 
 }  // namespace seqsplit

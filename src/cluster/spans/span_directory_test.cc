@@ -1,5 +1,6 @@
 #include "cluster/spans/span_directory.h"
 
+#include "cluster/scheduler/scheduler.h"
 #include "cluster/session_test_support.h"
 #include "cluster/spans/span_cache.h"
 #include "cluster/spans/span_identity.h"
@@ -39,6 +40,38 @@ TEST_F(SpanDirectoryTest, ReceivesThePlanOfManySpansOnce) {
     EXPECT_EQ(matches.front().plan, plan);
     EXPECT_EQ(matches.front().holdings.ListHoldings().size(), kBlockCount);
   }
+}
+
+TEST_F(SpanDirectoryTest, LargeListAvoidsTheControlLaneAndPrecedesLaterChanges) {
+  SpanCache cache(context_);
+  const Plan plan{.model_hash = context_.GetModel().model_hash, .slices = {{0, 1}}};
+  const std::string block_keys(size_t{3000} * kKeyByteCount, 'a');
+  int begin = 0;
+  const auto publish_spans = [&](int span_count) {
+    for (int index = 0; index < span_count; ++index, begin += kBlockTokenCount) {
+      const SpanPin span = cache.PinSpan(
+          IdentifySpan(plan, block_keys, {ContextKind::kRows, {begin, begin + kBlockTokenCount}}),
+          {.plan = EncodePlan(plan)});
+      for (int layer = 0; layer < context_.GetModel().layer_count; ++layer)
+        cache.AppendChunk(span->name, layer, ShareBytes("rows"), 0);
+    }
+    cache.PublishChanges();
+    return TakeMessages(wire::SessionMessage::kCacheUpdate).at(0);
+  };
+  Scheduler scheduler(context_);
+  const auto deliver_update = [&](const OutgoingMessage& update) {
+    scheduler.HandleMessage("n0", update.envelope.session());
+    cache.HandleUpdateAck("n0",
+                          TakeMessage(wire::SessionMessage::kCacheUpdateAck).cache_update_ack());
+  };
+  const OutgoingMessage list = publish_spans(2500);
+  EXPECT_EQ(list.lane, Lane::kRepair);
+  EXPECT_EQ(publish_spans(1).lane, Lane::kRepair);
+  deliver_update(list);
+  const OutgoingMessage change = publish_spans(1);
+  EXPECT_EQ(change.lane, Lane::kRepair);  // The first change is still in transit.
+  deliver_update(change);
+  EXPECT_EQ(publish_spans(1).lane, Lane::kControl);
 }
 
 }  // namespace

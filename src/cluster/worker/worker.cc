@@ -41,6 +41,8 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       return HandleLeaseRenewal(sender, message.lease_renewal());
     case wire::SessionMessage::kJobRelease:
       return RemoveJob({sender, message.job_release().job_id()});
+    case wire::SessionMessage::kCacheUpdateAck:
+      return cache_.HandleUpdateAck(sender, message.cache_update_ack());
     case wire::SessionMessage::kSpanSubscription:
       return exchange_.HandleSubscription(sender, message.span_subscription());
     case wire::SessionMessage::kSpanUnsubscription:
@@ -91,11 +93,16 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
       status = jobs_.try_emplace(key, context_, cache_, files_, exchange_, gateway, assignment)
                    .first->second.OpenTasks(assignment);
     }
-    if (status) status = CheckLocalInputs(jobs_.at(key));
+    bool lacks_input = false;
+    if (status) {
+      status = CheckLocalInputs(jobs_.at(key));
+      lacks_input = !status;
+    }
     if (status) status = CheckMemory(jobs_.at(key));
     if (!status) {
       RemoveJob(key);
-      return SendFailureReport(key, wire::JobReport::STATE_REFUSED, status.error().message);
+      return SendFailureReport(key, wire::JobReport::STATE_REFUSED, status.error().message,
+                               lacks_input);
     }
     WorkerJob& job = jobs_.at(key);
     if (job.HasSession()) standby_copies_.MarkAsTakenOver(job.GetResponseId());
@@ -233,11 +240,12 @@ void Worker::HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal&
 }
 
 void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
-                               const std::string& cause) {
+                               const std::string& cause, bool lacks_input) {
   wire::JobReport& report = *context_.AddMessage(key.first).mutable_job_report();
   report.set_job_id(key.second);
   report.set_state(state);
   report.set_error_message(cause);
+  report.set_lacks_input(lacks_input);
 }
 
 // Prefers sessions whose copy on the target is ready, then those that need a copy anyway, then

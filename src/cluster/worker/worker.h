@@ -68,7 +68,8 @@ class Worker {
   Status CheckDeadline(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
   void ForwardMoveAdvice(const wire::MoveAdvice& advice);
-  void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause);
+  void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause,
+                         bool lacks_input = false);
   std::vector<HeadCandidate> ListHeadCandidates() const;
   void RecordHeadMove(TaskId task_id, const wire::HeadMove& move);
   void ImportChunks();

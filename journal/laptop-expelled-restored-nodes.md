@@ -12,7 +12,7 @@ removals and secrets, before it replies. It keeps revocations and deletions. Its
 
 **Rejected designs.** A handover from a removed node would need connections to a machine that can have been stolen. Dropping at every loss of the lease would pause streams in each partition, and a 503 could not name the nodes to switch on.
 
-**What remains.** A storage node that outlived the others and was off during the restore brings its removals too. They are confirmed changes, and [can lose records](later-member-expels-restored-nodes.md).
+**What remains.** A storage node that outlived the others and was off during the restore brings its removals too. They are confirmed changes, so they get a [late handover](later-member-expels-restored-nodes.md).
 
 **Cost.** `recover` does not learn of a removal from a laptop that has no lease. A laptop that has dropped its configuration does not tell restored nodes of later members.
 

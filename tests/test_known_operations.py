@@ -1,6 +1,5 @@
 """The known issues in README.md that concern backups and `doctor`."""
 
-import json
 import resource
 import shutil
 import time
@@ -8,23 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from api_support import create_key
-from known_issues import check_known_issue, mark_known_issue
+from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from local_cluster import run_seqsplit, wait_until
 from store_support import wait_for_record_key
-from test_majority import run_only
-from test_peer_trust import join_node, remove_node
-
-
-def create_response(node):
-    """Returns the response's ID, or None if `node` refuses the request."""
-    with node.open_url("/v1/responses", {"input": "Hi", "max_output_tokens": 16}) as reply:
-        return json.load(reply).get("id")
-
-
-def read_record_status(node, response_id):
-    """Returns the HTTP status, or None if it is 503."""
-    with node.open_url(f"/v1/records/{response_id}") as reply:
-        return None if reply.status == 503 else reply.status
 
 
 @mark_known_issue("the backup's ca.key has the same file name")
@@ -41,34 +26,11 @@ def test_backup_from_before_create_ca_leaves_the_current_authority_key(create_ma
     check_known_issue(is_kept, "no file has the current CA's key")
 
 
-@mark_known_issue("the later member's removals take effect without a handover")
-def test_record_from_after_a_restore_survives_the_return_of_a_later_member(start_cluster, tmp_path):
-    cluster = start_cluster()
-    founder, *removed_nodes = restored_nodes = list(cluster.nodes)
-    run_only(cluster, [])
-    for node in restored_nodes:
-        shutil.copytree(node.data_dir, tmp_path / node.id)
-    run_only(cluster, restored_nodes)
-    wait_until(lambda: all(node.is_ready() for node in restored_nodes))
-    survivor = join_node(cluster, "survivor", founder)
-    for node in removed_nodes:
-        remove_node(cluster, founder, node)
-    survivor.stop()
-
-    run_only(cluster, [])
-    for node in restored_nodes:
-        shutil.copytree(tmp_path / node.id, node.data_dir, dirs_exist_ok=True)
-        run_seqsplit("restore", "--data-dir", node.data_dir)
-    run_only(cluster, restored_nodes)
-    wait_until(lambda: all(node.is_ready() for node in restored_nodes))
-    run_only(cluster, removed_nodes)
-    response_id = wait_until(lambda: create_response(removed_nodes[0]))
-    run_only(cluster, [founder, survivor])
-    wait_until(founder.is_ready)
-    run_only(cluster, [*restored_nodes, survivor])
-    time.sleep(3)  # The record's holders connect.
-    status = wait_until(lambda: read_record_status(founder, response_id))
-    check_known_issue(status == 200, f"status {status}")
+@mark_known_issue("the vote's 4 s limit runs on the paused machine's clock")
+def test_change_of_a_paused_virtual_machine_outlasts_a_replaced_disk():
+    output = run_disabled_test("catalog_test", "ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk")
+    assert "1 test from" in output, output
+    check_known_issue("the revocation is lost" not in output, output)
 
 
 @mark_known_issue("no peer has pulled the purge's markers yet", is_strict=False)

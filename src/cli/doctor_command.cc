@@ -157,15 +157,23 @@ void CheckLostRecords(Report& report, const std::string& subject, const ClusterE
     problems.emplace_back(
         "several stores were emptied at once, so any record that only they held is lost");
   }
+  std::string_view remedy =
+      "If the backup of a current member has them, restore it; that of a removed node cannot "
+      "rejoin. Then `seqsplit doctor --accept-loss` ends this report";
+  if (const auto nodes = storage.value("pending_handovers", std::vector<std::string>());
+      !nodes.empty()) {
+    problems.push_back(
+        fmt::format("a restore has undone the handover of the removed nodes {}, so they can hold "
+                    "the last copies of records",
+                    fmt::join(nodes, ", ")));
+    remedy =
+        "Restore and start those nodes, and wait until they have sent their records. If they have "
+        "no backup, `seqsplit doctor --accept-loss` ends this report";
+  }
   if (problems.empty()) return;
   const std::string problem = fmt::format("{}", fmt::join(problems, "; "));
-  if (!accepts_loss) {
-    return report.RequireCheck(false, subject,
-                               problem +
-                                   ". If the backup of a current member has them, restore it; that "
-                                   "of a removed node cannot rejoin. Then `seqsplit doctor "
-                                   "--accept-loss` ends this report");
-  }
+  if (!accepts_loss)
+    return report.RequireCheck(false, subject, fmt::format("{}. {}", problem, remedy));
   const Result<json> reply =
       RequestJson(endpoints, {.method = "DELETE", .path = "/v1/admin/lost-records"});
   if (!reply) return report.RequireCheck(false, subject, reply.error().message);

@@ -74,6 +74,8 @@ struct NodeCore::Components {
       return session.AddLogEntry(LogEntry::Level::kError, "a message from node {} is dropped: {}",
                                  message.sender, status.error().message);
     }
+    if (envelope.has_late_handover())
+      return replication.HandleLateHandover(message.sender, envelope.late_handover());
     if (!replication.AdmitSender(message.sender, envelope)) return;
     if (envelope.follows_loss()) HandleInput(ConnectionReset{message.sender});
     if (envelope.body_case() == wire::Envelope::BODY_NOT_SET) return;
@@ -292,6 +294,10 @@ const wire::MemberKeys& NodeCore::GetMemberKeys() const {
 
 std::set<NodeId> NodeCore::ListLostNodes() const {
   return components_->replication.ListLostNodes();
+}
+
+KeyFingerprints NodeCore::ListPendingHandovers() const {
+  return components_->replication.ListPendingHandovers();
 }
 
 KeyFingerprints NodeCore::ListUnrecordedKeys() const {

@@ -76,6 +76,7 @@ class NodeCore {
   bool IsAdmitted(const NodeId& node) const;
   const wire::MemberKeys& GetMemberKeys() const;
   KeyFingerprints ListUnrecordedKeys() const;
+  KeyFingerprints ListPendingHandovers() const;
   std::set<NodeId> ListLostNodes() const;
 
   // Each change of the settings gives a new pointer, and assigns a new value to the planner.

@@ -5,9 +5,11 @@
 
 #include "cluster/catalog/confirmed_reads.h"
 #include "cluster/catalog/identity_check.h"
+#include "cluster/catalog/late_handover.h"
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
 #include "cluster/catalog/restore_check.h"
+#include "cluster/catalog/restored_members.h"
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
@@ -41,6 +43,8 @@ struct Replication::Components {
         responder(context, sync),
         confirmed_reads(context, sync, lease),
         admission(context, sync, lease, settings.admission),
+        late_handover_sender(context, replica, lease, admission),
+        late_handover_receiver(context, replica, repair, lease),
         reconfiguration({context, sync, lease}, admission),
         cancellation_finalizer({context, sync, lease}),
         identity_check(context),
@@ -50,6 +54,7 @@ struct Replication::Components {
         calls({context, sync, lease}, open_records) {
     if (!context.storage_set.GetMembers().empty())
       MergeInitialEntries(settings.initial_registry_entries);
+    SaveBackupMembers(context, admission.GetMemberKeys());
     if (!settings.has_seed) reconfiguration.ClaimFounderRole();
     if (context.storage_set.AwaitsUpgrade()) AnnounceLegacyRetention(context, settings);
     UpdateUpgradeState(context);
@@ -114,6 +119,8 @@ struct Replication::Components {
   QuorumResponder responder;
   ConfirmedReads confirmed_reads;
   PeerAdmission admission;
+  LateHandoverSender late_handover_sender;
+  LateHandoverReceiver late_handover_receiver;
   Reconfiguration reconfiguration;
   CancellationFinalizer cancellation_finalizer;
   IdentityCheck identity_check;
@@ -150,6 +157,7 @@ void Replication::HandleTick() {
   parts.reconfiguration.HandleTick();
   parts.retainer.HandleTick();
   parts.handover.HandleTick();
+  parts.late_handover_sender.HandleTick();
   parts.repair.UpdatePendingRepairs();
   parts.audit.HandleTick();
   parts.announcer.HandleTick();
@@ -236,6 +244,19 @@ bool Replication::AdmitSender(const NodeId& sender, const wire::Envelope& envelo
          components_->admission.FilterIncomingMessage(sender, envelope);
 }
 
+void Replication::HandleLateHandover(const NodeId& sender,
+                                     const wire::LateHandoverMessage& message) {
+  if (message.has_accepting_disk_id()) {
+    components_->late_handover_sender.HandleReply(sender, message);
+  } else {
+    components_->late_handover_receiver.HandleRequest(sender, message);
+  }
+}
+
+KeyFingerprints Replication::ListPendingHandovers() const {
+  return seqsplit::ListPendingHandovers(components_->context.catalog);
+}
+
 void Replication::StampOutgoingMessages() {
   components_->identity_check.StampOutgoingMessages();
   components_->admission.FilterOutgoingMessages();
@@ -284,8 +305,10 @@ std::optional<Error> Replication::GetStopReason() const {
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {
   if (const auto* retain = std::get_if<RetainRecordCall>(&call))
     return components_->retainer.Start(call_id, *retain);
-  if (std::holds_alternative<AcceptRecordLossCall>(call))
+  if (std::holds_alternative<AcceptRecordLossCall>(call)) {
+    components_->late_handover_receiver.AcceptLoss();
     return components_->audit.AcceptLoss(call_id);
+  }
   const auto* read = std::get_if<ReadRegistryCall>(&call);
   if (read != nullptr && read->requires_confirmation) {
     components_->confirmed_reads.Start(call_id, read->key_prefix);
@@ -364,6 +387,9 @@ nlohmann::json Replication::DescribeStatus() const {
   const wire::StoreStatus& status = store.GetStatus();
   const wire::Configuration& configuration = components_->context.storage_set.GetConfiguration();
   const std::vector<NodeId> voters = ListVoters(configuration.nodes());
+  std::vector<NodeId> pending_handovers;
+  for (const auto& [node, key_fingerprint] : ListPendingHandovers())
+    pending_handovers.push_back(node);
   return {{"storage_duty", status.accepts_writes()},
           {"storage_failure",
            store.GetFailure() ? nlohmann::json(store.GetFailure()->message) : nlohmann::json()},
@@ -379,6 +405,7 @@ nlohmann::json Replication::DescribeStatus() const {
           {"voters", voters},
           {"missing_nodes", components_->lease.ListMissingNodes()},
           {"lost_nodes", ListLostNodes()},
+          {"pending_handovers", pending_handovers},
           {"record_count", components_->replica.GetRecords().size()},
           {"unfinished_background_count", components_->replica.GetUnfinishedBackgroundIds().size()},
           {"lost_record_count", components_->audit.CountLostRecords()},

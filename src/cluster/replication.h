@@ -43,6 +43,10 @@ class Replication : public RecordService {
 
   // Returns false if the body of `envelope` must be dropped.
   bool AdmitSender(const NodeId& sender, const wire::Envelope& envelope);
+  // Takes the place of AdmitSender and HandleMessage for this type, whose sender can be removed.
+  void HandleLateHandover(const NodeId& sender, const wire::LateHandoverMessage& message);
+  // Returns the removed nodes whose records the cluster awaits; see catalog/restored_members.h.
+  KeyFingerprints ListPendingHandovers() const;
   // Adds this node's identity to each message in the outbox, and drops what is not for members.
   void StampOutgoingMessages();
 

@@ -22,7 +22,6 @@ constexpr uint32_t kMaxHelloBytes = 64 << 10;
 // Below TCP's first retransmission of a SYN, so that a healed link is used sooner.
 constexpr std::chrono::milliseconds kConnectTimeout(700);
 constexpr std::chrono::milliseconds kHandshakeTimeout(3000);
-constexpr const char* kSecretRejection = "the cluster secret is wrong or has been replaced";
 
 }  // namespace
 
@@ -75,7 +74,8 @@ asio::awaitable<void> Connection::Dial(std::string address, std::string expected
   if (!peer_hello_.rejection().empty()) {
     const std::string message =
         fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection());
-    if (HasListedKey(credentials_.trust.member_keys, expected_peer)) {
+    if (HasListedKey(credentials_.trust.member_keys, expected_peer) &&
+        !credentials_.trust.removed_nodes.contains(expected_peer)) {
       if (peer_hello_.is_removal()) throw RemovalError(message);
       if (peer_hello_.is_exclusion()) throw ExclusionError(message);
     }
@@ -131,11 +131,14 @@ PeerProof Connection::GetPeerProof() const {
 std::string Connection::FindRejection() const {
   const PeerTrust& trust = credentials_.trust;
   const std::string& peer = peer_hello_.node_id();
-  if (trust.removed_nodes.contains(peer))
-    return fmt::format(
-        "node {} was removed; to join again, erase its data directory and configuration file",
-        peer);
-  if (!GetPeerProof().knows_secret && !HasListedKey(trust.member_keys, peer)) {
+  if (trust.removed_nodes.contains(peer)) {
+    if (!peer_hello_.is_sender_removed() || !HasListedKey(trust.handover_keys, peer)) {
+      return fmt::format(
+          "node {} was removed; to join again, erase its data directory and configuration file "
+          "once `seqsplit doctor` passes on a member",
+          peer);
+    }
+  } else if (!GetPeerProof().knows_secret && !HasListedKey(trust.member_keys, peer)) {
     return kSecretRejection;
   }
   if (peer_hello_.protocol_version() != kProtocolVersion) {
@@ -181,6 +184,7 @@ void Connection::AddIdentity(wire::Hello& hello) const {
   hello.set_node_id(credentials_.node_id);
   hello.set_peer_address(credentials_.advertised_address);
   hello.set_is_address_detected(credentials_.is_address_detected);
+  hello.set_is_sender_removed(credentials_.trust.is_self_removed);
   for (const std::string& secret : credentials_.trust.secrets) {
     hello.add_secret_proofs(ComputeProof(secret, is_server_));
   }

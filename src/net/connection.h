@@ -14,6 +14,8 @@
 
 namespace seqsplit {
 
+inline constexpr const char* kSecretRejection = "the cluster secret is wrong or has been replaced";
+
 // A failed authentication, as opposed to a failed network.
 struct RejectionError : std::runtime_error {
   using std::runtime_error::runtime_error;

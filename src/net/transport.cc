@@ -54,10 +54,7 @@ class TlsTransport final : public Transport {
   }
 
   void AddPeer(const std::string& node, const std::string& address) override {
-    if (node == state_.credentials.node_id ||
-        state_.credentials.trust.removed_nodes.contains(node)) {
-      return;
-    }
+    if (node == state_.credentials.node_id || IsRefused(node)) return;
     const auto [entry, is_new] = peers_.try_emplace(node);
     Peer& peer = entry->second;
     if (is_new) StartSenders(node, peer);
@@ -92,13 +89,15 @@ class TlsTransport final : public Transport {
 
   void SetTrust(PeerTrust trust) override {
     if (trust == state_.credentials.trust) return;
-    state_.credentials.trust = std::move(trust);
+    const PeerTrust previous = std::exchange(state_.credentials.trust, std::move(trust));
     std::erase_if(peers_, [&](const auto& entry) {
       const auto& [node, peer] = entry;
-      const bool is_removed = state_.credentials.trust.removed_nodes.contains(node);
+      // A handover gets none of the frames that were queued before the removal.
+      const bool is_removed =
+          IsRefused(node) || (IsRemoved(node) && !previous.removed_nodes.contains(node));
       for (const auto& sender : peer.senders) is_removed ? sender->Stop() : sender->CheckTrust();
       for (const auto& connection : peer.inbound) {
-        if (connection && !connection->FindRejection().empty()) connection->Close();
+        if (connection && (is_removed || !connection->FindRejection().empty())) connection->Close();
       }
       return is_removed;
     });
@@ -118,7 +117,7 @@ class TlsTransport final : public Transport {
   std::vector<std::string> ListConnectedPeers() const override {
     std::vector<std::string> nodes;
     for (const auto& [node, peer] : peers_) {
-      if (peer.IsConnected()) nodes.push_back(node);
+      if (peer.IsConnected() && !IsRemoved(node)) nodes.push_back(node);
     }
     return nodes;
   }
@@ -173,6 +172,14 @@ class TlsTransport final : public Transport {
     std::array<std::shared_ptr<Connection>, kChannelCount> inbound;
     std::shared_ptr<Connection> latest_connection;  // Of any channel and direction.
   };
+
+  bool IsRemoved(const std::string& node) const {
+    return state_.credentials.trust.removed_nodes.contains(node);
+  }
+
+  bool IsRefused(const std::string& node) const {
+    return IsRemoved(node) && !state_.credentials.trust.handover_keys.contains(node);
+  }
 
   // No frame that was queued for one key is sent to another, or is attributed to another.
   void RecordAuthentication(const std::shared_ptr<Connection>& connection) {

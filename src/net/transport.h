@@ -51,6 +51,10 @@ struct PeerTrust {
   std::map<std::string, std::string> member_keys;
   // The `removed_nodes` whose rejection says so, which stops them for good.
   std::set<std::string> reported_removals;
+  // The keys of the `removed_nodes` that still have records to hand over. Such a node is accepted
+  // once it declares its removal. The caller must restrict its frames to that handover.
+  std::map<std::string, std::string> handover_keys;
+  bool is_self_removed = false;
   bool has_lease = false;  // The secrets and keys are then those of a majority.
 
   bool operator==(const PeerTrust&) const = default;

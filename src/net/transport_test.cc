@@ -90,6 +90,29 @@ TEST_F(TransportTest, DeliversFramesInOrderWithTheirAttachments) {
   EXPECT_THAT(second.events, ElementsAre(PeerEvent::kAuthenticated, PeerEvent::kConnected));
 }
 
+TEST_F(TransportTest, RemovedNodeConnectsOnlyWithAHandoverKeyAndAfterItDeclaresItsRemoval) {
+  TestNode& member = StartNode("member");
+  TestNode& removed = StartNode("removed");
+  ASSERT_TRUE(Connect(removed, member));
+  const std::string key = member.transport->ListPeerProofs().at("removed").key_fingerprint;
+  PeerTrust trust{.secrets = {"first secret", "second secret"},
+                  .removed_nodes = {"removed"},
+                  .handover_keys = {{"removed", key}}};
+  member.transport->SetTrust(trust);
+  ASSERT_TRUE(RunUntil([&] { return removed.IsRejected(); }));
+  const PeerTrust removed_trust{.secrets = {"first secret"}, .is_self_removed = true};
+  EXPECT_FALSE(Connect(StartNode("removed", removed_trust), member)) << "it has another key";
+
+  removed.transport->SetTrust(removed_trust);
+  ASSERT_TRUE(RunUntil([&] { return removed.IsConnected(); }));
+  removed.transport->Send("member", Channel::kControl, {"offer"});
+  ASSERT_TRUE(RunUntil([&] { return !member.frames.empty(); }));
+  EXPECT_FALSE(member.IsConnected()) << "a removed node is never listed";
+  trust.handover_keys.clear();
+  member.transport->SetTrust(trust);
+  EXPECT_TRUE(RunUntil([&] { return !removed.IsConnected(); }));
+}
+
 TEST_F(TransportTest, ReportsActivityWhileALargeFrameArrives) {
   TestNode& first = StartNode("first");
   TestNode& second = StartNode("second");

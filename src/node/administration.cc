@@ -62,6 +62,7 @@ PeerTrust BuildPeerTrust(const std::string& configured_secret, const wire::NodeS
     trust.trusted_keys = {removal->trusted_keys().begin(), removal->trusted_keys().end()};
   }
   for (const auto& [node, removal] : state.removals()) trust.removed_nodes.insert(node);
+  trust.is_self_removed = state.is_removed();
   return trust;
 }
 

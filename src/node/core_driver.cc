@@ -138,9 +138,10 @@ void CoreDriver::SynchronizeMembers() {
   // Without a lease, a node without a store cannot tell whether a restore has undone a removal.
   if (trust.has_lease || dependencies_.settings.stores_records)
     trust.reported_removals = ListCatalogRemovals(core_);
+  if (dependencies_.settings.stores_records) trust.handover_keys = core_.ListPendingHandovers();
   const bool has_new_trust = std::exchange(trust_, trust) != trust;
   if (has_new_trust) {
-    transport.SetTrust(trust);
+    dependencies_.network.SetTrust(trust);
     boost::asio::post(dependencies_.event_loop, [this] { ReportPeerIdentities(); });
   }
   if (!has_new_members && !has_new_trust) return;

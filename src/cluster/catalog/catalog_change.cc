@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/configuration_change.h"
+#include "cluster/catalog/restored_members.h"
 
 namespace seqsplit {
 namespace {
@@ -80,6 +81,10 @@ Status CatalogChange::PrepareChange() {
   for (const wire::CatalogEntry& entry : change_.entries) {
     if (std::optional<NodeId> node = ParseRemovedNode(entry))
       removed_nodes_.insert(*std::move(node));
+  }
+  for (const NodeId& node : removed_nodes_) {
+    if (!context_.catalog.IsRemoved(node))
+      change_.entries.MergeFrom(BuildRestoredMemberTombstones(context_.catalog, node));
   }
   if (!removed_nodes_.contains(context_.view.self)) return {};
   return MakeError(ErrorCode::kInvalidArgument, "Node {} cannot remove itself.",

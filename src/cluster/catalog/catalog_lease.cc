@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/restored_members.h"
+
 namespace seqsplit {
 namespace {
 
@@ -94,9 +96,21 @@ void CatalogLease::UpdateCatchUp() {
       !HasMergedReachablePeers()) {
     return;
   }
-  if (!has_quorum) context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
+  if (!has_quorum) {
+    context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
+    RecordRestoredMembers(context_);
+  }
   context_.store.EditVoterState().set_has_unconfirmed_configuration(!has_quorum);
   context_.store.MarkCaughtUp();
+}
+
+bool CatalogLease::IsRemovedAfterRestore() const {
+  if (!is_removed_ || !context_.store.GetStatus().is_loaded()) return false;
+  const NodeId& self = context_.view.self;
+  // A node that saw its removal begin was removed after the restore.
+  return !context_.store.GetVoterState().backup_members().empty() ||
+         (IsRestoredMember(context_.catalog, self) &&
+          std::ranges::count(context_.storage_set.GetConfiguration().excluded_nodes(), self) == 0);
 }
 
 Instant CatalogLease::ComputeEndTime() const {
@@ -127,6 +141,12 @@ std::vector<NodeId> CatalogLease::ListMissingNodes() const {
 
 Error CatalogLease::MakeQuorumError() const {
   const StorageSet& storage_set = context_.storage_set;
+  if (IsRemovedAfterRestore()) {
+    return {ErrorCode::kUnavailable,
+            "This node was removed from its cluster, but can hold the last copies of restored "
+            "records. Keep it running until `seqsplit doctor` on a member passes. Then stop it and "
+            "erase its data directory."};
+  }
   if (is_removed_) {
     return {ErrorCode::kUnavailable,
             "This node was removed from its cluster. Stop it and erase its data directory."};

@@ -25,6 +25,8 @@ class CatalogLease {
 
   // Ends the lease for good: a member has rejected this node as removed.
   void MarkRemoved() { is_removed_ = true; }
+  // True if this node was removed, and a restore can have undone its handover.
+  bool IsRemovedAfterRestore() const;
   // There is no lease while a member that has one rejects this node. Each then has a majority of
   // another history, and they cannot merge. Returns true if `nodes` is new.
   bool SetExcludingNodes(const std::set<NodeId>& nodes) {

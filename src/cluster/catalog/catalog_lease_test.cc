@@ -159,6 +159,74 @@ TEST(CatalogLeaseTest, BackupsOfAWholeEarlierMembershipCatchUpAgainWithALaterOne
   EXPECT_TRUE(cluster.GetReplication(3).HasLease());
 }
 
+// Node 3 only lends compute. It is paused while the others are restored, and `change_cluster` runs
+// between the backups and that pause.
+void ExpectServiceWhenALaptopReturnsAfterARestore(
+    const std::function<void(TestCluster&)>& change_cluster) {
+  TestCluster cluster(3);
+  cluster.AddNode(0, /*stores_records=*/false);
+  cluster.RunFor(3s);
+  std::vector<std::unique_ptr<RecordStore>> backups(3);
+  for (const int index : {0, 1, 2}) backups[index] = *cluster.GetNode(index).store->CopyToMemory();
+  change_cluster(cluster);
+  cluster.RunFor(8s);
+  cluster.Partition({0, 0, 0, 1});
+  for (const int index : {0, 1, 2}) cluster.Crash(index);
+  for (const int index : {0, 1, 2}) {
+    cluster.GetNode(index).store = std::move(backups[index]);
+    cluster.EditStoreState(index, AnnounceBackup);
+    cluster.Start(index);
+  }
+  cluster.RunFor(8s);
+  cluster.Crash(2);
+  cluster.Partition({0, 0, 0, 0});
+  cluster.RunFor(10s);
+  for (const int index : {0, 1, 3}) EXPECT_TRUE(cluster.GetReplication(index).CanCommit()) << index;
+}
+
+TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopBringsALaterSlotOfTheSameMembers) {
+  ExpectServiceWhenALaptopReturnsAfterARestore([](TestCluster& cluster) {
+    cluster.Call(0, ChangeRegistryCall{.build_change = [](const RegistryReader&) {
+                   return RegistryChange{.is_ordered = true};
+                 }});
+  });
+}
+
+TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopKnowsADiskFromAfterTheBackup) {
+  ExpectServiceWhenALaptopReturnsAfterARestore(
+      [](TestCluster& cluster) { cluster.RestartWithEmptyDisk(1); });
+}
+
+// A known issue; see tests/test_known_operations.py.
+TEST(CatalogLeaseTest, DISABLED_ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk) {
+  TestCluster cluster(5);
+  ASSERT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{"key/a", "1"})));
+  cluster.Partition({0, 0, 0, 1, 1});
+  // Nodes 0 and 1 store the revocation, and node 0 is paused before its request to node 2 leaves.
+  std::optional<wire::ReplicationMessage> delayed_request;
+  cluster.drops_message = [&](int sender, int receiver, const wire::ReplicationMessage& message) {
+    if (receiver == 2 && message.has_quorum_request() && !message.catalog_entries().empty())
+      delayed_request = message;
+    return delayed_request && receiver == 2 && sender < 2;
+  };
+  const CallId call_id = cluster.StartCall(0, WriteRegistryCall{"key/a", std::nullopt});
+  cluster.DeliverAll();
+  ASSERT_TRUE(delayed_request);
+  TestNode& paused_node = cluster.GetNode(0);
+  paused_node.is_paused = paused_node.is_monotonic_clock_stopped = true;
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  cluster.Partition({0, 1, 1, 1, 1});
+  cluster.RestartWithEmptyDisk(1);
+  cluster.RunFor(8s);
+
+  paused_node.is_paused = paused_node.is_monotonic_clock_stopped = false;
+  cluster.Partition({0, 1, 0, 1, 1});
+  *cluster.GetNode(2).inbox.emplace_back("0", wire::Envelope()).second.mutable_replication() =
+      *delayed_request;
+  if (GetErrorCode(cluster.WaitForEvent(call_id))) return;
+  EXPECT_THAT(ReadRegistry(cluster, 3, "key/"), IsEmpty()) << "the revocation is lost";
+}
+
 TEST(CatalogLeaseTest, WriteAfterARecoverySupersedesOneThatAnAbsentNodeBringsBack) {
   TestCluster cluster(2);
   std::unique_ptr<RecordStore> backup = SaveBackupAndAddNodes(cluster, 2, 3);

@@ -115,6 +115,13 @@ bool PeerAdmission::HasMemberKey(const NodeId& node, const std::string& key_fing
   return listed != member_keys_.keys().end() && listed->second == key_fingerprint;
 }
 
+bool PeerAdmission::HasRecordedKey(const NodeId& node) const {
+  if (context_.catalog.IsRemoved(node)) return false;
+  const auto peer = peers_.find(node);
+  return settings_.key_fingerprint.empty() ||
+         (peer != peers_.end() && HasMemberKey(node, peer->second.identity.key_fingerprint));
+}
+
 bool PeerAdmission::KnowsCurrentSecret(const Peer& peer) const {
   return peer.identity.knows_secret &&
          std::ranges::includes(authenticated_removals_, context_.catalog.GetRemovedNodes());
@@ -174,13 +181,20 @@ void PeerAdmission::FilterOutgoingMessages() {
                          HasMemberKey(context_.view.self, settings_.key_fingerprint);
   auto& messages = context_.core.outbox.messages;
   std::erase_if(messages, [&](const OutgoingMessage& message) {
-    if (message.envelope.has_membership() || IsAdmitted(message.destination)) return false;
+    if (message.envelope.has_membership() || message.envelope.has_late_handover() ||
+        IsAdmitted(message.destination)) {
+      return false;
+    }
     const auto peer = peers_.find(message.destination);
     if (peer != peers_.end()) peer->second.has_dropped_messages = true;
     return true;
   });
   for (OutgoingMessage& message : messages) {
     wire::Envelope& envelope = message.envelope;
+    if (envelope.has_late_handover()) {
+      envelope.clear_identity();
+      continue;
+    }
     if (is_member) envelope.set_member_slot(member_keys_.slot());
     if (!IsAdmitted(message.destination)) {
       envelope.clear_body();

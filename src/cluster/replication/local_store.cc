@@ -30,6 +30,7 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
       clock_(clock),
       stores_records_(stores_records),
       is_replacement_(!snapshot.state.is_restored()),
+      has_drawn_disk_id_(snapshot.state.disk_id() == 0),
       voter_(snapshot.state.voter()),
       submitted_version_(snapshot.state.version()) {
   *status_.mutable_state() = snapshot.state;
@@ -141,7 +142,7 @@ void LocalStore::DetectRollback(const wire::DiskPosition& position, uint64_t new
       status_.mutable_state()->set_is_emptied(true);
       PublishStatus();
     }
-    if (voter_.needs_catch_up()) return;
+    if (voter_.needs_catch_up() || has_drawn_disk_id_) return;
   }
   MarkRolledBack(new_disk_id);
 }
@@ -157,6 +158,7 @@ void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
   voter_.set_needs_catch_up(true);
   voter_.set_lacks_key_votes(true);
   is_replacement_ = true;
+  has_drawn_disk_id_ = true;
   PublishStatus();
 }
 
@@ -181,6 +183,7 @@ void LocalStore::MarkVerified() {
 
 void LocalStore::MarkCaughtUp() {
   voter_.set_needs_catch_up(false);
+  voter_.clear_backup_members();
   // The store with which a node joins has never voted.
   if (std::ranges::count(voter_.configuration().nodes(), status_.state().disk_id(),
                          &wire::StorageNode::joining_disk_id) > 0) {

@@ -76,6 +76,7 @@ class LocalStore {
   const ClusterClock& clock_;
   bool stores_records_;
   bool is_replacement_;
+  bool has_drawn_disk_id_;  // In this process, so every other store of this node is an earlier one.
   wire::StoreStatus status_;
   wire::VoterState voter_;
   std::optional<Error> failure_;

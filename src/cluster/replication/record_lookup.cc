@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/restored_members.h"
+
 namespace seqsplit {
 namespace {
 
@@ -54,6 +56,7 @@ void RecordLookup::SendRequest() {
   transfer_.reset();
   is_cancelled_ = context_.catalog.IsCancelled(response_id_);
   retired_digest_ = context_.storage_set.GetRetiredDigest();
+  was_handover_pending_ = !ListPendingHandovers(context_.catalog).empty();
   restored_disk_ids_.clear();
   for (const NodeId& node : context_.storage_set.GetMembers()) {
     if (!context_.directory.IsRestored(node)) continue;
@@ -97,6 +100,13 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
     if (token_count && !may_lack_commits && !awaits_quorum) {
       StartTransfer(*longest, *token_count);
       return PollTransfer();
+    }
+  } else if (was_handover_pending_ || !ListPendingHandovers(context_.catalog).empty()) {
+    if (has_all_replies) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "Response {} can be on a removed node that has yet to hand its restored "
+                       "records over; see `seqsplit doctor`.",
+                       response_id_);
     }
   } else if (HasQuorum()) {
     return not_found();

@@ -83,6 +83,7 @@ class RecordLookup {
   // As of the request. A store that is restored later can have replied too early.
   bool is_cancelled_ = false;
   uint64_t retired_digest_ = 0;
+  bool was_handover_pending_ = false;  // When the request was sent.
   std::map<NodeId, uint64_t> restored_disk_ids_;
 };
 

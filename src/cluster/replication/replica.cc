@@ -116,16 +116,23 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
     ReplyWithMarkers(address, response_id, std::move(message));
     return;
   }
-  context_.store.Submit(
-      WriteStoredRecord{request},
-      [this, address, response_id, message = std::move(message)](StoreEvent event) mutable {
-        message.mutable_write_reply()->set_outcome(event.outcome);
-        for (const auto& [node, disk_id] : context_.directory.GetReplacedDiskIds()) {
-          message.mutable_write_reply()->add_replaced_disk_ids(disk_id);
-        }
-        if (event.summary) IndexRecord(*event.summary);
-        ReplyWithMarkers(address, response_id, std::move(message));
-      });
+  StoreCopy(request, [this, address, response_id,
+                      message = std::move(message)](wire::WriteReply::Outcome outcome) mutable {
+    message.mutable_write_reply()->set_outcome(outcome);
+    for (const auto& [node, disk_id] : context_.directory.GetReplacedDiskIds()) {
+      message.mutable_write_reply()->add_replaced_disk_ids(disk_id);
+    }
+    ReplyWithMarkers(address, response_id, std::move(message));
+  });
+}
+
+void Replica::StoreCopy(wire::WriteRequest request,
+                        std::function<void(wire::WriteReply::Outcome)> on_outcome) {
+  context_.store.Submit(WriteStoredRecord{std::move(request)},
+                        [this, on_outcome = std::move(on_outcome)](const StoreEvent& event) {
+                          if (event.summary) IndexRecord(*event.summary);
+                          on_outcome(event.outcome);
+                        });
 }
 
 void Replica::HandleLookup(const ReplyAddress& address, const wire::LookupRequest& request) {

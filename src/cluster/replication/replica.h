@@ -30,6 +30,9 @@ class Replica {
   Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records);
 
   void HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request);
+  // Stores a copy that the caller has checked. `on_outcome` runs once that is synced or has failed.
+  void StoreCopy(wire::WriteRequest request,
+                 std::function<void(wire::WriteReply::Outcome)> on_outcome);
   void HandleLookup(const ReplyAddress& address, const wire::LookupRequest& request);
   void HandleList(const ReplyAddress& address, const wire::ListRequest& request);
   void HandleKeyVote(const ReplyAddress& address, const wire::RecordMetadata& request);

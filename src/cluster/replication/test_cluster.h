@@ -12,6 +12,7 @@
 #include <set>
 
 #include "cluster/catalog/offline_changes.h"
+#include "cluster/catalog/restored_members.h"
 #include "cluster/envelope_validation.h"
 #include "cluster/replication.h"
 #include "store/record_store.h"
@@ -30,10 +31,13 @@ struct TestNode {
   std::string machine_id;
   bool is_running = false;
   bool is_paused = false;
+  bool is_monotonic_clock_stopped = false;  // As in a paused virtual machine.
+  Duration monotonic_clock_lag{0};
   bool is_disk_stalled = false;
   bool fails_erasures = false;
   bool is_store_unreadable = false;  // At its next start.
   bool is_late_member = false;
+  bool stores_records = true;
   bool is_draining = false;
   std::optional<int64_t> stopped_unix_ms;  // Its wall clock, if that does not advance.
   uint64_t incarnation = 0;
@@ -71,7 +75,8 @@ class TestCluster {
     node.is_running = true;
     node.incarnation = ++start_count_;
     UpdateViews();
-    node.context = {.now = now_, .unix_ms = node.stopped_unix_ms.value_or(unix_ms)};
+    node.context = {.now = now_ - node.monotonic_clock_lag,
+                    .unix_ms = node.stopped_unix_ms.value_or(unix_ms)};
     node.replication = std::make_unique<Replication>(
         node.context, node.view,
         ReplicationSettings{.retention_period = retention_period_,
@@ -116,9 +121,10 @@ class TestCluster {
   }
 
   // The node learns of all members, and they learn of it when they reach it.
-  void AddNode(int side) {
+  void AddNode(int side, bool stores_records = true) {
     const int index = static_cast<int>(nodes_.size());
-    nodes_.push_back({.machine_id = GetName(index), .is_late_member = true});
+    nodes_.push_back(
+        {.machine_id = GetName(index), .is_late_member = true, .stores_records = stores_records});
     sides_.push_back(side);
     Start(index);
   }
@@ -148,7 +154,8 @@ class TestCluster {
         nodes_[index].view.nodes[GetName(peer)] = {.machine_id = nodes_[peer].machine_id,
                                                    .incarnation = nodes_[peer].incarnation,
                                                    .is_reachable = IsConnected(index, peer),
-                                                   .is_draining = nodes_[peer].is_draining};
+                                                   .is_draining = nodes_[peer].is_draining,
+                                                   .stores_records = nodes_[peer].stores_records};
       }
     }
   }
@@ -158,7 +165,8 @@ class TestCluster {
       now_ += kTickInterval;
       unix_ms += std::chrono::duration_cast<std::chrono::milliseconds>(kTickInterval).count();
       for (TestNode& node : nodes_) {
-        node.context.now = now_;
+        if (node.is_monotonic_clock_stopped) node.monotonic_clock_lag += kTickInterval;
+        node.context.now = now_ - node.monotonic_clock_lag;
         node.context.unix_ms = node.stopped_unix_ms.value_or(unix_ms);
         if (node.is_running && !node.is_paused) node.replication->HandleTick();
       }
@@ -274,8 +282,11 @@ class TestCluster {
     for (const auto& [sender, envelope] : std::exchange(node.inbox, {})) {
       const Status status = ValidateEnvelope(envelope, {});
       EXPECT_TRUE(status) << status.error().message;
-      if (!node.replication->AdmitSender(sender, envelope)) continue;
-      node.replication->HandleMessage(sender, envelope.replication());
+      if (envelope.has_late_handover()) {
+        node.replication->HandleLateHandover(sender, envelope.late_handover());
+      } else if (node.replication->AdmitSender(sender, envelope)) {
+        node.replication->HandleMessage(sender, envelope.replication());
+      }
     }
     if (node.fails_erasures) {
       std::erase_if(node.unsynced_commands, [&](const StoreCommand& command) {
@@ -327,8 +338,10 @@ inline RegistryEntries ReadRegistry(TestCluster& cluster, int index,
                                     const std::string& key_prefix) {
   RegistryEntries entries =
       std::get<RegistryRead>(cluster.Call(index, ReadRegistryCall{key_prefix})).entries;
-  std::erase_if(entries,
-                [](const auto& entry) { return entry.first.starts_with(kDeletedKeyPrefix); });
+  std::erase_if(entries, [](const auto& entry) {
+    return entry.first.starts_with(kDeletedKeyPrefix) ||
+           entry.first.starts_with(kRestoredMemberKeyPrefix);
+  });
   return entries;
 }
 

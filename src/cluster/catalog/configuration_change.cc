@@ -52,8 +52,11 @@ Result<wire::Configuration> BuildJointConfiguration(const wire::Configuration& c
   wire::Configuration joint = BuildNextConfiguration(current);
   constexpr int64_t kMaxSlotTimeMs = int64_t{1} << (kEpochSlotShift - 1);
   const uint64_t first_slot = uint64_t{current.identity().epoch()} << kEpochSlotShift;
-  joint.set_slot(
-      std::max(joint.slot(), first_slot + std::clamp<int64_t>(unix_ms, 1, kMaxSlotTimeMs)));
+  if (!std::ranges::is_permutation(current.nodes(), nodes, {}, &wire::StorageNode::node_id,
+                                   &wire::StorageNode::node_id)) {
+    joint.set_slot(
+        std::max(joint.slot(), first_slot + std::clamp<int64_t>(unix_ms, 1, kMaxSlotTimeMs)));
+  }
   *joint.mutable_previous_nodes() = current.nodes();
   *joint.mutable_nodes() = std::move(nodes);
   return joint;

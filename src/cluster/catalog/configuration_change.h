@@ -16,8 +16,9 @@ wire::Configuration BuildNextConfiguration(const wire::Configuration& current);
 // reachable node succeeds it. Fails with kUnavailable unless a majority of `nodes` is reachable,
 // because the cluster would otherwise stop.
 //
-// Its slot skips ahead to `unix_ms`. A restore can make two histories of slots, and a node adopts
-// the greater slot, so the history with the latest change of membership prevails when they meet.
+// If a node joins or leaves, the slot skips ahead to `unix_ms`. A restore can make two histories of
+// slots, and a node adopts the greater slot, so the history with the latest such change prevails
+// when they meet. A new machine ID does not count: a restore on new hardware alone causes it.
 Result<wire::Configuration> BuildJointConfiguration(const wire::Configuration& current,
                                                     StorageNodes nodes, const ClusterView& view,
                                                     int64_t unix_ms);

@@ -209,5 +209,29 @@ TEST(ReconfigurationTest, JoinAfterARestoreOutranksTheSlotsThatAnAbsentNodeBring
               testing::IsSupersetOf({"3", "4"}));
 }
 
+TEST(ReconfigurationTest, FounderRestoredOnNewHardwareDoesNotReplaceTheRunningMembership) {
+  TestCluster cluster(1);
+  std::unique_ptr<RecordStore> backup = *cluster.GetNode(0).store->CopyToMemory();
+  for (int count = 0; count < 3; ++count) cluster.AddNode(0);
+  cluster.RunFor(5s);
+  cluster.Crash(0);
+  cluster.GetNode(0).store = std::move(backup);
+  cluster.GetNode(0).machine_id = "new hardware";
+  cluster.EditStoreState(0, AnnounceBackup);
+  for (const char* node : {"1", "2", "3"}) cluster.GetNode(0).view.nodes.erase(node);
+  cluster.Partition({0, 1, 1, 1});
+  cluster.Start(0);
+  cluster.RunFor(12s);
+  ASSERT_TRUE(cluster.GetReplication(0).HasLease());
+  cluster.Partition({0, 0, 0, 0});
+  cluster.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
+    const wire::Configuration& configuration = message.quorum_request().configuration();
+    EXPECT_NE(configuration.nodes_size(), 1) << "node " << sender;
+    return false;
+  };
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.GetReplication(0).DescribeStatus()["voters"].size(), 4);
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -58,7 +58,8 @@ void StorageSet::AdoptConfiguration(const wire::Configuration& configuration) {
     store_.MarkRolledBack(
         XXH3_64bits_withSeed(&disk_id, sizeof(disk_id), store_.GetStatus().process_id()) | 1);
   }
-  store_.EditVoterState().clear_has_unconfirmed_configuration();
+  if (IsDecidedAfterRestore(configuration) || HasNewMember(configuration))
+    store_.EditVoterState().clear_has_unconfirmed_configuration();
   store_.SetConfiguration(configuration);
   UpdateMembers();
 }
@@ -83,10 +84,23 @@ bool StorageSet::MayHaveLostVote(const wire::Configuration& later) const {
   }
   std::set<NodeId> peers = members_;
   peers.erase(view_.self);
+  // An unconfirmed store has caught up with all of `members_`, so only another node can know more.
+  return (voter.has_unconfirmed_configuration() && !IsDecidedAfterRestore(later) &&
+          HasNewMember(later)) ||
+         !HasQuorum(peers);
+}
+
+bool StorageSet::IsDecidedAfterRestore(const wire::Configuration& later) const {
   const wire::StorageNode* entry = FindStorageNode(later.nodes(), view_.self);
-  const bool is_decided_after_restore =
-      entry != nullptr && entry->synchronized_disk_id() == store_.GetStatus().state().disk_id();
-  return (voter.has_unconfirmed_configuration() && !is_decided_after_restore) || !HasQuorum(peers);
+  return entry != nullptr && entry->synchronized_disk_id() == store_.GetStatus().state().disk_id();
+}
+
+bool StorageSet::HasNewMember(const wire::Configuration& later) const {
+  const auto is_new = [&](const wire::StorageNode& node) {
+    return !members_.contains(node.node_id());
+  };
+  return std::ranges::any_of(later.nodes(), is_new) ||
+         std::ranges::any_of(later.previous_nodes(), is_new);
 }
 
 void StorageSet::AdoptIdentity(const wire::ClusterIdentity& identity) {

@@ -71,6 +71,8 @@ class StorageSet {
  private:
   void AddLegacyNodes();
   bool MayHaveLostVote(const wire::Configuration& later) const;
+  bool IsDecidedAfterRestore(const wire::Configuration& later) const;
+  bool HasNewMember(const wire::Configuration& later) const;
 
   LocalStore& store_;
   const Catalog& catalog_;

@@ -3,6 +3,7 @@
 src/node/peer_trust_test.cc has the random sequences.
 """
 
+import resource
 import shutil
 import signal
 import time
@@ -20,14 +21,18 @@ from test_majority import (
 )
 
 
-def read_secret(cluster, node):
-    """Returns the secret that `seqsplit join-command` prints on `node`."""
+def run_join_command(cluster, node, **options):
     config_path = cluster.directory / f"{node.id}.toml"
     config_path.write_text(
         f'data_dir = "{node.data_dir}"\nsecret_file = "{node.get_option("--secret-file")}"\n'
         f'peer_address = "{node.get_option("--peer-listen")}"\n'
     )
-    return run_seqsplit("join-command", "--config", config_path).stdout.split()[-1]
+    return run_seqsplit("join-command", "--config", config_path, **options)
+
+
+def read_secret(cluster, node):
+    """Returns the secret that `seqsplit join-command` prints on `node`."""
+    return run_join_command(cluster, node).stdout.split()[-1]
 
 
 def describe_joiner(cluster, node_id, seed, secret):
@@ -50,6 +55,23 @@ def remove_node(cluster, handler, node):
     secret = read_secret(cluster, handler)
     handler.request_json(f"/v1/admin/nodes/{node.id}?accept_loss=true", method="DELETE")
     wait_until(lambda: read_secret(cluster, handler) != secret)
+
+
+def test_join_command_prints_no_replaced_secret_on_a_full_disk(start_cluster):
+    cluster = start_cluster()
+    first, full_node, removed = cluster.nodes
+    full_node.stop()
+    full_node.command = ["sh", "-c", 'trap "" XFSZ && exec "$@"', "sh", *full_node.command]
+    cluster.start_node(full_node)
+    join_node(cluster, "spare", first)
+    resource.prlimit(full_node.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    remove_node(cluster, first, removed)
+    wait_until(lambda: removed.id not in full_node.get_members())
+    time.sleep(0.5)  # The transport follows the catalog within 0.2 s.
+    result = run_join_command(cluster, full_node, check=False)
+    assert result.returncode == 1 and "newer cluster secret" in result.stderr, result.stdout
+    resource.prlimit(full_node.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    assert read_secret(cluster, full_node) == read_secret(cluster, first)
 
 
 def test_stale_member_admits_no_removed_machine_under_a_new_name(start_cluster):

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "api/api_key.h"
 #include "base/bytes.h"
@@ -22,6 +23,7 @@
 #include "cli/node_options.h"
 #include "cli/toml_options.h"
 #include "cluster/cluster_settings.h"
+#include "net/secret_check.h"
 #include "node/administration.h"
 #include "node/bootstrap.h"
 #include "node/https_certificate.h"
@@ -35,6 +37,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kServiceUser = "seqsplit";
+// The node repeats a failed write of its state file after 5 s.
+constexpr std::chrono::seconds kStateWriteTimeout(6);
+constexpr std::chrono::milliseconds kStatePollInterval(100);
 // The unit's ProtectHome, ProtectSystem and PrivateTmp make these read-only or replace them.
 constexpr std::array kUnwritableDirectories = {
     "/home/", "/root/", "/run/user/", "/usr/", "/boot/", "/efi/", "/etc/", "/tmp/", "/var/tmp/"};
@@ -175,12 +180,30 @@ Status FinishSetup(const NodeOptions& options) {
   return {};
 }
 
+// A running node writes a new secret to its state file in the background, and that can fail.
+Result<std::string> ReadCurrentSecret(const NodeSettings& settings) {
+  const auto deadline = std::chrono::steady_clock::now() + kStateWriteTimeout;
+  do {
+    SEQSPLIT_ASSIGN_OR_RETURN(const wire::NodeState state, ReadNodeState(settings.data_directory));
+    std::string secret = BuildPeerTrust(settings.secret, state).secrets.back();
+    // Only a member, which has started before, can have replaced its secret.
+    if (state.members().empty() ||
+        !IsSecretRejected(state.node_id(), settings.peer_address, secret)) {
+      return secret;
+    }
+    std::this_thread::sleep_for(kStatePollInterval);
+  } while (std::chrono::steady_clock::now() < deadline);
+  return MakeError(ErrorCode::kUnavailable,
+                   "the node at {} has a newer cluster secret than {}, as when its disk is full; "
+                   "free some space, or run this command on another member",
+                   FormatHostPort(settings.peer_address), settings.data_directory.string());
+}
+
 Status PrintJoinCommand(const NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
-  SEQSPLIT_ASSIGN_OR_RETURN(const wire::NodeState state, ReadNodeState(settings.data_directory));
-  fmt::print(
-      "seqsplit join {} {}\n", FormatHostPort(settings.peer_address),
-      CLI::detail::add_quotes_if_needed(BuildPeerTrust(settings.secret, state).secrets.back()));
+  SEQSPLIT_ASSIGN_OR_RETURN(std::string secret, ReadCurrentSecret(settings));
+  fmt::print("seqsplit join {} {}\n", FormatHostPort(settings.peer_address),
+             CLI::detail::add_quotes_if_needed(secret));
   return {};
 }
 

@@ -139,7 +139,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A laptop's return stopped a restored majority](laptop-stopped-restored-majority.md)
 - [A founder that was restored on new hardware replaced the membership](restored-founder-replaced-membership.md)
 - [`join-command` printed a replaced secret on a full disk](join-command-printed-old-secret.md)
-- [A paused virtual machine counts an expired vote](paused-virtual-machine.md)
+- [A paused virtual machine counted an expired vote](paused-virtual-machine.md)
 - [Two memberships served side by side after a restore](two-memberships-after-restore.md)
 - [A laptop kept refusing a restored node](laptop-refused-restored-node.md)
 - [`recover` let a removed machine start an epoch](recover-on-removed-machine.md)

@@ -8,7 +8,6 @@ Each has an expected failure in `tests/test_known_*.py`.
 | Gemma with outliers in two norms | The checkpoint amplifies any rounding; see below |
 | An admin's rotation | No design keeps both promises; see [below](#an-admins-rotation) |
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
-| A paused virtual machine | Its monotonic and wall clocks both stop, so it cannot notice the pause. A fix needs a second round trip in every round of votes. None was built ([paused-virtual-machine.md](paused-virtual-machine.md)) |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A backup's earlier `ca.key` | It has the current key's file name. A second copy under another name would have to be found and erased at each replacement, and a backup that is put into an emptied directory would still lack it ([backup-deletes-authority-key.md](backup-deletes-authority-key.md)) |
 | A purge on a full disk just before a crash | The disk cannot store the marker, and no peer has pulled it yet ([purge-on-full-disk.md](purge-on-full-disk.md)). Ignoring every row without a key would also hide the loss after a `records.db` is restored with a later `records.db-keys` |

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from api_support import create_key
-from known_issues import check_known_issue, mark_known_issue, run_disabled_test
+from known_issues import check_known_issue, mark_known_issue
 from local_cluster import run_seqsplit, wait_until
 from store_support import wait_for_record_key
 
@@ -24,13 +24,6 @@ def test_backup_from_before_create_ca_leaves_the_current_authority_key(create_ma
     run_seqsplit("restore", *machine.config)
     is_kept = any(key in path.read_bytes() for path in data.glob("ca.*"))
     check_known_issue(is_kept, "no file has the current CA's key")
-
-
-@mark_known_issue("the vote's 4 s limit runs on the paused machine's clock")
-def test_change_of_a_paused_virtual_machine_outlasts_a_replaced_disk():
-    output = run_disabled_test("catalog_test", "ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk")
-    assert "1 test from" in output, output
-    check_known_issue("the revocation is lost" not in output, output)
 
 
 @mark_known_issue("no peer has pulled the purge's markers yet", is_strict=False)

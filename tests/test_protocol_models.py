@@ -104,6 +104,8 @@ PLANTED_BUGS = {
     "ordinary removal keeps the entry": ("restore", "= SELF | has_tombstone", "= has_tombstone"),
     "late handover ends with one copy": ("restore", " && COUNT(holders & MEMBERS) > 1", ""),
     "lookup outlasts the late handover": ("restore", " || was_pending", ""),
+    "restarted voter passes the check": ("paused_writer", " & ~restarted_voters", ""),
+    "voters are checked before the last vote": ("paused_writer", "IS_QUORUM(votes) && ", ""),
     "key ignores a greater ballot": ("idempotency", "stores[node].promised > ballot;", "false;"),
     "key ignores an accepted record": ("idempotency", "proposal = stores[node].record", "skip"),
     "key is decided by a minority": ("idempotency", "IS_MAJORITY(set, 7)", "((set) != 0)"),

@@ -205,6 +205,9 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
     case wire::ReplicationMessage::kQuorumRequest:
       parts.responder.HandleRequest(address, message.quorum_request());
       break;
+    case wire::ReplicationMessage::kProcessIdRequest:
+      parts.responder.HandleProcessIdRequest(address);
+      break;
     case wire::ReplicationMessage::kDigestRequest:
       parts.confirmed_reads.HandleRequest(address, message.digest_request());
       break;

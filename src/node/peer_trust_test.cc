@@ -29,6 +29,7 @@ struct Machine {
   wire::NodeState backup_state;
   std::set<NodeId> seeds;
   std::unique_ptr<NodeCore> core;  // Null while it is off.
+  Duration clock_lag{0};           // The time for which its virtual machine was paused.
   PeerTrust trust;
   std::map<NodeId, std::vector<std::string>> proved_secrets;  // By peer, when it connected.
   std::set<NodeId> connected_peers;
@@ -135,6 +136,29 @@ class PeerTrustTest : public testing::TestWithParam<int> {
     }
     EXPECT_FALSE(HasLease(renamed));
     StopNode(renamed);
+  }
+
+  // A member's virtual machine is paused throughout a removal, and then meets the removed machine.
+  void RejoinThroughPausedMember() {
+    for (Machine* member : ListMembers()) StartNode(*member);
+    RunFor(6s);
+    Machine& handler = machines_[0];
+    Machine& removed = machines_[1];
+    Machine& paused = machines_[2];
+    ASSERT_TRUE(HasLease(paused));
+    const Instant pause_time = now_;
+    std::unique_ptr<NodeCore> paused_core = std::move(paused.core);
+    StopNode(paused);
+    const ClientEvent event = Call(handler, BuildRemovalEntry(handler.state, removed.id).value());
+    ASSERT_TRUE(std::holds_alternative<ChangeApplied>(event));
+    for (Machine& machine : machines_) StopNode(machine);
+    paused.core = std::move(paused_core);
+    paused.clock_lag = now_ - pause_time;
+    Machine& renamed = AddMachine(removed.secret, /*stores_records=*/true);
+    renamed.seeds = {paused.id};
+    StartNode(renamed);
+    RunFor(2s);
+    EXPECT_FALSE(paused.core->GetMembership().GetView().nodes.contains(renamed.id));
   }
 
   void ConnectTwoMembers() {
@@ -251,8 +275,8 @@ class PeerTrustTest : public testing::TestWithParam<int> {
         .admission = BuildAdmissionSettings(GetKey(machine.id), machine.secret, machine.state),
         .planner = planner_test::MakeSettings(planner_test::MakeSmallShape()),
         .random_seed = random_()};
-    machine.core =
-        std::make_unique<NodeCore>(std::move(settings), machine.store->LoadSnapshot(), now_);
+    machine.core = std::make_unique<NodeCore>(std::move(settings), machine.store->LoadSnapshot(),
+                                              now_ - machine.clock_lag);
     machine.trust = BuildPeerTrust(machine.secret, machine.state);
     ReportIdentities(machine);
   }
@@ -323,7 +347,8 @@ class PeerTrustTest : public testing::TestWithParam<int> {
   }
 
   void ApplyInput(Machine& machine, CoreInput input) {
-    Outbox outbox = machine.core->HandleInput(std::move(input), now_, /*unix_ms=*/0);
+    Outbox outbox =
+        machine.core->HandleInput(std::move(input), now_ - machine.clock_lag, /*unix_ms=*/0);
     for (auto& [call_id, event] : outbox.client_events) events_[call_id] = std::move(event);
     if (!outbox.store_commands.empty()) {
       for (StoreEvent& event : machine.store->ExecuteBatch(outbox.store_commands))
@@ -386,6 +411,11 @@ TEST_P(PeerTrustTest, RemovedMachinesStayOutAndAnyTwoMembersConnect) {
   for (int step = 0; step < 25 && !HasFailure(); ++step) RunStep();
 }
 
+class PausedMemberTest : public PeerTrustTest {};
+
+TEST_P(PausedMemberTest, AdmitsNoRemovedMachineUnderANewName) { RejoinThroughPausedMember(); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PausedMemberTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, PeerTrustTest, testing::Range(1, 31));
 // A node that lends compute restarts beside a member that has missed its join.
 INSTANTIATE_TEST_SUITE_P(Regressions, PeerTrustTest, testing::Values(255, 451));

@@ -34,6 +34,10 @@ class CatalogLease {
   }
 
   bool IsHeld() const { return context_.core.now < end_time_; }
+  // True if the lease rests on exchanges that started at `time` or later.
+  bool IsRenewedSince(Instant time) const {
+    return IsHeld() && time + kCatalogLeaseDuration <= end_time_;
+  }
 
   // Returns the storage nodes that this node does not reach.
   std::vector<NodeId> ListMissingNodes() const;

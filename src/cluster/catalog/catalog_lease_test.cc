@@ -197,8 +197,7 @@ TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopKnowsADiskFromAfterTheBa
       [](TestCluster& cluster) { cluster.RestartWithEmptyDisk(1); });
 }
 
-// A known issue; see tests/test_known_operations.py.
-TEST(CatalogLeaseTest, DISABLED_ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk) {
+TEST(CatalogLeaseTest, ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk) {
   TestCluster cluster(5);
   ASSERT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{"key/a", "1"})));
   cluster.Partition({0, 0, 0, 1, 1});

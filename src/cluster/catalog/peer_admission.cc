@@ -21,7 +21,7 @@ void AppendRemovals(const Catalog& catalog, Catalog::Entries& entries) {
 
 }  // namespace
 
-PeerAdmission::PeerAdmission(ReplicationContext& context, const CatalogSync& sync,
+PeerAdmission::PeerAdmission(ReplicationContext& context, CatalogSync& sync,
                              const CatalogLease& lease, AdmissionSettings settings)
     : context_(context),
       sync_(sync),
@@ -46,7 +46,14 @@ std::vector<AdmittedPeer> PeerAdmission::UpdateState() {
   PublishSecret();
   std::vector<AdmittedPeer> admitted_peers;
   for (auto& [node, peer] : peers_) {
-    if (!IsAdmitted(node) && KnowsCurrentSecret(peer)) peer.is_granted = CanGrantAdmission(node);
+    if (!IsAdmitted(node) && KnowsCurrentSecret(peer)) {
+      if (!peer.request_time) {
+        peer.request_time = context_.core.now;
+        for (const NodeId& member : context_.storage_set.GetMembers())
+          sync_.RequestExchange(member);
+      }
+      peer.is_granted = CanGrantAdmission(node, *peer.request_time);
+    }
     const bool is_admitted = IsAdmitted(node);
     if (std::exchange(peer.was_admitted, is_admitted) && !peer.has_dropped_messages) continue;
     if (!is_admitted) continue;
@@ -146,9 +153,9 @@ bool PeerAdmission::IsAdmitted(const NodeId& node) const {
   return peer.member_slot != 0 && context_.storage_set.GetMembers().contains(node);
 }
 
-bool PeerAdmission::CanGrantAdmission(const NodeId& node) const {
+bool PeerAdmission::CanGrantAdmission(const NodeId& node, Instant request_time) const {
   // A node that knows no member yet, because it joins or awaits the upgrade, has only the secret.
-  if (lease_.IsHeld() || member_keys_.slot() == 0) return true;
+  if (lease_.IsRenewedSince(request_time) || member_keys_.slot() == 0) return true;
   const StorageSet& storage_set = context_.storage_set;
   const wire::StoreStatus& status = context_.store.GetStatus();
   // A survivor that `seqsplit recover` did not know contributes before there is a lease.
@@ -161,6 +168,7 @@ bool PeerAdmission::CanGrantAdmission(const NodeId& node) const {
            if (member == context_.view.self) return status.is_loaded();
            const CatalogExchange* exchange = sync_.FindExchange(member);
            return exchange != nullptr && exchange->status.is_loaded() &&
+                  exchange->start_time >= request_time &&
                   context_.core.now < exchange->start_time + kCatalogLeaseDuration;
          });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,11 +15,12 @@ namespace seqsplit {
 // any other peer, or sent to it.
 //
 // A member has the key that the configuration records for its node ID, or a later configuration
-// that records it. The cluster secret only asks for admission: a node grants that while it holds a
-// lease, because it then knows every confirmed removal. Reconfiguration records the key next.
+// that records it. The cluster secret only asks for admission: a node grants that once it has
+// renewed its lease, because it then knows every confirmed removal, even if its clock has stopped.
+// Reconfiguration records the key next.
 class PeerAdmission {
  public:
-  PeerAdmission(ReplicationContext& context, const CatalogSync& sync, const CatalogLease& lease,
+  PeerAdmission(ReplicationContext& context, CatalogSync& sync, const CatalogLease& lease,
                 AdmissionSettings settings);
 
   void SetIdentities(PeerIdentities identities);
@@ -41,7 +43,8 @@ class PeerAdmission {
  private:
   struct Peer {
     AuthenticatedPeer identity;
-    uint64_t member_slot = 0;  // From its latest Envelope.
+    uint64_t member_slot = 0;             // From its latest Envelope.
+    std::optional<Instant> request_time;  // When it first asked for admission with the secret.
     bool is_granted = false;
     bool was_admitted = false;
     bool has_dropped_messages = false;
@@ -52,10 +55,10 @@ class PeerAdmission {
   void PublishSecret();
   bool HasMemberKey(const NodeId& node, const std::string& key_fingerprint) const;
   bool KnowsCurrentSecret(const Peer& peer) const;
-  bool CanGrantAdmission(const NodeId& node) const;
+  bool CanGrantAdmission(const NodeId& node, Instant request_time) const;
 
   ReplicationContext& context_;
-  const CatalogSync& sync_;
+  CatalogSync& sync_;
   const CatalogLease& lease_;
   AdmissionSettings settings_;
   wire::MemberKeys member_keys_;

@@ -20,6 +20,12 @@ void QuorumResponder::HandleRequest(const ReplyAddress& address,
                       context_.core.now + kCatalogLeaseDuration});
 }
 
+void QuorumResponder::HandleProcessIdRequest(const ReplyAddress& address) {
+  wire::ReplicationMessage message;
+  message.set_process_id_reply(context_.store.GetStatus().process_id());
+  context_.messenger.Reply(address, std::move(message));
+}
+
 void QuorumResponder::Poll() {
   std::erase_if(pending_, [&](const PendingRequest& pending) {
     if (context_.core.now >= pending.deadline) return true;

@@ -15,6 +15,7 @@ class QuorumResponder {
 
   void HandleRequest(const ReplyAddress& address, const wire::QuorumRequest& request);
   // Requires that the erasures of all merged deletions have been submitted.
+  void HandleProcessIdRequest(const ReplyAddress& address);
   void Poll();
 
  private:

@@ -32,6 +32,7 @@ void QuorumRound::StartAttempt() {
   *request.mutable_configuration() = context_.storage_set.GetConfiguration();
   attempt_start_time_ = context_.core.now;
   replies_.clear();
+  process_check_.reset();
   using enum Broadcast::Audience;
   broadcast_ = std::make_unique<Broadcast>(
       context_, goal_ == Goal::kConfirmed ? kAllNodes : kStorageSet, request_);
@@ -67,6 +68,7 @@ void QuorumRound::CollectReplies() {
 QuorumRound::State QuorumRound::PollVotes(bool has_all_replies) {
   if (GetRank(merged_votes_.promised()) > GetRank(request_.quorum_request().ballot()))
     return State::kPreempted;
+  if (process_check_) return PollProcessCheck();
   std::set<NodeId> voters;
   bool is_complete = has_all_replies;
   for (const auto& [node, reply] : replies_) {
@@ -78,13 +80,41 @@ QuorumRound::State QuorumRound::PollVotes(bool has_all_replies) {
   }
   const Duration elapsed_time = context_.core.now - attempt_start_time_;
   if (elapsed_time < kCatalogLeaseDuration - kDriftMargin) {
-    if (context_.storage_set.HasQuorum(voters) &&
-        (goal_ == Goal::kMerged || HasEnoughMachines(voters))) {
+    if (context_.storage_set.HasQuorum(voters) && goal_ == Goal::kMerged) {
       quorum_ = std::move(voters);
       return State::kSucceeded;
     }
+    if (context_.storage_set.HasQuorum(voters) && HasEnoughMachines(voters)) {
+      voters_ = std::move(voters);
+      wire::ReplicationMessage request;
+      request.set_process_id_request(true);
+      process_check_ = std::make_unique<Broadcast>(context_, Broadcast::Audience::kStorageSet,
+                                                   std::move(request));
+      return PollProcessCheck();
+    }
     if (!is_complete || elapsed_time < kRetryInterval) return State::kPending;
   }
+  return RepeatAttempt();
+}
+
+QuorumRound::State QuorumRound::PollProcessCheck() {
+  const bool has_all_replies = process_check_->Poll();
+  std::set<NodeId> checked_voters;
+  for (const auto& [node, message] : process_check_->GetReplies()) {
+    if (voters_.contains(node) &&
+        message.process_id_reply() == replies_.at(node).message.status().process_id()) {
+      checked_voters.insert(node);
+    }
+  }
+  if (context_.storage_set.HasQuorum(checked_voters) && HasEnoughMachines(checked_voters)) {
+    quorum_ = std::move(checked_voters);
+    return State::kSucceeded;
+  }
+  const Duration timeout = has_all_replies ? kRetryInterval : kCatalogLeaseDuration;
+  return process_check_->GetElapsedTime() < timeout ? State::kPending : RepeatAttempt();
+}
+
+QuorumRound::State QuorumRound::RepeatAttempt() {
   if (context_.core.now >= retry_end_time_) return State::kFailed;
   StartAttempt();
   return State::kPending;

@@ -14,7 +14,9 @@ namespace seqsplit {
 // node's configuration count. An attempt that ends without a quorum is repeated for a few seconds.
 //
 // Votes count for kCatalogLeaseDuration from the request. A store that is emptied after its vote
-// starts to catch up only later than that, when the rest of the quorum has voted too.
+// starts to catch up only later than that, when the rest of the quorum has voted too. The clock of
+// a paused virtual machine stops, so after the last stored vote the round also checks that each
+// voter still runs the process that voted.
 class QuorumRound {
  public:
   enum class Goal : uint8_t {
@@ -47,6 +49,8 @@ class QuorumRound {
   void StartAttempt();
   void CollectReplies();
   State PollVotes(bool has_all_replies);
+  State PollProcessCheck();
+  State RepeatAttempt();
   bool IsVote(const wire::QuorumReply& reply) const;
   bool HasEnoughMachines(const std::set<NodeId>& voters) const;
   bool HaveStaleLeasesExpired() const;
@@ -61,7 +65,9 @@ class QuorumRound {
   std::unique_ptr<Broadcast> broadcast_;
   std::map<NodeId, Reply> replies_;
   wire::AcceptorState merged_votes_;
-  std::set<NodeId> quorum_;  // Empty until there is one.
+  std::unique_ptr<Broadcast> process_check_;  // Null until the votes are a quorum.
+  std::set<NodeId> voters_;                   // At the start of `process_check_`.
+  std::set<NodeId> quorum_;                   // Empty until there is one.
 };
 
 }  // namespace seqsplit

@@ -101,6 +101,7 @@ void LateHandoverReceiver::HandleRequest(const NodeId& sender,
   if (!context_.catalog.IsRemoved(sender) || !IsRestoredMember(context_.catalog, sender)) return;
   // With a lease, this node knows every deletion and the retention period.
   const bool can_store = lease_.IsHeld() && !context_.store.IsOverloaded() &&
+                         !writing_nodes_.contains(sender) &&
                          context_.directory.IsLongTermReplica(context_.view.self);
   if (can_store && request.has_write_request())
     return StoreRecord(sender, request.request_id(), request.write_request());
@@ -121,8 +122,10 @@ void LateHandoverReceiver::StoreRecord(const NodeId& sender, uint64_t request_id
   const int64_t age_ms = context_.clock.GetTimeMs() - metadata.created_cluster_time_ms();
   metadata.set_copy_delay_s(static_cast<uint32_t>(std::max<int64_t>(age_ms, 0) / 1000));
   write.clear_generation();
+  writing_nodes_.insert(sender);
   replica_.StoreCopy(std::move(write),
                      [this, sender, request_id](wire::WriteReply::Outcome outcome) {
+                       writing_nodes_.erase(sender);
                        // After a conflict the member's own copy stays.
                        SendReply(sender, request_id, outcome != wire::WriteReply::REJECTED);
                      });

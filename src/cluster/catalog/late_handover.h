@@ -5,7 +5,7 @@
 // the members take no vote, catalog entry or configuration from it.
 
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/catalog/peer_admission.h"
@@ -67,6 +67,7 @@ class LateHandoverReceiver {
   RecordRepair& repair_;
   const CatalogLease& lease_;
   std::map<NodeId, Instant> completion_times_;  // Of each sender's first report since its writes.
+  std::set<NodeId> writing_nodes_;  // Each sender has at most one write in the store's queue.
 };
 
 }  // namespace seqsplit

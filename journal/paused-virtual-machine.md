@@ -8,11 +8,13 @@ The first resumes, gets a third vote, and confirms. Only two stores have the rev
 **Cause.** A vote counts for 4 s, and an emptied store waits that long before it catches up. The paused machine's clock does not advance. For the same reason its lease outlasts a removal, and it can admit the removed
 machine under a new name until its next exchange with a member. No majority records that key.
 
-**Fix.** After the last stored vote, a round asks each voter for its process ID, and counts only those that still run the process that voted. A node grants an admission only under a lease from exchanges that started after the request.
+**Fix.** Each vote lists the process IDs that its sender knows. The emptied store has caught up with one of the voters, so their lists then differ. The round then asks each voter again, and counts only those that still run the process that voted. A node grants an admission only under a lease from exchanges that started after the request.
 Both depend on the order of events, not on a duration.
 
 **Rejected design.** Voters could report the disks that they saw replaced, as they do for records, but they forget those at a restart.
 
-**Cost.** One more round trip, without a disk write, in each round of a change: one for a deletion, and three for an admin key. One exchange with each storage node for a join.
+**Failed attempt.** Asking again in every round cost a round trip each. Its messages also shifted the simulator's random numbers, so eight scenarios had other traces, and two of them exceeded a limit.
+
+**Cost.** One more round trip, without a disk write, in a round whose voters have not all heard from each other since a restart. One exchange with each storage node for a join.
 
 **Tests.** `ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk`, `AdmitsNoRemovedMachineUnderANewName` and `specs/paused_writer.pml`.

@@ -17,6 +17,8 @@ byte voting = ALL;
 byte votes;
 byte restarted_voters; /* Since their vote. */
 byte checked_voters;
+byte observers;        /* They have heard the emptied voter's new process, or have restarted since. */
+bool is_inconsistent;  /* A vote lists another process than that of an earlier vote. */
 byte emptied;
 byte caught_up_with;
 
@@ -27,7 +29,8 @@ end:
   :: d_step { /* Stores the change. Only the votes before the check count. */
        (voting & ~votes & SELF) && !IS_QUORUM(votes);
        stored = stored | SELF;
-       votes = votes | SELF
+       votes = votes | SELF;
+       is_inconsistent = is_inconsistent || ((observers & SELF) && restarted_voters)
      }
   :: d_step { /* Answers the check with the ID of the process that voted. */
        IS_QUORUM(votes) && (votes & SELF & ~restarted_voters);
@@ -44,10 +47,11 @@ end:
        voting != ALL && (voting & SELF);
        stored = stored | ((stored & SELF) -> emptied : 0);
        caught_up_with = caught_up_with | SELF;
+       observers = observers | SELF;
        voting = (IS_QUORUM(caught_up_with) -> ALL : voting)
      }
   :: atomic {
-       IS_QUORUM(checked_voters);
+       IS_QUORUM((is_inconsistent -> checked_voters : votes));
        select (quorum : 0 .. ALL);
        assert(!IS_QUORUM(quorum & voting) || (quorum & stored) != 0);
        quorum = 0

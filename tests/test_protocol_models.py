@@ -105,6 +105,7 @@ PLANTED_BUGS = {
     "late handover ends with one copy": ("restore", " && COUNT(holders & MEMBERS) > 1", ""),
     "lookup outlasts the late handover": ("restore", " || was_pending", ""),
     "restarted voter passes the check": ("paused_writer", " & ~restarted_voters", ""),
+    "voters list no process": ("paused_writer", "observers | SELF", "0"),
     "voters are checked before the last vote": ("paused_writer", "IS_QUORUM(votes) && ", ""),
     "key ignores a greater ballot": ("idempotency", "stores[node].promised > ballot;", "false;"),
     "key ignores an accepted record": ("idempotency", "proposal = stores[node].record", "skip"),

@@ -69,6 +69,8 @@ void QuorumResponder::AnswerRequest(const ReplyAddress& address,
     reply.set_digest(context_.catalog.GetDigest());
     reply.set_is_stored(is_stored);
     sync_.AppendGrants(reply);
+    for (const NodeId& node : context_.storage_set.GetMembers())
+      (*reply.mutable_process_ids())[node] = context_.directory.GetStatus(node).process_id();
     context_.messenger.Reply(address, std::move(message));
   });
 }

@@ -80,11 +80,12 @@ QuorumRound::State QuorumRound::PollVotes(bool has_all_replies) {
   }
   const Duration elapsed_time = context_.core.now - attempt_start_time_;
   if (elapsed_time < kCatalogLeaseDuration - kDriftMargin) {
-    if (context_.storage_set.HasQuorum(voters) && goal_ == Goal::kMerged) {
-      quorum_ = std::move(voters);
-      return State::kSucceeded;
-    }
-    if (context_.storage_set.HasQuorum(voters) && HasEnoughMachines(voters)) {
+    if (context_.storage_set.HasQuorum(voters) &&
+        (goal_ == Goal::kMerged || HasEnoughMachines(voters))) {
+      if (goal_ == Goal::kMerged || HaveConsistentProcessIds(voters)) {
+        quorum_ = std::move(voters);
+        return State::kSucceeded;
+      }
       voters_ = std::move(voters);
       wire::ReplicationMessage request;
       request.set_process_id_request(true);
@@ -118,6 +119,16 @@ QuorumRound::State QuorumRound::RepeatAttempt() {
   if (context_.core.now >= retry_end_time_) return State::kFailed;
   StartAttempt();
   return State::kPending;
+}
+
+bool QuorumRound::HaveConsistentProcessIds(const std::set<NodeId>& voters) const {
+  return std::ranges::all_of(voters, [&](const NodeId& observer) {
+    const auto& known_ids = replies_.at(observer).message.process_ids();
+    return std::ranges::all_of(voters, [&](const NodeId& node) {
+      return known_ids.contains(node) &&
+             known_ids.at(node) == replies_.at(node).message.status().process_id();
+    });
+  });
 }
 
 bool QuorumRound::IsVote(const wire::QuorumReply& reply) const {

@@ -14,9 +14,10 @@ namespace seqsplit {
 // node's configuration count. An attempt that ends without a quorum is repeated for a few seconds.
 //
 // Votes count for kCatalogLeaseDuration from the request. A store that is emptied after its vote
-// starts to catch up only later than that, when the rest of the quorum has voted too. The clock of
-// a paused virtual machine stops, so after the last stored vote the round also checks that each
-// voter still runs the process that voted.
+// starts to catch up only later than that, when the rest of the quorum has voted too. That needs a
+// running clock, which a paused virtual machine lacks. But such a store catches up with one of the
+// other voters, which then knows its new process. So unless the voters agree on their processes,
+// the round asks each, after the last vote, whether it still runs the process that voted.
 class QuorumRound {
  public:
   enum class Goal : uint8_t {
@@ -51,6 +52,7 @@ class QuorumRound {
   State PollVotes(bool has_all_replies);
   State PollProcessCheck();
   State RepeatAttempt();
+  bool HaveConsistentProcessIds(const std::set<NodeId>& voters) const;
   bool IsVote(const wire::QuorumReply& reply) const;
   bool HasEnoughMachines(const std::set<NodeId>& voters) const;
   bool HaveStaleLeasesExpired() const;
@@ -65,7 +67,7 @@ class QuorumRound {
   std::unique_ptr<Broadcast> broadcast_;
   std::map<NodeId, Reply> replies_;
   wire::AcceptorState merged_votes_;
-  std::unique_ptr<Broadcast> process_check_;  // Null until the votes are a quorum.
+  std::unique_ptr<Broadcast> process_check_;  // Null until the voters of a quorum disagree.
   std::set<NodeId> voters_;                   // At the start of `process_check_`.
   std::set<NodeId> quorum_;                   // Empty until there is one.
 };

@@ -118,7 +118,14 @@ void LateHandoverReceiver::StoreRecord(const NodeId& sender, uint64_t request_id
       context_.clock.IsExpired(metadata)) {
     return SendReply(sender, request_id, /*is_accepted=*/true);
   }
+  // The votes on its key can be lost too, and their absence must not delete a delivered record.
+  const bool is_decided = metadata.key_vote().is_decided();
   metadata.clear_key_vote();
+  metadata.clear_requires_key_decision();
+  if (is_decided) {
+    metadata.mutable_key_vote()->set_is_committed(true);
+    metadata.mutable_key_vote()->set_is_decided(true);
+  }
   const int64_t age_ms = context_.clock.GetTimeMs() - metadata.created_cluster_time_ms();
   metadata.set_copy_delay_s(static_cast<uint32_t>(std::max<int64_t>(age_ms, 0) / 1000));
   write.clear_generation();

@@ -39,7 +39,9 @@ class LateHandoverTest : public testing::Test {
 
   std::string CreateRecordOnRemovedNodes() {
     cluster_.Partition({0, 0, 1, 1, 1, 0});
-    const std::string response_id = cluster_.CreateClosedRecord(2, 3);
+    const std::string response_id = cluster_.CreateRecord(2, 3, "key");
+    cluster_.RunFor(1s);
+    cluster_.GetReplication(2).CloseRecord(response_id);
     cluster_.RunFor(1s);
     EXPECT_THAT(cluster_.ListHolders(response_id), ElementsAre(2, 3, 4));
     return response_id;
@@ -94,6 +96,8 @@ TEST_F(LateHandoverTest, RecordFromAfterTheRestoreIsUnavailableUntilItsRemovedHo
   EXPECT_EQ(ReadErrorCode(response_id), ErrorCode::kUnavailable);
   StartRemovedNodes();
   EXPECT_THAT(ListPendingHandovers(), IsEmpty());
+  cluster_.RunFor(20s);  // A record without its key's decision is deleted after 15 s.
+  EXPECT_EQ(FindKey(cluster_, 1, "key").response_id, response_id);
   EXPECT_THAT(cluster_.ListHolders(response_id, 3), IsSupersetOf({0, 1, 5}));
   EXPECT_EQ(ReadErrorCode(response_id), std::nullopt);
   EXPECT_EQ(ReadErrorCode("resp_x"), ErrorCode::kNotFound);

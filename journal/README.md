@@ -399,3 +399,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A request was refused as busy because its input was no longer cached](stale-cache-refuses-request.md)
 - [Long prompts and large settings delayed tokens](prompts-and-settings-delay-tokens.md)
 - [Tests for three issues that only real machines showed](real-machine-issues.md)
+- [A fault run ended with 404 at its last step](fault-run-repeated-purge.md)

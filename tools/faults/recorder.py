@@ -267,8 +267,16 @@ class Recorder:
 
     def purge_people(self) -> None:
         for key in self.keys:
-            self.admin_client.request_json("DELETE", f"/v1/admin/people/{key['id']}")
+            self._delete_as_admin(f"/v1/admin/people/{key['id']}")
 
     def revoke_keys(self) -> None:
         for key in self.keys:
-            self.admin_client.request_json("DELETE", f"/v1/admin/keys/{key['id']}")
+            self._delete_as_admin(f"/v1/admin/keys/{key['id']}")
+
+    def _delete_as_admin(self, path: str) -> None:
+        """A request that the client repeats on another node gets 404 if the first took effect."""
+        try:
+            self.admin_client.request_json("DELETE", path)
+        except ApiError as error:
+            if error.code != "not_found":
+                raise

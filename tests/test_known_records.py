@@ -1,8 +1,8 @@
-"""The known issues in README.md that concern absent machines."""
+"""The known issues in README.md that concern lists, deletions and absent machines."""
 
 import json
 
-from known_issues import check_known_issue, mark_known_issue
+from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from local_cluster import wait_until
 
 
@@ -26,3 +26,17 @@ def test_prompt_that_needs_an_absent_node_gets_503_after_a_restart(start_cluster
         return code if code != "unavailable" else None
 
     check_known_issue(wait_until(get_refusal_code) == "busy", "the refusal is final")
+
+
+@mark_known_issue("the record is later than the marker on every wall clock")
+def test_deletion_covers_an_absent_record_after_all_clocks_were_set_back():
+    output = run_disabled_test("replication_test", "AbsentRecordAfterAllClocksWereSetBack")
+    check_known_issue("ListHolders(id)" not in output, output)
+    assert "PASSED  ] 1 test" in output
+
+
+@mark_known_issue("the positions of erased records are only in memory")
+def test_list_continues_after_a_deleted_record_whose_holders_have_restarted():
+    output = run_disabled_test("replication_test", "DeletedRecordWhoseHoldersHaveRestarted")
+    check_known_issue("kNotFound" not in output, output)
+    assert "PASSED  ] 1 test" in output

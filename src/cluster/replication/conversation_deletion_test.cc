@@ -142,6 +142,41 @@ TEST(ConversationDeletionTest, EmptyIdErasesARecordOnAbsentNodesWhateverTheClock
   }
 }
 
+TEST(ConversationDeletionTest, EmptyIdErasesAnEarlierReleasesRecordWithALaterWallClockTime) {
+  TestCluster cluster(7);
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  const std::vector<int> holders = cluster.ListHolders(id);
+  const int gateway = CrashHolders(cluster, holders);
+  for (const int holder : holders) {
+    WriteStoredRecord write;
+    write.request.set_response_id(id);
+    *write.request.mutable_copy() = cluster.ReadCopy(holder, id).value();
+    wire::RecordMetadata& metadata = *write.request.mutable_copy()->mutable_metadata();
+    metadata.clear_created_majority_unix_ms();
+    metadata.set_created_unix_ms(cluster.unix_ms + 600'000);
+    cluster.ExecuteOperation(holder, EraseStoredRecord{id});
+    cluster.ExecuteOperation(holder, write);
+  }
+  DeleteRecordsWithoutConversation(cluster, gateway);
+  for (const int holder : holders) cluster.Start(holder);
+  cluster.RunFor(5s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+// tests/test_known_records.py runs it as an expected failure.
+TEST(ConversationDeletionTest, DISABLED_EmptyIdErasesAnAbsentRecordAfterAllClocksWereSetBack) {
+  TestCluster cluster(7);
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  const std::vector<int> holders = cluster.ListHolders(id);
+  cluster.unix_ms -= 600'000;
+  const int gateway = CrashHolders(cluster, holders);
+  SampleClocks(cluster, gateway);
+  DeleteRecordsWithoutConversation(cluster, gateway);
+  for (const int holder : holders) cluster.Start(holder);
+  cluster.RunFor(5s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
 TEST(ConversationDeletionTest, ProgramConversationsOnAbsentNodesAreErasedOnlyOnRequest) {
   for (const std::string_view turn_field : {"", R"(,"turn_index":"0")"}) {
     for (const bool includes_conversations : {false, true}) {

@@ -42,6 +42,16 @@ TEST(RecordListingTest, ListContinuesAfterADeletedOrExpiredRecordOfThePrincipal)
   }
 }
 
+// tests/test_known_records.py runs it as an expected failure.
+TEST(RecordListingTest, DISABLED_ListContinuesAfterADeletedRecordWhoseHoldersHaveRestarted) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateClosedRecord(0, 1);
+  ASSERT_FALSE(GetErrorCode(cluster.Call(0, DeleteCall{id, "ann"})));
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(2s);
+  EXPECT_NE(GetErrorCode(cluster.Call(0, ListRecordsCall{"ann", id})), ErrorCode::kNotFound);
+}
+
 // Returns the ID of a record with the key "key" that only nodes 3 to 5 hold.
 std::string CreateRecordOnLastNodes(TestCluster& cluster) {
   cluster.Partition({0, 0, 0, 1, 1, 1});

@@ -12,13 +12,17 @@ The last part of each quota is for people who hold nothing, so that a burst does
 
 A lock around the encoding alone was not enough: the waiting threads held their rendered prompts, at 3 bytes a character, and the node still grew by 373 MiB.
 
-| 72 concurrent requests of six people, with Granite 4.0's tokenizer | Growth before | After |
-|---|---|---|
-| 3.9 MB of a contract | 527 MiB | 186 MiB |
-| A text file of 1.9 MB | 439 MiB | 159 MiB |
-| 4.1 million letters without a space | Not measured | 132 MiB |
+The tokenizer also passes its pieces on in batches, because a list of all took 64 MB for a text of digits.
 
-**Cost.** Bursts are refused sooner: 35 of the 72 contracts were tokenised (before, all), and 13 of the files (57). Waiting flex files have 72 MiB instead of 128, and a full queue refuses at once.
+| 72 concurrent requests of six people, with Granite 4.0 350M | Growth before | After |
+|---|---|---|
+| 3.9 MB of a contract | 475 MiB | 184 MiB |
+| A text file of 1.9 MB | 405 MiB | 159 MiB |
+| 4.1 million letters without a space | 828 MiB | 132 to 259 MiB in three runs |
+
+**Still open.** The embeddings' cache, schemas and log probabilities have limits of their own in the same 256 MB. A node with a full cache that reaches several at once can exceed it.
+
+**Cost.** Bursts are refused sooner: 31 of the 72 contracts were tokenised (before, all), and 13 of the files (53). Waiting flex files have 72 MiB instead of 128, and a full queue refuses at once.
 A flex request is parsed twice, and one with files three times.
 
 **Tests.** `tests/test_request_memory.py`.

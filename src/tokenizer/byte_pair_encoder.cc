@@ -95,7 +95,8 @@ Status BytePairEncoder::IndexSentencePieceTokens(const TokenizerData& data,
   return {};
 }
 
-std::vector<std::string_view> BytePairEncoder::SplitBetweenMerges(std::string_view text) const {
+Status BytePairEncoder::SplitBetweenMerges(std::string_view text,
+                                           const PieceConsumer& consume_pieces) const {
   std::vector<std::string_view> pieces;
   size_t begin = 0;
   for (size_t offset = 1; offset < text.size(); ++offset) {
@@ -104,9 +105,12 @@ std::vector<std::string_view> BytePairEncoder::SplitBetweenMerges(std::string_vi
     if (is_inside_character || is_joined_[static_cast<uint8_t>(text[offset - 1])][byte]) continue;
     pieces.push_back(text.substr(begin, offset - begin));
     begin = offset;
+    if (pieces.size() < kPieceBatchSize) continue;
+    SEQSPLIT_RETURN_IF_ERROR(consume_pieces(pieces));
+    pieces.clear();
   }
   pieces.push_back(text.substr(begin));
-  return pieces;
+  return consume_pieces(pieces);
 }
 
 template <typename Visitor>

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "tokenizer/split_pattern.h"
 #include "tokenizer/tokenizer_data.h"
 
 namespace seqsplit {
@@ -27,7 +28,7 @@ class BytePairEncoder {
 
   // Splits valid UTF-8 between all characters that no merge joins, so that the pieces' tokens equal
   // those of the whole text. Requires a SentencePiece vocabulary, which has no pre-tokenizer.
-  std::vector<std::string_view> SplitBetweenMerges(std::string_view text) const;
+  Status SplitBetweenMerges(std::string_view text, const PieceConsumer& consume_pieces) const;
 
  private:
   struct Merge {

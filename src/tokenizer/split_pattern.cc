@@ -46,8 +46,8 @@ Result<SplitPattern> SplitPattern::Compile(std::string_view pattern) {
   return split_pattern;
 }
 
-Result<std::vector<std::string_view>> SplitPattern::Split(
-    std::span<const std::string_view> texts) const {
+Status SplitPattern::Split(std::span<const std::string_view> texts,
+                           const PieceConsumer& consume_pieces) const {
   const std::unique_ptr<pcre2_match_data, void (*)(pcre2_match_data*)> match(
       pcre2_match_data_create(1, nullptr), pcre2_match_data_free);
   const PCRE2_SIZE* bounds = pcre2_get_ovector_pointer(match.get());
@@ -67,10 +67,13 @@ Result<std::vector<std::string_view>> SplitPattern::Split(
       if (bounds[0] > offset) pieces.push_back(text.substr(offset, bounds[0] - offset));
       pieces.push_back(text.substr(bounds[0], bounds[1] - bounds[0]));
       offset = bounds[1];
+      if (pieces.size() < kPieceBatchSize) continue;
+      SEQSPLIT_RETURN_IF_ERROR(consume_pieces(pieces));
+      pieces.clear();
     }
     if (offset < text.size()) pieces.push_back(text.substr(offset));
   }
-  return pieces;
+  return consume_pieces(pieces);
 }
 
 }  // namespace seqsplit

@@ -4,6 +4,7 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <ranges>
 
 #include "base/large_input_lock.h"
 #include "tokenizer/added_token_matcher.h"
@@ -20,6 +21,7 @@ namespace {
 // Appended text can change the last word, a contraction or white space before it, and, through NFC,
 // the letter before trailing combining marks.
 constexpr size_t kUnstablePieceCount = 3;
+constexpr size_t kMaxCachedPieceCount = 50'000;
 
 struct Encoding {
   std::vector<TokenId> token_ids;
@@ -128,27 +130,33 @@ Status Tokenizer::State::EncodeSegment(std::string_view segment, Encoding& encod
     normalized = is_sentence_piece ? ReplaceSpaceMarkers(segment) : NormalizeToNfc(segment);
     segment = normalized;
   }
-  std::vector<std::string_view> pieces =
-      is_sentence_piece ? encoder.SplitBetweenMerges(segment) : std::vector{segment};
-  for (const SplitPattern& pattern : split_patterns) {
-    SEQSPLIT_ASSIGN_OR_RETURN(pieces, pattern.Split(pieces));
-  }
   // Most pieces of a document repeat, so each maps to the token range of its first occurrence.
   boost::unordered_flat_map<std::string_view, std::pair<size_t, size_t>> token_ranges;
   std::vector<TokenId>& token_ids = encoding.token_ids;
-  for (const std::string_view piece : pieces) {
-    encoding.piece_offsets.push_back(token_ids.size());
-    const auto [entry, is_new] = token_ranges.try_emplace(piece);
-    auto& [begin, end] = entry->second;
-    if (is_new) {
-      begin = token_ids.size();
-      encoder.EncodePiece(piece, token_ids);
-      end = token_ids.size();
-    } else {
-      for (size_t index = begin; index < end; ++index) token_ids.push_back(token_ids[index]);
+  PieceConsumer consume_pieces = [&](std::span<const std::string_view> pieces) -> Status {
+    if (token_ranges.size() > kMaxCachedPieceCount) token_ranges.clear();
+    for (const std::string_view piece : pieces) {
+      encoding.piece_offsets.push_back(token_ids.size());
+      const auto [entry, is_new] = token_ranges.try_emplace(piece);
+      auto& [begin, end] = entry->second;
+      if (is_new) {
+        begin = token_ids.size();
+        encoder.EncodePiece(piece, token_ids);
+        end = token_ids.size();
+      } else {
+        for (size_t index = begin; index < end; ++index) token_ids.push_back(token_ids[index]);
+      }
     }
+    return {};
+  };
+  for (const SplitPattern& pattern : std::views::reverse(split_patterns)) {
+    consume_pieces = [&pattern, consume_parts = std::move(consume_pieces)](
+                         std::span<const std::string_view> pieces) {
+      return pattern.Split(pieces, consume_parts);
+    };
   }
-  return {};
+  return is_sentence_piece ? encoder.SplitBetweenMerges(segment, consume_pieces)
+                           : consume_pieces({&segment, 1});
 }
 
 Result<Tokenizer> Tokenizer::Create(const TokenizerData& data) {

@@ -291,6 +291,12 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [An unrelated paint exposed white text](unrelated-paint-exposed-white-text.md)
 - [A mail that was cut at a line end had no warning](mail-cut-at-a-line-end.md)
 - [Text under the label of another Latin code page had no warning](latin-label-mix-up.md)
+- [Character spacing joined cells and lost digits](character-spacing-joined-cells.md)
+- [A PDF's values stood under the wrong heading](values-under-wrong-heading.md)
+- [A banded row's mark was in every column](banded-row-merged.md)
+- [Drawn ticks and crosses were left out](drawn-icons-left-out.md)
+- [A drop cap left its word](drop-cap-left-its-word.md)
+- [A browser's header and footer were read as body text](browser-footer-in-body.md)
 - [Current red amounts were marked as deleted](red-amount-marked-deleted.md)
 - [Rows with partial rules lost their columns, and long cells multiplied](partly-ruled-rows-merged.md)
 - [Neutral effects exposed white text](neutral-effects-exposed-white-text.md)

@@ -18,6 +18,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |
 | White text in a file with a paint that can be behind it | The painting order and the scope of a fill exclude the other paints. The rest needs the coordinates of text, and so a layout engine ([unrelated-paint-exposed-white-text.md](unrelated-paint-exposed-white-text.md)) |
 | A merged cell with a gap before an amount, in a PDF without tags | Two cells without a border between them have the same drawing ([merged-cell-with-a-gap.md](merged-cell-with-a-gap.md)) |
+| A value under another heading, in a PDF table with an empty column | Left-aligned headings over right-aligned values can have the positions of centred headings with another column empty ([values-under-wrong-heading.md](values-under-wrong-heading.md)) |
 | A mail that is cut after a sentence, or fits a language under another Latin label | Its bytes are also those of a correct mail ([mail-cut-at-a-line-end.md](mail-cut-at-a-line-end.md), [latin-label-mix-up.md](latin-label-mix-up.md)) |
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |

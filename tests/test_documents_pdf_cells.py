@@ -54,6 +54,18 @@ def test_table_of_narrow_cells_without_rules_keeps_its_columns(gap):
     assert lines[1:] == [f"| {' | '.join(row)} |" for row in rows]
 
 
+def test_letter_spaced_number_in_a_narrow_cell_stays_whole():
+    def paint(canvas):
+        for y in (700, 686):
+            canvas.saveState()
+            for text in ("Tier 1", "5 %", "10"):
+                draw_spaced_text(canvas, text, 2, y=y)
+                canvas.translate(canvas.stringWidth(text) + 2 * len(text) + 3, 0)
+            canvas.restoreState()
+
+    assert read_words(paint).startswith("| Tier 1 | 5 % | 10 |")
+
+
 def test_padded_code_in_aligned_lines_of_prose_is_no_table():
     def paint(canvas):
         canvas.setFont("Courier", 12)

@@ -25,6 +25,19 @@ def test_pdf_merged_cell_with_a_label_and_an_amount_is_not_divided():
     check_known_issue(text.endswith("| Rent | Net 500 | Net 500 |"), text)
 
 
+@mark_known_issue("without rules, the positions fit more than one set of cells")
+def test_pdf_value_beside_an_empty_column_is_under_its_heading():
+    def paint(canvas):
+        for x, heading in [(260, "Rent"), (410, "Fee")]:
+            canvas.drawString(x, 700, heading)
+        for y in (680, 660):
+            canvas.drawString(72, y, "Shop")
+            canvas.drawString(200, y, "$10")
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue(text.splitlines()[:2] == ["|  | Rent | Fee |", "| Shop | $10 |  |"], text)
+
+
 @mark_known_issue("a line far past both ends of a text resembles the line of a chart")
 def test_pdf_text_under_a_much_longer_line_is_deleted():
     def paint(canvas):

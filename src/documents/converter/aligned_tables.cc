@@ -35,8 +35,68 @@ bool OverlapsHorizontally(const Rectangle& first, const Rectangle& second) {
   return first.GetIntersection(second).GetWidth() >= 0;
 }
 
+bool AreDisjoint(std::span<const Rectangle> columns) {
+  return std::ranges::adjacent_find(columns, [](const Rectangle& left, const Rectangle& right) {
+           return left.right >= right.left;
+         }) == columns.end();
+}
+
+// If each row has as many segments as the first, their order gives their columns. Returns none
+// otherwise.
+std::vector<Rectangle> FindCompleteColumns(std::span<const Segment> segments) {
+  const size_t column_count = std::ranges::count(segments, 0, &Segment::row_index);
+  if (segments.size() % column_count != 0) return {};
+  std::vector<Rectangle> columns;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    if (segments[index].row_index != index / column_count) return {};
+    if (index < column_count) columns.push_back(segments[index].box);
+    columns[index % column_count] = columns[index % column_count].GetUnion(segments[index].box);
+  }
+  return AreDisjoint(columns) ? columns : std::vector<Rectangle>();
+}
+
+// Returns the columns that result if each of `headings` is centered in its cell, and `anchor_edge`
+// is the edge after the first `anchor` of them. Returns none unless each of `bodies` is then
+// aligned in a cell of its own, or is a column of labels before them.
+std::vector<Rectangle> FitCenteredHeadings(std::vector<Rectangle> headings,
+                                           std::span<const Column> bodies, size_t anchor,
+                                           double anchor_edge, double font_size) {
+  const double tolerance = 2.5 * font_size;  // Twice the padding of a cell.
+  std::vector<double> edges = {anchor_edge};
+  for (size_t index = anchor; index-- > 0;) edges[0] = 2 * headings[index].GetCenterX() - edges[0];
+  for (const Rectangle& heading : headings) {
+    if (edges.back() > std::min(heading.left + tolerance, heading.GetCenterX())) return {};
+    edges.push_back(2 * heading.GetCenterX() - edges.back());
+  }
+  std::vector<Rectangle> columns = std::move(headings);
+  const bool has_labels = bodies[0].box.GetCenterX() < edges[0];
+  // With both labels and an empty column, headings of another alignment fit by chance.
+  if (has_labels && bodies.size() <= columns.size()) return {};
+  size_t next_index = 0;
+  for (const Column& body : bodies.subspan(has_labels ? 1 : 0)) {
+    const Rectangle& box = body.box;
+    const size_t index = std::ranges::upper_bound(edges, box.GetCenterX()) - edges.begin() - 1;
+    if (index >= columns.size() || index < next_index ||
+        (std::min(std::abs(box.left - edges[index]), std::abs(box.right - edges[index + 1])) >
+             tolerance &&
+         std::abs(box.GetCenterX() - columns[index].GetCenterX()) > kAlignmentTolerance)) {
+      return {};
+    }
+    // A heading at the edge of values of another width is not centered.
+    if (std::min(std::abs(box.left - columns[index].left),
+                 std::abs(box.right - columns[index].right)) < 0.1 &&
+        std::abs(box.GetWidth() - columns[index].GetWidth()) > 2 * kAlignmentTolerance) {
+      return {};
+    }
+    next_index = index + 1;
+    columns[index] = columns[index].GetUnion(box);
+  }
+  if (has_labels) columns.insert(columns.begin(), bodies[0].box);
+  return AreDisjoint(columns) ? columns : std::vector<Rectangle>();
+}
+
 // The narrowest segments define the columns, so that a wider one can span several.
-std::vector<Rectangle> FindColumns(std::vector<Segment> segments) {
+std::vector<Column> GroupSegments(std::vector<Segment> segments) {
   std::ranges::stable_sort(segments, {},
                            [](const Segment& segment) { return segment.box.GetWidth(); });
   std::vector<Column> columns;
@@ -53,6 +113,46 @@ std::vector<Rectangle> FindColumns(std::vector<Segment> segments) {
     }
   }
   std::ranges::sort(columns, {}, [](const Column& column) { return column.box.left; });
+  return columns;
+}
+
+// A centered heading need not overlap its left-aligned or right-aligned values. The outer edge of
+// one column of values and the centers of the headings then determine all cells.
+std::vector<Rectangle> FindCenteredColumns(std::span<const Segment> segments) {
+  std::vector<Rectangle> headings;
+  for (const Segment& segment : segments) {
+    if (segment.row_index == 0) headings.push_back(segment.box);
+  }
+  const std::vector<Column> bodies =
+      GroupSegments({segments.begin() + std::ssize(headings), segments.end()});
+  for (const Column& body : bodies) {
+    if (std::ranges::any_of(headings, [&](const Rectangle& heading) {
+          return std::abs(heading.GetCenterX() - body.box.GetCenterX()) < kAlignmentTolerance;
+        }))
+      continue;
+    const size_t anchor =
+        std::ranges::lower_bound(headings, body.box.GetCenterX(), {}, &Rectangle::GetCenterX) -
+        headings.begin();
+    for (const double edge : {body.box.left, body.box.right}) {
+      std::vector<Rectangle> columns =
+          FitCenteredHeadings(headings, bodies, anchor, edge, segments[0].words[0].font_size);
+      if (!columns.empty()) return columns;
+    }
+  }
+  return {};
+}
+
+std::vector<Rectangle> FindColumns(const std::vector<Segment>& segments) {
+  std::vector<Column> columns = GroupSegments(segments);
+  if (!std::ranges::all_of(columns, &Column::has_heading)) {
+    // Without a heading above the labels, an empty column would make the rows seem complete.
+    if (auto complete_columns = FindCompleteColumns(segments);
+        !complete_columns.empty() && columns[0].has_heading && columns[0].has_body)
+      return complete_columns;
+    std::vector<Rectangle> centered_columns = FindCenteredColumns(segments);
+    if (!centered_columns.empty() && centered_columns.size() < columns.size())
+      return centered_columns;
+  }
   // A left-aligned heading need not overlap its right-aligned or centered values.
   for (auto column = columns.begin(); column + 1 < columns.end(); ++column) {
     if (!column->has_body && !column[1].has_heading) {

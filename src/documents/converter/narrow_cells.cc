@@ -31,10 +31,10 @@ bool HasTypedSpaces(std::span<const Word> words) {
   return balance >= 0;
 }
 
-// A sign or a unit stays with its amount, also where it has a cell of its own. A punctuation mark
-// can follow the padding of an inline box.
+// A sign or a unit stays with its amount and a check box with its label, also where it has a cell
+// of its own. A punctuation mark can follow the padding of an inline box.
 bool CanSeparateCells(const Word& left, const Word& right) {
-  constexpr std::array kPrefixes = {"$", "€", "£", "¥", "(", "($", "$("};
+  constexpr std::array kPrefixes = {"$", "€", "£", "¥", "(", "($", "$(", "☐", "☒", "☐ ", "☒ "};
   return !std::ranges::any_of(kPrefixes, [&](const char* prefix) { return left.text == prefix; }) &&
          !std::string_view("%)").contains(right.text[0]) && right.text != "€" &&
          right.text.find_first_not_of(",.:;") != std::string::npos &&
@@ -42,12 +42,17 @@ bool CanSeparateCells(const Word& left, const Word& right) {
          !right.base_word_baseline;
 }
 
-// Splits `row` between text objects that no space character separates.
+// A space character after a gap is the content of another cell.
+bool HasWordSpaceAfter(const Word& word) {
+  return word.has_space_after && word.gap_before_space < kMinSpaceEm * word.font_size;
+}
+
+// Splits `row` between text objects that no word space separates.
 std::vector<Phrase> SplitTextObjects(const TextRow& row) {
   std::vector<Phrase> phrases;
   for (size_t begin = 0, end = 1; end <= row.size(); ++end) {
     if (end == row.size() || GetGapEm(row[end - 1], row[end]) >= 1 ||
-        (!row[end - 1].has_space_after &&
+        (!HasWordSpaceAfter(row[end - 1]) &&
          row[end - 1].text_object_index != row[end].text_object_index &&
          CanSeparateCells(row[end - 1], row[end]))) {
       phrases.emplace_back(&row[begin], end - begin);

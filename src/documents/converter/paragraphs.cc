@@ -46,6 +46,8 @@ std::string_view EndWrappedLine(std::string& text, const std::string& next) {
                                                                                               : " ";
 }
 
+}  // namespace
+
 bool IsInDictionary(const std::u32string& word) {
   static const std::string dictionary = ReadFile("/usr/share/dict/american-english").value_or("");
   static std::unordered_map<std::u32string, bool> results_by_word;
@@ -57,8 +59,6 @@ bool IsInDictionary(const std::u32string& word) {
   }
   return result->second;
 }
-
-}  // namespace
 
 TextLine FormatLine(const TextRow& row, const Rectangle& column) {
   if (row[0].is_table) return {.text = row[0].text};

@@ -33,6 +33,9 @@ bool ContinuesParagraph(const TextLine& previous, const TextLine& next);
 // applies ResolveHyphens to the whole document.
 std::string JoinParagraphs(std::span<const TextLine> lines);
 
+// Returns whether the English dictionary has `word`, in the same case.
+bool IsInDictionary(const std::u32string& word);
+
 // Removes each hyphen that ended a line if it divides a word of `text` or of the English
 // dictionary, unless `text` has that word with the hyphen elsewhere. A hyphen between two words
 // stays unless `text` also divides other words.

@@ -83,10 +83,8 @@ void ApplyMark(const PdfSmallPath& mark, std::span<CheckBox> boxes) {
   (is_fill ? box->is_filled : box->is_checked) = true;
 }
 
-}  // namespace
-
-void AddCheckBox(PdfDrawing& drawing, const Rectangle& box, bool is_checked, int angle_degrees) {
-  PdfGlyph glyph{.text = is_checked ? U"☒ " : U"☐ ",
+void AddSymbol(PdfDrawing& drawing, const Rectangle& box, std::u32string text, int angle_degrees) {
+  PdfGlyph glyph{.text = std::move(text),
                  .advance = box.GetWidth(),
                  .font_size = kCheckBoxFontSize,
                  .angle_degrees = angle_degrees};
@@ -96,6 +94,68 @@ void AddCheckBox(PdfDrawing& drawing, const Rectangle& box, bool is_checked, int
   drawing.glyphs.push_back(std::move(glyph));
 }
 
+// A tick falls to its vertex, and rises further on the right. A chevron has equal arms.
+bool IsTick(std::vector<Rectangle> vertices) {
+  if (vertices.size() != 3) return false;
+  if (vertices[0].left > vertices[2].left) std::ranges::reverse(vertices);
+  const double fall = vertices[1].top - vertices[0].top, rise = vertices[1].top - vertices[2].top;
+  return vertices[0].left < vertices[1].left && vertices[1].left < vertices[2].left && fall > 1 &&
+         rise > 1.4 * fall;
+}
+
+bool IsCross(const PdfSmallPath& first, const PdfSmallPath& second) {
+  const auto is_rising = [](const PdfSmallPath& path) {
+    return (path.vertices[0].left < path.vertices[1].left) !=
+           (path.vertices[0].top < path.vertices[1].top);
+  };
+  return first.vertices.size() == 2 && second.vertices.size() == 2 &&
+         is_rising(first) != is_rising(second) &&
+         first.box.GetIntersection(second.box).GetArea() >
+             0.8 * first.box.GetUnion(second.box).GetArea();
+}
+
+// Reads the ticks and crosses that stand in a line of text, outside `boxes`, and records other
+// icons there.
+void AddIcons(PdfDrawing& drawing, std::span<const CheckBox> boxes, int angle_degrees) {
+  constexpr double kMinIconSide = 4, kMaxIconSide = 24;
+  const std::vector<PdfSmallPath>& paths = drawing.small_paths;
+  if (paths.size() * (drawing.glyphs.size() + paths.size()) > kMaxPathPairCount) return;
+  std::vector<Rectangle> centers;
+  for (const PdfGlyph& glyph : drawing.glyphs) {
+    if (glyph.text != U" ") centers.push_back(glyph.GetCenter());
+  }
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const Rectangle& box = paths[index].box;
+    const auto [shorter_side, longer_side] = std::minmax({box.GetWidth(), box.GetHeight()});
+    const auto is_in_line = [&](const Rectangle& center) {
+      return std::abs(center.top - box.GetCenterY()) < longer_side;
+    };
+    const auto is_inside = [&](const Rectangle& center) { return box.ContainsCenter(center); };
+    const auto overlaps_path = [&](const CheckBox& other) {
+      return other.box.GetIntersection(box).GetArea() > 0;
+    };
+    if (paths[index].shape != Shape::kOther || shorter_side < kMinIconSide ||
+        longer_side > kMaxIconSide || std::ranges::none_of(centers, is_in_line) ||
+        std::ranges::any_of(centers, is_inside) || std::ranges::any_of(boxes, overlaps_path)) {
+      continue;
+    }
+    if (IsTick(paths[index].vertices)) {
+      AddSymbol(drawing, box, U"✓ ", angle_degrees);
+    } else if (index + 1 < paths.size() && IsCross(paths[index], paths[index + 1])) {
+      AddSymbol(drawing, box, U"✗ ", angle_degrees);
+      ++index;
+    } else {
+      drawing.has_unread_icon = true;
+    }
+  }
+}
+
+}  // namespace
+
+void AddCheckBox(PdfDrawing& drawing, const Rectangle& box, bool is_checked, int angle_degrees) {
+  AddSymbol(drawing, box, is_checked ? U"☒ " : U"☐ ", angle_degrees);
+}
+
 // A box is checked if it has a drawing or one mark, such as an X, inside it. With other text
 // inside, it is a cell of a form.
 void AddDrawnCheckBoxes(PdfDrawing& drawing, int angle_degrees) {
@@ -103,6 +163,7 @@ void AddDrawnCheckBoxes(PdfDrawing& drawing, int angle_degrees) {
   for (const PdfSmallPath& path : drawing.small_paths) {
     if (path.is_filled || path.shape == Shape::kOther) ApplyMark(path, boxes);
   }
+  const std::vector<CheckBox> all_boxes = boxes;
   std::erase_if(boxes, [&](CheckBox& box) {
     if (box.glyph && box.is_checked) box.glyph->text = U"☒";
     return box.glyph != nullptr;
@@ -140,6 +201,7 @@ void AddDrawnCheckBoxes(PdfDrawing& drawing, int angle_degrees) {
     if (box.shape == Shape::kSquare || has_checked || (has_filled && has_empty))
       AddCheckBox(drawing, box.box, box.is_checked || box.is_filled, angle_degrees);
   }
+  AddIcons(drawing, all_boxes, angle_degrees);
 }
 
 }  // namespace seqsplit

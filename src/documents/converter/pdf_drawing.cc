@@ -64,9 +64,10 @@ struct PaintedGlyph {
   PdfGlyph glyph;
   std::optional<GfxRGB> color;
   bool is_transparent;
-  bool is_clipped;
+  Rectangle clip_box;
   bool is_unmapped;
-  bool is_clip_path;  // It shows only where something is painted through it.
+  bool is_clip_path;             // It shows only where something is painted through it.
+  double character_spacing = 0;  // The part of the glyph's advance that the operator Tc adds.
 };
 
 double GetContrast(const GfxRGB& first, const GfxRGB& second) {
@@ -197,6 +198,34 @@ bool HasOnlyGlyphIndexes(const GfxFont& font) {
   return !collection || collection->toStr() == "Adobe-Identity";
 }
 
+// Letter spacing stays part of a glyph's advance, so that the word stays whole. Quartz also moves
+// to the next table cell with it, and cancels it between the other glyphs. Removes that kind from
+// the advances.
+void RemovePositioningSpacing(std::span<PaintedGlyph> glyphs) {
+  constexpr double kMinCancelledSpacingEm = 0.25, kMaxLetterSpacingEm = 1.5;
+  const auto is_cancelled = [&](size_t index) {
+    if (index + 1 == glyphs.size()) return false;
+    const PdfGlyph &glyph = glyphs[index].glyph, &next = glyphs[index + 1].glyph;
+    const double width = glyph.advance - glyphs[index].character_spacing;
+    return std::abs(std::hypot(next.x - glyph.x, next.y - glyph.y) - width) < 0.1 * glyph.font_size;
+  };
+  for (size_t begin = 0, end = 1; begin < glyphs.size(); begin = end++) {
+    const PaintedGlyph& first = glyphs[begin];
+    const double spacing_em = first.character_spacing / first.glyph.font_size;
+    if (!(spacing_em >= kMinCancelledSpacingEm)) continue;
+    bool is_positioning = spacing_em > kMaxLetterSpacingEm;
+    for (; end < glyphs.size() && glyphs[end].character_spacing == first.character_spacing &&
+           glyphs[end].glyph.text_object_index == first.glyph.text_object_index;
+         ++end) {
+      is_positioning |= is_cancelled(end - 1);
+    }
+    for (size_t index = begin; index < end; ++index) {
+      if (is_positioning || is_cancelled(index))
+        glyphs[index].glyph.advance -= glyphs[index].character_spacing;
+    }
+  }
+}
+
 class DrawingRecorder : public OutputDev {
  public:
   bool upsideDown() override { return true; }
@@ -264,10 +293,15 @@ class DrawingRecorder : public OutputDev {
     glyphs_.push_back(
         {glyph, color,
          state->getRender() == 3 || (render_mode == 0 && state->getFillOpacity() < 0.01),
-         !GetClipBox(state).ContainsCenter(glyph.GetCenter()),
+         GetClipBox(state),
          entry->second.empty() &&
              (glyph.text.contains(kUnknownCharacter) || HasOnlyGlyphIndexes(font)),
          state->getRender() == 7});
+    if (!font.getWMode() && state->getCharSpace() * state->getFontSize() > 0) {
+      state->textTransformDelta(state->getCharSpace() * state->getHorizScaling(), 0, &dx, &dy);
+      state->transformDelta(dx, dy, &dx, &dy);
+      glyphs_.back().character_spacing = std::min(std::hypot(dx, dy), glyph.advance);
+    }
   }
 
   void beginTextObject(GfxState*) override { ++text_object_count_; }
@@ -370,6 +404,7 @@ class DrawingRecorder : public OutputDev {
   }
 
   PdfDrawing TakeDrawing() {
+    RemovePositioningSpacing(glyphs_);
     FindUnmappedFonts();
     std::array<std::vector<const Paint*>, kBandCount> paints_by_band;
     for (const Paint& paint : paints_) {
@@ -424,7 +459,9 @@ class DrawingRecorder : public OutputDev {
 
   bool IsVisible(size_t index, const std::vector<const Paint*>& paints) const {
     const PaintedGlyph& painted = glyphs_[index];
-    if (painted.is_clipped || painted.glyph.font_size < kMinVisibleFontSize) return false;
+    if (!painted.clip_box.ContainsCenter(painted.glyph.GetCenter()) ||
+        painted.glyph.font_size < kMinVisibleFontSize)
+      return false;
     const Rectangle lower = painted.glyph.GetCenter(0.15), upper = painted.glyph.GetCenter(0.55);
     std::optional<GfxRGB> background = kWhite;
     bool is_on_image = false;
@@ -582,6 +619,8 @@ class DrawingRecorder : public OutputDev {
       const bool is_mark = shape == PdfSmallPath::Shape::kOther;
       drawing_.small_paths.push_back(
           {box, shape, is_filled, is_mark ? SampleOutline(outline) : std::vector<Rectangle>()});
+      if (!is_filled && outline.control_point_count == 0 && outline.points.size() <= 3)
+        drawing_.small_paths.back().vertices = outline.points;
       if (!is_filled && !is_mark) return;
     }
     RecordLines(state, subpath, outline, is_filled);

@@ -36,8 +36,9 @@ struct PdfSmallPath {
 
   Rectangle box;
   Shape shape;
-  bool is_filled;                 // With a dark color. Otherwise it is stroked.
-  std::vector<Rectangle> points;  // Samples along it, if its shape is kOther.
+  bool is_filled;                   // With a dark color. Otherwise it is stroked.
+  std::vector<Rectangle> points;    // Samples along it, if its shape is kOther.
+  std::vector<Rectangle> vertices;  // If it is a stroke of one or two straight lines.
 };
 
 // What a reader sees of a page, in points from the top left corner as displayed.
@@ -50,6 +51,7 @@ struct PdfDrawing {
   std::set<int> unmapped_font_ids;  // Fonts without usable Unicode values. `glyphs` omits them.
   int outline_segment_count = 0;    // Curves of filled paths, as in text converted to outlines.
   bool has_hidden_text = false;
+  bool has_unread_icon = false;     // A small path in a line of text is not read as a character.
   bool has_ambiguous_line = false;  // A line crosses glyphs that are not marked as deleted.
   bool has_ocr_layer =
       false;  // `glyphs` has the invisible text that a scanner laid over its image.

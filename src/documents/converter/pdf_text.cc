@@ -210,7 +210,7 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
       ocr_page_numbers.push_back(number);
     } else if (pages[number - 1].empty()) {
       add_warning("These pages have no text");
-    } else if (pictures == PictureSize::kSmall) {
+    } else if (pictures == PictureSize::kSmall || drawing.has_unread_icon) {
       add_warning(
           "Answers do not cover small pictures, such as logos and signatures, on these pages");
     }

@@ -10,6 +10,7 @@
 #include <set>
 #include <utility>
 
+#include "documents/converter/drop_caps.h"
 #include "documents/converter/narrow_cells.h"
 #include "documents/converter/paragraphs.h"
 #include "documents/converter/symbol_fonts.h"
@@ -263,7 +264,7 @@ void JoinSpacedLetters(PageContent& content, bool has_long_text_objects) {
   for (const bool needs_space : {true, false}) {
     const auto continues_run = [&](size_t index) {
       const Word &left = words[index - 1], &right = words[index];
-      return !left.has_space_after && !right.starts_cell &&
+      return !left.has_space_after && (needs_space || !right.starts_cell) &&
              (needs_space ? is_in_phrase[index - 1] && is_in_phrase[index]
                           : IsSingleCharacter(left) && IsSingleCharacter(right)) &&
              std::abs(get_gap_em(index)) < (needs_space ? kMaxGapBesideSpaceEm : kMaxLetterGapEm) &&
@@ -287,7 +288,7 @@ void JoinSpacedLetters(PageContent& content, bool has_long_text_objects) {
         const double excess_em = get_gap_em(index) - spacing_em;
         const bool is_spaced = spacing_em > kMaxKerningEm && excess_em < kMaxKerningEm &&
                                excess_em > -2 * kMaxKerningEm;
-        if (needs_space ? is_spaced : end - begin >= 4) {
+        if (needs_space ? is_spaced && !words[index].starts_cell : end - begin >= 4) {
           words[index - 1].box.right = words[index].box.left;
         }
       }
@@ -367,6 +368,7 @@ std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
     MarkInsertedWords(content);
     const bool has_long_text_objects = HasLongTextObjects(content.words);
     content.words = JoinGlyphs(std::move(content.words));
+    RaiseDropCaps(content);
     MarkNarrowCells(content.words, has_long_text_objects);
     JoinSpacedLetters(content, has_long_text_objects);
     if (!content.words.empty()) directions.emplace_back(angle, std::move(content));

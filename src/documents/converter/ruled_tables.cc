@@ -207,6 +207,29 @@ bool DivideCell(std::span<size_t> row_ids, size_t first_cell_index, size_t begin
   return separates_phrases && can_be_merged && has_label;
 }
 
+// Returns whether a phrase after the first in the grid row `row` has the left edge or the center of
+// a word in another row.
+// In the only row without inner rules, that phrase must be a mark such as "X".
+bool HasAlignedValue(const std::map<size_t, std::vector<Word>>& words_by_row, size_t row,
+                     bool has_other_unruled_row) {
+  constexpr double kTolerance = 0.5;
+  constexpr size_t kMaxMarkBytes = 3;
+  for (const TextRow& line : GroupRows(words_by_row.at(row))) {
+    const auto phrases = SplitRow(line, 2);
+    for (const auto phrase : std::span(phrases).subspan(1)) {
+      if (!has_other_unruled_row && FormatWords(phrase).size() > kMaxMarkBytes) continue;
+      const auto is_aligned = [box = GetBounds(phrase)](const Word& word) {
+        return std::abs(word.box.left - box.left) < kTolerance ||
+               std::abs(word.box.GetCenterX() - box.GetCenterX()) < kTolerance;
+      };
+      for (const auto& [other_row, words] : words_by_row) {
+        if (other_row != row && std::ranges::any_of(words, is_aligned)) return true;
+      }
+    }
+  }
+  return false;
+}
+
 // Returns the x coordinates of the gutters before the columns of numbers among `lines`, which lie
 // between two vertical rules.
 std::vector<double> FindGutters(std::span<const TextRow> lines) {
@@ -454,11 +477,12 @@ std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
   }
   for (const auto& [row, row_words] : words_by_row) {
     const std::span<size_t> ids = grid.GetRowIds(row);
-    // A row between two rows with rules lacks a rule only inside a merged cell.
-    const bool can_omit_rules =
-        row == 0 || inferred_rule_rows.contains(row) ||
-        (unruled_rows.contains(row) && (row + 1 == row_count || unruled_rows.contains(row - 1) ||
-                                        unruled_rows.contains(row + 1)));
+    // A row between two rows with rules is a merged cell, unless a table style bands the rows.
+    const bool can_omit_rules = row == 0 || inferred_rule_rows.contains(row) ||
+                                (unruled_rows.contains(row) &&
+                                 (row + 1 == row_count || unruled_rows.contains(row - 1) ||
+                                  unruled_rows.contains(row + 1) ||
+                                  HasAlignedValue(words_by_row, row, unruled_rows.size() > 1)));
     for (const auto& [begin, end] : ListCellRanges(ids)) {
       if (end - begin > 1 && !grid.multirow_cell_ids.contains(ids[begin]))
         has_ambiguous_division |= DivideCell(ids, row * column_count, begin, end, columns,

@@ -138,6 +138,26 @@ std::string RemovePageNumber(const std::string& text) {
                                             : JoinLines(std::regex_replace(text, kPageNumber, ""));
 }
 
+// Returns whether `segment` is "3/9" or "3 of 9" on page 3 of 9.
+bool IsPageFraction(std::span<const Word> segment, size_t page_index, size_t page_count) {
+  const std::string text = FormatWords(segment);
+  return std::ranges::any_of(std::array{"/", " / ", " of "}, [&](const char* separator) {
+    return text == std::to_string(page_index + 1) + separator + std::to_string(page_count);
+  });
+}
+
+bool IsAtPageEdge(const TextRow& row, const Rectangle& page) {
+  const double baseline = GetLargestWord(row).box.bottom;
+  return std::min(baseline - page.top, page.bottom - baseline) < kEdgeShare * page.GetHeight();
+}
+
+// Returns whether `rows`, of a file's only page, end with the footer that a browser prints.
+bool HasBrowserFooter(const std::vector<TextRow>& rows, const Rectangle& page) {
+  return !rows.empty() && IsAtPageEdge(rows.back(), page) &&
+         std::ranges::any_of(SplitRow(rows.back(), 1),
+                             [](auto segment) { return IsPageFraction(segment, 0, 1); });
+}
+
 bool StartsWithCapital(const Word& word) {
   return std::isupper(static_cast<unsigned char>(word.text[0]));
 }
@@ -362,12 +382,21 @@ std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* 
   std::vector<std::vector<std::string>> lines_by_page(pages.size());
   std::set<std::string> written_lines;
   std::set<const TextRow*> removed_rows;
+  const bool is_printed_page =
+      pages.size() == 1 && HasBrowserFooter(rows_by_page[0], pages[0]->page_box);
   for (const bool is_top : {true, false}) {
     std::vector<std::vector<MarginRow>> margins(pages.size());
     for (size_t index = 0; index < pages.size(); ++index) {
       for (TextRow* row : ListMarginRows(rows_by_page[index], pages[index]->page_box, is_top)) {
         std::string full_text;
-        for (const auto segment : SplitRow(*row, 2)) {
+        TextRow words;
+        // A long address leaves a narrow gap before the page number.
+        for (const auto segment : SplitRow(*row, 0.5)) {
+          if (!IsAtPageEdge(*row, pages[index]->page_box) ||
+              !IsPageFraction(segment, index, pages.size()))
+            words.insert(words.end(), segment.begin(), segment.end());
+        }
+        for (const auto segment : SplitRow(words, 2)) {
           const std::string segment_text = FormatWords(segment);
           const std::string page_number = std::to_string(index + 1);
           if (segment_text != page_number && segment_text != "- " + page_number)
@@ -383,7 +412,9 @@ std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* 
     }
     for (int index = 0; index < std::ssize(pages); ++index) {
       for (const MarginRow& row : margins[index]) {
-        if (!IsRunningText(margins, index, row)) continue;
+        if (!IsRunningText(margins, index, row) &&
+            !(is_printed_page && IsAtPageEdge(*row.row, pages[0]->page_box)))
+          continue;
         removed_rows.insert(row.row);
         const std::string& text = HasConstantNumber(margins, index, row) ? row.full_text : row.text;
         const std::string line = FormatAnnotation(is_top ? "header" : "footer", text);

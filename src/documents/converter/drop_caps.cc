@@ -1,0 +1,99 @@
+#include "documents/converter/drop_caps.h"
+
+#include <unicode/uchar.h>
+
+#include <cctype>
+#include <cmath>
+#include <utility>
+
+#include "documents/converter/paragraphs.h"
+#include "documents/converter/symbol_fonts.h"
+#include "documents/converter/text_rows.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr double kMinSizeRatio = 1.6, kMaxGapEm = 1.5, kMaxLetterGapEm = 0.8;
+constexpr size_t kMaxInitialBytes = 6;  // A quotation mark and a letter.
+constexpr int kMinLineWordCount = 3;    // Fewer raised words are a superscript.
+
+bool CanBeInitial(char32_t code) {
+  return u_isalnum(static_cast<UChar32>(code)) ||
+         u_charType(static_cast<UChar32>(code)) == U_CURRENCY_SYMBOL;
+}
+
+// Returns the first word of the top line beside `initial`, or null unless that is a drop cap.
+Word* FindFirstWord(std::vector<Word>& words, const Word& initial) {
+  Word* first = nullptr;
+  for (Word& word : words) {
+    const double gap_em = (word.box.left - initial.box.right) / word.font_size;
+    if (kMinSizeRatio * word.font_size <= initial.font_size && gap_em > -0.3 &&
+        gap_em < kMaxGapEm && word.box.bottom > initial.box.top - 0.3 * word.font_size &&
+        word.box.bottom < initial.box.bottom - 0.5 * word.font_size &&
+        (!first || word.box.bottom < first->box.bottom)) {
+      first = &word;
+    }
+  }
+  if (!first || AreInDifferentCells(initial, *first)) return nullptr;
+  const auto is_in_line = [&](const Word& word) {
+    return word.box.left >= first->box.left &&
+           std::abs(word.box.bottom - first->box.bottom) < 0.1 * first->font_size;
+  };
+  return std::ranges::count_if(words, is_in_line) >= kMinLineWordCount ? first : nullptr;
+}
+
+// A large number or letter can also be the label of a paragraph, or a word by itself.
+bool StartsWord(const Word& initial, const Word& rest) {
+  const auto last = static_cast<UChar32>(ConvertToUtf32(initial.text).back());
+  std::u32string letters = ConvertToUtf32(rest.text);
+  const double gap_em = (rest.box.left - initial.box.right) / rest.font_size;
+  if (gap_em > kMaxLetterGapEm || (u_isalpha(last) && u_isdigit(static_cast<UChar32>(letters[0]))))
+    return false;
+  if (u_charType(last) == U_CURRENCY_SYMBOL) return true;
+  if (!u_isalpha(last)) {
+    return gap_em < kMinSpaceEm &&
+           (!u_isdigit(last) || !u_isalpha(static_cast<UChar32>(letters[0])));
+  }
+  letters.erase(std::ranges::find_if_not(letters, u_isalpha), letters.end());
+  const bool is_capitalized = letters.size() > 1 && u_isupper(static_cast<UChar32>(letters[0])) &&
+                              u_islower(static_cast<UChar32>(letters[1]));
+  std::ranges::transform(letters, letters.begin(), u_tolower);
+  // A browser omits the space at the start of the line.
+  return !is_capitalized && !((last == 'A' || last == 'I') && IsInDictionary(letters) &&
+                              !IsInDictionary(static_cast<char32_t>(u_tolower(last)) + letters));
+}
+
+}  // namespace
+
+void RaiseDropCaps(PageContent& content) {
+  std::vector<Word>& words = content.words;
+  if (words.empty()) return;
+  std::vector<double> font_sizes(words.size());
+  std::ranges::transform(words, font_sizes.begin(), &Word::font_size);
+  std::ranges::sort(font_sizes);
+  for (Word& initial : words) {
+    if (initial.text.size() > kMaxInitialBytes ||
+        initial.font_size < kMinSizeRatio * font_sizes[font_sizes.size() / 2] ||
+        std::ranges::count_if(ConvertToUtf32(initial.text), CanBeInitial) != 1) {
+      continue;
+    }
+    Word* first = FindFirstWord(words, initial);
+    if (!first) continue;
+    initial.has_space_after |= !StartsWord(initial, *first);
+    content.has_ambiguous_digits |= initial.has_space_after &&
+                                    std::isdigit(static_cast<unsigned char>(initial.text.back())) &&
+                                    std::isdigit(static_cast<unsigned char>(first->text[0]));
+    initial.box.top = first->box.top;
+    initial.box.bottom = first->box.bottom;
+    initial.font_size = first->font_size;
+    initial.base_word_baseline = first->base_word_baseline = std::nullopt;
+    if (initial.has_space_after) continue;
+    first->text.insert(0, std::exchange(initial.text, {}));
+    first->annotation.insert(0, initial.annotation);
+    first->box.left = initial.box.left;
+  }
+  std::erase_if(words, [](const Word& word) { return word.text.empty(); });
+  for (int index = 0; index < std::ssize(words); ++index) words[index].draw_index = index;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,123 @@
+"""Spacing, headings, icons, initials and page margins as other programs print them."""
+
+import pytest
+from document_support import convert, draw_pdf
+from test_documents_pdf_drawing import CLAUSE, draw_lines, read_words
+
+
+def read_lines(*page_painters):
+    return convert(draw_pdf(*page_painters))["text"].splitlines()
+
+
+@pytest.mark.parametrize("spacing", [12, 54])
+def test_character_spacing_that_moves_to_the_next_cell_joins_nothing(spacing):
+    def paint(canvas):
+        canvas.setFont("Helvetica", 10)
+        rest = " ".join(f"{spacing * 100} ({character})" for character in ",248")
+        for y in (700, 686):
+            canvas.drawString(72, y, "Shop")
+            canvas.addLiteral(f"BT {spacing} Tc 150 {y} Td [(12) {rest}] TJ 0 Tc ET")
+
+    assert read_lines(paint) == ["| Shop | 1 | 2,248 |"] * 2
+
+
+def test_character_spacing_of_a_whole_text_divides_nothing():
+    assert read_words(lambda canvas: canvas.drawString(72, 700, "Fee 25", charSpace=8)) == "Fee 25"
+
+
+@pytest.mark.parametrize(
+    ("heading_alignment", "value_alignment", "rows"),
+    [
+        (0.5, 0, [["Unit", "Rent", "Fee"], ["A", "$10", "$3"], ["B", "$12", "$4"]]),
+        (0.5, 0, [["", "Rent", "Fee"], ["A", "$10", "$3"], ["B", "$12", "$4"]]),
+        (0.5, 1, [["Unit", "Rent", "Fee"], ["A", "", "$3"], ["B", "", "$4"]]),
+        (0, 1, [["Unit", "Rent", "Fee"], ["A", "$10", "$3"], ["B", "$12", "$4"]]),
+        (0, 0, [["", "Rent", "Fee"], ["A", "", "$3"], ["B", "", "$4"]]),
+    ],
+)
+def test_value_is_under_a_heading_that_it_does_not_overlap(
+    heading_alignment, value_alignment, rows
+):
+    def paint(canvas):
+        for row_index, row in enumerate(rows):
+            for index, text in enumerate(row):
+                alignment = value_alignment * (index > 0) if row_index else heading_alignment
+                x = 72 + 150 * index + alignment * (138 - canvas.stringWidth(text))
+                canvas.drawString(x, 700 - 20 * row_index, text)
+
+    assert read_lines(paint) == [f"| {' | '.join(row)} |" for row in rows]
+
+
+def test_mark_in_a_banded_row_without_inner_rules_keeps_its_column():
+    def paint(canvas):
+        for top, rules in [
+            (715, [72, 150, 250, 350]),
+            (695, [72, 350]),
+            (675, [72, 150, 250, 350]),
+        ]:
+            canvas.grid(rules, [top, top - 20])
+        draw_lines(canvas, ["Duty", "Doors", "Roof"], x=76, pitch=20)
+        draw_lines(canvas, ["Landlord", "", "X"], x=154, pitch=20)
+        draw_lines(canvas, ["Tenant", "X"], x=254, pitch=20)
+
+    assert read_lines(paint)[1] == "| Doors |  | X |"
+
+
+@pytest.mark.parametrize(
+    ("strokes", "expected_text"),
+    [
+        ([[(0, 4), (3, 0), (9, 8)]], "Flood ✓"),
+        ([[(0, 0), (8, 8)], [(0, 8), (8, 0)]], "Flood ✗"),
+        ([[(0, 6), (4, 0), (8, 6)]], "Flood"),
+    ],
+    ids=["tick", "cross", "chevron"],
+)
+def test_drawn_icon_is_read_or_has_a_warning(strokes, expected_text):
+    def paint(canvas):
+        canvas.drawString(72, 700, "Flood")
+        path = canvas.beginPath()
+        for points in strokes:
+            for index, (x, y) in enumerate(points):
+                (path.lineTo if index else path.moveTo)(120 + x, 700 + y)
+        canvas.drawPath(path)
+
+    document = convert(draw_pdf(paint))
+    assert document["text"] == expected_text
+    assert ("small pictures" in str(document["warnings"])) == (expected_text == "Flood")
+
+
+@pytest.mark.parametrize(
+    ("initial", "gap", "rest", "expected_start"),
+    [
+        ("N", 2, "o pets", "No pets"),
+        ("1", 0, "5 days", "15 days"),
+        ("$", 0, "500 fees", "$500 fees"),
+        ("A", 0, "bout ten", "About ten"),
+        ("A", 0, "tenant and pets", "A tenant and pets"),
+        ("1", 6, "30 days", "1 30 days"),
+        ("B", 3, "Pets of guests", "B Pets of guests"),
+    ],
+)
+def test_drop_cap_starts_the_first_line(initial, gap, rest, expected_start):
+    def paint(canvas):
+        canvas.setFont("Helvetica", 36)
+        canvas.drawString(72, 686, initial)
+        x = 72 + canvas.stringWidth(initial) + gap
+        canvas.setFont("Helvetica", 12)
+        draw_lines(canvas, [f"{rest} are allowed.", CLAUSE[0]], x=x)
+
+    assert read_words(paint) == f"{expected_start} are allowed. {CLAUSE[0]}"
+
+
+@pytest.mark.parametrize("page_count", [1, 3])
+def test_header_and_footer_of_a_browser_are_no_body_text(page_count):
+    def paint(canvas):
+        draw_lines(canvas, CLAUSE, x=35)
+        canvas.setFont("Helvetica", 8)
+        canvas.drawString(25, 820, "1/8/27, 6:21 PM")
+        canvas.drawString(300, 820, "Lease")
+        canvas.drawString(25, 18, "https://example.com/lease")
+        canvas.drawString(560, 18, f"{canvas.getPageNumber()}/{page_count}")
+
+    margins = ["[header: 1/8/27, 6:21 PM Lease]", "[footer: https://example.com/lease]"]
+    assert read_words(*[paint] * page_count) == " ".join(margins + CLAUSE * page_count)

@@ -15,6 +15,7 @@ Both depend on the order of events, not on a duration.
 
 **Failed attempt.** Asking again in every round cost a round trip each. Its messages also shifted the simulator's random numbers, so eight scenarios had other traces, and two of them exceeded a limit.
 
-**Cost.** One more round trip, without a disk write, in a round whose voters have not all heard from each other since a restart. One exchange with each storage node for a join.
+**Cost.** One more round trip, without a disk write, in a round whose voters have not all heard from each other since a restart. One exchange with each storage node for a join, so a node that has just lost its majority admits none.
+`test_init_and_join_give_a_cluster_on_https` relied on that, after it killed the founder of two nodes. It now starts its third node first.
 
 **Tests.** `ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk`, `AdmitsNoRemovedMachineUnderANewName` and `specs/paused_writer.pml`.

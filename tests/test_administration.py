@@ -62,9 +62,18 @@ def test_init_and_join_give_a_cluster_on_https(create_machine):
             and parse_join_arguments(text)
         )
     )
-    run_seqsplit(*new_join, *create_machine("fourth").flags)
+    fourth = create_machine("fourth")
+    run_seqsplit(*new_join, *fourth.flags)
+    fourth.start_node()
 
-    # The first machine is lost, and the CA's key with it.
+    def has_three_voters():
+        output = run_seqsplit("status", "--json", *fourth.config, "--api-key", api_key, check=False)
+        storage = json.loads(output.stdout or "{}").get("storage", {})
+        return len(storage.get("voters", [])) == 3 and storage["is_restored"]
+
+    wait_until(has_three_voters)
+
+    # The first machine is lost, and the CA's key with it. The other two are a majority.
     first.processes[0].kill()
     run_seqsplit("create-ca", *second.config)
     fifth = create_machine("fifth")
@@ -130,7 +139,7 @@ def test_removed_node_cannot_rejoin_but_an_absent_one_can(start_cluster):
     cluster.start_node(absent)
     wait_until(lambda: sorted(absent.get_members()) == ["node1", "node2", "node3"])
     wait_until(
-        lambda: 'rejects this node: "node node0 was removed"' in cluster.log_path.read_text()
+        lambda: 'rejects this node: "node node0 was removed;' in cluster.log_path.read_text()
     )
     assert sorted(observer.get_members()) == ["node1", "node2", "node3"]
     assert wait_until(lambda: removed.open_url("/health")).status == 503

@@ -22,4 +22,4 @@ has been restored too, or the loss is accepted, also if no record is missing. Re
 **What remains.** If the survivors are a majority, the restored nodes catch up with them and no handover is due. That loses records only if the disks of all their copies were lost at once, as with any record that is newer than the backups.
 A removed node's new records also go unnoticed if the only restored node that remains a member was switched off in the seconds between the others' catch-up and its own, and returns with the survivor.
 
-**Tests.** `test_restore_with_survivor.py`, `late_handover_test.cc`, `RemovedNodeConnectsOnlyWithAHandoverKeyAndAfterItDeclaresItsRemoval` and `specs/restore.pml`.
+**Tests.** `test_restore_with_survivor.py`, the simulator's `procedure: restore with a survivor`, `late_handover_test.cc`, `RemovedNodeConnectsOnlyWithAHandoverKeyAndAfterItDeclaresItsRemoval` and `specs/restore.pml`.

@@ -134,6 +134,13 @@ PLANTED_BUGS = {
         "survival",
         "procedure: removals",
     ),
+    "restored members are not recorded": PlantedBug(
+        "cluster/catalog/catalog_lease.cc",
+        "RecordRestoredMembers(context_);",
+        "",
+        "survival",
+        "procedure: restore with a survivor",
+    ),
     "returning store keeps its copy": PlantedBug(
         "cluster/replication/location_announcer.cc",
         "if (IsListed(locations, node)) continue;",

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/offline_changes.h"
+
 namespace seqsplit::simulator {
 namespace {
 
@@ -53,11 +55,14 @@ void RunRollingBackup(Environment& environment, SimulatedCluster& cluster,
 }
 
 // Repeats the request until it is confirmed, as `seqsplit remove` does.
-void RemoveNode(Environment& environment, SimulatedCluster& cluster, int node) {
+void RemoveNode(Environment& environment, SimulatedCluster& cluster, int node,
+                bool accepts_record_loss = false) {
   struct Attempt {
     bool is_pending = false;
     bool is_confirmed = false;
   };
+  const RegistryChange change{.writes = {{std::string(kRemovalKeyPrefix) + GetNodeId(node), "1"}},
+                              .accepts_record_loss = accepts_record_loss};
   const auto attempt = std::make_shared<Attempt>();
   const Duration deadline = environment.GetTime() + kRemovalTimeout;
   while (!attempt->is_confirmed && !environment.GetViolation()) {
@@ -65,13 +70,21 @@ void RemoveNode(Environment& environment, SimulatedCluster& cluster, int node) {
       environment.ReportViolation("liveness", "n{} cannot be removed", node);
     if (!std::exchange(attempt->is_pending, true)) {
       cluster.StartCall(
-          0, WriteRegistryCall{std::string(kRemovalKeyPrefix) + GetNodeId(node), "1"},
+          0, ChangeRegistryCall{.build_change = [change](const RegistryReader&) { return change; }},
           [attempt](const std::optional<ClientEvent>& event) {
             *attempt = {.is_confirmed = event && std::holds_alternative<ChangeApplied>(*event)};
           });
     }
     environment.RunFor(kTickInterval);
   }
+}
+
+void CheckRunningNodes(Environment& environment, SimulatedCluster& cluster,
+                       const HistoryChecker& checker) {
+  FakeDisk::TokenCounts stored_counts;
+  for (const int node : cluster.ListRunningNodes())
+    AddStoredCounts(*cluster.GetNode(node).disk, stored_counts);
+  CheckSurvival(environment, checker, ListDeliveredCounts(checker), stored_counts, "running node");
 }
 
 void RunRemovals(Environment& environment, SimulatedCluster& cluster,
@@ -88,13 +101,58 @@ void RunRemovals(Environment& environment, SimulatedCluster& cluster,
     RemoveNode(environment, cluster, node);
     cluster.Crash(node, /*is_silent=*/false);
     cluster.ReplaceDisk(node);
-    FakeDisk::TokenCounts stored_counts;
-    for (const int other : cluster.ListRunningNodes())
-      AddStoredCounts(*cluster.GetNode(other).disk, stored_counts);
-    CheckSurvival(environment, checker, ListDeliveredCounts(checker), stored_counts,
-                  "running node");
+    CheckRunningNodes(environment, cluster, checker);
   }
   cluster.SetMessageFilter(nullptr);
+}
+
+void RunRestoreWithSurvivor(Environment& environment, SimulatedCluster& cluster,
+                            const HistoryChecker& checker) {
+  const int survivor = cluster.CountNodes() - 1;
+  const NodeView& hardware = cluster.GetNode(survivor).hardware;
+  if (survivor < 3 || !hardware.stores_records ||
+      hardware.machine_id == cluster.GetNode(1).hardware.machine_id) {
+    return;
+  }
+  const std::vector<wire::Member> members = cluster.GetNode(0).core->GetMembership().ListMembers();
+  std::vector<std::unique_ptr<FakeDisk>> backups(survivor);
+  for (int node = 0; node < survivor; ++node)
+    backups[node] = cluster.GetNode(node).disk->CreateBackup();
+  cluster.SetMessageFilter([](MessageReceived& message) {
+    if (message.envelope.replication().is_repair()) message.envelope.clear_replication();
+  });
+  cluster.Start(survivor);
+  environment.RunFor(8s);
+  for (int node = 2; node < survivor; ++node) {
+    RemoveNode(environment, cluster, node, /*accepts_record_loss=*/true);
+    cluster.Crash(node, /*is_silent=*/false);
+  }
+  environment.RunFor(1s);
+  for (const int node : cluster.ListRunningNodes()) cluster.Crash(node, /*is_silent=*/false);
+  cluster.SetMessageFilter(nullptr);
+
+  for (int node = 0; node < survivor; ++node) {
+    wire::StoreState state = backups[node]->LoadSnapshot().state;
+    AnnounceBackup(state);
+    backups[node]->SaveState(state);
+    cluster.RestoreDisk(node, std::move(backups[node]), members);
+    cluster.Start(node);
+  }
+  environment.RunFor(environment.DrawDuration(0s, 10s));  // The catch-up takes about 5 s.
+  cluster.Start(survivor);
+  environment.RunFor(10s);
+  // The transport reports a removal to its node.
+  for (int node = 2; node < survivor; ++node)
+    cluster.PostInput(node, PeerIdentities{.removed_nodes = {GetNodeId(node)}});
+  const Duration deadline = environment.GetTime() + kRemovalTimeout;
+  while (!cluster.GetNode(0).core->ListPendingHandovers().empty() && !environment.GetViolation()) {
+    if (environment.GetTime() >= deadline)
+      environment.ReportViolation("liveness", "a late handover does not end");
+    environment.Count("procedure: late handover awaited");
+    environment.RunFor(1s);
+  }
+  for (int node = 2; node < survivor; ++node) cluster.Crash(node, /*is_silent=*/false);
+  CheckRunningNodes(environment, cluster, checker);
 }
 
 }  // namespace
@@ -104,6 +162,7 @@ void RunProcedure(std::string_view fault_name, Environment& environment, Simulat
   const std::string_view name = fault_name.substr(kProcedurePrefix.size());
   if (name == "rolling backup") return RunRollingBackup(environment, cluster, checker);
   if (name == "removals") return RunRemovals(environment, cluster, checker);
+  if (fault_name == kRestoreProcedure) return RunRestoreWithSurvivor(environment, cluster, checker);
   environment.ReportViolation("usage", "no procedure has the name '{}'", name);
 }
 

@@ -45,7 +45,7 @@ void RunSimulation(Environment& environment, std::string_view fault_name) {
   workload.Run(kStartUpTime + kFaultPhaseTime);
   if (is_procedure) {
     environment.RunFor(kFaultPhaseTime / 2);
-    RunProcedure(fault_name, environment, cluster, checker);
+    if (fault_name != kRestoreProcedure) RunProcedure(fault_name, environment, cluster, checker);
     environment.RunFor(kFaultPhaseTime / 2 + kCheckInterval);
   } else {
     faults.Run(kStartUpTime + kFaultPhaseTime);
@@ -66,6 +66,10 @@ void RunSimulation(Environment& environment, std::string_view fault_name) {
     return FindStorageProblem(cluster, checker.GetResponses());
   };
   RunUntilResolved(environment, "repair", 30s, find_storage_problem);
+  if (fault_name == kRestoreProcedure) {
+    RunProcedure(fault_name, environment, cluster, checker);
+    RunUntilResolved(environment, "repair", 30s, find_storage_problem);
+  }
   RunUntilResolved(environment, "surplus", 30s, [&] { return FindSurplusCopy(cluster); });
   RunUntilResolved(environment, "repair", 0s, find_storage_problem);
 }

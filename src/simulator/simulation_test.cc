@@ -75,6 +75,14 @@ TEST(SimulationTest, OperatorProceduresLoseNoRecord) {
   }
 }
 
+TEST(SimulationTest, RestoreWithASurvivorLosesNoRecord) {
+  const SimulationResults results = RunSimulations(
+      {.seed_count = 12, .thread_count = 2, .fault_name = "procedure: restore with a survivor"});
+  for (const auto& [seed, violation] : results.violations)
+    ADD_FAILURE() << "seed " << seed << ": " << violation;
+  EXPECT_TRUE(results.counters.contains("procedure: late handover awaited"));
+}
+
 TEST(SimulationTest, ResultsDependOnlyOnTheSeeds) {
   EXPECT_EQ(RunSimulations({.seed_count = 4, .thread_count = 1}).counters,
             RunSimulations({.seed_count = 4, .thread_count = 2}).counters);

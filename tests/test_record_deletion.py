@@ -5,8 +5,8 @@ from pathlib import Path
 
 from api_support import create_key
 from local_cluster import wait_until
-from test_known_operations import read_record_status
 from test_majority import run_only
+from test_restore_with_survivor import read_record_status
 from test_web_page_history import stop_all_holders_of_a_record
 
 

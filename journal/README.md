@@ -379,6 +379,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [The status `failed` was retracted](failed-status-retracted.md)
 - [A section of another document was confirmed](citations-of-other-documents.md)
 - [Repeated passages read as a part of another document](passages-under-another-name.md)
+- [A prompt offered tools that the grammar forbade](excluded-tools-in-the-prompt.md)
+- [The citation check confirmed deleted text](citations-of-deleted-text.md)
+- [A part of a deleted sentence was repeated as current text](passage-inside-a-deletion.md)
+- [Signing out interrupted the page's "Delete all"](delete-all-interrupted.md)
 - [A citation was found outside the document that the answer names](citation-source-ignored.md)
 - [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
 - [Paging `input_items` repeated items](input-item-ids.md)

@@ -7,7 +7,7 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
-from api_support import SAMPLES_DIRECTORY, create_key
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, create_key
 from browser_support import Page, read_responses
 from local_cluster import wait_until
 from selenium.common.exceptions import NoAlertPresentException
@@ -472,3 +472,23 @@ def test_page_of_a_removed_node_links_to_another(start_cluster, page):
     assert url in [other.url for other in cluster.nodes[:3]]
     assert page.find("textarea").get_property("value") == "Rent?"
     assert any("CORS" in entry["message"] for entry in page.browser.get_log("browser"))
+
+
+def test_deletion_of_all_program_records_needs_one_request(start_cluster, page):
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[0]
+    for _ in range(3):
+        node.request_json(CHAT_PATH, build_chat_body())
+    page.sign_in(node.url + "/#records", cluster.api_key)
+    button = page.find("#records p button")
+    # As if the page were closed after its first deletion.
+    page.browser.execute_script("""
+        const sendRequest = fetch;
+        let deletionCount = 0;
+        window.fetch = (url, options) =>
+            options?.method === "DELETE" && deletionCount++ > 0
+                ? new Promise(() => {})
+                : sendRequest(url, options);""")
+    button.click()
+    page.browser.switch_to.alert.accept()
+    wait_until(lambda: node.request_json("/v1/records")["data"] == [])

@@ -205,13 +205,20 @@ class StructureParser {
     for (size_t index = 0; index < tools->size(); ++index) {
       RequestFields tool((*tools)[index], fmt::format("tools[{}]", index));
       SEQSPLIT_ASSIGN_OR_RETURN(RequestFields function, OpenFunction(tool));
-      definitions.push_back({{"type", "function"}});
-      SEQSPLIT_ASSIGN_OR_RETURN(definitions.back()["function"],
+      SEQSPLIT_ASSIGN_OR_RETURN(ordered_json definition,
                                 ParseFunction(std::move(function), ordered_tools.at(index)));
+      if (IsShownToModel(definition.at("name").get<std::string>()))
+        definitions.push_back({{"type", "function"}, {"function", std::move(definition)}});
     }
-    // All tools are shown whatever the choice, so that a conversation keeps its cached context.
-    options_.tools_json = definitions.dump();
+    if (!definitions.empty()) options_.tools_json = definitions.dump();
     return {};
+  }
+
+  // A model that starts a call of an excluded tool is forced into another call or into silence. If
+  // it has no choice, all tools are shown, so that a conversation keeps its cached context.
+  bool IsShownToModel(const std::string& name) const {
+    return !chosen_names_ || chosen_names_->contains(name) ||
+           (structure_.requires_call && chosen_names_->size() == 1);
   }
 
   // Returns the function's definition as chat templates read it.

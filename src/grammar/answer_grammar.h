@@ -21,7 +21,7 @@ struct AnswerStructure {
   bool AllowsFreeText() const { return text_schema.empty() && !requires_call; }
 
   std::string text_schema;            // Empty if the text is free.
-  bool has_tool_definitions = false;  // In the prompt, even if none may be called.
+  bool has_tool_definitions = false;  // In the request, even if none may be called.
   std::vector<CallableTool> tools;
   bool requires_call = false;
   bool allows_parallel_calls = true;

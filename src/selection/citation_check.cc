@@ -3,6 +3,7 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <deque>
 #include <functional>
 #include <iterator>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "selection/section_index.h"
 #include "selection/section_labels.h"
 #include "selection/text_pattern.h"
+#include "selection/tracked_changes.h"
 
 namespace seqsplit {
 namespace {
@@ -192,31 +194,76 @@ class DocumentIndex {
   std::vector<Amount> amounts_;
 };
 
+using MatchFinder = std::function<std::string_view(const DocumentIndex&)>;
+
+// A document with its tracked changes accepted.
+class CurrentDocument {
+ public:
+  explicit CurrentDocument(std::string_view document)
+      : document_(document),
+        current_text_(AcceptChanges(document)),
+        current_index_(current_text_) {}
+  CurrentDocument(const CurrentDocument&) = delete;
+  CurrentDocument& operator=(const CurrentDocument&) = delete;
+
+  // Returns a view of the original document.
+  std::string_view FindMatch(const MatchFinder& find_match, bool includes_deletions = false) const {
+    if (const std::string_view match = find_match(current_index_); !match.empty())
+      return document_.substr(match.data() - current_text_.data(), match.size());
+    if (!includes_deletions || current_text_ == document_) return {};
+    if (!redline_index_) redline_index_.emplace(document_);
+    return find_match(*redline_index_);
+  }
+
+ private:
+  std::string_view document_;
+  std::string current_text_;
+  DocumentIndex current_index_;
+  mutable std::optional<DocumentIndex> redline_index_;
+};
+
+// Returns whether `answer` presents its part `citation` as text that a change has removed.
+bool CitesDeletedText(std::string_view answer, std::string_view citation) {
+  constexpr size_t kMaxContextByteCount = 200;
+  static const std::string kRemoval =
+      R"(\b(?:delet(?:ed|es|ion)|struck|removed|replac(?:ed|es)|previously|formerly|originally)\b)";
+  static const TextPattern kBefore("(?i)(?:" + kRemoval + R"((?:[^.\n]|\.(?! ))*|\bfrom \W*)\z)");
+  static const TextPattern kAfter(R"((?i)^(?:[^.\n]|\.(?! ))*?)" + kRemoval);
+  const size_t offset = citation.begin() - answer.begin();
+  const size_t byte_count = std::min(offset, kMaxContextByteCount);
+  return citation.contains("[deleted: ") || citation.contains("[inserted: ") ||
+         kBefore.OccursIn(answer.substr(offset - byte_count, byte_count)) ||
+         kAfter.OccursIn(answer.substr(offset + citation.size(), kMaxContextByteCount));
+}
+
 class CitationLookup {
  public:
   CitationLookup(std::string_view answer, std::span<const std::string_view> quotations,
                  std::span<const std::string_view> documents)
-      : names_(documents, answer, quotations),
+      : answer_(answer),
+        names_(documents, answer, quotations),
         documents_(names_.GetTexts().begin(), names_.GetTexts().end()),
         whole_document_count_(documents.size()) {}
 
   // A citation that the answer ascribes to one document is not found in another. If that name fits
   // several documents, each must have the citation.
-  Citation FindCitation(
-      CitationKind kind, std::string_view text,
-      const std::function<std::string_view(const DocumentIndex&)>& find_match) const {
+  Citation FindCitation(CitationKind kind, std::string_view text,
+                        const MatchFinder& find_match) const {
+    const bool includes_deletions = CitesDeletedText(answer_, text);
     const StatedDocuments stated = names_.FindStatedDocuments(text, kind == CitationKind::kSection);
     std::vector<std::string_view> matches(documents_.size());
     // An amendment can cite a section of a contract that the prompt lacks, and repeat its words.
     for (size_t index = 0; stated.indices.empty() && index < whole_document_count_; ++index) {
       if (kind == CitationKind::kSection && !stated.phrase.empty()) {
-        matches[index] = documents_[index].FindQuotation(ListFragments(stated.phrase));
+        matches[index] = documents_[index].FindMatch([&](const DocumentIndex& document) {
+          return document.FindQuotation(ListFragments(stated.phrase));
+        });
       } else if (stated.can_be_recited) {
-        matches[index] = find_match(documents_[index]);
+        matches[index] = documents_[index].FindMatch(find_match, includes_deletions);
       }
     }
     for (const size_t index : stated.indices) {
-      matches[index] = find_match(documents_[index]);
+      matches[index] = documents_[index].FindMatch(find_match, includes_deletions);
       if (matches[index].empty() && stated.matches_names) return {kind, text};
     }
     if (const auto index = names_.FindMentionedDocument(text); index && !matches[*index].empty()) {
@@ -236,8 +283,9 @@ class CitationLookup {
   }
 
  private:
+  std::string_view answer_;
   DocumentNames names_;
-  std::vector<DocumentIndex> documents_;  // Of each text of `names_`.
+  std::deque<CurrentDocument> documents_;  // Of each text of `names_`.
   size_t whole_document_count_;
 };
 
@@ -350,11 +398,12 @@ std::vector<Citation> CheckCitations(std::string_view answer,
 
 std::string_view FindFirstQuotation(std::string_view document,
                                     std::span<const std::string_view> quotations) {
-  const std::vector<Word> words = SplitIntoWords(document);
+  const std::string current_text = AcceptChanges(document);
+  const std::vector<Word> words = SplitIntoWords(current_text);
   for (const std::string_view quotation : quotations) {
     const std::vector<std::vector<Word>> fragments = ListFragments(quotation);
     const std::string_view match = fragments.empty() ? "" : FindFragments(words, fragments);
-    if (!match.empty()) return match;
+    if (!match.empty()) return document.substr(match.data() - current_text.data(), match.size());
   }
   return {};
 }

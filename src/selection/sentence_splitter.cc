@@ -7,6 +7,7 @@
 
 #include "selection/section_labels.h"
 #include "selection/text_pattern.h"
+#include "selection/tracked_changes.h"
 
 namespace seqsplit {
 namespace {
@@ -21,6 +22,7 @@ struct Word {
   int offset = 0;  // In the words' texts, joined by spaces.
   Boundary boundary = Boundary::kParagraph;
   std::optional<std::string> heading_label;
+  bool continues_deletion = false;  // A passage that started here would read as current text.
 };
 
 bool IsLowerCase(char byte) { return 'a' <= byte && byte <= 'z'; }
@@ -97,9 +99,14 @@ std::vector<Word> SplitIntoWords(std::string_view document) {
       R"(\xC2\xA0(*SKIP)(*FAIL)|(?:[^\s\xC2]|\xC2(?!\xA0)){1,100}+[\x80-\xBF]{0,3})");
   std::vector<Word> words;
   int offset = 0;
+  const std::vector<std::string_view> deletions = ListDeletions(document);
+  auto deletion = deletions.begin();
   for (const TextPattern::Match& match : kWord.FindAllMatches(document)) {
     Word word{.source = match[0], .text = NormalizeWord(match[0]), .offset = offset};
     ClassifyBoundary(document, words, word);
+    while (deletion != deletions.end() && deletion->end() <= word.source.begin()) ++deletion;
+    word.continues_deletion =
+        deletion != deletions.end() && deletion->begin() < word.source.begin();
     offset += static_cast<int>(word.text.size()) + 1;
     words.push_back(std::move(word));
   }
@@ -111,18 +118,19 @@ int MeasureWords(std::span<const Word> words) {
 }
 
 bool StartsSentence(std::span<const Word> open_words, const Word& word) {
-  if (word.boundary < Boundary::kSentence) return false;
+  if (word.boundary < Boundary::kSentence || word.continues_deletion) return false;
   if (word.heading_label && !open_words.front().heading_label) return true;
   return MeasureWords(open_words) >=
          (word.text.starts_with('"') ? kMinDefinitionByteCount : kMinSentenceByteCount);
 }
 
-// Returns the index of a strong boundary near the middle.
+// Returns the index of a strong boundary near the middle, or 0 if `words` cannot be split.
 size_t FindSplitIndex(std::span<const Word> words) {
   constexpr double kImbalanceCost = 4;
   const int byte_count = MeasureWords(words);
   const auto score_boundary = [&](const Word& word) {
     const int offset = word.offset - words.front().offset;
+    if (offset == 0 || word.continues_deletion) return -2 * kImbalanceCost;
     if (std::min(offset, byte_count - offset) < kMinSentenceByteCount) return -kImbalanceCost;
     return static_cast<int>(word.boundary) -
            kImbalanceCost * std::abs(1.0 * offset / byte_count - 0.5);
@@ -131,16 +139,21 @@ size_t FindSplitIndex(std::span<const Word> words) {
 }
 
 void AppendSentences(std::span<const Word> words, std::vector<Sentence>& sentences) {
-  if (MeasureWords(words) > kMaxSentenceByteCount) {
-    const size_t split_index = FindSplitIndex(words);
+  if (const size_t split_index =
+          MeasureWords(words) > kMaxSentenceByteCount ? FindSplitIndex(words) : 0;
+      split_index > 0) {
     AppendSentences(words.first(split_index), sentences);
     AppendSentences(words.subspan(split_index), sentences);
     return;
   }
   Sentence sentence{.source = {words.front().source.begin(), words.back().source.end()},
-                    .text_offset = words.front().offset,
+                    .text_offset = sentences.empty()
+                                       ? 0
+                                       : sentences.back().text_offset +
+                                             static_cast<int>(sentences.back().text.size()) + 1,
                     .boundary = words.front().boundary};
   for (const Word& word : words) {
+    if (sentence.text.size() + word.text.size() > kMaxSentenceByteCount) break;
     sentence.text.append(word.text) += ' ';
     if (word.heading_label) sentence.heading_labels.push_back(*word.heading_label);
   }

@@ -68,9 +68,12 @@ function createRecordRow(client, record) {
 
 /** Returns the IDs of the nodes that the deletion has not reached yet. */
 async function deleteProgramRecords(client, listedRecords) {
-  // The second request covers the records that only absent nodes store.
-  await deleteRecords(client, listedRecords);
+  // One request deletes all, so closing the page cannot interrupt the deletion.
   const reply = await client.requestJson("DELETE", "/v1/records/from-programs");
+  // It misses a record if the clocks were set back since its creation.
+  const confirmedIds = new Set(listedRecords.map(({ id }) => id));
+  const { programRecords } = await listRecords(client);
+  await deleteRecords(client, programRecords.filter(({ id }) => confirmedIds.has(id)));
   return reply.unreached_nodes;
 }
 

@@ -1,0 +1,52 @@
+#include <gmock/gmock.h>
+
+#include "selection/citation_check.h"
+#include "selection/sentence_splitter.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kRedline =
+    "1. Notice is [deleted: thirty] [inserted: ninety] days.\n\n[deleted: 2.] [deleted: Tenant may "
+    "[not] sublet for $7.]\n\n3. The fee is [deleted: $100] [inserted: $80], up to $2 "
+    "[deleted: million] [inserted: billion].\n\n[inserted: 4.] [inserted: Pets are allowed.]";
+
+TEST(TrackedChangesTest, CitationIsFoundOnlyInTheCurrentText) {
+  const auto find_match = [](std::string_view answer) {
+    return CheckCitations(answer, {&kRedline, 1}).at(0).match;
+  };
+  for (const char* answer : {R"("Notice is thirty")", R"("sublet for")", "$7", "It is $100.", "$2",
+                             "$2 million", "Section 2", "It was deleted. The fee is $100."}) {
+    EXPECT_EQ(find_match(answer), "") << answer;
+  }
+  for (const char* answer :
+       {"$80", "$2 billion", "Section 4", R"("Pets are allowed")", "It fell from $100.",
+        R"("sublet for" was deleted.)", R"("fee is [deleted: $100] [inserted: $80]")"}) {
+    EXPECT_NE(find_match(answer), "") << answer;
+  }
+  EXPECT_EQ(find_match(R"("Notice is ninety days")"),
+            "Notice is [deleted: thirty] [inserted: ninety] days");
+  const std::array<std::string_view, 2> values = {"thirty", "ninety"};
+  EXPECT_EQ(FindFirstQuotation(kRedline, values).data(), &kRedline[kRedline.find("ninety")]);
+}
+
+TEST(TrackedChangesTest, NoPassageStartsInsideADeletion) {
+  std::string words;
+  while (words.size() < 900) words += "and the Tenant may keep a dog, ";
+  const std::string deletion = "[deleted: " + words + "for $475.]";
+  const std::string paragraph = words + deletion + " " + words + "end.";
+  for (const std::string& document : {deletion, paragraph}) {
+    int deletion_count = 0;
+    int text_offset = 0;
+    for (const Sentence& sentence : SplitIntoSentences(document)) {
+      deletion_count += sentence.source.contains(deletion) ? 1 : 0;
+      EXPECT_LE(sentence.text.size(), 400);
+      EXPECT_EQ(sentence.text_offset, text_offset);
+      text_offset += static_cast<int>(sentence.text.size()) + 1;
+    }
+    EXPECT_EQ(deletion_count, 1);
+  }
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -28,7 +28,7 @@ def test_prompt_is_that_of_a_request_with_only_the_shown_tools(cluster, tool_cho
     node = cluster.nodes[0]
 
     def read_prompt_tokens(names, **fields):
-        body = build_chat_body(tools=build_functions(names), **fields)
+        body = build_chat_body(min_tokens=0, tools=build_functions(names), **fields)
         record_id = node.request_json(CHAT_PATH, body)["id"]
         return node.request_json(f"/v1/records/{record_id}")["prompt_tokens"]
 

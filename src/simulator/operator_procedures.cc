@@ -61,8 +61,8 @@ void RemoveNode(Environment& environment, SimulatedCluster& cluster, int node,
     bool is_pending = false;
     bool is_confirmed = false;
   };
-  const RegistryChange change{.writes = {{std::string(kRemovalKeyPrefix) + GetNodeId(node), "1"}},
-                              .accepts_record_loss = accepts_record_loss};
+  RegistryChange change{.writes = {{std::string(kRemovalKeyPrefix) + GetNodeId(node), "1"}},
+                        .accepts_record_loss = accepts_record_loss};
   const auto attempt = std::make_shared<Attempt>();
   const Duration deadline = environment.GetTime() + kRemovalTimeout;
   while (!attempt->is_confirmed && !environment.GetViolation()) {

@@ -10,7 +10,7 @@ losing records within the 15 s: 4 and 3 of 30 were delivered whole and then gave
 
 **Fix.** A response is accepted by a majority before its first delivery. Reads, resumes, cancellations and lists of an undecided record now read the votes first, and do not find one that a majority has not accepted.
 After 15 s a holder has the stores reject it. A store keeps whichever of an acceptance and a rejection came first, so a record that a majority has rejected was not delivered and never will be, and is deleted.
-That needs no evidence of the winner, which is gone once the client has deleted its response. Only records of this release have the flag that allows any of it.
+That needs no evidence of the winner, which is gone once the client has deleted its response. Only records of this release have the flag that allows any of it, and a later restore or recovery voids it, because those can lose the votes.
 
 **Cost.** A retry later than 15 s starts a new record. A list that meets a record during its decision takes one more synced round trip.
 **Limit.** Deleting a response frees its key. So an attempt that a majority accepts becomes the key's next response if the first is deleted before the attempt is resolved, as a delayed request would.

@@ -170,6 +170,28 @@ TEST(KeyDecisionTest, RetryDoesNotDeliverARecordThatAMajorityHasRejected) {
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
+TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterARestoreHasLostItsVotes) {
+  TestCluster cluster(5);
+  const std::string id = CreateUndecidedRecord(cluster, 3);
+  cluster.RestartOnly({});
+  // As from Catalog::RaiseRegistryVersions.
+  wire::CatalogEntry offset;
+  offset.set_key("cluster/version_offset");
+  offset.set_is_tombstone(true);
+  offset.set_version(cluster.unix_ms);
+  for (int index = 0; index < 4; ++index) {
+    cluster.ExecuteOperation(index, EraseStoredRecord{id});
+    cluster.ExecuteOperation(index, SaveCatalogEntries{{offset}});
+  }
+  cluster.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
+    return sender == 4 && message.is_repair() && !message.has_list_reply();
+  };
+  cluster.RestartOnly({0, 1, 2, 3, 4});
+  cluster.RunFor(20s);
+  EXPECT_THAT(ListIds(cluster, 0), ElementsAre(id));
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})));
+}
+
 // Releases up to 0.2.2 could deliver a record that had lost its key.
 TEST(KeyDecisionTest, LosingRecordOfAnEarlierReleaseIsKept) {
   TestCluster cluster(3);

@@ -6,9 +6,12 @@
 
 namespace seqsplit {
 
-// True if `record` may not be delivered or listed until a KeyResolution has succeeded.
-inline bool AwaitsKeyDecision(const wire::RecordMetadata& record) {
-  return record.requires_key_decision() && !record.key_vote().is_decided();
+// True if `record` may not be delivered or listed until a KeyResolution has succeeded. A restore
+// or recovery can lose the votes on earlier records, so nothing shows that those were not
+// delivered.
+inline bool AwaitsKeyDecision(const Catalog& catalog, const wire::RecordMetadata& record) {
+  return record.requires_key_decision() && !record.key_vote().is_decided() &&
+         record.created_setting_version() >= catalog.GetVersionOffset();
 }
 
 // Finds out whether a record that awaits its key's decision is that key's response.

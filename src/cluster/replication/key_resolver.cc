@@ -26,9 +26,12 @@ void KeyResolver::HandleTick() {
             .first->second;
     if (!can_start || context_.core.now < due_time || resolutions_.size() >= kMaxResolutionCount)
       continue;
-    resolutions_.try_emplace(response_id, context_,
-                             replica_.GetRecords().at(response_id).Unpack().metadata(),
-                             /*is_final=*/true);
+    const wire::RecordMetadata record = replica_.GetRecords().at(response_id).Unpack().metadata();
+    if (AwaitsKeyDecision(context_.catalog, record)) {
+      resolutions_.try_emplace(response_id, context_, record, /*is_final=*/true);
+    } else {
+      due_times_[response_id] = Instant::max();  // This node has learned of a restore since.
+    }
   }
 }
 

@@ -313,7 +313,7 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, ListRecordsCall
       const wire::RecordMetadata& metadata = record.metadata();
       call.cursor_response_id = metadata.response_id();
       call.cursor_created_unix_ms = metadata.created_unix_ms();
-      if (call.prompt_key.empty() && AwaitsKeyDecision(metadata)) {
+      if (call.prompt_key.empty() && AwaitsKeyDecision(context_.catalog, metadata)) {
         pending.key_resolutions.try_emplace(metadata.response_id(), context_, metadata,
                                             /*is_final=*/false);
       }

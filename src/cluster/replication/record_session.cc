@@ -146,7 +146,7 @@ void RecordSession::FinishLookup(Result<FoundRecord> found) {
   header_ = std::move(header);
   is_cancelled_ = found->is_cancelled;
   awaits_final_length_ = is_cancelled_ && !had_final_length_ && purpose_ != RecordPurpose::kRepair;
-  if (resolves_key_ && AwaitsKeyDecision(found->longest_copy.metadata()))
+  if (resolves_key_ && AwaitsKeyDecision(context_.catalog, found->longest_copy.metadata()))
     key_resolution_.emplace(context_, found->longest_copy.metadata(), /*is_final=*/false);
   writer_.emplace(context_, *std::move(found), purpose_, std::vector<NodeId>());
 }

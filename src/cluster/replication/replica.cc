@@ -195,7 +195,8 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
     }
     wire::ListedRecord& listed = *reply.add_records();
     *listed.mutable_metadata() = summary.metadata();
-    if (!AwaitsKeyDecision(summary.metadata())) listed.mutable_metadata()->clear_idempotency_key();
+    if (!AwaitsKeyDecision(context_.catalog, summary.metadata()))
+      listed.mutable_metadata()->clear_idempotency_key();
     listed.set_token_count(summary.token_count());
     read.response_ids.push_back(response_id);
     return true;
@@ -468,7 +469,7 @@ void Replica::IndexRecord(const wire::RecordSummary& summary) {
     if (summary.metadata().is_background() && !summary.has_last_token()) {
       unfinished_background_ids_.insert(response_id);
     }
-    if (AwaitsKeyDecision(summary.metadata())) undecided_ids_.insert(response_id);
+    if (AwaitsKeyDecision(context_.catalog, summary.metadata())) undecided_ids_.insert(response_id);
     changed_records_.insert(response_id);
     // The reply to the write carries the record's marker, which ends its response.
     if (context_.catalog.IsConversationDeleted(summary.metadata())) DeleteRecord(response_id);

@@ -297,6 +297,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Drawn ticks and crosses were left out](drawn-icons-left-out.md)
 - [A drop cap left its word](drop-cap-left-its-word.md)
 - [A browser's header and footer were read as body text](browser-footer-in-body.md)
+- [An HTML table of flex or grid boxes lost its columns](flex-and-grid-tables.md)
 - [Current red amounts were marked as deleted](red-amount-marked-deleted.md)
 - [Rows with partial rules lost their columns, and long cells multiplied](partly-ruled-rows-merged.md)
 - [Neutral effects exposed white text](neutral-effects-exposed-white-text.md)

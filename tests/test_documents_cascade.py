@@ -84,3 +84,32 @@ def test_white_text_is_read_only_if_a_paint_can_be_behind_it(style_sheet, is_vis
     document = convert(build_page("p {color: white}" + style_sheet, "A<img src=a.png><p>Fee"))
     assert "colour of its background" in str(document["warnings"])
     assert ("Fee" in document["text"]) == is_visible
+
+
+ROWS = [["Unit", "Rent", "Deposit"], ["A", "", "$300"], ["B", "$100", ""]]
+
+
+@pytest.mark.parametrize(
+    ("style_sheet", "row_template"),
+    [
+        ("div {display: flex} p {width: 100px}", "<div>{}</div>"),
+        ("div {display: grid; grid-template-columns: 2fr 1fr 1fr}", "<div>{}</div>"),
+        ("main {display: grid; grid-template-columns: repeat(3, minmax(0, 1fr))}", "{}"),
+    ],
+)
+def test_table_of_flex_or_grid_boxes_keeps_its_empty_cells(style_sheet, row_template):
+    rows = [row_template.format("".join(f"<p>{cell}</p>" for cell in row)) for row in ROWS]
+    text = convert_to_lines(build_page(style_sheet, "<main>" + "".join(rows)))
+    assert text == "| Unit | Rent | Deposit |\n| A | | $300 |\n| B | $100 | |"
+
+
+@pytest.mark.parametrize(
+    "style_sheet",
+    [
+        "main {display: flex} p {flex: 1}",
+        "main {display: grid; grid-template-columns: repeat(auto-fill, 9em)}",
+        "main {display: grid; grid-template-columns: 1fr 1fr} :first-child {grid-column: span 2}",
+    ],
+)
+def test_boxes_without_fixed_rows_and_columns_are_no_table(style_sheet):
+    assert convert_to_lines(build_page(style_sheet, "<main><p>A<p>B<p>C<p>D")) == "A\nB\nC\nD"

@@ -284,3 +284,9 @@ def test_truncated_tiff_gives_a_warning():
     file_bytes = output.getvalue()
     assert "incomplete" not in str(convert(file_bytes)["warnings"])
     assert "incomplete" in str(convert(file_bytes[: len(file_bytes) * 3 // 4])["warnings"])
+
+
+@pytest.mark.parametrize(("kind", "expected_text"), [("drop", "15 days"), ("none", "1\n5 days")])
+def test_docx_drop_cap_starts_the_next_paragraph(kind, expected_text):
+    initial = build_paragraph("1", properties=f'<framePr dropCap="{kind}" lines="3"/>')
+    assert convert(build_docx(initial + build_paragraph("5 days")))["text"] == expected_text

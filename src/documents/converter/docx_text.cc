@@ -200,7 +200,8 @@ class DocxTextExtractor {
 
   std::string ExtractChildren(pugi::xml_node parent) {
     std::string text;
-    // The text of paragraphs whose marks are deleted, which joins the next paragraph.
+    // The text of paragraphs whose marks are deleted and of drop caps, which joins the next
+    // paragraph.
     std::string merged_text;
     for (const pugi::xml_node child : parent) {
       if (std::string_view(child.name()) != "p") {
@@ -212,8 +213,10 @@ class DocxTextExtractor {
       }
       const pugi::xml_node properties = child.child("pPr");
       if (IsPropertyOn(properties, "pageBreakBefore") && page_has_text_) text += BreakPage();
-      const bool is_merged =
-          properties.child("rPr").child("del") || properties.child("rPr").child("moveFrom");
+      const pugi::xml_attribute drop_cap = properties.child("framePr").attribute("dropCap");
+      const bool is_merged = HasValue(drop_cap, "drop") || HasValue(drop_cap, "margin") ||
+                             properties.child("rPr").child("del") ||
+                             properties.child("rPr").child("moveFrom");
       std::string label = is_merged ? "" : numbering_.NumberParagraph(properties);
       auto [content, floating_text, stored_label] = ExtractParagraph(child);
       if (is_merged) {

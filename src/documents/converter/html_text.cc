@@ -7,6 +7,7 @@
 #include "documents/converter/css_counters.h"
 #include "documents/converter/formats.h"
 #include "documents/converter/html_element.h"
+#include "documents/converter/html_layout_table.h"
 #include "documents/converter/html_math.h"
 #include "documents/converter/html_positioning.h"
 #include "documents/converter/html_source.h"
@@ -423,6 +424,8 @@ class HtmlTextExtractor {
 
   std::string ExtractChildren(const GumboNode& element, const HtmlStyle& style) {
     std::string text = ExtractPseudoElement(element, "before", style);
+    LayoutTable table(style);
+    table.AddText(text);
     PositionedBoxes boxes;
     const auto flush_boxes = [&] {
       if (boxes.IsEmpty()) return;
@@ -436,18 +439,24 @@ class HtmlTextExtractor {
         VisitElement(*child, "", style, [&](const HtmlStyle& child_style) {
           const size_t initial_positioned_count = positioned_count_;
           child_text = ExtractElement(*child, child_style, style);
+          table.AddCell(child_text, child_style);
           if (child_style.IsOutOfFlow())
             boxes.AddBox(std::exchange(child_text, {}), child_style,
                          positioned_count_ > initial_positioned_count);
         });
       } else if (child->type != GUMBO_NODE_WHITESPACE || boxes.IsEmpty() || style.is_preformatted) {
         child_text = ExtractNode(*child, style);
+        table.AddText(child_text);
       }
       if (!child_text.empty()) flush_boxes();
       AppendText(text, child_text, style);
     }
     flush_boxes();
-    AppendText(text, ExtractPseudoElement(element, "after", style), style);
+    const std::string suffix = ExtractPseudoElement(element, "after", style);
+    table.AddText(suffix);
+    AppendText(text, suffix, style);
+    if (std::optional<std::string> rows = table.FormatRows(element, cascade_))
+      return *std::move(rows);
     return text;
   }
 

@@ -6,7 +6,7 @@
 
 **Cause.** Quartz moves to the next cell with the operator `Tc`, and cancels it between the other glyphs. Poppler includes it in a glyph's advance, so cells touched, and equal digits counted as overprinted copies.
 
-**Fix.** A spacing that is cancelled within its text object, or exceeds 1.5 times the font size, is removed from the advances. Removing every spacing was rejected, because it would divide letter-spaced words.
+**Fix.** A spacing that is cancelled within its text object or after a single pair, or exceeds 1.5 times the font size, is removed from the advances. Removing every spacing was rejected, because it would divide letter-spaced words.
 
 **Limits.** A smaller spacing that is never cancelled is letter spacing.
 

@@ -21,6 +21,14 @@ def test_character_spacing_that_moves_to_the_next_cell_joins_nothing(spacing):
     assert read_lines(paint) == ["| Shop | 1 | 2,248 |"] * 2
 
 
+def test_character_spacing_of_one_pair_is_a_tab():
+    def paint(canvas):
+        x = 72 + canvas.stringWidth("4.13") + 12
+        canvas.addLiteral(f"BT 72 700 Td (4.) Tj 12 Tc (13) Tj 0 Tc {x - 72} 0 Td (0 days) Tj ET")
+
+    assert read_words(paint) == "4.1 30 days"
+
+
 def test_character_spacing_of_a_whole_text_divides_nothing():
     assert read_words(lambda canvas: canvas.drawString(72, 700, "Fee 25", charSpace=8)) == "Fee 25"
 

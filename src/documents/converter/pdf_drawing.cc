@@ -219,6 +219,7 @@ void RemovePositioningSpacing(std::span<PaintedGlyph> glyphs) {
          ++end) {
       is_positioning |= is_cancelled(end - 1);
     }
+    is_positioning |= end - begin == 2 && is_cancelled(end - 1);
     for (size_t index = begin; index < end; ++index) {
       if (is_positioning || is_cancelled(index))
         glyphs[index].glyph.advance -= glyphs[index].character_spacing;

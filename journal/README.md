@@ -411,3 +411,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Long prompts and large settings delayed tokens](prompts-and-settings-delay-tokens.md)
 - [Tests for three issues that only real machines showed](real-machine-issues.md)
 - [A fault run ended with 404 at its last step](fault-run-repeated-purge.md)
+- [The index of spans was outside the memory budget](span-index-outside-budget.md)

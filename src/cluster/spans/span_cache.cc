@@ -26,6 +26,21 @@ PlanKey BuildPlanKey(const wire::SpanIdentity& identity, const wire::Plan& plan)
   return key;
 }
 
+// Allocator headers, map nodes and names add about half to what protobuf reports.
+int64_t EstimateHeapBytes(const google::protobuf::Message& message) {
+  return static_cast<int64_t>(message.SpaceUsedLong()) * 3 / 2;
+}
+
+int64_t EstimateIndexBytes(const CachedSpan& span, int layer_count) {
+  constexpr int64_t kChunkOverheadBytes = 112;  // Its pointer, control block and checksum.
+  int64_t byte_count = int64_t{sizeof(span)} + EstimateHeapBytes(span.identity) +
+                       EstimateHeapBytes(span.origin.plan) +
+                       EstimateHeapBytes(span.origin.BuildOwner()) +
+                       layer_count * kChunkOverheadBytes;
+  for (const wire::SpanOwner& owner : span.owners) byte_count += EstimateHeapBytes(owner);
+  return byte_count;
+}
+
 }  // namespace
 
 wire::SpanOwner SpanOrigin::BuildOwner() const {
@@ -70,6 +85,7 @@ SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin&
   span->response_ids.insert(origin.response_id);
   span->last_use_time = context_.GetTime();
   if (usable_end >= identity.range().end()) AddOwner(*span, origin.BuildOwner());
+  span->index_byte_count = EstimateIndexBytes(*span, context_.GetModel().layer_count);
   return span;
 }
 
@@ -161,9 +177,9 @@ void SpanCache::EraseCorruptSpans(const std::string& first_block_key) {
 void SpanCache::EvictSpans(int64_t limit_bytes) {
   const Instant now = context_.GetTime();
   std::vector<const CachedSpan*> unpinned;
-  int64_t total_bytes = 0;
+  int64_t total_bytes = file_index_byte_count_;
   for (auto& [name, span] : spans_) {
-    total_bytes += span->complete_byte_count;
+    total_bytes += span->complete_byte_count + span->index_byte_count;
     if (span.use_count() > 1) {
       span->last_use_time = now;
     } else {
@@ -185,7 +201,7 @@ void SpanCache::EvictSpans(int64_t limit_bytes) {
   cached_context_bytes_ = 0;
   for (const CachedSpan* span : unpinned) {
     if (total_bytes > limit_bytes || !is_reusable(span)) {
-      total_bytes -= span->complete_byte_count;
+      total_bytes -= span->complete_byte_count + span->index_byte_count;
       RemoveSpan(span->name);
     } else if (span->is_in_whole_context) {
       cached_context_bytes_ += span->complete_byte_count;
@@ -202,13 +218,19 @@ void SpanCache::RemoveSpan(const std::string& name) {
 void SpanCache::ListFile(const std::string& name, const wire::SpanFileMetadata& file) {
   const auto [entry, is_new] = listed_files_.try_emplace(name);
   if (!is_new) return;
-  *entry->second.mutable_identity() = file.identity();
-  *entry->second.mutable_plan() = file.plan();
+  auto& [span, index_byte_count] = entry->second;
+  *span.mutable_identity() = file.identity();
+  *span.mutable_plan() = file.plan();
+  index_byte_count = EstimateHeapBytes(span) + EstimateHeapBytes(file);
+  file_index_byte_count_ += index_byte_count;
   changed_names_.insert(name);
 }
 
 void SpanCache::UnlistFile(const std::string& name) {
-  if (listed_files_.erase(name) > 0) changed_names_.insert(name);
+  const auto entry = listed_files_.extract(name);
+  if (!entry) return;
+  file_index_byte_count_ -= entry.mapped().index_byte_count;
+  changed_names_.insert(entry.key());
 }
 
 void SpanCache::PublishChanges() {
@@ -240,7 +262,7 @@ void SpanCache::PublishChanges() {
     if (span && IsComplete(*span) && !span->is_erased) {
       add_span(span->identity, span->origin.plan);
     } else if (const auto file = listed_files_.find(name); file != listed_files_.end()) {
-      add_span(file->second.identity(), file->second.plan());
+      add_span(file->second.span.identity(), file->second.span.plan());
     } else {
       update.add_removed_names(name);
     }
@@ -275,9 +297,11 @@ int64_t SpanCache::EstimateBytes(const CachedSpan& span, int64_t layer_count) co
 }
 
 int64_t SpanCache::CountBytes() const {
-  int64_t byte_count = 0;
-  for (const auto& [name, span] : spans_)
-    byte_count += EstimateBytes(*span, std::ssize(span->chunks));
+  int64_t byte_count = file_index_byte_count_;
+  for (const auto& [name, span] : spans_) {
+    if (span->chunks.empty()) continue;
+    byte_count += EstimateBytes(*span, std::ssize(span->chunks)) + span->index_byte_count;
+  }
   return byte_count;
 }
 

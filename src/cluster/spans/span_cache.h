@@ -44,6 +44,7 @@ struct CachedSpan {
   std::vector<SharedBytes> chunks;  // The first layers.
   std::vector<uint64_t> checksums;  // Of each chunk, when it was stored.
   int64_t complete_byte_count = 0;  // Of all layers.
+  int64_t index_byte_count = 0;     // Of its other fields, as of its latest pin.
   Instant last_use_time;
   // This node has had the whole context with it, from which it answers a follow-up without a
   // transfer.
@@ -98,8 +99,8 @@ class SpanCache {
   void ExpireUnstoredOwners(const std::function<bool(const std::string& response_id)>& is_active);
   void EraseCorruptSpans(const std::string& first_block_key);
   // Drops the unpinned spans that are incomplete, erased or expired, and then others until all
-  // spans take at most `limit_bytes` when they are complete: parts of contexts before whole ones,
-  // and the least recently used first.
+  // spans take at most `limit_bytes` when they are complete, with the index entries of spans and
+  // files: parts of contexts before whole ones, and the least recently used first.
   void EvictSpans(int64_t limit_bytes);
 
   // The scheduler's directory has a span with a listed file, whether or not it is in memory.
@@ -114,17 +115,23 @@ class SpanCache {
 
   // Returns the size of `layer_count` of the span's chunks, from their mean size.
   int64_t EstimateBytes(const CachedSpan& span, int64_t layer_count) const;
-  int64_t CountBytes() const;
+  int64_t CountBytes() const;  // With the index entries of spans and listed files.
   // Returns the size of the unpinned spans of whole contexts, as of the latest EvictSpans.
   int64_t GetCachedContextBytes() const { return cached_context_bytes_; }
 
  private:
+  struct ListedFile {
+    wire::CacheUpdate::Span span;
+    int64_t index_byte_count = 0;  // Of this, and of the entry in SpanFiles.
+  };
+
   void AddOwner(CachedSpan& span, wire::SpanOwner owner);
   void RemoveSpan(const std::string& name);
 
   SessionContext& context_;
   std::map<std::string, std::shared_ptr<CachedSpan>> spans_;
-  std::map<std::string, wire::CacheUpdate::Span> listed_files_;
+  std::map<std::string, ListedFile> listed_files_;
+  int64_t file_index_byte_count_ = 0;
   std::set<std::string> changed_names_;
   std::map<std::string, Instant> unstored_activity_times_;  // By the response ID of an owner.
   int64_t cached_context_bytes_ = 0;

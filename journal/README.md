@@ -404,7 +404,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [The steps to join a removed machine again failed](rejoin-instructions.md)
 - [`up` could not add a node after a removal](up-after-removal.md)
 - [`doctor`'s advice made a key file unreadable](doctor-advice-stopped-service.md)
-- [After a restore, a shorter retention period missed some records](retention-change-after-restore.md)
+- [After a restore, a shorter retention period missed some records](shorter-retention-after-restore.md)
 - [Deleting 30,000 records stopped the cluster](mass-deletion-stops-cluster.md)
 - [A prompt got 413 after a restart without one machine](absent-machine-after-restart.md)
 - [A request was refused as busy because its input was no longer cached](stale-cache-refuses-request.md)

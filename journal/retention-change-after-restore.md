@@ -1,12 +1,15 @@
-# After a restore, a shorter retention period missed some records
+# A change of the retention period after a restore advanced cluster time by decades
 
-**Found by** the operator's tester. 14 and 18 records from the second before the confirmation kept 30 days instead of 60 s.
+**Found by** the tester of the replication fixes, before the release. After all nodes were restored and `retention_days` was set, one wall clock
+that was a year ahead for a few seconds erased every earlier record on all nodes.
 
-**Cause.** A regression of [an earlier fix](second-restore-keeps-setting-version.md). After a restore a record's setting version follows cluster time, so it exceeded that of a setting which its node had not learned yet.
+**Cause.** Two fixes conflicted. A restore [adds the wall clock to registry versions](absent-node-undid-changes.md), and a
+[retention limit](longer-retention-revives-records.md) took the setting's version for a cluster time, which every node then adopted. Earlier records
+rested on the wall clock alone, and context erasures and the deletion markers of 0.2.0 expired at once.
 
-**Fix.** There, a retention setting's version is two lease periods ahead. A node that has not learned it by then has no lease, unless a majority took over 4 s to store it; such a record keeps its own period.
-Rejected: a version that is constant between restores, because several nodes raise the offset with different clocks, and a record with a version above the winner's would escape every later "Delete all".
+**Fix.** A limit has the cluster time of its change. That alone let an absent node bring back a limit from the time that the restore lost, which then
+shortened new records. So limits are ordered by the versions of their settings, and none applies to a record that is newer than a later change.
 
-**Cost.** A setting that a restore loses within 8 s of its change can supersede a later one, if a node that was away brings it back.
+**Cost.** A change between two unlimited periods also writes a limit.
 
-**Test.** `RetentionTest.ShorterPeriodAfterARestoreCoversARecordFromDuringItsChange`.
+**Tests.** `WallClockJumpErasesNothingAfterARestoreAndAPeriodChange` and `LimitThatARecoveryLostSparesTheRecordsOfALaterPeriod` in `RetentionTest`.

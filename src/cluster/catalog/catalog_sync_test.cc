@@ -6,6 +6,69 @@ namespace seqsplit {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+TEST(CatalogSyncTest, LatestWriteWinsAndDeletionIsFinal) {
+  TestCluster cluster(3);
+  cluster.Call(0, WriteRegistryCall{"key/a", "9"});
+  cluster.Call(1, WriteRegistryCall{"key/a", "2"});
+  cluster.Call(1, WriteRegistryCall{"other", "3"});
+  EXPECT_THAT(ReadRegistry(cluster, 2, "key/"), ElementsAre(Pair("key/a", "2")));
+  cluster.Call(2, WriteRegistryCall{"key/a", std::nullopt});
+  EXPECT_EQ(GetErrorCode(cluster.Call(0, WriteRegistryCall{"key/a", "4"})), ErrorCode::kConflict);
+  EXPECT_THAT(ReadRegistry(cluster, 0, "key/"), IsEmpty());
+}
+
+TEST(CatalogSyncTest, RegistryReadIsAnsweredWithinTheCall) {
+  TestCluster cluster(3);
+  cluster.GetReplication(0).HandleCall(99, ReadRegistryCall{"key/"});
+  EXPECT_EQ(cluster.GetNode(0).context.outbox.client_events.size(), 1);
+  EXPECT_THAT(cluster.GetNode(0).context.outbox.messages, IsEmpty());
+}
+
+TEST(CatalogSyncTest, PeerWithAnUnreadableStoreDoesNotEndCatchUp) {
+  TestCluster cluster(3);
+  cluster.Call(0, WriteRegistryCall{"key/a", "1"});
+  cluster.Crash(2);
+  cluster.Call(0, WriteRegistryCall{"key/a", std::nullopt});
+  cluster.Crash(0);
+  cluster.Crash(1);
+  cluster.GetNode(0).is_store_unreadable = true;
+  cluster.Start(0);
+  cluster.Start(2);
+  cluster.RunFor(5s);
+  EXPECT_FALSE(cluster.GetReplication(2).HasLease());
+  cluster.Start(1);
+  EXPECT_THAT(ReadRegistry(cluster, 2, ""), IsEmpty());
+}
+
+TEST(CatalogSyncTest, PausedNodeCatchesUpBeforeItAnswers) {
+  TestCluster cluster(3);
+  cluster.Call(0, WriteRegistryCall{"key/a", "1"});
+  cluster.GetNode(2).is_paused = true;
+  const auto applied = std::get<ChangeApplied>(cluster.Call(0, WriteRegistryCall{"key/a", {}}));
+  EXPECT_THAT(applied.unreached_nodes, ElementsAre("2"));
+  cluster.GetNode(2).is_paused = false;
+  EXPECT_THAT(ReadRegistry(cluster, 2, ""), IsEmpty());
+}
+
+TEST(CatalogSyncTest, EmptyDiskReceivesLargeCatalogInPages) {
+  TestCluster cluster(3);
+  for (int index = 0; index < 3000; ++index) {
+    cluster.Call(index % 2, WriteRegistryCall{fmt::format("key/{}", index), "1"});
+  }
+  cluster.RestartWithEmptyDisk(2);
+  EXPECT_EQ(ReadRegistry(cluster, 2, "key/").size(), 3000);
+}
+
+TEST(CatalogSyncTest, IdleNodesStopSavingEachOthersPositions) {
+  TestCluster cluster(3);
+  const std::string state = cluster.GetNode(1).store->LoadSnapshot().state.DebugString();
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.GetNode(1).store->LoadSnapshot().state.DebugString(), state);
+}
 
 // Gives node 0 deletion markers that no other node has.
 void AddMarkers(TestCluster& cluster, const std::string& prefix, int marker_count) {

@@ -8,6 +8,8 @@
 
 **Fix.** After `set-model`, `up` passes each node the `--model` that it had, and says which model takes precedence. Rejected: running `set-model` from `up`, which would undo a change whenever a script repeats an old option.
 
+The first version could name the outdated model of a removed node, which the tester of this fix found.
+
 **Cost.** None.
 
-**Test.** `test_up_keeps_the_clusters_model_despite_another_option`.
+**Tests.** `test_up_keeps_the_clusters_model_despite_another_option` and `test_up_does_not_name_the_model_of_a_removed_node`.

@@ -29,3 +29,4 @@ A developer who had written none of these changes reviewed them.
 | A Word header loses its page number | Typed numbers became fields without a value, so there was no number to remove | The fields have values. The old check was wrong for typed numbers, as in "Book 412, Page 88" |
 | `LargeCatalogPagesAvoidTheControlLane` | It ignored the changes before the pages | Restored with [their fix](prompts-and-settings-delay-tokens.md) |
 | `AnotherThreadReusesFreedPages` | Unchanged, but it failed after other tests in one process | glibc gives a new thread the heap of one that has ended, whatever the limit is by then. A node sets the limit before its first thread, and the test now runs in a new process |
+| Six `CatalogSyncTest` tests | A fix replaced their file with its own two tests | Restored unchanged, and they pass. The tester of that fix found it |

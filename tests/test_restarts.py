@@ -161,6 +161,19 @@ def test_up_keeps_the_clusters_model_despite_another_option(tmp_path):
         assert [node.complete_chat()["model"] for node in cluster.nodes] == [model] * 3
 
 
+def test_up_does_not_name_the_model_of_a_removed_node(tmp_path):
+    model = "random:tiny,seed=3"
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        cluster.run_command("set-model", "random:tiny,seed=2")
+        node = cluster.nodes[1]
+        options = ["--url", node.url, "--api-key", node.api_key]
+        run_seqsplit("remove", "node0", *options)
+        run_seqsplit("set-model", model, *options)
+    cluster.log_path.unlink()
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        assert f"chose {model}, which takes precedence" in cluster.log_path.read_text()
+
+
 def test_node_with_a_hung_disk_exits_on_sigterm(start_cluster):
     cluster = start_cluster()
     node, other_node, _ = cluster.nodes

@@ -94,8 +94,14 @@ Result<fs::path> PrepareSecretFile(const fs::path& directory, const std::string&
 // Leaves out the nodes that were removed from the cluster.
 Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto states, ReadNodeStates(options));
-  const auto changed_state = std::ranges::find_if(
-      states, [](const auto& entry) { return !entry.second.model().change_id().empty(); });
+  const auto is_removed = [&](const std::string& id) {
+    return std::ranges::any_of(std::views::values(states), [&](const wire::NodeState& state) {
+      return state.removals().contains(id);
+    });
+  };
+  const auto changed_state = std::ranges::find_if(states, [&](const auto& entry) {
+    return !is_removed(entry.first) && !entry.second.model().change_id().empty();
+  });
   const bool has_changed_model = changed_state != states.end();
   if (has_changed_model && changed_state->second.model().name() != options.model.name) {
     fmt::print(stderr, "`seqsplit set-model` chose {}, which takes precedence over --model {}.\n",
@@ -112,9 +118,7 @@ Result<std::vector<LocalNode>> DescribeNodes(const UpOptions& options) {
   std::vector<LocalNode> nodes;
   for (int index = 0; index < options.node_count; ++index) {
     const std::string id = FormatNodeId(index);
-    if (std::ranges::any_of(std::views::values(states), [&](const wire::NodeState& state) {
-          return state.removals().contains(id);
-        })) {
+    if (is_removed(id)) {
       fmt::print(stderr, "{} was removed from the cluster, and is not started.\n", id);
       continue;
     }

@@ -267,16 +267,25 @@ class Recorder:
 
     def purge_people(self) -> None:
         for key in self.keys:
-            self._delete_as_admin(f"/v1/admin/people/{key['id']}")
+            self._delete_as_admin("/v1/admin/people", key["person_id"])
 
     def revoke_keys(self) -> None:
         for key in self.keys:
-            self._delete_as_admin(f"/v1/admin/keys/{key['id']}")
+            self._delete_as_admin("/v1/admin/keys", key["id"])
 
-    def _delete_as_admin(self, path: str) -> None:
-        """A request that the client repeats on another node gets 404 if the first took effect."""
+    def _delete_as_admin(self, list_path: str, item_id: str) -> None:
+        """A request that the client repeats on another node gets 404 if the first took effect.
+
+        That is accepted only for an item that was listed before the request and is not after it.
+        """
+
+        def is_listed() -> bool:
+            items = self.admin_client.request_json("GET", list_path)["data"]
+            return any(item["id"] == item_id for item in items)
+
+        was_listed = is_listed()
         try:
-            self.admin_client.request_json("DELETE", path)
+            self.admin_client.request_json("DELETE", f"{list_path}/{item_id}")
         except ApiError as error:
-            if error.code != "not_found":
+            if error.code != "not_found" or not was_listed or is_listed():
                 raise

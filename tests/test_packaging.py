@@ -99,6 +99,12 @@ def test_init_refuses_a_cache_directory_with_other_users_files(tmp_path):
     assert "files of another user" in run_service_init(tmp_path, setup_script, flags).stderr
 
 
+def test_init_refuses_a_cache_directory_under_a_private_directory(tmp_path):
+    setup_script = "mkdir /mnt/model && umask 077"
+    flags = "--data-dir /mnt/data --cache-dir /mnt/private/cache --model /mnt/model"
+    assert "parent directories" in run_service_init(tmp_path, setup_script, flags).stderr
+
+
 @pytest.mark.parametrize(
     ("owner_id", "mode", "remedy"),
     [(0, 0o640, None), (0, 0o644, "`chown 999 "), (999, 0o640, "run `chmod go= ")],

@@ -153,13 +153,19 @@ Status PrepareCacheDirectory(const NodeOptions& options) {
   if (user == nullptr || IsCacheInDataDirectory(options.settings)) return {};
   const fs::path& directory = options.settings.cache_directory;
   SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory));
-  if (fs::is_empty(directory)) return TransferDirectory(directory, *user);
+  if (fs::is_empty(directory)) SEQSPLIT_RETURN_IF_ERROR(TransferDirectory(directory, *user));
   struct stat attributes{};
-  if (stat(directory.c_str(), &attributes) == 0 && attributes.st_uid == user->pw_uid) return {};
+  if (stat(directory.c_str(), &attributes) != 0 || attributes.st_uid != user->pw_uid) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the service cannot write to {0}, which has files of another user; choose an "
+                     "empty --cache-dir, or run `chown -R {1}: {0}`",
+                     directory.string(), kServiceUser);
+  }
+  if (FindUnreadablePath(directory, *user) != fs::absolute(directory)) return {};
   return MakeError(ErrorCode::kPermissionDenied,
-                   "the service cannot write to {0}, which has files of another user; choose an "
-                   "empty --cache-dir, or run `chown -R {1}: {0}`",
-                   directory.string(), kServiceUser);
+                   "the service, which runs as the user {}, cannot open {}; run `chmod o+x` on "
+                   "each of its parent directories",
+                   kServiceUser, directory.string());
 }
 
 Status TransferToServiceUser(const NodeOptions& options) {

@@ -227,7 +227,9 @@ bool CitesDeletedText(std::string_view answer, std::string_view citation) {
   constexpr size_t kMaxContextByteCount = 200;
   static const std::string kRemoval =
       R"(\b(?:delet(?:ed|es|ion)|struck|removed|replac(?:ed|es)|previously|formerly|originally)\b)";
-  static const TextPattern kBefore("(?i)(?:" + kRemoval + R"((?:[^.\n]|\.(?! ))*|\bfrom \W*)\z)");
+  static const TextPattern kBefore(
+      "(?i)(?:" + kRemoval +
+      R"((?:[^.\n]|\.(?! ))*|(?:\b(?:from|instead of|rather than)|\(was) \W*)\z)");
   static const TextPattern kAfter(R"((?i)^(?:[^.\n]|\.(?! ))*?)" + kRemoval);
   const size_t offset = citation.begin() - answer.begin();
   const size_t byte_count = std::min(offset, kMaxContextByteCount);

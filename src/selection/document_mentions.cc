@@ -111,6 +111,20 @@ std::vector<std::string_view> DocumentMentions::ListContexts(size_t offset) cons
   return contexts;
 }
 
+bool DocumentMentions::CitesEarlierTerm(size_t offset) const {
+  static const TextPattern kReplacedPrefix(
+      R"((?i)(?:\b(?:from|instead of|rather than|previously|formerly|originally)|\(was)"
+      R"(|\b(?:original|previous|earlier|former|prior|old)(?: [a-z]+){0,3}? of)"
+      R"(|\b(?:amend|change|modifie|replace|delete|remove|revise|supersede|update)[sd]?(?: the)?))"
+      R"( \W{0,4}\z)");
+  static const TextPattern kUnchanged(
+      R"((?i)\b(?:unchanged|unaffected|remains?|stays?|leaves|keeps)"
+      R"(|not (?:change|affect|alter|modify))\b)");
+  return kReplacedPrefix.OccursIn(
+             GetSuffix(std::string_view(text_).substr(0, offset), kMaxPrefixByteCount)) ||
+         kUnchanged.OccursIn(ListContexts(offset).front());
+}
+
 std::vector<DocumentMention> ListDocumentMentions(std::string_view context,
                                                   std::span<const std::string> file_names) {
   static const std::string kWord =
@@ -131,6 +145,7 @@ std::vector<DocumentMention> ListDocumentMentions(std::string_view context,
   // The noun modifies another, or denotes a document that does not exist yet.
   static const TextPattern kOtherUse(
       R"((?i)^ (?:(?:term|payment|year|period|rate|price|value|date|clause|section|provision)s?)"
+      R"(|procedures?|requirements?|(?:is|was) not (?:attached|included|provided))"
       R"(|process|start|end|commencement|expiration|renewal|must|would|should|needs|has to)\b)");
   static const TextPattern kLabelEnd(R"(^[*"]*(?:”)?\s*(?:[:,()\]|-]|–|—|§|Section|\z))");
   static const TextPattern kNumber(R"(\d)");

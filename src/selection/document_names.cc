@@ -280,7 +280,14 @@ StatedDocuments DocumentNames::FindStatedDocuments(std::string_view citation,
       return *stated;
     }
   }
-  return {FindSourceDocuments(citation).value_or(ListDocumentIndices())};
+  const std::optional<std::vector<size_t>> sources = FindSourceDocuments(citation);
+  // A term that an amendment replaces or leaves is in the document that it amends.
+  const auto is_amendment = [&](size_t index) { return names_[index].is_amendment; };
+  if (!sources || (std::ranges::all_of(*sources, is_amendment) &&
+                   mentions_.CitesEarlierTerm(citation.begin() - answer_.begin()))) {
+    return {ListDocumentIndices()};
+  }
+  return {*sources};
 }
 
 std::optional<size_t> DocumentNames::FindMentionedDocument(std::string_view citation) const {

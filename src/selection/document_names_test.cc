@@ -74,6 +74,22 @@ TEST(DocumentNamesTest, NameThatIsNoSourceRestrictsNothing) {
                   {"Here is a summary of the lease:\n\n- Pets: $75", "+"}});
 }
 
+TEST(DocumentNamesTest, TermThatAnAmendmentReplacesOrLeavesIsFoundInTheContract) {
+  ExpectVerdicts({kLease, kAmendment},
+                 {{"The amendment lowers the charge from $4,000 to $75.", "++"},
+                  {"The amendment lowers the charge from $75 to $4,000.", "+-"},
+                  {"The amendment lowers the charge from $5,000 to $75.", "-+"},
+                  {"The First Amendment sets $75 instead of $4,000.", "++"},
+                  {"The amendment adds $75 to the original monthly rent of $4,000.", "++"},
+                  {"The amendment does not change the rent of $4,000.", "+"},
+                  {"The amendment adds $75, and the rent stays at $4,000.", "++"},
+                  {"The amendment replaces Section 1.", "+"},
+                  {"The amendment changes the rent to $4,000.", "-"},
+                  {"The lease keeps a fee of $75.", "-"}});
+  ExpectVerdicts({kLease}, {{"The amendment procedure is in Section 2.", "+"},
+                            {"The amendment was not provided, so the rent is $4,000.", "+"}});
+}
+
 TEST(DocumentNamesTest, OtherDocumentsAreKnownByFileNameOrTitle) {
   ExpectVerdicts({"Document: scan1.pdf\n\nOFFICE LEASE\n\n1. Rent. It is $10.",
                   "Document: scan2.pdf\n\nSUPPLY AGREEMENT\n\n2. Price. It is $20.",

@@ -21,7 +21,8 @@ TEST(TrackedChangesTest, CitationIsFoundOnlyInTheCurrentText) {
   }
   for (const char* answer :
        {"$80", "$2 billion", "Section 4", R"("Pets are allowed")", "It fell from $100.",
-        R"("sublet for" was deleted.)", R"("fee is [deleted: $100] [inserted: $80]")"}) {
+        "It is lower (was $100).", "Pay less instead of $100.", R"("sublet for" was deleted.)",
+        R"("fee is [deleted: $100] [inserted: $80]")"}) {
     EXPECT_NE(find_match(answer), "") << answer;
   }
   EXPECT_EQ(find_match(R"("Notice is ninety days")"),

@@ -53,6 +53,7 @@ PREFIX = {"role": "assistant", "content": "<think>Hm.</think>\nShe is "}
 CALL = {"type": "function_call", "call_id": "1", "name": "find", "arguments": '{"a": "b"}'}
 RESULT = {"type": "function_call_output", "call_id": "1", "output": '{"tenant": "A\\B"}\n'}
 FORCED_CALL = {"tool_choice": "required", "parallel_tool_calls": False, "max_output_tokens": 300}
+NO_TOOLS = {"tool_choice": "none"}
 NEW_TURN = {"continue_final_message": False}
 # Each turn has its input items and further parameters.
 CONVERSATIONS = {
@@ -60,6 +61,7 @@ CONVERSATIONS = {
     "continued_answer": [([SYSTEM, QUESTION, PREFIX], {}), ([QUESTION], {}), ([QUESTION], {})],
     "new_assistant_turn": [([QUESTION, PREFIX], NEW_TURN), ([QUESTION], {})],
     "generated_call": [([SYSTEM, QUESTION], FORCED_CALL), ([RESULT], {}), ([QUESTION], {})],
+    "changed_tool_choice": [([QUESTION], NO_TOOLS), ([CALL, RESULT], {}), ([QUESTION], NO_TOOLS)],
     "supplied_call": [([SYSTEM, QUESTION], {}), ([CALL, RESULT], {}), ([QUESTION], {})],
 }
 
@@ -82,7 +84,7 @@ def node(request, tmp_path_factory):
 
 def create_response(node, **fields):
     """Returns the response and its prompt tokens."""
-    defaults = {"tools": [{"type": "function", "name": "find"}], "tool_choice": "none"}
+    defaults = {"tools": [{"type": "function", "name": "find"}], "temperature": 0}
     response = node.request_json("/v1/responses", defaults | {"max_output_tokens": 2} | fields)
     return response, node.request_json(f"/v1/records/{response['id']}")["prompt_tokens"]
 
@@ -101,6 +103,11 @@ def test_prompt_equals_that_of_the_whole_conversation(node, name):
             items[-1] = PREFIX | {"content": PREFIX["content"] + output[0]["content"][0]["text"]}
         else:
             items += output
+
+
+def test_prompt_lists_the_tools_by_default(node):
+    _, tokens = create_response(node, input=[SYSTEM, QUESTION])
+    assert len(tokens) > len(create_response(node, input=[SYSTEM, QUESTION], **NO_TOOLS)[1])
 
 
 def test_input_items_and_instructions_are_returned_as_sent(node):

@@ -6,7 +6,9 @@ import json
 import re
 import select
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -117,3 +119,37 @@ def test_flex_request_waits_for_the_memory_of_its_converted_file(start_cluster):
             connection.sendall(body)
             assert select.select([connection], [], [], 4)[0] == []
         assert read_status(connection) == 400  # The text exceeds the context.
+
+
+def test_request_beyond_the_quota_is_refused_behind_stalled_uploads(start_cluster):
+    node = start_cluster(node_count=2).nodes[0]
+
+    def send_request(tier, padding_byte_count, is_chunked=False):
+        # The tier is the last parameter, and the text of a message cannot state it.
+        fields = json.dumps(build_chat_body('"service_tier": "flex"', 1, service_tier=tier))
+        body = b" " * padding_byte_count + fields.encode()
+        with contextlib.closing(HTTPConnection(urlsplit(node.url).netloc, timeout=30)) as client:
+            headers = {"Authorization": f"Bearer {node.api_key}"}
+            client.request("POST", CHAT_PATH, [body] if is_chunked else body, headers)
+            response = client.getresponse()
+            return response.status, json.load(response).get("error", {}).get("code")
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as executor:
+        for _ in range(16):  # One person's share.
+            assert read_status(send_header(stack, node, node.api_key, 4 << 20)) == 100
+        body = json.dumps(build_chat_body(service_tier="flex")).encode() + b" " * (200 << 10)
+        connection = send_header(stack, node, node.api_key, len(body))
+        assert read_status(connection) == 100
+
+        # A flex request waits for an upload that is slow but makes progress.
+        waiting_request = executor.submit(send_request, "flex", 1 << 20)
+        for offset in range(0, len(body), 10 << 10):
+            connection.sendall(body[offset : offset + (10 << 10)])
+            time.sleep(0.2)
+        assert read_status(connection) == 200
+        assert waiting_request.result() == (200, None)
+
+        assert read_status(send_header(stack, node, node.api_key, 4 << 20)) == 100
+        requests = [("default", 1 << 20), ("flex", 1 << 20), ("default", 0, True)]
+        results = list(executor.map(lambda request: send_request(*request), requests))
+        assert results == [(503, "busy"), (429, "flex_queue_full"), (200, None)]

@@ -88,7 +88,8 @@ class BeastExchange final : public HttpExchange {
 
   const HttpRequest& GetRequest() const override { return request_; }
 
-  Awaitable<ApiResult<std::string>> ReadBody(size_t max_byte_count) override {
+  Awaitable<ApiResult<std::string>> ReadBody(
+      size_t max_byte_count, std::function<void(std::string&)> on_progress) override {
     if (parser_.is_done()) co_return std::string();
     error_code error = http::error::body_limit;
     if (parser_.content_length().value_or(0) <= max_byte_count) {
@@ -97,9 +98,13 @@ class BeastExchange final : public HttpExchange {
       }
       parser_.body_limit(max_byte_count);
       connection_.tcp.expires_after(connection_.limits.read_timeout);
-      error = std::get<0>(co_await connection_.StartOperation([this](auto& stream) {
-        return http::async_read(stream, connection_.buffer, parser_, kUseTuple);
-      }));
+      parser_.eager(true);
+      do {
+        error = std::get<0>(co_await connection_.StartOperation([this](auto& stream) {
+          return http::async_read_some(stream, connection_.buffer, parser_, kUseTuple);
+        }));
+        if (on_progress) on_progress(parser_.get().body());
+      } while (!error && !parser_.is_done());
       if (HasTooManyFields()) error = http::error::header_limit;
     }
     if (error == http::error::body_limit) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -25,8 +26,10 @@ class HttpExchange {
 
   virtual const HttpRequest& GetRequest() const = 0;
 
-  // Fails with status 413 as soon as the body is known to exceed `max_byte_count`.
-  virtual Awaitable<ApiResult<std::string>> ReadBody(size_t max_byte_count) = 0;
+  // Fails with status 413 as soon as the body is known to exceed `max_byte_count`. After each
+  // read, `on_progress`, unless it is null, gets the body so far, and may erase from it.
+  virtual Awaitable<ApiResult<std::string>> ReadBody(
+      size_t max_byte_count, std::function<void(std::string&)> on_progress) = 0;
 
   // Adds a header to the response, which must not have started.
   virtual void AddResponseHeader(const std::string& name, std::string value) = 0;

@@ -12,9 +12,6 @@ using nlohmann::json;
 
 namespace {
 
-// The limit of connections bounds the sum of these.
-constexpr size_t kMaxUncountedBodyBytes = size_t{8} << 10;
-
 ApiResult<SharedQuota::Permit> ConvertFlexRefusal(ApiResult<SharedQuota::Permit> permit) {
   if (!permit) return MakeApiError(429, "flex_queue_full", permit.error().message);
   return permit;

@@ -13,6 +13,7 @@
 #include "api/http_exchange.h"
 #include "api/http_server.h"
 #include "api/idempotency.h"
+#include "api/overflow_body_quota.h"
 #include "api/pending_call.h"
 #include "api/rate_limiter.h"
 #include "api/request_fields.h"
@@ -24,6 +25,8 @@
 
 namespace seqsplit {
 
+// The limit of connections bounds the sum of these.
+inline constexpr size_t kMaxUncountedBodyBytes = size_t{8} << 10;
 inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
 // With the tokenizer's and the parser's buffers, this fits the 256 MB beside the memory budget.
 inline constexpr size_t kMaxLargeBodyMemoryBytes = size_t{104} << 20;
@@ -60,8 +63,7 @@ struct ApiServices {
   SharedQuota logprob_read_quota{"log probabilities of stored answers", kMaxReadLogprobCount,
                                  kMaxReadLogprobCount};
   SharedQuota flex_quota{"open flex requests", 256, 64};
-  // Only a body tells a request's tier, so one that exceeds body_quota is read under this quota.
-  SharedQuota overflow_body_quota{"large bodies beyond their quota", 4, 1};
+  OverflowBodyQuota overflow_body_quota;
   // These two keep waiting flex requests from using up body_quota and conversion_quota.
   SharedQuota flex_file_quota{"bytes of flex requests with unconverted files", size_t{72} << 20,
                               size_t{64} << 20};

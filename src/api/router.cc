@@ -8,7 +8,7 @@
 
 #include "api/authentication.h"
 #include "api/node_urls.h"
-#include "cluster/timing.h"
+#include "selection/text_pattern.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -96,6 +96,42 @@ RouteResult RunHandler(const Route& route, RequestContext& context) {
   }
 }
 
+// Reads a body that has no permit, and keeps it only if it needs none. Otherwise it fails with
+// `context.body_refusal`, or with 429 if the body names the flex tier.
+Awaitable<ApiResult<std::string>> ReadBodyWithoutPermit(RequestContext& context,
+                                                        size_t max_byte_count) {
+  static const TextPattern kFlexTier(R"("service_tier"\s*:\s*"flex")");
+  constexpr size_t kOverlapByteCount = 256;  // Of two searches.
+  bool is_flex = false;
+  bool is_discarded = false;
+  const auto scan_and_discard = [&](std::string& body) {
+    is_flex = is_flex || kFlexTier.OccursIn(body);
+    if (body.size() <= kMaxUncountedBodyBytes) return;
+    is_discarded = true;
+    body.erase(0, body.size() - kOverlapByteCount);
+    body.shrink_to_fit();
+  };
+  ApiResult<std::string> body =
+      co_await context.exchange.ReadBody(max_byte_count, scan_and_discard);
+  if (!body || !is_discarded) co_return body;
+  if (is_flex) co_return MakeApiError(429, "flex_queue_full", context.body_refusal->message);
+  co_return std::unexpected(*context.body_refusal);
+}
+
+// Reads a body that exceeds its quota, to learn whether its tier lets it wait.
+Awaitable<ApiResult<std::string>> ReadOverflowBody(RequestContext& context, size_t max_byte_count) {
+  const std::shared_ptr<OverflowBodyQuota::Upload> upload =
+      co_await context.services.overflow_body_quota.AcquirePermit(context.principal.id);
+  if (!upload) co_return co_await ReadBodyWithoutPermit(context, max_byte_count);
+  context.body_permit = upload;
+  const auto record_progress = [&](const std::string& body) {
+    upload->RecordProgress(body.size());
+  };
+  ApiResult<std::string> body = co_await context.exchange.ReadBody(max_byte_count, record_progress);
+  upload->RecordCompletion();
+  co_return body;
+}
+
 // A body takes its permits before it is read. One of unknown size counts as `max_byte_count`.
 Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
   const HttpRequest& request = context.GetRequest();
@@ -106,15 +142,14 @@ Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
   if (declared_byte_count <= max_byte_count) {
     const ApiStatus status = co_await context.ReserveBodyBytes(declared_byte_count);
     if (!status && !context.accepts_flex) co_return status;
-    if (!status) {
-      context.body_refusal = status.error();
-      SEQSPLIT_ASSIGN_OR_CO_RETURN(
-          context.body_permit,
-          co_await context.services.overflow_body_quota.AcquirePermit(
-              context.principal.id, 1, std::chrono::steady_clock::now() + kFlexDeadline));
-    }
+    if (!status) context.body_refusal = status.error();
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await context.exchange.ReadBody(max_byte_count));
+  if (context.body_refusal) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await ReadOverflowBody(context, max_byte_count));
+  } else {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body,
+                                 co_await context.exchange.ReadBody(max_byte_count, nullptr));
+  }
   context.last_byte_time = std::chrono::steady_clock::now();
   context.body.shrink_to_fit();
   if (context.body.size() <= kMaxSmallBodyBytes && declared_byte_count > kMaxSmallBodyBytes) {

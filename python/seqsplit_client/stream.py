@@ -199,6 +199,9 @@ class Stream:
         )
         if self._repeats_request and is_repeated:
             return None
+        if self._repeats_request and not is_own_response:
+            # The record has been erased, so the repeated request has started another response.
+            raise ApiError(404, "not_found", f"Response {state.response_id} no longer exists.")
         if fields["index"] != state.last_index + 1 or not is_own_response:
             raise ProtocolError(
                 f"{url} sent token {fields['index']} of {response_id}; "

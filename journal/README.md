@@ -172,6 +172,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A flex request got `busy` at a node's quotas](flex-refused-at-quotas.md)
 - [Waiting flex files exceeded the memory bound](flex-files-exceeded-memory.md)
 - [Concurrent uploads exceeded the memory bound](request-bodies-exceeded-memory.md)
+- [A request waited behind stalled uploads](request-behind-stalled-uploads.md)
 - [Calibration's encoder was outside the memory budget](scoring-encoder-outside-budget.md)
 - [A takeover's inputs were outside the memory ledger](takeover-inputs-outside-ledger.md)
 - [A takeover failed with "input is no longer cached"](orphan-behind-record.md)
@@ -385,6 +386,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A part of a deleted sentence was repeated as current text](passage-inside-a-deletion.md)
 - [Signing out interrupted the page's "Delete all"](delete-all-interrupted.md)
 - [A citation was found outside the document that the answer names](citation-source-ignored.md)
+- [A term that an amendment replaces was reported as missing](replaced-term-reported-missing.md)
+- [The Python client repeated a request whose choice was erased](erased-choice-was-retried.md)
 - [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
 - [Paging `input_items` repeated items](input-item-ids.md)
 - [A named encoding garbled UTF-8 files](named-encoding-garbles-utf8.md)

@@ -1,0 +1,11 @@
+# A term that an amendment replaces was reported as missing
+
+**Found by** the tester of the citation fixes. In "The amendment raises the rent from $4,000 to $4,500", the lease's $4,000 had no match. Nor had "the deposit remains $8,000", "The amendment procedure is in Section 4", or a redline's "$80 instead of $100". Release 0.2.2 found them.
+
+**Cause.** [The fix for named sources](citation-source-ignored.md) looks up every citation of a clause in the document that is its subject. A sentence about an amendment usually cites the amended contract too.
+
+**Fix.** If the source is an amendment, a citation that is presented as replaced or unchanged is looked up in every document. A redline's deleted text matches after more such words.
+
+**Cost.** "The amendment keeps the rent at $4,000" is confirmed by the lease, whatever the amendment says. The rule is a list of words, so other wordings still have no match. Nor has "Section 1 of the Rental Agreement" in a file titled "Office Lease".
+
+**Tests.** `DocumentNamesTest.TermThatAnAmendmentReplacesOrLeavesIsFoundInTheContract`, `TrackedChangesTest`.

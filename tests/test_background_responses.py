@@ -1,8 +1,10 @@
 """A background response runs to its end although nobody reads it."""
 
+import json
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from api_support import SLOW_MODEL, create_key
 from local_cluster import wait_until
@@ -60,12 +62,34 @@ def test_request_that_is_refused_during_its_first_commit_does_not_run(start_clus
             replica.send_signal(signal.SIGCONT)
         return re.search("not stored by|can store the answer", reply["error"]["message"])
 
-    wait_until(is_refused_during_commit)
+    assert "can still run" in wait_until(is_refused_during_commit).string
     end_time = time.monotonic() + 8  # A replica polls a stalled response within 6 s.
     wait_until(lambda: count_sessions(node) == 0, 2)
     while time.monotonic() < end_time:
         assert count_sessions(node) == 0
         time.sleep(0.1)
+
+
+def test_request_waits_past_its_deadline_for_its_first_commit(start_cluster):
+    cluster = start_cluster(node_count=2, model=SLOW_MODEL)
+    node, replica = cluster.nodes  # The founder alone is a majority, but cannot commit.
+    cluster.run_command("drain", replica.id)
+
+    def post_during_pause():
+        """Returns false if the request was refused before its record was written."""
+        wait_until(node.is_ready)
+        node.complete_chat()
+        replica.send_signal(signal.SIGSTOP)
+        with ThreadPoolExecutor(1) as pool:
+            future = pool.submit(node.open_url, "/v1/responses", BODY | {"deadline_ms": 1000})
+            wait([future], timeout=3)
+            replica.send_signal(signal.SIGCONT)
+        with future.result() as response:
+            error = json.load(response).get("error") or {}
+        assert not re.search("not stored by|can store the answer", error.get("message", ""))
+        return response.status == 200
+
+    wait_until(post_during_pause)
 
 
 def test_response_continues_while_all_its_holders_are_drained(start_cluster):

@@ -1,5 +1,7 @@
 #include "cluster/gateway/response_stream.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -125,13 +127,17 @@ void ResponseStream::HandleTick() {
 
 std::optional<CallFailed> ResponseStream::FindCommitRefusal() const {
   if (!negotiation_ || !header_ || has_opened_client_) return std::nullopt;
-  // A background response with a key is never cancelled here, so it waits for its commit.
-  const bool is_refusable = !header_->is_background() || header_->idempotency_key().empty();
-  const bool is_due = is_refusable && negotiation_->IsRefusalDue(kTickInterval);
+  // Replicas whose acknowledgements are late can run a background response, so it is not refused as
+  // busy. It waits for its commit.
+  const bool is_due = !header_->is_background() && negotiation_->IsRefusalDue(kTickInterval);
   if (!records_.CanCommit() &&
       (is_due || negotiation_->GetRemainingTime() < -context_.timing.outage_timeout)) {
-    return CallFailed{{ErrorCode::kUnavailable, "fewer than two machines can store the answer"},
-                      kRetryAfter};
+    std::string message = "fewer than two machines can store the answer";
+    if (header_->is_background()) {
+      message += fmt::format("; background response {} can still run if other machines stored it",
+                             response_id_);
+    }
+    return CallFailed{{ErrorCode::kUnavailable, std::move(message)}, kRetryAfter};
   }
   if (is_due) return MakeBusyRefusal("the first token was not stored by the deadline");
   return std::nullopt;

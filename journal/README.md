@@ -185,6 +185,9 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A new data directory could vanish at a power loss](unsynced-data-directory.md)
 - [One Idempotency-Key still got two responses, or waited for slow links](key-decided-by-a-majority.md)
 - [A record that lost its Idempotency-Key stayed](losing-record-stays.md)
+- [A delivered record was deleted after a join](delivered-record-deleted-after-join.md)
+- [A delivered record was deleted after a second restore](delivered-record-deleted-after-second-restore.md)
+- [A background request ran after the 503 of a cut-off node](background-request-runs-after-503.md)
 - ["Delete all" missed a record on absent machines if clocks differed](delete-all-with-differing-clocks.md)
 - [The page's "Delete all" missed a program's conversation on absent machines](delete-all-missed-program-conversations.md)
 - [An Idempotency-Key got a second response after a disk was emptied](key-after-emptied-disk.md)

@@ -170,26 +170,80 @@ TEST(KeyDecisionTest, RetryDoesNotDeliverARecordThatAMajorityHasRejected) {
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
-TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterARestoreHasLostItsVotes) {
-  TestCluster cluster(5);
-  const std::string id = CreateUndecidedRecord(cluster, 3);
-  cluster.RestartOnly({});
-  // As from Catalog::RaiseRegistryVersions.
+// As from Catalog::RaiseRegistryVersions. Requires that the first four nodes are not running.
+void SaveVersionOffset(TestCluster& cluster) {
   wire::CatalogEntry offset;
   offset.set_key("cluster/version_offset");
   offset.set_is_tombstone(true);
   offset.set_version(cluster.unix_ms);
-  for (int index = 0; index < 4; ++index) {
-    cluster.ExecuteOperation(index, EraseStoredRecord{id});
+  for (int index = 0; index < 4; ++index)
     cluster.ExecuteOperation(index, SaveCatalogEntries{{offset}});
+}
+
+TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterARestoreHasLostItsVotes) {
+  for (const bool was_restored : {false, true}) {
+    TestCluster cluster(5);
+    if (was_restored) {
+      cluster.RunFor(10s);  // Exceeds the time between the restores.
+      cluster.RestartOnly({});
+      SaveVersionOffset(cluster);
+      cluster.RestartOnly({0, 1, 2, 3, 4});
+      cluster.RunFor(3s);
+    }
+    const std::string id = CreateUndecidedRecord(cluster, 3);
+    cluster.RestartOnly({});
+    SaveVersionOffset(cluster);
+    for (int index = 0; index < 4; ++index) cluster.ExecuteOperation(index, EraseStoredRecord{id});
+    cluster.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
+      return sender == 4 && message.is_repair() && !message.has_list_reply();
+    };
+    cluster.RestartOnly({0, 1, 2, 3, 4});
+    cluster.RunFor(20s);
+    EXPECT_THAT(ListIds(cluster, 0), ElementsAre(id));
+    EXPECT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})));
   }
-  cluster.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
-    return sender == 4 && message.is_repair() && !message.has_list_reply();
+}
+
+TEST(KeyDecisionTest, DeliveredRecordIsKeptByAMajorityWithAJoinedStoreThatLacksItsVotes) {
+  TestCluster cluster(3);
+  cluster.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {
+    return receiver == 0 && message.has_key_vote_request();
   };
-  cluster.RestartOnly({0, 1, 2, 3, 4});
-  cluster.RunFor(20s);
+  const std::string id = cluster.CreateRecord(1, 2, "key");
+  cluster.RunFor(100ms);
+  ASSERT_EQ(cluster.GetCommittedCount(1), 2);
+  cluster.GetReplication(1).CloseRecord(id);
+  cluster.Crash(0);
+  cluster.drops_message = [](int sender, int receiver, const wire::ReplicationMessage& message) {
+    return sender != 0 && receiver == 3 &&
+           (message.has_key_vote_request() || message.has_write_request());
+  };
+  cluster.AddNode(/*side=*/0);
+  cluster.RunFor(5s);
+  cluster.Partition({0, 1, 1, 0});
+  cluster.Start(0);
+  cluster.RunFor(8s);
+  ASSERT_TRUE(cluster.GetReplication(0).HasLease());
   EXPECT_THAT(ListIds(cluster, 0), ElementsAre(id));
-  EXPECT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})));
+  EXPECT_NE(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})), ErrorCode::kNotFound);
+  cluster.RunFor(20s);
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  cluster.Partition({0, 0, 0, 0});
+  cluster.RunFor(5s);
+  EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
+}
+
+TEST(KeyDecisionTest, LosingRecordIsDeletedAfterAJoinOnceEveryStoreReplies) {
+  TestCluster cluster(5);
+  const std::string id = CreateUndecidedRecord(cluster, 0);
+  cluster.Crash(0);
+  cluster.AddNode(/*side=*/0);
+  cluster.RunFor(20s);
+  EXPECT_THAT(cluster.ListHolders(id), testing::Not(IsEmpty()));
+  EXPECT_EQ(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})), ErrorCode::kUnavailable);
+  cluster.Start(0);
+  cluster.RunFor(10s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
 // Releases up to 0.2.2 could deliver a record that had lost its key.

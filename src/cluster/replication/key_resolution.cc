@@ -1,5 +1,8 @@
 #include "cluster/replication/key_resolution.h"
 
+#include <xxhash.h>
+
+#include <algorithm>
 #include <set>
 
 namespace seqsplit {
@@ -10,6 +13,13 @@ constexpr Duration kStragglerTimeout = std::chrono::milliseconds(200);
 constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 
 }  // namespace
+
+uint64_t ComputeMembershipDigest(const StorageSet& storage_set) {
+  uint64_t digest = storage_set.GetRetiredDigest();
+  for (const NodeId& node : storage_set.GetMembers())
+    digest = XXH3_64bits_withSeed(node.data(), node.size(), digest);
+  return digest;
+}
 
 KeyResolution::KeyResolution(ReplicationContext& context, wire::RecordMetadata record,
                              bool is_final)
@@ -43,20 +53,17 @@ std::optional<Result<bool>> KeyResolution::Poll() {
   }
   const Duration elapsed_time = broadcast_->GetElapsedTime();
   const bool has_quorum = context_.storage_set.HasQuorum(voters);
-  if (!has_all_replies &&
-      elapsed_time < (has_quorum && !is_final_ ? kStragglerTimeout : kReplyTimeout)) {
+  const bool may_lack_votes = MayLackVotes();
+  const bool awaits_all_replies = !has_quorum || is_final_ || may_lack_votes;
+  if (!has_all_replies && elapsed_time < (awaits_all_replies ? kReplyTimeout : kStragglerTimeout))
     return std::nullopt;
-  }
   if (context_.storage_set.HasQuorum(opponents)) {
+    if (may_lack_votes) return MakeVoteError();
     if (!is_final_ || record_.key_vote().is_rejected()) return false;
     SendVote(/*is_rejected=*/true);
     return std::nullopt;
   }
-  if (!is_accepted || !has_quorum) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "No majority of the storage nodes can vote on the Idempotency-Key of {}.",
-                     record_.response_id());
-  }
+  if (!is_accepted || !has_quorum) return MakeVoteError();
   record_.mutable_key_vote()->set_is_committed(true);
   decision_.emplace(context_, record_);
   return std::nullopt;
@@ -66,7 +73,25 @@ std::optional<Result<bool>> KeyResolution::PollDecision() {
   const std::optional<Result<std::string>> decided_id = decision_->Poll(/*writer=*/nullptr);
   if (!decided_id) return std::nullopt;
   if (!*decided_id) return std::unexpected(decided_id->error());
-  return **decided_id == record_.response_id();
+  if (**decided_id == record_.response_id()) return true;
+  if (MayLackVotes()) return MakeVoteError();
+  return false;
+}
+
+bool KeyResolution::MayLackVotes() const {
+  const auto has_voted = [&](const NodeId& node) {
+    const auto reply = broadcast_->GetReplies().find(node);
+    return reply != broadcast_->GetReplies().end() &&
+           CountsInQuorum(context_, reply->second.key_vote_reply());
+  };
+  return record_.created_membership_digest() != ComputeMembershipDigest(context_.storage_set) &&
+         !std::ranges::all_of(context_.storage_set.GetMembers(), has_voted);
+}
+
+std::unexpected<Error> KeyResolution::MakeVoteError() const {
+  return MakeError(ErrorCode::kUnavailable,
+                   "Too few storage nodes can vote on the Idempotency-Key of {}.",
+                   record_.response_id());
 }
 
 }  // namespace seqsplit

@@ -21,6 +21,10 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_idempotency_key(header_->idempotency_key());
   metadata.set_requires_key_decision(!header_->idempotency_key().empty() &&
                                      !header_->is_temporary());
+  if (metadata.requires_key_decision()) {
+    metadata.set_created_membership_digest(ComputeMembershipDigest(context.storage_set));
+    metadata.set_created_version_offset(context.catalog.GetVersionOffset());
+  }
   metadata.set_created_unix_ms(header_->created_unix_ms());
   metadata.set_created_majority_unix_ms(context.majority_clock.ComputeLowerBoundMs());
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());

@@ -302,6 +302,12 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A drop cap left its word](drop-cap-left-its-word.md)
 - [A browser's header and footer were read as body text](browser-footer-in-body.md)
 - [An HTML table of flex or grid boxes lost its columns](flex-and-grid-tables.md)
+- [A complete mail with a signature seemed cut](signed-mail-seemed-cut.md)
+- [Rows beside another table were joined](rows-beside-a-table-joined.md)
+- [A chart's markers were read as ticks and crosses](chart-markers-read-as-crosses.md)
+- [A large letter was joined to the word beside it](large-label-joined-its-text.md)
+- [A grid's rows were read as its cells](grid-rows-read-as-cells.md)
+- [A style sheet exceeded the limits of a conversion](style-sheet-exceeded-limits.md)
 - [Current red amounts were marked as deleted](red-amount-marked-deleted.md)
 - [Rows with partial rules lost their columns, and long cells multiplied](partly-ruled-rows-merged.md)
 - [Neutral effects exposed white text](neutral-effects-exposed-white-text.md)

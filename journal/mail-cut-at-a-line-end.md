@@ -12,6 +12,6 @@
 
 **What the file cannot decide.** "The fee is $500." is byte for byte both a complete mail and the first line of a longer one. A warning there would be on nearly every plain mail.
 
-**Cost.** A complete mail that ends with a sentence without a full stop can have the warning.
+**Cost.** A complete mail without a signature that ends with a sentence without a full stop can have the warning. [A signature prevents it](signed-mail-seemed-cut.md).
 
 **Tests.** The tests of cut mail in `tests/test_documents_mail.py`.

@@ -1,5 +1,7 @@
 """HTML text is read where the cascade, the clipping and the painting order of a browser show it."""
 
+import time
+
 import pytest
 from document_support import convert
 from test_documents_html import build_page, convert_to_lines
@@ -113,3 +115,26 @@ def test_table_of_flex_or_grid_boxes_keeps_its_empty_cells(style_sheet, row_temp
 )
 def test_boxes_without_fixed_rows_and_columns_are_no_table(style_sheet):
     assert convert_to_lines(build_page(style_sheet, "<main><p>A<p>B<p>C<p>D")) == "A\nB\nC\nD"
+
+
+def test_rows_with_display_contents_are_not_cells_of_their_grid():
+    style_sheet = "main {display: grid; grid-template-columns: 1fr 1fr} div {display: contents}"
+    rows = "".join(f"<div><span>{label}</span> <span>5</span></div>" for label in "ABCD")
+    text = convert(build_page(style_sheet, "<main>" + rows))["text"]
+    assert " ".join(text.split()) == "A 5 B 5 C 5 D 5"
+
+
+@pytest.mark.parametrize(
+    "style_sheet",
+    [
+        "@layer a {" * 20_000 + "p {color: black}" + "}" * 20_000,
+        "@layer " + ".".join("a" * 50_000) + " {p {color: black}}",
+        "body {display: grid; grid-template-columns: " + "repeat(2," * 40_000 + ")" * 40_000 + "}",
+        "a" * 1900 + "{" + ("&" * 1900 + "{color: black}") * 2000 + "}",
+    ],
+    ids=["nested_layers", "layer_path", "nested_repeat", "parent_references"],
+)
+def test_deeply_nested_style_sheet_stays_within_the_limits(style_sheet):
+    start_time = time.monotonic()
+    assert convert(build_page(style_sheet, "<p>Fee"))["text"] == "Fee"
+    assert time.monotonic() - start_time < 20  # The node's timeout for a conversion.

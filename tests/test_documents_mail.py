@@ -192,6 +192,9 @@ def test_mail_that_is_shorter_than_its_content_length_has_a_warning(line_end):
     assert "Content-Length" in str(run_converter(cut_mail)["warnings"])
 
 
+NOTICE = b"Please consider the environment before printing this email or its attachments"
+
+
 @pytest.mark.parametrize(
     ("body", "has_warning"),
     [
@@ -202,6 +205,9 @@ def test_mail_that_is_shorter_than_its_content_length_has_a_warning(line_end):
         ),
         (b"The fee is $500.\r\n\r\nKind regards\r\nAna", False),
         (b"The fee is $500.\r\n\r\nSent from my phone", False),
+        (b"The fee is $500.\r\n\r\nAna\r\n" + NOTICE, False),
+        (b"The fee is $500.\r\n\r\nand it is not waived, whatever you hear: " + NOTICE, False),
+        (b"Dear Bo,\r\n\r\n3. Fees\r\n" + NOTICE, True),
     ],
 )
 def test_mail_that_ends_inside_a_sentence_has_a_warning(body, has_warning):

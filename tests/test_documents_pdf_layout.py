@@ -77,8 +77,10 @@ def test_mark_in_a_banded_row_without_inner_rules_keeps_its_column():
         ([[(0, 4), (3, 0), (9, 8)]], "Flood ✓"),
         ([[(0, 0), (8, 8)], [(0, 8), (8, 0)]], "Flood ✗"),
         ([[(0, 6), (4, 0), (8, 6)]], "Flood"),
+        ([[(0, 4), (8, 0), (16, 9)]], "Flood"),
+        ([[(0, 0), (8, 8)], [(0, 8), (8, 0)], [(20, 40), (28, 48)], [(20, 48), (28, 40)]], "Flood"),
     ],
-    ids=["tick", "cross", "chevron"],
+    ids=["tick", "cross", "chevron", "line_chart", "scatter_chart"],
 )
 def test_drawn_icon_is_read_or_has_a_warning(strokes, expected_text):
     def paint(canvas):
@@ -104,6 +106,10 @@ def test_drawn_icon_is_read_or_has_a_warning(strokes, expected_text):
         ("A", 0, "tenant and pets", "A tenant and pets"),
         ("1", 6, "30 days", "1 30 days"),
         ("B", 3, "Pets of guests", "B Pets of guests"),
+        ("C", 6, "small pets", "C small pets"),
+        ("Q", 6, "WHAT pets", "Q WHAT pets"),
+        ("M", 6, "MORGAN pets", "M MORGAN pets"),
+        ("S", 6, "mall pets", "Small pets"),
     ],
 )
 def test_drop_cap_starts_the_first_line(initial, gap, rest, expected_start):
@@ -129,3 +135,20 @@ def test_header_and_footer_of_a_browser_are_no_body_text(page_count):
 
     margins = ["[header: 1/8/27, 6:21 PM Lease]", "[footer: https://example.com/lease]"]
     assert read_words(*[paint] * page_count) == " ".join(margins + CLAUSE * page_count)
+
+
+def test_rows_beside_a_shorter_table_stay_separate():
+    def paint(canvas):
+        for x, rows in [
+            (72, [("Rent", "500"), ("Fee", "20"), ("Tax", "3")]),
+            (300, [("Gas", "7")]),
+        ]:
+            for index, (label, value) in enumerate(rows):
+                canvas.drawString(x, 700 - 14 * index, label)
+                canvas.drawString(x + 80, 700 - 14 * index, value)
+
+    assert read_lines(paint) == [
+        "| Rent | 500 | Gas | 7 |",
+        "| Fee | 20 |  |  |",
+        "| Tax | 3 |  |  |",
+    ]

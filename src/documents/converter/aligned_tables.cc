@@ -242,6 +242,20 @@ std::vector<size_t> ListSpannedColumns(const Segment& segment,
   })};
 }
 
+// Returns whether two adjacent columns are drawn a row at a time. A table beside them is drawn
+// later, as if it were a further cell.
+bool HasRowwiseColumns(const std::vector<Cell>& cells, const std::vector<Cell>& next) {
+  std::vector<std::pair<int, int>> draw_indexes;  // Of the upper and the lower line.
+  for (size_t column = 0; column < cells.size(); ++column) {
+    if (!cells[column].empty() && !next[column].empty())
+      draw_indexes.emplace_back(cells[column].back()[0].draw_index, next[column][0][0].draw_index);
+  }
+  return std::ranges::adjacent_find(draw_indexes, [](const auto& left, const auto& right) {
+           return left.first < right.first && right.first < left.second &&
+                  left.second < right.second;
+         }) != draw_indexes.end();
+}
+
 // Returns whether `next` holds further lines of the cells of `cells`.
 bool ContinuesCells(const std::vector<Cell>& cells, const std::vector<Cell>& next) {
   int last_draw_index = 0, next_draw_index = INT_MAX;
@@ -261,7 +275,8 @@ bool ContinuesCells(const std::vector<Cell>& cells, const std::vector<Cell>& nex
     (std::islower(static_cast<unsigned char>(word.text[0])) ? has_lower_case : has_other_start) =
         true;
   }
-  if (next_draw_index < last_draw_index) return has_finished_cell || has_lower_case;
+  if (next_draw_index < last_draw_index && !HasRowwiseColumns(cells, next))
+    return has_finished_cell || has_lower_case;
   return has_finished_cell && !has_other_start;
 }
 

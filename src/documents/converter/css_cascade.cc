@@ -9,6 +9,10 @@
 namespace seqsplit {
 namespace {
 
+// These bound the time and memory for a style sheet, which grow with their squares.
+constexpr size_t kMaxLayerDepth = 32;
+constexpr int kMaxParentReferenceCount = 64;
+
 constexpr double kViewportPixels = 1280;
 
 // Appends the longhands of `declaration` that affect the text.
@@ -195,6 +199,7 @@ CssCascade::LayerOrder CssCascade::DeclareLayer(LayerOrder parent, std::string_v
   const std::string path =
       name.empty() ? "#" + std::to_string(layer_indexes_.size()) : std::string(name);
   for (const std::string_view part : SplitCss(path, ".")) {
+    if (parent.size() > kMaxLayerDepth) break;
     const size_t index =
         layer_indexes_.try_emplace({parent, std::string(part)}, layer_indexes_.size())
             .first->second;
@@ -246,7 +251,9 @@ void CssCascade::AddRule(std::string_view prelude, std::optional<std::string_vie
     if (prelude.empty()) return;
     if (context.selectors.empty()) {
       context.selectors = prelude;
-    } else if (std::max(prelude.size(), context.selectors.size()) <= kMaxSelectorBytes) {
+    } else if (prelude.size() <= kMaxSelectorBytes &&
+               context.selectors.size() <= kMaxSelectorBytes &&
+               std::ranges::count(prelude, '&') <= kMaxParentReferenceCount) {
       context.selectors = ResolveNestedSelectors(prelude, context.selectors);
       if (context.selectors.empty()) return;
     } else {
@@ -254,6 +261,10 @@ void CssCascade::AddRule(std::string_view prelude, std::optional<std::string_vie
       return;
     }
   } else if (keyword == "@layer") {
+    if (context.layer.size() > kMaxLayerDepth) {
+      RecordUnsupportedRule(*block);
+      return;
+    }
     context.layer = DeclareLayer(std::move(context.layer), argument);
   } else if (keyword == "@supports") {
     // A desktop browser supports the standard values of display.

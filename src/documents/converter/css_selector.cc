@@ -140,18 +140,24 @@ bool StartsRelativeMatch(std::span<const CssCompound> compounds, const GumboNode
 // descendant combinator, the match can also start below that child.
 const GumboNode* FindLastMatchingChild(std::span<const CssCompound> compounds,
                                        const GumboNode& parent, SelectorCache& cache) {
-  const std::pair key(compounds.data(), &parent);
+  // Caching shorter searches too takes memory for each pair of a rule and an element.
+  constexpr size_t kMinCachedNodeCount = 32;
+  const auto children = ListChildren(parent);
+  const std::pair key(&parent, compounds.data());
   if (const auto entry = cache.last_matching_children.find(key);
       entry != cache.last_matching_children.end())
     return entry->second;
-  const auto children = ListChildren(parent);
-  if (std::ranges::none_of(children, IsElement)) return nullptr;
+  const size_t initial_node_count = cache.visited_node_count;
+  cache.visited_node_count += children.size();
   const auto match = std::find_if(children.rbegin(), children.rend(), [&](const GumboNode* child) {
     return IsElement(child) &&
            (StartsRelativeMatch(compounds, *child, cache) ||
             (compounds[0].combinator == ' ' && FindLastMatchingChild(compounds, *child, cache)));
   });
-  return cache.last_matching_children[key] = match == children.rend() ? nullptr : *match;
+  const GumboNode* child = match == children.rend() ? nullptr : *match;
+  if (cache.visited_node_count - initial_node_count >= kMinCachedNodeCount)
+    cache.last_matching_children[key] = child;
+  return child;
 }
 
 // Matches from left to right. The combinator of `compounds[0]` relates it to `anchor`.

@@ -47,9 +47,10 @@ struct SiblingCounts {
 
 struct SelectorCache {
   std::unordered_map<const GumboNode*, SiblingCounts> sibling_counts;
-  // The results of FindLastMatchingChild, by a compound in :has() and a parent.
-  std::map<std::pair<const CssCompound*, const GumboNode*>, const GumboNode*>
+  // The results of FindLastMatchingChild, by a parent and a compound in :has().
+  std::map<std::pair<const GumboNode*, const CssCompound*>, const GumboNode*>
       last_matching_children;
+  size_t visited_node_count = 0;  // By FindLastMatchingChild.
 };
 
 // Ignores the pseudo-element of `selector`. No element is hovered or focused.

@@ -15,7 +15,8 @@ namespace {
 
 constexpr double kMinSizeRatio = 1.6, kMaxGapEm = 1.5, kMaxLetterGapEm = 0.8;
 constexpr size_t kMaxInitialBytes = 6;  // A quotation mark and a letter.
-constexpr int kMinLineWordCount = 3;    // Fewer raised words are a superscript.
+constexpr size_t kMinSeparateWordLength = 4;
+constexpr int kMinLineWordCount = 3;  // Fewer raised words are a superscript.
 
 bool CanBeInitial(char32_t code) {
   return u_isalnum(static_cast<UChar32>(code)) ||
@@ -57,10 +58,15 @@ bool StartsWord(const Word& initial, const Word& rest) {
   letters.erase(std::ranges::find_if_not(letters, u_isalpha), letters.end());
   const bool is_capitalized = letters.size() > 1 && u_isupper(static_cast<UChar32>(letters[0])) &&
                               u_islower(static_cast<UChar32>(letters[1]));
+  const bool is_monogram = letters.size() > 1 && static_cast<UChar32>(letters[0]) == last;
   std::ranges::transform(letters, letters.begin(), u_tolower);
-  // A browser omits the space at the start of the line.
-  return !is_capitalized && !((last == 'A' || last == 'I') && IsInDictionary(letters) &&
-                              !IsInDictionary(static_cast<char32_t>(u_tolower(last)) + letters));
+  // A browser omits the space at the start of the line. The short rest of a word of another
+  // language is often an English word.
+  const bool can_be_separate =
+      last == 'A' || last == 'I' || last == 'Q' || letters.size() >= kMinSeparateWordLength;
+  const bool is_separate = is_monogram || (can_be_separate && IsInDictionary(letters));
+  return !is_capitalized &&
+         (!is_separate || IsInDictionary(static_cast<char32_t>(u_tolower(last)) + letters));
 }
 
 }  // namespace

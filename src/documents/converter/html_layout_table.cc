@@ -19,7 +19,7 @@ size_t CountGridColumns(std::string_view tracks) {
     const auto arguments = SplitCss(GetCssArguments(track), ",");
     const size_t repeat_count =
         arguments.size() == 2 ? std::strtoul(std::string(arguments[0]).c_str(), nullptr, 10) : 0;
-    if (repeat_count == 0) return 0;
+    if (repeat_count == 0 || arguments[1].contains("repeat(")) return 0;
     count += repeat_count * CountGridColumns(arguments[1]);
   }
   return count;
@@ -57,6 +57,7 @@ void LayoutTable::AddCell(const std::string& text, const HtmlStyle& cell_style) 
   const std::string_view content = TrimWhiteSpace(text);
   can_be_table_ = content.size() <= kMaxCellBytes && !content.contains('\n') &&
                   !content.starts_with('|') && !cell_style.IsOutOfFlow() &&
+                  cell_style.GetValue("display") != "contents" &&
                   std::ranges::none_of(
                       std::array{"order", "grid-area", "grid-row", "grid-row-start", "grid-row-end",
                                  "grid-column", "grid-column-start", "grid-column-end"},
@@ -82,8 +83,11 @@ std::optional<std::string> LayoutTable::FormatRows(const GumboNode& element,
     return std::nullopt;
   }
   std::string text;
-  for (auto row = cells_.begin(); row != cells_.end(); row += static_cast<ptrdiff_t>(column_count))
-    text += FormatTableRow(std::vector(row, row + static_cast<ptrdiff_t>(column_count)));
+  const auto row_size = static_cast<ptrdiff_t>(column_count);
+  for (auto row = cells_.begin(); row != cells_.end(); row += row_size) {
+    const std::vector row_cells(row, row + row_size);
+    if (!std::ranges::all_of(row_cells, &std::string::empty)) text += FormatTableRow(row_cells);
+  }
   return text;
 }
 

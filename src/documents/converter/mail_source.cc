@@ -93,6 +93,20 @@ std::string RepairHeader(std::string_view message) {
   return header;
 }
 
+// Returns whether `text` has, after its greeting, a short line that neither ends a sentence nor is
+// a numbered heading. The notices below a signature often lack a full stop.
+bool HasSignature(std::string_view text) {
+  constexpr size_t kMaxSignatureLineBytes = 40;
+  TakeLine(text);
+  while (!text.empty()) {
+    const std::string_view line = TrimWhiteSpace(TakeLine(text));
+    if (!line.empty() && line.size() <= kMaxSignatureLineBytes && !g_ascii_isdigit(line[0]) &&
+        !std::string_view(".:;?!)\"").contains(line.back()))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool IsShorterThanContentLength(std::string_view message, size_t content_length) {
@@ -111,13 +125,16 @@ bool IsShorterThanContentLength(std::string_view message, size_t content_length)
 }
 
 bool EndsInsideSentence(std::string_view text) {
-  constexpr size_t kMinWordCount = 4, kMinWrappedLineBytes = 60;
+  constexpr size_t kMinWordCount = 4, kMinWrappedLineBytes = 60, kMaxWrappedLineBytes = 80;
+  const bool has_line_end = text.ends_with('\n');
   text = TrimWhiteSpace(text);
-  if (text.contains("\n-- \n") || text.contains("\n-- \r\n")) return false;
+  if (HasSignature(text)) return false;
   const size_t line_begin = text.rfind('\n') + 1;
   const std::string_view line = text.substr(line_begin);
   // A short line after other text can be a signature, such as "Sent from my phone".
   if (line.empty() || (line_begin > 0 && line.size() < kMinWrappedLineBytes) ||
+      (has_line_end && line.size() > kMaxWrappedLineBytes) || line.starts_with("Sent from ") ||
+      line.starts_with("- ") || line.starts_with("* ") ||
       line.find_first_of("@|\t") != std::string_view::npos || line.contains("://") ||
       line.contains("www.") || !(g_ascii_isalnum(line.back()) || line.back() == ',')) {
     return false;

@@ -23,7 +23,7 @@ std::vector<std::string> SplitMailMessages(std::string_view bytes);
 bool IsShorterThanContentLength(std::string_view message, size_t content_length);
 
 // Returns whether the last line of the plain `text` is prose without a closing punctuation mark,
-// and no greeting or signature.
+// has the length of a wrapped line or is the only one, and is not part of a signature or below one.
 bool EndsInsideSentence(std::string_view text);
 
 // Returns `text` with "\n" line ends, and without white space before them.

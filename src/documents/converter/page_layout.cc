@@ -3,6 +3,7 @@
 #include <array>
 #include <cctype>
 #include <optional>
+#include <utility>
 
 #include "documents/converter/aligned_tables.h"
 
@@ -28,6 +29,22 @@ std::vector<Rectangle> AddOccupiedIntervals(std::vector<Rectangle> intervals, co
     merged.back() = merged.back().GetUnion(interval);
   }
   return merged;
+}
+
+// Returns the number of the first `rows` that share a gutter, and the intervals that they occupy.
+std::pair<size_t, std::vector<Rectangle>> FindBlock(std::span<const TextRow> rows,
+                                                    bool allows_narrow_gutters) {
+  std::vector<Rectangle> intervals;
+  bool has_narrow_cells = false;
+  size_t row_count = 0;
+  for (const TextRow& row : rows) {
+    has_narrow_cells |= allows_narrow_gutters && std::ranges::any_of(row, &Word::starts_cell);
+    std::vector<Rectangle> extended = AddOccupiedIntervals(intervals, row, has_narrow_cells);
+    if (row_count > 0 && extended.size() < 2) break;
+    intervals = std::move(extended);
+    ++row_count;
+  }
+  return {row_count, std::move(intervals)};
 }
 
 struct ColumnStatistics {
@@ -143,18 +160,18 @@ std::vector<TextLine> OrderLines(std::vector<Word> words,
   const Rectangle bounds = GetBounds(rows);
   std::vector<TextLine> lines;
   for (size_t begin = 0, end = 0; begin < rows.size(); begin = end) {
-    bool has_narrow_cells = std::ranges::any_of(rows[begin], &Word::starts_cell);
-    std::vector<Rectangle> intervals = AddOccupiedIntervals({}, rows[begin], has_narrow_cells);
-    for (end = begin + 1; end < rows.size(); ++end) {
-      has_narrow_cells |= std::ranges::any_of(rows[end], &Word::starts_cell);
-      std::vector<Rectangle> extended =
-          AddOccupiedIntervals(intervals, rows[end], has_narrow_cells);
-      if (extended.size() < 2) break;
-      intervals = std::move(extended);
-    }
-    std::span<const TextRow> block(&rows[begin], end - begin);
+    std::span<const TextRow> block;
     std::vector<TextLine> block_lines;
-    if (block.size() > 1) block_lines = OrderColumns(block, intervals, open_table_columns);
+    // Narrow gutters can extend a block past the end of its columns, so they are the second choice.
+    for (const bool allows_narrow_gutters : {false, true}) {
+      const auto [row_count, intervals] =
+          FindBlock(std::span(rows).subspan(begin), allows_narrow_gutters);
+      if (row_count == block.size()) break;
+      block = std::span(rows).subspan(begin, row_count);
+      if (row_count > 1) block_lines = OrderColumns(block, intervals, open_table_columns);
+      if (!block_lines.empty()) break;
+    }
+    end = begin + block.size();
     if (block_lines.empty()) {
       const AlignedTable table =
           FormatAlignedTable(block, begin == 0 ? open_table_columns : std::vector<Rectangle>());

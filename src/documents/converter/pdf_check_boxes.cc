@@ -94,13 +94,15 @@ void AddSymbol(PdfDrawing& drawing, const Rectangle& box, std::u32string text, i
   drawing.glyphs.push_back(std::move(glyph));
 }
 
-// A tick falls to its vertex, and rises further on the right. A chevron has equal arms.
+// A tick falls to its vertex, and rises further and wider on the right. A chevron has equal arms,
+// and a line chart equal horizontal steps.
 bool IsTick(std::vector<Rectangle> vertices) {
   if (vertices.size() != 3) return false;
   if (vertices[0].left > vertices[2].left) std::ranges::reverse(vertices);
   const double fall = vertices[1].top - vertices[0].top, rise = vertices[1].top - vertices[2].top;
   return vertices[0].left < vertices[1].left && vertices[1].left < vertices[2].left && fall > 1 &&
-         rise > 1.4 * fall;
+         rise > 1.4 * fall &&
+         vertices[2].left - vertices[1].left > 1.2 * (vertices[1].left - vertices[0].left);
 }
 
 bool IsCross(const PdfSmallPath& first, const PdfSmallPath& second) {
@@ -115,7 +117,7 @@ bool IsCross(const PdfSmallPath& first, const PdfSmallPath& second) {
 }
 
 // Reads the ticks and crosses that stand in a line of text, outside `boxes`, and records other
-// icons there.
+// icons there. If a cross of the page is in no line, its crosses are the markers of a chart.
 void AddIcons(PdfDrawing& drawing, std::span<const CheckBox> boxes, int angle_degrees) {
   constexpr double kMinIconSide = 4, kMaxIconSide = 24;
   const std::vector<PdfSmallPath>& paths = drawing.small_paths;
@@ -124,24 +126,31 @@ void AddIcons(PdfDrawing& drawing, std::span<const CheckBox> boxes, int angle_de
   for (const PdfGlyph& glyph : drawing.glyphs) {
     if (glyph.text != U" ") centers.push_back(glyph.GetCenter());
   }
+  const auto is_in_line = [&](const Rectangle& box) {
+    return std::ranges::any_of(centers, [&](const Rectangle& center) {
+      return std::abs(center.top - box.GetCenterY()) < std::max(box.GetWidth(), box.GetHeight());
+    });
+  };
+  const bool has_chart_marker =
+      std::ranges::adjacent_find(paths, [&](const PdfSmallPath& first, const PdfSmallPath& second) {
+        return IsCross(first, second) && !is_in_line(first.box);
+      }) != paths.end();
   for (size_t index = 0; index < paths.size(); ++index) {
     const Rectangle& box = paths[index].box;
     const auto [shorter_side, longer_side] = std::minmax({box.GetWidth(), box.GetHeight()});
-    const auto is_in_line = [&](const Rectangle& center) {
-      return std::abs(center.top - box.GetCenterY()) < longer_side;
-    };
     const auto is_inside = [&](const Rectangle& center) { return box.ContainsCenter(center); };
     const auto overlaps_path = [&](const CheckBox& other) {
       return other.box.GetIntersection(box).GetArea() > 0;
     };
     if (paths[index].shape != Shape::kOther || shorter_side < kMinIconSide ||
-        longer_side > kMaxIconSide || std::ranges::none_of(centers, is_in_line) ||
-        std::ranges::any_of(centers, is_inside) || std::ranges::any_of(boxes, overlaps_path)) {
+        longer_side > kMaxIconSide || !is_in_line(box) || std::ranges::any_of(centers, is_inside) ||
+        std::ranges::any_of(boxes, overlaps_path)) {
       continue;
     }
     if (IsTick(paths[index].vertices)) {
       AddSymbol(drawing, box, U"✓ ", angle_degrees);
-    } else if (index + 1 < paths.size() && IsCross(paths[index], paths[index + 1])) {
+    } else if (!has_chart_marker && index + 1 < paths.size() &&
+               IsCross(paths[index], paths[index + 1])) {
       AddSymbol(drawing, box, U"✗ ", angle_degrees);
       ++index;
     } else {

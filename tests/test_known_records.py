@@ -48,6 +48,13 @@ def test_list_continues_after_a_deleted_record_whose_holders_have_restarted():
     assert "PASSED  ] 1 test" in output
 
 
+@mark_known_issue("a joined store counts in majorities before it has the earlier votes")
+def test_key_gets_no_second_response_just_after_a_join():
+    output = run_disabled_test("replication_test", "NoSecondResponseFromAMajorityWithAJoinedStore")
+    check_known_issue("GetCommittedCount(0)" not in output, output)
+    assert "PASSED  ] 1 test" in output
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 @mark_known_issue("a gateway cannot know whether its last write arrived", is_strict=False)
 def test_background_request_does_not_run_after_a_503_of_a_cut_off_gateway():

@@ -233,6 +233,28 @@ TEST(KeyDecisionTest, DeliveredRecordIsKeptByAMajorityWithAJoinedStoreThatLacksI
   EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
 }
 
+// tests/test_known_records.py runs it as an expected failure.
+TEST(KeyDecisionTest, DISABLED_KeyGetsNoSecondResponseFromAMajorityWithAJoinedStore) {
+  TestCluster cluster(3);
+  cluster.Crash(0);
+  cluster.RunFor(2s);
+  cluster.CreateRecord(1, 1, "key");
+  cluster.RunFor(1s);
+  ASSERT_EQ(cluster.GetCommittedCount(1), 1);
+  cluster.drops_message = [](int sender, int receiver, const wire::ReplicationMessage& message) {
+    return sender != 0 && receiver == 3 &&
+           (message.has_key_vote_request() || message.has_write_request());
+  };
+  cluster.AddNode(/*side=*/0);
+  cluster.RunFor(5s);
+  cluster.Partition({0, 1, 1, 0});
+  cluster.Start(0);
+  cluster.RunFor(8s);
+  cluster.CreateRecord(0, 1, "key");
+  cluster.RunFor(2s);
+  EXPECT_EQ(cluster.GetCommittedCount(0), -1);
+}
+
 TEST(KeyDecisionTest, LosingRecordIsDeletedAfterAJoinOnceEveryStoreReplies) {
   TestCluster cluster(5);
   const std::string id = CreateUndecidedRecord(cluster, 0);

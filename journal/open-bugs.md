@@ -23,6 +23,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A value under another heading, in a PDF table with an empty column | Left-aligned headings over right-aligned values can have the positions of centred headings with another column empty ([values-under-wrong-heading.md](values-under-wrong-heading.md)) |
 | A mail that is cut after a sentence, or fits a language under another Latin label | Its bytes are also those of a correct mail ([mail-cut-at-a-line-end.md](mail-cut-at-a-line-end.md), [latin-label-mix-up.md](latin-label-mix-up.md)) |
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities alone takes about 320 MiB on a gateway that also generates them. One quota for all needs a lower limit, or a reply that is sent in parts ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |
+| A true citation after another document's name | Telling "and a fee of $75" from "and supplies cost $340" needs a parser, and a false match is the worse error ([replaced-term-reported-missing.md](replaced-term-reported-missing.md)) |
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |

@@ -57,3 +57,18 @@ def test_unfinished_response_resumes_after_a_model_change(start_cluster):
         text = stream.read().decode()
     assert stream.status in (200, 409), text
     check_known_issue("cannot be continued" not in text, text[-300:])
+
+
+@mark_known_issue("a clause after 'and' has the source of the previous one")
+def test_amount_of_a_clause_with_its_own_subject_is_found_in_another_document(start_cluster):
+    node = start_cluster(node_count=2, model="random:tiny,positions=16384").nodes[0]
+    filler = "The parties agree to these terms. " * 70
+    texts = [f"Document: lease.txt\n\n{filler}", f"Document: order.txt\n\nPrice: $340. {filler}"]
+    schema = {"name": "answer", "schema": {"const": " The lease is free and supplies cost $340 "}}
+    body = {
+        "messages": [{"role": "user", "content": text} for text in [*texts, "What do we pay?"]],
+        "response_format": {"type": "json_schema", "json_schema": schema},
+    }
+    record_id = node.request_json(CHAT_PATH, body)["id"]
+    [citation] = node.request_json(f"/v1/records/{record_id}/sources")["citations"]
+    check_known_issue(citation["match"] is not None, citation)

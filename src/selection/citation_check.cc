@@ -227,9 +227,7 @@ bool CitesDeletedText(std::string_view answer, std::string_view citation) {
   constexpr size_t kMaxContextByteCount = 200;
   static const std::string kRemoval =
       R"(\b(?:delet(?:ed|es|ion)|struck|removed|replac(?:ed|es)|previously|formerly|originally)\b)";
-  static const TextPattern kBefore(
-      "(?i)(?:" + kRemoval +
-      R"((?:[^.\n]|\.(?! ))*|(?:\b(?:from|instead of|rather than)|\(was) \W*)\z)");
+  static const TextPattern kBefore("(?i)(?:" + kRemoval + R"((?:[^.\n]|\.(?! ))*)\z)");
   static const TextPattern kAfter(R"((?i)^(?:[^.\n]|\.(?! ))*?)" + kRemoval);
   const size_t offset = citation.begin() - answer.begin();
   const size_t byte_count = std::min(offset, kMaxContextByteCount);
@@ -251,7 +249,8 @@ class CitationLookup {
   // several documents, each must have the citation.
   Citation FindCitation(CitationKind kind, std::string_view text,
                         const MatchFinder& find_match) const {
-    const bool includes_deletions = CitesDeletedText(answer_, text);
+    const bool includes_deletions =
+        CitesDeletedText(answer_, text) || names_.CitesReplacedTerm(text);
     const StatedDocuments stated = names_.FindStatedDocuments(text, kind == CitationKind::kSection);
     std::vector<std::string_view> matches(documents_.size());
     // An amendment can cite a section of a contract that the prompt lacks, and repeat its words.

@@ -27,7 +27,10 @@ std::string_view GetSuffix(std::string_view text, size_t max_byte_count) {
 // `before` and `after` are the parts of a line around a citation.
 void AppendClauses(std::string_view before, std::string_view after,
                    std::vector<std::string_view>& contexts) {
+  // "The lease and its amendment" is one phrase.
   static const TextPattern kBoundary(
+      R"((?i:\b)" + GetNounPattern() + R"( and (?=(?:(?:the|its) )?(?:\w+ )?)" + GetNounPattern() +
+      "))(*SKIP)(*FAIL)|"
       R"((?<!\bNo|\bSec|\bArt|\bInc|\bLtd|\bCo)[.!?]["*)]*(?:”)? (?![a-z(])|; )"
       R"(|,? (?:and|but|while|whereas) )");
   // Such a clause has the subject of the previous one.
@@ -111,18 +114,37 @@ std::vector<std::string_view> DocumentMentions::ListContexts(size_t offset) cons
   return contexts;
 }
 
-bool DocumentMentions::CitesEarlierTerm(size_t offset) const {
-  static const TextPattern kReplacedPrefix(
+bool DocumentMentions::CitesReplacedTerm(size_t offset) const {
+  static const std::string kEarlier =
+      "(?:original|previous|earlier|former|old|prior(?! (?:written|notice|consent|approval)))";
+  static const TextPattern kPrefix(
       R"((?i)(?:\b(?:from|instead of|rather than|previously|formerly|originally)|\(was)"
-      R"(|\b(?:original|previous|earlier|former|prior|old)(?: [a-z]+){0,3}? of)"
+      R"(|\b)" +
+      kEarlier +
+      R"((?: (?!lease\b|agreement\b|contract\b|to\b)[a-z]+){0,3}?(?: of| was|\**:\**))"
       R"(|\b(?:amend|change|modifie|replace|delete|remove|revise|supersede|update)[sd]?(?: the)?))"
       R"( \W{0,4}\z)");
+  static const TextPattern kArrow(R"(^(?:\$|€|£)[\d,.]++\** ?(?:→|->))");
+  static const TextPattern kNewAmount(
+      R"(^(?:\$|€|£)[\d,.]++(?: (?!up\b|and\b)[A-Za-z]++){0,7}? to \**(?:\$|€|£))");
+  static const TextPattern kChangeVerb(
+      R"((?i)\b(?:rais|increas|lower|reduc|decreas|chang)e?[sd]\b)");
+  static const TextPattern kColumnHeading(R"((?i)^[ *]*(?:before|)" + kEarlier + R"()\b)");
+  const std::string_view text = text_;
+  const std::string_view before = text.substr(0, offset);
+  const std::string_view rest = text.substr(offset, kMaxContextByteCount);
+  const std::vector<std::string_view> contexts = ListContexts(offset);
+  const bool is_in_table = text.substr(before.rfind('\n') + 1).starts_with('|');
+  return kPrefix.OccursIn(GetSuffix(before, kMaxPrefixByteCount)) || kArrow.OccursIn(rest) ||
+         (kNewAmount.OccursIn(rest) && kChangeVerb.OccursIn(contexts[0])) ||
+         (is_in_table && contexts.size() > 1 && kColumnHeading.OccursIn(contexts[1]));
+}
+
+bool DocumentMentions::CitesUnchangedTerm(size_t offset) const {
   static const TextPattern kUnchanged(
       R"((?i)\b(?:unchanged|unaffected|remains?|stays?|leaves|keeps)"
       R"(|not (?:change|affect|alter|modify))\b)");
-  return kReplacedPrefix.OccursIn(
-             GetSuffix(std::string_view(text_).substr(0, offset), kMaxPrefixByteCount)) ||
-         kUnchanged.OccursIn(ListContexts(offset).front());
+  return kUnchanged.OccursIn(ListContexts(offset).front());
 }
 
 std::vector<DocumentMention> ListDocumentMentions(std::string_view context,

@@ -27,9 +27,12 @@ class DocumentMentions {
   // its list, block quotation, table or section. The views last as long as this object.
   std::vector<std::string_view> ListContexts(size_t offset) const;
 
-  // Returns whether the citation at `offset` is presented as a term that a change replaces or
-  // leaves as it is, as in "raises the rent from $4,000" and "the deposit remains $8,000".
-  bool CitesEarlierTerm(size_t offset) const;
+  // Returns whether the citation at `offset` is presented as a term that a change replaces, as in
+  // "raises the rent from $4,000".
+  bool CitesReplacedTerm(size_t offset) const;
+
+  // Likewise for a term that a change leaves, as in "the deposit remains $8,000".
+  bool CitesUnchangedTerm(size_t offset) const;
 
  private:
   std::string text_;  // The answer, with the quotations masked.

@@ -284,7 +284,8 @@ StatedDocuments DocumentNames::FindStatedDocuments(std::string_view citation,
   // A term that an amendment replaces or leaves is in the document that it amends.
   const auto is_amendment = [&](size_t index) { return names_[index].is_amendment; };
   if (!sources || (std::ranges::all_of(*sources, is_amendment) &&
-                   mentions_.CitesEarlierTerm(citation.begin() - answer_.begin()))) {
+                   (CitesReplacedTerm(citation) ||
+                    mentions_.CitesUnchangedTerm(citation.begin() - answer_.begin())))) {
     return {ListDocumentIndices()};
   }
   return {*sources};

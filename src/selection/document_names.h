@@ -35,6 +35,10 @@ class DocumentNames {
   // those to which its context ascribes it, or else all documents.
   StatedDocuments FindStatedDocuments(std::string_view citation, bool is_section) const;
 
+  bool CitesReplacedTerm(std::string_view citation) const {
+    return mentions_.CitesReplacedTerm(citation.begin() - answer_.begin());
+  }
+
   // Returns the only document of whose name the sentence of `citation` has a word.
   std::optional<size_t> FindMentionedDocument(std::string_view citation) const;
 

@@ -84,6 +84,13 @@ TEST(DocumentNamesTest, TermThatAnAmendmentReplacesOrLeavesIsFoundInTheContract)
                   {"The amendment does not change the rent of $4,000.", "+"},
                   {"The amendment adds $75, and the rent stays at $4,000.", "++"},
                   {"The amendment replaces Section 1.", "+"},
+                  {"The amendment lowers the $4,000 charge to $75.", "++"},
+                  {"The amendment sets $4,000 a day up to $75.", "-+"},
+                  {"The amendment has one change:\n- Charge: $4,000 → $75", "++"},
+                  {"## Amendment\n- **Original charge:** $4,000\n- New charge: $4,000", "+-"},
+                  {"The amendment says:\n| Before | After |\n|---|---|\n| $4,000 | $4,000 |", "+-"},
+                  {"Based on the lease and the amendment, pets cost $75 and rent is $4,000.", "++"},
+                  {"The lease and its amendment set $4,000.", "+"},
                   {"The amendment changes the rent to $4,000.", "-"},
                   {"The lease keeps a fee of $75.", "-"}});
   ExpectVerdicts({kLease}, {{"The amendment procedure is in Section 2.", "+"},

@@ -15,13 +15,17 @@ TEST(TrackedChangesTest, CitationIsFoundOnlyInTheCurrentText) {
   const auto find_match = [](std::string_view answer) {
     return CheckCitations(answer, {&kRedline, 1}).at(0).match;
   };
-  for (const char* answer : {R"("Notice is thirty")", R"("sublet for")", "$7", "It is $100.", "$2",
-                             "$2 million", "Section 2", "It was deleted. The fee is $100."}) {
+  for (const char* answer :
+       {R"("Notice is thirty")", R"("sublet for")", "$7", "It is $100.", "$2", "$2 million",
+        "Section 2", R"(Give prior written notice of "thirty" days.)",
+        "The original lease has a fee of $100.", "The fee is $100 a day up to $80.",
+        "It was deleted. The fee is $100."}) {
     EXPECT_EQ(find_match(answer), "") << answer;
   }
   for (const char* answer :
        {"$80", "$2 billion", "Section 4", R"("Pets are allowed")", "It fell from $100.",
-        "It is lower (was $100).", "Pay less instead of $100.", R"("sublet for" was deleted.)",
+        "It is lower (was $100).", "Pay less instead of $100.", "Fee: $100 → $80",
+        "| Old | New |\n|---|---|\n| $100 | $80 |", R"("sublet for" was deleted.)",
         R"("fee is [deleted: $100] [inserted: $80]")"}) {
     EXPECT_NE(find_match(answer), "") << answer;
   }

@@ -8,6 +8,6 @@
 
 **Fix.** A spacing that is cancelled within its text object or after a single pair, or exceeds 1.5 times the font size, is removed from the advances. Removing every spacing was rejected, because it would divide letter-spaced words.
 
-**Limits.** A smaller spacing that is never cancelled is letter spacing.
+**Limits.** A smaller spacing that is never cancelled is letter spacing, except between digits on a page that has the other kind: the cells 1, 3 and 5 otherwise read "135".
 
 **Tests.** The tests of character spacing in `tests/test_documents_pdf_layout.py`.

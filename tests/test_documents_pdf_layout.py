@@ -152,3 +152,33 @@ def test_rows_beside_a_shorter_table_stay_separate():
         "| Fee | 20 |  |  |",
         "| Tax | 3 |  |  |",
     ]
+
+
+@pytest.mark.parametrize(("has_cells", "expected_end"), [(True, "1 3 5"), (False, "135")])
+def test_spaced_digits_are_cells_where_character_spacing_moves_to_cells(has_cells, expected_end):
+    def paint(canvas):
+        canvas.setFont("Helvetica", 10)
+        canvas.drawString(72, 700, "Shop")
+        if has_cells:
+            canvas.addLiteral("BT 12 Tc 150 700 Td [(12) 1200 (4)] TJ 0 Tc ET")
+        canvas.drawString(72, 686, "Yard")
+        canvas.addLiteral("BT 12 Tc 150 686 Td (135) Tj 0 Tc ET")
+
+    assert " ".join(read_words(paint).replace("|", "").split()).endswith("Yard " + expected_end)
+
+
+@pytest.mark.parametrize(("shape_count", "has_warning"), [(5, True), (2, False)])
+def test_watermark_of_polygons_has_a_warning(shape_count, has_warning):
+    def paint(canvas):
+        canvas.setFillGray(0.8)
+        path = canvas.beginPath()
+        for left in range(100, 100 + 80 * shape_count, 80):
+            path.moveTo(left, 400)
+            for x, y in [(60, 0), (60, 15), (15, 15), (15, 90), (0, 90)]:
+                path.lineTo(left + x, 400 + y)
+            path.close()
+        canvas.drawPath(path, stroke=0, fill=1)
+        canvas.setFillGray(0)
+        draw_lines(canvas, CLAUSE)
+
+    assert ("watermark" in str(convert(draw_pdf(paint))["warnings"])) == has_warning

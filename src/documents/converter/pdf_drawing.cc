@@ -137,6 +137,21 @@ std::vector<Rectangle> FlattenOutline(const Outline& outline, const GfxSubpath& 
   return points;
 }
 
+// LibreOffice draws the letters of a watermark as the polygons of one path.
+bool CanBeLettering(GfxState* state, const GfxPath& path) {
+  constexpr int kMinLetterCount = 4;
+  constexpr size_t kMinLetterPointCount = 7;  // A rectangle has five.
+  constexpr double kMinLetterSide = 30;
+  if (path.getNumSubpaths() < kMinLetterCount) return false;
+  int letter_count = 0;
+  for (int index = 0; index < path.getNumSubpaths(); ++index) {
+    const Outline outline = MeasureSubpath(state, *path.getSubpath(index));
+    letter_count += outline.points.size() >= kMinLetterPointCount &&
+                    std::min(outline.box.GetWidth(), outline.box.GetHeight()) >= kMinLetterSide;
+  }
+  return letter_count >= kMinLetterCount;
+}
+
 PdfSmallPath::Shape ClassifyShape(const Outline& outline) {
   using enum PdfSmallPath::Shape;
   const auto [thickness, length] = std::minmax({outline.box.GetWidth(), outline.box.GetHeight()});
@@ -200,9 +215,13 @@ bool HasOnlyGlyphIndexes(const GfxFont& font) {
 
 // Letter spacing stays part of a glyph's advance, so that the word stays whole. Quartz also moves
 // to the next table cell with it, and cancels it between the other glyphs. Removes that kind from
-// the advances.
+// the advances. On a page that has it, widely spaced digits are cells too: a row of single digits
+// needs no cancellation.
 void RemovePositioningSpacing(std::span<PaintedGlyph> glyphs) {
   constexpr double kMinCancelledSpacingEm = 0.25, kMaxLetterSpacingEm = 1.5;
+  constexpr double kMinDigitCellSpacingEm = 0.5;
+  std::vector<std::span<PaintedGlyph>> digit_runs;
+  bool has_positioning = false;
   const auto is_cancelled = [&](size_t index) {
     if (index + 1 == glyphs.size()) return false;
     const PdfGlyph &glyph = glyphs[index].glyph, &next = glyphs[index + 1].glyph;
@@ -220,10 +239,22 @@ void RemovePositioningSpacing(std::span<PaintedGlyph> glyphs) {
       is_positioning |= is_cancelled(end - 1);
     }
     is_positioning |= end - begin == 2 && is_cancelled(end - 1);
+    has_positioning |= is_positioning;
+    const std::span<PaintedGlyph> run = glyphs.subspan(begin, end - begin);
+    if (!is_positioning && spacing_em >= kMinDigitCellSpacingEm &&
+        std::ranges::all_of(run, [](const PaintedGlyph& painted) {
+          return painted.glyph.text.find_first_not_of(U"0123456789") == std::u32string::npos;
+        })) {
+      digit_runs.push_back(run);
+    }
     for (size_t index = begin; index < end; ++index) {
       if (is_positioning || is_cancelled(index))
-        glyphs[index].glyph.advance -= glyphs[index].character_spacing;
+        glyphs[index].glyph.advance -= std::exchange(glyphs[index].character_spacing, 0);
     }
+  }
+  if (!has_positioning) return;
+  for (const std::span<PaintedGlyph> run : digit_runs) {
+    for (PaintedGlyph& painted : run) painted.glyph.advance -= painted.character_spacing;
   }
 }
 
@@ -334,7 +365,8 @@ class DrawingRecorder : public OutputDev {
         first.glyph.x = std::min(first.glyph.x, glyphs_[index].glyph.x);
     }
     first.glyph.text = std::exchange(actual_text_, {});
-    std::ranges::replace_if(first.glyph.text, [](char32_t code) { return code < ' '; }, ' ');
+    std::ranges::replace_if(
+        first.glyph.text, [](char32_t code) { return code < ' '; }, ' ');
     first.is_unmapped = false;
     glyphs_.resize(actual_text_begin_ + 1);
   }
@@ -539,6 +571,7 @@ class DrawingRecorder : public OutputDev {
     for (int index = 0; index < path.getNumSubpaths(); ++index) {
       RecordSubpath(state, *path.getSubpath(index), is_filled);
     }
+    drawing_.has_drawn_lettering |= is_filled && CanBeLettering(state, path);
     // A subpath inside the previous one is a hole, as in a frame.
     for (size_t index = first_paint_index + 1; index < paints_.size(); ++index) {
       if (paints_[index].box.GetIntersection(paints_[index - 1].box).GetArea() >

@@ -205,6 +205,8 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
         drawing.outline_segment_count >= kMinOutlineSegmentCount &&
         (seen_outline_sizes.insert(drawing.outline_segment_count).second ||
          drawing.glyphs.size() <= kMaxStampGlyphCount);
+    if (drawing.has_drawn_lettering && drawing.outline_segment_count < kMinOutlineSegmentCount)
+      add_warning("Answers do not cover a large drawing, such as a watermark, on these pages");
     if (pictures == PictureSize::kLarge || has_outline_text || !drawing.unmapped_font_ids.empty()) {
       requests.push_back({number, drawing.unmapped_font_ids});
       ocr_page_numbers.push_back(number);

@@ -303,6 +303,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A drop cap left its word](drop-cap-left-its-word.md)
 - [A browser's header and footer were read as body text](browser-footer-in-body.md)
 - [An HTML table of flex or grid boxes lost its columns](flex-and-grid-tables.md)
+- [A row at the edge of a single page lost a value](row-at-page-edge-lost-a-value.md)
 - [A PDF's watermark was left out without a warning](watermark-left-out-silently.md)
 - [A complete mail with a signature seemed cut](signed-mail-seemed-cut.md)
 - [Rows beside another table were joined](rows-beside-a-table-joined.md)

@@ -182,3 +182,13 @@ def test_watermark_of_polygons_has_a_warning(shape_count, has_warning):
         draw_lines(canvas, CLAUSE)
 
     assert ("watermark" in str(convert(draw_pdf(paint))["warnings"])) == has_warning
+
+
+def test_row_above_the_page_number_of_one_page_keeps_its_values():
+    def paint(canvas):
+        draw_lines(canvas, CLAUSE)
+        for x, text in [(30, "Parcels"), (200, "1"), (300, "250.00")]:
+            canvas.drawString(x, 38, text)
+        canvas.drawString(500, 22, "1 of 1")
+
+    assert read_lines(paint)[-1] == "| Parcels | 1 | 250.00 |"

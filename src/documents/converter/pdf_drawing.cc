@@ -365,8 +365,7 @@ class DrawingRecorder : public OutputDev {
         first.glyph.x = std::min(first.glyph.x, glyphs_[index].glyph.x);
     }
     first.glyph.text = std::exchange(actual_text_, {});
-    std::ranges::replace_if(
-        first.glyph.text, [](char32_t code) { return code < ' '; }, ' ');
+    std::ranges::replace_if(first.glyph.text, [](char32_t code) { return code < ' '; }, ' ');
     first.is_unmapped = false;
     glyphs_.resize(actual_text_begin_ + 1);
   }

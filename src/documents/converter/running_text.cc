@@ -412,9 +412,10 @@ std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* 
     }
     for (int index = 0; index < std::ssize(pages); ++index) {
       for (const MarginRow& row : margins[index]) {
-        if (!IsRunningText(margins, index, row) &&
-            !(is_printed_page && IsAtPageEdge(*row.row, pages[0]->page_box)))
-          continue;
+        // A browser prints one row at each edge.
+        const bool is_browser_row = is_printed_page && &row == margins[index].data() &&
+                                    IsAtPageEdge(*row.row, pages[0]->page_box);
+        if (!is_browser_row && !IsRunningText(margins, index, row)) continue;
         removed_rows.insert(row.row);
         const std::string& text = HasConstantNumber(margins, index, row) ? row.full_text : row.text;
         const std::string line = FormatAnnotation(is_top ? "header" : "footer", text);

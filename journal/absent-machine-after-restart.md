@@ -11,4 +11,4 @@ A list from an earlier release has no budgets, so the scheduler's own is used.
 
 **Cost.** In those five minutes, a request that needs the absent machine for its deadline or its default token limit gets 503, as after that machine's crash. A changed budget rewrites each node's state file once.
 
-**Test.** The scenario `absent_machine`.
+**Tests.** The scenario `absent_machine`, and `tests/test_absent_node_memory.py`.

@@ -421,6 +421,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`doctor`'s advice made a key file unreadable](doctor-advice-stopped-service.md)
 - [After a restore, a shorter retention period missed some records](shorter-retention-after-restore.md)
 - [Deleting 30,000 records stopped the cluster](mass-deletion-stops-cluster.md)
+- [A mass deletion sent the calibration documents in every exchange](mass-deletion-resends-registry.md)
 - [A prompt got 413 after a restart without one machine](absent-machine-after-restart.md)
 - [A request was refused as busy because its input was no longer cached](stale-cache-refuses-request.md)
 - [Long prompts and large settings delayed tokens](prompts-and-settings-delay-tokens.md)

@@ -244,7 +244,7 @@ std::vector<std::pair<std::string, std::string>> Catalog::ListRegistry(
 void Catalog::AppendBucket(int bucket, uint64_t known_change_count, Entries& output) const {
   for (const auto& [key, held] : buckets_[bucket].entries) {
     if (held.entry.kind() != wire::CatalogEntry::REGISTRY) break;
-    *output.Add() = held.entry;
+    if (held.change_number > known_change_count) *output.Add() = held.entry;
   }
   const auto& markers = buckets_[bucket].markers;
   for (auto marker = markers.upper_bound(known_change_count); marker != markers.end(); ++marker)
@@ -272,6 +272,7 @@ bool Catalog::CheckExpiry(const wire::CatalogEntry& entry) {
 }
 
 void Catalog::DropRegistryValues() {
+  ++registry_drop_count_;
   ++registry_revision_;
   DropEntries([&](const wire::CatalogEntry& entry) {
     const bool is_initial_setting =
@@ -282,6 +283,7 @@ void Catalog::DropRegistryValues() {
 }
 
 void Catalog::DropRemovalsAndSecrets() {
+  ++registry_drop_count_;
   ++registry_revision_;
   removed_nodes_.clear();
   DropEntries([&](const wire::CatalogEntry& entry) {

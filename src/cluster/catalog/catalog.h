@@ -99,7 +99,9 @@ class Catalog {
   uint64_t GetBucketDigest(int bucket) const { return buckets_[bucket].digest; }
   // Counts the entries that this object has inserted, replaced or dropped.
   uint64_t GetChangeCount() const { return change_count_; }
-  // Appends the registry's entries, and the markers that are from after `known_change_count`.
+  // Counts the calls that dropped registry entries which peers can still have.
+  uint64_t GetRegistryDropCount() const { return registry_drop_count_; }
+  // Appends the entries that are from after `known_change_count`.
   void AppendBucket(int bucket, uint64_t known_change_count, Entries& output) const;
 
   void DropExpiredMarkers();
@@ -134,6 +136,7 @@ class Catalog {
   std::array<Bucket, kBucketCount> buckets_;
   uint64_t digest_ = 0;
   uint64_t change_count_ = 0;
+  uint64_t registry_drop_count_ = 0;
   std::map<std::string, std::string> registry_values_;  // Without the tombstones.
   uint64_t registry_revision_ = 0;
   std::set<NodeId> legacy_storage_nodes_;

@@ -120,6 +120,7 @@ void CatalogSync::PollPeer(const NodeId& node, Peer& peer) {
   ++peer.started_exchange_count;
   peer.first_reply.reset();
   peer.exchange_disk_id = context_.store.GetStatus().state().disk_id();
+  peer.exchange_registry_drop_count = context_.catalog.GetRegistryDropCount();
   peer.exchange_start_time = now;
   peer.next_exchange_time = now + interval / 2 + context_.DrawDuration(interval);
   SendRequest(node, peer, std::nullopt);
@@ -144,7 +145,8 @@ void CatalogSync::SendRequest(const NodeId& node, Peer& peer, std::optional<int>
     for (int bucket = 0; bucket < Catalog::kBucketCount; ++bucket) {
       request.add_bucket_digests(context_.catalog.GetBucketDigest(bucket));
     }
-    if (peer.exchange && context_.core.now < peer.change_time + kFullComparisonDelay) {
+    if (peer.exchange && context_.core.now < peer.change_time + kFullComparisonDelay &&
+        peer.exchange->registry_drop_count == context_.catalog.GetRegistryDropCount()) {
       request.set_known_process_id(peer.exchange->status.process_id());
       request.set_known_change_count(peer.exchange->peer_change_count);
     }
@@ -245,9 +247,13 @@ void CatalogSync::HandleReply(const NodeId& sender, const wire::ReplicationMessa
 
 // Only the first reply's configuration is covered: a later one can have entries in earlier pages.
 void CatalogSync::CompleteExchange(Peer& peer, const wire::SyncReply& first_reply) {
-  peer.exchange = {
-      peer.exchange_start_time, peer.started_exchange_count,       peer.exchange_disk_id,
-      first_reply.status(),     first_reply.has_pending_repairs(), first_reply.change_count()};
+  peer.exchange = {peer.exchange_start_time,
+                   peer.started_exchange_count,
+                   peer.exchange_disk_id,
+                   first_reply.status(),
+                   first_reply.has_pending_repairs(),
+                   first_reply.change_count(),
+                   peer.exchange_registry_drop_count};
   context_.storage_set.AdoptConfiguration(first_reply.configuration());
   if (first_reply.has_acceptor() && context_.store.GetStatus().needs_catch_up() &&
       first_reply.status().slot() == context_.storage_set.GetSlot()) {

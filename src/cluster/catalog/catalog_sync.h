@@ -18,11 +18,12 @@ struct CatalogExchange {
   wire::StoreStatus status;          // The peer's, before it sent any entry.
   bool has_pending_repairs = false;  // As in wire::SyncReply.
   uint64_t peer_change_count = 0;    // Catalog::GetChangeCount of the peer, with `status`.
+  uint64_t registry_drop_count = 0;  // Of this node's catalog, at `start_time`.
 };
 
 // Pulls missing catalog entries, and then the configuration, from each peer in turn. Exchanges also
 // carry store statuses and cluster time. CatalogLease derives the lease from them. While either
-// catalog changes, an exchange leaves out the markers that the previous one covered.
+// catalog changes, an exchange leaves out the entries that the previous one covered.
 //
 // A new store becomes restored in two rounds. After the first, no gateway still counts an
 // acknowledgement from the previous store. In the second, every storage node reports that the
@@ -69,6 +70,7 @@ class CatalogSync {
     Instant next_exchange_time;
     uint64_t started_exchange_count = 0;
     uint64_t exchange_disk_id = 0;
+    uint64_t exchange_registry_drop_count = 0;
     std::optional<wire::SyncReply> first_reply;  // Of the exchange in flight.
     std::optional<CatalogExchange> exchange;
     std::pair<uint64_t, uint64_t> change_counts;  // Of the peer's catalog and of this node's.

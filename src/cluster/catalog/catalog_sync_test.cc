@@ -105,6 +105,22 @@ TEST(CatalogSyncTest, NewMarkersDoNotSendTheEarlierOnesAgain) {
   EXPECT_GE(CountStoredEntries(cluster, 2), 6500);
 }
 
+TEST(CatalogSyncTest, NewMarkersDoNotSendTheRegistryAgain) {
+  TestCluster cluster(3);
+  cluster.Call(0, WriteRegistryCall{"key/a", "1"});
+  cluster.RunFor(3s);
+  int registry_entry_count = 0;
+  cluster.drops_message = [&](int, int, const wire::ReplicationMessage& message) {
+    for (const wire::CatalogEntry& entry : message.catalog_entries())
+      registry_entry_count += entry.kind() == wire::CatalogEntry::REGISTRY ? 1 : 0;
+    return false;
+  };
+  AddMarkers(cluster, "marker", 5000);
+  cluster.RunFor(3s);
+  EXPECT_EQ(registry_entry_count, 0);
+  EXPECT_GT(CountStoredEntries(cluster, 2), 5000);
+}
+
 TEST(CatalogSyncTest, MarkersOfARestartedPeerArriveAtOnce) {
   TestCluster cluster(3);
   AddMarkers(cluster, "earlier", 500);

@@ -23,6 +23,7 @@
 #include "cli/node_options.h"
 #include "cli/toml_options.h"
 #include "cluster/cluster_settings.h"
+#include "net/certificate.h"
 #include "net/secret_check.h"
 #include "node/administration.h"
 #include "node/bootstrap.h"
@@ -380,6 +381,9 @@ CommandAction DefineCreateAuthority(CLI::App& parser) {
     }
     SEQSPLIT_ASSIGN_OR_RETURN(NodeSettings settings, options.BuildSettings());
     std::ranges::copy(*names, std::back_inserter(settings.authority_names));
+    // The other nodes' URLs can depend on names that this node's configuration lacks.
+    std::ranges::copy(ListPermittedNames(ReadFile(files.authority_certificate).value_or("")),
+                      std::back_inserter(settings.authority_names));
     SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(settings));
     fmt::print("Created {}. Import it into the browsers: every node changes to it.\n",
                files.authority_certificate.string());

@@ -58,6 +58,14 @@ std::string FormatPem(Writer write) {
   return {text, size};
 }
 
+// Returns null if `certificate` is malformed or has no name constraints.
+Owned<NAME_CONSTRAINTS> ParseNameConstraints(const std::string& certificate) {
+  const auto parsed = ParseCertificate(certificate);
+  void* extension =
+      parsed ? X509_get_ext_d2i(parsed->get(), NID_name_constraints, nullptr, nullptr) : nullptr;
+  return {static_cast<NAME_CONSTRAINTS*>(extension), NAME_CONSTRAINTS_free};
+}
+
 // Returns "IP:HOST" or "DNS:HOST", in the syntax of OpenSSL's extension values.
 Result<std::string> FormatGeneralName(const std::string& host) {
   if (IsIpAddress(host)) return "IP:" + host;
@@ -170,7 +178,8 @@ Result<std::string> CreateAuthorityCertificate(const std::string& private_key,
   std::string constraints(kPrivateNameConstraints);
   for (const std::string& extra_name : extra_names) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string subtree, FormatSubtree(extra_name));
-    constraints += ",permitted;" + subtree;
+    const std::string entry = ",permitted;" + subtree;
+    if (!(constraints + ",").contains(entry + ",")) constraints += entry;
   }
   // Browsers keep this certificate, so it must stay valid after a clock that was ahead is
   // corrected.
@@ -190,13 +199,35 @@ bool IsIssuedBy(const std::string& certificate, const std::string& authority_cer
   return subject && issuer && X509_check_issued(issuer->get(), subject->get()) == X509_V_OK;
 }
 
+std::vector<std::string> ListPermittedNames(const std::string& authority_certificate) {
+  namespace ip = boost::asio::ip;
+  const Owned<NAME_CONSTRAINTS> constraints = ParseNameConstraints(authority_certificate);
+  std::vector<std::string> names;
+  if (!constraints) return names;
+  for (int index = 0; index < sk_GENERAL_SUBTREE_num(constraints->permittedSubtrees); ++index) {
+    const GENERAL_NAME& base =
+        *sk_GENERAL_SUBTREE_value(constraints->permittedSubtrees, index)->base;
+    if (base.type != GEN_DNS && base.type != GEN_IPADD) continue;
+    const unsigned char* bytes = ASN1_STRING_get0_data(base.d.ia5);
+    const size_t size = ASN1_STRING_length(base.d.ia5);
+    // An IP subtree is an address followed by its mask. Only /24 and /64 networks are listed names.
+    const auto copy_address = [&](auto address_bytes) {
+      std::copy_n(bytes, address_bytes.size(), address_bytes.begin());
+      return address_bytes;
+    };
+    if (base.type == GEN_DNS) {
+      names.emplace_back(bytes, bytes + size);
+    } else if (size == 2 * sizeof(ip::address_v4::bytes_type) && bytes[6] != 0) {
+      names.push_back(ip::address_v4(copy_address(ip::address_v4::bytes_type())).to_string());
+    } else if (size == 2 * sizeof(ip::address_v6::bytes_type) && bytes[23] != 0 && bytes[24] == 0) {
+      names.push_back(ip::address_v6(copy_address(ip::address_v6::bytes_type())).to_string());
+    }
+  }
+  return names;
+}
+
 bool IsHostPermitted(const std::string& authority_certificate, const std::string& host) {
-  const auto authority = ParseCertificate(authority_certificate);
-  if (!authority) return true;
-  const Owned<NAME_CONSTRAINTS> constraints(
-      static_cast<NAME_CONSTRAINTS*>(
-          X509_get_ext_d2i(authority->get(), NID_name_constraints, nullptr, nullptr)),
-      NAME_CONSTRAINTS_free);
+  const Owned<NAME_CONSTRAINTS> constraints = ParseNameConstraints(authority_certificate);
   if (!constraints) return true;
   const Owned<X509> probe(X509_new(), X509_free);
   const Result<std::string> name = FormatGeneralName(host);

@@ -38,6 +38,10 @@ Result<std::string> CreateAuthorityCertificate(const std::string& private_key,
 
 bool IsIssuedBy(const std::string& certificate, const std::string& authority_certificate);
 
+// Returns the `extra_names` with which CreateAuthorityCertificate permits the same hosts. The list
+// is empty for a certificate without name constraints.
+std::vector<std::string> ListPermittedNames(const std::string& authority_certificate);
+
 // False if the authority's name constraints exclude `host`.
 bool IsHostPermitted(const std::string& authority_certificate, const std::string& host);
 

@@ -136,6 +136,11 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A lost node that had joined after the backups could not be removed](remove-refused-later-member.md)
 - [A laptop expelled restored nodes, and their records with them](laptop-expelled-restored-nodes.md)
 - [A later member expelled restored nodes, and their records with them](later-member-expels-restored-nodes.md)
+- [Two restores started no late handover](late-handover-did-not-start.md)
+- ["Delete all" missed a record of a late handover](delete-all-missed-handed-over-record.md)
+- [`doctor` passed after a recovery had lost records](doctor-missed-loss-after-recovery.md)
+- [`create-ca` dropped the public names of the previous CA](new-authority-dropped-names.md)
+- [`doctor` did not notice that no node has `ca.key`](doctor-missed-lost-authority-key.md)
 - [A laptop's return stopped a restored majority](laptop-stopped-restored-majority.md)
 - [A founder that was restored on new hardware replaced the membership](restored-founder-replaced-membership.md)
 - [`join-command` printed a replaced secret on a full disk](join-command-printed-old-secret.md)

@@ -19,7 +19,7 @@ Trusting a node on which `restore` has run fails because a thief can run it. Rec
 **Cost.** While a handover is pending, a stolen machine with that key can add records, as it could as a member of the restored backups. A restore of a majority from backups that precede a removal makes `doctor` fail until the removed node
 has been restored too, or the loss is accepted, also if no record is missing. Records go one at a time, and lists lack them until they arrive.
 
-**What remains.** If the survivors are a majority, the restored nodes catch up with them and no handover is due. That loses records only if the disks of all their copies were lost at once, as with any record that is newer than the backups.
-A removed node's new records also go unnoticed if the only restored node that remains a member was switched off in the seconds between the others' catch-up and its own, and returns with the survivor.
+**What remains.** Changes that only the removed nodes stored are undone, and a repeated `Idempotency-Key` gets a second response while its record has yet to arrive ([why](open-bugs.md)).
+[Two cases started no handover](late-handover-did-not-start.md).
 
 **Tests.** `test_restore_with_survivor.py`, the simulator's `procedure: restore with a survivor`, `late_handover_test.cc`, `RemovedNodeConnectsOnlyWithAHandoverKeyAndAfterItDeclaresItsRemoval` and `specs/restore.pml`.

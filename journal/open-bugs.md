@@ -15,6 +15,10 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A backup's earlier `ca.key` | It has the current key's file name. A second copy under another name would have to be found and erased at each replacement, and a backup that is put into an emptied directory would still lack it ([backup-deletes-authority-key.md](backup-deletes-authority-key.md)) |
 | A purge on a full disk just before a crash | The disk cannot store the marker, and no peer has pulled it yet ([purge-on-full-disk.md](purge-on-full-disk.md)). Ignoring every row without a key would also hide the loss after a `records.db` is restored with a later `records.db-keys` |
+| A change that only removed nodes stored | A removed machine can have been stolen, so members take no catalog entry from it: it could revoke every key, or delete records ([later-member-expels-restored-nodes.md](later-member-expels-restored-nodes.md)) |
+| A repeated key during a late handover | The key's votes are on the removed nodes. The Python client sends a key with every request, so refusing unknown keys would stop the service until an admin acts |
+| A laptop that knows a later disk | After a restart, an unknown disk ID can also be evidence of a disk snapshot ([laptop-stopped-restored-majority.md](laptop-stopped-restored-majority.md)). No record is lost |
+| A join to a lone restored founder | It is indistinguishable from a cluster that was rebuilt from the backup ([restored-founder-replaced-membership.md](restored-founder-replaced-membership.md)). No record is lost |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |

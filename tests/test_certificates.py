@@ -45,6 +45,19 @@ def test_authority_signs_only_for_private_and_listed_names(create_machine):
     wait_until_trusted(first, second.directory / "data/ca.crt")
 
 
+def test_new_authority_keeps_the_names_of_the_previous_one(create_machine):
+    first, second = create_machine("first"), create_machine("second")
+    names = ["--ca-name", "office.example", "--ca-name", "192.0.2.7", "--ca-name", "2001:db8::7"]
+    output = run_seqsplit("init", *first.flags, "--model", "random:tiny", *names).stdout
+    first.start_node()
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    run_seqsplit("create-ca", *second.config, "--ca-name", "branch.example")
+    for name in ["DNS:pc.office.example", "DNS:branch.example", "IP:192.0.2.9", "IP:2001:db8::9"]:
+        assert is_accepted_for(second, name), name
+    for name in ["DNS:bank.example", "IP:192.0.3.1", "IP:2001:db8:1::1"]:
+        assert not is_accepted_for(second, name), name
+
+
 def test_certificate_from_a_clock_that_was_ahead_is_reissued(create_machine, tmp_path):
     machine = create_machine("first")
     offset_file = tmp_path / "clock-offset"
@@ -191,7 +204,11 @@ def test_removal_reports_the_authority_key_only_for_its_machine(create_machine):
     wait_until(lambda: len(json.loads(run_seqsplit(*status).stdout)["storage"]["voters"]) == 3)
     remove = ["remove", "--force", "--accept-loss", *first.config]
     assert "ca.key" not in run_seqsplit(*remove, "third").stdout
+    api_key = (first.directory / "data/admin.key").read_text().strip()
+    doctor = ["doctor", *second.config, "--api-key", api_key]
+    assert "ok    key of the CA" in run_seqsplit(*doctor, check=False).stdout
     assert "first has ca.key" in run_seqsplit(*remove, "first").stdout
+    wait_until(lambda: "no running node has ca.key" in run_seqsplit(*doctor, check=False).stdout)
 
 
 def test_failed_init_leaves_no_authority_for_a_later_join(create_machine):

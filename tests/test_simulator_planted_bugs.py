@@ -135,8 +135,8 @@ PLANTED_BUGS = {
         "procedure: removals",
     ),
     "restored members are not recorded": PlantedBug(
-        "cluster/catalog/catalog_lease.cc",
-        "RecordRestoredMembers(context_);",
+        "cluster/catalog/restored_members.cc",
+        "context.catalog.Merge(entries);",
         "",
         "survival",
         "procedure: restore with a survivor",

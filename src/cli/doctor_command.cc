@@ -155,7 +155,8 @@ void CheckLostRecords(Report& report, const std::string& subject, const ClusterE
   }
   if (storage.value("may_have_lost_records", false)) {
     problems.emplace_back(
-        "several stores were emptied at once, so any record that only they held is lost");
+        "several stores were emptied at once or named in `seqsplit recover`, so any record that "
+        "only they held is lost");
   }
   std::string_view remedy =
       "If the backup of a current member has them, restore it; that of a removed node cannot "
@@ -180,21 +181,27 @@ void CheckLostRecords(Report& report, const std::string& subject, const ClusterE
   Report::RecommendCheck(false, subject, problem + ". The loss is now accepted");
 }
 
-// Returns true if the node can store an answer.
-bool CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& status,
-                 const json& node, bool accepts_loss) {
+// Each field is true if it holds on any node that has answered.
+struct MemberSummary {
+  bool can_commit = false;
+  bool needs_authority_key = false;
+  bool has_authority_key = false;
+};
+
+void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& status,
+                 const json& node, bool accepts_loss, MemberSummary& summary) {
   const std::string subject = "node " + node.value("id", "");
   if (!node["is_reachable"]) {
     Report::RecommendCheck(false, subject,
                            "it is down; start it, open its peer port in the firewalls, or use "
                            "`seqsplit remove` if it is gone for good");
-    return false;
+    return;
   }
   const ClusterEndpoints node_endpoints{{node["url"]}, endpoints.api_key, endpoints.ca_file};
   const Result<json> own_status = ReadAuditedStatus(node_endpoints);
   report.RequireCheck(own_status.has_value(), subject + " answers clients",
                       GetErrorMessage(own_status));
-  if (!own_status) return false;
+  if (!own_status) return;
   const auto warn_if = [&](bool has_problem, const std::string& problem) {
     if (has_problem) Report::RecommendCheck(false, subject, problem);
   };
@@ -234,7 +241,9 @@ bool CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   if (failure.is_string() && !failure.get<std::string>().empty()) {
     report.RequireCheck(false, subject + " storage", failure.get<std::string>());
   }
-  return storage.value("can_commit", false);
+  summary.can_commit |= storage.value("can_commit", false);
+  summary.needs_authority_key |= own_status->value("needs_ca_key", false);
+  summary.has_authority_key |= own_status->value("has_ca_key", false);
 }
 
 void CheckCluster(Report& report, const ClientOptions& options,
@@ -262,9 +271,9 @@ void CheckCluster(Report& report, const ClientOptions& options,
   }
   std::set<std::string> storage_machines;
   std::set<std::string> absent_machines;
-  bool can_commit = false;
+  MemberSummary summary;
   for (const json& node : status->at("nodes")) {
-    can_commit |= CheckMember(report, *endpoints, *status, node, accepts_loss);
+    CheckMember(report, *endpoints, *status, node, accepts_loss, summary);
     if (node["stores_records"])
       (node["is_reachable"] ? storage_machines : absent_machines).insert(node["machine_id"]);
   }
@@ -274,13 +283,19 @@ void CheckCluster(Report& report, const ClientOptions& options,
                                     "some can have no reachable copy; start them",
                                     absent_machines.size(), kReplicaCount));
   }
+  if (summary.needs_authority_key) {
+    Report::RecommendCheck(
+        summary.has_authority_key, "key of the CA",
+        "no running node has ca.key, so none can join or renew its certificate. "
+        "Start the machine that has it, or run `seqsplit create-ca` on a member");
+  }
   Report::RecommendCheck(!status->contains("deadline_warning"), "deadline",
                          status->value("deadline_warning", ""));
   const std::string subject = fmt::format("storage on {} machine{}", storage_machines.size(),
                                           storage_machines.size() == 1 ? "" : "s");
   if (storage_machines.size() < 2) {
     report.RequireCheck(false, subject, "answers need two; see `seqsplit join-command`");
-  } else if (!can_commit) {
+  } else if (!summary.can_commit) {
     report.RequireCheck(false, subject,
                         "fewer than two accept writes, so every question is refused. A new machine "
                         "stores nothing until two members admit it; start the members that are "

@@ -76,6 +76,9 @@ Status CatalogChange::PollSync() {
 }
 
 Status CatalogChange::PrepareChange() {
+  // The removed nodes' cluster time can be ahead, and a marker must cover their records too.
+  if (!ListPendingHandovers(context_.catalog).empty())
+    context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
   SEQSPLIT_ASSIGN_OR_RETURN(change_, build_change_());
   removed_nodes_.clear();
   for (const wire::CatalogEntry& entry : change_.entries) {

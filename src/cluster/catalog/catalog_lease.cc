@@ -78,6 +78,12 @@ void CatalogLease::UpdateCatchUp() {
   if (entry != nullptr && entry->joining_disk_id() == disk_id)
     return context_.store.MarkCaughtUp();  // It has never voted.
 
+  RecordRestoredPeers(context_);
+  for (const NodeId& node : storage_set.GetMembers()) {
+    const wire::StoreState& state = context_.directory.GetStatus(node).state();
+    if (state.is_backup() || state.is_emptied()) replaced_nodes_.insert(node);
+  }
+
   // A round that counted the lost store can still reach its other voters during the quarantine.
   const auto is_usable = [&](const CatalogExchange& exchange) {
     return exchange.start_time >= sync_.GetQuarantineEndTime() && exchange.disk_id == disk_id &&
@@ -96,10 +102,11 @@ void CatalogLease::UpdateCatchUp() {
       !HasMergedReachablePeers()) {
     return;
   }
-  if (!has_quorum) {
-    context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
-    RecordRestoredMembers(context_);
-  }
+  const bool are_all_replicas_replaced =
+      std::ssize(std::exchange(replaced_nodes_, {})) >= kReplicaCount;
+  if (!has_quorum) context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
+  if (!has_quorum || are_all_replicas_replaced)
+    RecordRestoredMembers(context_, are_all_replicas_replaced);
   context_.store.EditVoterState().set_has_unconfirmed_configuration(!has_quorum);
   context_.store.MarkCaughtUp();
 }

@@ -60,6 +60,8 @@ class CatalogLease {
   std::optional<Instant> warning_time_;
   bool is_removed_ = false;
   std::set<NodeId> excluding_nodes_;
+  // The nodes whose stores were emptied or from a backup at any time of the current catch-up.
+  std::set<NodeId> replaced_nodes_;
 };
 
 }  // namespace seqsplit

@@ -162,7 +162,7 @@ TEST(CatalogLeaseTest, BackupsOfAWholeEarlierMembershipCatchUpAgainWithALaterOne
 // Node 3 only lends compute. It is paused while the others are restored, and `change_cluster` runs
 // between the backups and that pause.
 void ExpectServiceWhenALaptopReturnsAfterARestore(
-    const std::function<void(TestCluster&)>& change_cluster) {
+    const std::function<void(TestCluster&)>& change_cluster, bool restarts_node = false) {
   TestCluster cluster(3);
   cluster.AddNode(0, /*stores_records=*/false);
   cluster.RunFor(3s);
@@ -178,10 +178,16 @@ void ExpectServiceWhenALaptopReturnsAfterARestore(
     cluster.Start(index);
   }
   cluster.RunFor(8s);
+  if (restarts_node) {
+    cluster.Crash(1);
+    cluster.Start(1);
+    cluster.RunFor(8s);
+  }
   cluster.Crash(2);
   cluster.Partition({0, 0, 0, 0});
   cluster.RunFor(10s);
-  for (const int index : {0, 1, 3}) EXPECT_TRUE(cluster.GetReplication(index).CanCommit()) << index;
+  for (const int index : {0, 1, 3})
+    EXPECT_TRUE(cluster.GetReplication(index).CanCommit()) << "node " << index << " has stopped";
 }
 
 TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopBringsALaterSlotOfTheSameMembers) {
@@ -195,6 +201,12 @@ TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopBringsALaterSlotOfTheSam
 TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopKnowsADiskFromAfterTheBackup) {
   ExpectServiceWhenALaptopReturnsAfterARestore(
       [](TestCluster& cluster) { cluster.RestartWithEmptyDisk(1); });
+}
+
+// A known issue; see tests/test_known_operations.py.
+TEST(CatalogLeaseTest, DISABLED_RestartedMajorityServesWhenALaptopKnowsADiskFromAfterTheBackup) {
+  ExpectServiceWhenALaptopReturnsAfterARestore(
+      [](TestCluster& cluster) { cluster.RestartWithEmptyDisk(1); }, /*restarts_node=*/true);
 }
 
 TEST(CatalogLeaseTest, ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk) {

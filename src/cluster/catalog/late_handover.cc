@@ -142,7 +142,7 @@ void LateHandoverReceiver::CompleteHandover(const NodeId& sender) {
   const Instant time = completion_times_.try_emplace(sender, context_.core.now).first->second;
   if (!repair_.IsRepairedUpTo(time)) return;
   completion_times_.erase(sender);
-  context_.catalog.Merge(BuildRestoredMemberTombstones(context_.catalog, sender));
+  EndHandover(sender);
   context_.core.outbox.log_entries.push_back(
       {LogEntry::Level::kInfo,
        fmt::format("The removed node {} has handed its restored records over", sender)});
@@ -150,7 +150,13 @@ void LateHandoverReceiver::CompleteHandover(const NodeId& sender) {
 
 void LateHandoverReceiver::AcceptLoss() {
   for (const auto& [node, key_fingerprint] : ListPendingHandovers(context_.catalog))
-    context_.catalog.Merge(BuildRestoredMemberTombstones(context_.catalog, node));
+    EndHandover(node);
+}
+
+void LateHandoverReceiver::EndHandover(const NodeId& node) {
+  // The cluster time of `node` can be ahead, and later markers must cover its records too.
+  context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
+  context_.catalog.Merge(BuildRestoredMemberTombstones(context_.catalog, node));
 }
 
 void LateHandoverReceiver::SendReply(const NodeId& node, uint64_t request_id, bool is_accepted) {

@@ -60,6 +60,7 @@ class LateHandoverReceiver {
  private:
   void StoreRecord(const NodeId& sender, uint64_t request_id, wire::WriteRequest write);
   void CompleteHandover(const NodeId& sender);
+  void EndHandover(const NodeId& node);
   void SendReply(const NodeId& node, uint64_t request_id, bool is_accepted);
 
   ReplicationContext& context_;

@@ -15,8 +15,8 @@ using testing::Key;
 // Node 0 is the founder, nodes 2 to 4 are removed after the backups, and node 5 joins before that.
 class LateHandoverTest : public testing::Test {
  protected:
-  void SaveBackups() {
-    for (int index = 0; index < 5; ++index)
+  void SaveBackups(int node_count = 5) {
+    for (int index = 0; index < node_count; ++index)
       backups_.push_back(cluster_.GetNode(index).store->CopyToMemory().value());
   }
 
@@ -47,13 +47,39 @@ class LateHandoverTest : public testing::Test {
     return response_id;
   }
 
-  // Returns a record from after the restore, once node 5 has brought the removals back.
-  std::string ReturnLaterMember() {
+  void RestoreWithoutLaterMember() {
     SaveBackups();
     cluster_.AddNode(0);
     cluster_.RunFor(5s);
     RemoveNodes();
     RestoreBackups({0, 1, 2, 3, 4});
+  }
+
+  // Nodes 2 to 4 then catch up before nodes 0 and 1.
+  void StartRestoredNodes() {
+    RestoreWithoutLaterMember();
+    cluster_.RestartOnly({2, 3, 4});
+    cluster_.RunFor(5s);
+    for (const int index : {0, 1}) cluster_.Start(index);
+  }
+
+  // The removed nodes alone are then a majority that has run for `duration`.
+  void ServeOnRemovedNodes(Duration duration) {
+    StartRestoredNodes();
+    cluster_.RunFor(8s);
+    cluster_.RestartOnly({2, 3, 4});
+    cluster_.RunFor(duration);
+  }
+
+  void StartRemainingMembers() {
+    cluster_.RestartOnly({0, 1, 5});
+    cluster_.Partition({0, 0, 1, 1, 1, 0});
+    cluster_.RunFor(10s);
+  }
+
+  // Returns a record from after the restore, once node 5 has brought the removals back.
+  std::string ReturnLaterMember() {
+    RestoreWithoutLaterMember();
     cluster_.RestartOnly({0, 1, 2, 3, 4});
     cluster_.RunFor(8s);
     const std::string response_id = CreateRecordOnRemovedNodes();
@@ -62,13 +88,14 @@ class LateHandoverTest : public testing::Test {
     return response_id;
   }
 
-  // The transport tells a node of its removal.
-  void StartRemovedNodes() {
+  // The transport tells a node of its removal, and drops its replication messages.
+  void StartRemovedNodes(bool drops_replication_messages = false) {
     cluster_.Partition({0, 0, 0, 0, 0, 0});
-    cluster_.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {
+    cluster_.drops_message = [=](int sender, int receiver,
+                                 const wire::ReplicationMessage& message) {
       EXPECT_FALSE(receiver >= 2 && receiver <= 4 &&
                    message.SerializeAsString().contains("new secret"));
-      return false;
+      return drops_replication_messages && sender >= 2 && sender <= 4 && message.ByteSizeLong() > 0;
     };
     for (const int index : {2, 3, 4}) {
       cluster_.Start(index);
@@ -114,6 +141,99 @@ TEST_F(LateHandoverTest, RecordThatWasDeletedMeanwhileDoesNotReturn) {
   StartRemovedNodes();
   EXPECT_THAT(ListPendingHandovers(), IsEmpty());
   for (const int index : {0, 1, 5}) EXPECT_FALSE(cluster_.ReadCopy(index, response_id));
+}
+
+TEST_F(LateHandoverTest, DeletionOfAllRecordsCoversOneWithALaterClusterTime) {
+  ServeOnRemovedNodes(60s);
+  const std::string response_id = CreateRecordOnRemovedNodes();
+  StartRemainingMembers();
+  ASSERT_FALSE(GetErrorCode(cluster_.Call(0, DeleteCall{.principal = "ann", .conversation = ""})));
+  cluster_.RunFor(1s);
+  const std::string later_id = cluster_.CreateClosedRecord(1, 3);
+  StartRemovedNodes();
+  EXPECT_EQ(ReadErrorCode(response_id), ErrorCode::kNotFound);
+  EXPECT_EQ(ReadErrorCode(later_id), std::nullopt);
+}
+
+TEST_F(LateHandoverTest, DeletionOfAllRecordsAfterTheHandoverCoversOneWithALaterClusterTime) {
+  ServeOnRemovedNodes(60s);
+  const std::string response_id = CreateRecordOnRemovedNodes();
+  StartRemainingMembers();
+  StartRemovedNodes(/*drops_replication_messages=*/true);
+  ASSERT_EQ(ReadErrorCode(response_id), std::nullopt);
+  ASSERT_FALSE(GetErrorCode(cluster_.Call(0, DeleteCall{.principal = "ann", .conversation = ""})));
+  EXPECT_EQ(ReadErrorCode(response_id), ErrorCode::kNotFound);
+}
+
+TEST_F(LateHandoverTest, IsPendingIfTheRestoredMembersStoppedBeforeTheirCatchUp) {
+  StartRestoredNodes();
+  cluster_.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {
+    return receiver < 2 && message.SerializeAsString().contains(kRestoredMemberKeyPrefix);
+  };
+  cluster_.RunFor(2s);
+  for (const int index : {0, 1}) cluster_.Crash(index);
+  cluster_.drops_message = [](int, int, const auto&) { return false; };
+  cluster_.RunFor(5s);
+  ASSERT_TRUE(cluster_.GetReplication(2).CanCommit());
+  const std::string response_id = CreateRecordOnRemovedNodes();
+  cluster_.RestartOnly({0, 5});
+  cluster_.RunFor(2s);
+  EXPECT_THAT(ListPendingHandovers(), testing::SizeIs(3));
+  StartRemainingMembers();
+  StartRemovedNodes();
+  EXPECT_EQ(ReadErrorCode(response_id), std::nullopt);
+}
+
+// Nodes 5 to 7 are members in the backups too, and nodes 0, 1 and 8 survive as a majority.
+class SurvivingMajorityTest : public LateHandoverTest {
+ protected:
+  SurvivingMajorityTest() {
+    for (int count = 0; count < 4; ++count) cluster_.AddNode(0);
+    cluster_.RunFor(10s);
+    SaveBackups(/*node_count=*/8);
+    RemoveNodes();
+  }
+};
+
+TEST_F(SurvivingMajorityTest, HandoverIsPendingOnceThreeStoresAreReplacedTogether) {
+  RestoreBackups({5, 6, 7});
+  cluster_.RestartOnly({0, 1, 8});
+  for (const int index : {5, 6, 7}) {
+    EXPECT_THAT(ListPendingHandovers(), IsEmpty());
+    cluster_.Start(index);
+    cluster_.RunFor(10s);
+  }
+  EXPECT_THAT(ListPendingHandovers(), ElementsAre(Key("2"), Key("3"), Key("4")));
+}
+
+TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfEachStoreGetsItsCopiesBeforeTheNextRestore) {
+  for (const int index : {5, 6, 7}) {
+    RestoreBackups({index});
+    cluster_.RestartOnly({0, 1, 5, 6, 7, 8});
+    cluster_.RunFor(10s);
+  }
+  EXPECT_THAT(ListPendingHandovers(), IsEmpty());
+}
+
+// A known issue; see tests/test_known_operations.py.
+TEST_F(LateHandoverTest, DISABLED_ChangeThatOnlyRemovedNodesStoredOutlastsTheirRemoval) {
+  ServeOnRemovedNodes(5s);
+  ASSERT_FALSE(GetErrorCode(cluster_.Call(2, WriteRegistryCall{"key/a", "1"})));
+  StartRemainingMembers();
+  StartRemovedNodes();
+  EXPECT_THAT(ReadRegistry(cluster_, 0, "key/"), testing::SizeIs(1)) << "the change is lost";
+}
+
+// A known issue; see tests/test_known_operations.py.
+TEST_F(LateHandoverTest, DISABLED_KeyOfARecordOnRemovedNodesGetsNoSecondResponse) {
+  ServeOnRemovedNodes(5s);
+  cluster_.CreateRecord(2, 1, "key");
+  cluster_.RunFor(2s);
+  ASSERT_EQ(cluster_.GetCommittedCount(2), 1);
+  StartRemainingMembers();
+  cluster_.CreateRecord(0, 1, "key");
+  cluster_.RunFor(2s);
+  EXPECT_LE(cluster_.GetCommittedCount(0), 0) << "the key has a second response";
 }
 
 TEST_F(LateHandoverTest, AcceptedLossEndsTheHandover) {

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "cluster/catalog/storage_set.h"
+#include "cluster/replication/record_audit.h"
 
 namespace seqsplit {
 namespace {
@@ -45,6 +46,7 @@ void AnnounceBackup(wire::StoreState& state) {
   if (state.disk_id() != 0) state.mutable_voter()->add_replaced_disk_ids(state.disk_id());
   state.clear_disk_id();
   state.clear_is_restored();
+  state.set_is_backup(true);
 }
 
 Status StartNextEpoch(wire::StoreState& state, const NodeId& self,
@@ -66,6 +68,15 @@ Status StartNextEpoch(wire::StoreState& state, const NodeId& self,
     return MakeError(ErrorCode::kInvalidArgument, "{} is not among the storage nodes: {}", node,
                      fmt::join(std::views::keys(machine_ids), ", "));
   }
+
+  std::set<std::string_view> machines;
+  std::set<std::string_view> lost_machines;
+  for (const auto& [node, machine_id] : machine_ids) {
+    machines.insert(machine_id);
+    if (lost_nodes.contains(node)) lost_machines.insert(machine_id);
+  }
+  if (CanHoldAllCopies(std::ssize(lost_machines), std::ssize(machines)))
+    voter.set_may_have_lost_records(true);
 
   wire::ClusterIdentity& identity = *configuration.mutable_identity();
   if (identity.cluster_id() == 0) {

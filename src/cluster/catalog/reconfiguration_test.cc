@@ -233,5 +233,30 @@ TEST(ReconfigurationTest, FounderRestoredOnNewHardwareDoesNotReplaceTheRunningMe
   EXPECT_EQ(cluster.GetReplication(0).DescribeStatus()["voters"].size(), 4);
 }
 
+// A known issue; see tests/test_known_operations.py.
+TEST(ReconfigurationTest, DISABLED_JoinToALoneRestoredFounderDoesNotReplaceTheRunningMembership) {
+  TestCluster cluster(1);
+  std::unique_ptr<RecordStore> backup = *cluster.GetNode(0).store->CopyToMemory();
+  for (int count = 0; count < 3; ++count) cluster.AddNode(0);
+  cluster.RunFor(5s);
+  cluster.Crash(0);
+  cluster.GetNode(0).store = std::move(backup);
+  cluster.EditStoreState(0, AnnounceBackup);
+  for (const char* node : {"1", "2", "3"}) cluster.GetNode(0).view.nodes.erase(node);
+  cluster.Partition({0, 1, 1, 1});
+  cluster.Start(0);
+  cluster.AddNode(0);
+  cluster.RunFor(12s);
+  ASSERT_EQ(cluster.GetReplication(0).DescribeStatus()["voters"].size(), 2);
+  cluster.Partition({0, 0, 0, 0, 0});
+  size_t min_voter_count = 4;
+  for (int tick = 0; tick < 200; ++tick) {
+    cluster.RunFor(kTickInterval);
+    min_voter_count =
+        std::min(min_voter_count, cluster.GetReplication(1).DescribeStatus()["voters"].size());
+  }
+  EXPECT_EQ(min_voter_count, 4) << "the running membership is replaced";
+}
+
 }  // namespace
 }  // namespace seqsplit

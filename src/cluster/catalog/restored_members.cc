@@ -13,6 +13,20 @@ std::string FormatKeyPrefix(const NodeId& node) {
   return fmt::format("{}{}/", kRestoredMemberKeyPrefix, node);
 }
 
+std::string FormatOwnKey(const ReplicationContext& context, const NodeId& node) {
+  return fmt::format("{}{:016x}", FormatKeyPrefix(node),
+                     context.store.GetStatus().state().disk_id());
+}
+
+void MergeEntries(ReplicationContext& context, const KeyFingerprints& keys) {
+  Catalog::Entries entries;
+  for (const auto& [node, key_fingerprint] : keys) {
+    *entries.Add() = context.catalog.BuildEntry(wire::CatalogEntry::REGISTRY,
+                                                FormatOwnKey(context, node), key_fingerprint);
+  }
+  context.catalog.Merge(entries);
+}
+
 }  // namespace
 
 void SaveBackupMembers(ReplicationContext& context, const wire::MemberKeys& member_keys) {
@@ -25,7 +39,22 @@ void SaveBackupMembers(ReplicationContext& context, const wire::MemberKeys& memb
   }
 }
 
-void RecordRestoredMembers(ReplicationContext& context) {
+void RecordRestoredPeers(ReplicationContext& context) {
+  KeyFingerprints keys;
+  for (const wire::MemberKey& member : context.store.GetVoterState().backup_members()) {
+    const NodeId& node = member.node_id();
+    const wire::StoreStatus& status = context.directory.GetStatus(node);
+    if (node != context.view.self && status.needs_catch_up() && status.state().is_backup() &&
+        !context.catalog.IsRemoved(node) &&
+        context.catalog.Find(wire::CatalogEntry::REGISTRY, FormatOwnKey(context, node)) ==
+            nullptr) {
+      keys[node] = member.key_fingerprint();
+    }
+  }
+  if (!keys.empty()) MergeEntries(context, keys);
+}
+
+void RecordRestoredMembers(ReplicationContext& context, bool are_all_replicas_replaced) {
   const wire::Configuration& configuration = context.storage_set.GetConfiguration();
   KeyFingerprints keys;
   for (const wire::MemberKey& member : context.store.GetVoterState().backup_members())
@@ -42,17 +71,10 @@ void RecordRestoredMembers(ReplicationContext& context) {
   const auto lagging_count = std::ranges::count_if(
       context.storage_set.GetMembers(),
       [&](const NodeId& node) { return context.directory.GetStatus(node).needs_catch_up(); });
-  if (lagging_count < kCommitMachineCount) {
+  if (lagging_count < kCommitMachineCount && !are_all_replicas_replaced) {
     for (const NodeId& node : context.catalog.GetRemovedNodes()) keys.erase(node);
   }
-  const uint64_t disk_id = context.store.GetStatus().state().disk_id();
-  Catalog::Entries entries;
-  for (const auto& [node, key_fingerprint] : keys) {
-    *entries.Add() = context.catalog.BuildEntry(
-        wire::CatalogEntry::REGISTRY, fmt::format("{}{:016x}", FormatKeyPrefix(node), disk_id),
-        key_fingerprint);
-  }
-  context.catalog.Merge(entries);
+  MergeEntries(context, keys);
 }
 
 bool IsRestoredMember(const Catalog& catalog, const NodeId& node) {

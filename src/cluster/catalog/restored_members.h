@@ -2,7 +2,7 @@
 
 // The registry entries that reveal a removal whose handover a restore has undone.
 //
-// A store that catches up without a quorum of voters writes one entry for each storage node of its
+// A store that catches up after a restore of several writes one entry for each storage node of its
 // backup and of its configuration. A later removal sees those of its node, and deletes them. So a
 // node that is removed and still has an entry was removed in a history that the restore has lost,
 // and its restored disk can hold the last copy of a record. Its handover is then pending.
@@ -16,8 +16,13 @@ inline constexpr std::string_view kRestoredMemberKeyPrefix = "restored_member/";
 // Sets VoterState::backup_members, if the store has a configuration and has yet to catch up.
 void SaveBackupMembers(ReplicationContext& context, const wire::MemberKeys& member_keys);
 
-// Writes the entries. Runs when the store catches up without a quorum of voters.
-void RecordRestoredMembers(ReplicationContext& context);
+// Writes the entry of each peer that is being restored too. Those peers can catch up and serve,
+// and be removed again, without this store ever catching up with them.
+void RecordRestoredPeers(ReplicationContext& context);
+
+// Writes the entries. Runs when the store catches up without a quorum of voters, or after
+// kReplicaCount stores were replaced together (`are_all_replicas_replaced`).
+void RecordRestoredMembers(ReplicationContext& context, bool are_all_replicas_replaced);
 
 bool IsRestoredMember(const Catalog& catalog, const NodeId& node);
 

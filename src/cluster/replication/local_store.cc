@@ -221,8 +221,10 @@ wire::VoterState& LocalStore::EditVoterState() {
 }
 
 void LocalStore::PublishStatus() {
-  if (status_.state().is_restored() && !voter_.needs_catch_up())
+  if (status_.state().is_restored() && !voter_.needs_catch_up()) {
     status_.mutable_state()->clear_is_emptied();
+    status_.mutable_state()->clear_is_backup();
+  }
   status_.set_slot(voter_.configuration().slot());
   status_.set_needs_catch_up(voter_.needs_catch_up());
   status_.set_lacks_key_votes(voter_.lacks_key_votes());

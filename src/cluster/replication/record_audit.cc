@@ -14,6 +14,11 @@ constexpr Duration kRecountInterval = std::chrono::minutes(1);
 
 }  // namespace
 
+bool CanHoldAllCopies(int64_t lost_count, int64_t machine_count) {
+  // Among three machines, a record has two copies while one machine is off.
+  return lost_count >= std::clamp<int64_t>(machine_count - 1, kCommitMachineCount, kReplicaCount);
+}
+
 void RecordAudit::HandleRequest(const ReplyAddress& address, const wire::RecordIdList& request) {
   wire::ReplicationMessage message;
   wire::RecordIdList& reply = *message.mutable_audit_reply();
@@ -55,11 +60,7 @@ void RecordAudit::DetectEmptiedStores() {
     if (context_.directory.GetStatus(node.node_id()).state().is_emptied())
       emptied_machines.insert(node.machine_id());
   }
-  // Among three machines, a record has two copies while one machine is off.
-  if (std::ssize(emptied_machines) <
-      std::clamp<int64_t>(std::ssize(machines) - 1, kCommitMachineCount, kReplicaCount)) {
-    return;
-  }
+  if (!CanHoldAllCopies(std::ssize(emptied_machines), std::ssize(machines))) return;
   context_.store.EditVoterState().set_may_have_lost_records(true);
   context_.core.outbox.log_entries.push_back(
       {LogEntry::Level::kError,

@@ -11,6 +11,9 @@
 
 namespace seqsplit {
 
+// True if `lost_count` of `machine_count` storage machines can have held every copy of a record.
+bool CanHoldAllCopies(int64_t lost_count, int64_t machine_count);
+
 // Finds the records of which this node has only a released summary, and that no store holds any
 // more. A record can also be lost without such a summary, so it reports when as many stores as a
 // record has copies are emptied at once.

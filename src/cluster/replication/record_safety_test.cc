@@ -158,6 +158,20 @@ TEST(RecordAuditTest, ReportsThreeStoresEmptiedAtOnceUntilTheLossIsAccepted) {
   EXPECT_FALSE(MayHaveLostRecords(cluster, 0));
 }
 
+TEST(RecordAuditTest, ReportsARecoveryWithoutThreeOfSixMachinesButNotWithoutTwo) {
+  for (const std::set<NodeId>& lost_nodes :
+       {std::set<NodeId>{"0", "1", "2"}, std::set<NodeId>{"0", "1"}}) {
+    TestCluster cluster(6);
+    cluster.RestartOnly({});
+    cluster.EditStoreState(5, [&](wire::StoreState& state) {
+      EXPECT_TRUE(StartNextEpoch(state, "5", lost_nodes, /*random_id=*/9));
+    });
+    cluster.RestartOnly({3, 4, 5});
+    cluster.RunFor(10s);
+    EXPECT_EQ(MayHaveLostRecords(cluster, 5), lost_nodes.size() == 3);
+  }
+}
+
 TEST(RecordAuditTest, ReportsNothingForJoinsOrForStoresEmptiedTwoAtATime) {
   TestCluster cluster(6);
   for (int index = 0; index < 6; index += 2) {

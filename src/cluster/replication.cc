@@ -158,6 +158,7 @@ void Replication::HandleTick() {
   parts.retainer.HandleTick();
   parts.handover.HandleTick();
   parts.late_handover_sender.HandleTick();
+  parts.late_handover_receiver.HandleTick();
   parts.repair.UpdatePendingRepairs();
   parts.audit.HandleTick();
   parts.announcer.HandleTick();

@@ -96,6 +96,15 @@ void LateHandoverSender::SendRequest(const NodeId& node, wire::LateHandoverMessa
   SendMessage(context_.core, node, std::move(request));
 }
 
+void LateHandoverReceiver::HandleTick() {
+  std::optional<int64_t>& time_ms = context_.pending_handover_time_ms;
+  if (ListPendingHandovers(context_.catalog).empty()) {
+    time_ms.reset();
+  } else if (!time_ms && lease_.IsHeld()) {  // With a lease, this node has the members' time.
+    time_ms = context_.clock.GetTimeMs();
+  }
+}
+
 void LateHandoverReceiver::HandleRequest(const NodeId& sender,
                                          const wire::LateHandoverMessage& request) {
   if (!context_.catalog.IsRemoved(sender) || !IsRestoredMember(context_.catalog, sender)) return;

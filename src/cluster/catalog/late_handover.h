@@ -52,6 +52,8 @@ class LateHandoverReceiver {
                        const CatalogLease& lease)
       : context_(context), replica_(replica), repair_(repair), lease_(lease) {}
 
+  // Updates ReplicationContext::pending_handover_time_ms.
+  void HandleTick();
   void HandleRequest(const NodeId& sender, const wire::LateHandoverMessage& request);
 
   // Ends every pending handover, for an AcceptRecordLossCall.

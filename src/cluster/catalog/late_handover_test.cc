@@ -165,6 +165,29 @@ TEST_F(LateHandoverTest, DeletionOfAllRecordsAfterTheHandoverCoversOneWithALater
   EXPECT_EQ(ReadErrorCode(response_id), ErrorCode::kNotFound);
 }
 
+TEST_F(LateHandoverTest, ShortCopyIsNeitherReadNorCancelledUntilTheHandoverEnds) {
+  StartRestoredNodes();
+  cluster_.RunFor(8s);
+  const std::string response_id = cluster_.CreateRecord(0, 2);
+  cluster_.RestartOnly({2, 3, 4});
+  cluster_.RunFor(10s);
+  cluster_.GetReplication(2).OpenRecord(response_id);
+  cluster_.RunFor(2s);
+  cluster_.AppendTokens(2, response_id, 2, 5);
+  cluster_.RunFor(1s);
+  ASSERT_EQ(cluster_.GetCommittedCount(2), 5);
+  StartRemainingMembers();
+  EXPECT_EQ(ReadErrorCode(response_id), ErrorCode::kUnavailable);
+  EXPECT_EQ(GetErrorCode(cluster_.Call(0, CancelCall{response_id, "ann"})),
+            ErrorCode::kUnavailable);
+  const std::string later_id = cluster_.CreateRecord(1, 2);
+  EXPECT_EQ(ReadErrorCode(later_id), std::nullopt);
+  EXPECT_EQ(GetErrorCode(cluster_.Call(0, CancelCall{later_id, "ann"})), std::nullopt);
+  StartRemovedNodes();
+  const ClientEvent event = cluster_.Call(0, ReadRecordCall{response_id, "ann"});
+  EXPECT_EQ(std::get<RecordRead>(event).tokens.size(), 5);
+}
+
 TEST_F(LateHandoverTest, IsPendingIfTheRestoredMembersStoppedBeforeTheirCatchUp) {
   StartRestoredNodes();
   cluster_.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {

@@ -101,15 +101,14 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
       StartTransfer(*longest, *token_count);
       return PollTransfer();
     }
-  } else if (was_handover_pending_ || !ListPendingHandovers(context_.catalog).empty()) {
-    if (has_all_replies) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "Response {} can be on a removed node that has yet to hand its restored "
-                       "records over; see `seqsplit doctor`.",
-                       response_id_);
-    }
   } else if (HasQuorum()) {
     return not_found();
+  }
+  if (has_all_replies && MayBeOnRemovedNode()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "Response {} can be on a removed node that has yet to hand its restored "
+                     "records over; see `seqsplit doctor`.",
+                     response_id_);
   }
   if ((!has_all_replies || IsConfigurationStale()) && elapsed_time < kLookupTimeout)
     return std::nullopt;
@@ -132,8 +131,17 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::LookupReply& l
   return HasQuorum() ? std::optional(longest_count) : std::nullopt;
 }
 
+bool RecordLookup::MayBeOnRemovedNode() const {
+  if (!was_handover_pending_ && ListPendingHandovers(context_.catalog).empty()) return false;
+  const wire::LookupReply* longest = FindLongestCopy();
+  if (longest == nullptr) return true;
+  const std::optional<int64_t>& time_ms = context_.pending_handover_time_ms;
+  return !IsFinished(longest->extent()) &&
+         (!time_ms || longest->copy().metadata().created_cluster_time_ms() <= *time_ms);
+}
+
 bool RecordLookup::HasQuorum() const {
-  return !IsConfigurationStale() &&
+  return !IsConfigurationStale() && !MayBeOnRemovedNode() &&
          CountMissingReplies() <
              std::min<int64_t>(kCommitMachineCount, std::ssize(context_.storage_set.GetMembers()));
 }

@@ -62,6 +62,8 @@ class RecordLookup {
   bool IsConfigurationStale() const;
   bool HasEveryMemberReplied() const;
   int CountMissingReplies() const;
+  // True if a pending late handover can bring the record, or further tokens of it.
+  bool MayBeOnRemovedNode() const;
   bool HasQuorum() const;
   // Returns nothing if the replies do not determine the length of the cancelled record.
   std::optional<int> DetermineFinalLength(const wire::LookupReply& longest);

@@ -229,6 +229,16 @@ TEST_F(SurvivingMajorityTest, HandoverIsPendingOnceThreeStoresAreReplacedTogethe
   EXPECT_THAT(ListPendingHandovers(), ElementsAre(Key("2"), Key("3"), Key("4")));
 }
 
+TEST_F(SurvivingMajorityTest, HandoverIsPendingIfTheFirstOfThreeStoresIsEmptied) {
+  RestoreBackups({5, 6});
+  cluster_.RestartOnly({0, 1, 8});
+  cluster_.RestartWithEmptyDisk(7);
+  cluster_.RunFor(10s);
+  for (const int index : {5, 6}) cluster_.Start(index);
+  cluster_.RunFor(10s);
+  EXPECT_THAT(ListPendingHandovers(), testing::SizeIs(3));
+}
+
 TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfEachStoreGetsItsCopiesBeforeTheNextRestore) {
   for (const int index : {5, 6, 7}) {
     RestoreBackups({index});
@@ -236,6 +246,16 @@ TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfEachStoreGetsItsCopiesBeforeT
     cluster_.RunFor(10s);
   }
   EXPECT_THAT(ListPendingHandovers(), IsEmpty());
+}
+
+// A known issue; see tests/test_known_operations.py.
+TEST_F(SurvivingMajorityTest, DISABLED_HandoverIsPendingIfTheThirdStoreIsEmptied) {
+  RestoreBackups({5, 6});
+  cluster_.RestartOnly({0, 1, 5, 6, 8});
+  cluster_.RunFor(10s);
+  cluster_.RestartWithEmptyDisk(7);
+  cluster_.RunFor(10s);
+  EXPECT_THAT(ListPendingHandovers(), testing::SizeIs(3)) << "no handover starts";
 }
 
 // A known issue; see tests/test_known_operations.py.

@@ -6,6 +6,13 @@
 #include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
+namespace {
+
+// Every unstreamed request with `store: false` leaves a deletion marker, which lasts for twice its
+// record's retention_ms. The record has its own, shorter period; see ClusterClock.
+constexpr int64_t kTemporaryMarkerLifetimeMs = 86'400'000;
+
+}  // namespace
 
 RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
                              std::vector<NodeId> compute_nodes)
@@ -37,6 +44,9 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   if (header_->is_temporary()) *metadata.mutable_context_erasure() = BuildContextErasure(*header_);
   if (const std::optional<int64_t> retention_ms = SelectOriginalRetentionMs(context))
     metadata.set_retention_ms(*retention_ms);
+  if (header_->is_temporary() &&
+      (metadata.retention_ms() == 0 || metadata.retention_ms() > kTemporaryMarkerLifetimeMs / 2))
+    metadata.set_retention_ms(kTemporaryMarkerLifetimeMs / 2);
   writer_.emplace(context, std::move(record), purpose_, std::move(compute_nodes));
 }
 

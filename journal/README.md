@@ -222,6 +222,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Removing healthy nodes in a row lost records](removals-lose-records.md)
 - [`doctor` passed while every question was refused](doctor-passes-without-answers.md)
 - [A cancelled record grew, and became `completed`](cancelled-record-grows.md)
+- [A replica lost a cancellation marker, and delivered tokens were cut off](cancellation-marker-lost.md)
+- [Requests with `store: false` filled the catalog](unstored-markers-fill-catalog.md)
 - [An unstored response was deleted before its client had it](unstored-stream-deleted.md)
 - [A stream ended with `not_found` after its node was cut off](open-record-expires.md)
 - [The node that was upgraded last lost its retention period, and its records](late-node-loses-retention.md)

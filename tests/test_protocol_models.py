@@ -68,6 +68,8 @@ PLANTED_BUGS = {
     "removal beside an emptied disk": ("removal", " && (emptied & OTHERS) == 0", ""),
     "each lookup has its own final length": ("cancellation", "final_length == NONE ->", "true ->"),
     "final length is not committed": ("cancellation", "node == missing_node ->", "true ->"),
+    "unsaved marker counts": ("cancellation", "(!is_full[node] && !needs", "(!needs"),
+    "emptied store accepts new tokens": ("cancellation", " && !needs_catch_up[_pid]", ""),
     "any half is a majority": ("lease", "IS_MAJORITY(set, ALL)", "(COUNT(set) >= 2)"),
     "confirmation waits for no lease": ("lease", "MAX(wait_ticks, grant_ticks[_pid])", "0"),
     "lease runs from the reply": ("lease", "= reply_ticks;", "= LEASE_TICKS;"),

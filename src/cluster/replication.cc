@@ -177,7 +177,7 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
   const ReplyAddress address{sender, message.request_id(), message.is_repair()};
   switch (message.body_case()) {
     case wire::ReplicationMessage::kWriteRequest:
-      parts.replica.HandleWrite(address, message.write_request());
+      parts.replica.HandleWrite(address, message.write_request(), parts.lease.IsHeld());
       break;
     case wire::ReplicationMessage::kLocationUpdate:
       parts.replica.HandleLocationUpdate(message.location_update());

@@ -50,5 +50,47 @@ TEST(CancellationTest, ConcurrentCancellationsThatFindDifferentLengthsAgree) {
             std::get<RecordRead>(cluster.WaitForEvent(second)).tokens.size());
 }
 
+// Node 4 is the gateway, and has not learned of the cancellation. Node 3 has just started.
+void AppendTokensInMinority(TestCluster& cluster, const std::string& id) {
+  cluster.RunFor(1s);
+  cluster.AppendTokens(4, id, 1, 3);
+  cluster.RunFor(6s);
+  cluster.Partition({0, 0, 0, 0, 0});
+  cluster.RunFor(6s);
+}
+
+TEST(CancellationTest, KeepsDeliveredTokensAfterARestartWithAnUnsavedMarker) {
+  TestCluster cluster(5);
+  const std::string id = cluster.CreateRecord(4, 1);
+  cluster.Partition({0, 0, 0, 0, 1});
+  cluster.GetNode(3).is_disk_full = true;
+  EXPECT_EQ(GetErrorCode(cluster.Call(0, CancelCall{id, "ann"})), ErrorCode::kUnavailable);
+  cluster.Crash(3);
+  cluster.GetNode(3).is_disk_full = false;
+  cluster.Partition({0, 0, 0, 1, 1});
+  cluster.Start(3);
+  AppendTokensInMinority(cluster, id);
+  ASSERT_EQ(cluster.GetCommittedCount(4), 3);
+  EXPECT_THAT(std::get<RecordRead>(cluster.Call(0, ReadRecordCall{id, "ann"})).tokens, SizeIs(3));
+}
+
+TEST(CancellationTest, EmptiedStoreCommitsNoTokenAfterTheFinalLength) {
+  TestCluster cluster(5);
+  const std::string id = cluster.CreateRecord(4, 1);
+  cluster.Partition({0, 0, 0, 0, 1});
+  ASSERT_THAT(std::get<RecordRead>(cluster.Call(0, CancelCall{id, "ann"})).tokens, SizeIs(1));
+  cluster.Partition({0, 0, 0, 1, 1});
+  cluster.RestartWithEmptyDisk(3);
+  AppendTokensInMinority(cluster, id);
+  EXPECT_EQ(cluster.GetCommittedCount(4), 1);
+}
+
+TEST(CancellationTest, SucceedsWithTwoFullDisksIfEveryNodeReplies) {
+  TestCluster cluster(5);
+  const std::string id = cluster.CreateRecord(0, 1);
+  cluster.GetNode(3).is_disk_full = cluster.GetNode(4).is_disk_full = true;
+  EXPECT_THAT(std::get<RecordRead>(cluster.Call(1, CancelCall{id, "ann"})).tokens, SizeIs(1));
+}
+
 }  // namespace
 }  // namespace seqsplit

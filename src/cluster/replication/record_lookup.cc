@@ -127,6 +127,7 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::LookupReply& l
   const int longest_count = longest.extent().token_count();
   const std::optional<int> final_count = context_.catalog.FindFinalLength(response_id_);
   if (final_count && *final_count <= longest_count) return final_count;
+  if (!final_count && !IsFinished(longest.extent()) && !AreWritersFenced()) return std::nullopt;
   // A quorum lacks tokens of a final length only if every disk that had them is gone.
   return HasQuorum() ? std::optional(longest_count) : std::nullopt;
 }
@@ -144,6 +145,21 @@ bool RecordLookup::HasQuorum() const {
   return !IsConfigurationStale() && !MayBeOnRemovedNode() &&
          CountMissingReplies() <
              std::min<int64_t>(kCommitMachineCount, std::ssize(context_.storage_set.GetMembers()));
+}
+
+bool RecordLookup::AreWritersFenced() const {
+  const auto& replies = broadcast_->GetReplies();
+  std::set<NodeId> fenced_nodes = context_.storage_set.GetMembers();
+  const size_t unfenced_count = std::erase_if(fenced_nodes, [&](const NodeId& node) {
+    const auto reply = replies.find(node);
+    return reply == replies.end() || reply->second.lookup_reply().disk_id() == 0 ||
+           reply->second.lookup_reply().has_unsaved_markers();
+  });
+  if (unfenced_count < kCommitMachineCount) return true;
+  // Every running gateway has the marker, and one that restarts gets it with its lease.
+  return context_.storage_set.HasQuorum(fenced_nodes) &&
+         std::ranges::all_of(context_.view.nodes,
+                             [&](const auto& entry) { return replies.contains(entry.first); });
 }
 
 bool RecordLookup::IsConfigurationStale() const {

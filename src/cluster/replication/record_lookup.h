@@ -65,6 +65,8 @@ class RecordLookup {
   // True if a pending late handover can bring the record, or further tokens of it.
   bool MayBeOnRemovedNode() const;
   bool HasQuorum() const;
+  // True if no token can be committed after the replies, also if failed stores restart.
+  bool AreWritersFenced() const;
   // Returns nothing if the replies do not determine the length of the cancelled record.
   std::optional<int> DetermineFinalLength(const wire::LookupReply& longest);
   // Returns null if there is no copy or all have expired.

@@ -101,7 +101,8 @@ Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> s
   changed_records_.clear();
 }
 
-void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request) {
+void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request,
+                          bool has_lease) {
   const std::string& response_id = request.response_id();
   wire::ReplicationMessage message;
   wire::WriteReply& reply = *message.mutable_write_reply();
@@ -110,9 +111,12 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
   // This node would erase the copy before it has learned the sender's longer retention period.
   const bool is_premature =
       !request.copy().header().empty() && context_.clock.IsExpired(request.copy().metadata());
+  // An emptied or restored store can have lost the cancellation marker. A lease brings it back.
+  const bool may_be_cancelled = context_.catalog.IsCancelled(response_id) ||
+                                (context_.store.GetStatus().needs_catch_up() && !has_lease);
   if (is_premature || !context_.store.GetStatus().accepts_writes() ||
       context_.store.IsOverloaded() || context_.catalog.IsDeleted(response_id) ||
-      (context_.catalog.IsCancelled(response_id) && !request.is_restoration())) {
+      (may_be_cancelled && !request.is_restoration())) {
     ReplyWithMarkers(address, response_id, std::move(message));
     return;
   }
@@ -145,6 +149,8 @@ void Replica::HandleLookup(const ReplyAddress& address, const wire::LookupReques
     ReplyWithMarkers(address, response_id, std::move(message));
     return;
   }
+  // A store that recovers before the read saves its catalog again only after it.
+  message.mutable_lookup_reply()->set_has_unsaved_markers(context_.store.GetFailure().has_value());
   // The read follows every accepted write in the store's queue, so the reply includes them.
   context_.store.Submit(
       ReadStoredRecord{response_id, range},
@@ -159,6 +165,7 @@ void Replica::HandleLookup(const ReplyAddress& address, const wire::LookupReques
           reply.set_released_length(event.summary->released_length());
         }
         if (event.status) reply.set_disk_id(context_.store.GetStatus().state().disk_id());
+        if (context_.store.GetFailure()) reply.set_has_unsaved_markers(true);
         reply.set_slot(context_.storage_set.GetSlot());
         ReplyWithMarkers(address, response_id, std::move(message));
       });

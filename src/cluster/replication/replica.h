@@ -29,7 +29,7 @@ class Replica {
  public:
   Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records);
 
-  void HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request);
+  void HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request, bool has_lease);
   // Stores a copy that the caller has checked. `on_outcome` runs once that is synced or has failed.
   void StoreCopy(wire::WriteRequest request,
                  std::function<void(wire::WriteReply::Outcome)> on_outcome);

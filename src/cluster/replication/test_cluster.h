@@ -35,6 +35,7 @@ struct TestNode {
   Duration monotonic_clock_lag{0};
   bool is_disk_stalled = false;
   bool fails_erasures = false;
+  bool is_disk_full = false;
   bool is_store_unreadable = false;  // At its next start.
   bool is_late_member = false;
   bool stores_records = true;
@@ -288,9 +289,11 @@ class TestCluster {
         node.replication->HandleMessage(sender, envelope.replication());
       }
     }
-    if (node.fails_erasures) {
+    if (node.fails_erasures || node.is_disk_full) {
       std::erase_if(node.unsynced_commands, [&](const StoreCommand& command) {
-        if (!std::holds_alternative<EraseStoredRecord>(command.operation)) return false;
+        if (node.is_disk_full ? std::holds_alternative<ReadStoredRecord>(command.operation)
+                              : !std::holds_alternative<EraseStoredRecord>(command.operation))
+          return false;
         node.replication->HandleStoreEvent(
             {.command_id = command.command_id,
              .status = std::unexpected(Error{ErrorCode::kIoFailure})});

@@ -147,6 +147,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`join-command` printed a replaced secret on a full disk](join-command-printed-old-secret.md)
 - [A paused virtual machine counted an expired vote](paused-virtual-machine.md)
 - [Two memberships served side by side after a restore](two-memberships-after-restore.md)
+- [An excluded node gave a lease to its restarted peer](excluded-node-granted-leases.md)
 - [A laptop kept refusing a restored node](laptop-refused-restored-node.md)
 - [`recover` let a removed machine start an epoch](recover-on-removed-machine.md)
 - [`remove` said nothing about ca.key](removal-of-the-ca-key.md)

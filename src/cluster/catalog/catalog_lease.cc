@@ -21,7 +21,12 @@ constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
 void CatalogLease::UpdateState() {
   const wire::StoreStatus& status = context_.store.GetStatus();
-  if (!status.is_verified() && HasPassedVerification()) context_.store.MarkVerified();
+  if (!excluding_nodes_.empty()) {
+    // Its vote could give a lease to a peer that has not heard of the other history yet.
+    if (status.is_verified()) context_.store.SetVerified(false);
+  } else if (!status.is_verified() && HasPassedVerification()) {
+    context_.store.SetVerified(true);
+  }
   if (status.needs_catch_up()) UpdateCatchUp();
   end_time_ = ComputeEndTime();
   LogMissingLease();

@@ -27,7 +27,7 @@ class CatalogLease {
   void MarkRemoved() { is_removed_ = true; }
   // True if this node was removed, and a restore can have undone its handover.
   bool IsRemovedAfterRestore() const;
-  // There is no lease while a member that has one rejects this node. Each then has a majority of
+  // There is no lease or vote while a member with a lease rejects this node. Each has a majority of
   // another history, and they cannot merge. Returns true if `nodes` is new.
   bool SetExcludingNodes(const std::set<NodeId>& nodes) {
     return std::exchange(excluding_nodes_, nodes) != nodes;

@@ -238,6 +238,20 @@ TEST(CatalogLeaseTest, ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk) {
   EXPECT_THAT(ReadRegistry(cluster, 3, "key/"), IsEmpty()) << "the revocation is lost";
 }
 
+TEST(CatalogLeaseTest, ExcludedNodeGivesARestartedPeerNoLeaseUntilItIsAccepted) {
+  TestCluster cluster(3);
+  cluster.RestartOnly({1, 2});
+  cluster.RunFor(3s);
+  cluster.GetReplication(1).SetPeerIdentities({.excluding_nodes = {"0"}});
+  cluster.Crash(2);
+  cluster.Start(2);
+  cluster.RunFor(5s);
+  EXPECT_FALSE(cluster.GetReplication(2).HasLease());
+  cluster.GetReplication(1).SetPeerIdentities({});
+  cluster.RunFor(2s);
+  for (const int index : {1, 2}) EXPECT_TRUE(cluster.GetReplication(index).CanCommit()) << index;
+}
+
 TEST(CatalogLeaseTest, WriteAfterARecoverySupersedesOneThatAnAbsentNodeBringsBack) {
   TestCluster cluster(2);
   std::unique_ptr<RecordStore> backup = SaveBackupAndAddNodes(cluster, 2, 3);

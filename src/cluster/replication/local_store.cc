@@ -176,8 +176,8 @@ void LocalStore::SetLeaving(bool is_leaving) {
   status_.set_sequence(status_.sequence() + 1);
 }
 
-void LocalStore::MarkVerified() {
-  status_.set_is_verified(true);
+void LocalStore::SetVerified(bool is_verified) {
+  status_.set_is_verified(is_verified);
   status_.set_sequence(status_.sequence() + 1);
 }
 

@@ -48,7 +48,7 @@ class LocalStore {
   void SetLeaving(bool is_leaving);
   // Makes the store catch up, and get its copies, under `new_disk_id`.
   void MarkRolledBack(uint64_t new_disk_id);
-  void MarkVerified();
+  void SetVerified(bool is_verified);
   void MarkCaughtUp();
   void MarkKeyVotesRestored();
   void MarkRestored();

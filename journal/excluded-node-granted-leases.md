@@ -7,8 +7,8 @@
 **Cause.** An excluded node held no lease but still voted, so the two were a majority of their membership. The restarted one waits 1 s for absent members, and the other membership took longer to admit it.
 That race is older than the [admission under a renewed lease](paused-virtual-machine.md), which adds an exchange to it.
 
-**Fix.** An excluded node does not vote.
+**Fix.** An excluded node does not vote until it learns a later configuration. Without that limit, one that had merged with the other membership lacked its vote while a rejecting member was off.
 
-**Cost.** If the rejecting member stops, the excluded node lacks its vote, as well as its lease, until it restarts.
+**Cost.** If the rejecting member stops, the excluded node lacks its vote until it restarts or learns such a configuration.
 
-**Test.** `ExcludedNodeGivesARestartedPeerNoLeaseUntilItIsAccepted`.
+**Tests.** `ExcludedNodeGivesARestartedPeerNoLeaseUntilItIsAccepted` and `ExcludedNodeVotesAgainInALaterConfiguration`.

@@ -21,7 +21,7 @@ constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
 void CatalogLease::UpdateState() {
   const wire::StoreStatus& status = context_.store.GetStatus();
-  if (!excluding_nodes_.empty()) {
+  if (!excluding_nodes_.empty() && excluded_slot_ == context_.storage_set.GetSlot()) {
     // Its vote could give a lease to a peer that has not heard of the other history yet.
     if (status.is_verified()) context_.store.SetVerified(false);
   } else if (!status.is_verified() && HasPassedVerification()) {

@@ -30,6 +30,7 @@ class CatalogLease {
   // There is no lease or vote while a member with a lease rejects this node. Each has a majority of
   // another history, and they cannot merge. Returns true if `nodes` is new.
   bool SetExcludingNodes(const std::set<NodeId>& nodes) {
+    if (excluding_nodes_.empty()) excluded_slot_ = context_.storage_set.GetSlot();
     return std::exchange(excluding_nodes_, nodes) != nodes;
   }
 
@@ -60,6 +61,7 @@ class CatalogLease {
   std::optional<Instant> warning_time_;
   bool is_removed_ = false;
   std::set<NodeId> excluding_nodes_;
+  uint64_t excluded_slot_ = 0;  // At the start of the exclusion. The store votes in a later one.
   // The nodes whose stores were emptied or from a backup at any time of the current catch-up.
   std::set<NodeId> replaced_nodes_;
 };

@@ -252,6 +252,17 @@ TEST(CatalogLeaseTest, ExcludedNodeGivesARestartedPeerNoLeaseUntilItIsAccepted) 
   for (const int index : {1, 2}) EXPECT_TRUE(cluster.GetReplication(index).CanCommit()) << index;
 }
 
+TEST(CatalogLeaseTest, ExcludedNodeVotesAgainInALaterConfiguration) {
+  TestCluster cluster(3);
+  cluster.GetReplication(1).SetPeerIdentities({.excluding_nodes = {"0"}});
+  const ChangeRegistryCall change{
+      .build_change = [](const RegistryReader&) { return RegistryChange{.is_ordered = true}; }};
+  ASSERT_FALSE(GetErrorCode(cluster.Call(2, change)));
+  cluster.Crash(0);
+  cluster.RunFor(6s);
+  EXPECT_TRUE(cluster.GetReplication(2).HasLease());
+}
+
 TEST(CatalogLeaseTest, WriteAfterARecoverySupersedesOneThatAnAbsentNodeBringsBack) {
   TestCluster cluster(2);
   std::unique_ptr<RecordStore> backup = SaveBackupAndAddNodes(cluster, 2, 3);

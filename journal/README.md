@@ -437,3 +437,5 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Tests for three issues that only real machines showed](real-machine-issues.md)
 - [A fault run ended with 404 at its last step](fault-run-repeated-purge.md)
 - [The index of spans was outside the memory budget](span-index-outside-budget.md)
+- [A `store: false` response never expired](unstored-response-never-expired.md)
+- [The page raised a script error after a sign-out](script-error-after-sign-out.md)

@@ -218,6 +218,15 @@ def test_wrong_key_is_refused_and_a_revoked_key_signs_out(cluster, page):
     assert page.browser.execute_script("return sessionStorage.length + localStorage.length") == 0
 
 
+def test_search_that_outlasts_a_sign_out_raises_no_error(page, staff_key):
+    page.wait_for_text("#account-name", "Ada")
+    page.browser.execute_script(
+        """const search = document.getElementById("search");
+        document.getElementById("app").remove();
+        search.oninput();"""
+    )
+
+
 def test_dashboard_follows_the_cluster_and_keys_can_be_issued(start_cluster, page):
     cluster = start_cluster()
     page.sign_in(cluster.nodes[0].url + "/#dashboard", cluster.api_key)

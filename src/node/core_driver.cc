@@ -157,10 +157,7 @@ void CoreDriver::ReportPeerIdentities() {
   ApplyPeerInput(std::move(identities));
 }
 
-void CoreDriver::PostInput(CoreInput input) {
-  boost::asio::post(dependencies_.event_loop,
-                    [this, input = std::move(input)]() mutable { ApplyInput(std::move(input)); });
-}
+void CoreDriver::PostInput(CoreInput input) { inputs_.PostInput(std::move(input)); }
 
 void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
   switch (event) {

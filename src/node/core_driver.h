@@ -7,6 +7,7 @@
 #include "engine/executor.h"
 #include "model/model.h"
 #include "node/call_table.h"
+#include "node/input_queue.h"
 #include "node/peer_network.h"
 #include "node/span_store_threads.h"
 #include "node/state_file.h"
@@ -64,6 +65,8 @@ class CoreDriver {
   Instant last_commit_capable_time_;
   bool is_open_to_peers_ = false;
   std::vector<CoreInput> held_inputs_;
+  InputQueue inputs_{dependencies_.event_loop,
+                     [this](CoreInput input) { ApplyInput(std::move(input)); }};
   CallTable calls_;
   StoreThread store_;
   SpanStoreThreads span_store_;

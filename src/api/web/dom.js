@@ -1,6 +1,9 @@
 // DOM construction. Strings always become text nodes, so no model output or file name is markup.
 
-export const getElement = (id) => document.getElementById(id);
+const app = document.getElementById("app");
+
+/** Signing out detaches #app, and a request that ends before the reload still updates it. */
+export const getElement = (id) => document.getElementById(id) ?? app.querySelector(`#${CSS.escape(id)}`);
 
 /** Returns a new element with `properties` assigned and `children` appended. */
 export function createElement(tag, properties = {}, ...children) {

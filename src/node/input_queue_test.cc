@@ -1,0 +1,27 @@
+#include "node/input_queue.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/post.hpp>
+#include <thread>
+#include <vector>
+
+namespace seqsplit {
+namespace {
+
+TEST(InputQueueTest, CallThatTheEventLoopStartsPrecedesItsCloseByAnotherThread) {
+  boost::asio::io_context event_loop(1);
+  std::vector<bool> is_start;
+  InputQueue queue(event_loop, [&](const CoreInput& input) {
+    is_start.push_back(std::holds_alternative<CallStarted>(input));
+  });
+  boost::asio::post(event_loop, [&] {
+    queue.PostInput(CallStarted{1, RetainRecordCall{"response"}});
+    std::thread([&] { queue.PostInput(CallClosed{1}); }).join();
+  });
+  event_loop.run();
+  EXPECT_THAT(is_start, testing::ElementsAre(true, false));
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -314,6 +314,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [An HTML table of flex or grid boxes lost its columns](flex-and-grid-tables.md)
 - [A row at the edge of a single page lost a value](row-at-page-edge-lost-a-value.md)
 - [A PDF's watermark was left out without a warning](watermark-left-out-silently.md)
+- [A step number joined the number beside it](step-number-joined-a-number.md)
+- [A drop cap left a name](drop-cap-left-a-name.md)
+- [A wavy signature deleted a name](wavy-signature-deleted-a-name.md)
+- [A tick between two lines was left out without a warning](tick-between-lines-lost-silently.md)
 - [A complete mail with a signature seemed cut](signed-mail-seemed-cut.md)
 - [Rows beside another table were joined](rows-beside-a-table-joined.md)
 - [A chart's markers were read as ticks and crosses](chart-markers-read-as-crosses.md)

@@ -27,6 +27,13 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A merged cell with a gap before an amount, in a PDF without tags | Two cells without a border between them have the same drawing ([merged-cell-with-a-gap.md](merged-cell-with-a-gap.md)) |
 | A value under another heading, in a PDF table with an empty column | Left-aligned headings over right-aligned values can have the positions of centred headings with another column empty ([values-under-wrong-heading.md](values-under-wrong-heading.md)) |
 | A mail that is cut after a sentence, or fits a language under another Latin label | Its bytes are also those of a correct mail ([mail-cut-at-a-line-end.md](mail-cut-at-a-line-end.md), [latin-label-mix-up.md](latin-label-mix-up.md)) |
+| A warning for a complete mail without a signature or a last full stop | Its bytes are also those of a cut mail, and a missing warning is the worse error ([signed-mail-seemed-cut.md](signed-mail-seemed-cut.md)) |
+| A single step number that touches a number; a name's drop cap with a wide gap | A label and a drop cap have the same drawing. Only a second step number, the gap or the dictionary separates them ([step-number-joined-a-number.md](step-number-joined-a-number.md), [drop-cap-left-a-name.md](drop-cap-left-a-name.md)) |
+| A wavy signature across whole words | A wavy strike has the same drawing ([wavy-signature-deleted-a-name.md](wavy-signature-deleted-a-name.md)) |
+| Prose beside a table; a table's column of lower-case phrases | Both have the positions of the other reading, and 0.2.2 misread them too. The order of drawing could decide some, but each change of that rule has broken other pages ([rows-beside-a-table-joined.md](rows-beside-a-table-joined.md)). Not attempted |
+| Ticks and crosses between two lines | A chart's markers are in no line either ([tick-between-lines-lost-silently.md](tick-between-lines-lost-silently.md)) |
+| A LibreOffice watermark | It needs OCR of large, slanted, pale polygons behind other text ([watermark-left-out-silently.md](watermark-left-out-silently.md)). Not attempted |
+| The style sheets of an `.mht` file | The HTML reader gets one part, and would have to resolve `cid:` and `Content-Location` links to the others. Not attempted |
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities alone takes about 320 MiB on a gateway that also generates them. One quota for all needs a lower limit, or a reply that is sent in parts ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |
 | A true citation after another document's name | Telling "and a fee of $75" from "and supplies cost $340" needs a parser, and a false match is the worse error ([replaced-term-reported-missing.md](replaced-term-reported-missing.md)) |
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |

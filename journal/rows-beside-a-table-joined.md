@@ -8,4 +8,4 @@
 
 **Fix.** The order of drawing joins no lines if two adjacent columns are drawn row by row. A page is searched for columns with wide gutters first.
 
-**Tests.** `test_rows_beside_a_shorter_table_stay_separate`. The order of the search was checked on the timetable only (`issue840.pdf` of pdf.js).
+**Tests.** `test_rows_beside_a_shorter_table_stay_separate` and `test_narrow_cells_below_columns_do_not_make_the_columns_a_table`. The timetable is `issue840.pdf` of pdf.js.

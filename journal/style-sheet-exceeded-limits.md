@@ -8,4 +8,4 @@
 
 **Fix.** Only searches of 32 nodes or more are cached, which leaves 5 s for that page. A rule inside 32 layers or with more than 64 `&` is not applied, with the usual warning. A nested `repeat()` is invalid.
 
-**Test.** `test_deeply_nested_style_sheet_stays_within_the_limits`. The cache was only measured.
+**Tests.** `test_deeply_nested_style_sheet_stays_within_the_limits` and `test_has_selector_is_not_cached_for_each_rule_and_element`.

@@ -1,9 +1,12 @@
 """HTML text is read where the cascade, the clipping and the painting order of a browser show it."""
 
+import subprocess
+import sys
 import time
 
 import pytest
 from document_support import convert
+from local_cluster import BINARY_PATH
 from test_documents_html import build_page, convert_to_lines
 
 BODY = "<div><p>Fee <b></b></p></div><i></i><section><p>Tax</p></section>"
@@ -138,3 +141,22 @@ def test_deeply_nested_style_sheet_stays_within_the_limits(style_sheet):
     start_time = time.monotonic()
     assert convert(build_page(style_sheet, "<p>Fee"))["text"] == "Fee"
     assert time.monotonic() - start_time < 20  # The node's timeout for a conversion.
+
+
+def measure_peak_memory(file_bytes):
+    """Starts the converter from a new interpreter, because ru_maxrss includes the parent's size."""
+    script = (
+        "import resource, subprocess, sys;"
+        "subprocess.run(sys.argv[1:], stdout=subprocess.DEVNULL, check=True);"
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+    )
+    command = [sys.executable, "-c", script, BINARY_PATH.with_name("seqsplit-convert")]
+    return int(subprocess.check_output(command, input=file_bytes))
+
+
+def test_has_selector_is_not_cached_for_each_rule_and_element():
+    """The cache's entries took the time. Their memory does not depend on the machine's load."""
+    style_sheet = "".join(f":has(.a{index}) {{color: red}}" for index in range(300))
+    body = "<div><p><b>Fee</b></p></div>" * 3000
+    baseline_memory = measure_peak_memory(build_page("", body))
+    assert measure_peak_memory(build_page(style_sheet, body)) < 1.5 * baseline_memory

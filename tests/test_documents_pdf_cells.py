@@ -215,6 +215,17 @@ def test_irregular_or_high_curve_deletes_nothing_and_has_a_warning(periods, cont
     assert "A line crosses" in str(document["warnings"])
 
 
+@pytest.mark.parametrize(("x", "text"), [(72, "Signed by Smith"), (50, "Jonathan Smith")])
+def test_wave_that_ends_inside_a_word_deletes_nothing_and_has_a_warning(x, text):
+    def paint(canvas):
+        canvas.drawString(x, 700, text)
+        draw_wave(canvas, [10] * 7)
+
+    document = convert(draw_pdf(paint))
+    assert document["text"] == text
+    assert "A line crosses" in str(document["warnings"])
+
+
 def test_long_line_through_the_cells_of_a_table_row_deletes_them():
     def paint(canvas):
         canvas.grid([72, 250, 430], [735, 715, 695])

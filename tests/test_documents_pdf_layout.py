@@ -9,6 +9,23 @@ def read_lines(*page_painters):
     return convert(draw_pdf(*page_painters))["text"].splitlines()
 
 
+def draw_drop_cap(canvas, initial, rest, gap=0, y=700):
+    canvas.setFont("Helvetica", 36)
+    canvas.drawString(72, y - 14, initial)
+    x = 72 + canvas.stringWidth(initial) + gap
+    canvas.setFont("Helvetica", 12)
+    draw_lines(canvas, [rest, CLAUSE[0]], x=x, y=y)
+
+
+def draw_tick_between_lines(canvas):
+    draw_lines(canvas, ["Flood", "and storm"], pitch=24)
+    path = canvas.beginPath()
+    path.moveTo(150, 692)
+    path.lineTo(153, 688)
+    path.lineTo(159, 696)
+    canvas.drawPath(path)
+
+
 @pytest.mark.parametrize("spacing", [12, 54])
 def test_character_spacing_that_moves_to_the_next_cell_joins_nothing(spacing):
     def paint(canvas):
@@ -110,17 +127,31 @@ def test_drawn_icon_is_read_or_has_a_warning(strokes, expected_text):
         ("Q", 6, "WHAT pets", "Q WHAT pets"),
         ("M", 6, "MORGAN pets", "M MORGAN pets"),
         ("S", 6, "mall pets", "Small pets"),
+        ("S", 3, "pain and pets", "Spain and pets"),
+        ("L", 3, "LOYD pets", "LLOYD pets"),
     ],
 )
 def test_drop_cap_starts_the_first_line(initial, gap, rest, expected_start):
     def paint(canvas):
-        canvas.setFont("Helvetica", 36)
-        canvas.drawString(72, 686, initial)
-        x = 72 + canvas.stringWidth(initial) + gap
-        canvas.setFont("Helvetica", 12)
-        draw_lines(canvas, [f"{rest} are allowed.", CLAUSE[0]], x=x)
+        draw_drop_cap(canvas, initial, f"{rest} are allowed.", gap=gap)
 
     assert read_words(paint) == f"{expected_start} are allowed. {CLAUSE[0]}"
+
+
+@pytest.mark.parametrize(
+    ("rest", "separator"), [("12 months run.", " "), ("$500 is due.", " "), (".99 is due.", "")]
+)
+def test_consecutive_large_digits_are_step_numbers(rest, separator):
+    def paint(canvas):
+        draw_drop_cap(canvas, "3", rest)
+        draw_drop_cap(canvas, "4", rest, y=640)
+
+    assert read_words(paint) == " ".join(f"{digit}{separator}{rest} {CLAUSE[0]}" for digit in "34")
+
+
+def test_large_digit_that_touches_a_number_has_a_warning():
+    document = convert(draw_pdf(lambda canvas: draw_drop_cap(canvas, "1", "5 days are allowed.")))
+    assert "one number or several" in str(document["warnings"])
 
 
 @pytest.mark.parametrize("page_count", [1, 3])
@@ -192,3 +223,21 @@ def test_row_above_the_page_number_of_one_page_keeps_its_values():
         canvas.drawString(500, 22, "1 of 1")
 
     assert read_lines(paint)[-1] == "| Parcels | 1 | 250.00 |"
+
+
+def test_tick_between_two_lines_has_a_warning():
+    assert "small pictures" in str(convert(draw_pdf(draw_tick_between_lines))["warnings"])
+
+
+def test_narrow_cells_below_columns_do_not_make_the_columns_a_table():
+    lines = ["keeps the rooms", "in a good state of repair", "and pays for any damage."]
+
+    def paint(canvas):
+        for x, party in [(72, "tenant"), (300, "landlord")]:
+            draw_lines(canvas, [f"The {party} {lines[0]}", *lines[1:]], x=x)
+        for y in (640, 626):
+            for x in range(72, 420, 32):
+                canvas.drawString(x, y, "1200")
+
+    clause, row = " ".join(lines), "| 1200 " * 11 + "|"
+    assert read_words(paint) == f"The tenant {clause} The landlord {clause} {row} {row}"

@@ -1,12 +1,14 @@
 """The known issues in README.md that give the model a wrong text."""
 
 import pytest
-from document_support import convert, draw_pdf
+from document_support import convert, draw_pdf, export_with_libreoffice
 from known_issues import check_known_issue, mark_known_issue
 from test_documents_html import build_page
-from test_documents_mail import HEADER, build_part
+from test_documents_mail import HEADER, build_multipart, build_part
 from test_documents_pdf import convert_paragraph
-from test_documents_pdf_cells import build_gapped_row_pdf
+from test_documents_pdf_cells import build_gapped_row_pdf, draw_wave
+from test_documents_pdf_drawing import draw_lines
+from test_documents_pdf_layout import draw_drop_cap, draw_tick_between_lines
 
 
 @mark_known_issue("a color does not show whether it marks a deletion or an insertion")
@@ -77,3 +79,85 @@ def test_rtf_white_text_is_left_out_despite_a_fill_elsewhere():
 def test_damaged_mail_has_a_warning(part):
     reply = convert(HEADER + part)
     check_known_issue(reply["warnings"], reply["text"])
+
+
+@mark_known_issue("the bytes are also those of a cut mail")
+def test_complete_mail_without_a_full_stop_has_no_warning():
+    reply = convert(HEADER + build_part("text/plain", b"Please find the invoice attached"))
+    check_known_issue(not reply["warnings"], reply["warnings"])
+
+
+@mark_known_issue("a page's link is not resolved to another part of its archive")
+def test_mht_style_sheet_is_applied():
+    page = b'<html><link rel="stylesheet" href="cid:sheet"><p>Fee <b>500</b> 600</p></html>'
+    sheet = b"Content-ID: <sheet>\r\n" + build_part("text/css", b"b {display: none}")
+    reply = convert(HEADER + build_multipart("related", build_part("text/html", page), sheet))
+    assert "Fee" in reply["text"]
+    check_known_issue("Fee 600" in reply["text"], reply["text"])
+
+
+@mark_known_issue("a label has the drawing of a drop cap")
+@pytest.mark.parametrize(
+    ("initial", "gap", "rest", "expected_start"),
+    [("4", 0, "12 months run.", "4 12 months"), ("S", 7, "pain is large.", "Spain")],
+    ids=["single_step_number", "name_with_gap"],
+)
+def test_pdf_label_is_distinguished_from_a_drop_cap(initial, gap, rest, expected_start):
+    text = convert(draw_pdf(lambda canvas: draw_drop_cap(canvas, initial, rest, gap=gap)))["text"]
+    check_known_issue(text.startswith(expected_start), text)
+
+
+@mark_known_issue("a regular wave across whole words has the drawing of a wavy strike")
+def test_pdf_name_under_a_wavy_signature_is_current():
+    def paint(canvas):
+        canvas.drawString(72, 700, "John Smith")
+        draw_wave(canvas, [10] * 6)
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue(text == "John Smith", text)
+
+
+PROSE_LINES = ["The tenant keeps the rooms", "in a good state of repair", "and pays for damage."]
+
+
+@mark_known_issue("prose beside a table has the positions of its last column")
+def test_pdf_prose_beside_a_table_is_not_its_column():
+    def paint(canvas):
+        for index, (label, value) in enumerate([("Rent", "500"), ("Fee", "20"), ("Tax", "3")]):
+            canvas.drawString(72, 700 - 14 * index, label)
+            canvas.drawString(150, 700 - 14 * index, value)
+        draw_lines(canvas, PROSE_LINES, x=300)
+
+    text = convert(draw_pdf(paint))["text"]
+    assert "| Rent | 500 |" in text
+    check_known_issue(" ".join(PROSE_LINES) in " ".join(text.split()), text)
+
+
+@mark_known_issue("two columns of lower-case phrases have the positions of two columns of prose")
+def test_pdf_column_of_lower_case_phrases_stays_in_its_rows():
+    def paint(canvas):
+        for y, month in [(700, "May"), (686, "June"), (672, "July")]:
+            canvas.drawString(72, y, "rent of the second floor")
+            canvas.drawString(300, y, f"paid by the tenant in {month}")
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue("| rent of the second floor | paid by the tenant in May |" in text, text)
+
+
+@mark_known_issue("a tick that is in no line of text can be part of a chart")
+def test_pdf_tick_between_two_lines_is_read():
+    text = convert(draw_pdf(draw_tick_between_lines))["text"]
+    check_known_issue("✓" in text, text)
+
+
+@mark_known_issue("LibreOffice draws a watermark as polygons, which OCR does not read")
+def test_pdf_watermark_of_libreoffice_is_read(tmp_path):
+    properties = {"shapeType": 136, "gtextUNICODE": "DRAFT", "fGtext": 1, "fLine": 0}
+    properties |= {"fillColor": 0xC0C0C0, "rotation": 315 << 16}
+    shape = "".join(rf"{{\sp{{\sn {name}}}{{\sv {value}}}}}" for name, value in properties.items())
+    box = r"\shpleft0\shptop3000\shpright8000\shpbottom7000\shpwr3"
+    path = tmp_path / "lease.rtf"
+    path.write_text(rf"{{\rtf1 {{\shp{{\*\shpinst{box}{shape}}}}}The rent is 500.\par}}")
+    document = convert(export_with_libreoffice([path], "pdf")[0])
+    assert "DRAFT" in document["text"] or "watermark" in str(document["warnings"])
+    check_known_issue("DRAFT" in document["text"], document["text"])

@@ -4,6 +4,8 @@
 
 #include <cctype>
 #include <cmath>
+#include <iterator>
+#include <span>
 #include <utility>
 
 #include "documents/converter/paragraphs.h"
@@ -16,6 +18,7 @@ namespace {
 constexpr double kMinSizeRatio = 1.6, kMaxGapEm = 1.5, kMaxLetterGapEm = 0.8;
 constexpr size_t kMaxInitialBytes = 6;  // A quotation mark and a letter.
 constexpr size_t kMinSeparateWordLength = 4;
+constexpr double kMinLabelGapEm = 0.45;
 constexpr int kMinLineWordCount = 3;  // Fewer raised words are a superscript.
 
 bool CanBeInitial(char32_t code) {
@@ -58,15 +61,29 @@ bool StartsWord(const Word& initial, const Word& rest) {
   letters.erase(std::ranges::find_if_not(letters, u_isalpha), letters.end());
   const bool is_capitalized = letters.size() > 1 && u_isupper(static_cast<UChar32>(letters[0])) &&
                               u_islower(static_cast<UChar32>(letters[1]));
-  const bool is_monogram = letters.size() > 1 && static_cast<UChar32>(letters[0]) == last;
+  // The dictionary lacks names, such as "Spain", so a letter with a narrower gap is no label.
+  const bool has_label_gap = gap_em >= kMinLabelGapEm;
+  const bool is_monogram =
+      has_label_gap && letters.size() > 1 && static_cast<UChar32>(letters[0]) == last;
   std::ranges::transform(letters, letters.begin(), u_tolower);
   // A browser omits the space at the start of the line. The short rest of a word of another
   // language is often an English word.
-  const bool can_be_separate =
-      last == 'A' || last == 'I' || last == 'Q' || letters.size() >= kMinSeparateWordLength;
+  const bool can_be_separate = last == 'A' || last == 'I' || last == 'Q' ||
+                               (has_label_gap && letters.size() >= kMinSeparateWordLength);
   const bool is_separate = is_monogram || (can_be_separate && IsInDictionary(letters));
   return !is_capitalized &&
          (!is_separate || IsInDictionary(static_cast<char32_t>(u_tolower(last)) + letters));
+}
+
+// Returns whether `initial` is a digit, and `large_words` has the previous or next one in its size.
+bool IsStepNumber(const Word& initial, std::span<const Word> large_words) {
+  const auto is_digit = [](const Word& word) {
+    return word.text.size() == 1 && std::isdigit(static_cast<unsigned char>(word.text[0]));
+  };
+  return is_digit(initial) && std::ranges::any_of(large_words, [&](const Word& word) {
+           return is_digit(word) && std::abs(word.text[0] - initial.text[0]) == 1 &&
+                  std::abs(word.font_size - initial.font_size) < 0.1;
+         });
 }
 
 }  // namespace
@@ -77,17 +94,22 @@ void RaiseDropCaps(PageContent& content) {
   std::vector<double> font_sizes(words.size());
   std::ranges::transform(words, font_sizes.begin(), &Word::font_size);
   std::ranges::sort(font_sizes);
+  const auto is_large = [&](const Word& word) {
+    return word.font_size >= kMinSizeRatio * font_sizes[font_sizes.size() / 2];
+  };
+  std::vector<Word> large_words;  // Copies, because the loop changes the sizes and the texts.
+  std::ranges::copy_if(words, std::back_inserter(large_words), is_large);
   for (Word& initial : words) {
-    if (initial.text.size() > kMaxInitialBytes ||
-        initial.font_size < kMinSizeRatio * font_sizes[font_sizes.size() / 2] ||
+    if (initial.text.size() > kMaxInitialBytes || !is_large(initial) ||
         std::ranges::count_if(ConvertToUtf32(initial.text), CanBeInitial) != 1) {
       continue;
     }
     Word* first = FindFirstWord(words, initial);
     if (!first) continue;
-    initial.has_space_after |= !StartsWord(initial, *first);
-    content.has_ambiguous_digits |= initial.has_space_after &&
-                                    std::isdigit(static_cast<unsigned char>(initial.text.back())) &&
+    const bool continues_number = first->text.starts_with('.') || first->text.starts_with(',');
+    initial.has_space_after |=
+        !StartsWord(initial, *first) || (!continues_number && IsStepNumber(initial, large_words));
+    content.has_ambiguous_digits |= std::isdigit(static_cast<unsigned char>(initial.text.back())) &&
                                     std::isdigit(static_cast<unsigned char>(first->text[0]));
     initial.box.top = first->box.top;
     initial.box.bottom = first->box.bottom;

@@ -117,7 +117,8 @@ bool IsCross(const PdfSmallPath& first, const PdfSmallPath& second) {
 }
 
 // Reads the ticks and crosses that stand in a line of text, outside `boxes`, and records other
-// icons there. If a cross of the page is in no line, its crosses are the markers of a chart.
+// icons there, and ticks and crosses elsewhere. If a cross of the page is in no line, its crosses
+// are the markers of a chart.
 void AddIcons(PdfDrawing& drawing, std::span<const CheckBox> boxes, int angle_degrees) {
   constexpr double kMinIconSide = 4, kMaxIconSide = 24;
   const std::vector<PdfSmallPath>& paths = drawing.small_paths;
@@ -143,14 +144,17 @@ void AddIcons(PdfDrawing& drawing, std::span<const CheckBox> boxes, int angle_de
       return other.box.GetIntersection(box).GetArea() > 0;
     };
     if (paths[index].shape != Shape::kOther || shorter_side < kMinIconSide ||
-        longer_side > kMaxIconSide || !is_in_line(box) || std::ranges::any_of(centers, is_inside) ||
+        longer_side > kMaxIconSide || std::ranges::any_of(centers, is_inside) ||
         std::ranges::any_of(boxes, overlaps_path)) {
       continue;
     }
-    if (IsTick(paths[index].vertices)) {
+    const bool is_tick = IsTick(paths[index].vertices);
+    const bool is_cross = index + 1 < paths.size() && IsCross(paths[index], paths[index + 1]);
+    if (!is_in_line(box)) {
+      drawing.has_unread_icon |= is_tick || is_cross;
+    } else if (is_tick) {
       AddSymbol(drawing, box, U"✓ ", angle_degrees);
-    } else if (!has_chart_marker && index + 1 < paths.size() &&
-               IsCross(paths[index], paths[index + 1])) {
+    } else if (is_cross && !has_chart_marker) {
       AddSymbol(drawing, box, U"✗ ", angle_degrees);
       ++index;
     } else {

@@ -1,5 +1,6 @@
 #include "documents/converter/pdf_strike_lines.h"
 
+#include <cctype>
 #include <cmath>
 #include <map>
 
@@ -94,6 +95,17 @@ bool HasSeveralPhrases(std::vector<std::pair<PdfGlyph*, double>> crossings) {
          }) != crossings.end();
 }
 
+// Returns whether `left` and `right` are adjacent ASCII letters or digits. Other scripts can lack
+// spaces between words.
+bool AreInOneWord(const PdfGlyph& left, const PdfGlyph& right) {
+  const auto is_alphanumeric = [](const PdfGlyph& glyph) {
+    return glyph.text.size() == 1 && glyph.text[0] < 0x80 &&
+           std::isalnum(static_cast<int>(glyph.text[0]));
+  };
+  return is_alphanumeric(left) && is_alphanumeric(right) &&
+         std::hypot(right.x - left.x, right.y - left.y) < left.advance + 0.1 * left.font_size;
+}
+
 // A strike-through ends with its text. The line of a blank is longer, and is drawn before a value
 // that was placed too low, or runs through only its bottom. A chart's line extends past both ends
 // of a label, but is no annotation and crosses no table cells.
@@ -130,12 +142,17 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
   const bool can_be_chart_line =
       has_overhangs && !(line.is_annotation && !first.is_annotation) &&
       !(HasSeveralPhrases(crossings) && CrossesTableRow(line, drawing.rules, first, last));
+  const bool splits_word =
+      (&first != &drawing.glyphs.front() && AreInOneWord((&first)[-1], first)) ||
+      (&last != &drawing.glyphs.back() && AreInOneWord(last, (&last)[1]));
   for (const auto& [glyph, height_em] : crossings) {
     const bool is_longer = length - (end - begin) > std::max(2 * glyph->font_size, 0.2 * length);
     const bool can_be_highlight = line.thickness > kMaxRuleThickness && !line.is_opaque;
-    // A wave that is drawn before the text can be an ornament behind it.
+    // A wave that is drawn before the text can be an ornament behind it, and one that ends inside
+    // a word a signature or a postmark.
     const bool can_be_drawing =
-        can_be_chart_line || (line.is_wave && line.glyph_count <= glyph->draw_index) ||
+        can_be_chart_line ||
+        (line.is_wave && (splits_word || line.glyph_count <= glyph->draw_index)) ||
         line.path_breadth >
             (line.is_wave ? kMaxWaveBreadthEm : kMaxStrikeBreadthEm) * glyph->font_size;
     if (can_be_highlight || can_be_drawing ||

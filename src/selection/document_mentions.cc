@@ -118,12 +118,20 @@ bool DocumentMentions::CitesReplacedTerm(size_t offset) const {
   static const std::string kEarlier =
       "(?:original|previous|earlier|former|old|prior(?! (?:written|notice|consent|approval)))";
   static const TextPattern kPrefix(
-      R"((?i)(?:\b(?:from|instead of|rather than|previously|formerly|originally)|\(was)"
+      R"((?i)(?:\b(?:instead of|rather than|previously|formerly|originally)|\((?:was|from))"
       R"(|\b)" +
       kEarlier +
       R"((?: (?!lease\b|agreement\b|contract\b|to\b)[a-z]+){0,3}?(?: of| was|\**:\**))"
+      // As an adjective, "revised" denotes the new term.
+      R"(|\b(?:an?|the|its) (?:change|modifie|revise|update)d \W{0,4}\z(*SKIP)(*FAIL))"
       R"(|\b(?:amend|change|modifie|replace|delete|remove|revise|supersede|update)[sd]?(?: the)?))"
       R"( \W{0,4}\z)");
+  // Without a change in its clause, "from" introduces a minimum or a source.
+  static const TextPattern kFrom(R"((?i)\bfrom \W{0,4}\z)");
+  static const TextPattern kChange(
+      R"((?i)\b(?:rais|increas|lower|reduc|decreas|chang|ris[ei]|rose|f[ae]ll|drop|cut|exten|shorten)"
+      R"(|revis|modif|adjust|updat|amend(?!ment)|doubl|differ|jump|hik|gr[eo]w|declin)"
+      R"(|(?:up|down) from|from .{1,60} to ))");
   static const TextPattern kArrow(R"(^(?:\$|€|£)[\d,.]++\** ?(?:→|->))");
   static const TextPattern kNewAmount(
       R"(^(?:\$|€|£)[\d,.]++(?: (?!up\b|and\b)[A-Za-z]++){0,7}? to \**(?:\$|€|£))");
@@ -135,7 +143,9 @@ bool DocumentMentions::CitesReplacedTerm(size_t offset) const {
   const std::string_view rest = text.substr(offset, kMaxContextByteCount);
   const std::vector<std::string_view> contexts = ListContexts(offset);
   const bool is_in_table = text.substr(before.rfind('\n') + 1).starts_with('|');
-  return kPrefix.OccursIn(GetSuffix(before, kMaxPrefixByteCount)) || kArrow.OccursIn(rest) ||
+  const std::string_view prefix = GetSuffix(before, kMaxPrefixByteCount);
+  return kPrefix.OccursIn(prefix) || kArrow.OccursIn(rest) ||
+         (kFrom.OccursIn(prefix) && kChange.OccursIn(contexts[0])) ||
          (kNewAmount.OccursIn(rest) && kChangeVerb.OccursIn(contexts[0])) ||
          (is_in_table && contexts.size() > 1 && kColumnHeading.OccursIn(contexts[1]));
 }
@@ -144,7 +154,14 @@ bool DocumentMentions::CitesUnchangedTerm(size_t offset) const {
   static const TextPattern kUnchanged(
       R"((?i)\b(?:unchanged|unaffected|remains?|stays?|leaves|keeps)"
       R"(|not (?:change|affect|alter|modify))\b)");
-  return kUnchanged.OccursIn(ListContexts(offset).front());
+  // The verb of a condition or a participial phrase, as in "if rent remains unpaid", is its own.
+  static const TextPattern kSubordinateClause(
+      R"((?i)^\W*(?:if|when|unless) .*?, | (?:if|when|unless) |, (?=leaving|keeping))");
+  const char* citation = text_.data() + offset;
+  return std::ranges::any_of(
+      kSubordinateClause.SplitText(ListContexts(offset).front()), [&](std::string_view part) {
+        return part.begin() <= citation && citation < part.end() && kUnchanged.OccursIn(part);
+      });
 }
 
 std::vector<DocumentMention> ListDocumentMentions(std::string_view context,

@@ -97,6 +97,21 @@ TEST(DocumentNamesTest, TermThatAnAmendmentReplacesOrLeavesIsFoundInTheContract)
                             {"The amendment was not provided, so the rent is $4,000.", "+"}});
 }
 
+TEST(DocumentNamesTest, CurrentTermOfAnAmendmentIsNotFoundInTheContract) {
+  ExpectVerdicts({kLease, kAmendment},
+                 {{"The amendment sets a revised $4,000 rent.", "-"},
+                  {"According to the amendment, rent starts from $4,000.", "-"},
+                  {"The amendment charges $4,000 if rent remains unpaid.", "-"},
+                  {"If rent remains unpaid, the amendment charges $4,000.", "-"},
+                  {"The amendment sets $4,000, leaving the deposit unchanged.", "-"},
+                  {"The amendment sets $75, leaving the rent of $4,000 unchanged.", "++"},
+                  {"The amendment keeps all terms, including the rent of $4,000.", "+"},
+                  {"The amendment takes the charge from $4,000 to $75.", "++"},
+                  {"The amendment sets $75, down from $4,000.", "++"},
+                  {"The amendment sets $75 (from $4,000).", "++"},
+                  {"The amendment revised Section 1.", "+"}});
+}
+
 TEST(DocumentNamesTest, OtherDocumentsAreKnownByFileNameOrTitle) {
   ExpectVerdicts({"Document: scan1.pdf\n\nOFFICE LEASE\n\n1. Rent. It is $10.",
                   "Document: scan2.pdf\n\nSUPPLY AGREEMENT\n\n2. Price. It is $20.",

@@ -19,7 +19,8 @@ TEST(TrackedChangesTest, CitationIsFoundOnlyInTheCurrentText) {
        {R"("Notice is thirty")", R"("sublet for")", "$7", "It is $100.", "$2", "$2 million",
         "Section 2", R"(Give prior written notice of "thirty" days.)",
         "The original lease has a fee of $100.", "The fee is $100 a day up to $80.",
-        "It was deleted. The fee is $100."}) {
+        "It was deleted. The fee is $100.", "The revised $100 fee applies.",
+        "Fees start from $100."}) {
     EXPECT_EQ(find_match(answer), "") << answer;
   }
   for (const char* answer :

@@ -12,7 +12,7 @@ import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, build_pdf, create_openai_client
 from document_support import build_docx, build_paragraph
 from local_cluster import BINARY_PATH, LocalCluster, run_seqsplit, wait_until
-from mock_node import DONE, run_mock_nodes
+from mock_node import DONE, format_error, run_mock_nodes
 
 # Random weights can give only this value, so its page is known.
 SCHEMA = {
@@ -206,3 +206,31 @@ def test_answer_of_another_model_than_the_runs_is_not_stored(documents):
         arguments = ["extract", documents, "--fields", "landlord", "--url", node.url]
         result = run_seqsplit(*arguments, "--api-key", "key", cwd=documents.parent, check=False)
     assert result.returncode == 1 and "model has changed" in result.stderr
+
+
+def extract_from_halves(directory, first_values, second_values):
+    """Returns the row of a document that a mock node refuses whole, and answers in halves."""
+    (directory / "documents").mkdir()
+    (directory / "documents/lease.txt").write_text("Acme and Bolt sign this lease.\n" * 40)
+    properties = {name: {} for name in first_values}
+    (directory / "schema.json").write_text(json.dumps({"properties": properties}))
+    scripts = [[400, format_error("context_length_exceeded")]]
+    for values in (first_values, second_values):
+        answer = {name: {"value": value, "verbatim_quote": ""} for name, value in values.items()}
+        chunk = {"id": "resp_1", "choices": [{"delta": {"content": json.dumps(answer)}}]}
+        chunk["seqsplit"] = {"index": 0}
+        scripts.append([200, f"data: {json.dumps(chunk)}\n\n".encode(), DONE])
+    with run_mock_nodes() as start_node:
+        node = start_node(*scripts)
+        node.files = {"/v1/models/default": b"{}", "/v1/cluster": b"{}"}
+        arguments = ["extract", "documents", "--schema", "schema.json", "--output", "rows.jsonl"]
+        run_seqsplit(*arguments, "--url", node.url, "--api-key", "key", cwd=directory)
+    return json.loads((directory / "rows.jsonl").read_text())
+
+
+def test_field_with_different_values_in_two_halves_has_a_warning(tmp_path):
+    first_values = {"rent": "900", "law": None, "term": "1 year"}
+    row = extract_from_halves(tmp_path, first_values, first_values | {"rent": "950", "law": "AT"})
+    assert row["values"] == {"rent": "900", "law": "AT", "term": "1 year"}
+    [warning] = row["warnings"]
+    assert "different values for 'rent'" in warning

@@ -161,6 +161,13 @@ class DirectoryRun {
         })) {
       result["warnings"].push_back("The model found no value. Small models can overlook them.");
     }
+    for (const std::string& name : schema_.GetNames()) {
+      if (!fields->at(name).contains("is_partial")) continue;
+      result["warnings"].push_back(fmt::format(
+          "The document exceeds the context limit, and its parts gave different values for '{}'. "
+          "The row has only one part's.",
+          name));
+    }
     if (Status status = log_.StoreResult(ComputeResultKey(bytes), result); !status)
       status_ = std::move(status);
     return result;

@@ -65,7 +65,12 @@ class DocumentReader {
     SEQSPLIT_ASSIGN_OR_RETURN(json fields, ReadPart(part.substr(0, split_offset)));
     SEQSPLIT_ASSIGN_OR_RETURN(const json later_fields, ReadPart(part.substr(split_offset)));
     for (const auto& [name, field] : later_fields.items()) {
-      if (RankField(field) > RankField(fields[name])) fields[name] = field;
+      json& result = fields[name];
+      const bool is_partial = result.contains("is_partial") || field.contains("is_partial") ||
+                              (!IsEmpty(result.at("value")) && !IsEmpty(field.at("value")) &&
+                               result.at("value") != field.at("value"));
+      if (RankField(field) > RankField(result)) result = field;
+      if (is_partial) result["is_partial"] = true;
     }
     return fields;
   }

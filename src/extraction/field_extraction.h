@@ -15,7 +15,8 @@ using AnswerGenerator = std::function<Result<std::string>(const nlohmann::json& 
 // Returns {NAME: {"value", "page", "quote"}, ...}. "quote" is the document's own text, and "page"
 // counts from 1. Both are null if the document has neither the model's quote nor the value. A
 // document that is too long is read in parts, and each field takes the first part's value that has
-// a page, or else the first value.
+// a page, or else the first value. A field whose parts gave different values also has
+// "is_partial": true.
 Result<nlohmann::json> ExtractFields(const FieldSchema& schema, std::string_view document_text,
                                      const AnswerGenerator& generate_answer);
 

@@ -412,6 +412,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Signing out interrupted the page's "Delete all"](delete-all-interrupted.md)
 - [A citation was found outside the document that the answer names](citation-source-ignored.md)
 - [A term that an amendment replaces was reported as missing](replaced-term-reported-missing.md)
+- [An amendment's current term was found in its contract](current-term-found-in-contract.md)
+- [A file's own `Document:` line starts another document](document-line-inside-a-file.md)
+- [`extract` dropped a half's value without a warning](extraction-in-halves.md)
+- [A call is written as text with `tool_choice: "none"`](call-written-as-text.md)
 - [The Python client repeated a request whose choice was erased](erased-choice-was-retried.md)
 - [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
 - [Paging `input_items` repeated items](input-item-ids.md)

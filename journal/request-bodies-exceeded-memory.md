@@ -26,3 +26,6 @@ The tokenizer also passes its pieces on in batches, because a list of all took 6
 A flex request is parsed twice, and one with files three times.
 
 **Tests.** `tests/test_request_memory.py`.
+
+**Measured again** by the second tester of the citation fixes. With 16 choices of 4,096 tokens and 20 alternatives, the gateway grew by 351 MiB during the generation and peaked at 436 MiB (431 with 0.2.2). Without alternatives, it grew by about 50 MiB during the generation.
+So a reply that is sent in parts would not suffice: the job's supervisor, the record's session and the queues of waiting choices each keep tokens as messages. Lowering the limit would shorten answers that 0.2.2 gives.

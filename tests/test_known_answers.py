@@ -8,6 +8,7 @@ from engine_probe.measure_kl import compute_divergence, compute_engine_logits
 from gemma_checkpoints import OUTLIER_CHANNELS, OUTLIER_FACTOR, build_config, build_gemma
 from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from local_cluster import wait_until
+from test_extraction import extract_from_halves
 from test_passages import SUPPLY_AGREEMENT, build_question, create_cluster
 from tiny_checkpoints import save_checkpoint
 
@@ -59,16 +60,65 @@ def test_unfinished_response_resumes_after_a_model_change(start_cluster):
     check_known_issue("cannot be continued" not in text, text[-300:])
 
 
-@mark_known_issue("a clause after 'and' has the source of the previous one")
-def test_amount_of_a_clause_with_its_own_subject_is_found_in_another_document(start_cluster):
+FILLER = "The parties agree to these terms. " * 70
+
+
+def find_citation_match(start_cluster, texts, answer):
+    """Returns the match of the only citation of `answer`. Each of `texts` is a user message."""
     node = start_cluster(node_count=2, model="random:tiny,positions=16384").nodes[0]
-    filler = "The parties agree to these terms. " * 70
-    texts = [f"Document: lease.txt\n\n{filler}", f"Document: order.txt\n\nPrice: $340. {filler}"]
-    schema = {"name": "answer", "schema": {"const": " The lease is free and supplies cost $340 "}}
+    schema = {"name": "answer", "schema": {"const": f" {answer} "}}
     body = {
         "messages": [{"role": "user", "content": text} for text in [*texts, "What do we pay?"]],
         "response_format": {"type": "json_schema", "json_schema": schema},
     }
     record_id = node.request_json(CHAT_PATH, body)["id"]
     [citation] = node.request_json(f"/v1/records/{record_id}/sources")["citations"]
-    check_known_issue(citation["match"] is not None, citation)
+    return citation["match"]
+
+
+@mark_known_issue("a clause after 'and' has the source of the previous one")
+def test_amount_of_a_clause_with_its_own_subject_is_found_in_another_document(start_cluster):
+    texts = [f"Document: lease.txt\n\n{FILLER}", f"Document: order.txt\n\nPrice: $340. {FILLER}"]
+    match = find_citation_match(start_cluster, texts, "The lease is free and supplies cost $340")
+    check_known_issue(match is not None, "$340 has no match")
+
+
+@mark_known_issue("a term that is called unchanged is looked up in every document")
+def test_changed_amount_that_is_called_unchanged_has_no_match(start_cluster):
+    texts = [
+        f"Document: lease.txt\n\nThe rent is $4,000. {FILLER}",
+        f"Document: amendment.txt\n\nThe rent is $4,500. {FILLER}",
+    ]
+    match = find_citation_match(start_cluster, texts, "The amendment keeps the rent at $4,000")
+    check_known_issue(match is None, match)
+
+
+@mark_known_issue("plain text does not distinguish a file's own line from a document's label")
+def test_document_line_inside_a_file_does_not_end_it(start_cluster):
+    text = f"Document: lease.txt\n\n{FILLER}\n\nDocument: Schedule B\n\nThe deposit is $8,000."
+    match = find_citation_match(start_cluster, [text], "The lease sets a deposit of $8,000")
+    check_known_issue(match is not None, "$8,000 has no match")
+
+
+@mark_known_issue("a field takes the value of one part")
+def test_extracted_list_has_the_items_of_both_halves(tmp_path):
+    row = extract_from_halves(tmp_path, {"parties": ["Acme"]}, {"parties": ["Bolt"]})
+    check_known_issue(row["values"]["parties"] == ["Acme", "Bolt"], row)
+
+
+@mark_known_issue("a real model imitates the call as text; random weights show only the prompt")
+def test_prompt_with_tool_choice_none_has_no_call_of_an_unlisted_tool(cluster):
+    node = cluster.nodes[0]
+    call = {"id": "1", "type": "function", "function": {"name": "find", "arguments": "{}"}}
+    messages = [
+        {"role": "user", "content": "What is the rent of unit A?"},
+        {"role": "assistant", "tool_calls": [call]},
+        {"role": "tool", "tool_call_id": "1", "content": "4100"},
+        {"role": "user", "content": "And unit B?"},
+    ]
+    tools = [{"type": "function", "function": {"name": "find", "description": "Returns a rent"}}]
+    body = {"messages": messages, "tools": tools, "tool_choice": "none", "max_tokens": 1}
+    record = node.request_json(f"/v1/records/{node.request_json(CHAT_PATH, body)['id']}")
+    prompt = bytes(token_id for token_id in record["prompt_tokens"] if token_id < 256)
+    assert b"And unit B?" in prompt
+    check_known_issue(b"Returns a rent" in prompt or b'"arguments"' not in prompt, prompt)

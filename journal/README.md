@@ -447,3 +447,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [The index of spans was outside the memory budget](span-index-outside-budget.md)
 - [A `store: false` response never expired](unstored-response-never-expired.md)
 - [The page raised a script error after a sign-out](script-error-after-sign-out.md)
+- [Two tests assumed an order or a placement that load changes](load-dependent-tests.md)

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import mmap
+import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
@@ -80,14 +81,22 @@ def test_waiting_flex_request_holds_its_file_once(start_cluster):
     with contextlib.ExitStack() as stack:
         for _ in range(CONVERSION_COUNT):
             next(read_events(stack.enter_context(node.open_url("/v1/documents?stream=true", scan))))
-        start_bytes = read_resident_bytes(node)
-        for _ in range(UPLOAD_COUNT):
+
+        def send_request():
             connection = stack.enter_context(
                 contextlib.closing(HTTPConnection(urlsplit(node.url).netloc, timeout=30))
             )
             connection.request("POST", CHAT_PATH, body, {"Authorization": f"Bearer {node.api_key}"})
             time.sleep(0.1)  # Concurrent parses would raise the allocator's peak.
+            return connection
+
+        start_bytes = read_resident_bytes(node)
+        connections = [send_request() for _ in range(UPLOAD_COUNT)]
         assert read_resident_bytes(node) - start_bytes < 2.3 * UPLOAD_COUNT * len(body)
-        assert (
-            node.request_json(CHAT_PATH, body.encode(), 429)["error"]["code"] == "flex_queue_full"
-        )
+        # Exactly one is refused. A busy node need not admit them in the order of their arrival.
+        connections.append(send_request())
+        sockets = [connection.sock for connection in connections]
+        ready_sockets, _, _ = select.select(sockets, [], [], 60)
+        [response] = [item.getresponse() for item in connections if item.sock in ready_sockets]
+        assert response.status == 429
+        assert json.load(response)["error"]["code"] == "flex_queue_full"

@@ -71,11 +71,18 @@ def test_thousands_of_cached_spans_stall_no_event_loop(start_cluster):
         body = build_body(index, 64, 1024)
         return node.request_json("/v1/completions", body, api_key=key["api_key"])["id"]
 
-    # Each 64 tokens are a span, so every node caches about 5,000.
+    def is_cache_full():
+        status = node.request_json("/v1/cluster")
+        return status["cache_bytes"] > 0.75 * status["nodes"][1]["memory_budget_bytes"]
+
+    # Each 64 tokens are a span, so a full cache has thousands. The scheduler gives less work to a
+    # node that it measures as slower.
     with ThreadPoolExecutor(8) as executor:
         response_ids = list(executor.map(request_answer, range(420)))
-    status = node.request_json("/v1/cluster")
-    assert status["cache_bytes"] > 0.75 * status["nodes"][1]["memory_budget_bytes"]
+        while not is_cache_full():
+            assert len(response_ids) < 4200
+            indexes = range(len(response_ids), len(response_ids) + 140)
+            response_ids += executor.map(request_answer, indexes)
     for response_id in response_ids[:5]:
         node.request_json(f"/v1/records/{response_id}", api_key=key["api_key"], method="DELETE")
     cluster.nodes[0].stop()  # Each change of the scheduler lists all spans again.

@@ -225,6 +225,16 @@ def test_row_above_the_page_number_of_one_page_keeps_its_values():
     assert read_lines(paint)[-1] == "| Parcels | 1 | 250.00 |"
 
 
+def test_fraction_in_the_last_row_of_one_page_is_no_page_number():
+    def paint(canvas):
+        draw_lines(canvas, CLAUSE)
+        for y, label, value in [(38, "Parcels", "1"), (22, "Share", "1/1")]:
+            canvas.drawString(30, y, label)
+            canvas.drawString(200, y, value)
+
+    assert read_lines(paint)[-1] == "| Share | 1/1 |"
+
+
 def test_tick_between_two_lines_has_a_warning():
     assert "small pictures" in str(convert(draw_pdf(draw_tick_between_lines))["warnings"])
 

@@ -153,9 +153,12 @@ bool IsAtPageEdge(const TextRow& row, const Rectangle& page) {
 
 // Returns whether `rows`, of a file's only page, end with the footer that a browser prints.
 bool HasBrowserFooter(const std::vector<TextRow>& rows, const Rectangle& page) {
+  const auto is_page_number = [&](std::span<const Word> segment) {
+    const bool is_in_corner = page.right - segment.back().box.right < page.GetWidth() / 5;
+    return is_in_corner && IsPageFraction(segment, 0, 1);
+  };
   return !rows.empty() && IsAtPageEdge(rows.back(), page) &&
-         std::ranges::any_of(SplitRow(rows.back(), 1),
-                             [](auto segment) { return IsPageFraction(segment, 0, 1); });
+         std::ranges::any_of(SplitRow(rows.back(), 1), is_page_number);
 }
 
 bool StartsWithCapital(const Word& word) {

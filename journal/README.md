@@ -193,7 +193,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [One Idempotency-Key still got two responses, or waited for slow links](key-decided-by-a-majority.md)
 - [A record that lost its Idempotency-Key stayed](losing-record-stays.md)
 - [A delivered record was deleted after a join](delivered-record-deleted-after-join.md)
-- [A key gets a second response just after a join](second-response-after-join.md)
+- [A delivered record was deleted after its votes were lost](delivered-record-deleted-after-lost-votes.md)
+- [A key got a second response just after a join](second-response-after-join.md)
 - [A delivered record was deleted after a second restore](delivered-record-deleted-after-second-restore.md)
 - [A background request ran after the 503 of a cut-off node](background-request-runs-after-503.md)
 - ["Delete all" missed a record on absent machines if clocks differed](delete-all-with-differing-clocks.md)

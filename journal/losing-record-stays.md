@@ -8,14 +8,16 @@ listed beside the delivered one, with its prompt, also after the client had dele
 **Failed fix.** Holders completed the decision of a copy that was still undecided after 15 s, and deleted it if it had lost. That left 0 of 841 keys with two records. But the tester of that fix listed and resumed
 losing records within the 15 s: 4 and 3 of 30 were delivered whole and then gave 404. Losing delivered tokens is worse than a second record, so the fix was undone.
 
-**Fix.** A response is accepted by a majority before its first delivery. Reads, resumes, cancellations and lists of an undecided record now read the votes first, and do not find one that a majority has not accepted.
-After 15 s a holder has the stores reject it. A store keeps whichever of an acceptance and a rejection came first, so a record that a majority has rejected was not delivered and never will be, and is deleted.
-That needs no evidence of the winner, which is gone once the client has deleted its response. Only records of this release have the flag that allows any of it, and a later restore or recovery voids it, because those can lose the votes.
+**Second failed fix.** A record that a majority had not accepted was hidden, and after 15 s rejected and deleted. That deleted delivered records after [a join](delivered-record-deleted-after-join.md),
+[a second restore](delivered-record-deleted-after-second-restore.md) and [lost votes](delivered-record-deleted-after-lost-votes.md).
 
-**Cost.** A retry later than 15 s starts a new record. A list that meets a record during its decision takes one more synced round trip.
-**Limit.** Deleting a response frees its key. So an attempt that a majority accepts becomes the key's next response if the first is deleted before the attempt is resolved, as a delayed request would.
+**Fix.** Reads, resumes, cancellations and lists of an undecided record read the votes first, and do not find it if the key is decided for another record. If the key is undecided, a read decides it before it delivers anything.
+After 15 s a holder does the same, and deletes a losing record once every store has replied. Only records of this release have the flag that allows any of it, and a later restore or recovery voids it.
+
+**Cost.** A list that meets a record during its decision takes one more synced round trip.
+**Limit.** Deleting a response frees its key. So an attempt becomes the key's next response if the first is deleted before the attempt is, as a delayed request would.
 
 Rejected: continuing the decision on the gateway after its client has left, which does not survive a crash; deleting every other record when a store learns a decision, which can be that of a response that was since
 deleted; and deleting only records of one token, because a holder can have missed later ones.
 
-**Tests.** The `LosingRecord*`, `DeliveredRecordIsKept*` and `RetryDoesNotDeliver*` tests of `KeyDecisionTest`, and `specs/idempotency.pml`.
+**Tests.** The `LosingRecord*`, `DeliveredRecordIsKept*` and `RecordWithoutARetry*` tests of `KeyDecisionTest`.

@@ -10,7 +10,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
 | A record on absent machines, after clocks were set back | It looks like a later record after a rollback of all disks, which the marker must keep ([delete-all-with-differing-clocks.md](delete-all-with-differing-clocks.md)) |
 | A list after an erased record and restarts | Positions are in memory. Storing them would keep a trace of each erased record ([list-after-deleted-record.md](list-after-deleted-record.md)) |
-| A second response for a key just after a join | A joined store counts before it has the earlier votes. Making it wait refuses keyed requests while a cluster grows ([second-response-after-join.md](second-response-after-join.md)) |
+| A losing record whose key's response was deleted | Nothing else proves that it was not delivered. Deleting it for lack of votes lost delivered records ([delivered-record-deleted-after-lost-votes.md](delivered-record-deleted-after-lost-votes.md)) |
 | A background request that runs after a 503 | Its node cannot tell a lost write from a lost acknowledgement ([background-request-runs-after-503.md](background-request-runs-after-503.md)) |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A backup's earlier `ca.key` | It has the current key's file name. A second copy under another name would have to be found and erased at each replacement, and a backup that is put into an emptied directory would still lack it ([backup-deletes-authority-key.md](backup-deletes-authority-key.md)) |

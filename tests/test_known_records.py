@@ -26,10 +26,10 @@ def test_list_continues_after_a_deleted_record_whose_holders_have_restarted():
     assert "PASSED  ] 1 test" in output
 
 
-@mark_known_issue("a joined store counts in majorities before it has the earlier votes")
-def test_key_gets_no_second_response_just_after_a_join():
-    output = run_disabled_test("replication_test", "NoSecondResponseFromAMajorityWithAJoinedStore")
-    check_known_issue("GetCommittedCount(0)" not in output, output)
+@mark_known_issue("only the decision for another record proves that a record was not delivered")
+def test_losing_record_is_not_listed_after_the_response_is_deleted():
+    output = run_disabled_test("replication_test", "IsNotListedAfterTheResponseIsDeleted")
+    check_known_issue("ListIds(cluster, 1)" not in output, output)
     assert "PASSED  ] 1 test" in output
 
 

@@ -117,8 +117,8 @@ PLANTED_BUGS = {
         "(greatest_accepted > 0 || HAS(committed_records, ballot))",
         "true",
     ),
-    "rejected record is accepted": ("idempotency", "&& stores[node].has_rejected_first)", "&& 0)"),
-    "minority deletes a record": ("idempotency", "IS_QUORUM(opponents)", "opponents != 0"),
+    "joined store counts at once": ("key_join", " && HAS_EARLIER_MAJORITY(set))", ")"),
+    "joined store needs one sender": ("key_join", "&& HAS_EARLIER_MAJORITY(present)", ""),
     "emptied store votes on keys": ("key_recovery", "lacking | BIT(node);", "lacking;"),
     "votes of a minority suffice": (
         "key_recovery",

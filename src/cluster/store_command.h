@@ -27,9 +27,7 @@ inline void MergeKeyVote(const wire::RecordMetadata& source, wire::RecordMetadat
   const wire::KeyVote& other = source.key_vote();
   wire::KeyVote& vote = *target.mutable_key_vote();
   vote.set_promised_ballot(std::max(vote.promised_ballot(), other.promised_ballot()));
-  if (!vote.is_rejected())
-    vote.set_accepted_ballot(std::max(vote.accepted_ballot(), other.accepted_ballot()));
-  if (vote.accepted_ballot() == 0) vote.set_is_rejected(vote.is_rejected() || other.is_rejected());
+  vote.set_accepted_ballot(std::max(vote.accepted_ballot(), other.accepted_ballot()));
   vote.set_is_decided(vote.is_decided() || other.is_decided());
   vote.set_is_committed(vote.is_committed() || other.is_committed());
 }

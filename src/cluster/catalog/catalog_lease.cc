@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/restored_members.h"
+#include "cluster/replication/key_quorum.h"
 
 namespace seqsplit {
 namespace {
@@ -80,8 +81,10 @@ void CatalogLease::UpdateCatchUp() {
   if (!storage_set.GetMembers().contains(self)) return;
   const uint64_t disk_id = context_.store.GetStatus().state().disk_id();
   const wire::StorageNode* entry = FindStorageNode(storage_set.GetConfiguration().nodes(), self);
-  if (entry != nullptr && entry->joining_disk_id() == disk_id)
+  if (entry != nullptr && entry->joining_disk_id() == disk_id) {
+    if (HasNoEarlierVotes(context_)) context_.store.EditVoterState().set_lacks_key_votes(false);
     return context_.store.MarkCaughtUp();  // It has never voted.
+  }
 
   RecordRestoredPeers(context_);
   for (const NodeId& node : storage_set.GetMembers()) {

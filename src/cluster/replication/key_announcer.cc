@@ -1,7 +1,8 @@
 #include "cluster/replication/key_announcer.h"
 
 #include <algorithm>
-#include <set>
+
+#include "cluster/replication/key_quorum.h"
 
 namespace seqsplit {
 namespace {
@@ -44,16 +45,22 @@ void KeyAnnouncer::HandleVotesSent(const NodeId& sender, const wire::KeyVotesSen
 bool KeyAnnouncer::HasRestoredVotes() const {
   const wire::StoreStatus& status = context_.store.GetStatus();
   if (status.needs_catch_up() || !status.accepts_writes()) return false;
-  std::set<NodeId> complete_senders;
+  const bool has_joined = AwaitsEarlierVotes(context_.storage_set, status);
+  KeyVoters senders;
   bool has_all_peers = true;
   for (const NodeId& node : context_.storage_set.GetMembers()) {
     const auto report = reports_.find(node);
     const bool has_report =
         report != reports_.end() && report->second.disk_id() == status.state().disk_id();
-    if (has_report && report->second.is_complete()) complete_senders.insert(node);
+    if (has_report && report->second.is_complete()) {
+      senders.complete.insert(node);
+    } else if (has_joined && context_.view.IsReachable(node) &&
+               AwaitsEarlierVotes(context_.storage_set, context_.directory.GetStatus(node))) {
+      senders.joined.insert(node);
+    }
     has_all_peers &= has_report || node == context_.view.self || context_.catalog.IsRemoved(node);
   }
-  return has_all_peers || context_.storage_set.HasQuorum(complete_senders);
+  return has_all_peers || HasEarlierMajority(context_.storage_set, senders);
 }
 
 void KeyAnnouncer::HandleTick() {

@@ -18,6 +18,7 @@ namespace seqsplit {
 // An emptied or rolled-back store counts in no key's majority until it has its votes again. Once it
 // has caught up with the catalog, each peer makes a full pass, which also has the votes on records
 // without a local copy. The store needs those of a majority that lacks no votes, or of all peers.
+// A joined store gets them likewise, and counts in part until then; see key_quorum.h.
 class KeyAnnouncer {
  public:
   KeyAnnouncer(ReplicationContext& context, const Replica& replica)

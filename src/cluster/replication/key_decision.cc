@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/failure_detector.h"
+#include "cluster/replication/key_quorum.h"
 
 namespace seqsplit {
 namespace {
@@ -16,16 +17,6 @@ constexpr int kMaxBackoffDoublingCount = 5;
 constexpr Duration kQuorumRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
-
-bool CountsInQuorum(const ReplicationContext& context, const wire::KeyVoteReply& reply) {
-  return reply.is_valid() && reply.slot() <= context.storage_set.GetSlot();
-}
-
-const wire::KeyVote& FindKeyVote(const wire::KeyVoteReply& reply, const std::string& response_id) {
-  const auto record =
-      std::ranges::find(reply.records(), response_id, &wire::RecordMetadata::response_id);
-  return record == reply.records().end() ? wire::KeyVote::default_instance() : record->key_vote();
-}
 
 KeyDecision::KeyDecision(ReplicationContext& context, wire::RecordMetadata candidate)
     : context_(context),
@@ -68,20 +59,6 @@ std::string KeyDecision::AnnounceDecision(const wire::RecordMetadata& record) {
   return response_id;
 }
 
-void KeyDecision::ApplyRejections(std::set<NodeId>& voters) {
-  std::set<NodeId> rejecting_voters;
-  for (const auto& [node, message] : broadcast_->GetReplies()) {
-    if (FindKeyVote(message.key_vote_reply(), proposal_->response_id()).is_rejected() &&
-        voters.erase(node) > 0) {
-      rejecting_voters.insert(node);
-    }
-  }
-  if (!context_.storage_set.HasQuorum(rejecting_voters)) return;
-  context_.catalog.MergeEntry(
-      context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, *proposal_, std::nullopt));
-  ScheduleRetry(Duration(0));
-}
-
 std::optional<Result<std::string>> KeyDecision::Poll(const RecordWriter* writer) {
   if (writer != nullptr) {
     is_candidate_committed_ |= writer->GetCommittedCount().has_value();
@@ -89,12 +66,9 @@ std::optional<Result<std::string>> KeyDecision::Poll(const RecordWriter* writer)
   }
   if (retry_time_ && context_.core.now >= *retry_time_) StartBallot();
   const bool has_all_replies = broadcast_->Poll();
-  std::set<NodeId> voters;
   const wire::RecordMetadata* latest = nullptr;  // The record with the greatest accepted ballot.
   for (const auto& [node, message] : broadcast_->GetReplies()) {
-    const wire::KeyVoteReply& reply = message.key_vote_reply();
-    if (CountsInQuorum(context_, reply)) voters.insert(node);
-    for (const wire::RecordMetadata& record : reply.records()) {
+    for (const wire::RecordMetadata& record : message.key_vote_reply().records()) {
       const wire::KeyVote& vote = record.key_vote();
       greatest_ballot_ = std::max(greatest_ballot_, vote.promised_ballot());
       if (context_.catalog.IsErased(record) || context_.clock.IsExpired(record)) continue;
@@ -108,11 +82,10 @@ std::optional<Result<std::string>> KeyDecision::Poll(const RecordWriter* writer)
                      "No majority of the storage nodes stored the Idempotency-Key within {} s.",
                      kTimeout.count());
   }
-  if (proposal_ && !retry_time_) ApplyRejections(voters);
   if (retry_time_) return std::nullopt;
   if (greatest_ballot_ > ballot_) {
     ScheduleRetry(std::min<Duration>(broadcast_->GetElapsedTime(), kMaxSilenceTimeout));
-  } else if (!context_.storage_set.HasQuorum(voters)) {
+  } else if (!HasKeyQuorum(context_.storage_set, ListKeyVoters(context_, *broadcast_))) {
     if (has_all_replies) ScheduleRetry(kQuorumRetryDelay);
   } else if (proposal_) {
     return AnnounceDecision(*proposal_);

@@ -1,19 +1,12 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 
 #include "cluster/replication/broadcast.h"
 #include "cluster/replication/record_writer.h"
 
 namespace seqsplit {
-
-// True if the sender of `reply` has synced its vote, and has all earlier ones.
-bool CountsInQuorum(const ReplicationContext& context, const wire::KeyVoteReply& reply);
-
-// Returns an empty vote if `reply` lacks the record.
-const wire::KeyVote& FindKeyVote(const wire::KeyVoteReply& reply, const std::string& response_id);
 
 // Decides which record is the response of an idempotency key, by single-decree Paxos among the
 // storage nodes. specs/idempotency.pml is its model.
@@ -39,9 +32,6 @@ class KeyDecision {
   void ScheduleRetry(Duration min_delay);
   void SendVote(wire::RecordMetadata record, const wire::KeyVote& vote);
   std::string AnnounceDecision(const wire::RecordMetadata& record);
-  // Removes the stores that have rejected the proposal from `voters`, and deletes its record if
-  // they are a majority.
-  void ApplyRejections(std::set<NodeId>& voters);
 
   ReplicationContext& context_;
   wire::RecordMetadata candidate_;

@@ -98,34 +98,40 @@ std::string CreateUndecidedRecord(TestCluster& cluster, int acceptor_count) {
   return id;
 }
 
-TEST(KeyDecisionTest, LosingRecordIsNeverDeliveredAlsoAfterTheResponseIsDeleted) {
+TEST(KeyDecisionTest, LosingRecordIsNeverDelivered) {
   for (const int acceptor_count : {0, 2}) {
-    for (const bool deletes_response : {false, true}) {
-      TestCluster cluster(5);
-      const std::string older_id = cluster.CreateClosedRecord(0, 1);
-      const std::string first_id = CreateUndecidedRecord(cluster, acceptor_count);
-      cluster.Partition({0, 0, 0, 1, 1});
-      const std::string retry_id = cluster.CreateRecord(0, 1, "key");
-      cluster.RunFor(1s);
-      ASSERT_EQ(cluster.GetCommittedCount(0), 1);
-      if (deletes_response) {
-        ASSERT_FALSE(GetErrorCode(cluster.Call(0, DeleteCall{retry_id, "ann"})));
-      }
-      cluster.Partition({0, 0, 0, 0, 0});
-      cluster.RunFor(2s);
-      ASSERT_THAT(cluster.ListHolders(first_id), testing::Not(IsEmpty()));
-      EXPECT_THAT(ListIds(cluster, 1), testing::Not(testing::Contains(first_id)));
-      EXPECT_THAT(ListIds(cluster, 1, 1), ElementsAre(deletes_response ? older_id : retry_id));
-      EXPECT_EQ(GetErrorCode(cluster.Call(3, ReadRecordCall{first_id, "ann"})),
-                ErrorCode::kNotFound);
-      EXPECT_EQ(GetErrorCode(cluster.Call(3, CancelCall{first_id, "ann"})), ErrorCode::kNotFound);
-      cluster.GetReplication(2).OpenRecord(first_id);
-      cluster.RunFor(16s);
-      EXPECT_FALSE(cluster.FindLastEvent<RecordOpened>(2));
-      EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
-      EXPECT_THAT(cluster.ListHolders(retry_id), SizeIs(deletes_response ? 0 : 3));
-    }
+    TestCluster cluster(5);
+    const std::string first_id = CreateUndecidedRecord(cluster, acceptor_count);
+    cluster.Partition({0, 0, 0, 1, 1});
+    const std::string retry_id = cluster.CreateRecord(0, 1, "key");
+    cluster.RunFor(1s);
+    ASSERT_EQ(cluster.GetCommittedCount(0), 1);
+    cluster.Partition({0, 0, 0, 0, 0});
+    cluster.RunFor(2s);
+    ASSERT_THAT(cluster.ListHolders(first_id), testing::Not(IsEmpty()));
+    EXPECT_THAT(ListIds(cluster, 1), ElementsAre(retry_id));
+    EXPECT_THAT(ListIds(cluster, 1, 1), ElementsAre(retry_id));
+    EXPECT_EQ(GetErrorCode(cluster.Call(3, ReadRecordCall{first_id, "ann"})), ErrorCode::kNotFound);
+    EXPECT_EQ(GetErrorCode(cluster.Call(3, CancelCall{first_id, "ann"})), ErrorCode::kNotFound);
+    cluster.GetReplication(2).OpenRecord(first_id);
+    cluster.RunFor(16s);
+    EXPECT_FALSE(cluster.FindLastEvent<RecordOpened>(2));
+    EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
+    EXPECT_THAT(cluster.ListHolders(retry_id), SizeIs(3));
   }
+}
+
+// tests/test_known_records.py runs it as an expected failure.
+TEST(KeyDecisionTest, DISABLED_LosingRecordIsNotListedAfterTheResponseIsDeleted) {
+  TestCluster cluster(5);
+  CreateUndecidedRecord(cluster, 0);
+  cluster.Partition({0, 0, 0, 1, 1});
+  const std::string retry_id = cluster.CreateRecord(0, 1, "key");
+  cluster.RunFor(1s);
+  ASSERT_FALSE(GetErrorCode(cluster.Call(0, DeleteCall{retry_id, "ann"})));
+  cluster.Partition({0, 0, 0, 0, 0});
+  cluster.RunFor(20s);
+  EXPECT_THAT(ListIds(cluster, 1), IsEmpty());
 }
 
 TEST(KeyDecisionTest, DeliveredRecordIsKeptAlthoughNoStoreLearnedTheDecision) {
@@ -150,24 +156,59 @@ TEST(KeyDecisionTest, DeliveredRecordIsKeptAlthoughNoStoreLearnedTheDecision) {
   }
 }
 
-TEST(KeyDecisionTest, RetryDoesNotDeliverARecordThatAMajorityHasRejected) {
-  TestCluster cluster(5);
-  const std::string id = CreateUndecidedRecord(cluster, 1);
-  // No holder learns the outcome of its rejection.
-  cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {
-    return std::ranges::any_of(message.key_vote_reply().records(),
-                               [](const auto& record) { return record.key_vote().is_rejected(); });
+TEST(KeyDecisionTest, RecordWithoutARetryBecomesTheResponseOfItsKey) {
+  for (const bool is_read : {false, true}) {
+    TestCluster cluster(5);
+    const std::string id = CreateUndecidedRecord(cluster, 0);
+    if (is_read) {
+      EXPECT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})));
+    } else {
+      cluster.RunFor(20s);
+    }
+    cluster.Partition({0, 0, 0, 1, 1});
+    cluster.CreateRecord(0, 1, "key");
+    cluster.RunFor(1s);
+    EXPECT_EQ(cluster.FindLastEvent<RecordSuperseded>(0).value().decided_response_id, id);
+  }
+}
+
+// Returns the ID of a delivered record with the key "key", of whose votes node 0 has none.
+std::string CreateRecordWithoutFounderVote(TestCluster& cluster) {
+  cluster.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {
+    return receiver == 0 && message.has_key_vote_request();
   };
-  cluster.RunFor(16s);
-  ASSERT_THAT(cluster.ListHolders(id), SizeIs(3));
+  const std::string id = cluster.CreateRecord(1, 2, "key");
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetCommittedCount(1), 2);
+  cluster.GetReplication(1).CloseRecord(id);
   cluster.drops_message = [](int, int, const auto&) { return false; };
-  const IdempotentResponseFound found = FindKey(cluster, 0, "key");
-  EXPECT_FALSE(found.response_id);
-  EXPECT_FALSE(found.error);
+  return id;
+}
+
+TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterAllItsAcceptorsAreEmptied) {
+  TestCluster cluster(3);
+  const std::string id = CreateRecordWithoutFounderVote(cluster);
+  for (const int index : {1, 2}) cluster.RestartWithEmptyDisk(index);
+  cluster.RunFor(25s);
+  EXPECT_THAT(ListIds(cluster, 1), ElementsAre(id));
+  EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
+  EXPECT_EQ(FindKey(cluster, 1, "key").response_id, id);
+}
+
+TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterASnapshotHasGivenItsKeyASecondResponse) {
+  TestCluster cluster(3);
+  const std::string id = CreateRecordWithoutFounderVote(cluster);
+  cluster.RestartOnly({});
+  cluster.ExecuteOperation(1, EraseStoredRecord{id});
+  cluster.RestartOnly({0, 1});
+  cluster.RunFor(2s);
   cluster.CreateRecord(0, 1, "key");
-  cluster.RunFor(1s);
-  EXPECT_EQ(cluster.GetCommittedCount(0), 1);
-  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+  cluster.RunFor(25s);
+  ASSERT_EQ(cluster.GetCommittedCount(0), 1);
+  cluster.Start(2);
+  cluster.RunFor(8s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+  EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
 }
 
 // As from Catalog::RaiseRegistryVersions. Requires that the first four nodes are not running.
@@ -233,8 +274,7 @@ TEST(KeyDecisionTest, DeliveredRecordIsKeptByAMajorityWithAJoinedStoreThatLacksI
   EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
 }
 
-// tests/test_known_records.py runs it as an expected failure.
-TEST(KeyDecisionTest, DISABLED_KeyGetsNoSecondResponseFromAMajorityWithAJoinedStore) {
+TEST(KeyDecisionTest, KeyGetsNoSecondResponseFromAMajorityWithAJoinedStore) {
   TestCluster cluster(3);
   cluster.Crash(0);
   cluster.RunFor(2s);
@@ -255,14 +295,41 @@ TEST(KeyDecisionTest, DISABLED_KeyGetsNoSecondResponseFromAMajorityWithAJoinedSt
   EXPECT_EQ(cluster.GetCommittedCount(0), -1);
 }
 
-TEST(KeyDecisionTest, LosingRecordIsDeletedAfterAJoinOnceEveryStoreReplies) {
+TEST(KeyDecisionTest, KeysAreServedWithoutTheFounderWhileAJoinedStoreAwaitsItsVotes) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateRecord(1, 1, "key");
+  cluster.RunFor(1s);
+  cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {
+    return message.has_key_offer_request();
+  };
+  cluster.AddNode(/*side=*/0);
+  cluster.RunFor(8s);
+  cluster.Crash(0);
+  cluster.RunFor(2s);
+  ASSERT_TRUE(cluster.GetReplication(3).DescribeStatus()["lacks_key_votes"]);
+  cluster.CreateRecord(2, 1, "new key");
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetCommittedCount(2), 1);
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  cluster.RunFor(11s);
+  EXPECT_FALSE(cluster.GetReplication(3).DescribeStatus()["lacks_key_votes"]);
+  cluster.RestartOnly({0, 3});
+  cluster.RunFor(3s);
+  cluster.CreateRecord(3, 1, "third key");
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetCommittedCount(3), 1);
+}
+
+TEST(KeyDecisionTest, LosingRecordIsDeletedOnlyOnceEveryStoreReplies) {
   TestCluster cluster(5);
   const std::string id = CreateUndecidedRecord(cluster, 0);
+  const std::string retry_id = cluster.CreateRecord(1, 1, "key");
+  cluster.RunFor(1s);
   cluster.Crash(0);
   cluster.AddNode(/*side=*/0);
   cluster.RunFor(20s);
   EXPECT_THAT(cluster.ListHolders(id), testing::Not(IsEmpty()));
-  EXPECT_EQ(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})), ErrorCode::kUnavailable);
+  EXPECT_THAT(ListIds(cluster, 1), ElementsAre(retry_id));
   cluster.Start(0);
   cluster.RunFor(10s);
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());

@@ -26,9 +26,11 @@ void KeyResolver::HandleTick() {
             .first->second;
     if (!can_start || context_.core.now < due_time || resolutions_.size() >= kMaxResolutionCount)
       continue;
-    const wire::RecordMetadata record = replica_.GetRecords().at(response_id).Unpack().metadata();
+    const wire::RecordSummary summary = replica_.GetRecords().at(response_id).Unpack();
+    wire::RecordMetadata record = summary.metadata();
+    if (!summary.locations().empty()) record.mutable_key_vote()->set_is_committed(true);
     if (AwaitsKeyDecision(context_.catalog, record)) {
-      resolutions_.try_emplace(response_id, context_, record, /*is_final=*/true);
+      resolutions_.try_emplace(response_id, context_, record, KeyResolution::Purpose::kCleanup);
     } else {
       due_times_[response_id] = Instant::max();  // This node has learned of a restore since.
     }
@@ -36,7 +38,7 @@ void KeyResolver::HandleTick() {
 }
 
 bool KeyResolver::PollResolution(const std::string& response_id, KeyResolution& resolution) {
-  const std::optional<Result<bool>> is_response = resolution.Poll();
+  const std::optional<Result<bool>> is_response = resolution.Poll(/*writer=*/nullptr);
   if (!is_response) return false;
   due_times_[response_id] = context_.core.now + kRetryDelay + context_.DrawDuration(kRetryDelay);
   if (*is_response) replica_.ApplyKeyResolution(response_id, **is_response);

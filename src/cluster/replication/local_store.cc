@@ -184,17 +184,18 @@ void LocalStore::SetVerified(bool is_verified) {
 void LocalStore::MarkCaughtUp() {
   voter_.set_needs_catch_up(false);
   voter_.clear_backup_members();
-  // The store with which a node joins has never voted.
-  if (std::ranges::count(voter_.configuration().nodes(), status_.state().disk_id(),
-                         &wire::StorageNode::joining_disk_id) > 0) {
-    voter_.set_lacks_key_votes(false);
-  }
   PublishStatus();
 }
 
 void LocalStore::MarkKeyVotesRestored() {
   voter_.set_lacks_key_votes(false);
   PublishStatus();
+}
+
+void LocalStore::MarkKeyVotesPresent() {
+  if (status_.has_key_votes()) return;
+  status_.set_has_key_votes(true);
+  status_.set_sequence(status_.sequence() + 1);
 }
 
 void LocalStore::MarkRestored() {

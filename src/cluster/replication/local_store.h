@@ -51,6 +51,7 @@ class LocalStore {
   void SetVerified(bool is_verified);
   void MarkCaughtUp();
   void MarkKeyVotesRestored();
+  void MarkKeyVotesPresent();
   void MarkRestored();
   void MarkUnrestored(uint64_t retired_digest);
 

@@ -290,7 +290,7 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
 bool RecordCalls::PollKeyResolutions(PendingCall& pending) {
   auto& resolutions = pending.key_resolutions;
   for (auto entry = resolutions.begin(); entry != resolutions.end();) {
-    const std::optional<Result<bool>> is_response = entry->second.Poll();
+    const std::optional<Result<bool>> is_response = entry->second.Poll(/*writer=*/nullptr);
     if (is_response && !is_response->value_or(true)) {
       std::erase_if(pending.page->records, [&](const wire::ListedRecord& record) {
         return record.metadata().response_id() == entry->first;
@@ -315,7 +315,7 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, ListRecordsCall
       call.cursor_created_unix_ms = metadata.created_unix_ms();
       if (call.prompt_key.empty() && AwaitsKeyDecision(context_.catalog, metadata)) {
         pending.key_resolutions.try_emplace(metadata.response_id(), context_, metadata,
-                                            /*is_final=*/false);
+                                            KeyResolution::Purpose::kList);
       }
     }
   }

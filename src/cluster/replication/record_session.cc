@@ -29,7 +29,6 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_requires_key_decision(!header_->idempotency_key().empty() &&
                                      !header_->is_temporary());
   if (metadata.requires_key_decision()) {
-    metadata.set_created_membership_digest(ComputeMembershipDigest(context.storage_set));
     metadata.set_created_version_offset(context.catalog.GetVersionOffset());
   }
   metadata.set_created_unix_ms(header_->created_unix_ms());
@@ -161,12 +160,14 @@ void RecordSession::FinishLookup(Result<FoundRecord> found) {
   is_cancelled_ = found->is_cancelled;
   awaits_final_length_ = is_cancelled_ && !had_final_length_ && purpose_ != RecordPurpose::kRepair;
   if (resolves_key_ && AwaitsKeyDecision(context_.catalog, found->longest_copy.metadata()))
-    key_resolution_.emplace(context_, found->longest_copy.metadata(), /*is_final=*/false);
+    key_resolution_.emplace(context_, found->longest_copy.metadata(),
+                            KeyResolution::Purpose::kRead);
   writer_.emplace(context_, *std::move(found), purpose_, std::vector<NodeId>());
 }
 
 void RecordSession::PollKeyResolution() {
-  const std::optional<Result<bool>> is_response = key_resolution_->Poll();
+  const std::optional<Result<bool>> is_response =
+      key_resolution_->Poll(writer_ ? &*writer_ : nullptr);
   if (!is_response) return;
   key_resolution_.reset();
   if (!*is_response) return Fail(is_response->error());

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "cluster/replication/copy_transfer.h"
+#include "cluster/replication/key_quorum.h"
 #include "cluster/replication/key_resolution.h"
 #include "cluster/spans/document_keys.h"
 
@@ -258,7 +259,9 @@ void Replica::HandleKeyVote(const ReplyAddress& address, const wire::RecordMetad
     wire::ReplicationMessage message;
     wire::KeyVoteReply& reply = *message.mutable_key_vote_reply();
     const wire::StoreStatus& status = context_.store.GetStatus();
-    reply.set_is_valid(is_synced && IsVoting(status) && !status.lacks_key_votes());
+    reply.set_awaits_earlier_votes(AwaitsEarlierVotes(context_.storage_set, status));
+    reply.set_is_valid(is_synced && IsVoting(status) &&
+                       (!status.lacks_key_votes() || reply.awaits_earlier_votes()));
     reply.set_has_failed(!is_synced && !context_.catalog.IsErased(request));
     reply.set_slot(context_.storage_set.GetSlot());
     wire::ListRequest query;
@@ -465,6 +468,7 @@ void Replica::IndexRecord(const wire::RecordSummary& summary) {
   const std::string& principal = summary.metadata().principal();
   UnindexRecord(response_id);
   UnindexReleasedSummary(response_id);
+  if (!summary.metadata().idempotency_key().empty()) context_.store.MarkKeyVotesPresent();
   if (summary.metadata().is_temporary()) temporary_ids_.insert(response_id);
   if (summary.is_released()) {
     const auto entry = released_summaries_.try_emplace(response_id, summary).first;

@@ -238,9 +238,14 @@ TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterARestoreHasLostItsVotes) {
     cluster.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
       return sender == 4 && message.is_repair() && !message.has_list_reply();
     };
-    cluster.RestartOnly({0, 1, 2, 3, 4});
+    cluster.RestartOnly({0, 1, 2, 3});
+    cluster.RunFor(3s);
+    const std::string second_id = cluster.CreateRecord(0, 1, "key");
+    cluster.RunFor(1s);
+    ASSERT_EQ(cluster.GetCommittedCount(0), 1);
+    cluster.Start(4);
     cluster.RunFor(20s);
-    EXPECT_THAT(ListIds(cluster, 0), ElementsAre(id));
+    EXPECT_THAT(ListIds(cluster, 0), ElementsAre(second_id, id));
     EXPECT_FALSE(GetErrorCode(cluster.Call(0, ReadRecordCall{id, "ann"})));
   }
 }

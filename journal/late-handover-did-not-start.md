@@ -14,6 +14,6 @@ A restored store also lists each restored peer as soon as it hears of it.
 
 **Cost.** `doctor` also fails after three members are restored together, beside a majority, from backups that precede a removal.
 
-**What remains.** The listing takes one tick and one disk write after the first message of a peer. The third store has to be one from a backup, since an emptied one knows no earlier member.
+**What remains.** The listing takes one tick and one disk write after the first message of a peer. An [emptied third store](emptied-third-store-started-no-handover.md) needed a further fix.
 
 **Tests.** `HandoverIsPendingOnceThreeStoresAreReplacedTogether`, `NoHandoverIsPendingIfEachStoreGetsItsCopiesBeforeTheNextRestore` and `IsPendingIfTheRestoredMembersStoppedBeforeTheirCatchUp`.

@@ -17,7 +17,6 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A purge on a full disk just before a crash | The disk cannot store the marker, and no peer has pulled it yet ([purge-on-full-disk.md](purge-on-full-disk.md)). Ignoring every row without a key would also hide the loss after a `records.db` is restored with a later `records.db-keys` |
 | A change that only removed nodes stored | A removed machine can have been stolen, so members take no catalog entry from it: it could revoke every key, or delete records ([later-member-expels-restored-nodes.md](later-member-expels-restored-nodes.md)) |
 | A repeated key during a late handover | The key's votes are on the removed nodes. The Python client sends a key with every request, so refusing unknown keys would stop the service until an admin acts |
-| No late handover if the third replaced store is emptied | It knows no earlier member, and the other two drop their backups' members when they catch up ([late-handover-did-not-start.md](late-handover-did-not-start.md)). Keeping those until they have their copies is untried; a second catch-up could then restart a finished handover |
 | A laptop that knows a later disk | After a restart, an unknown disk ID can also be evidence of a disk snapshot ([laptop-stopped-restored-majority.md](laptop-stopped-restored-majority.md)). No record is lost |
 | A join to a lone restored founder | It is indistinguishable from a cluster that was rebuilt from the backup ([restored-founder-replaced-membership.md](restored-founder-replaced-membership.md)). No record is lost |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |

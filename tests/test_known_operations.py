@@ -29,11 +29,6 @@ def test_key_gets_no_second_response_during_a_late_handover():
     check_catalog_test("KeyOfARecordOnRemovedNodesGetsNoSecondResponse", "has a second response")
 
 
-@mark_known_issue("an emptied store knows no earlier member")
-def test_late_handover_starts_if_the_third_replaced_store_is_emptied():
-    check_catalog_test("HandoverIsPendingIfTheThirdStoreIsEmptied", "no handover starts")
-
-
 @mark_known_issue("an unknown disk ID can be evidence of a disk snapshot")
 def test_restarted_majority_serves_when_a_laptop_knows_a_later_disk():
     check_catalog_test("RestartedMajorityServesWhenALaptopKnowsADisk*", "has stopped")

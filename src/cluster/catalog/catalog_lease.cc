@@ -28,7 +28,11 @@ void CatalogLease::UpdateState() {
   } else if (!status.is_verified() && HasPassedVerification()) {
     context_.store.SetVerified(true);
   }
-  if (status.needs_catch_up()) UpdateCatchUp();
+  if (status.needs_catch_up()) {
+    UpdateCatchUp();
+  } else {
+    UpdateBackupMembers();
+  }
   end_time_ = ComputeEndTime();
   LogMissingLease();
 }
@@ -87,10 +91,7 @@ void CatalogLease::UpdateCatchUp() {
   }
 
   RecordRestoredPeers(context_);
-  for (const NodeId& node : storage_set.GetMembers()) {
-    const wire::StoreState& state = context_.directory.GetStatus(node).state();
-    if (state.is_backup() || state.is_emptied()) replaced_nodes_.insert(node);
-  }
+  const bool are_all_replicas_replaced = UpdateReplacedNodes();
 
   // A round that counted the lost store can still reach its other voters during the quarantine.
   const auto is_usable = [&](const CatalogExchange& exchange) {
@@ -110,8 +111,6 @@ void CatalogLease::UpdateCatchUp() {
       !HasMergedReachablePeers()) {
     return;
   }
-  const bool are_all_replicas_replaced =
-      std::ssize(std::exchange(replaced_nodes_, {})) >= kReplicaCount;
   if (!has_quorum) context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
   if (!has_quorum || are_all_replicas_replaced)
     RecordRestoredMembers(context_, are_all_replicas_replaced);
@@ -119,11 +118,36 @@ void CatalogLease::UpdateCatchUp() {
   context_.store.MarkCaughtUp();
 }
 
+bool CatalogLease::UpdateReplacedNodes() {
+  for (const NodeId& node : context_.storage_set.GetMembers()) {
+    const wire::StoreStatus& status = context_.directory.GetStatus(node);
+    const wire::StorageNode* entry =
+        FindStorageNode(context_.storage_set.GetConfiguration().nodes(), node);
+    // An emptied store sets `is_emptied` only after its first exchange, which can be too late.
+    const bool has_new_disk = status.needs_catch_up() && entry != nullptr &&
+                              entry->joining_disk_id() != status.state().disk_id();
+    if (has_new_disk || status.state().is_backup() || status.state().is_emptied())
+      replaced_nodes_.insert(node);
+  }
+  return std::ssize(replaced_nodes_) >= kReplicaCount;
+}
+
+void CatalogLease::UpdateBackupMembers() {
+  if (context_.store.GetVoterState().backup_members().empty()) {
+    replaced_nodes_.clear();
+  } else if (UpdateReplacedNodes()) {
+    RecordRestoredMembers(context_, /*are_all_replicas_replaced=*/true);
+  } else if (!context_.store.GetStatus().state().is_backup()) {
+    context_.store.EditVoterState().clear_backup_members();
+  }
+}
+
 bool CatalogLease::IsRemovedAfterRestore() const {
   if (!is_removed_ || !context_.store.GetStatus().is_loaded()) return false;
   const NodeId& self = context_.view.self;
   // A node that saw its removal begin was removed after the restore.
-  return !context_.store.GetVoterState().backup_members().empty() ||
+  const wire::VoterState& voter = context_.store.GetVoterState();
+  return (voter.needs_catch_up() && !voter.backup_members().empty()) ||
          (IsRestoredMember(context_.catalog, self) &&
           std::ranges::count(context_.storage_set.GetConfiguration().excluded_nodes(), self) == 0);
 }

@@ -50,6 +50,11 @@ class CatalogLease {
   std::set<NodeId> SelectPeers(const std::function<bool(const CatalogExchange&)>& predicate) const;
   bool HasPassedVerification();
   void UpdateCatchUp();
+  // Returns true if `replaced_nodes_` then has as many nodes as a record has copies.
+  bool UpdateReplacedNodes();
+  // After its catch-up, a store from a backup awaits every member to get its copies. One that
+  // returns emptied knows no earlier member, so this store has to record those.
+  void UpdateBackupMembers();
   bool HasMergedReachablePeers() const;
   Instant ComputeEndTime() const;
   void LogMissingLease();
@@ -62,7 +67,8 @@ class CatalogLease {
   bool is_removed_ = false;
   std::set<NodeId> excluding_nodes_;
   uint64_t excluded_slot_ = 0;  // At the start of the exclusion. The store votes in a later one.
-  // The nodes whose stores were emptied or from a backup at any time of the current catch-up.
+  // The nodes whose stores were replaced at any time of this store's catch-up or, if it is from a
+  // backup, before it had its copies.
   std::set<NodeId> replaced_nodes_;
 };
 

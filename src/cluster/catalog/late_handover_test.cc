@@ -248,14 +248,44 @@ TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfEachStoreGetsItsCopiesBeforeT
   EXPECT_THAT(ListPendingHandovers(), IsEmpty());
 }
 
-// A known issue; see tests/test_known_operations.py.
-TEST_F(SurvivingMajorityTest, DISABLED_HandoverIsPendingIfTheThirdStoreIsEmptied) {
+TEST_F(SurvivingMajorityTest, HandoverIsPendingIfTheThirdStoreIsEmptied) {
   RestoreBackups({5, 6});
   cluster_.RestartOnly({0, 1, 5, 6, 8});
   cluster_.RunFor(10s);
   cluster_.RestartWithEmptyDisk(7);
   cluster_.RunFor(10s);
   EXPECT_THAT(ListPendingHandovers(), testing::SizeIs(3)) << "no handover starts";
+}
+
+TEST_F(SurvivingMajorityTest, HandoverIsPendingIfTheOnlyRestoredStoreIsOffWhileTwoAreEmptied) {
+  RestoreBackups({5});
+  cluster_.RestartOnly({0, 1, 5, 8});
+  cluster_.RunFor(10s);
+  cluster_.Crash(5);
+  for (const int index : {6, 7}) cluster_.RestartWithEmptyDisk(index);
+  cluster_.RunFor(10s);
+  cluster_.Start(5);
+  cluster_.RunFor(10s);
+  EXPECT_THAT(ListPendingHandovers(), testing::SizeIs(3));
+
+  ASSERT_FALSE(GetErrorCode(cluster_.Call(0, AcceptRecordLossCall{})));
+  cluster_.RunFor(2s);
+  cluster_.RestartOnly({0, 1, 5, 6, 7, 8});
+  cluster_.RunFor(10s);
+  EXPECT_THAT(ListPendingHandovers(), IsEmpty());
+}
+
+TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfTheAbsentStoreReturnsIntactAfterAJoin) {
+  RestoreBackups({5, 6});
+  cluster_.RestartOnly({0, 1, 5, 6, 8});
+  cluster_.RunFor(10s);
+  cluster_.AddNode(0);
+  cluster_.RunFor(10s);
+  cluster_.Start(7);
+  cluster_.RunFor(10s);
+  cluster_.RestartWithEmptyDisk(7);
+  cluster_.RunFor(10s);
+  EXPECT_THAT(ListPendingHandovers(), IsEmpty());
 }
 
 // A known issue; see tests/test_known_operations.py.

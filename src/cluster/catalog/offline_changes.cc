@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "cluster/catalog/storage_set.h"
+#include "cluster/replication/local_store.h"
 #include "cluster/replication/record_audit.h"
 
 namespace seqsplit {
@@ -44,6 +45,7 @@ wire::StoreState BuildFounderState(const NodeId& node, const std::string& machin
 
 void AnnounceBackup(wire::StoreState& state) {
   if (state.disk_id() != 0) state.mutable_voter()->add_replaced_disk_ids(state.disk_id());
+  RequireCatchUp(*state.mutable_voter());
   state.clear_disk_id();
   state.clear_is_restored();
   state.set_is_backup(true);
@@ -98,7 +100,7 @@ Status StartNextEpoch(wire::StoreState& state, const NodeId& self,
     if (node != self) AddStorageNode(configuration, node, machine_id);
   }
   voter.clear_acceptor();
-  voter.set_needs_catch_up(true);  // The other survivors can have changes that this store lacks.
+  RequireCatchUp(voter);  // The other survivors can have changes that this store lacks.
   return {};
 }
 

@@ -75,6 +75,7 @@ void RecordRestoredMembers(ReplicationContext& context, bool are_all_replicas_re
     for (const NodeId& node : context.catalog.GetRemovedNodes()) keys.erase(node);
   }
   MergeEntries(context, keys);
+  context.store.EditVoterState().clear_backup_members();
 }
 
 bool IsRestoredMember(const Catalog& catalog, const NodeId& node) {

@@ -20,8 +20,9 @@ void SaveBackupMembers(ReplicationContext& context, const wire::MemberKeys& memb
 // and be removed again, without this store ever catching up with them.
 void RecordRestoredPeers(ReplicationContext& context);
 
-// Writes the entries. Runs when the store catches up without a quorum of voters, or after
-// kReplicaCount stores were replaced together (`are_all_replicas_replaced`).
+// Writes the entries, and clears VoterState::backup_members. Runs when the store catches up without
+// a quorum of voters, or after kReplicaCount stores were replaced together
+// (`are_all_replicas_replaced`).
 void RecordRestoredMembers(ReplicationContext& context, bool are_all_replicas_replaced);
 
 bool IsRestoredMember(const Catalog& catalog, const NodeId& node);

@@ -24,6 +24,11 @@ wire::DiskPosition GetPosition(const wire::StoreState& state) {
 
 }  // namespace
 
+void RequireCatchUp(wire::VoterState& voter) {
+  if (!voter.needs_catch_up()) voter.clear_backup_members();
+  voter.set_needs_catch_up(true);
+}
+
 LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
                        const StoreSnapshot& snapshot, bool stores_records, uint64_t random_id)
     : context_(context),
@@ -155,7 +160,7 @@ void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
        "other nodes restore the records that it lacks"});
   status_.mutable_state()->set_disk_id(new_disk_id);
   status_.mutable_state()->set_is_restored(false);
-  voter_.set_needs_catch_up(true);
+  RequireCatchUp(voter_);
   voter_.set_lacks_key_votes(true);
   is_replacement_ = true;
   has_drawn_disk_id_ = true;
@@ -183,7 +188,7 @@ void LocalStore::SetVerified(bool is_verified) {
 
 void LocalStore::MarkCaughtUp() {
   voter_.set_needs_catch_up(false);
-  voter_.clear_backup_members();
+  if (!status_.state().is_backup() || status_.state().is_restored()) voter_.clear_backup_members();
   PublishStatus();
 }
 

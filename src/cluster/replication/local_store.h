@@ -9,6 +9,9 @@
 
 namespace seqsplit {
 
+// Starts a catch-up unless one is running, and drops the `backup_members` of an earlier one.
+void RequireCatchUp(wire::VoterState& voter);
+
 // True if the store has every change that its node ever acknowledged, so that it counts in quorums.
 inline bool IsVoting(const wire::StoreStatus& status) {
   return status.is_loaded() && status.is_verified() && !status.needs_catch_up();

@@ -275,6 +275,14 @@ TEST_F(SurvivingMajorityTest, HandoverIsPendingIfTheOnlyRestoredStoreIsOffWhileT
   EXPECT_THAT(ListPendingHandovers(), IsEmpty());
 }
 
+TEST_F(SurvivingMajorityTest, HandoverIsPendingIfOneOfThreeStoresIsAnUnannouncedSnapshot) {
+  RestoreBackups({5, 6});
+  cluster_.GetNode(7).store = backups_[7]->CopyToMemory().value();
+  cluster_.RestartOnly({0, 1, 5, 6, 7, 8});
+  cluster_.RunFor(10s);
+  EXPECT_THAT(ListPendingHandovers(), testing::SizeIs(3));
+}
+
 TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfTheAbsentStoreReturnsIntactAfterAJoin) {
   RestoreBackups({5, 6});
   cluster_.RestartOnly({0, 1, 5, 6, 8});

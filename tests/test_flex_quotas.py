@@ -93,7 +93,7 @@ def test_waiting_flex_request_holds_its_file_once(start_cluster):
         start_bytes = read_resident_bytes(node)
         connections = [send_request() for _ in range(UPLOAD_COUNT)]
         assert read_resident_bytes(node) - start_bytes < 2.3 * UPLOAD_COUNT * len(body)
-        # Exactly one is refused. A busy node need not admit them in the order of their arrival.
+        # One is refused. A busy node need not admit them in the order of their arrival.
         connections.append(send_request())
         sockets = [connection.sock for connection in connections]
         ready_sockets, _, _ = select.select(sockets, [], [], 60)

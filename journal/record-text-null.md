@@ -8,4 +8,5 @@
 
 **Cost.** The token IDs of such a record cannot be read there until the node has the vocabulary.
 
-**Test.** `test_record_is_refused_without_its_vocabulary`.
+**Test.** `test_record_is_refused_without_its_vocabulary`. `test_answers_of_an_earlier_model_outlast_the_nodes_that_served_it` had polled through the replies without text, and so failed
+when its first read preceded the copy. It now waits while the status is 409, and then requires the text.

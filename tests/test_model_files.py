@@ -326,7 +326,8 @@ def test_answers_of_an_earlier_model_outlast_the_nodes_that_served_it(start_clus
     cluster.run_command("set-model", save_chat_model(tmp_path / "model"))
     new_node = cluster.describe_new_node("node2")
     cluster.start_node(new_node)
-    wait_until(lambda: new_node.request_json(path)["text"] == text)
+    wait_until(lambda: new_node.open_url(path).status != 409)  # It copies the vocabulary.
+    assert new_node.request_json(path)["text"] == text
 
     directory = Path(new_node.data_dir) / "vocabularies"
     files = list_files(directory)

@@ -450,3 +450,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A `store: false` response never expired](unstored-response-never-expired.md)
 - [The page raised a script error after a sign-out](script-error-after-sign-out.md)
 - [Two tests assumed an order or a placement that load changes](load-dependent-tests.md)
+- [A test restarted a node before it had exited](restart-before-exit.md)

@@ -75,6 +75,7 @@ def test_init_and_join_give_a_cluster_on_https(create_machine):
 
     # The first machine is lost, and the CA's key with it. The other two are a majority.
     first.processes[0].kill()
+    first.processes[0].wait()
     run_seqsplit("create-ca", *second.config)
     fifth = create_machine("fifth")
     run_seqsplit(

@@ -114,6 +114,7 @@ def start_two_machines(create_machine):
 def test_member_with_a_new_address_starts_despite_a_rejection(create_machine, cluster):
     first, second = start_two_machines(create_machine)
     first.processes[0].kill()
+    first.processes[0].wait()
     url = second.url.replace("127.0.0.1", "127.0.0.2")
     second.config += ["--url", url, "--seed", cluster.nodes[0].get_option("--peer-listen")]
     second.start_node()
@@ -123,6 +124,7 @@ def test_member_with_a_new_address_starts_despite_a_rejection(create_machine, cl
 def test_later_of_two_concurrent_authorities_replaces_the_other(create_machine):
     first, second = start_two_machines(create_machine)
     first.processes[0].kill()
+    first.processes[0].wait()
     for machine in (first, second):
         run_seqsplit("create-ca", *machine.config, "--replace")
     first.start_node()
@@ -134,6 +136,7 @@ def test_later_of_two_concurrent_authorities_replaces_the_other(create_machine):
 def test_copy_of_the_authority_key_does_not_replace_its_own_authority(create_machine):
     first, second = start_two_machines(create_machine)
     first.processes[0].kill()
+    first.processes[0].wait()
     run_seqsplit("create-ca", *first.config, "--replace")
     first_data, second_data = first.directory / "data", second.directory / "data"
     for name in ("ca.key", "ca.crt"):

@@ -302,7 +302,7 @@ TEST(KeyDecisionTest, KeyGetsNoSecondResponseFromAMajorityWithAJoinedStore) {
 
 TEST(KeyDecisionTest, KeysAreServedWithoutTheFounderWhileAJoinedStoreAwaitsItsVotes) {
   TestCluster cluster(3);
-  const std::string id = cluster.CreateRecord(1, 1, "key");
+  cluster.CreateRecord(1, 1, "key");
   cluster.RunFor(1s);
   cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {
     return message.has_key_offer_request();

@@ -14,6 +14,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Fuzzing, and a review against outside formats](fuzzing-and-format-review.md)
 - [Link shaping in the testbed](testbed-link-shaping.md)
 - [Tests that pass on other hosts](tests-on-other-hosts.md)
+- [What the fixes since 0.2.0 cost a request](cost-of-the-fixes.md)
 
 ## Kernels and numerics
 

@@ -12,6 +12,10 @@ namespace {
 
 constexpr size_t kNonceByteCount = 12;
 constexpr size_t kAppendedSlotCount = 128;
+// The lower half of a slot's generation counts its keys. The upper half has the count of the last
+// key whose deletion failed, or 0, so the generation still increases.
+constexpr int kFailedDeletionShift = 32;
+constexpr uint64_t kKeyCountMask = (uint64_t{1} << kFailedDeletionShift) - 1;
 
 void ApplyKeystream(std::string_view key, std::string_view nonce, std::string& bytes) {
   StreamCipher(Sha256().Update(key).Update(nonce).Finish()).ApplyKeystream(bytes);
@@ -88,6 +92,19 @@ std::optional<RecordKey> KeyFile::Find(const wire::KeyReference& reference) cons
 
 void KeyFile::Erase(const wire::KeyReference& reference) {
   if (HasKey(reference)) ReplaceKey(reference.slot_index());
+}
+
+void KeyFile::EraseAfterFailedDeletion(const wire::KeyReference& reference) {
+  if (!HasKey(reference)) return;
+  uint64_t& generation = slots_[reference.slot_index()].generation;
+  generation = (generation << kFailedDeletionShift) | (generation & kKeyCountMask);
+  ReplaceKey(reference.slot_index());
+}
+
+bool KeyFile::HasFailedDeletion(const wire::KeyReference& reference) const {
+  return reference.slot_index() < slots_.size() &&
+         (slots_[reference.slot_index()].generation >> kFailedDeletionShift) ==
+             (reference.generation() & kKeyCountMask);
 }
 
 Status KeyFile::Sync() {

@@ -45,7 +45,12 @@ class KeyFile {
 
   // The key leaves the disk at the next successful Sync.
   void Erase(const wire::KeyReference& reference);
+  // The same for a key whose record's deletion could not be committed, so that its rows remain.
+  void EraseAfterFailedDeletion(const wire::KeyReference& reference);
   Status Sync();
+
+  // True if EraseAfterFailedDeletion has erased this key, or a later one of its slot.
+  bool HasFailedDeletion(const wire::KeyReference& reference) const;
 
  private:
   // No slot crosses a disk sector, so a power loss leaves each either old or new.

@@ -234,6 +234,31 @@ TEST_F(RecordErasureTest, FullDiskDoesNotKeepADeletedRecordReadable) {
   EXPECT_FALSE(Execute(ReadStoredRecord{"deleted"}).copy);
 }
 
+TEST_F(RecordErasureTest, OnlyAFailedDeletionLeavesASummaryWithoutAReleasedLength) {
+  Reopen();
+  Execute(BuildWrite(BuildCopy("deleted", 5)));
+  Execute(BuildWrite(BuildCopy("released", 5)));
+  store_.reset();
+  const std::filesystem::path database_path = GetKeyPath().replace_extension("db");
+  const std::string earlier_database = ReadFile(database_path).value();
+  Reopen();
+  Execute(EraseStoredRecord{"released"});
+  Execute(BuildWrite(BuildCopy("later", 5)));  // It reuses the key slot of "released".
+  ASSERT_TRUE(store_->SetSizeLimit(1));
+  const std::vector<StoreCommand> commands = {
+      {1, EraseStoredRecord{"deleted"}}, {2, EraseStoredRecord{"later"}}, {3, ProbeStore{}}};
+  ASSERT_FALSE(store_->ExecuteBatch(commands)[0].status);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    Reopen();
+    EXPECT_EQ(Execute(ReadStoredRecord{"deleted"}).summary.value().released_length(), 0);
+  }
+  // A database with a later key file has lost this copy, and the audit has to check it.
+  store_.reset();
+  ASSERT_TRUE(WriteFileAtomically(database_path, earlier_database));
+  Reopen();
+  EXPECT_EQ(Execute(ReadStoredRecord{"released"}).summary.value().released_length(), 2);
+}
+
 TEST_F(RecordErasureTest, KeyThatACrashLeftIsErasedAtTheNextStart) {
   Reopen();
   Execute(BuildWrite(BuildCopy("deleted", 5)));

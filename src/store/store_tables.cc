@@ -136,8 +136,8 @@ void StoreTables::FinishTransaction(bool is_committed) {
 
 void StoreTables::EraseKey(const std::string& response_id) {
   const auto record = FindRecord(response_id).value_or(std::nullopt);
-  if (record && record->key) keys_.Erase(record->key->reference);
-  if (record && record->summary_key) keys_.Erase(record->summary_key->reference);
+  if (record && record->key) keys_.EraseAfterFailedDeletion(record->key->reference);
+  if (record && record->summary_key) keys_.EraseAfterFailedDeletion(record->summary_key->reference);
 }
 
 Status StoreTables::ImportRecord(wire::RecordSummary summary,
@@ -161,7 +161,15 @@ Result<StoreTables::StoredRecord> StoreTables::DecodeSummary(std::string_view va
   StoredRecord record{std::move(*row.mutable_summary())};
   if (!row.has_key() && !row.has_summary_key()) return record;
   std::optional<RecordKey>& key = row.has_key() ? record.key : record.summary_key;
-  key = keys_.Find(row.has_key() ? row.key() : row.summary_key());
+  const wire::KeyReference& reference = row.has_key() ? row.key() : row.summary_key();
+  key = keys_.Find(reference);
+  if (!key && keys_.HasFailedDeletion(reference)) {
+    // The record was deleted, so its summary must not prove that another node has a copy.
+    StoredRecord deleted{BuildReleasedSummary(record.summary, record.summary.generation())};
+    deleted.summary.clear_released_length();
+    deleted.summary.mutable_metadata()->clear_key_vote();
+    return deleted;
+  }
   if (!key && !row.has_key()) return record;
   if (!key) return StoredRecord{BuildReleasedSummary(record.summary, record.summary.generation())};
   wire::RecordMetadata private_fields;

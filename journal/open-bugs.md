@@ -13,7 +13,6 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A losing record whose key's response was deleted | Nothing else proves that it was not delivered. Deleting it for lack of votes lost delivered records ([delivered-record-deleted-after-lost-votes.md](delivered-record-deleted-after-lost-votes.md)) |
 | A background request that runs after a 503 | Its node cannot tell a lost write from a lost acknowledgement ([background-request-runs-after-503.md](background-request-runs-after-503.md)) |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
-| A backup's earlier `ca.key` | It has the current key's file name. A second copy under another name would have to be found and erased at each replacement, and a backup that is put into an emptied directory would still lack it ([backup-deletes-authority-key.md](backup-deletes-authority-key.md)) |
 | A change that only removed nodes stored | A removed machine can have been stolen, so members take no catalog entry from it: it could revoke every key, or delete records ([later-member-expels-restored-nodes.md](later-member-expels-restored-nodes.md)) |
 | A repeated key during a late handover | The key's votes are on the removed nodes. The Python client sends a key with every request, so refusing unknown keys would stop the service until an admin acts |
 | A laptop that knows a later disk | After a restart, an unknown disk ID can also be evidence of a disk snapshot ([laptop-stopped-restored-majority.md](laptop-stopped-restored-majority.md)). No record is lost |

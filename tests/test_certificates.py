@@ -8,6 +8,7 @@ import ssl
 import subprocess
 from pathlib import Path
 
+import pytest
 from local_cluster import open_url, run_seqsplit, wait_until
 from machine import parse_join_arguments
 
@@ -95,6 +96,7 @@ def test_new_authority_replaces_both_of_two_earlier_ones(create_machine):
     run_seqsplit(*parse_join_arguments(output), *second.flags)
     run_seqsplit("create-ca", *second.config, "--replace")
     (second.directory / "data/ca.replaced").unlink()  # Release 0.2.0 did not write it.
+    shutil.rmtree(second.directory / "data/ca.copies")
     second.start_node()
     trust = ssl.create_default_context(cafile=second.directory / "data/ca.crt")
     wait_until(lambda: open_url(second.url + "/health", None, tls_context=trust).status == 200)
@@ -177,6 +179,49 @@ def test_earlier_certificate_from_a_backup_does_not_delete_the_authority_key(cre
     for machine in (second, first):
         wait_until_trusted(machine, authority_file)
     assert (data / "ca.key").exists()
+
+
+def list_files_with_key(machine, key):
+    paths = (machine.directory / "data").rglob("ca.*")
+    return [path for path in paths if path.is_file() and key in path.read_bytes()]
+
+
+@pytest.mark.parametrize("earlier_replacement_count", [0, 1])
+def test_backup_from_before_create_ca_leaves_the_current_authority_key(
+    create_machine, tmp_path, earlier_replacement_count
+):
+    first, second = create_machine("first"), create_machine("second")
+    output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
+    data = first.directory / "data"
+    for _ in range(earlier_replacement_count):
+        run_seqsplit("create-ca", *first.config, "--replace")
+    shutil.copytree(data, tmp_path / "backup")
+    replaced_key = (data / "ca.key").read_bytes()
+    run_seqsplit("create-ca", *first.config, "--replace")
+    key = (data / "ca.key").read_bytes()
+    authority_file = shutil.copy(data / "ca.crt", tmp_path)
+    shutil.copytree(tmp_path / "backup", data, dirs_exist_ok=True)
+    run_seqsplit("restore", *first.config)
+    first.start_node()
+    wait_until_trusted(first, authority_file)
+    assert (data / "ca.key").read_bytes() == key
+    assert not list_files_with_key(first, replaced_key)
+    run_seqsplit(*parse_join_arguments(output), *second.flags)
+    assert (second.directory / "data/ca.crt").read_bytes() == Path(authority_file).read_bytes()
+
+
+def test_no_copy_of_a_replaced_or_moved_authority_key_remains(create_machine):
+    first, second = start_two_machines(create_machine)
+    keys = []
+    for machine in (first, second):
+        run_seqsplit("create-ca", *machine.config, "--replace")
+        keys.append((machine.directory / "data/ca.key").read_bytes())
+    (second.directory / "data/ca.key").rename(second.directory / "ca.key")
+    run_seqsplit("create-ca", *second.config)
+    assert not list_files_with_key(second, keys[1])
+    second.start_node()
+    wait_until_trusted(first, second.directory / "data/ca.crt")
+    assert not list_files_with_key(first, keys[0])
 
 
 def test_hung_read_of_a_certificate_file_does_not_block_the_node(start_cluster):

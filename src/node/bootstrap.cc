@@ -63,6 +63,8 @@ Status RunWithPeers(const NodeSettings& settings, const wire::NodeState& state,
 
 Status PrepareCertificate(const NodeSettings& settings, const wire::NodeState& state,
                           const std::string& private_key) {
+  // A node with a full disk has to start. CertificateExchange repeats this, and logs the error.
+  std::ignore = ReconcileAuthorityKeys(CertificateFiles(settings.data_directory));
   if (!IsCertificateDue(settings) && CheckUrlIsPermitted(settings)) return {};
   if (!HasPeers(settings, state) &&
       !ReadFile(CertificateFiles(settings.data_directory).authority_key)) {

@@ -4,10 +4,12 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <optional>
 #include <sstream>
 
 #include "base/crypto.h"
 #include "base/file.h"
+#include "base/posix_file.h"
 #include "net/certificate.h"
 
 namespace seqsplit {
@@ -67,9 +69,8 @@ bool IsKeyOfCertificate(const KeyedCertificate& pair) {
   return IsCertificateUsable(pair, {}, std::chrono::days(0));
 }
 
-// Returns the CA of this node's key. Fails with kNotFound if it has been replaced, and then deletes
-// the key.
-Result<Authority> LoadAuthority(const CertificateFiles& files) {
+// Returns the CA of ca.key, also if it has been replaced.
+Result<Authority> ReadAuthority(const CertificateFiles& files) {
   Authority authority;
   SEQSPLIT_ASSIGN_OR_RETURN(authority.private_key, ReadFile(files.authority_key));
   // A backup that is copied over the directory can pair the key with an earlier CA's ca.crt.
@@ -79,10 +80,45 @@ Result<Authority> LoadAuthority(const CertificateFiles& files) {
     authority.creation_unix_ns = 0;
     SEQSPLIT_ASSIGN_OR_RETURN(authority.certificate, ReadFile(files.authority_certificate));
   }
+  return authority;
+}
+
+// Returns the CA of this node's key. Fails with kNotFound if it has been replaced.
+Result<Authority> LoadAuthority(const CertificateFiles& files) {
+  SEQSPLIT_ASSIGN_OR_RETURN(Authority authority, ReadAuthority(files));
   if (!IsReplaced(files, authority.certificate)) return authority;
-  std::error_code ignored;
-  if (IsKeyOfCertificate(authority)) std::filesystem::remove(files.authority_key, ignored);
   return MakeError(ErrorCode::kNotFound, "another node's CA has replaced this node's");
+}
+
+Status WriteAuthority(const CertificateFiles& files, const Authority& authority) {
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(
+      files.created_authority,
+      fmt::format("{}\n{}", authority.creation_unix_ns, authority.certificate)));
+  return WriteFileAtomically(files.authority_key, authority.private_key);
+}
+
+Result<std::vector<std::filesystem::path>> ListAuthorityCopies(const CertificateFiles& files) {
+  std::vector<std::filesystem::path> directories;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(files.authority_copy_directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    directories.push_back(entry->path());
+  }
+  if (!error || error == std::errc::no_such_file_or_directory) return directories;
+  return MakeError(ErrorCode::kIoFailure, "cannot list {}: {}",
+                   files.authority_copy_directory.string(), error.message());
+}
+
+Status SaveAuthorityCopy(const CertificateFiles& files, const Authority& authority) {
+  const std::string replaced_hashes = ReadFile(files.replaced_authorities).value_or("");
+  const std::filesystem::path directory =
+      files.authority_copy_directory / EncodeHex(ComputeSha256(authority.certificate));
+  const CertificateFiles copy(directory);
+  // No backup has an earlier key than that of the cluster's first CA.
+  if (replaced_hashes.empty()) return {};
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory));
+  SEQSPLIT_RETURN_IF_ERROR(AddAuthorityHashes(copy.replaced_authorities, replaced_hashes));
+  return ReadAuthority(copy) ? Status() : WriteAuthority(copy, authority);
 }
 
 Result<wire::CertificateReply> AnswerRequest(const CertificateFiles& files,
@@ -131,11 +167,14 @@ CertificateFiles::CertificateFiles(const std::filesystem::path& data_directory)
       created_authority(data_directory / "ca.created"),
       replaced_authorities(data_directory / "ca.replaced"),
       peer_authorities(data_directory / "ca.peers"),
+      authority_copy_directory(data_directory / "ca.copies"),
       server_certificate(data_directory / "https.crt"),
       server_key(data_directory / "https.key") {}
 
 Status CreateAuthority(const NodeSettings& settings) {
   const CertificateFiles files(settings.data_directory);
+  // The new CA also has to replace one whose ca.key a backup has overwritten.
+  std::ignore = ReconcileAuthorityKeys(files);
   std::vector<std::string> names = settings.authority_names;
   if (!settings.certificate_hosts.empty()) names.push_back(settings.certificate_hosts.front());
   const std::string key = GeneratePrivateKey();
@@ -153,7 +192,48 @@ Status CreateAuthority(const NodeSettings& settings) {
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_certificate, certificate));
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_key, key));
   SEQSPLIT_RETURN_IF_ERROR(AddAuthorityHashes(files.replaced_authorities, replaced_hashes));
+  std::ignore = ReconcileAuthorityKeys(files);  // The node repeats this, and logs the error.
   return {};
+}
+
+Status ReconcileAuthorityKeys(const CertificateFiles& files) {
+  std::error_code ignored;
+  // The listing comes first, because `create-ca` can write ca.key and then a copy meanwhile.
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<std::filesystem::path> directories,
+                            ListAuthorityCopies(files));
+  if (const Result<std::string> key = ReadFile(files.authority_key); !key) {
+    if (key.error().code != ErrorCode::kNotFound) return std::unexpected(key.error());
+    for (const auto& directory : directories) std::filesystem::remove_all(directory, ignored);
+    return {};
+  }
+  // A backup can have overwritten ca.replaced too.
+  for (const auto& directory : directories) {
+    SEQSPLIT_RETURN_IF_ERROR(AddAuthorityHashes(
+        files.replaced_authorities,
+        ReadFile(CertificateFiles(directory).replaced_authorities).value_or("")));
+  }
+  std::optional<Authority> saved;
+  for (const auto& directory : directories) {
+    const Result<Authority> copy = ReadAuthority(CertificateFiles(directory));
+    if (!copy && copy.error().code != ErrorCode::kNotFound) return std::unexpected(copy.error());
+    if (!copy) continue;
+    if (IsReplaced(files, copy->certificate)) {
+      std::filesystem::remove_all(directory, ignored);
+    } else if (!saved || saved->creation_unix_ns < copy->creation_unix_ns) {
+      saved = *copy;
+    }
+  }
+  const Result<Authority> own = ReadAuthority(files);
+  if (!own || !IsKeyOfCertificate(*own)) return {};
+  if (!IsReplaced(files, own->certificate)) return SaveAuthorityCopy(files, *own);
+  if (!saved) {
+    std::filesystem::remove(files.authority_key, ignored);
+    return {};
+  }
+  SEQSPLIT_RETURN_IF_ERROR(WriteAuthority(files, *saved));
+  spdlog::info("{} had the key of a replaced CA, as after a restore, and has the current one again",
+               files.authority_key.string());
+  return WriteFileAtomically(files.authority_certificate, saved->certificate);
 }
 
 bool HasAuthorityKey(const NodeSettings& settings) {
@@ -263,6 +343,7 @@ void CertificateExchange::RenewCertificate() {
 }
 
 void CertificateExchange::AnnounceAuthorities() {
+  if (const Status status = ReconcileAuthorityKeys(files_); !status) ReportOutcome(status);
   wire::PeerMessage message;
   wire::ReplacedAuthorities& authorities = *message.mutable_replaced_authorities();
   authorities.set_hashes(ReadFile(files_.replaced_authorities).value_or(""));

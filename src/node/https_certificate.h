@@ -21,6 +21,9 @@ struct CertificateFiles {
   std::filesystem::path created_authority;
   std::filesystem::path replaced_authorities;  // See wire::ReplacedAuthorities.
   std::filesystem::path peer_authorities;      // The hashes of the CAs that peers have used.
+  // The copies of ca.key, ca.created and ca.replaced, in a directory named by the CA's hash. No
+  // earlier backup has files with those paths.
+  std::filesystem::path authority_copy_directory;
   std::filesystem::path server_certificate;
   std::filesystem::path server_key;
 };
@@ -28,6 +31,10 @@ struct CertificateFiles {
 // Creates or replaces the cluster CA in the data directory. It permits private names, the host of
 // this node's URL and `settings.authority_names`.
 Status CreateAuthority(const NodeSettings& settings);
+
+// Deletes the keys of replaced CAs, and keeps a copy of the current one for as long as ca.key
+// exists. If a backup has overwritten ca.key with a replaced key, it writes the current one again.
+Status ReconcileAuthorityKeys(const CertificateFiles& files);
 
 // True if this node has the key of a CA that has not been replaced.
 bool HasAuthorityKey(const NodeSettings& settings);

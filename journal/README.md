@@ -140,6 +140,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A cancellation during a late handover truncated a response](cancellation-during-late-handover.md)
 - [Two restores started no late handover](late-handover-did-not-start.md)
 - [An emptied third store started no late handover](emptied-third-store-started-no-handover.md)
+- [A removed third store started no late handover](removed-third-store-started-no-handover.md)
 - ["Delete all" missed a record of a late handover](delete-all-missed-handed-over-record.md)
 - [`doctor` passed after a recovery had lost records](doctor-missed-loss-after-recovery.md)
 - [`create-ca` dropped the public names of the previous CA](new-authority-dropped-names.md)

@@ -14,6 +14,6 @@ Writing the entries, or starting another catch-up, drops the list, so a store st
 **Cost.** `doctor` also fails after such a loss if the removed nodes held no last copy, until they have run or an admin accepts the loss.
 A restored node that was off during a handover can start it again.
 
-**What remains.** Without any backup of a member, no handover starts, and `doctor` reports the emptied stores. A third member that is removed instead does not count; that removal needs `--accept-loss`.
+**What remains.** Without any backup of a member, no handover starts, and `doctor` reports the emptied stores. A [third member that is removed](removed-third-store-started-no-handover.md) needed a further fix.
 
 **Tests.** `HandoverIsPendingIfTheThirdStoreIsEmptied`, `HandoverIsPendingIfTheOnlyRestoredStoreIsOffWhileTwoAreEmptied`, `HandoverIsPendingIfOneOfThreeStoresIsAnUnannouncedSnapshot` and `NoHandoverIsPendingIfTheAbsentStoreReturnsIntactAfterAJoin`.

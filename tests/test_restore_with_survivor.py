@@ -58,3 +58,30 @@ def test_record_from_after_a_restore_survives_the_return_of_a_later_member(start
     run_only(cluster, [founder, survivor])
     survivor.request_json(f"/v1/records/{response_id}")
     survivor.request_json("/v1/records/resp_" + "0" * 32, expected_status=404)
+
+
+def test_removal_of_the_third_lost_store_starts_a_late_handover(start_cluster, tmp_path):
+    cluster = start_cluster()
+    founder = cluster.nodes[0]
+    for index in range(3, 8):
+        join_node(cluster, f"node{index}", founder)
+    nodes = list(cluster.nodes)
+    survivors, restored_nodes, (lost_node, removed_node) = nodes[:4], nodes[4:6], nodes[6:]
+    run_only(cluster, [])
+    for node in [*restored_nodes, removed_node]:
+        shutil.copytree(node.data_dir, tmp_path / node.id)
+    run_only(cluster, nodes)
+    wait_until(lambda: all(node.is_ready() for node in nodes))
+    remove_node(cluster, founder, removed_node)
+
+    run_only(cluster, survivors)
+    for node in [*restored_nodes, removed_node]:
+        shutil.copytree(tmp_path / node.id, node.data_dir, dirs_exist_ok=True)
+        run_seqsplit("restore", "--data-dir", node.data_dir)
+    run_only(cluster, [*survivors, *restored_nodes])
+    wait_until(lambda: all(node.is_ready() for node in restored_nodes))
+    arguments = ["remove", lost_node.id, "--accept-loss"]
+    wait_until(lambda: cluster.run_command(*arguments, check=False).returncode == 0)
+    wait_until(lambda: removed_node.id in get_storage_status(founder)["pending_handovers"])
+    run_only(cluster, [*survivors, *restored_nodes, removed_node])
+    wait_until(lambda: removed_node.id not in get_storage_status(founder)["pending_handovers"])

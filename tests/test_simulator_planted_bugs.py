@@ -68,7 +68,7 @@ PLANTED_BUGS = {
         "cluster/catalog/catalog_lease.cc",
         " && entry->joining_disk_id() == disk_id",
         "",
-        "catch-up|agreement",
+        "catch-up",
         "stale nodes",
     ),
     "backup is not recognised": PlantedBug(
@@ -112,7 +112,7 @@ PLANTED_BUGS = {
         "cluster/replication/record_repair.cc",
         " && live->second == location.disk_id()",
         "",
-        "repair|order",
+        "repair",
     ),
     "copies are released with two replicas": PlantedBug(
         "cluster/replication/record_writer.cc",
@@ -122,7 +122,7 @@ PLANTED_BUGS = {
     ),
     "a dead node's removal is always refused": PlantedBug(
         "cluster/catalog/removal_check.cc",
-        "!awaits_handover && IsLastRetirementRepaired()",
+        "!awaits_handover && IsLastRetirementRepaired(context_)",
         "false",
         "removal",
         "fault: removal",
@@ -140,6 +140,13 @@ PLANTED_BUGS = {
         "",
         "survival",
         "procedure: restore with a survivor",
+    ),
+    "restored members are not recorded at the catch-up": PlantedBug(
+        "cluster/catalog/catalog_lease.cc",
+        "RecordRestoredMembers(context_, are_all_replicas_replaced);",
+        "{}",
+        "survival",
+        "procedure: restore with a survivor, removed nodes last",
     ),
     "returning store keeps its copy": PlantedBug(
         "cluster/replication/location_announcer.cc",

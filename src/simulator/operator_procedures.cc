@@ -107,7 +107,7 @@ void RunRemovals(Environment& environment, SimulatedCluster& cluster,
 }
 
 void RunRestoreWithSurvivor(Environment& environment, SimulatedCluster& cluster,
-                            const HistoryChecker& checker) {
+                            const HistoryChecker& checker, bool starts_removed_nodes_last) {
   const int survivor = cluster.CountNodes() - 1;
   const NodeView& hardware = cluster.GetNode(survivor).hardware;
   if (survivor < 3 || !hardware.stores_records ||
@@ -136,11 +136,15 @@ void RunRestoreWithSurvivor(Environment& environment, SimulatedCluster& cluster,
     AnnounceBackup(state);
     backups[node]->SaveState(state);
     cluster.RestoreDisk(node, std::move(backups[node]), members);
-    cluster.Start(node);
+    if (node < 2 || !starts_removed_nodes_last) cluster.Start(node);
   }
   environment.RunFor(environment.DrawDuration(0s, 10s));  // The catch-up takes about 5 s.
   cluster.Start(survivor);
   environment.RunFor(10s);
+  if (starts_removed_nodes_last) {
+    for (int node = 2; node < survivor; ++node) cluster.Start(node);
+    environment.RunFor(1s);
+  }
   // The transport reports a removal to its node.
   for (int node = 2; node < survivor; ++node)
     cluster.PostInput(node, PeerIdentities{.removed_nodes = {GetNodeId(node)}});
@@ -162,7 +166,10 @@ void RunProcedure(std::string_view fault_name, Environment& environment, Simulat
   const std::string_view name = fault_name.substr(kProcedurePrefix.size());
   if (name == "rolling backup") return RunRollingBackup(environment, cluster, checker);
   if (name == "removals") return RunRemovals(environment, cluster, checker);
-  if (fault_name == kRestoreProcedure) return RunRestoreWithSurvivor(environment, cluster, checker);
+  if (fault_name == kRestoreProcedure || fault_name == kStagedRestoreProcedure) {
+    return RunRestoreWithSurvivor(environment, cluster, checker,
+                                  fault_name == kStagedRestoreProcedure);
+  }
   environment.ReportViolation("usage", "no procedure has the name '{}'", name);
 }
 

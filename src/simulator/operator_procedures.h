@@ -9,6 +9,8 @@ namespace seqsplit::simulator {
 // Fault names with this prefix select a procedure, which replaces the random faults.
 inline constexpr std::string_view kProcedurePrefix = "procedure: ";
 inline constexpr std::string_view kRestoreProcedure = "procedure: restore with a survivor";
+inline constexpr std::string_view kStagedRestoreProcedure =
+    "procedure: restore with a survivor, removed nodes last";
 
 // Runs a documented procedure to its end, without the waits that a careful operator would add.
 //
@@ -19,7 +21,7 @@ inline constexpr std::string_view kRestoreProcedure = "procedure: restore with a
 // kRestoreProcedure backs up every node, adds the last one, and removes all others but the first
 // two before their copies are repaired. It restores all backups, and the last node returns. It then
 // checks the remaining nodes in the same way. A restore undoes later writes, so none may be
-// running.
+// running. In kStagedRestoreProcedure the removed nodes start after the others have caught up.
 void RunProcedure(std::string_view fault_name, Environment& environment, SimulatedCluster& cluster,
                   const HistoryChecker& checker);
 

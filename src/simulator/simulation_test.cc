@@ -83,6 +83,16 @@ TEST(SimulationTest, RestoreWithASurvivorLosesNoRecord) {
   EXPECT_TRUE(results.counters.contains("procedure: late handover awaited"));
 }
 
+TEST(SimulationTest, RestoreThatStartsTheRemovedNodesLastLosesNoRecord) {
+  const SimulationResults results =
+      RunSimulations({.seed_count = 12,
+                      .thread_count = 2,
+                      .fault_name = "procedure: restore with a survivor, removed nodes last"});
+  for (const auto& [seed, violation] : results.violations)
+    ADD_FAILURE() << "seed " << seed << ": " << violation;
+  EXPECT_TRUE(results.counters.contains("procedure: late handover awaited"));
+}
+
 TEST(SimulationTest, ResultsDependOnlyOnTheSeeds) {
   EXPECT_EQ(RunSimulations({.seed_count = 4, .thread_count = 1}).counters,
             RunSimulations({.seed_count = 4, .thread_count = 2}).counters);

@@ -151,6 +151,9 @@ Result<wire::Decision> CatalogChange::BuildDecision() {
     SEQSPLIT_ASSIGN_OR_RETURN(next, BuildJointConfiguration(current, std::move(remaining_nodes),
                                                             context_.view, context_.core.unix_ms));
     next.mutable_excluded_nodes()->Add(removed_nodes_.begin(), removed_nodes_.end());
+    if (IsLastRetirementRepaired(context_)) next.clear_nodes_without_handover();
+    if (!removal_check_ || !removal_check_->IsHandoverComplete())
+      next.mutable_nodes_without_handover()->Add(removed_nodes_.begin(), removed_nodes_.end());
   } else {
     *decision.mutable_entries() = change_.entries;
     auto& change_ids = *next.mutable_recent_change_ids();

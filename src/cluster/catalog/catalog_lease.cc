@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/removal_check.h"
 #include "cluster/catalog/restored_members.h"
 #include "cluster/replication/key_quorum.h"
 
@@ -114,6 +115,7 @@ void CatalogLease::UpdateCatchUp() {
   if (!has_quorum) context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
   if (!has_quorum || are_all_replicas_replaced)
     RecordRestoredMembers(context_, are_all_replicas_replaced);
+  DropCurrentBackupMembers(context_);
   context_.store.EditVoterState().set_has_unconfirmed_configuration(!has_quorum);
   context_.store.MarkCaughtUp();
 }
@@ -129,7 +131,22 @@ bool CatalogLease::UpdateReplacedNodes() {
     if (has_new_disk || status.state().is_backup() || status.state().is_emptied())
       replaced_nodes_.insert(node);
   }
+  if (HasUnrepairedRetirement()) {
+    const auto& nodes = context_.storage_set.GetConfiguration().nodes_without_handover();
+    replaced_nodes_.insert(nodes.begin(), nodes.end());
+  }
   return std::ssize(replaced_nodes_) >= kReplicaCount;
+}
+
+bool CatalogLease::HasUnrepairedRetirement() const {
+  const StorageSet& storage_set = context_.storage_set;
+  if (storage_set.IsJoint() || IsLastRetirementRepaired(context_)) return false;
+  // A replaced store, or one without a status, is also unrestored after the repair.
+  return std::ranges::any_of(storage_set.GetMembers(), [&](const NodeId& node) {
+    const wire::StoreStatus& status = context_.directory.GetStatus(node);
+    return IsVoting(status) && status.slot() == storage_set.GetSlot() &&
+           !replaced_nodes_.contains(node);
+  });
 }
 
 void CatalogLease::UpdateBackupMembers() {

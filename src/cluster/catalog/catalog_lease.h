@@ -52,6 +52,8 @@ class CatalogLease {
   void UpdateCatchUp();
   // Returns true if `replaced_nodes_` then has as many nodes as a record has copies.
   bool UpdateReplacedNodes();
+  // True if no member is restored, including at least one that votes with its earlier store.
+  bool HasUnrepairedRetirement() const;
   // After its catch-up, a store from a backup awaits every member to get its copies. One that
   // returns emptied knows no earlier member, so this store has to record those.
   void UpdateBackupMembers();
@@ -67,8 +69,8 @@ class CatalogLease {
   bool is_removed_ = false;
   std::set<NodeId> excluding_nodes_;
   uint64_t excluded_slot_ = 0;  // At the start of the exclusion. The store votes in a later one.
-  // The nodes whose stores were replaced at any time of this store's catch-up or, if it is from a
-  // backup, before it had its copies.
+  // The nodes whose stores were replaced, or removed without a handover and a repair, at any time
+  // of this store's catch-up or, if it is from a backup, before it had its copies.
   std::set<NodeId> replaced_nodes_;
 };
 

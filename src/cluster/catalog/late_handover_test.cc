@@ -216,6 +216,20 @@ class SurvivingMajorityTest : public LateHandoverTest {
     SaveBackups(/*node_count=*/8);
     RemoveNodes();
   }
+
+  void RemoveAbsentNode(int index, bool accepts_record_loss) {
+    const auto build_change = [=](const RegistryReader&) {
+      return RegistryChange{.writes = {{fmt::format("removed/{}", index), "new secret"}},
+                            .accepts_record_loss = accepts_record_loss};
+    };
+    ASSERT_FALSE(GetErrorCode(cluster_.Call(0, ChangeRegistryCall{.build_change = build_change})));
+    cluster_.RunFor(10s);
+  }
+
+  void StartRestoredMembers(const std::vector<int>& indexes) {
+    for (const int index : indexes) cluster_.Start(index);
+    cluster_.RunFor(10s);
+  }
 };
 
 TEST_F(SurvivingMajorityTest, HandoverIsPendingOnceThreeStoresAreReplacedTogether) {
@@ -281,6 +295,48 @@ TEST_F(SurvivingMajorityTest, HandoverIsPendingIfOneOfThreeStoresIsAnUnannounced
   cluster_.RestartOnly({0, 1, 5, 6, 7, 8});
   cluster_.RunFor(10s);
   EXPECT_THAT(ListPendingHandovers(), testing::SizeIs(3));
+}
+
+TEST_F(SurvivingMajorityTest, HandoverIsPendingIfTheThirdStoreIsRemovedAfterTwoRestores) {
+  RestoreBackups({5, 6});
+  StartRestoredMembers({0, 1, 5, 6, 8});
+  RemoveAbsentNode(7, /*accepts_record_loss=*/true);
+  EXPECT_THAT(ListPendingHandovers(), ElementsAre(Key("2"), Key("3"), Key("4")));
+}
+
+TEST_F(SurvivingMajorityTest, HandoverIsPendingIfTheThirdStoreIsRemovedBeforeTwoRestores) {
+  RestoreBackups({5, 6});
+  StartRestoredMembers({0, 1, 8});
+  RemoveAbsentNode(7, /*accepts_record_loss=*/false);
+  StartRestoredMembers({5, 6});
+  EXPECT_THAT(ListPendingHandovers(), ElementsAre(Key("2"), Key("3"), Key("4"), Key("7")));
+}
+
+TEST_F(SurvivingMajorityTest, HandoverIsPendingIfTwoStoresAreRemovedBeforeOneRestore) {
+  RestoreBackups({5});
+  StartRestoredMembers({0, 1, 8});
+  for (const int index : {6, 7}) RemoveAbsentNode(index, /*accepts_record_loss=*/true);
+  StartRestoredMembers({5});
+  EXPECT_THAT(ListPendingHandovers(), testing::SizeIs(5));
+}
+
+TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfTheRemovalIsRepairedBeforeTwoRestores) {
+  cluster_.Crash(7);
+  cluster_.RunFor(10s);
+  RemoveAbsentNode(7, /*accepts_record_loss=*/false);
+  RestoreBackups({5, 6});
+  StartRestoredMembers({5, 0, 1, 8});
+  StartRestoredMembers({6});
+  EXPECT_THAT(ListPendingHandovers(), IsEmpty());
+}
+
+TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfTheThirdStoreHandsOverBeforeTwoRestores) {
+  RestoreBackups({5, 6});
+  StartRestoredMembers({0, 1, 7, 8});
+  ASSERT_FALSE(GetErrorCode(cluster_.Call(0, WriteRegistryCall{"removed/7", "new secret"})));
+  cluster_.Crash(7);
+  StartRestoredMembers({5, 6});
+  EXPECT_THAT(ListPendingHandovers(), IsEmpty());
 }
 
 TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfTheAbsentStoreReturnsIntactAfterAJoin) {

@@ -92,6 +92,7 @@ Status StartNextEpoch(wire::StoreState& state, const NodeId& self,
   configuration.set_slot(uint64_t{identity.epoch()} << kEpochSlotShift);
   configuration.set_retired_digest(random_id);
   configuration.clear_previous_nodes();
+  configuration.clear_nodes_without_handover();
   configuration.clear_nodes();
   AddStorageNode(configuration, self, machine_ids.at(self));
   for (const auto& [node, machine_id] : machine_ids) {

@@ -12,20 +12,30 @@ constexpr Duration kRequestInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
+// A store becomes restored only after every member has reported its repairs, so one is enough.
+bool IsLastRetirementRepaired(const ReplicationContext& context) {
+  return std::ranges::any_of(context.storage_set.GetMembers(), [&](const NodeId& node) {
+    return context.directory.IsRestored(node);
+  });
+}
+
 RemovalCheck::RemovalCheck(ReplicationContext& context, NodeId node)
     : context_(context), node_(std::move(node)), deadline_(context.core.now + kCheckTimeout) {}
 
 std::optional<Status> RemovalCheck::Poll() {
   const bool can_hand_over = CanHandOver();
   if (can_hand_over) RequestHandover();
-  if (reply_.is_complete() && retired_digest_ == context_.storage_set.GetRetiredDigest())
-    return Status();
+  if (IsHandoverComplete()) return Status();
   // A store that fails writes may also fail the reads of a handover.
   const bool awaits_handover = can_hand_over && context_.directory.IsWritable(node_);
-  if (!awaits_handover && IsLastRetirementRepaired() && ListIncompleteStores().empty())
+  if (!awaits_handover && IsLastRetirementRepaired(context_) && ListIncompleteStores().empty())
     return Status();
   if (context_.core.now < deadline_) return std::nullopt;
   return std::unexpected(BuildTimeoutError());
+}
+
+bool RemovalCheck::IsHandoverComplete() const {
+  return reply_.is_complete() && retired_digest_ == context_.storage_set.GetRetiredDigest();
 }
 
 bool RemovalCheck::CanHandOver() const {
@@ -70,13 +80,6 @@ std::vector<NodeId> RemovalCheck::ListIncompleteStores() const {
       nodes.push_back(node);
   }
   return nodes;
-}
-
-// A store becomes restored only after every member has reported its repairs, so one is enough.
-bool RemovalCheck::IsLastRetirementRepaired() const {
-  return std::ranges::any_of(context_.storage_set.GetMembers(), [&](const NodeId& node) {
-    return context_.directory.IsRestored(node);
-  });
 }
 
 Error RemovalCheck::BuildTimeoutError() const {

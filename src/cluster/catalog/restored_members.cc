@@ -54,6 +54,15 @@ void RecordRestoredPeers(ReplicationContext& context) {
   if (!keys.empty()) MergeEntries(context, keys);
 }
 
+void DropCurrentBackupMembers(ReplicationContext& context) {
+  auto& members = *context.store.EditVoterState().mutable_backup_members();
+  const auto is_current_peer = [&](const wire::MemberKey& member) {
+    return member.node_id() != context.view.self &&
+           context.storage_set.GetMembers().contains(member.node_id());
+  };
+  members.erase(std::remove_if(members.begin(), members.end(), is_current_peer), members.end());
+}
+
 void RecordRestoredMembers(ReplicationContext& context, bool are_all_replicas_replaced) {
   const wire::Configuration& configuration = context.storage_set.GetConfiguration();
   KeyFingerprints keys;

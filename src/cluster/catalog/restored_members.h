@@ -20,6 +20,10 @@ void SaveBackupMembers(ReplicationContext& context, const wire::MemberKeys& memb
 // and be removed again, without this store ever catching up with them.
 void RecordRestoredPeers(ReplicationContext& context);
 
+// Drops the peers that are still members from VoterState::backup_members, at the catch-up. Their
+// removal would follow the restore, so it needs no late handover.
+void DropCurrentBackupMembers(ReplicationContext& context);
+
 // Writes the entries, and clears VoterState::backup_members. Runs when the store catches up without
 // a quorum of voters, or after kReplicaCount stores were replaced together
 // (`are_all_replicas_replaced`).

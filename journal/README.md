@@ -224,6 +224,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A store that failed to load was still written](failed-store-was-written.md)
 - [A stopping node erased its copies, so backups lacked them](stopping-node-erases-copies.md)
 - [A drained node stored no new records, and could stop repair](drained-node-stores-nothing.md)
+- [A graceful stop failed later choices and cut long replies](graceful-stop-cut-requests.md)
 - [Removing healthy nodes in a row lost records](removals-lose-records.md)
 - [`doctor` passed while every question was refused](doctor-passes-without-answers.md)
 - [A cancelled record grew, and became `completed`](cancelled-record-grows.md)

@@ -158,7 +158,8 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     call.header.set_cache_scope(context.principal.GetCacheScope());
     call.header.set_idempotency_key(GetChoiceKey(idempotency_key, calls.size()));
     // A later choice starts after the first one's prefill, and its deadline counts from then.
-    if (calls.empty()) {
+    call.is_later_choice = !calls.empty();
+    if (!call.is_later_choice) {
       call.elapsed =
           std::chrono::floor<Duration>(std::chrono::steady_clock::now() - context.last_byte_time);
     }

@@ -94,8 +94,9 @@ struct RequestContext {
   SharedQuota::Permit logprob_permit;               // Lasts until the reply has been sent.
   SharedQuota::Permit flex_permit;
   std::optional<std::chrono::steady_clock::time_point> flex_deadline;  // Set with flex_permit.
-  std::optional<ApiError> body_refusal;  // Of body_quota. It applies unless the tier is flex.
-  bool accepts_flex = false;             // As in Route.
+  std::optional<ApiError> body_refusal;     // Of body_quota. It applies unless the tier is flex.
+  bool accepts_flex = false;                // As in Route.
+  std::shared_ptr<int> open_request_token;  // Lasts until the reply has been sent.
   std::string warnings;
   RequestIdentity request_identity;  // Set if the request generates and has an Idempotency-Key.
 

@@ -239,7 +239,7 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
                                                : services_.settings.limits.max_json_body_bytes;
   }
   const bool delays_drain = route.access == Access::kUser && route.method == "POST";
-  const auto open_request_token = delays_drain ? services_.open_request_token : nullptr;
+  if (delays_drain) context.open_request_token = services_.open_request_token;
   context.accepts_flex = route.accepts_flex;
   const ApiStatus body_status = co_await ReadBody(context, max_body_bytes);
   if (!body_status) co_return std::unexpected(body_status.error());

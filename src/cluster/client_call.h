@@ -42,6 +42,7 @@ struct GenerateCall {
   bool reports_progress = false;
   bool is_flex = false;                  // It has no deadline, and runs behind all other work.
   bool has_default_token_limit = false;  // max_tokens may shrink to what the nodes' memory holds.
+  bool is_later_choice = false;  // Its request has started, so a draining gateway accepts it.
 };
 
 // Streams a stored response from token 0, and continues its generation if it is unfinished. Events:

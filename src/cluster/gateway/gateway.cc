@@ -7,9 +7,9 @@
 
 namespace seqsplit {
 
-bool Gateway::RefuseIfUnavailable(CallId call_id) {
+bool Gateway::RefuseIfUnavailable(CallId call_id, bool is_later_choice) {
   const char* cause = nullptr;
-  if (context_.GetSelf().is_draining) {
+  if (context_.GetSelf().is_draining && !is_later_choice) {
     cause = "this node is draining; use another node";
   } else if (context_.is_model_replaced) {
     cause = "this node has not yet changed to the cluster's model; use another node";
@@ -26,7 +26,7 @@ bool Gateway::RefuseIfUnavailable(CallId call_id) {
 }
 
 void Gateway::HandleGenerateCall(CallId call_id, GenerateCall call) {
-  if (RefuseIfUnavailable(call_id)) return;
+  if (RefuseIfUnavailable(call_id, call.is_later_choice)) return;
   streams_.emplace_back(context_, records_, call_id, std::move(call), /*is_speculative=*/false);
 }
 

@@ -29,7 +29,7 @@ class Gateway {
   bool IsIdle() const { return streams_.empty(); }
 
  private:
-  bool RefuseIfUnavailable(CallId call_id);
+  bool RefuseIfUnavailable(CallId call_id, bool is_later_choice = false);
   ResponseStream& OpenStream(const std::string& response_id);
   void ContinueBackgroundResponse(const std::string& response_id);
   void FinishLookup(const IdempotentResponseFound& outcome);

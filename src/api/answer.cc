@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/message_parser.h"
+#include "cluster/serialized_tokens.h"
 #include "grammar/grammar_matcher.h"
 #include "plan/weight_agreement.h"
 #include "tokenizer/jinja_text.h"
@@ -59,10 +60,9 @@ Answer::Answer(const Tokenizer& decoder, const StreamOpened& opened, RecordMetad
 
 void Answer::AppendToken(wire::Token token) {
   const TokenId token_id = token.token_id();
-  google::protobuf::RepeatedPtrField<wire::TokenLogprob> alternatives;
-  alternatives.Swap(token.mutable_top_logprobs());  // Clear would keep the messages allocated.
-  for (const wire::TokenLogprob& top : alternatives)
+  for (const wire::TokenLogprob& top : token.top_logprobs())
     top_logprobs_.emplace_back(top.token_id(), top.logprob());
+  FreeTopLogprobs(token);
   top_logprob_offsets_.push_back(top_logprobs_.size());
   tokens_.push_back(std::move(token));
   TokenText token_text = response_text_.AppendToken(token_id);
@@ -198,36 +198,51 @@ json Answer::FormatBodyExtension() const {
   extension["plan_id"] = plan_id_;
   if (GetFinishReason() == wire::FINISH_REASON_REPETITION)
     extension["finish_reason"] = "repetition";
-  SerializedArray tokens;
-  for (const wire::Token& token : tokens_) tokens.AppendElement(FormatTokenJson(plan_id_, token));
-  extension["tokens"] = std::move(tokens).Finish();
+  extension["tokens"] = FormatTokenArray(0, GetTokenCount(), 1,
+                                         [this](int index, const ElementVisitor& visit_element) {
+                                           visit_element(FormatTokenJson(plan_id_, tokens_[index]));
+                                         });
   return extension;
 }
 
-json Answer::FormatLogprobs(int begin, int end) const {
-  SerializedArray entries;
-  VisitLogprobs(begin, end, [&](const json& entry, int64_t) { entries.AppendElement(entry); });
-  return std::move(entries).Finish();
+json Answer::FormatTokenArray(int begin, int end, int value_count_per_token,
+                              ElementFormatter format_elements) const {
+  constexpr int kMaxUndeferredValueCount = 8192;
+  if (deferred_arrays_ != nullptr &&
+      (end - begin) * value_count_per_token > kMaxUndeferredValueCount)
+    return deferred_arrays_->AddArray(begin, end, std::move(format_elements));
+  SerializedArray array;
+  const ElementVisitor append_element = [&](const json& element) { array.AppendElement(element); };
+  for (int index = begin; index < end; ++index) format_elements(index, append_element);
+  return std::move(array).Finish();
 }
 
-void Answer::VisitLogprobs(int begin, int end,
-                           const std::function<void(const json&, int64_t)>& visit_entry) const {
-  if (!header_->sampling().logprobs()) return;
-  for (int index = std::max(positions_[begin].released_token_count, thinking_token_count_);
-       index < positions_[end].released_token_count; ++index) {
+json Answer::FormatLogprobs(int begin, int end) const {
+  return ConvertLogprobs(begin, end, /*includes_alternatives=*/true,
+                         [](json& entry, int64_t) { return std::move(entry); });
+}
+
+json Answer::ConvertLogprobs(int begin, int end, bool includes_alternatives,
+                             LogprobConverter convert_entry) const {
+  if (!header_->sampling().logprobs()) return json::array();
+  const auto format_entry = [=, this](int index, const ElementVisitor& visit_element) {
     const wire::Token& token = tokens_[index];
-    if (tokenizer_.IsEndOfSequence(token.token_id())) continue;
+    if (tokenizer_.IsEndOfSequence(token.token_id())) return;
     std::string_view bytes = tokenizer_.GetTokenBytes(token.token_id());
     if (index + 1 == positions_.back().released_token_count) bytes.remove_suffix(stop_byte_count_);
     json entry = FormatTokenLogprob(bytes, token.logprob());
     json& alternatives = entry["top_logprobs"] = json::array();
-    for (size_t offset = top_logprob_offsets_[index]; offset < top_logprob_offsets_[index + 1];
-         ++offset) {
+    for (size_t offset = top_logprob_offsets_[index];
+         includes_alternatives && offset < top_logprob_offsets_[index + 1]; ++offset) {
       const auto [token_id, logprob] = top_logprobs_[offset];
       alternatives.push_back(FormatTokenLogprob(tokenizer_.GetTokenBytes(token_id), logprob));
     }
-    visit_entry(entry, character_offsets_[index]);
-  }
+    visit_element(convert_entry(entry, character_offsets_[index]));
+  };
+  return FormatTokenArray(std::max(positions_[begin].released_token_count, thinking_token_count_),
+                          positions_[end].released_token_count,
+                          1 + (includes_alternatives ? header_->sampling().top_logprob_count() : 0),
+                          format_entry);
 }
 
 int Answer::CountPromptTokens() const { return std::ssize(GetWholePromptTokens(*header_)); }

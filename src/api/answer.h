@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "api/deferred_arrays.h"
 #include "api/record_metadata.h"
 #include "api/vocabulary_archive.h"
 #include "cluster/client_call.h"
@@ -33,6 +34,10 @@ class Answer {
 
   void AppendToken(wire::Token token);
   void SetState(RecordState state) { state_ = state; }
+
+  // From now on, each long array is a placeholder of `arrays`, which must outlive this object. This
+  // object must not move until their text has been sent.
+  void DeferLongArrays(DeferredArrays& arrays) { deferred_arrays_ = &arrays; }
 
   // Returns DescribeFailure of the record that the answer was created from.
   const std::optional<std::string>& GetFailure() const { return failure_; }
@@ -80,10 +85,11 @@ class Answer {
   // have none. The array is empty unless the request asked for them.
   nlohmann::json FormatLogprobs(int begin, int end) const;
 
-  // Passes each element of FormatLogprobs, which is a SerializedArray, to `visit_entry`, with the
-  // index of the character of the text in which its token starts.
-  void VisitLogprobs(int begin, int end,
-                     const std::function<void(const nlohmann::json&, int64_t)>& visit_entry) const;
+  // Returns an array with the result of `convert_entry` for each element of FormatLogprobs and the
+  // index of the character of the text in which its token starts. Only SerializeJson can print it.
+  using LogprobConverter = nlohmann::json (*)(nlohmann::json&, int64_t);
+  nlohmann::json ConvertLogprobs(int begin, int end, bool includes_alternatives,
+                                 LogprobConverter convert_entry) const;
 
  private:
   // What the events up to one token have sent.
@@ -98,11 +104,16 @@ class Answer {
   // Returns the released_token_count after the last token, whose result is `token_text`.
   int ReleaseTokens(const TokenText& token_text);
 
+  // Returns the array of the elements of the tokens in [begin, end).
+  nlohmann::json FormatTokenArray(int begin, int end, int value_count_per_token,
+                                  ElementFormatter format_elements) const;
+
   void AppendCharacterOffset(std::string_view token_bytes);
   bool HasIncompleteStructure() const;
   std::string DecodePrompt() const;
   nlohmann::json FormatPlanSummary() const;
 
+  DeferredArrays* deferred_arrays_ = nullptr;
   Tokenizer tokenizer_;
   SharedHeader header_;
   Duration predicted_first_token_time_;

@@ -30,8 +30,12 @@ void DeleteUnstoredRecord(ClusterService& cluster, const wire::ResponseHeader& h
 class Delivery {
  public:
   Delivery(boost::asio::any_io_executor strand, RequestContext& context, AnswerFormat& format,
-           bool is_streamed)
-      : strand_(std::move(strand)), context_(context), format_(format), is_streamed_(is_streamed) {}
+           DeferredArrays& deferred_arrays, bool is_streamed)
+      : strand_(std::move(strand)),
+        context_(context),
+        format_(format),
+        deferred_arrays_(deferred_arrays),
+        is_streamed_(is_streamed) {}
   Delivery(const Delivery&) = delete;
   Delivery& operator=(const Delivery&) = delete;
 
@@ -167,6 +171,7 @@ class Delivery {
                           "The Idempotency-Key belongs to a request with other parameters.");
     }
     SEQSPLIT_ASSIGN_OR_RETURN(answer_, Answer::Create(context_.services.vocabularies, opened));
+    answer_->DeferLongArrays(deferred_arrays_);
     // A retry can open a response with an earlier time than the one that it selected.
     if (const auto& time = answer_->GetMetadata().prompt_time) {
       context_.services.conversation_times.StoreTime(time->prompt_key, time->local_time_s);
@@ -201,12 +206,14 @@ class Delivery {
 
   Awaitable<void> FlushOutput() {
     comment_time_ = Clock::now() + kKeepAliveInterval;
-    return context_.exchange.SendEvents(std::exchange(output_, {}));
+    return deferred_arrays_.SendText(
+        std::exchange(output_, {}), std::bind_front(&HttpExchange::SendEvents, &context_.exchange));
   }
 
   const boost::asio::any_io_executor strand_;
   RequestContext& context_;
   AnswerFormat& format_;
+  DeferredArrays& deferred_arrays_;
   const bool is_streamed_;
   bool is_new_request_ = false;
   bool ends_when_opened_ = false;
@@ -230,10 +237,11 @@ class Delivery {
 RouteResult DeliverAnswers(RequestContext& context, std::vector<ClientCall> calls,
                            AnswerFormat& format, bool is_streamed) {
   const auto strand = co_await boost::asio::this_coro::executor;
+  DeferredArrays deferred_arrays;
   std::deque<Delivery> deliveries;
   const auto start_calls = [&](size_t call_count) {
     for (size_t index = deliveries.size(); index < call_count; ++index) {
-      deliveries.emplace_back(strand, context, format, is_streamed)
+      deliveries.emplace_back(strand, context, format, deferred_arrays, is_streamed)
           .StartCall(std::move(calls[index]), /*is_later_choice=*/index > 0);
     }
   };
@@ -244,7 +252,13 @@ RouteResult DeliverAnswers(RequestContext& context, std::vector<ClientCall> call
     const ApiStatus status = co_await deliveries[index].SendAnswer(start_remaining_calls);
     if (!status) co_return std::unexpected(status.error());
   }
-  if (!is_streamed) co_return BuildJsonResponse(format.FormatBody(deliveries.back().GetAnswer()));
+  if (!is_streamed) {
+    HttpResponse response = BuildJsonResponse(format.FormatBody(deliveries.back().GetAnswer()));
+    if (deferred_arrays.IsEmpty()) co_return response;
+    const DeferredArrays::PartSender send_part =
+        std::bind_front(&HttpExchange::SendJsonPart, &context.exchange);
+    co_await deferred_arrays.SendText(std::move(response.body), send_part);
+  }
   // A resume after the last event has sent nothing yet.
   if (context.exchange.GetSentStatus() == 0) co_await context.exchange.SendEvents("");
   co_return HttpResponse();

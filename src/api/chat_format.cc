@@ -21,20 +21,22 @@ json FormatFinishReason(const Answer& answer) {
 
 // Returns the log probabilities of the tokens from index `begin` as the lists of text completions.
 json FormatTextLogprobs(const Answer& answer, int begin) {
-  json lists = {
-      {"tokens", json::array()}, {"token_logprobs", json::array()}, {"text_offset", json::array()}};
-  SerializedArray top_logprobs;
-  answer.VisitLogprobs(begin, answer.GetTokenCount(), [&](const json& entry, int64_t text_offset) {
-    const auto& token = entry["token"].get_ref<const std::string&>();
-    json alternatives = {{token, entry["logprob"]}};
+  const auto format_list = [&](Answer::LogprobConverter convert_entry,
+                               bool includes_alternatives = false) {
+    return answer.ConvertLogprobs(begin, answer.GetTokenCount(), includes_alternatives,
+                                  convert_entry);
+  };
+  json lists;
+  lists["tokens"] = format_list([](json& entry, int64_t) { return entry["token"]; });
+  lists["token_logprobs"] = format_list([](json& entry, int64_t) { return entry["logprob"]; });
+  lists["text_offset"] = format_list([](json&, int64_t text_offset) { return json(text_offset); });
+  const auto format_alternatives = [](json& entry, int64_t) {
+    json alternatives = {{entry["token"].get_ref<const std::string&>(), entry["logprob"]}};
     for (const json& top : entry["top_logprobs"])
       alternatives.emplace(top["token"], top["logprob"]);
-    lists["tokens"].push_back(token);
-    lists["token_logprobs"].push_back(entry["logprob"]);
-    top_logprobs.AppendElement(alternatives);
-    lists["text_offset"].push_back(text_offset);
-  });
-  lists["top_logprobs"] = std::move(top_logprobs).Finish();
+    return alternatives;
+  };
+  lists["top_logprobs"] = format_list(format_alternatives, /*includes_alternatives=*/true);
   return lists;
 }
 

@@ -62,7 +62,7 @@ std::string GetChoiceKey(const std::string& idempotency_key, size_t choice_index
   return fmt::format("{}\n{}", idempotency_key, choice_index);
 }
 
-// A log probability takes about 110 bytes until the reply has been sent. Most answers end long
+// A log probability stays in memory until the reply has been sent. Most answers end long
 // before their token limit, so a limit that allows too many is lowered instead of refused.
 Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context, std::span<GenerateCall> choices) {
   constexpr size_t kMaxSmallCount = 128 << 10;

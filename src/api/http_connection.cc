@@ -135,20 +135,13 @@ class BeastExchange final : public HttpExchange {
   }
 
   Awaitable<void> SendEvents(std::string events) override {
-    std::string bytes;
-    if (sent_status_ == 0) {
-      is_chunked_ = parser_.get().version() >= 11;
-      response_header_.set(http::field::content_type, "text/event-stream; charset=utf-8");
-      response_header_.set("X-Accel-Buffering", "no");  // Disables nginx's response buffer.
-      response_header_.chunked(is_chunked_);
-      bytes = StartResponse(200, is_chunked_);
-      ends_with_connection_ = !is_chunked_;
-      if (ends_with_connection_) SetResetOnClose(true);
-    }
-    if (!events.empty()) {
-      bytes += is_chunked_ ? fmt::format("{:x}\r\n{}\r\n", events.size(), events) : events;
-    }
-    return Write(std::move(bytes));
+    // Disables nginx's response buffer.
+    if (sent_status_ == 0) response_header_.set("X-Accel-Buffering", "no");
+    return SendPart("text/event-stream; charset=utf-8", events);
+  }
+
+  Awaitable<void> SendJsonPart(std::string part) override {
+    return SendPart("application/json", part);
   }
 
   int GetSentStatus() const override { return sent_status_; }
@@ -167,6 +160,22 @@ class BeastExchange final : public HttpExchange {
   }
 
  private:
+  Awaitable<void> SendPart(const char* content_type, const std::string& part) {
+    std::string bytes;
+    if (sent_status_ == 0) {
+      is_chunked_ = parser_.get().version() >= 11;
+      response_header_.set(http::field::content_type, content_type);
+      response_header_.chunked(is_chunked_);
+      bytes = StartResponse(200, is_chunked_);
+      ends_with_connection_ = !is_chunked_;
+      if (ends_with_connection_) SetResetOnClose(true);
+    }
+    if (!part.empty()) {
+      bytes += is_chunked_ ? fmt::format("{:x}\r\n{}\r\n", part.size(), part) : part;
+    }
+    return Write(std::move(bytes));
+  }
+
   // An HTTP/1.0 stream, as nginx requests by default, ends with its connection. Only a reset tells
   // the client that this process has died before the end.
   void SetResetOnClose(bool is_enabled) {

@@ -40,6 +40,9 @@ class HttpExchange {
   // stream ends when the request's handler returns.
   virtual Awaitable<void> SendEvents(std::string events) = 0;
 
+  // Like SendEvents, but sends the next part of a JSON body with status 200.
+  virtual Awaitable<void> SendJsonPart(std::string part) = 0;
+
   // Returns the status that was sent, or 0 if the response has not started.
   virtual int GetSentStatus() const = 0;
 

@@ -6,6 +6,9 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <deque>
 #include <mutex>
+#include <variant>
+
+#include "cluster/serialized_tokens.h"
 
 namespace seqsplit {
 
@@ -21,20 +24,28 @@ struct PendingCall::EventQueue {
       retain_call_id = retaining_cluster->StartCall(RetainRecordCall{opened->header->response_id()},
                                                     [](const ClientEvent&) {});
     }
-    events.push_back(std::move(event));
+    if (const auto* committed = std::get_if<TokensCommitted>(&event)) {
+      events.emplace_back(SerializedTokens(committed->tokens));
+    } else {
+      events.emplace_back(std::move(event));
+    }
     asio::post(wake_timer->get_executor(), [timer = wake_timer] { timer->cancel(); });
   }
 
   std::optional<ClientEvent> PopEvent() {
-    const std::scoped_lock lock(mutex);
+    std::unique_lock lock(mutex);
     if (events.empty()) return std::nullopt;
-    ClientEvent event = std::move(events.front());
+    auto event = std::move(events.front());
     events.pop_front();
-    return event;
+    lock.unlock();
+    if (const auto* tokens = std::get_if<SerializedTokens>(&event))
+      return TokensCommitted{tokens->ParseTokens(0, tokens->size())};
+    return std::get<ClientEvent>(std::move(event));
   }
 
   std::mutex mutex;
-  std::deque<ClientEvent> events;
+  // The tokens of a later choice wait here until the earlier choices have been delivered.
+  std::deque<std::variant<ClientEvent, SerializedTokens>> events;
   std::shared_ptr<asio::steady_timer> wake_timer;  // Null once the call is closed.
   ClusterService* retaining_cluster = nullptr;
   std::optional<CallId> retain_call_id;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/planner/node_capacity.h"
+#include "cluster/serialized_tokens.h"
 #include "plan/record.h"
 
 namespace seqsplit {
@@ -83,7 +84,9 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
     }
     return;
   }
-  grant->second = true;
+  // A granted assignment is not sent again.
+  if (!std::exchange(grant->second, true) && IsGranted())
+    std::ranges::for_each(*assignment_.mutable_known_tokens(), FreeTopLogprobs);
   if (report.queue_us() > 0) last_queued_time_ = context_.GetTime();
   const int step_count = progress_.CountSteps();
   progress_.SetReport(sender, report);

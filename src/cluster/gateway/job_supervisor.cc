@@ -35,14 +35,14 @@ JobSupervisor::JobSupervisor(SessionContext& context, RequestStatus& status,
 }
 
 JobSupervisor::JobSupervisor(SessionContext& context, RequestStatus& status, SharedHeader header,
-                             std::vector<wire::Token> tokens)
+                             const std::vector<wire::Token>& tokens)
     : context_(context),
       status_(status),
       replacement_(Replacement{ReplacementReason::kResume}),
       header_(std::move(header)),
       is_flex_(IsFlexResponse(*header_)),
       is_resuming_(true) {
-  tokens_.emplace(*header_, std::move(tokens), context.GetTime());
+  tokens_.emplace(*header_, tokens, context.GetTime());
   if (const Status result = CheckContinuation(*header_, context.GetModel());
       !result && !tokens_->IsFinished()) {
     failure_ = CallFailed{{ErrorCode::kConflict, result.error().message}};

@@ -25,7 +25,7 @@ class JobSupervisor {
   JobSupervisor(SessionContext& context, RequestStatus& status, PlanNegotiation& negotiation);
   // For a stored response.
   JobSupervisor(SessionContext& context, RequestStatus& status, SharedHeader header,
-                std::vector<wire::Token> tokens);
+                const std::vector<wire::Token>& tokens);
 
   // Returns false if the message is for another response.
   bool HandleMessage(const NodeId& sender, const wire::SessionMessage& message);
@@ -38,7 +38,7 @@ class JobSupervisor {
   // Null until the plan is fixed.
   const SharedHeader& GetHeader() const { return header_; }
   // These two require a fixed plan.
-  const std::vector<wire::Token>& GetTokens() const { return tokens_->GetReleased(); }
+  const SerializedTokens& GetTokens() const { return tokens_->GetReleased(); }
   const std::vector<NodeId>& GetFirstOwnerAndStandby() const { return first_owner_and_standby_; }
   // Null between jobs.
   const GatewayJob* GetJob() const { return job_.get(); }

@@ -252,7 +252,8 @@ wire::JobAssignment JobSupervisor::BuildRecoveryAssignment(const Placement& plac
   }
   assignment.set_is_balancing(replacement_->reason == ReplacementReason::kLoad);
   *assignment.mutable_header() = *header_;
-  assignment.mutable_known_tokens()->Add(GetTokens().begin(), GetTokens().end());
+  for (int index = 0; index < GetTokens().size(); ++index)
+    *assignment.add_known_tokens() = GetTokens()[index];
   return assignment;
 }
 

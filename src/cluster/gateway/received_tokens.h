@@ -1,9 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <span>
 #include <string>
-#include <vector>
 
+#include "cluster/serialized_tokens.h"
 #include "cluster/spans/span_identity.h"
 #include "cluster/types.h"
 
@@ -14,7 +15,8 @@ namespace seqsplit {
 class ReceivedTokens {
  public:
   // `tokens` count as released.
-  ReceivedTokens(const wire::ResponseHeader& header, std::vector<wire::Token> tokens, Instant now);
+  ReceivedTokens(const wire::ResponseHeader& header, std::span<const wire::Token> tokens,
+                 Instant now);
 
   // Appends the next token, or compares an earlier one with its first copy. Returns false if their
   // logits hashes differ. `token.index()` is at most CountReceived().
@@ -26,18 +28,18 @@ class ReceivedTokens {
   // Releases one token if none has been released for `interval`.
   void ReleaseOverdueToken(Instant now, Duration interval);
 
-  int CountReceived() const { return static_cast<int>(released_.size() + withheld_.size()); }
-  int CountReleased() const { return static_cast<int>(released_.size()); }
-  const std::vector<wire::Token>& GetReleased() const { return released_; }
+  int CountReceived() const { return released_.size() + static_cast<int>(withheld_.size()); }
+  int CountReleased() const { return released_.size(); }
+  const SerializedTokens& GetReleased() const { return released_; }
 
   // Of the prompt and the released tokens.
   const BlockKeyChain& GetBlockKeys() const { return block_keys_; }
 
   // True once the last token is released.
-  bool IsFinished() const;
+  bool IsFinished() const { return released_.IsFinished(); }
 
  private:
-  std::vector<wire::Token> released_;
+  SerializedTokens released_;
   std::deque<wire::Token> withheld_;
   BlockKeyChain block_keys_;
   Instant release_time_;

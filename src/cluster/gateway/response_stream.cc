@@ -80,14 +80,14 @@ void ResponseStream::HandleRecordEvent(RecordEvent event) {
   const auto cancel_response = [&](auto& record_event) {
     if (supervisor_) supervisor_->ReleaseJobs();
     supervisor_.reset();
-    state_ = Cancelled{std::move(record_event.tokens), record_event.is_failure};
+    state_ = Cancelled{SerializedTokens(record_event.tokens), record_event.is_failure};
   };
   std::visit(Overloaded{[&](RecordOpened& opened) {
                           header_ = std::move(opened.header);
                           status_.RecordHeader(*header_);
                           if (opened.is_cancelled) return cancel_response(opened);
                           state_ = Streaming{static_cast<int>(opened.tokens.size())};
-                          supervisor_.emplace(context_, status_, header_, std::move(opened.tokens));
+                          supervisor_.emplace(context_, status_, header_, opened.tokens);
                         },
                         [&](const RecordCommitted& committed) {
                           committed_token_count_ = committed.token_count;
@@ -146,9 +146,10 @@ std::optional<CallFailed> ResponseStream::FindCommitRefusal() const {
 void ResponseStream::AdvanceState() {
   if (auto* admitting = std::get_if<Admitting>(&state_)) AdvanceAdmission(*admitting);
   if (auto* streaming = std::get_if<Streaming>(&state_)) {
-    const std::vector<wire::Token>& tokens = supervisor_->GetTokens();
-    const auto new_tokens = std::span(tokens).subspan(streaming->appended_token_count);
-    streaming->appended_token_count = static_cast<int>(tokens.size());
+    const SerializedTokens& tokens = supervisor_->GetTokens();
+    const std::vector<wire::Token> new_tokens =
+        tokens.ParseTokens(streaming->appended_token_count, tokens.size());
+    streaming->appended_token_count = tokens.size();
     if (!new_tokens.empty()) records_.AppendTokens(response_id_, new_tokens);
     DeliverTokens(tokens);
   } else if (const auto* cancelled = std::get_if<Cancelled>(&state_);
@@ -208,7 +209,7 @@ void ResponseStream::RefuseAtDeadline() {
   lease_state_ = wire::RequestLease::STATE_UNADMITTED;  // The lease is sent at once.
 }
 
-void ResponseStream::DeliverTokens(const std::vector<wire::Token>& tokens) {
+void ResponseStream::DeliverTokens(const SerializedTokens& tokens) {
   auto& events = context_.core.outbox.client_events;
   std::erase_if(clients_, [&](const auto& entry) {
     if (entry.second.principal == header_->principal()) return false;
@@ -216,15 +217,13 @@ void ResponseStream::DeliverTokens(const std::vector<wire::Token>& tokens) {
     return true;
   });
 
-  const int token_count =
-      std::min(committed_token_count_.value_or(0), static_cast<int>(tokens.size()));
+  const int token_count = std::min(committed_token_count_.value_or(0), tokens.size());
   if (negotiation_ && token_count > 0 && !first_token_time_) {
     first_token_time_ = negotiation_->GetElapsedTime();
     status_.RecordFirstToken(*first_token_time_);
   }
   const bool is_cancelled = std::holds_alternative<Cancelled>(state_);
-  const bool is_finished =
-      !tokens.empty() && tokens.back().finish_reason() != wire::FINISH_REASON_NONE;
+  const bool is_finished = tokens.IsFinished();
   const bool has_visible_id =
       !negotiation_ || token_count > 0 ||
       (committed_token_count_ && (header_->is_background() || is_cancelled));
@@ -235,15 +234,15 @@ void ResponseStream::DeliverTokens(const std::vector<wire::Token>& tokens) {
       events.emplace_back(
           call_id,
           StreamOpened{header_, negotiation_ ? negotiation_->GetPredictedTime() : Duration(),
-                       static_cast<int>(tokens.size()), is_finished || is_cancelled});
+                       tokens.size(), is_finished || is_cancelled});
     }
     if (client.delivered_token_count >= token_count) continue;
-    events.emplace_back(call_id, TokensCommitted{{tokens.begin() + client.delivered_token_count,
-                                                  tokens.begin() + token_count}});
+    events.emplace_back(
+        call_id, TokensCommitted{tokens.ParseTokens(client.delivered_token_count, token_count)});
     client.delivered_token_count = token_count;
   }
 
-  if (committed_token_count_ != std::ssize(tokens)) return;
+  if (committed_token_count_ != tokens.size()) return;
   if (is_finished) {
     EndStream(StreamEnded{RecordState::kCompleted});
   } else if (is_cancelled && std::get<Cancelled>(state_).is_failure) {

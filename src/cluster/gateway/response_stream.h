@@ -66,7 +66,7 @@ class ResponseStream {
     int appended_token_count = 0;
   };
   struct Cancelled {
-    std::vector<wire::Token> tokens;
+    SerializedTokens tokens;
     bool is_failure = false;
   };
   struct Ended {};
@@ -84,7 +84,7 @@ class ResponseStream {
   void RefuseAtDeadline();
   void RefuseKeyClients();
   std::optional<CallFailed> FindCommitRefusal() const;
-  void DeliverTokens(const std::vector<wire::Token>& tokens);
+  void DeliverTokens(const SerializedTokens& tokens);
   void SendToClients(const ClientEvent& event);
   void EndStream(const ClientEvent& last_event);
   bool IsNeededWithoutClients() const;

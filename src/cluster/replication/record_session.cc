@@ -130,7 +130,10 @@ void RecordSession::AnnounceCancellation(bool is_failure) {
 }
 
 std::vector<wire::Token> RecordSession::CopyTokens() const {
-  return {writer_->GetRecord().tokens().begin(), writer_->GetRecord().tokens().end()};
+  std::vector<wire::Token> tokens(writer_->GetRecord().tokens_size());
+  for (int index = 0; index < std::ssize(tokens); ++index)
+    tokens[index] = writer_->CopyToken(index);
+  return tokens;
 }
 
 RecordState RecordSession::GetState() const {

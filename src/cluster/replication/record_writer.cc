@@ -81,8 +81,14 @@ void RecordWriter::HandleReply(ReplicaState& replica, const wire::WriteReply& re
 }
 
 void RecordWriter::AppendToken(const wire::Token& token) {
-  *record_.add_tokens() = token;
+  appended_tokens_.AppendToken(token);
+  FreeTopLogprobs(*record_.add_tokens() = token);
   next_poll_time_ = Instant::min();
+}
+
+wire::Token RecordWriter::CopyToken(int index) const {
+  if (index < restored_token_count_) return record_.tokens(index);
+  return appended_tokens_[index - restored_token_count_];
 }
 
 void RecordWriter::Poll() {
@@ -226,7 +232,7 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
     request.set_first_index(first_index);
     request.set_is_restoration(end_index <= restored_token_count_);
     for (int index = first_index; index < end_index; ++index) {
-      *request.mutable_copy()->add_tokens() = record_.tokens(index);
+      *request.mutable_copy()->add_tokens() = CopyToken(index);
     }
     request.set_generation(replica.required_generation);
     const Lane lane = SelectLane(message);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/replication/record_lookup.h"
+#include "cluster/serialized_tokens.h"
 
 namespace seqsplit {
 
@@ -25,7 +26,9 @@ class RecordWriter {
   void AppendToken(const wire::Token& token);
   void Poll();
 
+  // The appended tokens have their top_logprobs only in CopyToken.
   const wire::RecordCopy& GetRecord() const { return record_; }
+  wire::Token CopyToken(int index) const;
 
   // Returns nothing until the header is committed.
   std::optional<int> GetCommittedCount() const { return committed_count_; }
@@ -80,6 +83,7 @@ class RecordWriter {
   ReplicationContext& context_;
   wire::RecordCopy record_;
   int restored_token_count_;
+  SerializedTokens appended_tokens_;
   RecordPurpose purpose_;
   bool is_generating_;  // Until the last token is committed, the activity time follows the clock.
   std::vector<NodeId> compute_nodes_;

@@ -19,16 +19,11 @@ int64_t ComputePriority(wire::WorkClass work_class, int64_t admission_order) {
          (admission_order & ((int64_t{1} << kAdmissionOrderBitCount) - 1));
 }
 
-std::vector<std::string> SerializeTokens(
-    const google::protobuf::RepeatedPtrField<wire::Token>& tokens) {
-  std::vector<std::string> serialized_tokens;
-  for (const wire::Token& token : tokens) serialized_tokens.push_back(token.SerializeAsString());
-  return serialized_tokens;
-}
-
-std::vector<wire::Token> ParseTokens(std::span<const std::string> serialized_tokens) {
+// A task keeps its known tokens until it ends, and reads none of their top_logprobs.
+std::vector<wire::Token> ParseKnownTokens(const SerializedTokens& serialized_tokens) {
   std::vector<wire::Token> tokens;
-  for (const std::string& bytes : serialized_tokens) tokens.emplace_back().ParseFromString(bytes);
+  for (int index = 0; index < serialized_tokens.size(); ++index)
+    FreeTopLogprobs(tokens.emplace_back(serialized_tokens[index]));
   return tokens;
 }
 
@@ -54,12 +49,14 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
       header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
       plan_(DecodePlan(header_->plan())),
       block_keys_(*header_),
-      tokens_(SerializeTokens(assignment.known_tokens())),
+      sent_token_count_(assignment.known_tokens_size()),
       standbys_(context, assignment),
       start_time_(context.GetTime()),
       lease_(context) {
-  for (const wire::Token& token : assignment.known_tokens())
+  for (const wire::Token& token : assignment.known_tokens()) {
+    tokens_.AppendToken(token);
     block_keys_.AppendToken(token.token_id());
+  }
   origin_ = BuildSpanOrigin(*header_, block_keys_.GetKeys());
   session_.is_temporary = header_->is_temporary() || work_class_ == wire::WORK_CLASS_FLEX ||
                           work_class_ == wire::WORK_CLASS_SPECULATIVE;
@@ -100,7 +97,7 @@ void WorkerJob::StartTasks(bool is_memory_short) {
                   .range = DecodeRange(task.placed.range()),
                   .outputs = task.outputs,
                   .generates = task.placed.generates(),
-                  .known_tokens = ParseTokens(tokens_),
+                  .known_tokens = ParseKnownTokens(tokens_),
                   .priority = priority_,
                   .is_urgent = task.placed.is_urgent(),
                   .allocates_cache_in_advance = allocates_cache_in_advance});
@@ -233,7 +230,7 @@ void WorkerJob::HandleToken(const TokenProduced& event) {
 }
 
 void WorkerJob::AppendToken(const wire::Token& token) {
-  tokens_.push_back(token.SerializeAsString());
+  tokens_.AppendToken(token);
   block_keys_.AppendToken(token.token_id());
   SendNewTokens();
 }
@@ -243,11 +240,11 @@ void WorkerJob::SendNewTokens() {
 }
 
 void WorkerJob::SendTokens(int first_index) {
-  if (first_index < 0 || first_index >= std::ssize(tokens_)) return;
+  if (first_index < 0 || first_index >= CountTokens()) return;
   wire::TokenDelivery& delivery = *context_.AddMessage(gateway_).mutable_token_delivery();
   delivery.set_job_id(job_id_);
-  for (const std::string& bytes : std::span(tokens_).subspan(first_index))
-    delivery.add_tokens()->ParseFromString(bytes);
+  for (int index = first_index; index < CountTokens(); ++index)
+    *delivery.add_tokens() = tokens_[index];
   sent_token_count_ = CountTokens();
   next_delivery_time_ = context_.GetTime() + context_.timing.delivery_interval;
 }
@@ -296,7 +293,7 @@ std::optional<double> WorkerJob::HandleLayer(const LayerCompleted& event) {
 bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment) {
   if (assignment.tasks_size() != 1 || !assignment.tasks(0).generates()) return false;
   // A new task would catch up sooner, but the context can be in this task's cache alone.
-  if (assignment.known_tokens_size() > std::ssize(tokens_) && session_.IsOnOwner()) return false;
+  if (assignment.known_tokens_size() > CountTokens() && session_.IsOnOwner()) return false;
   gateway_ = gateway;
   job_id_ = assignment.job_id();
   lease_.Renew();

@@ -10,6 +10,7 @@
 #include "cluster/heads/head_scheduler.h"
 #include "cluster/lease.h"
 #include "cluster/planner/cost_model.h"
+#include "cluster/serialized_tokens.h"
 #include "cluster/spans/span_identity.h"
 #include "cluster/spans/span_input.h"
 #include "cluster/worker/source_search.h"
@@ -94,7 +95,7 @@ class WorkerJob {
   bool IsOrphaned() const;
   // True if it is decoding, and its session was not moved here just now.
   bool IsMovable() const;
-  int CountTokens() const { return static_cast<int>(tokens_.size()); }
+  int CountTokens() const { return tokens_.size(); }
   int CountRemainingTokens() const;
   // True if it has a generating task that has not ended.
   bool HasSession() const { return FindSessionTask() != nullptr; }
@@ -149,9 +150,8 @@ class WorkerJob {
   std::unique_ptr<const CostModel> cost_model_;  // Set once the plan is known to be valid.
   BlockKeyChain block_keys_;
   SpanOrigin origin_;
-  // Serialized, because a token with 20 top_logprobs takes six times the memory as a message.
-  std::vector<std::string> tokens_;
-  int sent_token_count_ = CountTokens();
+  SerializedTokens tokens_;
+  int sent_token_count_;
   Instant next_delivery_time_ = Instant::min();
   // Withheld until the task has ended and the scheduler has been sent its spans, so that the
   // client's next request can reuse them.

@@ -64,7 +64,7 @@ void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
     if (task.has_ended) continue;
     if (task.placed.generates() && CountRemainingTokens() > 1) {
       ++load.generating_session_count;
-      load.generating_context_token_count += header_->prompt_tokens_size() + std::ssize(tokens_);
+      load.generating_context_token_count += header_->prompt_tokens_size() + CountTokens();
     }
   }
 }

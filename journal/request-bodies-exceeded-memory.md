@@ -29,3 +29,12 @@ A flex request is parsed twice, and one with files three times.
 
 **Measured again** by the second tester of the citation fixes. With 16 choices of 4,096 tokens and 20 alternatives, the gateway grew by 351 MiB during the generation and peaked at 436 MiB (431 with 0.2.2). Without alternatives, it grew by about 50 MiB during the generation.
 So a reply that is sent in parts would not suffice: the job's supervisor, the record's session and the queues of waiting choices each keep tokens as messages. Lowering the limit would shorten answers that 0.2.2 gives.
+
+## One reply with many log probabilities
+
+**Fix.** The supervisor, the record's writer and the queues of waiting choices keep tokens serialized, at a sixth of the size. An array of over 8,192 values is formatted while it is sent, in parts of 64 KiB.
+With 16 choices of 4,096 tokens and 20 alternatives, the gateway takes 146 MiB beside the budget, against 372 MiB with 0.2.3. Five replies of the three APIs had the bytes of 0.2.3's, except for IDs and times.
+
+**Cost.** Such a reply has no `Content-Length`. Each token is serialized and parsed a few more times.
+
+**Tests.** `tests/test_reply_memory.py`.

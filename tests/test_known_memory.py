@@ -13,7 +13,7 @@ from test_request_memory import (
 )
 
 CHOICE_COUNT = 16
-TOKEN_COUNT = 2200
+TOKEN_COUNT = 4096
 # The budget pays for the answers' keys and values, which take at most 1 KiB for each token.
 CONTEXT_BYTE_COUNT = CHOICE_COUNT * TOKEN_COUNT << 10
 

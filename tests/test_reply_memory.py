@@ -1,6 +1,5 @@
 """Replies with many log probabilities are formatted while they are sent."""
 
-
 import pytest
 from api_support import CHAT_PATH, build_chat_body, read_events
 from test_request_memory import ALLOWANCE_BYTES, read_memory_bytes
@@ -19,7 +18,6 @@ def test_largest_unstreamed_reply_stays_within_the_allowance(start_cluster):
     # The budget pays for the answers' keys and values, which take at most 1 KiB for each token.
     context_bytes = choice_count * token_count << 10
     growth_bytes = read_memory_bytes(node, "VmHWM") - start_bytes - context_bytes
-    print(f"{growth_bytes >> 20} MiB beside the budget")
     assert growth_bytes < ALLOWANCE_BYTES
 
 

@@ -8,6 +8,16 @@
 
 **Cost.** A replaced term after "from" and an unlisted verb, without "to", has no match.
 
-**Open.** "The amendment keeps the rent at $4,000" is still confirmed by the lease. It has the form of the true "keeps the deposit at $8,000", and the check does not know which term an amount belongs to. "The lease and the amendment both set" needs a match in only one, and "stays" or "leaves" in another sense still counts.
+**Tests.** `DocumentNamesTest.CurrentTermOfAnAmendmentIsNotFoundInTheContract`, `TrackedChangesTest`.
 
-**Tests.** `DocumentNamesTest.CurrentTermOfAnAmendmentIsNotFoundInTheContract`, `TrackedChangesTest`; an expected failure in `tests/test_known_answers.py`.
+## A changed term that was called unchanged
+
+In release 0.2.3, the lease still confirmed "The amendment keeps the rent at $4,000", also without an attached amendment. So it did for "The lease and the amendment both set $4,000" and "The amendment modifies the lease by setting a rent of $4,000".
+
+**Cause.** A term that was called unchanged was looked up in every document, and any other in each document that its clause mentioned. One match sufficed.
+
+**Fix.** An amount or a quotation that an amendment is said to leave is looked up only in the amendment. A contract that is only the object of an amendment's clause confirms no amount, unless the amount is called its own. "Both" needs a match in each document. An absent amendment replaces nothing.
+
+**Cost.** The true "The amendment keeps the deposit at $8,000" has no match, unless the amendment repeats the amount. Accepting it when the amendment lacks the word "deposit" was rejected: "Section 3 is replaced: Tenant shall pay $9,000" lacks it too.
+
+**Tests.** `DocumentNamesTest.AmountThatIsAttributedToADocumentIsFoundOnlyThere`, `test_changed_amount_that_is_called_unchanged_has_no_match`.

@@ -33,8 +33,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | The style sheets of an `.mht` file | The HTML reader gets one part, and would have to resolve `cid:` and `Content-Location` links to the others. Not attempted |
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities takes about 150 MiB on a gateway that also generates them, and bodies take up to 128 MiB. One quota for all needs lower limits ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |
-| A true citation after another document's name | Telling "and a fee of $75" from "and supplies cost $340" needs a parser, and a false match is the worse error ([replaced-term-reported-missing.md](replaced-term-reported-missing.md)) |
-| A changed term that is called unchanged | The check finds amounts, and does not know which term each belongs to ([current-term-found-in-contract.md](current-term-found-in-contract.md)) |
+| A true citation after another document's name | Telling "and a fee of $75" from "and supplies cost $340" needs a parser, as does knowing which terms an amendment leaves, and a false match is the worse error ([replaced-term-reported-missing.md](replaced-term-reported-missing.md)) |
 | A file's own `Document:` line | In plain text it has the bytes of a label ([document-line-inside-a-file.md](document-line-inside-a-file.md)) |
 | A list from one part of a long document | Joined lists can violate the schema, and a field has one page ([extraction-in-halves.md](extraction-in-halves.md)) |
 | A call as text with `tool_choice: "none"` | Without its marker, a call is ordinary JSON ([call-written-as-text.md](call-written-as-text.md)) |

@@ -6,6 +6,6 @@
 
 **Fix.** If the source is an amendment, a citation that is presented as replaced or unchanged is looked up in every document. The same rule lets a replaced value match a redline's deleted text. "The lease and the amendment" was also split into two clauses, of which only the second counted; it is now one phrase.
 
-**Cost.** "The amendment keeps the rent at $4,000" is confirmed by the lease, whatever the amendment says. The rule is a list of words, so other wordings still have no match. Nor has the second amount of "The lease costs $4,000 and supplies cost $340", or "Section 1 of the Rental Agreement" in a file titled "Office Lease".
+**Cost.** "The amendment keeps the rent at $4,000" was confirmed by the lease, so [the rule for unchanged terms now covers only sections](current-term-found-in-contract.md). The rule is a list of words, so other wordings still have no match. Nor has the second amount of "The lease costs $4,000 and supplies cost $340", or "Section 1 of the Rental Agreement" in a file titled "Office Lease".
 
-**Tests.** `DocumentNamesTest.TermThatAnAmendmentReplacesOrLeavesIsFoundInTheContract`, `TrackedChangesTest`.
+**Tests.** `DocumentNamesTest.TermThatAnAmendmentReplacesIsFoundInTheContract`, `TrackedChangesTest`.

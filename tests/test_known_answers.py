@@ -8,6 +8,7 @@ from engine_probe.measure_kl import compute_divergence, compute_engine_logits
 from gemma_checkpoints import OUTLIER_CHANNELS, OUTLIER_FACTOR, build_config, build_gemma
 from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from local_cluster import wait_until
+from test_citation_documents import FILLER, find_citation_match
 from test_extraction import extract_from_halves
 from test_passages import SUPPLY_AGREEMENT, build_question, create_cluster
 from tiny_checkpoints import save_checkpoint
@@ -60,37 +61,11 @@ def test_unfinished_response_resumes_after_a_model_change(start_cluster):
     check_known_issue("cannot be continued" not in text, text[-300:])
 
 
-FILLER = "The parties agree to these terms. " * 70
-
-
-def find_citation_match(start_cluster, texts, answer):
-    """Returns the match of the only citation of `answer`. Each of `texts` is a user message."""
-    node = start_cluster(node_count=2, model="random:tiny,positions=16384").nodes[0]
-    schema = {"name": "answer", "schema": {"const": f" {answer} "}}
-    body = {
-        "messages": [{"role": "user", "content": text} for text in [*texts, "What do we pay?"]],
-        "response_format": {"type": "json_schema", "json_schema": schema},
-    }
-    record_id = node.request_json(CHAT_PATH, body)["id"]
-    [citation] = node.request_json(f"/v1/records/{record_id}/sources")["citations"]
-    return citation["match"]
-
-
 @mark_known_issue("a clause after 'and' has the source of the previous one")
 def test_amount_of_a_clause_with_its_own_subject_is_found_in_another_document(start_cluster):
     texts = [f"Document: lease.txt\n\n{FILLER}", f"Document: order.txt\n\nPrice: $340. {FILLER}"]
     match = find_citation_match(start_cluster, texts, "The lease is free and supplies cost $340")
     check_known_issue(match is not None, "$340 has no match")
-
-
-@mark_known_issue("a term that is called unchanged is looked up in every document")
-def test_changed_amount_that_is_called_unchanged_has_no_match(start_cluster):
-    texts = [
-        f"Document: lease.txt\n\nThe rent is $4,000. {FILLER}",
-        f"Document: amendment.txt\n\nThe rent is $4,500. {FILLER}",
-    ]
-    match = find_citation_match(start_cluster, texts, "The amendment keeps the rent at $4,000")
-    check_known_issue(match is None, match)
 
 
 @mark_known_issue("plain text does not distinguish a file's own line from a document's label")

@@ -251,7 +251,7 @@ class CitationLookup {
                         const MatchFinder& find_match) const {
     const bool includes_deletions =
         CitesDeletedText(answer_, text) || names_.CitesReplacedTerm(text);
-    const StatedDocuments stated = names_.FindStatedDocuments(text, kind == CitationKind::kSection);
+    const StatedDocuments stated = names_.FindStatedDocuments(text, kind);
     std::vector<std::string_view> matches(documents_.size());
     // An amendment can cite a section of a contract that the prompt lacks, and repeat its words.
     for (size_t index = 0; stated.indices.empty() && index < whole_document_count_; ++index) {

@@ -144,16 +144,18 @@ bool DocumentMentions::CitesReplacedTerm(size_t offset) const {
   const std::vector<std::string_view> contexts = ListContexts(offset);
   const bool is_in_table = text.substr(before.rfind('\n') + 1).starts_with('|');
   const std::string_view prefix = GetSuffix(before, kMaxPrefixByteCount);
-  return kPrefix.OccursIn(prefix) || kArrow.OccursIn(rest) ||
+  return (kPrefix.OccursIn(prefix) && !CitesUnchangedTerm(offset)) || kArrow.OccursIn(rest) ||
          (kFrom.OccursIn(prefix) && kChange.OccursIn(contexts[0])) ||
-         (kNewAmount.OccursIn(rest) && kChangeVerb.OccursIn(contexts[0])) ||
+         (kNewAmount.OccursIn(rest) && !prefix.ends_with(" by ") &&
+          kChangeVerb.OccursIn(contexts[0])) ||
          (is_in_table && contexts.size() > 1 && kColumnHeading.OccursIn(contexts[1]));
 }
 
 bool DocumentMentions::CitesUnchangedTerm(size_t offset) const {
   static const TextPattern kUnchanged(
-      R"((?i)\b(?:unchanged|unaffected|remains?|stays?|leaves|keeps)"
-      R"(|not (?:change|affect|alter|modify))\b)");
+      R"((?i)\b(?:unchanged|unaffected|remains?|stays?|leaves|keeps|retains|maintains|preserves)"
+      R"(|kept|retained|confirms|reaffirms|continues|still)"
+      R"(|(?:not|without) (?:chang|affect|alter|modif|amend|replac)\w*)\b|n(?:'|’)t (?:change|modify))");
   // The verb of a condition or a participial phrase, as in "if rent remains unpaid", is its own.
   static const TextPattern kSubordinateClause(
       R"((?i)^\W*(?:if|when|unless) .*?, | (?:if|when|unless) |, (?=leaving|keeping))");
@@ -179,7 +181,7 @@ std::vector<DocumentMention> ListDocumentMentions(std::string_view context,
       kWord + R"()(?=[,.]|$)|()((?:(?=(?-i:[A-Z\d])))" + kWord + " ){0,2}?" + kNouns + "))");
   static const TextPattern kSourcePrefix(
       R"((?i)(?:^|[,:(\[|>#-]|–|—|^\s*\d+[.)]|\b(?:under|per|in|from|by|see|that|because|since|as)"
-      R"(|although|however|also|both|only|according to|based on)|[\d)] of)(?:[\s*"`_]|“)*\z)");
+      R"(|although|however|so|therefore|thus|also|both|only|according to|based on)|[\d)] of)(?:[\s*"`_]|“)*\z)");
   static const TextPattern kContrastPrefix(R"((?i)\b(?:unlike|not(?: in)?|instead of) \**\z)");
   // The noun modifies another, or denotes a document that does not exist yet.
   static const TextPattern kOtherUse(
@@ -188,6 +190,10 @@ std::vector<DocumentMention> ListDocumentMentions(std::string_view context,
       R"(|process|start|end|commencement|expiration|renewal|must|would|should|needs|has to)\b)");
   static const TextPattern kLabelEnd(R"(^[*"]*(?:”)?\s*(?:[:,()\]|-]|–|—|§|Section|\z))");
   static const TextPattern kNumber(R"(\d)");
+  static const TextPattern kConjunction(R"((?i)(?:\b(?:and|or)|&|/) ?\**\z)");
+  // As in "the lease's rent of $4,000" and "the lease, which sets $4,000".
+  static const TextPattern kOwnAmount(
+      R"(^(?:(?:'s|’s)? (?:(?:[a-z]+ ){1,3}of )?\**(?:\$|€|£)|,? (?:which|where)\b))");
   static const TextPattern kAmended(R"((?i)\b(?:amended|amendments)\b)");
 
   std::vector<DocumentMention> mentions;
@@ -208,11 +214,22 @@ std::vector<DocumentMention> ListDocumentMentions(std::string_view context,
         has_determiner ? !kOtherUse.OccursIn(rest)
                        : rest.empty() || kLabelEnd.OccursIn(rest) || kNumber.OccursIn(match[2]);
     mentions.push_back({match[2], is_phrase && (prefix.empty() || kSourcePrefix.OccursIn(prefix)),
-                        has_determiner});
+                        has_determiner,
+                        kConjunction.OccursIn(GetSuffix(prefix, kMaxPrefixByteCount)) ||
+                            kOwnAmount.OccursIn(rest)});
   }
   // "The lease, as amended" includes its amendments.
   if (kAmended.OccursIn(context)) mentions.push_back({.name = "amendment"});
   return mentions;
+}
+
+bool AttributesToEachDocument(std::string_view context) {
+  static const std::string kPair =
+      R"((?:[\w-]+ ){0,3}?)" + GetNounPattern() + R"( and (?:[\w-]+ ){0,3}?)" + GetNounPattern();
+  // "Based on both the lease and the amendment" cites them together.
+  static const TextPattern kEach(R"((?i)(?<!on |to |ing )\bboth )" + kPair + R"(|\b)" + kPair +
+                                 R"( (?:both|each)\b)");
+  return kEach.OccursIn(context);
 }
 
 bool EndsWithDocumentNoun(std::string_view name) {

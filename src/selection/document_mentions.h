@@ -14,6 +14,8 @@ struct DocumentMention {
   // "terminate the lease".
   bool is_source = false;
   bool has_determiner = false;
+  // It counts beside a source, as the second name in "the amendment and the lease" does.
+  bool is_additional_source = false;
 };
 
 // Finds the mentions of documents that govern a citation of one answer.
@@ -41,6 +43,10 @@ class DocumentMentions {
 // A mention of one of `file_names` is a view of that name.
 std::vector<DocumentMention> ListDocumentMentions(std::string_view context,
                                                   std::span<const std::string> file_names);
+
+// Returns whether `context` states one fact of each of two documents, as in "the lease and the
+// amendment both set".
+bool AttributesToEachDocument(std::string_view context);
 
 // Returns whether the last word of `name` is a kind of document, such as "Guaranty".
 bool EndsWithDocumentNoun(std::string_view name);

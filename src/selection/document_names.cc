@@ -238,26 +238,39 @@ bool DocumentNames::IsUnknownDocument(std::string_view name) const {
          });
 }
 
-// Returns the documents that the narrowest context with a source mentions.
-std::optional<std::vector<size_t>> DocumentNames::FindSourceDocuments(
-    std::string_view citation) const {
+// Returns the documents that the narrowest context with a source mentions. An amendment's amount is
+// not in its object, as in "the amendment changes the lease by setting a rent of $4,500".
+std::optional<StatedDocuments> DocumentNames::FindSourceDocuments(std::string_view citation,
+                                                                  CitationKind kind) const {
+  const auto is_amendment = [&](size_t index) { return names_[index].is_amendment; };
   std::set<size_t> indices;
   for (const std::string_view context :
        mentions_.ListContexts(citation.begin() - answer_.begin())) {
+    std::set<size_t> object_indices;
     bool has_source = false;
+    bool has_absent_document = false;
     for (const DocumentMention& mention : ListDocumentMentions(context, file_names_)) {
       const std::optional<std::vector<size_t>> resolved = ResolveMention(mention);
       if (!resolved) continue;
       has_source = has_source || mention.is_source;
-      indices.insert(resolved->begin(), resolved->end());
+      has_absent_document = has_absent_document || resolved->empty();
+      const bool is_object =
+          !mention.is_source && !mention.is_additional_source && !NamesAmendment(mention.name);
+      (is_object ? object_indices : indices).insert(resolved->begin(), resolved->end());
     }
-    if (has_source) return std::vector(indices.begin(), indices.end());
+    if (!has_source || kind != CitationKind::kAmount || !std::ranges::all_of(indices, is_amendment))
+      indices.merge(object_indices);
+    if (!has_source) continue;
+    const bool requires_each = AttributesToEachDocument(context);
+    if (requires_each && has_absent_document) return StatedDocuments();
+    return StatedDocuments{{indices.begin(), indices.end()}, requires_each};
   }
   return std::nullopt;
 }
 
 StatedDocuments DocumentNames::FindStatedDocuments(std::string_view citation,
-                                                   bool is_section) const {
+                                                   CitationKind kind) const {
+  const bool is_section = kind == CitationKind::kSection;
   static const TextPattern kProperName(R"(^\**[A-Z])");
   if (const std::string_view name = FindStatedName({citation.end(), answer_.end()});
       !name.empty()) {
@@ -280,15 +293,18 @@ StatedDocuments DocumentNames::FindStatedDocuments(std::string_view citation,
       return *stated;
     }
   }
-  const std::optional<std::vector<size_t>> sources = FindSourceDocuments(citation);
-  // A term that an amendment replaces or leaves is in the document that it amends.
+  const std::optional<StatedDocuments> sources = FindSourceDocuments(citation, kind);
+  if (!sources) return {ListDocumentIndices()};
+  // A term that an amendment replaces, or a section that it leaves, is in the amended document.
+  // That document cannot confirm that an amount or a wording is unchanged.
+  const size_t offset = citation.begin() - answer_.begin();
   const auto is_amendment = [&](size_t index) { return names_[index].is_amendment; };
-  if (!sources || (std::ranges::all_of(*sources, is_amendment) &&
-                   (CitesReplacedTerm(citation) ||
-                    mentions_.CitesUnchangedTerm(citation.begin() - answer_.begin())))) {
+  if (sources->indices.empty() || !std::ranges::all_of(sources->indices, is_amendment))
+    return *sources;
+  if ((is_section && mentions_.CitesUnchangedTerm(offset)) || CitesReplacedTerm(citation)) {
     return {ListDocumentIndices()};
   }
-  return {*sources};
+  return *sources;
 }
 
 std::optional<size_t> DocumentNames::FindMentionedDocument(std::string_view citation) const {

@@ -7,13 +7,14 @@
 #include <string_view>
 #include <vector>
 
+#include "selection/citation_check.h"
 #include "selection/document_mentions.h"
 
 namespace seqsplit {
 
 struct StatedDocuments {
   std::vector<size_t> indices;  // Of the texts that the answer can mean; see GetTexts.
-  bool matches_names = false;   // The answer uses words of their names.
+  bool matches_names = false;   // The answer uses words of their names, so each needs a match.
   // If `indices` is empty, the prompt lacks the document. This is how another can cite its section.
   std::string phrase = {};
   bool can_be_recited = false;  // Another document can repeat the absent one's words and amounts.
@@ -33,7 +34,7 @@ class DocumentNames {
   // `citation` is a view of the answer. Returns the documents that fit the name which directly
   // follows or precedes it, as in "Section 2 of the amendment" and "the Lease's Section 2", or else
   // those to which its context ascribes it, or else all documents.
-  StatedDocuments FindStatedDocuments(std::string_view citation, bool is_section) const;
+  StatedDocuments FindStatedDocuments(std::string_view citation, CitationKind kind) const;
 
   bool CitesReplacedTerm(std::string_view citation) const {
     return mentions_.CitesReplacedTerm(citation.begin() - answer_.begin());
@@ -57,7 +58,8 @@ class DocumentNames {
   std::optional<StatedDocuments> ResolveName(std::string_view name) const;
   std::optional<std::vector<size_t>> ResolveMention(const DocumentMention& mention) const;
   bool IsUnknownDocument(std::string_view name) const;
-  std::optional<std::vector<size_t>> FindSourceDocuments(std::string_view citation) const;
+  std::optional<StatedDocuments> FindSourceDocuments(std::string_view citation,
+                                                     CitationKind kind) const;
   std::optional<size_t> FindOnlyDocument(std::string_view text) const;
 
   std::string_view answer_;

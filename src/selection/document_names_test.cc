@@ -74,15 +74,13 @@ TEST(DocumentNamesTest, NameThatIsNoSourceRestrictsNothing) {
                   {"Here is a summary of the lease:\n\n- Pets: $75", "+"}});
 }
 
-TEST(DocumentNamesTest, TermThatAnAmendmentReplacesOrLeavesIsFoundInTheContract) {
+TEST(DocumentNamesTest, TermThatAnAmendmentReplacesIsFoundInTheContract) {
   ExpectVerdicts({kLease, kAmendment},
                  {{"The amendment lowers the charge from $4,000 to $75.", "++"},
                   {"The amendment lowers the charge from $75 to $4,000.", "+-"},
                   {"The amendment lowers the charge from $5,000 to $75.", "-+"},
                   {"The First Amendment sets $75 instead of $4,000.", "++"},
                   {"The amendment adds $75 to the original monthly rent of $4,000.", "++"},
-                  {"The amendment does not change the rent of $4,000.", "+"},
-                  {"The amendment adds $75, and the rent stays at $4,000.", "++"},
                   {"The amendment replaces Section 1.", "+"},
                   {"The amendment lowers the $4,000 charge to $75.", "++"},
                   {"The amendment sets $4,000 a day up to $75.", "-+"},
@@ -104,12 +102,46 @@ TEST(DocumentNamesTest, CurrentTermOfAnAmendmentIsNotFoundInTheContract) {
                   {"The amendment charges $4,000 if rent remains unpaid.", "-"},
                   {"If rent remains unpaid, the amendment charges $4,000.", "-"},
                   {"The amendment sets $4,000, leaving the deposit unchanged.", "-"},
-                  {"The amendment sets $75, leaving the rent of $4,000 unchanged.", "++"},
-                  {"The amendment keeps all terms, including the rent of $4,000.", "+"},
                   {"The amendment takes the charge from $4,000 to $75.", "++"},
                   {"The amendment sets $75, down from $4,000.", "++"},
                   {"The amendment sets $75 (from $4,000).", "++"},
                   {"The amendment revised Section 1.", "+"}});
+}
+
+TEST(DocumentNamesTest, AmountThatIsAttributedToADocumentIsFoundOnlyThere) {
+  ExpectVerdicts({kLease, kAmendment},
+                 {{"The amendment keeps the rent at $4,000.", "-"},
+                  {"The amendment keeps the fee at $75.", "+"},
+                  {"The amendment does not change the rent of $4,000.", "-"},
+                  {"The amendment does not change the $4,000 rent.", "-"},
+                  {"The amendment adds $75, and the rent stays at $4,000.", "+-"},
+                  {"The amendment sets $75, leaving the rent of $4,000 unchanged.", "+-"},
+                  {"The amendment keeps all terms, including the rent of $4,000.", "-"},
+                  {"The amendment charges $4,000 for overnight stays.", "-"},
+                  {"The amendment confirms the original rent of $4,000.", "-"},
+                  {"The amendment retains the original rent of $4,000 plus $75.", "-+"},
+                  {"The amendment lowers the charge by $4,000 to $75.", "-+"},
+                  {"The amendment modifies the lease by setting a rent of $4,000.", "-"},
+                  {"The amendment changes the lease's rent to $4,000.", "-"},
+                  {"So the amendment sets a rent of $4,000.", "-"},
+                  {"The amendment adds $75 to the lease's $4,000.", "++"},
+                  {"The amendment replaces the lease's rent of $4,000 with $75.", "++"},
+                  {"The amendment overrides the lease, which set $4,000.", "+"},
+                  {"The amendment removes the original rent of $4,000.", "+"},
+                  {"The amendment does not change Section 1.", "+"},
+                  {"The amendment refers to the lease's Section 1.", "+"},
+                  {"The amendment and the lease set $4,000 plus $75.", "++"},
+                  {"The lease and the amendment both set a rent of $4,000.", "-"},
+                  {"Both the lease and the first amendment set a fee of $75.", "-"},
+                  {"Both the lease and the amendment have Section 2.", "+"},
+                  {"Based on both the lease and the amendment, the fee is $75.", "+"}});
+  ExpectVerdicts({kLease}, {{"The amendment raises the rent from $4,000 to $4,500.", "--"},
+                            {"Under the amendment, the rent remains $4,000.", "-"},
+                            {"The lease and the amendment both set $4,000.", "-"}});
+  ExpectVerdicts({"The fee is [deleted: $100] [inserted: $80]."},
+                 {{"The draft does not change the $100 fee.", "-"},
+                  {"The draft keeps the original fee of $100.", "-"},
+                  {"The original fee was $100.", "+"}});
 }
 
 TEST(DocumentNamesTest, OtherDocumentsAreKnownByFileNameOrTitle) {

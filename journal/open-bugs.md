@@ -35,7 +35,6 @@ Each has an expected failure in `tests/test_known_*.py`.
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities takes about 150 MiB on a gateway that also generates them, and bodies take up to 128 MiB. One quota for all needs lower limits ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |
 | A true citation after another document's name | Telling "and a fee of $75" from "and supplies cost $340" needs a parser, as does knowing which terms an amendment leaves, and a false match is the worse error ([replaced-term-reported-missing.md](replaced-term-reported-missing.md)) |
 | A file's own `Document:` line | In plain text it has the bytes of a label ([document-line-inside-a-file.md](document-line-inside-a-file.md)) |
-| A list from one part of a long document | Joined lists can violate the schema, and a field has one page ([extraction-in-halves.md](extraction-in-halves.md)) |
 | A call as text with `tool_choice: "none"` | Without its marker, a call is ordinary JSON ([call-written-as-text.md](call-written-as-text.md)) |
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |

@@ -208,12 +208,12 @@ def test_answer_of_another_model_than_the_runs_is_not_stored(documents):
     assert result.returncode == 1 and "model has changed" in result.stderr
 
 
-def extract_from_halves(directory, first_values, second_values):
+def extract_from_halves(directory, first_values, second_values, schema=None):
     """Returns the row of a document that a mock node refuses whole, and answers in halves."""
-    (directory / "documents").mkdir()
+    (directory / "documents").mkdir(exist_ok=True)
     (directory / "documents/lease.txt").write_text("Acme and Bolt sign this lease.\n" * 40)
     properties = {name: {} for name in first_values}
-    (directory / "schema.json").write_text(json.dumps({"properties": properties}))
+    (directory / "schema.json").write_text(json.dumps(schema or {"properties": properties}))
     scripts = [[400, format_error("context_length_exceeded")]]
     for values in (first_values, second_values):
         answer = {name: {"value": value, "verbatim_quote": ""} for name, value in values.items()}
@@ -234,3 +234,44 @@ def test_field_with_different_values_in_two_halves_has_a_warning(tmp_path):
     assert row["values"] == {"rent": "900", "law": "AT", "term": "1 year"}
     [warning] = row["warnings"]
     assert "different values for 'rent'" in warning
+
+
+def test_extracted_list_has_the_items_of_both_halves(tmp_path):
+    first_values = {"parties": ["Acme", "Bolt"], "fees": [5, 5], "site": {"id": None, "units": [1]}}
+    second_values = {"parties": ["Bolt", "Cole"], "fees": [7], "site": {"id": "A", "units": [2]}}
+    properties = {
+        "parties": {"anyOf": [{"$ref": "#/$defs/names"}, {"type": "null"}]},
+        "fees": {"type": "array"},
+        "site": {"type": "object"},
+    }
+    schema = {"properties": properties, "$defs": {"names": {"type": "array", "maxItems": 3}}}
+    row = extract_from_halves(tmp_path, first_values, second_values, schema)
+    assert row["values"] == {
+        "parties": ["Acme", "Bolt", "Cole"],
+        "fees": [5, 5, 7],
+        "site": {"id": "A", "units": [1, 2]},
+    }
+    assert ["joins the lists" in warning for warning in row["warnings"]] == [True] * 3
+    # A second run uses the stored result, and not these answers.
+    assert extract_from_halves(tmp_path, first_values, first_values, schema) == row
+
+
+@pytest.mark.parametrize(
+    "value_schema, first_value, second_value",
+    [
+        ({"maxItems": 1}, [1], [2]),
+        ({"prefixItems": [{}, {}]}, ["EUR", 1], ["USD", 2]),
+        ({"enum": [[1], [2]]}, [1], [2]),
+        ({"anyOf": [{"items": {"type": "number"}}, {"items": {"type": "string"}}]}, [1], ["a"]),
+        ({"properties": {"units": {"maxItems": 1}}}, {"units": [1]}, {"units": [2]}),
+        ({}, {"id": "A", "units": [1]}, {"id": "B", "units": [2]}),
+    ],
+)
+def test_lists_are_not_joined_against_the_schema_or_across_different_objects(
+    tmp_path, value_schema, first_value, second_value
+):
+    schema = {"properties": {"site": {"$ref": "#/$defs/site"}}, "$defs": {"site": value_schema}}
+    row = extract_from_halves(tmp_path, {"site": first_value}, {"site": second_value}, schema)
+    assert row["values"] == {"site": first_value}
+    [warning] = row["warnings"]
+    assert "different values for 'site'" in warning

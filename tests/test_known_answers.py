@@ -9,7 +9,6 @@ from gemma_checkpoints import OUTLIER_CHANNELS, OUTLIER_FACTOR, build_config, bu
 from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from local_cluster import wait_until
 from test_citation_documents import FILLER, find_citation_match
-from test_extraction import extract_from_halves
 from test_passages import SUPPLY_AGREEMENT, build_question, create_cluster
 from tiny_checkpoints import save_checkpoint
 
@@ -73,12 +72,6 @@ def test_document_line_inside_a_file_does_not_end_it(start_cluster):
     text = f"Document: lease.txt\n\n{FILLER}\n\nDocument: Schedule B\n\nThe deposit is $8,000."
     match = find_citation_match(start_cluster, [text], "The lease sets a deposit of $8,000")
     check_known_issue(match is not None, "$8,000 has no match")
-
-
-@mark_known_issue("a field takes the value of one part")
-def test_extracted_list_has_the_items_of_both_halves(tmp_path):
-    row = extract_from_halves(tmp_path, {"parties": ["Acme"]}, {"parties": ["Bolt"]})
-    check_known_issue(row["values"]["parties"] == ["Acme", "Bolt"], row)
 
 
 @mark_known_issue("a real model imitates the call as text; random weights show only the prompt")

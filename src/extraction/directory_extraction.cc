@@ -10,6 +10,7 @@
 #include "base/crypto.h"
 #include "base/file.h"
 #include "calibration/work_log.h"
+#include "extraction/list_merge.h"
 #include "model/progress_bar.h"
 
 namespace seqsplit {
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
+constexpr char kResultKeySuffix[] = "-2";
 constexpr std::chrono::seconds kOutputInterval(5);
 constexpr std::string_view kProgressSuffix = ".progress";
 
@@ -98,7 +100,7 @@ class DirectoryRun {
     // Finished files come first, so that no output lacks a row of the previous run.
     for (ResultRow& row : rows_) {
       const Result<std::string> bytes = ReadDocumentBytes(options_.directory / row.file_name);
-      const json* result = bytes ? log_.FindResult(ComputeResultKey(*bytes)) : nullptr;
+      const json* result = bytes ? FindStoredResult(ComputeResultKey(*bytes)) : nullptr;
       result != nullptr ? SetResult(row, *result) : pending_rows_.push_back(&row);
     }
     ProgressBar progress("Extracting", pending_rows_.size(), {"files", 1});
@@ -119,6 +121,13 @@ class DirectoryRun {
                          .Update(options_.model_hash)
                          .Update(bytes)
                          .Finish());
+  }
+
+  // Releases before 0.2.4 stored results without kResultKeySuffix, and with only one part's lists.
+  const json* FindStoredResult(const std::string& key) const {
+    if (const json* result = log_.FindResult(key + kResultKeySuffix)) return result;
+    const json* result = log_.FindResult(key);
+    return result == nullptr || ContainsList(result->at("fields")) ? nullptr : result;
   }
 
   static void SetResult(ResultRow& row, const json& result) {
@@ -162,14 +171,20 @@ class DirectoryRun {
       result["warnings"].push_back("The model found no value. Small models can overlook them.");
     }
     for (const std::string& name : schema_.GetNames()) {
+      if (fields->at(name).contains("is_merged")) {
+        result["warnings"].push_back(fmt::format(
+            "The document exceeds the context limit, so '{}' joins the lists of its parts. An item "
+            "that several parts gave is listed once.",
+            name));
+      }
       if (!fields->at(name).contains("is_partial")) continue;
       result["warnings"].push_back(fmt::format(
           "The document exceeds the context limit, and its parts gave different values for '{}'. "
           "The row has only one part's.",
           name));
     }
-    if (Status status = log_.StoreResult(ComputeResultKey(bytes), result); !status)
-      status_ = std::move(status);
+    const std::string key = ComputeResultKey(bytes) + kResultKeySuffix;
+    if (Status status = log_.StoreResult(key, result); !status) status_ = std::move(status);
     return result;
   }
 

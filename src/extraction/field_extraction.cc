@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "documents/document.h"
+#include "extraction/list_merge.h"
 #include "selection/citation_check.h"
 #include "tokenizer/utf8.h"
 
@@ -65,17 +66,33 @@ class DocumentReader {
     SEQSPLIT_ASSIGN_OR_RETURN(json fields, ReadPart(part.substr(0, split_offset)));
     SEQSPLIT_ASSIGN_OR_RETURN(const json later_fields, ReadPart(part.substr(split_offset)));
     for (const auto& [name, field] : later_fields.items()) {
-      json& result = fields[name];
-      const bool is_partial = result.contains("is_partial") || field.contains("is_partial") ||
-                              (!IsEmpty(result.at("value")) && !IsEmpty(field.at("value")) &&
-                               result.at("value") != field.at("value"));
-      if (RankField(field) > RankField(result)) result = field;
-      if (is_partial) result["is_partial"] = true;
+      fields[name] = MergeFields(name, fields[name], field);
     }
     return fields;
   }
 
  private:
+  // `first` and `second` are the field `name` of two consecutive parts.
+  json MergeFields(const std::string& name, const json& first, const json& second) const {
+    json result = RankField(second) > RankField(first) ? second : first;
+    for (const char* flag : {"is_partial", "is_merged"}) {
+      if (first.contains(flag) || second.contains(flag)) result[flag] = true;
+    }
+    const json& first_value = first.at("value");
+    const json& second_value = second.at("value");
+    if (IsEmpty(first_value) || IsEmpty(second_value)) return result;
+    if (ContainsList(first_value) || ContainsList(second_value)) {
+      if (std::optional<json> merged = MergeLists(
+              first_value, second_value, schema_.GetValueSchema(name), schema_.GetDefinitions())) {
+        result["value"] = *std::move(merged);
+        result["is_merged"] = true;
+        return result;
+      }
+    }
+    if (first_value != second_value) result["is_partial"] = true;
+    return result;
+  }
+
   // An answer that loops or reaches its token limit is incomplete JSON.
   Result<json> RequestAnswer(std::string_view part) const {
     for (const bool is_retry : {false, true}) {

@@ -24,6 +24,12 @@ class FieldSchema {
   // In the user's order.
   const std::vector<std::string>& GetNames() const { return names_; }
 
+  const nlohmann::json& GetValueSchema(const std::string& name) const {
+    return value_schemas_.at(name);
+  }
+  // The root for each "$ref" of a value's schema.
+  const nlohmann::json& GetDefinitions() const { return definitions_; }
+
   // Returns the body of a chat completion request. A retry follows an answer that did not end, so
   // it penalises repetition and limits the length of values.
   nlohmann::json BuildRequest(std::string_view document_text, bool is_retry = false) const;

@@ -1,8 +1,13 @@
 """The citation check looks only in the document that the answer names."""
 
-from api_support import CHAT_PATH
+import json
+
+import pytest
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, read_prompt
 
 FILLER = "The parties agree to these terms. " * 70
+LEASE_WITH_LABEL = f"{FILLER}\n\nDocument: Schedule B\n\nThe deposit is $8,000."
+DEPOSIT_QUESTION = "How much is the deposit?"
 
 
 def find_citation_match(start_cluster, texts, answer):
@@ -30,3 +35,43 @@ def test_changed_amount_that_is_called_unchanged_has_no_match(start_cluster):
     ]
     answer = "The amendment keeps the rent at $4,000"
     assert find_citation_match(start_cluster, texts, answer) is None
+
+
+def ask_about_files(cluster, directory, texts_by_name, question):
+    """Runs `ask`, and returns the ID of its response."""
+    for name, text in texts_by_name.items():
+        (directory / name).write_text(text)
+    arguments = ["ask", *texts_by_name, question, "--max-tokens", 1, "--json"]
+    output = cluster.run_command(*arguments, cwd=directory).stdout
+    return json.loads(output.splitlines()[0])["id"]
+
+
+def find_deposit_match(node, response_id, **options):
+    """Continues `response_id` with an answer that cites the lease's deposit. Returns the match."""
+    schema = {"const": " The lease sets a deposit of $8,000 "}
+    text = {"format": {"type": "json_schema", "name": "answer", "schema": schema}}
+    body = {"input": "Deposit?", "previous_response_id": response_id, "text": text}
+    record_id = node.request_json("/v1/responses", body, **options)["id"]
+    [citation] = node.request_json(f"/v1/records/{record_id}/sources", **options)["citations"]
+    return citation["match"]
+
+
+def test_document_line_inside_a_file_starts_no_document_in_ask(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, model="random:tiny,positions=16384")
+    files = {"lease.txt": LEASE_WITH_LABEL, "note.txt": "The roof leaks."}
+    response_id = ask_about_files(cluster, tmp_path, files, DEPOSIT_QUESTION)
+    assert find_deposit_match(cluster.nodes[0], response_id) is not None
+
+
+@pytest.mark.parametrize("sentence_count", [0, 100])
+def test_ask_has_the_prompt_of_plain_text(start_cluster, tmp_path, sentence_count):
+    cluster = start_cluster(node_count=2, model="random:tiny,positions=16384")
+    lease = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:3000].strip()
+    texts_by_name = {"lease.txt": lease, "note.txt": "The deposit is $8,000."}
+    question = DEPOSIT_QUESTION + " We moved in last year." * sentence_count
+    content = "".join(f"Document: {name}\n\n{text}\n\n" for name, text in texts_by_name.items())
+    message = {"role": "user", "content": f"{content}Question: {question}"}
+    body = {"messages": [message], "max_tokens": 1, "repeat_passages": True}
+    expected_prompt = read_prompt(cluster, cluster.nodes[0].request_json(CHAT_PATH, body)["id"])
+    response_id = ask_about_files(cluster, tmp_path, texts_by_name, question)
+    assert read_prompt(cluster, response_id) == expected_prompt

@@ -6,6 +6,7 @@ from email.message import EmailMessage
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, build_pdf
 from browser_support import read_responses
 from local_cluster import wait_until
+from test_citation_documents import DEPOSIT_QUESTION, LEASE_WITH_LABEL, find_deposit_match
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:3000]
 PARKING_CLAUSE = "7.1 Parking. The Tenant may park eleven bicycles in the courtyard at no charge."
@@ -205,3 +206,12 @@ def test_citation_that_several_documents_have_is_marked_without_a_location(page,
     render_answer(page, "$900 a month", [citation])
     assert page.get_texts(".answer .found") == ["$900"]
     assert page.get_texts(".answer a") == []
+
+
+def test_document_line_inside_a_file_starts_no_document(cluster, page, staff_key):
+    page.drop_file("lease.txt", LEASE_WITH_LABEL.encode())
+    page.ask_question(DEPOSIT_QUESTION)
+    page.wait_for_answers(1)
+    node = cluster.nodes[1]
+    [response] = read_responses(node, staff_key)
+    assert find_deposit_match(node, response["id"], api_key=staff_key) is not None

@@ -16,7 +16,7 @@ std::string GetRequiredString(RequestFields& fields, std::string_view name) {
   return std::move(text).value_or("");
 }
 
-// ParseBodyAndConvertFiles sets "is_file".
+// "is_file" is from the client or from ParseBodyAndConvertFiles.
 ApiStatus AppendContentPart(const json& part, std::string path, ChatMessage& message) {
   RequestFields fields(part, std::move(path));
   fields.RequireNeutralValue("type", {"text", "input_text", "output_text"});

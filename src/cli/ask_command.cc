@@ -37,10 +37,9 @@ struct AskOptions {
 };
 
 // The document precedes the question, so that a second question reuses the document's context.
-json BuildRequestBody(const AskOptions& options, const std::string& document_text) {
-  const json message = {
-      {"role", "user"},
-      {"content", fmt::format("{}\n\nQuestion: {}", document_text, options.arguments.question)}};
+json BuildRequestBody(const AskOptions& options, json parts) {
+  parts.push_back({{"type", "text"}, {"text", "\nQuestion: " + options.arguments.question}});
+  const json message = {{"role", "user"}, {"content", std::move(parts)}};
   json body = {{"messages", json::array({message})}, {"stream_options", {{"include_usage", true}}}};
   body["include_progress"] = true;
   body["repeat_passages"] = options.repeats_passages;
@@ -71,17 +70,23 @@ Result<std::string> ReadDocument(const std::filesystem::path& path, ConversionOp
   return std::move(document->text);
 }
 
-// Sets each `first_line_index`, and returns the text of the only document, or each document's text
-// under its name.
-std::string JoinDocuments(std::span<PromptDocument> documents) {
-  std::string text;
+// Sets each `first_line_index`, and returns a content part for each document. Of several, each is
+// under its name. With "is_file", no line of a document starts another.
+json BuildDocumentParts(std::span<PromptDocument> documents) {
+  json parts = json::array();
+  int line_count = 0;
   for (PromptDocument& document : documents) {
-    if (!text.empty()) text += "\n\n";
-    if (documents.size() > 1) text += fmt::format("Document: {}\n\n", document.name);
-    document.first_line_index = static_cast<int>(std::ranges::count(text, '\n'));
-    text += document.text;
+    const std::string label =
+        documents.size() > 1 ? fmt::format("Document: {}\n\n", document.name) : "";
+    document.first_line_index = line_count + static_cast<int>(std::ranges::count(label, '\n'));
+    // A node joins parts with one more newline.
+    line_count =
+        document.first_line_index + static_cast<int>(std::ranges::count(document.text, '\n')) + 2;
+    const char* separator = &document == &documents.back() ? "" : "\n";
+    parts.push_back(
+        {{"type", "text"}, {"text", label + document.text + separator}, {"is_file", true}});
   }
-  return text;
+  return parts;
 }
 
 Status AskQuestion(const AskOptions& options) {
@@ -100,7 +105,7 @@ Status AskQuestion(const AskOptions& options) {
                             ListFailoverUrls(endpoints, failover.retry_timeout));
   AnswerPrinter printer(options.print);
   const Result<std::string> node_url = StreamChatCompletion(
-      failover, BuildRequestBody(options, JoinDocuments(documents)),
+      failover, BuildRequestBody(options, BuildDocumentParts(documents)),
       {.on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
        .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer),
        .on_longer_deadline = std::bind_front(&AnswerPrinter::PrintLongerDeadline, &printer),

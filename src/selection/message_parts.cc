@@ -140,7 +140,7 @@ TrailingRequest DescribeLabelledRequest(std::string_view text, bool has_earlier_
           may_be_answered};
 }
 
-TrailingRequest FindTrailingRequest(std::string_view text) {
+TrailingRequest FindTrailingRequest(std::string_view text, bool follows_file) {
   std::vector<const char*> labels = ListOpenQuestionLabels(text);
   const auto is_close = [](const char* begin, const char* end, size_t max_byte_count) {
     return static_cast<size_t>(end - begin) <= max_byte_count;
@@ -150,7 +150,8 @@ TrailingRequest FindTrailingRequest(std::string_view text) {
     return is_close(text.begin(), label, kMaxRequestBlockByteCount) &&
            !is_close(label, text.end(), kMinDocumentByteCount);
   };
-  std::erase_if(labels, is_leading);
+  // The web page and `ask` put a blank line between the last file and a question of any length.
+  if (!follows_file || !text.starts_with("\n\nQuestion: ")) std::erase_if(labels, is_leading);
   if (!labels.empty() && is_close(labels.back(), text.end(), kMaxRequestByteCount)) {
     const char* begin = labels.back();
     for (; !labels.empty() && is_close(labels.back(), begin, kMaxRequestBlockByteCount);
@@ -200,7 +201,8 @@ void AppendDocuments(std::string_view text, std::vector<MessageDocument>& docume
 
 // `text` is a message, or what lies between its files.
 void AppendParts(std::string_view text, MessageParts& parts) {
-  const TrailingRequest trailing = FindTrailingRequest(text);
+  const TrailingRequest trailing =
+      FindTrailingRequest(text, /*follows_file=*/!parts.documents.empty());
   std::string_view rest(text.begin(), trailing.text.empty() ? text.end() : trailing.text.begin());
   // The white space before a trailing request separates it from whatever passage precedes it.
   if (!trailing.text.empty()) rest = TrimEnd(rest);

@@ -100,8 +100,9 @@ export class Attachments {
     // A node completes every prefill that it has started, so none starts before the last file.
     const isConverting = this.#entries.some((entry) => !entry.document && !entry.error);
     const content = buildMessagePrefix(documents);
-    if (isConverting || content === this.#prefilledContent) return;
-    this.#prefilledContent = content;
+    const joinedContent = content.map(({ text }) => text).join("\n");
+    if (isConverting || joinedContent === this.#prefilledContent) return;
+    this.#prefilledContent = joinedContent;
     this.cancelPrefill();
     if (documents.length === 0) return;
     const { signal } = (this.#prefillController = new AbortController());

@@ -14,17 +14,24 @@ const countLines = (text) => text.split("\n").length;
 
 const formatDocument = ({ name, text }) => `Document: ${name}\n\n${text}`;
 
-/** Returns the start of a message, up to where repeated passages or the question follow. */
-export const buildMessagePrefix = (documents) => documents.map(formatDocument).join("\n\n");
+/** Returns the content parts that start a message, up to where repeated passages or the question follow. */
+export function buildMessagePrefix(documents) {
+  // A node joins parts with one newline. With `is_file`, no line of a file starts another document.
+  return documents.map((entry, index) => {
+    const text = formatDocument(entry) + (index + 1 < documents.length ? "\n" : "");
+    return { type: "text", text, is_file: true };
+  });
+}
 
-/** Also sets each document's `firstLineIndex`. */
+/** Returns a message's content. Also sets each document's `firstLineIndex`. */
 export function buildMessage(documents, question) {
   if (documents.length === 0) return question;
   documents.forEach((entry, index) => {
-    const endIndex = countLines(buildMessagePrefix(documents.slice(0, index + 1)));
+    const endIndex = countLines(documents.slice(0, index + 1).map(formatDocument).join("\n\n"));
     entry.firstLineIndex = endIndex - countLines(entry.text);
   });
-  return `${buildMessagePrefix(documents)}\n\n${QUESTION_LABEL} ${question}`;
+  const parts = [...buildMessagePrefix(documents), { text: `\n${QUESTION_LABEL} ${question}` }];
+  return parts.map((part) => ({ ...part, type: "input_text" }));
 }
 
 /**

@@ -34,6 +34,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities takes about 150 MiB on a gateway that also generates them, and bodies take up to 128 MiB. One quota for all needs lower limits ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |
 | A true citation after another document's name | Telling "and a fee of $75" from "and supplies cost $340" needs a parser, as does knowing which terms an amendment leaves, and a false match is the worse error ([replaced-term-reported-missing.md](replaced-term-reported-missing.md)) |
+| An amount that a tracked change covers in part; a superscript; a comment that is not called one | The converter would have to widen the change to the whole amount ([comment-confirmed-a-citation.md](comment-confirmed-a-citation.md)). Not attempted |
 | A file's own `Document:` line | In plain text it has the bytes of a label ([document-line-inside-a-file.md](document-line-inside-a-file.md)) |
 | A call as text with `tool_choice: "none"` | Without its marker, a call is ordinary JSON ([call-written-as-text.md](call-written-as-text.md)) |
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |

@@ -75,3 +75,20 @@ def test_ask_has_the_prompt_of_plain_text(start_cluster, tmp_path, sentence_coun
     expected_prompt = read_prompt(cluster, cluster.nodes[0].request_json(CHAT_PATH, body)["id"])
     response_id = ask_about_files(cluster, tmp_path, texts_by_name, question)
     assert read_prompt(cluster, response_id) == expected_prompt
+
+
+@pytest.mark.parametrize(
+    "answer, has_match",
+    [
+        ("The cap is $3", False),
+        ("The cap is $3 million", True),
+        ("The cap is $9,000", False),
+        ("A comment asks for $9,000", True),
+        ("It says 'cap is $3 million a year'", True),
+        ("It says 'we accept the offer'", True),
+    ],
+)
+def test_comments_and_quote_markers_are_not_document_text(start_cluster, answer, has_match):
+    text = f"{FILLER}\nThe cap is $3 [comment by Ana: Ask for $9,000 a day.] million a year.\n"
+    text += f">> We accept\n>> the offer.\n{FILLER[:680]}"
+    assert (find_citation_match(start_cluster, [text], answer) is not None) == has_match

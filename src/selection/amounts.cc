@@ -29,7 +29,7 @@ constexpr char kUnparsedSuffix[] =
 // A single letter on the next line, as in "B. Term", is no magnitude, nor is that of "m²".
 std::string BuildMagnitudePattern() {
   return fmt::format(
-      R"((?:(?:{0}|[*-]){{0,40}}+(?i:(?:thousand|million|billion|trillion)s?|mio|mil|mln|bil|bln|bn))"
+      R"((?: *+(?:{0}|[*-]){{0,40}}+(?i:(?:thousand|million|billion|trillion)s?|mio|mil|mln|bil|bln|bn))"
       R"(|(?![\n\r\f\t]){0}?(?i:mm|mn|k|m|b)(?![\d\xC3-\xDF]|²|³))(?![A-Za-z]))",
       kSpace);
 }

@@ -62,7 +62,7 @@ void ExtendNumber(Word& word, std::string_view& rest) {
 std::vector<Word> SplitIntoWords(std::string_view text) {
   // A footnote marker, unlike a number in a draft's brackets, touches the text before it. The
   // second alternative is the marker of a quoted line.
-  static const TextPattern kMarkup(R"((?m)(?<=[\w.,;:")\]]|”)\[\d{1,3}\]|^(?:> )+)");
+  static const TextPattern kMarkup(R"((?m)(?<=[\w.,;:")\]]|”)\[\d{1,3}\]|^(?:>++ )+|^>++\r?$)");
   std::vector<Word> words;
   for (std::string_view rest : kMarkup.SplitText(text)) {
     for (bool is_in_word = false, follows_term = false; !rest.empty();) {
@@ -196,13 +196,15 @@ class DocumentIndex {
 
 using MatchFinder = std::function<std::string_view(const DocumentIndex&)>;
 
-// A document with its tracked changes accepted.
+// A document with its tracked changes accepted, and its comments in a separate index.
 class CurrentDocument {
  public:
-  explicit CurrentDocument(std::string_view document)
+  CurrentDocument(std::string_view document, bool includes_comments)
       : document_(document),
         current_text_(AcceptChanges(document)),
-        current_index_(current_text_) {}
+        comment_text_(ExtractComments(current_text_)),
+        current_index_(current_text_),
+        comment_index_(includes_comments ? std::string_view(comment_text_) : "") {}
   CurrentDocument(const CurrentDocument&) = delete;
   CurrentDocument& operator=(const CurrentDocument&) = delete;
 
@@ -210,6 +212,8 @@ class CurrentDocument {
   std::string_view FindMatch(const MatchFinder& find_match, bool includes_deletions = false) const {
     if (const std::string_view match = find_match(current_index_); !match.empty())
       return document_.substr(match.data() - current_text_.data(), match.size());
+    if (const std::string_view match = find_match(comment_index_); !match.empty())
+      return document_.substr(match.data() - comment_text_.data(), match.size());
     if (!includes_deletions || current_text_ == document_) return {};
     if (!redline_index_) redline_index_.emplace(document_);
     return find_match(*redline_index_);
@@ -218,7 +222,9 @@ class CurrentDocument {
  private:
   std::string_view document_;
   std::string current_text_;
+  std::string comment_text_;
   DocumentIndex current_index_;
+  DocumentIndex comment_index_;
   mutable std::optional<DocumentIndex> redline_index_;
 };
 
@@ -242,8 +248,13 @@ class CitationLookup {
                  std::span<const std::string_view> documents)
       : answer_(answer),
         names_(documents, answer, quotations),
-        documents_(names_.GetTexts().begin(), names_.GetTexts().end()),
-        whole_document_count_(documents.size()) {}
+        whole_document_count_(documents.size()) {
+    static const TextPattern kCommentMention(
+        R"((?i)\b(?:comment|annotat|reviewer|(?:suggest|propose?)(?:s|ed)\b))");
+    const bool includes_comments = kCommentMention.OccursIn(answer);
+    for (const std::string_view text : names_.GetTexts())
+      documents_.emplace_back(text, includes_comments);
+  }
 
   // A citation that the answer ascribes to one document is not found in another. If that name fits
   // several documents, each must have the citation.

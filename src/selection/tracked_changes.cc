@@ -40,4 +40,16 @@ std::string AcceptChanges(std::string_view text) {
   return result;
 }
 
+std::string ExtractComments(std::string& text) {
+  static const TextPattern kComment = CompileChangePattern(R"(comment(?: by [^]:\n]{1,200}+)?)");
+  std::string comments;
+  for (const TextPattern::Match& comment : kComment.FindAllMatches(text)) {
+    const size_t offset = comment[0].data() - text.data();
+    comments.resize(offset, ' ');
+    comments += comment[0];
+    std::fill_n(&text[offset], comment[0].size(), ' ');
+  }
+  return comments;
+}
+
 }  // namespace seqsplit

@@ -15,4 +15,8 @@ std::vector<std::string_view> ListDeletions(std::string_view text);
 // insertions. All other bytes keep their offsets.
 std::string AcceptChanges(std::string_view text);
 
+// Replaces each "[comment by NAME: …]" in `text` with spaces. Returns the comments at their
+// offsets, with spaces between them.
+std::string ExtractComments(std::string& text);
+
 }  // namespace seqsplit

@@ -141,6 +141,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Two restores started no late handover](late-handover-did-not-start.md)
 - [An emptied third store started no late handover](emptied-third-store-started-no-handover.md)
 - [A removed third store started no late handover](removed-third-store-started-no-handover.md)
+- [`set-model` missed a node that joined meanwhile](set-model-missed-a-new-node.md)
 - ["Delete all" missed a record of a late handover](delete-all-missed-handed-over-record.md)
 - [`doctor` passed after a recovery had lost records](doctor-missed-loss-after-recovery.md)
 - [`create-ca` dropped the public names of the previous CA](new-authority-dropped-names.md)

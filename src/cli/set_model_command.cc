@@ -16,17 +16,31 @@ using nlohmann::json;
 constexpr std::chrono::milliseconds kPollInterval(200);
 // A node does not answer while it converts and loads weights.
 constexpr std::chrono::minutes kSilenceTimeout(10);
+constexpr std::chrono::seconds kFirstSilenceReportDelay(5);
+constexpr std::chrono::minutes kSilenceReportInterval(1);
 constexpr std::chrono::seconds kPerplexityTimeout(30);
 
 // Returns the field `status_key` of one node's status, once its state for `model` is "completed".
-Result<json> WaitUntilCompleted(const ClusterEndpoints& node, const char* status_key,
-                                const std::string& model) {
+Result<json> WaitUntilCompleted(const ClusterEndpoints& node, const std::string& node_name,
+                                const char* status_key, const std::string& model) {
   auto last_reply_time = std::chrono::steady_clock::now();
+  auto next_report_time = last_reply_time + kFirstSilenceReportDelay;
   while (std::chrono::steady_clock::now() - last_reply_time < kSilenceTimeout) {
     std::this_thread::sleep_for(kPollInterval);
     const Result<json> status = ReadClusterStatus(node);
-    if (!status) continue;
-    last_reply_time = std::chrono::steady_clock::now();
+    const auto now = std::chrono::steady_clock::now();
+    if (!status) {
+      if (now < next_report_time) continue;
+      next_report_time = now + kSilenceReportInterval;
+      fmt::print(stderr,
+                 "Waiting up to {} minutes for {}, which has not answered for {} s: it is loading "
+                 "a model, or is off. Ctrl-C ends this wait, but not the change. ({})\n",
+                 kSilenceTimeout.count(), node_name,
+                 (now - last_reply_time) / std::chrono::seconds(1), status.error().message);
+      continue;
+    }
+    last_reply_time = now;
+    next_report_time = now + kFirstSilenceReportDelay;
     json change = status->value(status_key, json());
     if (change["model"] != model) {
       return MakeError(ErrorCode::kConflict, "another change or a restart of {} has ended this one",
@@ -41,13 +55,14 @@ Result<json> WaitUntilCompleted(const ClusterEndpoints& node, const char* status
   return MakeError(ErrorCode::kUnavailable,
                    "{} has not answered for {} minutes. If it crashed, it returns to its previous "
                    "model when it starts",
-                   node.urls.front(), kSilenceTimeout.count());
+                   node_name, kSilenceTimeout.count());
 }
 
 Result<json> RunOnSource(const ClusterEndpoints& source, json body, bool is_dry_run) {
   body["dry_run"] = is_dry_run;
   SEQSPLIT_RETURN_IF_ERROR(RequestJson(source, {"POST", "/v1/admin/model", body}));
-  return WaitUntilCompleted(source, is_dry_run ? "model_dry_run" : "model_change", body["model"]);
+  return WaitUntilCompleted(source, source.urls.front(),
+                            is_dry_run ? "model_dry_run" : "model_change", body["model"]);
 }
 
 void PrintLimits(std::string_view label, const json& limits) {
@@ -89,6 +104,7 @@ Status WaitForAllNodes(const ClusterEndpoints& source, const std::string& model,
   auto last_change_time = std::chrono::steady_clock::now();
   while (std::chrono::steady_clock::now() - last_change_time < kSilenceTimeout) {
     std::vector<std::string> absent_nodes;
+    const size_t previous_changed_count = changed_nodes.size();
     for (const json& node : status.at("nodes")) {
       const std::string id = node.value("id", "");
       if (changed_nodes.contains(id)) continue;
@@ -98,12 +114,14 @@ Status WaitForAllNodes(const ClusterEndpoints& source, const std::string& model,
       }
       ClusterEndpoints endpoints = source;
       if (node["id"] != status["self"]) endpoints.urls = {node.value("url", "")};
-      SEQSPLIT_RETURN_IF_ERROR(WaitUntilCompleted(endpoints, "model_change", model));
+      SEQSPLIT_RETURN_IF_ERROR(WaitUntilCompleted(endpoints, id, "model_change", model));
       fmt::print("{} runs {} now.\n", id, model);
       changed_nodes.insert(id);
       last_change_time = std::chrono::steady_clock::now();
     }
-    if (absent_nodes.empty() || status.value("is_model_change_confirmed", false)) {
+    // A node can have joined during the wait for another, so `status` has to follow the last wait.
+    if (changed_nodes.size() == previous_changed_count &&
+        (absent_nodes.empty() || status.value("is_model_change_confirmed", false))) {
       for (const std::string& id : absent_nodes)
         fmt::print("{} changes when it is reachable again.\n", id);
       return {};

@@ -34,6 +34,18 @@ ChangeRegistryCall BuildConditionalWrite(const wire::ModelChange& change, std::s
   }};
 }
 
+// Returns a call that writes `change` as the latest and the accepted one, unless there is a latest.
+ChangeRegistryCall BuildMissingChangeWrite(const wire::ModelChange& change) {
+  return {.build_change = [=](const RegistryReader& read_registry) {
+    RegistryChange registry_change{.is_ordered = true};
+    if (ReadModelChange(read_registry, kModelChangeKey).name().empty()) {
+      for (const std::string_view key : {kAcceptedModelKey, kModelChangeKey})
+        registry_change.writes.push_back({std::string(key), change.SerializeAsString()});
+    }
+    return registry_change;
+  }};
+}
+
 }  // namespace
 
 void SetModelChoice(wire::NodeState& state, const NodeSettings& settings,
@@ -171,11 +183,18 @@ std::string ModelUpdater::FindFailure() const {
 
 std::optional<ChangeRegistryCall> ModelUpdater::BuildOutcomeReport() const {
   const std::lock_guard lock(mutex_);
-  if (change_.change_id().empty() || IsAccepted()) return std::nullopt;
+  if (IsAccepted()) return std::nullopt;
   wire::ModelChange own;
   own.set_change_id(loaded_.identity.change_id());
   own.set_name(loaded_.identity.name());
   own.set_weight_bit_count(loaded_.identity.weight_bit_count());
+  if (change_.change_id().empty()) {
+    // The withdrawal of a first change has a name but no ID, and this node follows it.
+    if (own.change_id().empty() || !change_.name().empty()) return std::nullopt;
+    own.set_source_node(settings_.node_id);
+    own.set_model_hash(loaded_.identity.model_hash());
+    return BuildMissingChangeWrite(own);
+  }
   if (own.change_id() == change_.change_id()) {
     own.set_source_node(change_.source_node());
     own.set_model_hash(loaded_.identity.model_hash());

@@ -38,7 +38,8 @@ class ModelUpdater {
 
   // Returns the call that reports this node's outcome of the latest ModelChange, unless a node has
   // accepted it: the acceptance if this node has started with the model, or the withdrawal if it is
-  // the source and has failed to load it.
+  // the source and has failed to load it. If a restore has left the registry without a ModelChange,
+  // the call writes the one of the loaded model again.
   std::optional<ChangeRegistryCall> BuildOutcomeReport() const;
 
   // Returns the identity of the loaded model, whether it is confirmed, and a failed change.

@@ -143,6 +143,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A removed third store started no late handover](removed-third-store-started-no-handover.md)
 - [`set-model` missed a node that joined meanwhile](set-model-missed-a-new-node.md)
 - ["Delete all" missed a record of a late handover](delete-all-missed-handed-over-record.md)
+- [`doctor` passed after a partial restore had lost records](doctor-missed-loss-after-partial-restore.md)
+- [`doctor` took an unfinished removal for a restore](doctor-misread-unfinished-removal.md)
 - [`doctor` passed after a recovery had lost records](doctor-missed-loss-after-recovery.md)
 - [`create-ca` dropped the public names of the previous CA](new-authority-dropped-names.md)
 - [`doctor` did not notice that no node has `ca.key`](doctor-missed-lost-authority-key.md)
@@ -220,6 +222,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A restored node served on its old membership](backup-with-old-membership.md)
 - [`recover` expelled survivors and dropped their keys](recover-expelled-survivors.md)
 - [An unannounced backup, and a lost majority that returned, undid revocations](unannounced-backup.md)
+- [A removal excludes a node that is still joining](removal-excludes-joining-node.md) (open)
 - [A join while one node was off blocked lookups](join-while-a-node-is-off.md)
 - [`join` after a mistaken `init` joined nothing](join-after-init.md)
 - [A store that failed to load was still written](failed-store-was-written.md)
@@ -245,6 +248,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A follow-up extended a compressed plan past its measured lengths](follow-up-past-measured-lengths.md)
 - [`set-model` deleted the operator's models](model-change-deleted-operator-files.md)
 - [Answers of an earlier model became unreadable](earlier-vocabulary-lost.md)
+- [A laptop kept another model than the restored cluster](laptop-kept-model-after-restore.md)
 - [Restoring one node undid `set-model`](restore-undid-model-change.md)
 - [A withdrawn model change left the nodes on different models](withdrawal-left-mixed-models.md)
 - [A model that did not fit filled every disk](model-copy-filled-disks.md)

@@ -4,6 +4,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import pytest
 from api_support import CHAT_PATH, build_chat_body
 from local_cluster import run_seqsplit, wait_until
 from store_support import find_record_key, has_copy
@@ -141,6 +142,48 @@ def test_doctor_fails_if_every_node_that_held_a_record_is_emptied(start_cluster)
     assert "emptied at once" in result.stdout
     cluster.run_command("doctor", "--accept-loss")
     assert "emptied at once" not in cluster.run_command("doctor").stdout
+
+
+def replace_stores(cluster, backup_directory, emptied_count, backup_count):
+    """Replaces the first nodes' stores after records were written without the last of four."""
+    restored_nodes = cluster.nodes[emptied_count : emptied_count + backup_count]
+    wait_until_restored(cluster.nodes)
+    for node in restored_nodes:
+        node.stop()
+        shutil.copytree(node.data_dir, backup_directory / node.id)
+        cluster.start_node(node)
+    wait_until_restored(cluster.nodes)
+    *holders, witness = cluster.nodes
+    witness.stop(signal.SIGTERM)
+    wait_until(lambda: all(node.is_ready() for node in holders))
+    create_records(holders, 1)
+    for node in holders:
+        node.stop()
+    for node in cluster.nodes[:emptied_count]:
+        erase_store(node)
+    for node in restored_nodes:
+        shutil.copytree(backup_directory / node.id, node.data_dir, dirs_exist_ok=True)
+        run_seqsplit("restore", "--data-dir", node.data_dir)
+    for node in cluster.nodes:
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until_restored(cluster.nodes)
+
+
+@pytest.mark.parametrize("backup_count", [1, 3])
+def test_doctor_fails_if_backups_replace_stores_of_a_record(start_cluster, tmp_path, backup_count):
+    cluster = start_cluster(node_count=4)
+    replace_stores(cluster, tmp_path, 3 - backup_count, backup_count)
+    result = cluster.run_command("doctor", check=False)
+    assert result.returncode == 1
+    assert "replaced by backups" in result.stdout
+    cluster.run_command("doctor", "--accept-loss")
+    assert "replaced by backups" not in cluster.run_command("doctor").stdout
+
+
+def test_doctor_passes_after_a_restore_of_every_store(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4)
+    replace_stores(cluster, tmp_path, emptied_count=0, backup_count=4)
+    assert "replaced by backups" not in cluster.run_command("doctor").stdout
 
 
 def test_key_of_a_lost_record_gets_503_until_the_loss_is_accepted(start_cluster):

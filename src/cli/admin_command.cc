@@ -136,7 +136,8 @@ Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool i
   fmt::print(
       "{} is removed and can never rejoin. Its disk still holds records: erase its data "
       "directory.\n"
-      "The cluster secret is replaced; `seqsplit join-command` prints the new join command.\n{}",
+      "The cluster secret is replaced; `seqsplit join-command` prints the new join command.\n"
+      "Run it also on a machine that has joined, but that `seqsplit status` does not list yet.\n{}",
       node_id, authority_notice);
   return {};
 }

@@ -155,8 +155,8 @@ void CheckLostRecords(Report& report, const std::string& subject, const ClusterE
   }
   if (storage.value("may_have_lost_records", false)) {
     problems.emplace_back(
-        "several stores were emptied at once or named in `seqsplit recover`, so any record that "
-        "only they held is lost");
+        "several stores were emptied at once, replaced by backups or named in `seqsplit recover`, "
+        "so any record that only they held is lost");
   }
   std::string_view remedy =
       "If the backup of a current member has them, restore it; that of a removed node cannot "
@@ -226,9 +226,14 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   warn_if(own_status->contains("encoder_failure"),
           "it selects no passages, because " + own_status->value("encoder_failure", ""));
   const json& storage = own_status->at("storage");
+  const bool is_excluded = storage.value("is_excluded", false);
   warn_if(
-      status["nodes"].size() > 1 && node["stores_records"] && !storage.value("is_restored", true),
-      "its records are still being restored; replace no other disk until this warning ends");
+      is_excluded,
+      fmt::format("its removal is unfinished, so it stores no records; repeat `seqsplit remove {}`",
+                  node.value("id", "")));
+  warn_if(!is_excluded && status["nodes"].size() > 1 && node["stores_records"] &&
+              !storage.value("is_restored", true),
+          "its records are still being restored; replace no other disk until this warning ends");
   const int under_replicated_count = storage.value("under_replicated_record_count", 0);
   warn_if(
       under_replicated_count > 0,

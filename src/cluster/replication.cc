@@ -402,6 +402,8 @@ nlohmann::json Replication::DescribeStatus() const {
           {"is_restored",
            status.state().is_restored() && !status.needs_catch_up() && !status.lacks_key_votes()},
           {"is_voting", IsVoting(status)},
+          {"is_excluded",
+           std::ranges::count(configuration.excluded_nodes(), components_->context.view.self) > 0},
           {"lacks_key_votes", status.lacks_key_votes()},
           {"cluster_id", fmt::format("{:016x}", configuration.identity().cluster_id())},
           {"epoch", configuration.identity().epoch()},

@@ -52,21 +52,30 @@ void RecordAudit::AcceptLoss(CallId call_id) {
 }
 
 void RecordAudit::DetectEmptiedStores() {
-  if (MayHaveLostRecords() || !context_.store.GetStatus().is_loaded()) return;
+  if (!context_.store.GetStatus().is_loaded()) return;
   std::set<std::string_view> machines;
-  std::set<std::string_view> emptied_machines;
+  std::set<std::string_view> replaced_machines;
+  bool has_emptied_store = false;
   for (const wire::StorageNode& node : context_.storage_set.GetConfiguration().nodes()) {
     machines.insert(node.machine_id());
-    if (context_.directory.GetStatus(node.node_id()).state().is_emptied())
-      emptied_machines.insert(node.machine_id());
+    const wire::StoreState& state = context_.directory.GetStatus(node.node_id()).state();
+    has_emptied_store |= state.is_emptied();
+    if (state.is_emptied() || state.is_backup()) replaced_machines.insert(node.machine_id());
   }
-  if (!CanHoldAllCopies(std::ssize(emptied_machines), std::ssize(machines))) return;
+  is_part_of_restore_ = context_.store.GetStatus().state().is_backup() ||
+                        (is_part_of_restore_ && !replaced_machines.empty());
+  // A restore of every store has all records from before the backups, so it is not reported. A
+  // partial restore is reported by the nodes that kept their stores.
+  if (MayHaveLostRecords() || (is_part_of_restore_ && !has_emptied_store) ||
+      !CanHoldAllCopies(std::ssize(replaced_machines), std::ssize(machines))) {
+    return;
+  }
   context_.store.EditVoterState().set_may_have_lost_records(true);
   context_.core.outbox.log_entries.push_back(
       {LogEntry::Level::kError,
-       fmt::format("The stores of {} machines were emptied at once. Records that only they held "
-                   "are lost",
-                   emptied_machines.size())});
+       fmt::format("The stores of {} machines were emptied at once or replaced by backups. Records "
+                   "that only the previous stores held are lost",
+                   replaced_machines.size())});
 }
 
 void RecordAudit::HandleTick() {

@@ -200,6 +200,24 @@ TEST(RemovalTest, WaitsForTheHandoverOfAReachableNode) {
   }
 }
 
+TEST(RemovalTest, NodeReportsItsInterruptedRemoval) {
+  TestCluster cluster(4);
+  // The second slot of the removal is never proposed to a peer.
+  cluster.drops_message = [&](int, int, const auto&) {
+    return cluster.GetReplication(0).DescribeStatus()["voters"].size() == 3;
+  };
+  cluster.StartCall(0, BuildRemoval(3));
+  const auto is_excluded = [&](int index) {
+    return cluster.GetReplication(index).DescribeStatus().value("is_excluded", false);
+  };
+  cluster.RunFor(3s);
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  cluster.RestartOnly({0, 1, 2, 3});
+  cluster.RunFor(10s);
+  for (int index = 0; index < 4; ++index) EXPECT_EQ(is_excluded(index), index == 3);
+  EXPECT_TRUE(cluster.GetReplication(3).HasLease());
+}
+
 TEST(RemovalTest, ConcurrentRemovalsLoseNoRecord) {
   TestCluster cluster(6);
   const std::vector<std::string> ids = CreateRecords(cluster, 6, 60);

@@ -204,6 +204,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A delivered record was deleted after a second restore](delivered-record-deleted-after-second-restore.md)
 - [A background request ran after the 503 of a cut-off node](background-request-runs-after-503.md)
 - ["Delete all" missed a record on absent machines if clocks differed](delete-all-with-differing-clocks.md)
+- [Refused requests extended a record's retention](refused-requests-extended-retention.md)
 - [The page's "Delete all" missed a program's conversation on absent machines](delete-all-missed-program-conversations.md)
 - [An Idempotency-Key got a second response after a disk was emptied](key-after-emptied-disk.md)
 - [A list did not continue after a deleted record](list-after-deleted-record.md)

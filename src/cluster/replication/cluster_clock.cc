@@ -84,7 +84,7 @@ int64_t ClusterClock::ComputeUpgradeMarkerLifetimeMs() const {
                                 : ComputeMarkerLifetimeMs(GetUpgradeRetentionMs());
 }
 
-bool ClusterClock::IsExpired(const wire::RecordMetadata& record) const {
+bool ClusterClock::IsExpired(const wire::RecordMetadata& record, int64_t margin_ms) const {
   const int64_t marker_lifetime_ms = GetMarkerLifetimeMs(record);
   // A marker is dropped only after both of these times, and peers pass them on with the catalog.
   if (GetTimeMs() - record.created_cluster_time_ms() >= marker_lifetime_ms &&
@@ -92,12 +92,13 @@ bool ClusterClock::IsExpired(const wire::RecordMetadata& record) const {
     return true;
   }
   const auto has_age = [&](int64_t age_ms) {
-    return HasElapsed(age_ms, record.created_cluster_time_ms(), record.created_unix_ms());
+    return HasElapsed(age_ms - margin_ms, record.created_cluster_time_ms(),
+                      record.created_unix_ms());
   };
   const int64_t retention_ms = ComputeRetentionMs(record);
   const wire::ActivityTime& activity = record.activity();
   return has_age(retention_ms) && (has_age(marker_lifetime_ms) ||
-                                   HasElapsed(std::min(retention_ms, kMaxIdleTimeoutMs),
+                                   HasElapsed(std::min(retention_ms, kMaxIdleTimeoutMs) - margin_ms,
                                               activity.cluster_time_ms(), activity.unix_ms()));
 }
 

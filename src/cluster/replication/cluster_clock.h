@@ -51,7 +51,8 @@ class ClusterClock {
   // or an hour, whichever is shorter. Neither activity nor a later setting extends it past the
   // lifetime of its markers, so a deleted record expires first, also where the deletion is unknown.
   // That limit does not depend on this node's wall clock.
-  bool IsExpired(const wire::RecordMetadata& record) const;
+  // With `margin_ms`, it is also true for a record whose period ends within that time.
+  bool IsExpired(const wire::RecordMetadata& record, int64_t margin_ms = 0) const;
 
   // Returns kNoExpiryTimeMs for an unlimited period.
   int64_t ComputeRetentionMs(const wire::RecordMetadata& record) const;

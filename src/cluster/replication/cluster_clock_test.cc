@@ -37,6 +37,38 @@ TEST(RetentionTest, OpenRecordExpiresOneRetentionPeriodAfterItsLastToken) {
   EXPECT_EQ(ReadErrorCode(cluster, 2, id), ErrorCode::kNotFound);
 }
 
+TEST(RetentionTest, RefusedRequestsAndCancellationDoNotRenewAnAbandonedRecord) {
+  TestCluster cluster(4, 10s, 1h);
+  const std::string id = cluster.CreateRecord(0, 3);
+  cluster.GetReplication(0).CloseRecord(id);
+  cluster.RunFor(5s);
+  cluster.GetReplication(1).OpenRecord(id);
+  cluster.RunFor(300ms);
+  ASSERT_TRUE(cluster.FindLastEvent<RecordOpened>(1));
+  cluster.GetReplication(1).CloseRecord(id);
+  EXPECT_EQ(GetErrorCode(cluster.Call(2, CancelCall{id, "bob"})), ErrorCode::kNotFound);
+  EXPECT_EQ(GetErrorCode(cluster.Call(2, CancelCall{id, "ann"})), std::nullopt);
+  cluster.RunFor(6s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+TEST(RetentionTest, ReopenedRecordIsRenewedWithoutATokenUntilItIsClosed) {
+  for (const Duration idle_time : {3000ms, 9400ms}) {
+    TestCluster cluster(4, 10s, 1h);
+    const std::string id = cluster.CreateRecord(0, 3);
+    cluster.GetReplication(0).CloseRecord(id);
+    cluster.RunFor(idle_time);
+    cluster.GetReplication(1).OpenRecord(id);
+    for (int step = 0; step < 150; ++step) {
+      cluster.RunFor(100ms);
+      ASSERT_THAT(cluster.ListHolders(id, 3), SizeIs(3));
+    }
+    cluster.GetReplication(1).CloseRecord(id);
+    cluster.RunFor(12s);
+    EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+  }
+}
+
 TEST(RetentionTest, ExpiredCopyOfOpenRecordGivesNoNotFound) {
   TestCluster cluster(7, 10s, 1h);
   const std::string id = cluster.CreateRecord(0, 3);

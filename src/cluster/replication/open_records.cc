@@ -8,6 +8,9 @@ namespace seqsplit {
 namespace {
 
 constexpr Duration kClosedSessionTimeout = std::chrono::seconds(3);
+// A request that is refused after the opening, for its person or its parameters, has closed the
+// record by then.
+constexpr std::chrono::milliseconds kRenewalDelay(1000);
 constexpr size_t kMaxClosedSessionCount = 256;
 
 }  // namespace
@@ -124,6 +127,13 @@ std::optional<RecordEvent> OpenRecords::PollKeyDecision(const std::string& respo
   return RecordSuperseded{response_id, **decided_id};
 }
 
+// The lifetime of a temporary record starts at its last delivery, so its renewal has no delay.
+bool OpenRecords::IsRenewalDue(const wire::RecordMetadata& metadata, Instant open_time) const {
+  if (context_.core.now == open_time) return false;  // The gateway has not checked the person.
+  return context_.core.now >= open_time + kRenewalDelay || metadata.is_temporary() ||
+         context_.clock.IsExpired(metadata, /*margin_ms=*/2 * kRenewalDelay.count());
+}
+
 std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, OpenRecord& record) {
   if (!record.has_reported_opening && !lease_.IsHeld()) {
     // Without a lease even the member list can be stale, so no lookup result is kept.
@@ -136,16 +146,18 @@ std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, Ope
   }
   RecordSession& session = *record.session;
   session.Poll();
-  const RecordWriter* writer = session.GetWriter();
+  RecordWriter* writer = session.GetWriter();
   if (writer == nullptr) return session.GetFailure();
 
   if (!record.has_reported_opening) {
     record.has_reported_opening = true;
+    record.open_time = context_.core.now;
     record.has_reported_cancellation = session.IsCancelled();
     events_.emplace_back(RecordOpened{response_id, session.GetHeader(), session.CopyTokens(),
                                       session.GetState() == RecordState::kCancelled,
                                       session.IsCancelledAsFailure()});
   }
+  if (IsRenewalDue(writer->GetRecord().metadata(), record.open_time)) writer->StartRenewal();
   if (session.IsCancelled() && !record.has_reported_cancellation) {
     if (!writer->IsFullyCommitted()) return std::nullopt;
     if (writer->GetCommittedCount() < record.reported_count) {

@@ -39,6 +39,7 @@ class OpenRecords {
   struct OpenRecord {
     std::unique_ptr<RecordSession> session;  // Null while the opening waits for the lease.
     Instant open_deadline;
+    Instant open_time;  // Of the RecordOpened event.
     bool has_reported_opening = false;
     bool has_reported_cancellation = false;
     std::optional<int> reported_count;
@@ -50,6 +51,7 @@ class OpenRecords {
     Instant deadline;
   };
 
+  bool IsRenewalDue(const wire::RecordMetadata& metadata, Instant open_time) const;
   // Returns an error if the record has to be closed.
   std::optional<Error> PollRecord(const std::string& response_id, OpenRecord& record);
   // Returns the event with which the record is closed, if it has to be.

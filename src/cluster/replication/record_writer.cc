@@ -36,6 +36,7 @@ RecordWriter::RecordWriter(ReplicationContext& context, FoundRecord record, Reco
       purpose_(purpose),
       is_generating_(purpose == RecordPurpose::kClient && !record.is_cancelled &&
                      !IsFinished(record_)),
+      is_renewal_started_(record.copies.empty()),
       compute_nodes_(std::move(compute_nodes)),
       is_new_(record.copies.empty()),
       new_generation_((record.generation / kGenerationStep + 1) * kGenerationStep +
@@ -81,6 +82,7 @@ void RecordWriter::HandleReply(ReplicaState& replica, const wire::WriteReply& re
 }
 
 void RecordWriter::AppendToken(const wire::Token& token) {
+  StartRenewal();
   appended_tokens_.AppendToken(token);
   FreeTopLogprobs(*record_.add_tokens() = token);
   next_poll_time_ = Instant::min();
@@ -95,7 +97,7 @@ void RecordWriter::Poll() {
   // Most inputs concern other records. Skipping a poll can only delay a commit, by one tick.
   if (has_conflict_ || context_.core.now < next_poll_time_) return;
   next_poll_time_ = context_.core.now + kTickInterval / 2;
-  if (is_generating_) {
+  if (is_generating_ && is_renewal_started_) {
     wire::ActivityTime& activity = *record_.mutable_metadata()->mutable_activity();
     activity.set_cluster_time_ms(context_.clock.GetTimeMs());
     activity.set_unix_ms(context_.core.unix_ms);

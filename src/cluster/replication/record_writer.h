@@ -24,6 +24,9 @@ class RecordWriter {
   RecordWriter& operator=(const RecordWriter&) = delete;
 
   void AppendToken(const wire::Token& token);
+  // Renews the activity time of an unfinished record from now on. A new record, and one with an
+  // appended token, is renewed without this call.
+  void StartRenewal() { is_renewal_started_ = true; }
   void Poll();
 
   // The appended tokens have their top_logprobs only in CopyToken.
@@ -86,6 +89,7 @@ class RecordWriter {
   SerializedTokens appended_tokens_;
   RecordPurpose purpose_;
   bool is_generating_;  // Until the last token is committed, the activity time follows the clock.
+  bool is_renewal_started_;
   std::vector<NodeId> compute_nodes_;
   bool is_new_;
   uint64_t new_generation_;  // Greater than every generation that the lookup found.

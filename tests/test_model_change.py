@@ -3,6 +3,7 @@
 import itertools
 import re
 import shutil
+import signal
 import ssl
 import subprocess
 from pathlib import Path
@@ -212,7 +213,12 @@ def test_record_is_refused_without_its_vocabulary(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     path = f"/v1/records/{cluster.nodes[0].complete_chat()['id']}"
     cluster.run_command("set-model", save_chat_model(tmp_path / "model"))
+    # A running node can copy the vocabulary from its peer between the two removals.
+    for node in cluster.nodes:
+        node.send_signal(signal.SIGSTOP)
     for node in cluster.nodes:
         shutil.rmtree(Path(node.data_dir, "vocabularies"))
+    for node in cluster.nodes:
+        node.send_signal(signal.SIGCONT)
     reply = cluster.nodes[0].request_json(path, expected_status=409)
     assert reply["error"]["code"] == "vocabulary_missing"

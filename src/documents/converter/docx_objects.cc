@@ -1,7 +1,13 @@
 #include "documents/converter/docx_objects.h"
 
+#include <allheaders.h>
+
+#include <algorithm>
+#include <memory>
+
 #include "documents/converter/formats.h"
 #include "documents/converter/markup.h"
+#include "documents/converter/ocr.h"
 
 namespace seqsplit {
 namespace {
@@ -25,6 +31,43 @@ std::string ExtractDiagram(pugi::xml_node data) {
   return text;
 }
 
+// Returns the fraction of `picture` that is cropped at `side`, such as "left". DrawingML counts in
+// 1/100,000, and VML in 1/65,536 with the suffix "f". A negative value is padding.
+double GetCropFraction(pugi::xml_node picture, const std::string& side) {
+  const pugi::xml_node rectangle = picture.parent().child("srcRect");
+  const pugi::xml_attribute attribute = rectangle ? rectangle.attribute(side.substr(0, 1).c_str())
+                                                  : picture.attribute(("crop" + side).c_str());
+  const std::string_view value = attribute.value();
+  const int divisor = value.ends_with('%')   ? 100
+                      : value.ends_with('f') ? 65'536
+                      : rectangle            ? 100'000
+                                             : 1;
+  return attribute.as_double() > 0 ? std::min(attribute.as_double() / divisor, 1.0) : 0;
+}
+
+// Returns the displayed part of `picture` as a PNG file, or its file `bytes` unchanged if it has no
+// valid crop or is not a JPEG, PNG or TIFF file.
+std::string CropPicture(pugi::xml_node picture, const std::string& bytes) {
+  const double left = GetCropFraction(picture, "left"), right = GetCropFraction(picture, "right");
+  const double top = GetCropFraction(picture, "top"), bottom = GetCropFraction(picture, "bottom");
+  if (left + right + top + bottom == 0) return bytes;
+  const Image image(pixReadMem(reinterpret_cast<const l_uint8*>(bytes.data()), bytes.size()));
+  if (!image) return bytes;
+  const int format = pixGetInputFormat(image.get());
+  if (format != IFF_PNG && format != IFF_JFIF_JPEG && !L_FORMAT_IS_TIFF(format)) return bytes;
+  const int width = pixGetWidth(image.get()), height = pixGetHeight(image.get());
+  BOX* box = boxCreate(static_cast<int>(left * width), static_cast<int>(top * height),
+                       static_cast<int>((1 - left - right) * width),
+                       static_cast<int>((1 - top - bottom) * height));
+  const Image cropped_image(pixClipRectangle(image.get(), box, nullptr));
+  boxDestroy(&box);
+  l_uint8* data = nullptr;
+  size_t size = 0;
+  if (!cropped_image || pixWriteMemPng(&data, &size, cropped_image.get(), 0) != 0) return bytes;
+  const std::unique_ptr<void, void (*)(void*)> data_owner(data, lept_free);
+  return {reinterpret_cast<const char*>(data), size};
+}
+
 }  // namespace
 
 std::optional<std::string> ExtractDocxObject(const DocxPackage& package, pugi::xml_node element,
@@ -34,7 +77,8 @@ std::optional<std::string> ExtractDocxObject(const DocxPackage& package, pugi::x
     const std::filesystem::path path = package.GetTargetPath(element, attribute);
     const Result<std::string> bytes = package.ReadEntry(path);
     if (!bytes || bytes->empty()) return ReportUnreadObject(document, label);
-    std::string text = ExtractNestedFile(document, path.filename().string(), *bytes);
+    std::string text =
+        ExtractNestedFile(document, path.filename().string(), CropPicture(element, *bytes));
     std::erase(text, kPageBreak);
     return text.empty() ? FormatAnnotation("not read", label) : "\n" + RemoveMarks(text) + "\n";
   };

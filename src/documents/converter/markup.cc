@@ -1,6 +1,7 @@
 #include "documents/converter/markup.h"
 
 #include <fmt/core.h>
+#include <glib.h>
 
 #include <algorithm>
 #include <array>
@@ -99,24 +100,62 @@ ChangedText RenderScripts(std::span<const Span> spans) {
   return result;
 }
 
+// Returns whether the character at byte `index` belongs to a word or number. Only cased letters
+// count, because most other scripts have no spaces that would end the word.
+bool IsInWord(const std::string& text, size_t index, bool includes_group_separators) {
+  const char* character = &text[index];
+  const gunichar code = g_utf8_get_char_validated(character, -1);
+  if (!g_unichar_validate(code)) return false;
+  if (IsDigit(*character) || g_unichar_islower(code) || g_unichar_isupper(code)) return true;
+  if (!IsDigit(text[index + g_unichar_to_utf8(code, nullptr)])) return false;
+  return code == '.' || code == ',' || g_unichar_type(code) == G_UNICODE_CURRENCY_SYMBOL ||
+         (includes_group_separators && index > 0 && IsDigit(text[index - 1]) &&
+          std::u32string_view(U"'\u2019\u00A0\u202F").contains(static_cast<char32_t>(code)));
+}
+
+// Returns for each byte whether a word spans the boundary before it: in the text as it is stored,
+// with its changes accepted, or with them rejected.
+std::vector<bool> FindWordContinuations(const ChangedText& input) {
+  std::vector<bool> continues_word(input.text.size());
+  for (const Change omitted_change : {Change::kNone, Change::kDeleted, Change::kInserted}) {
+    const auto is_omitted = [&](size_t index) {
+      return omitted_change != Change::kNone && input.changes[index] == omitted_change;
+    };
+    std::string version;
+    for (size_t index = 0; index < input.text.size(); ++index)
+      if (!is_omitted(index)) version += input.text[index];
+    bool is_in_word = false;
+    for (size_t index = 0, previous_index = 0, offset = 0; index < input.text.size(); ++index) {
+      if (is_omitted(index)) continue;
+      const bool was_in_word = is_in_word;
+      const bool is_lead_byte = (static_cast<unsigned char>(version[offset]) & 0xC0) != 0x80;
+      if (is_lead_byte) is_in_word = IsInWord(version, offset, omitted_change != Change::kNone);
+      // A strike line can cover the spaces on both sides of a word without joining its neighbors.
+      const bool spans_only_deletion =
+          index > previous_index + 1 && omitted_change == Change::kDeleted &&
+          input.changes[previous_index] == Change::kNone && input.changes[index] == Change::kNone;
+      if (was_in_word && is_in_word && !spans_only_deletion) {
+        for (size_t inner_index = previous_index + 1; inner_index <= index; ++inner_index)
+          continues_word[inner_index] = true;
+      }
+      previous_index = index;
+      ++offset;
+    }
+  }
+  return continues_word;
+}
+
 // Widens a change inside a word or number to all of it, so that "$6,000" stays contiguous when only
 // its first digit was replaced.
 ChangedText WidenChanges(const ChangedText& input) {
   const std::string& text = input.text;
-  const auto is_in_word = [&](size_t index) {
-    return IsAlphanumeric(text[index]) ||
-           (std::string_view("$.,").contains(text[index]) && IsDigit(text[index + 1]));
-  };
+  const std::vector<bool> continues_word = FindWordContinuations(input);
   ChangedText result;
   for (size_t begin = 0, end = 0; begin < text.size(); begin = end) {
     std::string old_word, new_word, deleted_part;
-    for (; end < text.size() && is_in_word(end); ++end) {
+    for (; end < text.size() && (end == begin || continues_word[end]); ++end) {
       if (input.changes[end] != Change::kInserted) old_word += text[end];
       (input.changes[end] == Change::kDeleted ? deleted_part : new_word) += text[end];
-    }
-    if (end == begin) {
-      result.AppendText({&text[begin], 1}, input.changes[end++]);
-      continue;
     }
     // Without a marked insertion, the old word is unknown: any remaining character may be new.
     const bool has_insertion = old_word.size() < end - begin;

@@ -1,0 +1,72 @@
+"""Tracked changes inside words, and cropped pictures, in Word files."""
+
+import io
+import os
+import random
+import re
+
+import pytest
+from document_support import build_docx, build_paragraph, build_run, convert
+from PIL import Image, ImageDraw, ImageFont
+
+
+def build_tracked_edit(old_text, new_text):
+    """Returns a paragraph whose change excludes the common prefix and suffix."""
+    prefix = os.path.commonprefix([old_text, new_text])
+    remainders = [text.removeprefix(prefix) for text in (old_text, new_text)]
+    suffix = os.path.commonprefix([text[::-1] for text in remainders])[::-1]
+    deleted, inserted = (build_run(text.removesuffix(suffix)) for text in remainders)
+    change = f"<w:del>{deleted}</w:del><w:ins>{inserted}</w:ins>"
+    return build_paragraph("Cap " + prefix, change, suffix + " net")
+
+
+@pytest.mark.parametrize(
+    ("old_text", "new_text"),
+    [
+        ("$1 million", "$150,000"),
+        ("£5,000", "£6,000"),
+        ("10'000", "20'000"),
+        ("Muller", "Müller"),
+    ],
+)
+def test_replacement_covers_whole_words(old_text, new_text):
+    text = convert(build_docx(build_tracked_edit(old_text, new_text)))["text"]
+    assert text == f"Cap [deleted: {old_text}] [inserted: {new_text}] net"
+
+
+def test_random_replacements_keep_the_accepted_and_rejected_words():
+    generator = random.Random(1)
+
+    def generate_edit():
+        prefix = generator.choice(["$1", "€2", "£1,0", "Mü", "3.5", "about 4"])
+        suffix = generator.choice(["", "7", "é", " days", ",700"])
+        middles = generator.sample([" million", "50,000", " or 6", "ß", "2 to 3", "9.1"], 2)
+        return [prefix + middle + suffix for middle in middles]
+
+    edits = [generate_edit() for _ in range(300)]
+    text = convert(build_docx("".join(build_tracked_edit(*edit) for edit in edits)))["text"]
+    for line, edit in zip(text.splitlines(), edits, strict=True):
+        for omitted_label, expected in zip(["inserted", "deleted"], edit, strict=True):
+            version = re.sub(rf"\[{omitted_label}: .*?\]", "", line)
+            assert re.sub(r"\[\w+: (.*?)\]", r"\1", version).split() == expected.split(), line
+
+
+@pytest.mark.parametrize(
+    ("picture", "expected"),
+    [
+        ('<blip embed="image"/><srcRect b="50000"/>', ["$40,000"]),
+        ('<blip embed="image"/><srcRect t="50%" l="-9000"/>', ["$95,000"]),
+        ('<imagedata id="image" cropbottom="32768f"/>', ["$40,000"]),
+        ('<imagedata id="image" croptop=".5"/>', ["$95,000"]),
+        ('<blip embed="image"/><srcRect/>', ["$40,000", "$95,000"]),
+    ],
+)
+def test_ocr_reads_only_the_displayed_part_of_a_picture(picture, expected):
+    image, png = Image.new("RGB", (1600, 600), "white"), io.BytesIO()
+    for y, amount in [(100, "$40,000"), (420, "$95,000")]:
+        line = f"The agreed price is {amount} in total."
+        ImageDraw.Draw(image).text((50, y), line, fill="black", font=ImageFont.load_default(48))
+    image.save(png, "PNG")
+    body = build_paragraph(f"<w:r><w:drawing>{picture}</w:drawing></w:r>")
+    text = convert(build_docx(body, image=png.getvalue()))["text"]
+    assert re.findall(r"\$[\d,]+", text) == expected

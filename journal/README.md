@@ -296,6 +296,11 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [With thinking on, `</response>` was cut out of answers](end-marker-in-answers.md)
 - [PDF files gave changed numbers, false deletions and wrong cells](pdf-misreads.md)
 - [Word, RTF and ODT files gave changed numbers and hidden text](office-misreads.md)
+- [A tracked edit split a number](tracked-edit-split-a-number.md)
+- [OCR read the cropped-away part of a picture](cropped-picture-read-whole.md)
+- [A footnote was on the last page](footnote-on-the-last-page.md)
+- [Text under an opaque box reads as current](text-under-a-box.md)
+- [Adjacent form fields read as a table](form-fields-read-as-a-table.md)
 - [New conversion rules removed visible text](conversion-removed-visible-text.md)
 - [A PDF's column of numbers was taken for line numbers](table-numbers-taken-for-line-numbers.md)
 - [A chart's line or a pen stroke marked text as deleted](drawing-deleted-text.md)

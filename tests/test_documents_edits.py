@@ -1,4 +1,4 @@
-"""Tracked changes inside words, and cropped pictures, in Word files."""
+"""Tracked changes inside words, cropped pictures and the pages of footnotes in Word files."""
 
 import io
 import os
@@ -8,6 +8,9 @@ import re
 import pytest
 from document_support import build_docx, build_paragraph, build_run, convert
 from PIL import Image, ImageDraw, ImageFont
+
+FOOTNOTE_REFERENCE = '<w:r><w:footnoteReference w:id="2"/></w:r>'
+PAGE_BREAK = "<w:r><w:lastRenderedPageBreak/></w:r>"
 
 
 def build_tracked_edit(old_text, new_text):
@@ -48,7 +51,8 @@ def test_random_replacements_keep_the_accepted_and_rejected_words():
     for line, edit in zip(text.splitlines(), edits, strict=True):
         for omitted_label, expected in zip(["inserted", "deleted"], edit, strict=True):
             version = re.sub(rf"\[{omitted_label}: .*?\]", "", line)
-            assert re.sub(r"\[\w+: (.*?)\]", r"\1", version).split() == expected.split(), line
+            words = re.sub(r"\[\w+: (.*?)\]", r"\1", version).split()
+            assert words == ["Cap", *expected.split(), "net"], line
 
 
 @pytest.mark.parametrize(
@@ -70,3 +74,19 @@ def test_ocr_reads_only_the_displayed_part_of_a_picture(picture, expected):
     body = build_paragraph(f"<w:r><w:drawing>{picture}</w:drawing></w:r>")
     text = convert(build_docx(body, image=png.getvalue()))["text"]
     assert re.findall(r"\$[\d,]+", text) == expected
+
+
+def convert_with_footnote(body):
+    """Returns the pages' texts. `body` can contain FOOTNOTE_REFERENCE."""
+    footnotes = f'<w:footnote w:id="2">{build_paragraph("Net.")}</w:footnote>'
+    return [
+        page.strip() for page in convert(build_docx(body, footnotes=footnotes))["text"].split("\f")
+    ]
+
+
+def test_footnote_is_on_the_page_of_its_reference_and_splits_no_sentence():
+    body = build_paragraph("Rent", FOOTNOTE_REFERENCE) + build_paragraph("Pay ", PAGE_BREAK, "now")
+    assert convert_with_footnote(body) == ["Rent[1]\n[1] Net.\nPay", "now"]
+    body = build_paragraph("The ", PAGE_BREAK, "rent", FOOTNOTE_REFERENCE)
+    body += build_paragraph(PAGE_BREAK, "End")
+    assert convert_with_footnote(body) == ["The", "rent[1]\n[1] Net.", "End"]

@@ -119,6 +119,7 @@ class DocxTextExtractor {
             std::ranges::count(text, kPageBreak) + 1) {
       std::erase(text, kPageBreak);
     }
+    text = InsertFootnotes(text);
     text += TakeNotes("");
     document_.text = ExtractHeadersAndFooters() + text;
     // The label of a paragraph that LibreOffice dropped or merged has no paragraph to replace.
@@ -135,6 +136,7 @@ class DocxTextExtractor {
     std::string label;
     pugi::xml_node element;
     bool is_deleted;
+    size_t block_offset;  // Of the body's paragraph or table that has the reference.
   };
 
   struct Paragraph {
@@ -157,9 +159,35 @@ class DocxTextExtractor {
         notes_.push_back(note);
         continue;
       }
-      const std::string line = note.label + " " + JoinLines(ExtractChildren(note.element));
-      text += (note.is_deleted ? MarkText(Mark::kDeleted, line) : line) + "\n";
+      text += ExtractNote(note);
     }
+    return text;
+  }
+
+  std::string ExtractNote(const Note& note) {
+    const std::string line = note.label + " " + JoinLines(ExtractChildren(note.element));
+    return (note.is_deleted ? MarkText(Mark::kDeleted, line) : line) + "\n";
+  }
+
+  // Returns `body_text` with each pending footnote at the last block boundary of its page, where it
+  // splits no sentence or table. It stays pending on the last page, or on one without a boundary.
+  std::string InsertFootnotes(std::string_view body_text) {
+    std::string text;
+    size_t copied_size = 0;
+    for (const Note& note : std::exchange(notes_, {})) {
+      const size_t page_end =
+          body_text.find(kPageBreak, body_text.find(note.label, note.block_offset));
+      const size_t offset = *std::prev(block_offsets_.upper_bound(page_end));
+      if (std::string_view(note.element.name()) != "footnote" || page_end == std::string::npos ||
+          offset < copied_size || body_text.find(kPageBreak, offset) != page_end) {
+        notes_.push_back(note);
+        continue;
+      }
+      text += body_text.substr(copied_size, offset - copied_size);
+      text += ExtractNote(note);
+      copied_size = offset;
+    }
+    text += body_text.substr(copied_size);
     return text;
   }
 
@@ -204,6 +232,7 @@ class DocxTextExtractor {
     // paragraph.
     std::string merged_text;
     for (const pugi::xml_node child : parent) {
+      if (std::string_view(parent.name()) == "body") block_offsets_.insert(text.size());
       if (std::string_view(child.name()) != "p") {
         const std::string child_text = ExtractElement(child);
         if (!child_text.empty() && !merged_text.empty())
@@ -508,7 +537,8 @@ class DocxTextExtractor {
                     : FormatListNumber(start + note_counts_[kind]++,
                                        GetNoteProperty(kind, "numFmt").as_string(format)));
     notes_.push_back({label, notes_by_kind_[kind][reference.attribute("id").value()],
-                      IsInDeletion(reference) || IsStruck(reference.parent())});
+                      IsInDeletion(reference) || IsStruck(reference.parent()),
+                      *block_offsets_.rbegin()});
     return has_custom_mark ? "" : label;
   }
 
@@ -523,7 +553,8 @@ class DocxTextExtractor {
   std::map<std::string, std::map<std::string, pugi::xml_node>> notes_by_kind_;
   std::map<std::string, int> note_counts_;
   std::vector<Note> notes_;
-  std::vector<Field> fields_;  // The open fields, innermost last.
+  std::set<size_t> block_offsets_ = {0};  // Of the body's children in its text.
+  std::vector<Field> fields_;             // The open fields, innermost last.
   std::vector<ColoredText> colored_texts_;
   pugi::xml_node last_recorded_paragraph_;
   std::string floating_text_;          // Of the current paragraph.

@@ -27,6 +27,7 @@ def build_tracked_edit(old_text, new_text):
     ("old_text", "new_text"),
     [
         ("$1 million", "$150,000"),
+        ("$2,000,000", "$2 million"),
         ("£5,000", "£6,000"),
         ("10'000", "20'000"),
         ("Muller", "Müller"),

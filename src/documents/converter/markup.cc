@@ -145,20 +145,33 @@ std::vector<bool> FindWordContinuations(const ChangedText& input) {
   return continues_word;
 }
 
+// Returns for each byte whether it is in a run of changes that includes an insertion.
+std::vector<bool> FindRunsWithInsertion(const std::vector<Change>& changes) {
+  std::vector<bool> is_in_run;
+  for (auto begin = changes.begin(); begin != changes.end();) {
+    const auto end = std::max(begin + 1, std::find(begin, changes.end(), Change::kNone));
+    is_in_run.insert(is_in_run.end(), end - begin, std::find(begin, end, Change::kInserted) != end);
+    begin = end;
+  }
+  return is_in_run;
+}
+
 // Widens a change inside a word or number to all of it, so that "$6,000" stays contiguous when only
 // its first digit was replaced.
 ChangedText WidenChanges(const ChangedText& input) {
   const std::string& text = input.text;
   const std::vector<bool> continues_word = FindWordContinuations(input);
+  const std::vector<bool> is_in_run_with_insertion = FindRunsWithInsertion(input.changes);
   ChangedText result;
   for (size_t begin = 0, end = 0; begin < text.size(); begin = end) {
     std::string old_word, new_word, deleted_part;
+    bool has_insertion = false;
     for (; end < text.size() && (end == begin || continues_word[end]); ++end) {
+      has_insertion = has_insertion || is_in_run_with_insertion[end];
       if (input.changes[end] != Change::kInserted) old_word += text[end];
       (input.changes[end] == Change::kDeleted ? deleted_part : new_word) += text[end];
     }
     // Without a marked insertion, the old word is unknown: any remaining character may be new.
-    const bool has_insertion = old_word.size() < end - begin;
     result.AppendText(has_insertion ? old_word : deleted_part, Change::kDeleted);
     result.AppendText(new_word, has_insertion ? Change::kInserted : Change::kNone);
   }

@@ -220,3 +220,46 @@ def test_multipart_that_is_cut_at_a_line_end_has_a_warning():
     assert "may be incomplete" in str(
         run_converter(mail.removesuffix(b"--mixed--\r\n"))["warnings"]
     )
+
+
+def build_mht(head):
+    page = f"<html><head>{head}</head><p>Fee <b>500</b> 600</p></html>"
+    parts = [
+        ("Content-Location: http://a.test/terms/page.html", "text/html", page),
+        ("Content-ID: <sheet>", "text/css", "b {display: none}"),
+        ("Content-Location: http://a.test/css/main.css", "text/css", '@import "hide.css";'),
+        (
+            "Content-Location: http://a.test/css/\r\n hide.css",
+            "text/css",
+            "@import url(main.css); b {display: none}",
+        ),
+    ]
+    encoded_parts = [
+        f"{field}\r\n".encode() + build_part(media_type, content.encode())
+        for field, media_type, content in parts
+    ]
+    return HEADER + build_multipart("related", *encoded_parts)
+
+
+@pytest.mark.parametrize(
+    ("head", "expected_text", "has_warning"),
+    [
+        ('<link rel=stylesheet href="cid:sheet">', "Fee 600", False),
+        ('<link rel=stylesheet href="../css/main.css">', "Fee 600", False),
+        ('<base href="/css/"><link rel=stylesheet href="hide.css">', "Fee 600", False),
+        ('<style>@import url( "/css/hide.css" ) screen;</style>', "Fee 600", False),
+        ('<style>@import "/css/hide.css" print;</style>', "Fee 500 600", False),
+        ("", "Fee 500 600", False),
+        ('<link rel=stylesheet media=print href="cid:sheet">', "Fee 500 600", False),
+        ('<link rel=stylesheet disabled href="cid:sheet">', "Fee 500 600", False),
+        ('<link rel="alternate stylesheet" title=a href="cid:sheet">', "Fee 500 600", False),
+        ('<link rel=stylesheet href="missing.css">', "Fee 500 600", True),
+        ('<style>@import "missing.css";</style>', "Fee 500 600", True),
+        ('<link rel=stylesheet disabled href="missing.css">', "Fee 500 600", True),
+        ('<link rel="alternate stylesheet" title=a href="missing.css">', "Fee 500 600", True),
+    ],
+)
+def test_mht_applies_its_enabled_style_sheets(head, expected_text, has_warning):
+    reply = convert(build_mht(head))
+    assert reply["text"].splitlines()[-1] == expected_text
+    assert ["style sheet" in warning for warning in reply["warnings"]] == [True] * has_warning

@@ -4,7 +4,7 @@ import pytest
 from document_support import convert, draw_pdf, export_with_libreoffice
 from known_issues import check_known_issue, mark_known_issue
 from test_documents_html import build_page
-from test_documents_mail import HEADER, build_multipart, build_part
+from test_documents_mail import HEADER, build_part
 from test_documents_pdf import convert_paragraph
 from test_documents_pdf_cells import build_gapped_row_pdf, draw_wave
 from test_documents_pdf_drawing import draw_lines
@@ -87,13 +87,16 @@ def test_complete_mail_without_a_full_stop_has_no_warning():
     check_known_issue(not reply["warnings"], reply["warnings"])
 
 
-@mark_known_issue("a page's link is not resolved to another part of its archive")
-def test_mht_style_sheet_is_applied():
-    page = b'<html><link rel="stylesheet" href="cid:sheet"><p>Fee <b>500</b> 600</p></html>'
-    sheet = b"Content-ID: <sheet>\r\n" + build_part("text/css", b"b {display: none}")
-    reply = convert(HEADER + build_multipart("related", build_part("text/html", page), sheet))
-    assert "Fee" in reply["text"]
-    check_known_issue("Fee 600" in reply["text"], reply["text"])
+@mark_known_issue("a single row that ends with 1/1 in the corner has the layout of a footer")
+def test_pdf_fraction_in_a_single_row_in_the_corner_is_no_page_number():
+    def paint(canvas):
+        canvas.drawString(72, 700, "The owner holds the parcel.")
+        canvas.drawString(30, 22, "Share")
+        canvas.drawRightString(565, 22, "1/1")
+
+    text = convert(draw_pdf(paint))["text"]
+    assert "The owner holds the parcel." in text
+    check_known_issue("1/1" in text, text)
 
 
 @mark_known_issue("a label has the drawing of a drop cap")

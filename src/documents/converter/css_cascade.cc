@@ -12,6 +12,8 @@ namespace {
 // These bound the time and memory for a style sheet, which grow with their squares.
 constexpr size_t kMaxLayerDepth = 32;
 constexpr int kMaxParentReferenceCount = 64;
+// Sheets can import one another repeatedly.
+constexpr size_t kMaxImportDepth = 16, kMaxLinkedBytes = 8 << 20;
 
 constexpr double kViewportPixels = 1280;
 
@@ -170,7 +172,20 @@ void CssCascade::AddStyleElements(const GumboNode& element) {
     const std::string type = ConvertToLowerCase(GetAttribute(element, "type"));
     if (!MatchesMedia(GetAttribute(element, "media")) || !(type.empty() || type.contains("css")))
       return;
-    has_external_sheet_ |= ConvertToLowerCase(GetAttribute(element, "rel")).contains("stylesheet");
+    const std::string relation = ConvertToLowerCase(GetAttribute(element, "rel"));
+    if (relation.contains("stylesheet")) {
+      const std::string title = GetAttribute(element, "title"), url = GetAttribute(element, "href");
+      const bool is_enabled = !relation.contains("alternate") && !HasAttribute(element, "disabled");
+      if (is_enabled && preferred_title_.empty()) preferred_title_ = title;
+      if (is_enabled && (title.empty() || title == preferred_title_)) {
+        AddLinkedSheet(url, {});
+      } else {  // A script or the user can enable it.
+        has_external_sheet_ |= !archive_.contains(ResolveUrl(base_url_, url));
+      }
+    }
+  } else if (tag == GUMBO_TAG_BASE && HasAttribute(element, "href") &&
+             !std::exchange(has_base_element_, true)) {
+    base_url_ = ResolveUrl(base_url_, GetAttribute(element, "href"));
   }
   for (const GumboNode* child : ListChildren(element)) {
     if (IsElement(child)) {
@@ -185,6 +200,47 @@ void CssCascade::AddStyleElements(const GumboNode& element) {
       }
     }
   }
+}
+
+void CssCascade::AddLinkedSheet(std::string_view reference, const RuleContext& context) {
+  const auto entry = archive_.find(ResolveUrl(base_url_, reference));
+  if (entry == archive_.end()) {
+    has_external_sheet_ = true;
+    return;
+  }
+  const ArchivedStyleSheet& sheet = entry->second;
+  if (std::ranges::count(open_sheets_, &sheet) > 0) return;
+  linked_byte_count_ += sheet.css.size();
+  if (open_sheets_.size() == kMaxImportDepth || linked_byte_count_ > kMaxLinkedBytes) {
+    has_unsupported_rule_ = has_unsupported_color_rule_ = has_unsupported_stacking_rule_ = true;
+    return;
+  }
+  open_sheets_.push_back(&sheet);
+  std::string parent_url = std::exchange(base_url_, sheet.base_url);
+  AddRules(RemoveCssComments(sheet.css), context);
+  base_url_ = std::move(parent_url);
+  open_sheets_.pop_back();
+}
+
+// `argument` is a URL, and then optionally a layer, a supports() condition and media queries.
+void CssCascade::AddImportedSheet(std::string_view argument, RuleContext context) {
+  const auto take_token = [&] {
+    const std::string_view token = argument.substr(0, FindCssDelimiter(argument, kAsciiWhiteSpace));
+    argument = TrimWhiteSpace(argument.substr(token.size()));
+    return token;
+  };
+  std::string_view url = take_token();
+  if (!IsCssString(url)) url = url.contains('(') ? GetCssArguments(url) : "";
+  if (argument.starts_with("layer")) {
+    const std::string_view layer = take_token();
+    context.layer =
+        DeclareLayer(std::move(context.layer), layer.contains('(') ? GetCssArguments(layer) : "");
+  }
+  if (argument.starts_with("supports(")) {
+    take_token();
+    context.is_uncertain = true;
+  }
+  if (MatchesMedia(argument)) AddLinkedSheet(DecodeCssToken(url), context);
 }
 
 void CssCascade::RecordUnsupportedRule(std::string_view block, bool has_known_subject) {
@@ -241,8 +297,8 @@ void CssCascade::AddRule(std::string_view prelude, std::optional<std::string_vie
   const std::string keyword =
       ConvertToLowerCase(prelude.substr(0, prelude.find_first_of(" \t\r\n(\"'")));
   const std::string_view argument = TrimWhiteSpace(prelude.substr(keyword.size()));
-  has_external_sheet_ |= keyword == "@import";
   if (!block) {
+    if (keyword == "@import" && context.selectors.empty()) AddImportedSheet(argument, context);
     for (const std::string_view name : SplitCss(keyword == "@layer" ? argument : "", ","))
       DeclareLayer(context.layer, name);
     return;

@@ -3,9 +3,11 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "documents/converter/css_selector.h"
+#include "documents/converter/style_sheet_archive.h"
 
 namespace seqsplit {
 
@@ -24,8 +26,12 @@ struct CssDeclaration {
 // The style sheets of a page, as they apply on a desktop screen.
 class CssCascade {
  public:
-  // Reads the style elements below `root`.
-  explicit CssCascade(const GumboNode& root) { AddStyleElements(root); }
+  // Reads the style elements below `root`, and the sheets of `archive` that they and its links
+  // name.
+  CssCascade(const GumboNode& root, const StyleSheetArchive& archive, std::string base_url)
+      : archive_(archive), base_url_(std::move(base_url)) {
+    AddStyleElements(root);
+  }
 
   // Overrides `defaults` by the rules and the style attribute of `element` or its `pseudo_element`.
   CssProperties ResolveProperties(const GumboNode& element, std::string_view pseudo_element,
@@ -72,6 +78,8 @@ class CssCascade {
   };
 
   void AddStyleElements(const GumboNode& element);
+  void AddLinkedSheet(std::string_view reference, const RuleContext& context);
+  void AddImportedSheet(std::string_view argument, RuleContext context);
   void RecordUnsupportedRule(std::string_view block, bool has_known_subject = false);
   // `name` is relative to `parent`, and empty for an anonymous layer.
   LayerOrder DeclareLayer(LayerOrder parent, std::string_view name);
@@ -80,6 +88,12 @@ class CssCascade {
                RuleContext context);
   void AddDeclarations(std::string_view block, const RuleContext& context);
 
+  const StyleSheetArchive& archive_;
+  std::string base_url_;                                // Of the page or sheet that is being read.
+  std::vector<const ArchivedStyleSheet*> open_sheets_;  // Each imports the next.
+  size_t linked_byte_count_ = 0;
+  bool has_base_element_ = false;
+  std::string preferred_title_;  // A sheet with another title is an alternative.
   std::vector<Block> blocks_;
   std::map<std::pair<LayerOrder, std::string>, size_t> layer_indexes_;  // By parent and name.
   // By a class or ID, or else the element name, of the selector's last compound, in lower case.

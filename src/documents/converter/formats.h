@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "documents/converter/style_sheet_archive.h"
 #include "documents/document.h"
 
 namespace seqsplit {
@@ -37,8 +38,9 @@ bool IsMail(std::string_view bytes);
 // Reads one message or an mbox. `text_encoding` applies where a charset label is absent or wrong.
 Result<Document> ExtractMailText(std::string_view bytes, const std::string& text_encoding);
 
-// `html` is UTF-8.
-Document ExtractHtmlText(std::string_view html);
+// `html` is UTF-8. Its links to style sheets are relative to `base_url`.
+Document ExtractHtmlText(std::string_view html, const StyleSheetArchive& archive = {},
+                         const std::string& base_url = kDefaultBaseUrl);
 
 // Converts the file to DOCX with LibreOffice. `extension` is "doc", "odt" or "rtf".
 Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view extension);

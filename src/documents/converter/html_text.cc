@@ -101,8 +101,8 @@ struct PageAnalysis {
 
 class HtmlTextExtractor {
  public:
-  HtmlTextExtractor(const GumboNode& root, PageAnalysis analysis)
-      : root_(root), cascade_(root), analysis_(std::move(analysis)) {}
+  HtmlTextExtractor(const GumboNode& root, const CssCascade& cascade, PageAnalysis analysis)
+      : root_(root), cascade_(cascade), analysis_(std::move(analysis)) {}
 
   // Follows ExtractDocument.
   PageAnalysis AnalyzePage() const {
@@ -550,7 +550,7 @@ class HtmlTextExtractor {
   }
 
   const GumboNode& root_;
-  const CssCascade cascade_;
+  const CssCascade& cascade_;
   const PageAnalysis analysis_;
   CssCounters counters_;
   std::vector<ColoredText> colored_texts_;
@@ -570,16 +570,18 @@ class HtmlTextExtractor {
 
 }  // namespace
 
-Document ExtractHtmlText(std::string_view html) {
+Document ExtractHtmlText(std::string_view html, const StyleSheetArchive& archive,
+                         const std::string& base_url) {
   const std::string source = ConvertXmlSyntax(ReplaceC1Controls(html));
   GumboOptions options = kGumboDefaultOptions;
   options.max_errors = 0;  // Each recorded error holds a copy of the stack of open elements.
   GumboOutput* output = gumbo_parse_with_options(&options, source.data(), source.size());
-  HtmlTextExtractor extractor(*output->root, {});
+  const CssCascade cascade(*output->root, archive, base_url);
+  HtmlTextExtractor extractor(*output->root, cascade, {});
   Document document = extractor.ExtractDocument();
   if (PageAnalysis analysis = extractor.AnalyzePage();
       analysis.has_backdrop || analysis.has_overlay || !analysis.color_marks.empty()) {
-    document = HtmlTextExtractor(*output->root, std::move(analysis)).ExtractDocument();
+    document = HtmlTextExtractor(*output->root, cascade, std::move(analysis)).ExtractDocument();
   }
   gumbo_destroy_output(&options, output);
   return document;

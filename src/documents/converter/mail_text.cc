@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <regex>
+#include <utility>
 
 #include "documents/converter/ascii_text.h"
 #include "documents/converter/formats.h"
@@ -26,6 +27,24 @@ bool HasType(GMimeObject* part, const char* type, const char* subtype) {
 std::string GetTypeParameter(GMimeObject* part, const char* name) {
   const char* value = g_mime_object_get_content_type_parameter(part, name);
   return ConvertToLowerCase(value ? value : "");
+}
+
+// Returns the absolute Content-Location of `part`, or else `base_url`.
+std::string ResolveLocation(GMimeObject* part, const std::string& base_url) {
+  GMimeHeader* header =
+      g_mime_header_list_get_header(g_mime_object_get_header_list(part), "Content-Location");
+  if (!header) return base_url;
+  // A long URL is folded at any position (RFC 2557, 4.4.2).
+  static const std::regex kFold(R"([\r\n][ \t]?)");
+  const std::string raw_value = g_mime_header_get_raw_value(header);
+  return ResolveUrl(base_url, raw_value.contains("=?") ? g_mime_header_get_value(header)
+                                                       : std::regex_replace(raw_value, kFold, ""));
+}
+
+// Returns whether a page can link `part`, of a multipart/related, as its style sheet.
+bool IsStyleSheet(GMimeObject* part) {
+  return GMIME_IS_PART(part) && HasType(part, "text", "css") &&
+         (g_mime_object_get_content_id(part) || g_mime_object_get_header(part, "Content-Location"));
 }
 
 std::string ReadStream(GMimeStream* source) {
@@ -258,7 +277,7 @@ class MailTextExtractor {
     }
     Document body{DecodeText(bytes, label)};
     if (is_html) {
-      body = ExtractHtmlText(body.text);
+      body = ExtractHtmlText(body.text, archive_, ResolveLocation(object, base_url_));
     } else if (GetTypeParameter(object, "format") == "flowed") {
       body.text = JoinFlowedLines(body.text, GetTypeParameter(object, "delsp") == "yes");
     }
@@ -271,6 +290,35 @@ class MailTextExtractor {
     }
     document_.text += body.text + "\n";
     for (const std::string& warning : body.warnings) AddWarning(document_, warning);
+  }
+
+  void AddStyleSheet(GMimeObject* part) {
+    const std::string bytes = DecodeContent(GMIME_PART(part));
+    const std::string label = GetTypeParameter(part, "charset");
+    const std::optional<std::string> encoding = FindTextEncoding(bytes, label, text_encoding_);
+    const ArchivedStyleSheet sheet{
+        encoding ? DecodePlainText(bytes, *encoding)->text : DecodeInvalidText(bytes, label),
+        ResolveLocation(part, base_url_)};
+    if (sheet.base_url != base_url_) archive_.emplace(sheet.base_url, sheet);
+    if (const char* id = g_mime_object_get_content_id(part))
+      archive_.emplace(ResolveUrl(base_url_, std::string("cid:") + id), sheet);
+  }
+
+  // The style sheets of `multipart` apply to its pages, and are attachments only by disposition.
+  void AppendRelatedParts(GMimeMultipart* multipart, bool includes_body) {
+    StyleSheetArchive parent_archive = std::exchange(archive_, {});
+    std::string parent_url =
+        std::exchange(base_url_, ResolveLocation(GMIME_OBJECT(multipart), base_url_));
+    std::vector<GMimeObject*> other_parts;
+    for (int index = 0; index < g_mime_multipart_get_count(multipart); ++index) {
+      GMimeObject* part = g_mime_multipart_get_part(multipart, index);
+      const bool is_sheet = IsStyleSheet(part);
+      if (is_sheet) AddStyleSheet(part);
+      if (!is_sheet || g_mime_part_is_attachment(GMIME_PART(part))) other_parts.push_back(part);
+    }
+    for (GMimeObject* part : other_parts) AppendPart(part, includes_body);
+    archive_ = std::move(parent_archive);
+    base_url_ = std::move(parent_url);
   }
 
   void AppendMultipart(GMimeObject* object, bool includes_body) {
@@ -289,7 +337,9 @@ class MailTextExtractor {
     // The last alternative that has text is the body (RFC 2046, 5.1.4). Each can have attachments.
     const bool is_alternative = HasType(object, "multipart", "alternative");
     const int initial_body_count = body_count_;
-    for (int index = 0; index < part_count; ++index) {
+    const bool is_related = HasType(object, "multipart", "related");
+    if (is_related) AppendRelatedParts(multipart, includes_body);
+    for (int index = 0; !is_related && index < part_count; ++index) {
       AppendPart(
           g_mime_multipart_get_part(multipart, is_alternative ? part_count - 1 - index : index),
           includes_body && !(is_alternative && body_count_ > initial_body_count));
@@ -337,6 +387,8 @@ class MailTextExtractor {
 
   const std::string text_encoding_;
   Document document_;
+  StyleSheetArchive archive_;  // Of the innermost multipart/related.
+  std::string base_url_ = kDefaultBaseUrl;
   int body_count_ = 0;  // Of the bodies that have text.
   bool is_truncated_ = false;
   bool has_unterminated_body_ = false;  // Of the last message.

@@ -340,6 +340,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A large letter was joined to the word beside it](large-label-joined-its-text.md)
 - [A grid's rows were read as its cells](grid-rows-read-as-cells.md)
 - [An `.mht` file's style sheets were not applied](mht-style-sheets-not-applied.md)
+- [A table's "1/1" was dropped as a page number](fraction-dropped-as-page-number.md)
 - [A style sheet exceeded the limits of a conversion](style-sheet-exceeded-limits.md)
 - [Current red amounts were marked as deleted](red-amount-marked-deleted.md)
 - [Rows with partial rules lost their columns, and long cells multiplied](partly-ruled-rows-merged.md)

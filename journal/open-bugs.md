@@ -34,6 +34,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A wavy signature across whole words | A wavy strike has the same drawing ([wavy-signature-deleted-a-name.md](wavy-signature-deleted-a-name.md)) |
 | Prose beside a table; a table's column of lower-case phrases | Both have the positions of the other reading, and 0.2.2 misread them too. The order of drawing could decide some, but each change of that rule has broken other pages ([rows-beside-a-table-joined.md](rows-beside-a-table-joined.md)). Not attempted |
 | Ticks and crosses between two lines | A chart's markers are in no line either ([tick-between-lines-lost-silently.md](tick-between-lines-lost-silently.md)) |
+| "1/1" in a single row in a page's corner | A footer has the same layout ([fraction-dropped-as-page-number.md](fraction-dropped-as-page-number.md)) |
 | A LibreOffice watermark | It needs OCR of large, slanted, pale polygons behind other text ([watermark-left-out-silently.md](watermark-left-out-silently.md)). Not attempted |
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities takes about 150 MiB on a gateway that also generates them, and bodies take up to 128 MiB. One quota for all needs lower limits ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |

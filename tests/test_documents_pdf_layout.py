@@ -225,14 +225,30 @@ def test_row_above_the_page_number_of_one_page_keeps_its_values():
     assert read_lines(paint)[-1] == "| Parcels | 1 | 250.00 |"
 
 
-def test_fraction_in_the_last_row_of_one_page_is_no_page_number():
+@pytest.mark.parametrize("value_x", [200, 550])
+def test_fraction_in_the_last_row_of_one_page_is_no_page_number(value_x):
     def paint(canvas):
         draw_lines(canvas, CLAUSE)
         for y, label, value in [(38, "Parcels", "1"), (22, "Share", "1/1")]:
             canvas.drawString(30, y, label)
-            canvas.drawString(200, y, value)
+            canvas.drawString(value_x, y, value)
 
     assert read_lines(paint)[-1] == "| Share | 1/1 |"
+
+
+@pytest.mark.parametrize(
+    ("label", "font_size"), [("about:blank", 12), ("http://a.test/", 12), ("Invoice", 8)]
+)
+def test_footer_close_below_a_table_is_not_its_row(label, font_size):
+    def paint(canvas):
+        draw_lines(canvas, CLAUSE)
+        rows = [(54, 12, "Rent", "500"), (38, 12, "Total", "520"), (17, font_size, label, "1/1")]
+        for y, size, left_text, right_text in rows:
+            canvas.setFont("Helvetica", size)
+            canvas.drawString(30, y, left_text)
+            canvas.drawRightString(565, y, right_text)
+
+    assert read_lines(paint)[-1] == "| Total | 520 |"
 
 
 def test_tick_between_two_lines_has_a_warning():

@@ -151,6 +151,25 @@ bool IsAtPageEdge(const TextRow& row, const Rectangle& page) {
   return std::min(baseline - page.top, page.bottom - baseline) < kEdgeShare * page.GetHeight();
 }
 
+// Returns whether `row` is close below `previous`, has its font size and columns, and starts with
+// no URL.
+bool ContinuesTable(const TextRow& previous, const TextRow& row) {
+  constexpr double kMaxRowPitchEm = 3, kFontSizeTolerance = 0.1;
+  const auto upper_cells = SplitRow(previous, 1), cells = SplitRow(row, 1);
+  if (upper_cells.size() < 2 || cells.size() < 2) return false;
+  const std::string label = FormatWords(cells[0]);
+  const bool is_url =
+      label.contains("://") || label.starts_with("about:") || label.starts_with("data:");
+  const auto has_upper_cell = [&](std::span<const Word> cell) {
+    return std::ranges::any_of(upper_cells, [&](std::span<const Word> upper_cell) {
+      return GetBounds(cell).GetIntersection(GetBounds(upper_cell)).GetWidth() > 0;
+    });
+  };
+  return !is_url && std::abs(row[0].font_size - previous[0].font_size) < kFontSizeTolerance &&
+         row[0].box.bottom - previous[0].box.bottom < kMaxRowPitchEm * row[0].font_size &&
+         std::ranges::all_of(cells, has_upper_cell);
+}
+
 // Returns whether `rows`, of a file's only page, end with the footer that a browser prints.
 bool HasBrowserFooter(const std::vector<TextRow>& rows, const Rectangle& page) {
   const auto is_page_number = [&](std::span<const Word> segment) {
@@ -158,7 +177,8 @@ bool HasBrowserFooter(const std::vector<TextRow>& rows, const Rectangle& page) {
     return is_in_corner && IsPageFraction(segment, 0, 1);
   };
   return !rows.empty() && IsAtPageEdge(rows.back(), page) &&
-         std::ranges::any_of(SplitRow(rows.back(), 1), is_page_number);
+         std::ranges::any_of(SplitRow(rows.back(), 1), is_page_number) &&
+         !(rows.size() > 1 && ContinuesTable(rows.end()[-2], rows.back()));
 }
 
 bool StartsWithCapital(const Word& word) {

@@ -10,4 +10,6 @@
 
 **Cost.** A label with a narrower gap joins its text.
 
+**Failed attempt.** With a wider gap, joining the letter if the dictionary has the capitalised name also joined labels: "B rent is due" read "Brent is due", and "B RENT AND OTHER FEES" read "BRENT AND OTHER FEES", without a warning.
+
 **Tests.** `test_drop_cap_starts_the_first_line`.

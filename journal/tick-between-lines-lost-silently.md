@@ -10,4 +10,6 @@
 
 **Cost.** A chart of crosses gets the warning too.
 
+**Failed attempt.** Reading a mark that is centred between two close lines also read a chart's three markers, at heights between its axis labels, as `✗`, and removed the page's warning.
+
 **Tests.** `test_tick_between_two_lines_has_a_warning`.

@@ -10,4 +10,6 @@
 
 **Cost.** A wavy strike of part of a word has only the warning.
 
+**Failed attempt.** Taking a wave across whole, mostly capitalised words without digits for a signature also made "Late Charge" under a wavy strike current. Defined terms and headings are capitalised as names are.
+
 **Tests.** `test_wave_that_ends_inside_a_word_deletes_nothing_and_has_a_warning`.

@@ -32,7 +32,7 @@ Each has an expected failure in `tests/test_known_*.py`.
 | A warning for a complete mail without a signature or a last full stop | Its bytes are also those of a cut mail, and a missing warning is the worse error ([signed-mail-seemed-cut.md](signed-mail-seemed-cut.md)) |
 | A single step number that touches a number; a name's drop cap with a wide gap | A label and a drop cap have the same drawing. Only a second step number, the gap or the dictionary separates them ([step-number-joined-a-number.md](step-number-joined-a-number.md), [drop-cap-left-a-name.md](drop-cap-left-a-name.md)) |
 | A wavy signature across whole words | A wavy strike has the same drawing ([wavy-signature-deleted-a-name.md](wavy-signature-deleted-a-name.md)) |
-| Prose beside a table; a table's column of lower-case phrases | Both have the positions of the other reading, and 0.2.2 misread them too. The order of drawing could decide some, but each change of that rule has broken other pages ([rows-beside-a-table-joined.md](rows-beside-a-table-joined.md)). Not attempted |
+| Prose beside a table; a table's column of lower-case phrases | Both have the positions of the other reading, and 0.2.2 misread them too. The order of drawing could decide some, but each change of that rule has broken other pages ([rows-beside-a-table-joined.md](rows-beside-a-table-joined.md)) |
 | Ticks and crosses between two lines | A chart's markers are in no line either ([tick-between-lines-lost-silently.md](tick-between-lines-lost-silently.md)) |
 | "1/1" in a single row in a page's corner | A footer has the same layout ([fraction-dropped-as-page-number.md](fraction-dropped-as-page-number.md)) |
 | A LibreOffice watermark | It needs OCR of large, slanted, pale polygons behind other text ([watermark-left-out-silently.md](watermark-left-out-silently.md)). Not attempted |

@@ -8,4 +8,11 @@
 
 **Fix.** The order of drawing joins no lines if two adjacent columns are drawn row by row. A page is searched for columns with wide gutters first.
 
+**Failed attempt.** For prose beside a table, and a column of lower-case phrases, two rules used punctuation and the order of drawing. Both passed their test and improved many generated exports, but each broke a page that 0.2.3 reads correctly, without a warning:
+
+- "Punctuated lines that are drawn before or after all rows are prose" detached a column of remarks that was drawn last from its rows.
+- "Columns that are drawn by row without punctuation are a table" made a table of two short columns of prose without a full stop.
+
+A warning for the remaining doubtful columns also appeared for correctly read columns of prose.
+
 **Tests.** `test_rows_beside_a_shorter_table_stay_separate` and `test_narrow_cells_below_columns_do_not_make_the_columns_a_table`. The timetable is `issue840.pdf` of pdf.js.

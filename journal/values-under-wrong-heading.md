@@ -14,4 +14,6 @@
 
 **Limits.** With both an empty column and a heading that overlaps no value, a value can still be under another heading.
 
+**Failed attempt.** Taking the columns from the tags of a PDF does not help a file without tags: the test with an empty column still failed.
+
 **Test.** `test_value_is_under_a_heading_that_it_does_not_overlap`.

@@ -431,6 +431,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A citation was found outside the document that the answer names](citation-source-ignored.md)
 - [A term that an amendment replaces was reported as missing](replaced-term-reported-missing.md)
 - [An amendment's current term was found in its contract](current-term-found-in-contract.md)
+- [The citation check cut a partly redlined amount](redlined-amount-was-cut.md)
 - [A Word comment confirmed a citation](comment-confirmed-a-citation.md)
 - [A file's own `Document:` line starts another document](document-line-inside-a-file.md)
 - [`extract` dropped a half's value without a warning](extraction-in-halves.md)

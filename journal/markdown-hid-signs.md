@@ -10,3 +10,8 @@ Block quotations and underlined headings are off. A list shows its markers as wr
 **Cost.** Some real markup shows as written: `> quotation`, `_emphasis_`, `***both***` and `*Section 5*`. Two footnote marks that look like emphasis (`*Net price*`) are still read as such.
 
 **Tests.** `tests/test_web_page_markdown.py`, with 3,000 seeded paragraphs from the sample contracts.
+
+## Backticks as apostrophes
+
+The client tester found that two backticks used as apostrophes or digit separators became a code span and vanished. A backtick between two letters or digits is now literal.
+A code span that touches a letter therefore shows its backticks. Test: `test_backtick_inside_a_word_or_number_is_visible`.

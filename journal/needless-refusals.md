@@ -12,3 +12,9 @@
 **Cost.** About 90 bytes in a record with a key.
 
 **Tests.** `test_log_probabilities_lower_the_token_limit` and `test_retry_may_state_defaults`.
+
+## Further defaults got 422
+
+The core tester found that a retry which added `reasoning_effort: "none"`, `add_generation_prompt: true` or `best_of: 1` got 422, because the list of defaults was incomplete.
+The second fingerprint now omits those and the other parameters that accept only neutral values, and whether the answer continues the last message is compared directly. The earlier fingerprint is still computed for stored records.
+A retry cannot omit such a parameter if an earlier release stored it. Test: `test_retry_may_state_or_omit_each_neutral_parameter`.

@@ -10,3 +10,8 @@ is repeated with its idempotency key. Releases 0.2.1 and 0.2.2 refused `n` above
 **Cost.** That failover reads the returned tokens again.
 
 **Tests.** `test_stream_returns_reasoning_and_tool_calls`, and `tests/test_python_client_choices.py`.
+
+## The warning header
+
+The client tester found that the client never read `Seqsplit-Warning`, so a program could not learn that a file's chart was unread. `Stream.warning` now has it.
+Test: `test_stream_has_the_warning_of_its_request`.

@@ -91,3 +91,40 @@ def test_retry_during_a_pause_of_the_first_gateway_gets_the_same_response(start_
         finally:
             paused_node.send_signal(signal.SIGCONT)
         assert next(read_events(response))["id"] == response_id
+
+
+def test_retry_may_state_or_omit_each_neutral_parameter(cluster):
+    chat_body = {"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 2}
+    prefill_body = chat_body | {
+        "messages": [*chat_body["messages"], {"role": "assistant", "content": "Good"}]
+    }
+    cases = [
+        (CHAT_PATH, chat_body, {"reasoning_effort": "none", "chat_template_kwargs": {}}, 200),
+        (
+            CHAT_PATH,
+            chat_body,
+            {"add_generation_prompt": True, "continue_final_message": False},
+            200,
+        ),
+        (CHAT_PATH, chat_body, {"modalities": ["text"], "verbosity": "medium"}, 200),
+        (CHAT_PATH, chat_body, {"functions": [], "function_call": "none"}, 200),
+        (CHAT_PATH, chat_body, {"reasoning_effort": "high"}, 422),
+        (CHAT_PATH, prefill_body, {"continue_final_message": True}, 200),
+        (CHAT_PATH, prefill_body, {"add_generation_prompt": True}, 422),
+        ("/v1/completions", {"prompt": "a"}, {"best_of": 1, "suffix": ""}, 200),
+        (
+            "/v1/responses",
+            {"input": "a", "max_output_tokens": 2},
+            {"reasoning": {"effort": "none"}},
+            200,
+        ),
+    ]
+    for case_index, (path, body, parameters, expected_status) in enumerate(cases):
+        bodies = [body, body | parameters]
+        for first_index in range(2):
+            headers = {"Idempotency-Key": f"neutral-{case_index}-{first_index}"}
+            first = cluster.nodes[0].request_json(path, bodies[first_index], headers=headers)
+            retry = cluster.nodes[1].request_json(
+                path, bodies[1 - first_index], expected_status, headers=headers
+            )
+            assert expected_status == 422 or retry["id"] == first["id"]

@@ -112,3 +112,9 @@ def test_deep_nesting_keeps_its_text(page, staff_key):
     answers.append("*a " * 1000 + "7" + " a*" * 1000)
     for answer, shown in zip(answers, render_answers(page, answers), strict=True):
         assert remove_whitespace(shown).replace("*", "") == re.sub(r"[\s*]", "", answer)
+
+
+def test_backtick_inside_a_word_or_number_is_visible(page, staff_key):
+    answers = ["Tenant`s rent is 5`000 CHF", "1`000`000", "It`s `code`."]
+    shown_texts = [text.strip() for text in render_answers(page, answers)]
+    assert shown_texts == [*answers[:2], "It`s code."]

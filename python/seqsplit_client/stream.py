@@ -90,6 +90,7 @@ class Stream:
         self.usage: dict[str, Any] | None = None
         self.predicted_first_token_ms: float | None = None
         self.read_share = 1.0  # Of the prompt. Below 1 if passages were selected.
+        self.warning: str | None = None  # The Seqsplit-Warning header, which a resume lacks.
         self.start_time_s: float | None = None
         self.failovers: list[Failover] = retry_state.failovers
         self._is_queued = False  # A node has kept the request waiting for its first token.
@@ -153,6 +154,7 @@ class Stream:
     def _read_tokens(self, url: str, request: Request) -> Generator[TokenEvent, None, bool]:
         """Returns True at the end of the answer, and False for a handover to another node."""
         with self._transport.open_response(url, request) as response:
+            self.warning = response.getheader("Seqsplit-Warning", self.warning)
             for data in _read_event_data(response):
                 if data == b"[DONE]":
                     return True

@@ -30,8 +30,9 @@ Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
     if (!context.GetRequest().GetHeader("idempotency-key").empty()) {
       // `body` has the text of each file in place of its bytes.
       SEQSPLIT_ASSIGN_OR_RETURN(json sent_body, context.ParseBody());
-      context.request_identity =
-          ComputeRequestIdentity(context.GetRequest().path, std::move(sent_body), context.body);
+      context.request_identity = ComputeRequestIdentity(
+          context.GetRequest().path, std::move(sent_body), context.body,
+          context.services.tokenizer.IsUsedByChatTemplate("reasoning_effort"));
     }
     SEQSPLIT_ASSIGN_OR_RETURN(request, parse(body, context.body, context.services.tokenizer));
     return {};

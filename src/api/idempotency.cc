@@ -46,6 +46,29 @@ bool HasDefaultValue(const std::string& name, const json& value) {
   return kDefaults.contains(name) && std::ranges::count(kDefaults[name], value) > 0;
 }
 
+// Returns whether only `legacy_normalized_fingerprint` includes the parameter `name`.
+bool IsRedundantParameter(const std::string& name, const json& value, bool template_uses_effort) {
+  // IsSameRequest compares the effect of the first two. The others accept only neutral values.
+  static constexpr std::string_view kNames[] = {"add_generation_prompt",
+                                                "continue_final_message",
+                                                "best_of",
+                                                "function_call",
+                                                "functions",
+                                                "modalities",
+                                                "suffix",
+                                                "verbosity"};
+  const auto is_default_effort = [&](const json& effort) {
+    return !template_uses_effort && effort == "none";
+  };
+  if (name == "reasoning_effort") return is_default_effort(value);
+  if (name == "reasoning") {
+    return std::all_of(value.begin(), value.end(), [&](const json& member) {
+      return member.is_null() || is_default_effort(member);
+    });
+  }
+  return (name == "chat_template_kwargs" && value.empty()) || std::ranges::count(kNames, name) > 0;
+}
+
 bool HasSameSampling(const RequestIdentity& identity, const wire::ResponseHeader& retry,
                      const wire::ResponseHeader& original) {
   if (identity.has_seed && retry.sampling().seed() != original.sampling().seed()) return false;
@@ -81,11 +104,13 @@ bool MatchesStoredParameters(const RequestIdentity& identity, const wire::Respon
 
 }  // namespace
 
-RequestIdentity ComputeRequestIdentity(std::string_view path, json body,
-                                       std::string_view body_text) {
+RequestIdentity ComputeRequestIdentity(std::string_view path, json body, std::string_view body_text,
+                                       bool template_uses_effort) {
   Sha256 hash;
+  Sha256 legacy_hash;
   Sha256 normalized_hash;
   hash.Update(path);
+  legacy_hash.Update(path);
   normalized_hash.Update(path);
   for (const auto& [name, value] : body.items()) {
     if (value.is_null() || std::ranges::count(kDeliveryParameters, name) > 0) continue;
@@ -95,11 +120,13 @@ RequestIdentity ComputeRequestIdentity(std::string_view path, json body,
         (is_ordered ? ParseParameterInOrder(body_text, name).dump() : value.dump());
     hash.Update(text);
     if (std::ranges::count(kSamplingParameters, name) == 0 && !HasDefaultValue(name, value)) {
-      normalized_hash.Update(text);
+      legacy_hash.Update(text);
+      if (!IsRedundantParameter(name, value, template_uses_effort)) normalized_hash.Update(text);
     }
   }
   RequestIdentity identity{.fingerprint = EncodeHex(hash.Finish()),
                            .normalized_fingerprint = EncodeHex(normalized_hash.Finish()),
+                           .legacy_normalized_fingerprint = EncodeHex(legacy_hash.Finish()),
                            .has_seed = !body["seed"].is_null()};
   if (body["accuracy_floor"].is_number()) identity.accuracy_floor = body["accuracy_floor"];
   return identity;
@@ -120,7 +147,10 @@ bool IsSameRequest(const RequestIdentity& identity, const wire::ResponseHeader& 
   if (metadata.request_fingerprint.empty())
     return MatchesStoredParameters(identity, retry, original);
   return metadata.request_fingerprint == identity.fingerprint ||
-         (metadata.normalized_fingerprint == identity.normalized_fingerprint &&
+         ((metadata.normalized_fingerprint == identity.normalized_fingerprint ||
+           metadata.normalized_fingerprint == identity.legacy_normalized_fingerprint) &&
+          metadata.continues_last_message.value_or(false) ==
+              DecodeRecordMetadata(retry.api_metadata()).continues_last_message.value_or(false) &&
           original.plan().numerics_version() == kNumericsVersion &&
           HasSameSampling(identity, retry, original));
 }

@@ -169,8 +169,20 @@ std::vector<std::vector<Word>> ListFragments(std::string_view quotation) {
 // Each function returns a view of the document, which is empty if it lacks the citation.
 class DocumentIndex {
  public:
-  explicit DocumentIndex(std::string_view document)
-      : words_(SplitIntoWords(document)), sections_(document), amounts_(ListAmounts(document)) {}
+  // Amounts are read from `amount_text`, whose source offsets are offsets in `document`.
+  DocumentIndex(std::string_view document, const CompactText& amount_text)
+      : words_(SplitIntoWords(document)),
+        sections_(document),
+        amounts_(ListAmounts(amount_text.text)) {
+    for (Amount& amount : amounts_) {
+      const size_t offset = amount.text.data() - amount_text.text.data();
+      const size_t begin = amount_text.GetSourceOffset(offset);
+      const size_t end = amount_text.GetSourceOffset(offset + amount.text.size() - 1) + 1;
+      amount.text = document.substr(begin, end - begin);
+    }
+  }
+  DocumentIndex(std::string_view padded_text, std::string_view original_text)
+      : DocumentIndex(padded_text, RemovePadding(padded_text, original_text)) {}
 
   std::string_view FindQuotation(std::span<const std::vector<Word>> fragments) const {
     return FindFragments(words_, fragments);
@@ -203,8 +215,8 @@ class CurrentDocument {
       : document_(document),
         current_text_(AcceptChanges(document)),
         comment_text_(ExtractComments(current_text_)),
-        current_index_(current_text_),
-        comment_index_(includes_comments ? std::string_view(comment_text_) : "") {}
+        current_index_(current_text_, document),
+        comment_index_(includes_comments ? std::string_view(comment_text_) : "", document) {}
   CurrentDocument(const CurrentDocument&) = delete;
   CurrentDocument& operator=(const CurrentDocument&) = delete;
 
@@ -215,7 +227,11 @@ class CurrentDocument {
     if (const std::string_view match = find_match(comment_index_); !match.empty())
       return document_.substr(match.data() - comment_text_.data(), match.size());
     if (!includes_deletions || current_text_ == document_) return {};
-    if (!redline_index_) redline_index_.emplace(document_);
+    if (!redline_index_) {
+      std::string previous_text = RejectChanges(document_);
+      ExtractComments(previous_text);
+      redline_index_.emplace(document_, RemovePadding(previous_text, document_));
+    }
     return find_match(*redline_index_);
   }
 

@@ -14,30 +14,79 @@ TextPattern CompileChangePattern(const std::string& label) {
       R"(: (?|((?:[^][\n]++|\[(?!deleted: |inserted: )[^][\n]*+\])*+)|([^]\n]*+))\])");
 }
 
+const TextPattern& GetDeletionPattern() {
+  static const TextPattern kDeletion = CompileChangePattern("deleted");
+  return kDeletion;
+}
+
+const TextPattern& GetInsertionPattern() {
+  static const TextPattern kInsertion = CompileChangePattern("inserted");
+  return kInsertion;
+}
+
+// Blanks each match of `removed_pattern`, and the brackets and label of each of `kept_pattern`.
+std::string ResolveChanges(std::string_view text, const TextPattern& kept_pattern,
+                           const TextPattern& removed_pattern) {
+  std::string result(text);
+  const auto blank_range = [&](const char* begin, const char* end) {
+    std::fill_n(result.begin() + (begin - text.begin()), end - begin, ' ');
+  };
+  for (const TextPattern::Match& change : removed_pattern.FindAllMatches(text))
+    blank_range(change[0].begin(), change[0].end());
+  for (const TextPattern::Match& change : kept_pattern.FindAllMatches(text)) {
+    if (change[1].empty()) continue;
+    blank_range(change[0].begin(), change[1].begin());
+    blank_range(change[1].end(), change[0].end());
+  }
+  return result;
+}
+
 }  // namespace
 
 std::vector<std::string_view> ListDeletions(std::string_view text) {
-  static const TextPattern kDeletion = CompileChangePattern("deleted");
   std::vector<std::string_view> deletions;
-  for (const TextPattern::Match& match : kDeletion.FindAllMatches(text))
+  for (const TextPattern::Match& match : GetDeletionPattern().FindAllMatches(text))
     deletions.push_back(match[0]);
   return deletions;
 }
 
 std::string AcceptChanges(std::string_view text) {
-  static const TextPattern kInsertion = CompileChangePattern("inserted");
-  std::string result(text);
-  const auto blank_range = [&](const char* begin, const char* end) {
-    std::fill_n(result.begin() + (begin - text.begin()), end - begin, ' ');
-  };
-  for (const std::string_view deletion : ListDeletions(text))
-    blank_range(deletion.begin(), deletion.end());
-  for (const TextPattern::Match& insertion : kInsertion.FindAllMatches(text)) {
-    if (insertion[1].empty()) continue;
-    blank_range(insertion[0].begin(), insertion[1].begin());
-    blank_range(insertion[1].end(), insertion[0].end());
+  return ResolveChanges(text, GetInsertionPattern(), GetDeletionPattern());
+}
+
+std::string RejectChanges(std::string_view text) {
+  static const TextPattern kNumber(R"(^ \d)");
+  std::string result = ResolveChanges(text, GetDeletionPattern(), GetInsertionPattern());
+  // A number directly after a deletion can be its unmarked replacement, so it stays separate.
+  for (const std::string_view deletion : ListDeletions(text)) {
+    if (kNumber.OccursIn({deletion.end(), text.end()}))
+      result[deletion.end() - text.begin() - 1] = ']';
   }
   return result;
+}
+
+CompactText RemovePadding(std::string_view padded_text, std::string_view original_text) {
+  static constexpr std::string_view kSeparators[] = {"\u00A0", "\u2009", "\u202F", "'", "’"};
+  CompactText result;
+  for (size_t begin = 0, end = 0; begin < padded_text.size(); begin = end) {
+    end = std::clamp(padded_text.find_first_not_of(' ', begin), begin + 1, padded_text.size());
+    const std::string_view range = padded_text.substr(begin, end - begin);
+    if (range == original_text.substr(begin, range.size())) {
+      result.text += range;
+      continue;
+    }
+    const auto is_adjacent = [&](std::string_view separator) {
+      return result.text.ends_with(separator) || padded_text.substr(end).starts_with(separator);
+    };
+    if (std::ranges::none_of(kSeparators, is_adjacent)) result.text += ' ';
+    result.source_offsets[result.text.size()] = end;
+  }
+  return result;
+}
+
+size_t CompactText::GetSourceOffset(size_t offset) const {
+  const auto& [begin, source_begin] = *std::prev(source_offsets.upper_bound(offset));
+  return source_begin + offset - begin;
 }
 
 std::string ExtractComments(std::string& text) {

@@ -2,6 +2,7 @@
 
 // Reads the converter's notation "[deleted: a] [inserted: b]".
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,20 @@ std::vector<std::string_view> ListDeletions(std::string_view text);
 // Returns `text` with spaces in place of its deletions and of the brackets and labels of its
 // insertions. All other bytes keep their offsets.
 std::string AcceptChanges(std::string_view text);
+
+// Like AcceptChanges, but keeps the deleted text instead of the inserted text.
+std::string RejectChanges(std::string_view text);
+
+struct CompactText {
+  std::string text;
+  std::map<size_t, size_t> source_offsets = {{0, 0}};  // By the offset of each range of `text`.
+
+  size_t GetSourceOffset(size_t offset) const;
+};
+
+// `padded_text` is `original_text` with spaces in place of some bytes. Reduces each such run to one
+// space, or to none beside a digit group separator, so that a partly changed amount is contiguous.
+CompactText RemovePadding(std::string_view padded_text, std::string_view original_text);
 
 // Replaces each "[comment by NAME: …]" in `text` with spaces. Returns the comments at their
 // offsets, with spaces between them.

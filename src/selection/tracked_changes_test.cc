@@ -36,6 +36,25 @@ TEST(TrackedChangesTest, CitationIsFoundOnlyInTheCurrentText) {
   EXPECT_EQ(FindFirstQuotation(kRedline, values).data(), &kRedline[kRedline.find("ninety")]);
 }
 
+TEST(TrackedChangesTest, PartlyChangedAmountIsReadWhole) {
+  const std::array<std::string_view, 3> cases[] = {
+      {"[deleted: €10] [inserted: €20]\u00A0000.", "€20\u00A0000", "€20"},
+      {"€ [deleted: 10] [inserted: 20] 500.", "€20 500", "€20"},
+      {"[deleted: $10] [inserted: $20] 500.", "$20 500", "$20"},
+      {"$10' [deleted: 000] [inserted: 500].", "$10,500", "$10"},
+      {"$10\u202F [deleted: 000] [inserted: 500].", "Previously $10,000", "Previously $10"},
+      {"£ [deleted: 5,000] [inserted: 6,000].", "£6,000", "£5,000"},
+      {"£ [deleted: 5,000] [inserted: 6,000].", "Previously £5,000", "Previously £5"},
+      {"[deleted: $2] [inserted: $3] million.", "Previously $2 million", "Previously $2"},
+      {"[deleted: $500] 600.", "Previously $500", "Previously $500 600"},
+      {"$3 [comment: Ask for $9.] million.", "Previously $3 million", "Previously $9"}};
+  for (const auto& [document, true_answer, false_answer] : cases) {
+    EXPECT_NE(CheckCitations(true_answer, {&document, 1}).at(0).match, "") << document;
+    EXPECT_EQ(CheckCitations(false_answer, {&document, 1}).at(0).match, "") << document;
+  }
+  EXPECT_EQ(CheckCitations("$80", {&kRedline, 1}).at(0).match, "$80");
+}
+
 TEST(TrackedChangesTest, NoPassageStartsInsideADeletion) {
   std::string words;
   while (words.size() < 900) words += "and the Tenant may keep a dog, ";

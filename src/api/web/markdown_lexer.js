@@ -6,9 +6,11 @@ const { Lexer, Tokenizer, getDefaults } = globalThis.marked;
 
 const MAX_NESTING_DEPTH = 6;
 // While the lexer runs, a literal one of these is replaced by a Unicode noncharacter.
-const MASKED_CHARACTERS = "*_\\&#~[";
+const MASKED_CHARACTERS = "*_\\&#~[`";
 const FIRST_MASK_CODE = 0xfdd2;
-const MASK_PATTERN = /[\uFDD2-\uFDD8]/g;
+const MASK_PATTERN = /[\uFDD2-\uFDD9]/g;
+// An apostrophe or a digit separator, as in "Tenant`s" and "5`000".
+const LITERAL_BACKTICK_PATTERN = /(?<=[\p{L}\p{N}])`(?=[\p{L}\p{N}])/gu;
 const ENTITIES = { "&amp;": "&", "&lt;": "<", "&gt;": ">", "&quot;": '"', "&#39;": "'" };
 
 const maskCharacter = (character) =>
@@ -41,7 +43,10 @@ function maskLine(line) {
 
 /** Returns `markdown`, at the same length, with its literal characters hidden from the lexer. */
 export const maskLiterals = (markdown) =>
-  markdown.replace(/[\uFDD0-\uFDEF]/g, "\uFFFD").replace(/.+/g, maskLine);
+  markdown
+    .replace(/[\uFDD0-\uFDEF]/g, "\uFFFD")
+    .replace(/.+/g, maskLine)
+    .replace(LITERAL_BACKTICK_PATTERN, maskCharacter);
 
 class RestrictedTokenizer extends Tokenizer {
   #depth = 0;

@@ -9,3 +9,7 @@ The client tester found that a redlined "€20 000" confirmed "€20", that "[de
 **Cost.** One more pass over each document. Quotations are matched as before.
 
 **Test.** `TrackedChangesTest.PartlyChangedAmountIsReadWhole`.
+
+## Superscripts
+
+The same tester found that a quoted "120 m²" did not match the converter's "120 m^2". A unit's "^2" and "^3" now equal "²" and "³". Test: `TrackedChangesTest.SuperscriptOfAUnitMatchesTheConverterNotation`.

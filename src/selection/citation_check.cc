@@ -97,6 +97,15 @@ std::vector<Word> SplitIntoWords(std::string_view text) {
       if (category == UTF8PROC_CATEGORY_ND) ExtendNumber(words.back(), rest);
     }
   }
+  // The converter writes the unit "m²" as "m^2".
+  for (Word& word : words) {
+    if (word.key != U"2" && word.key != U"3") continue;
+    const std::string_view prefix(text.begin(), word.source.begin());
+    if (prefix.size() > 1 && prefix.ends_with('^') &&
+        !StartsWithDigit(prefix.substr(prefix.size() - 2))) {
+      word.key = word.key == U"2" ? U"²" : U"³";
+    }
+  }
   return words;
 }
 

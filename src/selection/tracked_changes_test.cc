@@ -55,6 +55,13 @@ TEST(TrackedChangesTest, PartlyChangedAmountIsReadWhole) {
   EXPECT_EQ(CheckCitations("$80", {&kRedline, 1}).at(0).match, "$80");
 }
 
+TEST(TrackedChangesTest, SuperscriptOfAUnitMatchesTheConverterNotation) {
+  constexpr std::string_view kDocument = "The area is 120 m^2 in total.";
+  for (const char* answer : {"“is 120 m² in total”", "“is 120 m^2 in total”"})
+    EXPECT_EQ(CheckCitations(answer, {&kDocument, 1}).at(0).match, "is 120 m^2 in total");
+  EXPECT_EQ(CheckCitations("“is 120 m³ in total”", {&kDocument, 1}).at(0).match, "");
+}
+
 TEST(TrackedChangesTest, NoPassageStartsInsideADeletion) {
   std::string words;
   while (words.size() < 900) words += "and the Tenant may keep a dog, ";

@@ -8,6 +8,4 @@
 
 **Cost.** The true "Ana asks for $9,000" has no match without such a word.
 
-**Open.** The same tester found that "£[deleted: 5,000] [inserted: 6,000]" does not confirm "£6,000", that a redlined "€20 000" confirms "€20" and a redlined "$2 million" "previously $2", and that "120 m²" does not match a superscript. None was attempted.
-
 **Tests.** `test_comments_and_quote_markers_are_not_document_text`; an expected failure in `tests/test_known_answers.py`.

@@ -92,3 +92,9 @@ def test_comments_and_quote_markers_are_not_document_text(start_cluster, answer,
     text = f"{FILLER}\nThe cap is $3 [comment by Ana: Ask for $9,000 a day.] million a year.\n"
     text += f">> We accept\n>> the offer.\n{FILLER[:680]}"
     assert (find_citation_match(start_cluster, [text], answer) is not None) == has_match
+
+
+def test_amount_with_a_tracked_change_of_its_number_is_found(start_cluster):
+    text = f"{FILLER}The rent is £[deleted: 5,000] [inserted: 6,000]. {FILLER}"
+    match = find_citation_match(start_cluster, [text], "The rent is £6,000")
+    assert match is not None

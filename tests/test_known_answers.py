@@ -67,11 +67,14 @@ def test_amount_of_a_clause_with_its_own_subject_is_found_in_another_document(st
     check_known_issue(match is not None, "$340 has no match")
 
 
-@mark_known_issue("a tracked change separates the number from its currency symbol")
-def test_amount_with_a_tracked_change_of_its_number_is_found(start_cluster):
-    text = f"{FILLER}The rent is £[deleted: 5,000] [inserted: 6,000]. {FILLER}"
-    match = find_citation_match(start_cluster, [text], "The rent is £6,000")
-    check_known_issue(match is not None, "£6,000 has no match")
+@mark_known_issue("a contract cannot confirm that its amendment leaves an amount unchanged")
+def test_amount_that_an_amendment_leaves_unchanged_is_found(start_cluster):
+    texts = [
+        f"Document: lease.txt\n\nThe deposit is $8,000. {FILLER}",
+        f"Document: amendment.txt\n\nPets: $75. {FILLER}",
+    ]
+    match = find_citation_match(start_cluster, texts, "The amendment keeps the deposit at $8,000")
+    check_known_issue(match is not None, "$8,000 has no match")
 
 
 @mark_known_issue("plain text does not distinguish a file's own line from a document's label")

@@ -150,6 +150,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [`doctor` did not notice that no node has `ca.key`](doctor-missed-lost-authority-key.md)
 - [A laptop's return stopped a restored majority](laptop-stopped-restored-majority.md)
 - [A founder that was restored on new hardware replaced the membership](restored-founder-replaced-membership.md)
+- [`recover` accepted a removed node that had only just joined](recover-on-a-new-removed-node.md)
 - [`join-command` printed a replaced secret on a full disk](join-command-printed-old-secret.md)
 - [A paused virtual machine counted an expired vote](paused-virtual-machine.md)
 - [Two memberships served side by side after a restore](two-memberships-after-restore.md)

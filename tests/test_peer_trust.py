@@ -3,6 +3,8 @@
 src/node/peer_trust_test.cc has the random sequences.
 """
 
+import hashlib
+import re
 import resource
 import shutil
 import signal
@@ -156,10 +158,24 @@ def test_lost_majority_stops_once_a_survivor_has_rejected_it(start_cluster):
     assert "was removed" in run_seqsplit(*command, check=False).stderr
 
 
-def test_recover_refuses_a_node_that_was_removed_while_it_was_off(start_cluster):
+def keep_only_founder_key(node):
+    """Overwrites each entry of `member_keys` in the state file with that of node0."""
+    path = Path(node.data_dir, "state")
+    message = path.read_bytes()[:-32]
+    founder_entry = re.search(rb"(?s)\x1a\x29\n\x05node0\x12\x20.{32}", message)[0]
+    message = re.sub(rb"(?s)\x1a\x29\n\x05node.\x12\x20.{32}", lambda _: founder_entry, message)
+    path.write_bytes(message + hashlib.sha256(message).digest())
+
+
+@pytest.mark.parametrize("has_only_founder_key", [False, True])
+def test_recover_refuses_a_node_that_was_removed_while_it_was_off(
+    start_cluster, has_only_founder_key
+):
     cluster = start_cluster()
     first, _, removed = cluster.nodes
     removed.stop()
+    if has_only_founder_key:
+        keep_only_founder_key(removed)
     remove_node(cluster, first, removed)
     command = ["recover", "--data-dir", removed.data_dir, "node0", "node1", "--yes"]
     result = run_seqsplit(*command, check=False)

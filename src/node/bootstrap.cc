@@ -80,8 +80,9 @@ Status PrepareCertificate(const NodeSettings& settings, const wire::NodeState& s
 Result<bool> QueryOwnRemoval(const std::filesystem::path& data_directory,
                              const wire::NodeState& state) {
   const auto self = std::ranges::find(state.members(), state.node_id(), &wire::Member::node_id);
-  // Only a recorded key makes a report credible.
-  if (self == state.members().end() || state.member_keys().keys_size() < 2) return false;
+  // Only a recorded key makes a report credible. A new node's own key can still be unrecorded.
+  const auto& keys = state.member_keys().keys();
+  if (self == state.members().end() || keys.size() == keys.count(state.node_id())) return false;
   // The members connect to the advertised address later, and only outgoing connections are needed
   // now.
   NodeSettings settings{.node_id = state.node_id(),

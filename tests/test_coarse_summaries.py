@@ -4,7 +4,7 @@ import json
 
 import pytest
 from api_support import SAMPLES_DIRECTORY
-from local_cluster import run_seqsplit
+from local_cluster import run_seqsplit, wait_until
 
 MODEL_OPTIONS = "layers=12,hidden=256,feed_forward=4096,positions=8192"
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()
@@ -40,11 +40,19 @@ def write_table(path, model):
     return path
 
 
+def has_measured_links(node):
+    members = node.get_members().values()
+    names = ("send_bits_per_second", "receive_bits_per_second")
+    return members and all(member[name] for member in members for name in names)
+
+
 @pytest.mark.parametrize("family", ["tiny", "tiny-gemma"])
 def test_new_extended_and_shortened_prompts_equal_the_reference(start_cluster, tmp_path, family):
     model = f"random:{family},{MODEL_OPTIONS}"
     table_path = write_table(tmp_path / "table.json", model)
     cluster = start_cluster("--calibration-file", table_path, model=model, node_count=4)
+    # The planner assumes 100 Mbit/s for an unmeasured link, and can then prefer two slices.
+    wait_until(lambda: all(map(has_measured_links, cluster.nodes)))
     replies = [
         cluster.nodes[0].complete_chat(prompt)
         for prompt in (LEASE[:4000], LEASE[:4000] + " Why?", LEASE[:7000], LEASE[:3000])

@@ -16,6 +16,10 @@ def test_large_setting_is_stored_over_slow_links():
             testbed.set_link(f"node{index}", rate_mbit=0.5)
         documents = [f"{index}. " + "Clause 4711 applies. " * 2700 for index in range(9)]
         body = {"calibration": {"documents": documents}}
-        with get_node(testbed, 0).open_url(SETTINGS_PATH, body) as response:
+        # The client is on the node's host, because a saturated link drops its ARP requests.
+        with (
+            testbed.enter_host("node0"),
+            get_node(testbed, 0).open_url(SETTINGS_PATH, body) as response,
+        ):
             check_known_issue(response.status != 503, response.read())
             assert response.status == 200

@@ -66,3 +66,46 @@ def test_background_request_does_not_run_after_a_503_of_a_cut_off_gateway():
                 assert f"{item['id']} can still run" in error["message"]
                 messages.append(error["message"])
     check_known_issue(not messages, messages)
+
+
+@mark_known_issue("a resume does not renew the key's votes")
+def test_votes_expire_with_a_resumed_record():
+    output = run_disabled_test("replication_test", "VotesExpireWithAResumedRecord")
+    check_known_issue("FAILED  ] 1 test" not in output, output)
+    assert "PASSED  ] 1 test" in output
+
+
+@mark_known_issue("the stores have the state of an undelivered attempt")
+def test_delivered_record_is_kept_after_snapshots_of_all_its_acceptors():
+    output = run_disabled_test("replication_test", "IsKeptAfterSnapshotsOfAllItsAcceptors")
+    check_known_issue("FAILED  ] 1 test" not in output, output)
+    assert "PASSED  ] 1 test" in output
+
+
+@mark_known_issue("the marker of a bulk deletion exempts temporary records")
+def test_bulk_deletion_covers_an_unstored_response(start_cluster):
+    node = start_cluster().nodes[0]
+    body = {"messages": [{"role": "user", "content": "Hello"}], "stream": True, "store": False}
+    with node.open_url("/v1/chat/completions", body | {"max_tokens": 8}) as response:
+        event_ids = [line[4:].decode() for line in response if line.startswith(b"id: ")]
+    node.request_json("/v1/records/from-programs", method="DELETE")
+    with node.open_url(f"/v1/records/{event_ids[0].split(':')[0]}") as response:
+        check_known_issue(response.status != 200, "the record is readable")
+        assert response.status == 404
+
+
+@mark_known_issue("a replay checks the key only between batches", is_strict=False)
+def test_revocation_ends_a_replay_to_a_slow_reader(start_cluster):
+    node = start_cluster().nodes[0]
+    body = {"messages": [{"role": "user", "content": "Hello"}], "stream": True, "logprobs": True}
+    # The reply has about 20 MB, which exceeds the socket buffers.
+    body |= {"top_logprobs": 20, "min_tokens": 12_000, "max_tokens": 12_000}
+    person = node.request_json("/v1/admin/keys", {"name": "reader"})
+    options = {"api_key": person["api_key"], "headers": {"Idempotency-Key": "replay"}}
+    with node.open_url("/v1/chat/completions", body, **options) as response:
+        assert b"[DONE]" in response.read()[-20:]
+    with node.open_url("/v1/chat/completions", body, **options) as response:
+        response.read(10_000)
+        node.request_json(f"/v1/admin/keys/{person['id']}", method="DELETE")
+        tail = response.read()[-1000:]
+    check_known_issue(b"invalid_api_key" in tail, tail)

@@ -55,6 +55,31 @@ TEST(KeyDecisionTest, RecordOfACutOffGatewayIsSupersededAndDeleted) {
   }
 }
 
+TEST(KeyDecisionTest, LosingRecordIsDeletedIfItsHolderReturnsAfterRestartsOrAJoin) {
+  for (const bool adds_node : {false, true}) {
+    TestCluster cluster(3);
+    cluster.Partition({0, 0, 1});
+    const std::string first_id = cluster.CreateRecord(2, 1, "key");
+    cluster.RunFor(2s);
+    cluster.Crash(2);
+    const std::string retry_id = cluster.CreateRecord(0, 1, "key");
+    cluster.RunFor(1s);
+    ASSERT_EQ(cluster.GetCommittedCount(0), 1);
+    cluster.Partition({0, 0, 0});
+    if (adds_node) {
+      cluster.AddNode(/*side=*/0);
+    } else {
+      cluster.RestartOnly({0, 1});
+    }
+    cluster.RunFor(5s);
+    cluster.Start(2);
+    cluster.RunFor(25s);
+    EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty()) << "adds_node=" << adds_node;
+    EXPECT_EQ(GetErrorCode(cluster.Call(1, ReadRecordCall{first_id, "ann"})), ErrorCode::kNotFound);
+    EXPECT_THAT(cluster.ListHolders(retry_id), SizeIs(3));
+  }
+}
+
 TEST(KeyDecisionTest, LosingRecordIsDeletedAfterItsGatewayCrashedOrLostItsClient) {
   for (const bool crashes : {false, true}) {
     TestCluster cluster(5);
@@ -209,6 +234,23 @@ TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterASnapshotHasGivenItsKeyASecondRe
   cluster.RunFor(8s);
   EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
   EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
+}
+
+// A known issue: tests/test_known_records.py runs it.
+TEST(KeyDecisionTest, DISABLED_DeliveredRecordIsKeptAfterSnapshotsOfAllItsAcceptors) {
+  TestCluster cluster(3);
+  const std::string id = CreateRecordWithoutFounderVote(cluster);
+  cluster.Partition({0, 1, 1});
+  for (const int index : {1, 2}) cluster.Crash(index);
+  for (const int index : {1, 2}) cluster.ExecuteOperation(index, EraseStoredRecord{id});
+  for (const int index : {1, 2}) cluster.Start(index);
+  cluster.RunFor(3s);
+  cluster.CreateRecord(2, 1, "key");
+  cluster.RunFor(1s);
+  ASSERT_TRUE(cluster.ReadCopy(0, id));
+  cluster.Partition({0, 0, 0});
+  cluster.RunFor(25s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
 }
 
 // As from Catalog::RaiseRegistryVersions. Requires that the first four nodes are not running.
@@ -562,6 +604,43 @@ TEST(KeyDecisionTest, VotesLastWhileATemporaryRecordIsDelivered) {
   cluster.RunFor(40s);
   cluster.Partition({0, 0, 0, 1, 1, 1});
   EXPECT_EQ(FindKey(cluster, 0, "key").response_id, id);
+}
+
+TEST(KeyDecisionTest, DISABLED_VotesExpireWithAResumedRecord) {
+  for (const bool crashes_gateway : {false, true}) {
+    TestCluster cluster(6, /*retention_period=*/60s);
+    const std::string id = CreateRecordOnLastNodes(cluster);
+    cluster.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {
+      return receiver < 3 && !message.write_request().copy().header().empty();
+    };
+    cluster.RunFor(20s);
+    cluster.GetReplication(5).OpenRecord(id);
+    cluster.RunFor(9s);
+    cluster.AppendTokens(5, id, 1, 2);
+    cluster.RunFor(100ms);
+    ASSERT_THAT(cluster.ListHolders(id, 2), ElementsAre(3, 4, 5));
+    crashes_gateway ? cluster.Crash(5) : cluster.GetReplication(5).CloseRecord(id);
+    cluster.Partition({0, 0, 0, 1, 1, 1});
+    if (crashes_gateway) cluster.Start(5);
+    cluster.RunFor(59s);
+    EXPECT_EQ(FindKey(cluster, 0, "key").response_id, id);
+    cluster.Partition({0, 0, 0, 0, 0, 0});
+    cluster.RunFor(5s);
+    EXPECT_EQ(cluster.CountSummaries(), 0);
+  }
+}
+
+TEST(KeyDecisionTest, ReplayOfAFinishedRecordDoesNotDelayItsExpiry) {
+  TestCluster cluster(3, /*retention_period=*/60s);
+  const std::string id = cluster.CreateRecord(0, 1, "key");
+  cluster.GetReplication(0).AppendTokens(id, std::vector{MakeTestToken(1, /*is_last=*/true)});
+  for (int replay_index = 0; replay_index < 10; ++replay_index) {
+    cluster.RunFor(3s);
+    cluster.GetReplication(0).OpenRecord(id);
+  }
+  cluster.GetReplication(0).CloseRecord(id);
+  cluster.RunFor(34s);
+  EXPECT_EQ(cluster.CountSummaries(), 0);
 }
 
 }  // namespace

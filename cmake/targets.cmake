@@ -1,7 +1,8 @@
 # Sets `sources` and `test_sources` to the current directory's *.cc files without those that match
-# the regular expression in the variable named `exclusion`, if it is set.
+# the regular expression in the variable named `exclusion`, if it is set. Further arguments are
+# additional glob patterns.
 macro(seqsplit_list_sources exclusion)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${ARGN})
   if(${exclusion})
     list(FILTER sources EXCLUDE REGEX "${${exclusion}}")
   endif()
@@ -29,13 +30,18 @@ function(seqsplit_extend_module module name)
   seqsplit_add_tests(${name} seqsplit_${module} ${arg_TEST_DEPENDS})
 endfunction()
 
-# seqsplit_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...] [EXCLUDE regex])
+# seqsplit_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...] [EXCLUDE regex]
+#                     [WITH_SUBDIRECTORIES])
 #
 # Builds the current directory's *.cc and *.proto files into the library seqsplit_NAME, and its
 # *_test.cc files into the executable NAME_test. Files that match EXCLUDE are left out of both.
+# WITH_SUBDIRECTORIES adds the *.cc files of the immediate subdirectories.
 function(seqsplit_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "EXCLUDE" "DEPENDS;TEST_DEPENDS")
-  seqsplit_list_sources(arg_EXCLUDE)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "WITH_SUBDIRECTORIES" "EXCLUDE" "DEPENDS;TEST_DEPENDS")
+  if(arg_WITH_SUBDIRECTORIES)
+    set(subdirectory_pattern */*.cc)
+  endif()
+  seqsplit_list_sources(arg_EXCLUDE ${subdirectory_pattern})
 
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})

@@ -131,342 +131,4 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 ## Bugs
 
-- [A paused virtual machine answered on an expired lease](stopped-clock.md)
-- [An absent node undid the joins and removals that followed a restore](absent-node-undid-membership.md)
-- [`recover` refused a lost node that had joined after the backups](recover-refused-later-member.md)
-- [A lost node that had joined after the backups could not be removed](remove-refused-later-member.md)
-- [A laptop expelled restored nodes, and their records with them](laptop-expelled-restored-nodes.md)
-- [A later member expelled restored nodes, and their records with them](later-member-expels-restored-nodes.md)
-- [A cancellation during a late handover truncated a response](cancellation-during-late-handover.md)
-- [Two restores started no late handover](late-handover-did-not-start.md)
-- [An emptied third store started no late handover](emptied-third-store-started-no-handover.md)
-- [A removed third store started no late handover](removed-third-store-started-no-handover.md)
-- [`set-model` missed a node that joined meanwhile](set-model-missed-a-new-node.md)
-- ["Delete all" missed a record of a late handover](delete-all-missed-handed-over-record.md)
-- [`doctor` passed after a partial restore had lost records](doctor-missed-loss-after-partial-restore.md)
-- [`doctor` took an unfinished removal for a restore](doctor-misread-unfinished-removal.md)
-- [`doctor` passed after a recovery had lost records](doctor-missed-loss-after-recovery.md)
-- [`create-ca` dropped the public names of the previous CA](new-authority-dropped-names.md)
-- [`doctor` did not notice that no node has `ca.key`](doctor-missed-lost-authority-key.md)
-- [A laptop's return stopped a restored majority](laptop-stopped-restored-majority.md)
-- [A founder that was restored on new hardware replaced the membership](restored-founder-replaced-membership.md)
-- [`recover` accepted a removed node that had only just joined](recover-on-a-new-removed-node.md)
-- [`join-command` printed a replaced secret on a full disk](join-command-printed-old-secret.md)
-- [A paused virtual machine counted an expired vote](paused-virtual-machine.md)
-- [Two memberships served side by side after a restore](two-memberships-after-restore.md)
-- [An excluded node gave a lease to its restarted peer](excluded-node-granted-leases.md)
-- [A laptop kept refusing a restored node](laptop-refused-restored-node.md)
-- [`recover` let a removed machine start an epoch](recover-on-removed-machine.md)
-- [`remove` said nothing about ca.key](removal-of-the-ca-key.md)
-- [A node without a lease kept streaming to a revoked key](revoked-stream-without-lease.md)
-- [A node without a majority accepted a revoked metrics key](revoked-metrics-key.md)
-- [An abandoned rotation undid a revocation](rotation-after-revocation.md)
-- [An admin could choose a guessable key](guessable-own-key.md)
-- [`sudo seqsplit restore` left a store that the service could not open](restore-as-root.md)
-- [A laptop stopped a restored cluster](laptop-stopped-restored-cluster.md)
-- [A restored node lost its vote at the next change of membership or admin keys](restored-node-lost-its-vote.md)
-- [A store that failed to open was not tried again](failed-open-not-retried.md)
-- [Mail lost characters, messages and bodies](mail-misreads.md)
-- [HTML joined numbers, renumbered clauses and shifted columns](html-misreads.md)
-- [The upgrade from 0.1.0 chose another founder](upgrade-changed-the-founder.md)
-- [A removed node answered lists without records](removed-node-listed-nothing.md)
-- [An absent node undid changes that followed a restore](absent-node-undid-changes.md)
-- [A backup copied over a crashed node was corrupted](backup-over-old-log.md)
-- [A deletion left the context of later turns](erasure-missed-later-turns.md)
-- [An abandoned `store: false` request kept its context](abandoned-unstored-context.md)
-- [A node that became lend-only kept its span files](lend-only-kept-files.md)
-- [The page's "Delete all" missed records on absent machines](delete-all-missed-absent-nodes.md)
-- [One wrong clock made "Delete all" delete too much or too little](delete-all-with-wrong-clock.md)
-- [A "Delete all" from before a restore undid a later one](delete-all-before-restore.md)
-- [The page discarded an edited question](discarded-edited-question.md)
-- [A refused background request still ran](refused-background-request-ran.md)
-- [A background response stalled while its holders were drained](background-on-drained-holders.md)
-- [A request got "no scheduler answered" long before its deadline](early-scheduler-timeout.md)
-- [A resumed flex response ran ahead of other work](resumed-flex-class.md)
-- [A flex request got `busy` at a node's quotas](flex-refused-at-quotas.md)
-- [Waiting flex files exceeded the memory bound](flex-files-exceeded-memory.md)
-- [Concurrent uploads exceeded the memory bound](request-bodies-exceeded-memory.md)
-- [A request waited behind stalled uploads](request-behind-stalled-uploads.md)
-- [Calibration's encoder was outside the memory budget](scoring-encoder-outside-budget.md)
-- [A takeover's inputs were outside the memory ledger](takeover-inputs-outside-ledger.md)
-- [A takeover failed with "input is no longer cached"](orphan-behind-record.md)
-- [Lists moved every record's whole metadata](record-list-metadata.md)
-- [A missing reply counted as an empty one](missing-list-replies.md)
-- [One Idempotency-Key got two responses in a partition](key-in-partition.md)
-- [One key got two responses while a link was broken](key-with-two-schedulers.md)
-- [A returning gateway started a second response for a key](returning-gateway-repeats-key.md)
-- [Deleted text stayed in records.db](deleted-text-in-database.md)
-- [A new data directory could vanish at a power loss](unsynced-data-directory.md)
-- [One Idempotency-Key still got two responses, or waited for slow links](key-decided-by-a-majority.md)
-- [A record that lost its Idempotency-Key stayed](losing-record-stays.md)
-- [A delivered record was deleted after a join](delivered-record-deleted-after-join.md)
-- [A delivered record was deleted after its votes were lost](delivered-record-deleted-after-lost-votes.md)
-- [A key got a second response just after a join](second-response-after-join.md)
-- [A delivered record was deleted after a second restore](delivered-record-deleted-after-second-restore.md)
-- [A background request ran after the 503 of a cut-off node](background-request-runs-after-503.md)
-- ["Delete all" missed a record on absent machines if clocks differed](delete-all-with-differing-clocks.md)
-- [Refused requests extended a record's retention](refused-requests-extended-retention.md)
-- [The page's "Delete all" missed a program's conversation on absent machines](delete-all-missed-program-conversations.md)
-- [An Idempotency-Key got a second response after a disk was emptied](key-after-emptied-disk.md)
-- [A list did not continue after a deleted record](list-after-deleted-record.md)
-- [A repeated request got 404 once its previous response was gone](repeat-without-previous-response.md)
-- [A retry of a request of release 0.2.0 got 422 for its lowered token limit](retry-with-lowered-token-limit.md)
-- [A request with an Idempotency-Key got 404](key-of-an-erased-record.md)
-- [Cancelled background responses loaded the event loop](cancelled-background-load.md)
-- [A burst of reads stalled the node](burst-of-reads.md)
-- [Large headers and catalog pages delayed tokens](large-control-messages.md)
-- [`doctor` missed a loss, and could not forget one](doctor-and-lost-records.md)
-- [Reading a large record failed on a slow link, or stalled the node](large-record-reads.md)
-- [A hung disk was never detected, and one read error was permanent](hung-disk.md)
-- [A deletion did not name the answering node's failed store](failed-store-not-reported.md)
-- [A removed machine rejoined through a stale member](removed-machine-rejoined.md)
-- [Removals locked members out](members-locked-out.md)
-- [A restored node served on its old membership](backup-with-old-membership.md)
-- [`recover` expelled survivors and dropped their keys](recover-expelled-survivors.md)
-- [An unannounced backup, and a lost majority that returned, undid revocations](unannounced-backup.md)
-- [A removal excludes a node that is still joining](removal-excludes-joining-node.md) (open)
-- [A join while one node was off blocked lookups](join-while-a-node-is-off.md)
-- [`join` after a mistaken `init` joined nothing](join-after-init.md)
-- [A store that failed to load was still written](failed-store-was-written.md)
-- [A stopping node erased its copies, so backups lacked them](stopping-node-erases-copies.md)
-- [A drained node stored no new records, and could stop repair](drained-node-stores-nothing.md)
-- [A graceful stop failed later choices and cut long replies](graceful-stop-cut-requests.md)
-- [Removing healthy nodes in a row lost records](removals-lose-records.md)
-- [`doctor` passed while every question was refused](doctor-passes-without-answers.md)
-- [A cancelled record grew, and became `completed`](cancelled-record-grows.md)
-- [A replica lost a cancellation marker, and delivered tokens were cut off](cancellation-marker-lost.md)
-- [Requests with `store: false` filled the catalog](unstored-markers-fill-catalog.md)
-- [An unstored response was deleted before its client had it](unstored-stream-deleted.md)
-- [A stream ended with `not_found` after its node was cut off](open-record-expires.md)
-- [The node that was upgraded last lost its retention period, and its records](late-node-loses-retention.md)
-- [A longer retention period revived expired records](longer-retention-revives-records.md)
-- [A change of the retention period after a restore advanced cluster time by decades](retention-change-after-restore.md)
-- [A deleted record returned from a node with a stopped wall clock](marker-expires-before-record.md)
-- [The tests failed on a new machine](unpinned-test-dependencies.md)
-- [A client without a key exhausted a node's memory](unbounded-read-buffer.md)
-- [An Idempotency-Key returned the answer to another request](idempotency-fingerprint.md)
-- [`previous_response_id` changed earlier messages](restored-messages.md)
-- [A restarted scheduler planned below a confirmed floor](stale-scheduler-floor.md)
-- [A follow-up extended a compressed plan past its measured lengths](follow-up-past-measured-lengths.md)
-- [`set-model` deleted the operator's models](model-change-deleted-operator-files.md)
-- [Answers of an earlier model became unreadable](earlier-vocabulary-lost.md)
-- [A laptop kept another model than the restored cluster](laptop-kept-model-after-restore.md)
-- [Restoring one node undid `set-model`](restore-undid-model-change.md)
-- [A withdrawn model change left the nodes on different models](withdrawal-left-mixed-models.md)
-- [A model that did not fit filled every disk](model-copy-filled-disks.md)
-- [A node with a full disk restarted without end](failed-state-write-restart-loop.md)
-- [A corrupt copy of the sampling defaults changed one node's answers](unchecked-sampling-defaults.md)
-- [A GGUF file without its suffix could not be copied](gguf-without-suffix.md)
-- [A stop waited for a download, and cut off a conversion](stop-during-download-or-conversion.md)
-- [`up` did not start after `drain`, `remove` or `set-model`](up-after-administration.md)
-- [A relative model path was sent to the hub](relative-model-path.md)
-- [A relative model path stopped a node after `set-model`](resolved-path-overrode-set-model.md)
-- [A failed model change deleted the copy in use](failed-change-deleted-the-copy.md)
-- [Two CAs both kept signing](two-authorities-stayed.md)
-- [A failed `init` left a CA of its own](failed-init-left-an-authority.md)
-- [A repeated `join` switched TLS off](join-inverted-false-flags.md)
-- [A replaced CA kept signing](replaced-authority-kept-signing.md)
-- [Span files of a request without a record outlasted a purge](span-files-outlast-purge.md)
-- [Cached contexts and embeddings outlasted a deletion or a purge](contexts-outlast-deletion.md)
-- [A deletion erased every document with the same system prompt](deletion-erases-other-documents.md)
-- [A prefill kept the context of a deleted document](prefill-kept-deleted-document.md)
-- [`ask` answered without a file that it was given](ask-dropped-files.md)
-- [A command exited with 0 although its output was lost](unwritten-output-exit-status.md)
-- [`extract` replaced a reviewed table, skipped files and kept stale values](extract-lost-or-kept-wrong-rows.md)
-- [The clients waited without limit, and gave up in a queue](client-timeouts.md)
-- [Answered turns vanished from a conversation](page-hid-turns.md)
-- [A deleted conversation returned](deleted-conversation-returned.md)
-- [The page changed numbers and hid signs](markdown-hid-signs.md)
-- [The page lost notices, and discarded a question](page-lost-notices.md)
-- ["New key" locked the admin out](own-key-locked-admin-out.md)
-- [The page showed a key that was already revoked](page-repeated-key-change.md)
-- [An abandoned rotation revoked a later key](abandoned-rotation.md)
-- [A new key was erased before it was seen](new-key-erased-unseen.md)
-- [A conversation ID was not percent-decoded](conversation-id-not-decoded.md)
-- [A stale tab cached a deleted document](stale-tab-cached-deleted-document.md)
-- [The page of a removed node reported that no machine can be reached](page-of-removed-node.md)
-- [A search during an outage found nothing](search-hid-failed-reads.md)
-- [The Python client dropped choices and tool calls](python-client-dropped-output.md)
-- [An answer near the memory limit could never be rebuilt](rebuild-never-placed.md)
-- [One schema aborted nodes, or stalled everybody's tokens](schema-resource-bounds.md)
-- [A bound on a number changed its value, or left it out](number-ranges.md)
-- [A constrained string was cut at a quotation mark, or lost its accents](escapes-in-constrained-strings.md)
-- [Accented letters in a pattern's class gave invalid answers](pattern-classes.md)
-- [A redraw ignored the model's best tokens](redraw-search-limit.md)
-- [A node without room for a compiled schema ended a stream](schema-limit-ended-stream.md)
-- [With thinking on, `</response>` was cut out of answers](end-marker-in-answers.md)
-- [PDF files gave changed numbers, false deletions and wrong cells](pdf-misreads.md)
-- [Word, RTF and ODT files gave changed numbers and hidden text](office-misreads.md)
-- [A tracked edit split a number](tracked-edit-split-a-number.md)
-- [OCR read the cropped-away part of a picture](cropped-picture-read-whole.md)
-- [A footnote was on the last page](footnote-on-the-last-page.md)
-- [Text under an opaque box reads as current](text-under-a-box.md)
-- [Adjacent form fields read as a table](form-fields-read-as-a-table.md)
-- [New conversion rules removed visible text](conversion-removed-visible-text.md)
-- [A PDF's column of numbers was taken for line numbers](table-numbers-taken-for-line-numbers.md)
-- [A chart's line or a pen stroke marked text as deleted](drawing-deleted-text.md)
-- [Merged cells were divided or abbreviated](merged-cells-divided-or-abbreviated.md)
-- [White text on a dark background was left out](white-text-on-dark-backgrounds.md)
-- [HTML lost scaled text, and ignored positions without a warning](html-size-and-position.md)
-- [Mail lost its yen sign, and a wrong label or a cut-off end had no warning](mail-signs-labels-and-ends.md)
-- [A deletion that only its colour shows read as current](deletion-by-colour.md)
-- [A PDF's first body line was taken for a running header](first-body-line-taken-for-header.md)
-- [Invoices, spaced letters, redactions, flat XML and quoted mail were misread](invoices-spacing-and-quotes.md)
-- [Digits of adjacent table cells were joined](adjacent-digits-joined.md)
-- [HTML that only `:has()` or `@layer` displays was left out](html-rules-not-applied.md)
-- [A fixed box inside a clipped one was left out](fixed-box-in-clipped-box.md)
-- [Narrow PDF cells were read as one cell or one number](narrow-pdf-cells.md)
-- [A merged PDF cell with a gap was divided without a warning](merged-cell-with-a-gap.md)
-- [Numbers beside full lines were left out as line numbers](numbers-beside-full-lines.md)
-- [A wavy or long strike left deleted text current](wavy-and-long-strikes.md)
-- [An unrelated paint exposed white text](unrelated-paint-exposed-white-text.md)
-- [A mail that was cut at a line end had no warning](mail-cut-at-a-line-end.md)
-- [Text under the label of another Latin code page had no warning](latin-label-mix-up.md)
-- [Character spacing joined cells and lost digits](character-spacing-joined-cells.md)
-- [A PDF's values stood under the wrong heading](values-under-wrong-heading.md)
-- [A banded row's mark was in every column](banded-row-merged.md)
-- [Drawn ticks and crosses were left out](drawn-icons-left-out.md)
-- [A drop cap left its word](drop-cap-left-its-word.md)
-- [A browser's header and footer were read as body text](browser-footer-in-body.md)
-- [An HTML table of flex or grid boxes lost its columns](flex-and-grid-tables.md)
-- [A row at the edge of a single page lost a value](row-at-page-edge-lost-a-value.md)
-- [A PDF's watermark was left out without a warning](watermark-left-out-silently.md)
-- [A step number joined the number beside it](step-number-joined-a-number.md)
-- [A drop cap left a name](drop-cap-left-a-name.md)
-- [A wavy signature deleted a name](wavy-signature-deleted-a-name.md)
-- [A tick between two lines was left out without a warning](tick-between-lines-lost-silently.md)
-- [A complete mail with a signature seemed cut](signed-mail-seemed-cut.md)
-- [Rows beside another table were joined](rows-beside-a-table-joined.md)
-- [A chart's markers were read as ticks and crosses](chart-markers-read-as-crosses.md)
-- [A large letter was joined to the word beside it](large-label-joined-its-text.md)
-- [A grid's rows were read as its cells](grid-rows-read-as-cells.md)
-- [An `.mht` file's style sheets were not applied](mht-style-sheets-not-applied.md)
-- [A table's "1/1" was dropped as a page number](fraction-dropped-as-page-number.md)
-- [A style sheet exceeded the limits of a conversion](style-sheet-exceeded-limits.md)
-- [Current red amounts were marked as deleted](red-amount-marked-deleted.md)
-- [Rows with partial rules lost their columns, and long cells multiplied](partly-ruled-rows-merged.md)
-- [Neutral effects exposed white text](neutral-effects-exposed-white-text.md)
-- [HTML that returns to the screen was left out](html-returned-to-screen.md)
-- [Footnotes, line numbers, footers and code pages were misread by rules for other files](rules-for-other-files.md)
-- [Without Landlock, the converter could read the record store](converter-without-landlock.md)
-- [Admitted requests were late instead of refused](late-instead-of-refused.md)
-- [Idle nodes kept the attention buffers of their largest decode step](idle-attention-buffers.md)
-- [A heading in the contract replaced the user's question](heading-replaced-the-question.md)
-- [Selection dropped parts of the request](selection-guessed-the-request.md)
-- [Citations were found that the document lacks](false-citation-matches.md)
-- [An amount was confirmed by a part of another](amounts-cut-short.md)
-- [A document's answered question replaced the user's](answered-question-replaced-the-request.md)
-- [One document or download blocked a node's requests](encoder-blocked-other-requests.md)
-- [`ask` with one URL never failed over](ask-never-listed-nodes-again.md)
-- [A member did not start without its initial calibration file](missing-calibration-file.md)
-- [One machine without a key could take every connection](keyless-machine-took-all-connections.md)
-- [Tool results were matched to calls by position](tool-result-order.md)
-- [A resume after a Responses `error` event skipped a token](error-event-number.md)
-- [Behind nginx, a crash ended a stream without an error](truncated-stream-behind-proxy.md)
-- [A started stream fell silent before a later choice](keep-alive-between-choices.md)
-- [A text completion lacked the start token](raw-prompt-start-token.md)
-- [`/v1/tokenize` differed from the prompt, and a log probability came twice](tokenize-and-first-logprob.md)
-- [A large `top_k` was accepted and never answered](large-top-k.md)
-- [Small requests took over 1 GB for file parts or log probabilities](large-replies-and-file-parts.md)
-- [A background response stopped when nobody read it](stalled-background-responses.md)
-- [A background response outlived its key's revocation](background-outlived-revocation.md)
-- [A retry's choices had two unrelated seeds](seeds-of-retried-choices.md)
-- [Table points passed at their second test](table-points-tested-twice.md)
-- [A node exited without a log line](hangup-ended-a-node.md)
-- [A closing terminal ended file conversions](hangup-ended-conversions.md)
-- [The expiry of calibration documents overwrote a confirmed setting](expiry-overwrote-a-setting.md)
-- [A stopping node began a copy that it could not finish](stop-over-slow-link.md)
-- [Other requests delayed `/v1/prefill` without limit](starved-prefill.md)
-- [Checks that had become weaker](weakened-tests.md)
-- [Why the known issues are open](open-bugs.md)
-- [Calibration documents outlasted the retention period](calibration-documents-never-expired.md)
-- [A passage's line was wrong in a message that the template trims](line-index-after-trimming.md)
-- [An unlimited retention period was refused](unlimited-retention-refused.md)
-- [A node that missed a model change answered with the old model](returning-node-serves-old-model.md)
-- [`init` accepted a directory that the service cannot write](service-cannot-write-data-directory.md)
-- [The memory budget ignored `memory.high`](memory-high-ignored.md)
-- [The default token limit made a fitting prompt too large](default-token-limit-exceeds-memory.md)
-- [The default token limit still refused a fitting prompt above `max_model_len`](default-token-limit-above-context-limit.md)
-- [Nodes on an unconfirmed model refused requests during the next change](unconfirmed-model-counts-as-replaced.md)
-- [A node that missed new sampling defaults answered with the old ones](missed-sampling-defaults.md)
-- [Long documents occupied every thread that waits for the encoder](long-documents-occupy-encoder-threads.md)
-- [A retention limit from before a restore erased later records](lost-retention-limit-erases-later-records.md)
-- [`restore` accepted a backup with a damaged record](restore-accepts-damaged-record.md)
-- [The backup of one node lacked the records of its outage](backup-after-outage.md)
-- [A hung disk blocked the event loop](hung-disk-blocks-event-loop.md)
-- [A flipped bit in `state` kept a wrong cluster secret](state-without-checksum.md)
-- [Records that were purged on a full disk were reported as lost](purge-on-full-disk.md)
-- [Two CAs that were created at once both kept signing](concurrent-authorities.md)
-- [A backup's `ca.crt` made a node delete the current `ca.key`](backup-deletes-authority-key.md)
-- [`restore` accepted an empty `records.db`](restore-accepts-empty-database.md)
-- [After a start on a full disk, the write-ahead log had the backup's ID](log-id-after-full-disk.md)
-- [The converter could read a data directory under `/usr`](converter-reads-usr-local.md)
-- [A copy of `ca.key` made the CA replace itself](authority-replaces-itself.md)
-- [A failed `join` made root the owner of `state`](state-owned-by-root.md)
-- [`recover` with a corrupt `state` said that the node is no survivor](recover-with-corrupt-state.md)
-- [`restore` refused a backup from directly after `init`](restore-refuses-unstarted-node.md)
-- [`init` and `join` accepted a data directory that `serve` refuses](setup-accepts-readable-directory.md)
-- [A hung disk blocked the HTTP threads](hung-disk-blocks-http-threads.md)
-- [One read error while a store loaded was never retried](read-error-while-loading-is-final.md)
-- [A node with a stale retention period erased the copies that it was sent](stale-period-erases-repaired-copies.md)
-- [An ambiguous number or name confirmed a citation](ambiguous-citations.md)
-- [Requests about a whole document were answered from passages](selection-needs-evidence.md)
-- [A stop string gave invalid JSON with a normal end](stop-string-inside-json.md)
-- [`text_offset` ran past the text](text-offset.md)
-- [Token IDs differed for recent characters](unicode-versions.md)
-- [`ask` gave two files one name](ask-equal-file-names.md)
-- [One node's invalid certificate failed the Python client's calls](client-invalid-certificate.md)
-- [A response of a replaced model stayed in progress](response-of-replaced-model.md)
-- [Two limits of 0.2.1 refused requests that 0.2.0 served](needless-refusals.md)
-- [Choices that did not fit together were refused on every retry](choices-always-busy.md)
-- [Reads of log probabilities exceeded the memory bound](logprob-reads.md)
-- [The quota for reads of log probabilities refused failovers and missed retries](logprob-read-quota-errors.md)
-- [Log probabilities crossed their memory limit now and then](logprob-heap-fragmentation.md)
-- [The status `failed` was retracted](failed-status-retracted.md)
-- [A section of another document was confirmed](citations-of-other-documents.md)
-- [Repeated passages read as a part of another document](passages-under-another-name.md)
-- [A prompt offered tools that the grammar forbade](excluded-tools-in-the-prompt.md)
-- [The citation check confirmed deleted text](citations-of-deleted-text.md)
-- [A part of a deleted sentence was repeated as current text](passage-inside-a-deletion.md)
-- [Signing out interrupted the page's "Delete all"](delete-all-interrupted.md)
-- [A citation was found outside the document that the answer names](citation-source-ignored.md)
-- [A term that an amendment replaces was reported as missing](replaced-term-reported-missing.md)
-- [An amendment's current term was found in its contract](current-term-found-in-contract.md)
-- [The citation check cut a partly redlined amount](redlined-amount-was-cut.md)
-- [A Word comment confirmed a citation](comment-confirmed-a-citation.md)
-- [A file's own `Document:` line starts another document](document-line-inside-a-file.md)
-- [`extract` dropped a half's value without a warning](extraction-in-halves.md)
-- [A call is written as text with `tool_choice: "none"`](call-written-as-text.md)
-- [The Python client repeated a request whose choice was erased](erased-choice-was-retried.md)
-- [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
-- [Paging `input_items` repeated items](input-item-ids.md)
-- [A named encoding garbled UTF-8 files](named-encoding-garbles-utf8.md)
-- [A waiting request embedded a deleted record](queued-request-embeds-deleted-record.md)
-- [A stream resumed after its conversation was deleted](stream-resumed-after-conversation-deletion.md)
-- [A starting node ignored SIGINT](sigint-ignored-during-start.md)
-- [A first token was delivered on a commit from before its key was decided](commit-predates-key-decision.md)
-- [A response of the new model failed during a model change](new-model-response-fails.md)
-- [After a second restore, an earlier deletion covered later records](second-restore-keeps-setting-version.md)
-- [A vocabulary read that ended during the exit crashed the process](vocabulary-read-crashes-exit.md)
-- [`up` printed "Ready" and then restarted its nodes](up-ready-before-model.md)
-- [A node with a hung disk did not exit on SIGTERM](stop-with-hung-disk.md)
-- [A record was returned with status 200 and no text](record-text-null.md)
-- [An old rejection made every `set-model` fail](stale-rejection.md)
-- [`set-model` never returned before the second machine had joined](set-model-on-one-machine.md)
-- [The service could not write to its `--cache-dir`](cache-directory-owner.md)
-- [The steps to join a removed machine again failed](rejoin-instructions.md)
-- [`up` could not add a node after a removal](up-after-removal.md)
-- [`doctor`'s advice made a key file unreadable](doctor-advice-stopped-service.md)
-- [After a restore, a shorter retention period missed some records](shorter-retention-after-restore.md)
-- [Deleting 30,000 records stopped the cluster](mass-deletion-stops-cluster.md)
-- [A mass deletion sent the calibration documents in every exchange](mass-deletion-resends-registry.md)
-- [A prompt got 413 after a restart without one machine](absent-machine-after-restart.md)
-- [A request was refused as busy because its input was no longer cached](stale-cache-refuses-request.md)
-- [Long prompts and large settings delayed tokens](prompts-and-settings-delay-tokens.md)
-- [Tests for three issues that only real machines showed](real-machine-issues.md)
-- [A fault run ended with 404 at its last step](fault-run-repeated-purge.md)
-- [The index of spans was outside the memory budget](span-index-outside-budget.md)
-- [A `store: false` response never expired](unstored-response-never-expired.md)
-- [The page raised a script error after a sign-out](script-error-after-sign-out.md)
-- [Two tests assumed an order or a placement that load changes](load-dependent-tests.md)
-- [A test restarted a node before it had exited](restart-before-exit.md)
+[Each fixed bug](bugs/README.md) has an entry with its cause and its test.

@@ -69,7 +69,7 @@ the node reached a limit of 40 s of CPU time, in the thread that decodes every s
 
 The second and the last are both used. The child is the node's own executable, not `seqsplit-convert`: it has the same parser
 and library even after a package upgrade, and starts in 35 ms instead of 51. Its limit is CPU time, so load does not refuse a schema and the result
-can be cached. [Nodes no longer run the library's matcher](schema-resource-bounds.md).
+can be cached. [Nodes no longer run the library's matcher](bugs/schema-resource-bounds.md).
 
 ## The prompt
 

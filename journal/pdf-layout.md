@@ -15,7 +15,7 @@ ICU restores the logical order of right-to-left text, and formats list numbers.
 
 ## What the seeded test found
 
-`tests/test_documents_generated.py` requires each clause and row verbatim and in order. With the 23 files
+`tests/documents/test_documents_generated.py` requires each clause and row verbatim and in order. With the 23 files
 nearly all right, every one of its first 40 PDFs failed, and none of its DOCX files.
 
 | Change | PDFs with a fault |

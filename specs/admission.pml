@@ -4,7 +4,7 @@
  *
  * Three members remain after two removals. The machine of the first removal knows the first secret,
  * and asks for admission under a new name at any time. A lease can expire at any time.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

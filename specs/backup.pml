@@ -3,7 +3,7 @@
  * revocation, although the restored store has caught up with all nodes of its own membership.
  *
  * The backup of node 0 has only that node. Nodes 1 and 2 joined later, and nodes 0 and 1 confirmed
- * the revocation. tests/test_protocol_models.py checks this model and its planted bugs.
+ * the revocation. tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

@@ -4,7 +4,7 @@
  * A copy is its token count. The ordered change that fixes the length is one atomic step, as
  * paxos.pml shows that it may be. replication.pml has the loss of a disk's tokens. Here one node
  * can have a full disk, and so lose the marker in a restart, and one can lose it with its store.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #define NODE_COUNT 3

@@ -4,7 +4,7 @@
  *
  * Gateway n has ballot n + 1 and creates record n + 1. A store merges every vote without a check,
  * and returns all its votes; the gateway abandons its ballot if they have a greater one. A request
- * and its reply are one step. tests/test_protocol_models.py checks this model and its planted bugs.
+ * and its reply are one step. tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

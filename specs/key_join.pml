@@ -3,7 +3,7 @@
  * quorum afterwards has a store with that vote, whichever nodes are absent.
  *
  * The full passes of a set of senders are one step.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

@@ -3,7 +3,7 @@
  * afterwards has a store with that vote, whichever nodes are absent.
  *
  * A full pass is one step. It is complete if its sender lacks no votes.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

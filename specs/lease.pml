@@ -5,7 +5,7 @@
  *
  * Four voters, one writer and one lease holder. A message that is never delivered stands for every
  * crash and partition. Timers count down with one clock. One voter can restart, with its disk or an
- * empty one. tests/test_protocol_models.py checks this model and its planted bugs.
+ * empty one. tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

@@ -3,7 +3,7 @@
  * expires and an emptied disk catches up without a quarantine.
  *
  * Four voters, of which one can be emptied at any time.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

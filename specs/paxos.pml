@@ -4,7 +4,7 @@
  *
  * Proposer n has ballot n + 1 and its own decision. A request and its reply are one step. The
  * quarantine of an emptied disk ends every round that has no quorum yet.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

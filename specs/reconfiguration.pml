@@ -4,7 +4,7 @@
  *
  * Slot 0 has the old set, slot 1 both sets, and slot 2 the new set; paxos.pml covers the choice of a
  * slot. A request and its reply are one step, and a grant can expire at any time.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

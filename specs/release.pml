@@ -6,7 +6,7 @@
  * margin over a commit and lets two writers choose disjoint replicas. A length is 1 for the header
  * and 2 with a token. A writer's generation, length and replicas are arbitrary, and its update
  * arrives at any time, repeatedly or never, which covers partitions, pauses and crashes.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #define NODE_COUNT 4

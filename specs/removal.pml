@@ -4,7 +4,7 @@
  * The record starts on any two of five nodes. Nodes go off and return at any time, one disk can be
  * emptied, and several nodes can hand over at once. A repair makes two copies instead of three. The
  * configuration changes atomically, as reconfiguration.pml shows that it may.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #define NODE_COUNT 5

@@ -5,7 +5,7 @@
  * copy, 1 the header, 2 the header and token 0, and so on. Gateway 0 creates the record. Gateway 1
  * opens it at any time, to resume or to cancel it, while gateway 0 may still be running. Any time can
  * pass between a write, its sync and the delivery, and a lookup can end with any subset of its replies, which covers partitions and
- * pauses. tests/test_protocol_models.py checks this model and its planted bugs.
+ * pauses. tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #define NODE_COUNT 3

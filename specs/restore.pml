@@ -6,7 +6,7 @@
  * Nodes 0, 1 and 3 are restored, and the backup of node 3 has the record. Node 2 survived, and can
  * have removed node 3 after the backups. It returns at any time, also before the others catch up.
  * admission.pml shows that node 3 gets no secret.
- * tests/test_protocol_models.py checks this model and its planted bugs.
+ * tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 
 #include "quorum.inc"

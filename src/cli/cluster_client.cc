@@ -10,7 +10,7 @@
 #include "cli/node_options.h"
 #include "http_client/http_client.h"
 #include "node/https_certificate.h"
-#include "node/state_file.h"
+#include "node/storage/state_file.h"
 
 namespace seqsplit {
 namespace {

@@ -8,7 +8,7 @@
 #include <sstream>
 #include <thread>
 
-#include "api/api_error.h"
+#include "api/http/api_error.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "cli/node_probes.h"

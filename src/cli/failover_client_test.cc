@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "api/server_test_support.h"
+#include "api/http/server_test_support.h"
 #include "cli/node_probes.h"
 
 namespace seqsplit {

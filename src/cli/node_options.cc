@@ -12,8 +12,8 @@
 #include "cli/model_options.h"
 #include "cli/toml_options.h"
 #include "model/model.h"
-#include "node/machine_id.h"
-#include "node/state_file.h"
+#include "node/host/machine_id.h"
+#include "node/storage/state_file.h"
 
 namespace seqsplit {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/node_options.h"
-#include "node/store_setup.h"
+#include "node/storage/store_setup.h"
 
 namespace seqsplit {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "api/answer.h"
-#include "api/chat_format.h"
+#include "api/answers/answer.h"
+#include "api/answers/chat_format.h"
 #include "base/file.h"
 #include "cli/command.h"
 #include "cli/model_options.h"

@@ -7,15 +7,15 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "api/api_key.h"
-#include "api/http_server.h"
-#include "api/schema_trial.h"
+#include "api/http/http_server.h"
+#include "api/people/api_key.h"
+#include "api/requests/schema_trial.h"
 #include "cli/command.h"
 #include "cli/credential_file.h"
 #include "cli/node_options.h"
 #include "model/model.h"
 #include "node/administration.h"
-#include "node/heap_trimmer.h"
+#include "node/host/heap_trimmer.h"
 #include "node/https_certificate.h"
 #include "node/node.h"
 

@@ -12,7 +12,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "api/api_key.h"
+#include "api/people/api_key.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/file.h"
@@ -28,8 +28,8 @@
 #include "node/administration.h"
 #include "node/bootstrap.h"
 #include "node/https_certificate.h"
-#include "node/model_check.h"
-#include "node/store_setup.h"
+#include "node/models/model_check.h"
+#include "node/storage/store_setup.h"
 #include "plan/weight_agreement.h"
 
 namespace seqsplit {

@@ -1,7 +1,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "api/chat_options.h"
+#include "api/requests/chat_options.h"
 #include "base/file.h"
 #include "base/json_fields.h"
 #include "cli/command.h"

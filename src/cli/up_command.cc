@@ -11,7 +11,7 @@
 #include <map>
 #include <ranges>
 
-#include "api/api_key.h"
+#include "api/people/api_key.h"
 #include "base/file.h"
 #include "base/resource_limits.h"
 #include "base/signals.h"
@@ -21,8 +21,8 @@
 #include "cli/model_options.h"
 #include "cli/node_options.h"
 #include "node/administration.h"
-#include "node/state_file.h"
-#include "node/store_setup.h"
+#include "node/storage/state_file.h"
+#include "node/storage/store_setup.h"
 
 namespace seqsplit {
 namespace {

@@ -132,7 +132,7 @@ TEST(MemoryIntegrityTest, FlippedBitInAChunkFailsOnlyItsTask) {
   EXPECT_TRUE(harness.statuses[kTrialCount]);
 }
 
-// A known issue, which tests/test_known_answers.py runs as an expected failure.
+// A known issue, which tests/known_bugs/test_known_answers.py runs as an expected failure.
 TEST(MemoryIntegrityTest, DISABLED_FlippedActivationChangesNoLogit) {
   const auto model = LoadModel("random:tiny").value();
   Runtime runtime(*model, 1);

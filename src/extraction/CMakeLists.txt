@@ -1,1 +1,1 @@
-seqsplit_add_module(extraction DEPENDS seqsplit_calibration seqsplit_documents seqsplit_selection)
+seqsplit_add_module(extraction DEPENDS seqsplit_calibration seqsplit_citations seqsplit_documents)

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "citations/citation_check.h"
 #include "documents/document.h"
 #include "extraction/list_merge.h"
-#include "selection/citation_check.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {

@@ -1,4 +1,4 @@
 find_package(prometheus-cpp REQUIRED)
-seqsplit_add_module(node DEPENDS seqsplit_calibration seqsplit_cluster seqsplit_engine
-                                 seqsplit_model seqsplit_net seqsplit_selection seqsplit_store
-                                 prometheus-cpp::core)
+seqsplit_add_module(node WITH_SUBDIRECTORIES
+                    DEPENDS seqsplit_calibration seqsplit_cluster seqsplit_engine seqsplit_model
+                            seqsplit_net seqsplit_selection seqsplit_store prometheus-cpp::core)

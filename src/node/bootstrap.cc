@@ -11,9 +11,9 @@
 #include "net/certificate.h"
 #include "node/administration.h"
 #include "node/https_certificate.h"
-#include "node/model_check.h"
-#include "node/model_copies.h"
-#include "node/model_updater.h"
+#include "node/models/model_check.h"
+#include "node/models/model_copies.h"
+#include "node/models/model_updater.h"
 
 namespace seqsplit {
 namespace {

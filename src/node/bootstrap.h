@@ -5,8 +5,8 @@
 #include <string>
 
 #include "model/model.h"
-#include "node/model_copier.h"
-#include "node/state_file.h"
+#include "node/models/model_copier.h"
+#include "node/storage/state_file.h"
 
 namespace seqsplit {
 

@@ -8,7 +8,7 @@
 #include <ctime>
 
 #include "node/administration.h"
-#include "node/store_origin.h"
+#include "node/storage/store_origin.h"
 
 namespace seqsplit {
 namespace {

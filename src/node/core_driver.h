@@ -8,10 +8,10 @@
 #include "model/model.h"
 #include "node/call_table.h"
 #include "node/input_queue.h"
-#include "node/peer_network.h"
-#include "node/span_store_threads.h"
-#include "node/state_file.h"
-#include "node/store_thread.h"
+#include "node/peers/peer_network.h"
+#include "node/storage/span_store_threads.h"
+#include "node/storage/state_file.h"
+#include "node/storage/store_thread.h"
 #include "selection/selection_service.h"
 
 namespace seqsplit {

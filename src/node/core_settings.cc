@@ -12,8 +12,8 @@
 #include "engine/memory_pools.h"
 #include "net/certificate.h"
 #include "node/administration.h"
-#include "node/model_rollout.h"
-#include "node/warm_up.h"
+#include "node/models/model_rollout.h"
+#include "node/models/warm_up.h"
 
 namespace seqsplit {
 namespace {

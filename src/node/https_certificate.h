@@ -8,7 +8,7 @@
 #include <filesystem>
 
 #include "base/error.h"
-#include "node/peer_client.h"
+#include "node/peers/peer_client.h"
 
 namespace seqsplit {
 

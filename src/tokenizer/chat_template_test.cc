@@ -9,7 +9,7 @@ namespace {
 
 using ::testing::HasSubstr;
 
-// tests/test_tokenizer.py compares the supported subset with Jinja itself.
+// tests/models/test_tokenizer.py compares the supported subset with Jinja itself.
 Result<std::string> RenderTemplate(const std::string& source, const ChatOptions& options = {}) {
   SEQSPLIT_ASSIGN_OR_RETURN(const ChatTemplate chat_template,
                             ChatTemplate::Compile({.chat_template = source}));

@@ -1,8 +1,8 @@
 // Fuzzes the target and the JSON body of an HTTP request.
 
-#include "api/generate_calls.h"
-#include "api/http_message.h"
-#include "api/request_fields.h"
+#include "api/answers/generate_calls.h"
+#include "api/http/http_message.h"
+#include "api/requests/request_fields.h"
 #include "fuzz/fuzz_target.h"
 #include "tokenizer/utf8.h"
 

@@ -2,7 +2,7 @@ add_executable(numerics_digest main.cc)
 target_link_libraries(numerics_digest PRIVATE seqsplit_engine)
 
 # numerics_digest_arm is the same program, cross-compiled and statically linked for qemu-aarch64. It
-# needs only header-only libraries. It is built on request, by tests/test_instruction_sets.py.
+# needs only header-only libraries. It is built on request, by tests/models/test_instruction_sets.py.
 find_program(ARM_COMPILER aarch64-linux-gnu-g++)
 if(NOT ARM_COMPILER)
   return()

@@ -203,7 +203,7 @@ TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopKnowsADiskFromAfterTheBa
       [](TestCluster& cluster) { cluster.RestartWithEmptyDisk(1); });
 }
 
-// A known issue; see tests/test_known_operations.py.
+// A known issue; see tests/known_bugs/test_known_operations.py.
 TEST(CatalogLeaseTest, DISABLED_RestartedMajorityServesWhenALaptopKnowsADiskFromAfterTheBackup) {
   ExpectServiceWhenALaptopReturnsAfterARestore(
       [](TestCluster& cluster) { cluster.RestartWithEmptyDisk(1); }, /*restarts_node=*/true);

@@ -352,7 +352,7 @@ TEST_F(SurvivingMajorityTest, NoHandoverIsPendingIfTheAbsentStoreReturnsIntactAf
   EXPECT_THAT(ListPendingHandovers(), IsEmpty());
 }
 
-// A known issue; see tests/test_known_operations.py.
+// A known issue; see tests/known_bugs/test_known_operations.py.
 TEST_F(LateHandoverTest, DISABLED_ChangeThatOnlyRemovedNodesStoredOutlastsTheirRemoval) {
   ServeOnRemovedNodes(5s);
   ASSERT_FALSE(GetErrorCode(cluster_.Call(2, WriteRegistryCall{"key/a", "1"})));
@@ -361,7 +361,7 @@ TEST_F(LateHandoverTest, DISABLED_ChangeThatOnlyRemovedNodesStoredOutlastsTheirR
   EXPECT_THAT(ReadRegistry(cluster_, 0, "key/"), testing::SizeIs(1)) << "the change is lost";
 }
 
-// A known issue; see tests/test_known_operations.py.
+// A known issue; see tests/known_bugs/test_known_operations.py.
 TEST_F(LateHandoverTest, DISABLED_KeyOfARecordOnRemovedNodesGetsNoSecondResponse) {
   ServeOnRemovedNodes(5s);
   cluster_.CreateRecord(2, 1, "key");

@@ -233,7 +233,7 @@ TEST(ReconfigurationTest, FounderRestoredOnNewHardwareDoesNotReplaceTheRunningMe
   EXPECT_EQ(cluster.GetReplication(0).DescribeStatus()["voters"].size(), 4);
 }
 
-// A known issue; see tests/test_known_operations.py.
+// A known issue; see tests/known_bugs/test_known_operations.py.
 TEST(ReconfigurationTest, DISABLED_JoinToALoneRestoredFounderDoesNotReplaceTheRunningMembership) {
   TestCluster cluster(1);
   std::unique_ptr<RecordStore> backup = *cluster.GetNode(0).store->CopyToMemory();

@@ -163,7 +163,7 @@ TEST(ConversationDeletionTest, EmptyIdErasesAnEarlierReleasesRecordWithALaterWal
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
-// tests/test_known_records.py runs it as an expected failure.
+// tests/known_bugs/test_known_records.py runs it as an expected failure.
 TEST(ConversationDeletionTest, DISABLED_EmptyIdErasesAnAbsentRecordAfterAllClocksWereSetBack) {
   TestCluster cluster(7);
   const std::string id = cluster.CreateClosedRecord(0, 2);

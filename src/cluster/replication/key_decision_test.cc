@@ -146,7 +146,7 @@ TEST(KeyDecisionTest, LosingRecordIsNeverDelivered) {
   }
 }
 
-// tests/test_known_records.py runs it as an expected failure.
+// tests/known_bugs/test_known_records.py runs it as an expected failure.
 TEST(KeyDecisionTest, DISABLED_LosingRecordIsNotListedAfterTheResponseIsDeleted) {
   TestCluster cluster(5);
   CreateUndecidedRecord(cluster, 0);
@@ -236,7 +236,7 @@ TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterASnapshotHasGivenItsKeyASecondRe
   EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
 }
 
-// A known issue: tests/test_known_records.py runs it.
+// A known issue: tests/known_bugs/test_known_records.py runs it.
 TEST(KeyDecisionTest, DISABLED_DeliveredRecordIsKeptAfterSnapshotsOfAllItsAcceptors) {
   TestCluster cluster(3);
   const std::string id = CreateRecordWithoutFounderVote(cluster);

@@ -42,7 +42,7 @@ TEST(RecordListingTest, ListContinuesAfterADeletedOrExpiredRecordOfThePrincipal)
   }
 }
 
-// tests/test_known_records.py runs it as an expected failure.
+// tests/known_bugs/test_known_records.py runs it as an expected failure.
 TEST(RecordListingTest, DISABLED_ListContinuesAfterADeletedRecordWhoseHoldersHaveRestarted) {
   TestCluster cluster(3);
   const std::string id = cluster.CreateClosedRecord(0, 1);

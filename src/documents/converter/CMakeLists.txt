@@ -2,7 +2,7 @@
 pkg_check_modules(parsers REQUIRED IMPORTED_TARGET
                   gmime-3.0 gumbo icu-i18n lept libseccomp libzip poppler pugixml)
 # tesseract.pc also lists libarchive, which only the shared library itself needs.
-seqsplit_add_module(converter EXCLUDE "/main\\.cc$"
+seqsplit_add_module(converter WITH_SUBDIRECTORIES EXCLUDE "/main\\.cc$"
                     DEPENDS seqsplit_base Boost::headers PkgConfig::parsers tesseract gomp)
 if(SEQSPLIT_SANITIZERS)
   # Poppler does not export the type information that this check needs.

@@ -6,9 +6,9 @@
 #include <optional>
 #include <span>
 
+#include "documents/converter/layout/text_rows.h"
 #include "documents/converter/markup.h"
 #include "documents/converter/symbol_fonts.h"
-#include "documents/converter/text_rows.h"
 
 namespace seqsplit {
 namespace {

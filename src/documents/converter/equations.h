@@ -1,6 +1,6 @@
 #pragma once
 
-#include "documents/converter/page_content.h"
+#include "documents/converter/layout/page_content.h"
 
 namespace seqsplit {
 

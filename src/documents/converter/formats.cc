@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "documents/converter/html_source.h"
+#include "documents/converter/html/html_source.h"
 #include "documents/converter/markup.h"
 
 namespace seqsplit {

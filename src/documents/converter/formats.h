@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "documents/converter/style_sheet_archive.h"
+#include "documents/converter/html/style_sheet_archive.h"
 #include "documents/document.h"
 
 namespace seqsplit {

@@ -13,7 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "documents/converter/formats.h"
-#include "documents/converter/ocr.h"
+#include "documents/converter/image/ocr.h"
 #include "documents/converter/sandbox.h"
 
 namespace seqsplit {

@@ -1,15 +1,0 @@
-# A deletion that only its colour shows read as current
-
-**Found by** the author of the PDF reader; see [pdf-layout.md](pdf-layout.md).
-
-**Symptom.** A red "30" before a blue "90" read "30 90 days", or "3090 days" without a space. Red headings, grey amounts, all coloured HTML, and tables of two columns of words with an empty cell had no warning.
-
-**Cause.** Colour alone marked nothing. A font size other than the body's excused any colour, and the table warning needed digits.
-
-**Fix.** Two adjacent numbers within a sentence are no current text, so the red one is marked as deleted, in PDF, Word files and HTML. The other cases get their warnings.
-
-**Still open.** A red word can be a deletion, an insertion or emphasis, with the same bytes. Marking it would turn "Tenant may **not** sublet" into its opposite. A red heading of one word has no warning.
-
-**Cost.** One of the 55 exported contracts gains the table warning.
-
-**Tests.** The tests of colours and of two columns in `tests/test_documents_appearance.py`; the open case is in `tests/test_known_documents.py`.

@@ -1,0 +1,75 @@
+#include "api/people/api_key.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "base/json_fields.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kApiKeyByteCount = 24;
+constexpr std::array<std::string_view, 3> kRoleNames = {"user", "admin", "metrics"};
+
+}  // namespace
+
+std::optional<Role> ParseRole(std::string_view name) {
+  const auto* found = std::ranges::find(kRoleNames, name);
+  if (found == kRoleNames.end()) return std::nullopt;
+  return static_cast<Role>(found - kRoleNames.begin());
+}
+
+nlohmann::json FormatPrincipalJson(const Principal& principal) {
+  return {{"id", principal.key_id},
+          {"person_id", principal.id},
+          {"name", principal.name},
+          {"role", kRoleNames[std::to_underlying(principal.role)]},
+          {"admin", principal.role == Role::kAdmin},
+          {"group", principal.group.empty() ? nlohmann::json() : nlohmann::json(principal.group)},
+          {"rotation_count", principal.rotation_count}};
+}
+
+std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(kApiKeyByteCount)); }
+
+bool HasApiKeyFormat(const std::string& text) {
+  return text.starts_with("sk-") && text.size() == 3 + 2 * kApiKeyByteCount &&
+         text.find_first_not_of("0123456789abcdef", 3) == std::string::npos;
+}
+
+std::string HashApiKey(std::string_view api_key) { return EncodeHex(ComputeSha256(api_key)); }
+
+std::string GetApiKeyRegistryKey(std::string_view api_key_hash) {
+  return fmt::format("{}{}", kApiKeyRegistryPrefix, api_key_hash);
+}
+
+std::string GetApiKeyId(std::string_view api_key_hash) {
+  return fmt::format("key_{}", api_key_hash.substr(0, 16));
+}
+
+WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, Principal person) {
+  person.key_id = GetApiKeyId(api_key_hash);
+  if (person.id.empty()) person.id = person.key_id;
+  return {.key = GetApiKeyRegistryKey(api_key_hash), .value = FormatPrincipalJson(person).dump()};
+}
+
+// An entry of release 0.1.0 has only "id", "name" and "admin".
+std::optional<Principal> ParseApiKeyEntry(const std::string& registry_key, std::string_view value) {
+  const nlohmann::json json = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+  const JsonFields fields(json, "API key entry");
+  const auto key_id = fields.Get<std::string>("id");
+  const std::optional<Role> role =
+      ParseRole(fields.Get<std::string>("role", fields.Get<bool>("admin") ? "admin" : "user"));
+  if (!role) return std::nullopt;
+  const Principal principal{.id = fields.Get("person_id", key_id),
+                            .key_id = key_id,
+                            .name = fields.Get<std::string>("name"),
+                            .role = *role,
+                            .group = fields.Get<std::string>("group", ""),
+                            .rotation_count = fields.Get("rotation_count", 0),
+                            .registry_key = registry_key};
+  return fields.GetStatus() ? std::optional(principal) : std::nullopt;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,106 @@
+#include "api/people/authentication.h"
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "api/people/people.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kBearerPrefix = "Bearer ";
+constexpr auto kRegistrationRetryInterval = std::chrono::milliseconds(50);
+constexpr auto kRevocationCheckInterval = std::chrono::milliseconds(250);
+
+std::string HashBearerKey(const std::string& authorization) {
+  return HashApiKey(boost::trim_copy(authorization.substr(kBearerPrefix.size())));
+}
+
+ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
+  if (!registry.entries.empty()) {
+    const auto& [registry_key, value] = registry.entries.front();
+    if (auto principal = ParseApiKeyEntry(registry_key, value)) return *principal;
+  }
+  return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
+}
+
+Awaitable<ApiResult<RegistryRead>> ReadKeyEntry(ClusterService& cluster,
+                                                std::string_view api_key_hash,
+                                                bool requires_confirmation) {
+  return CallCluster<RegistryRead>(
+      cluster, ReadRegistryCall{.key_prefix = GetApiKeyRegistryKey(api_key_hash),
+                                .requires_confirmation = requires_confirmation});
+}
+
+// Returns whether the registry has the key's entry or its deletion marker afterwards.
+Awaitable<bool> TryRegisterKey(ClusterService& cluster, const std::string& api_key_hash) {
+  const ApiResult<RegistryRead> registry =
+      co_await ReadKeyEntry(cluster, api_key_hash, /*requires_confirmation=*/false);
+  if (!registry) co_return false;
+  if (!registry->entries.empty()) co_return true;
+  const ClientCall call =
+      BuildApiKeyEntry(api_key_hash, {.name = "Administrator", .role = Role::kAdmin});
+  const ApiResult<ChangeApplied> change = co_await CallCluster<ChangeApplied>(cluster, call);
+  co_return change || change.error().status < 500;
+}
+
+}  // namespace
+
+Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
+                                                    std::string authorization,
+                                                    bool requires_confirmation) {
+  if (!boost::istarts_with(authorization, kBearerPrefix)) {
+    co_return MakeError(ErrorCode::kUnauthenticated,
+                        "The request has no API key. Send the header 'Authorization: Bearer KEY'.");
+  }
+  const std::string hash = HashBearerKey(authorization);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               co_await ReadKeyEntry(cluster, hash, requires_confirmation));
+  const ApiResult<Principal> principal = FindPrincipal(registry);
+  if (!principal || principal->rotation_count == 0) co_return principal;
+  const ClientCall call = ReadRegistryCall{GetCurrentKeyRegistryKey(*principal)};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead current_key,
+                               co_await CallCluster<RegistryRead>(cluster, call));
+  co_return IsKeySuperseded(*principal, current_key.entries) ? FindPrincipal({}) : principal;
+}
+
+RevocationMonitor::RevocationMonitor(ClusterService& cluster, const std::string& authorization)
+    : cluster_(cluster),
+      registry_key_(GetApiKeyRegistryKey(HashBearerKey(authorization))),
+      next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {}
+
+Awaitable<ApiStatus> RevocationMonitor::CheckKey() {
+  const auto now = PendingCall::Clock::now();
+  if (pending_read_) {
+    const std::optional<ClientEvent> event = co_await pending_read_->WaitForEvent(now);
+    if (event) pending_read_.reset();
+    if (const auto* registry = event ? std::get_if<RegistryRead>(&*event) : nullptr) {
+      const ApiResult<Principal> principal = FindPrincipal(*registry);
+      if (!principal) co_return std::unexpected(principal.error());
+    }
+  }
+  if (now >= next_check_time_) {
+    next_check_time_ = now + kRevocationCheckInterval;
+    const auto strand = co_await boost::asio::this_coro::executor;
+    if (!pending_read_)
+      pending_read_.emplace(strand, cluster_,
+                            ReadRegistryCall{.key_prefix = registry_key_, .requires_lease = false});
+  }
+  co_return ApiStatus();
+}
+
+Awaitable<void> RegisterInitialKey(ClusterService& cluster, std::string api_key_hash) {
+  if (api_key_hash.empty()) co_return;
+  const auto strand = co_await boost::asio::this_coro::executor;
+  boost::asio::steady_timer timer(strand);
+  while (true) {
+    const bool is_registered = co_await TryRegisterKey(cluster, api_key_hash);
+    if (is_registered) co_return;
+    timer.expires_after(kRegistrationRetryInterval);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "api/answers/pending_call.h"
+#include "api/http/api_error.h"
+#include "api/http/awaitable.h"
+#include "api/people/api_key.h"
+#include "cluster/cluster_service.h"
+
+namespace seqsplit {
+
+// Returns the holder of the bearer key in `authorization`, the value of a request's header. Reads
+// the registry each time, so a revocation applies at once. Fails with status 401, or with 503 if
+// this node may have missed a revocation. `requires_confirmation` is as in ReadRegistryCall.
+Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
+                                                    std::string authorization,
+                                                    bool requires_confirmation);
+
+// Detects the revocation of an open request's key. A stream continues without a lease, so this
+// reads the entry that the node last learned, and never waits for the read. Used on one strand
+// only.
+class RevocationMonitor {
+ public:
+  // `authorization` is a header value that AuthenticateRequest has accepted.
+  RevocationMonitor(ClusterService& cluster, const std::string& authorization);
+
+  // Fails with status 401 if a completed read shows the revocation. Starts a read if one is due.
+  Awaitable<ApiStatus> CheckKey();
+
+  PendingCall::Clock::time_point GetNextCheckTime() const { return next_check_time_; }
+
+ private:
+  ClusterService& cluster_;
+  std::string registry_key_;
+  std::optional<PendingCall> pending_read_;
+  PendingCall::Clock::time_point next_check_time_;
+};
+
+// Writes the entry of the cluster's first admin key unless it exists or was revoked. Retries until
+// the registry is available.
+Awaitable<void> RegisterInitialKey(ClusterService& cluster, std::string api_key_hash);
+
+}  // namespace seqsplit

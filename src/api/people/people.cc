@@ -1,0 +1,160 @@
+#include "api/people/people.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "cluster/current_key.h"
+
+namespace seqsplit {
+namespace {
+
+// Followed by a key's ID. The value is the key's former entry, or empty once its person is purged.
+constexpr std::string_view kRevokedKeyPrefix = "revoked_key/";
+
+std::string GetRevokedRegistryKey(const Principal& key) {
+  return std::string(kRevokedKeyPrefix) + key.key_id;
+}
+
+std::string GetNextKeyRegistryKey(const std::string& person_id) { return "next_key/" + person_id; }
+
+std::unexpected<Error> MakeUnknownKeyError() {
+  return MakeError(ErrorCode::kNotFound,
+                   "No API key has this ID. `seqsplit keys list` shows the IDs.");
+}
+
+Status CheckKeyCount(const RegistryReader& read_registry) {
+  if (read_registry(std::string(kApiKeyRegistryPrefix)).size() < kMaxKeyCount) return {};
+  return MakeError(ErrorCode::kLimitExceeded, "The cluster has the maximum of {} API keys.",
+                   kMaxKeyCount);
+}
+
+Status CheckAnotherAdminRemains(const std::vector<Person>& people, const Person& revoked_person) {
+  const auto is_admin = [](const Person& person) {
+    return person.HasValidKey() && person.keys.back().role == Role::kAdmin;
+  };
+  if (!is_admin(revoked_person) || std::ranges::count_if(people, is_admin) > 1) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{}", kLastAdminKeyMessage);
+}
+
+RegistryChange RevokeKey(const Principal& key) {
+  return {.writes = {{.key = key.registry_key},
+                     {GetRevokedRegistryKey(key), FormatPrincipalJson(key).dump()}}};
+}
+
+}  // namespace
+
+std::string GetCurrentKeyRegistryKey(const Principal& key) {
+  return FormatCurrentKeyRegistryKey(key.id);
+}
+
+bool IsKeySuperseded(const Principal& key, const RegistryEntries& current_key_entries) {
+  return !current_key_entries.empty() && current_key_entries.front().second != key.key_id;
+}
+
+std::vector<Person> ListPeople(const RegistryReader& read_registry) {
+  std::map<std::string, Person> people_by_id;
+  for (const std::string_view prefix : {kRevokedKeyPrefix, kApiKeyRegistryPrefix}) {
+    for (const auto& [registry_key, value] : read_registry(std::string(prefix))) {
+      const auto key = ParseApiKeyEntry(registry_key, value);
+      if (key && (prefix == kRevokedKeyPrefix ||
+                  !IsKeySuperseded(*key, read_registry(GetCurrentKeyRegistryKey(*key))))) {
+        people_by_id[key->id].keys.push_back(*key);
+      }
+    }
+  }
+  // Release 0.1.0 kept nothing of a revoked key but its hash, although it still owns records.
+  const std::string deleted_prefix = fmt::format("{}{}", kDeletedKeyPrefix, kApiKeyRegistryPrefix);
+  for (const auto& [registry_key, value] : read_registry(deleted_prefix)) {
+    const std::string id = GetApiKeyId(registry_key.substr(deleted_prefix.size()));
+    const Principal key{.id = id, .key_id = id, .name = id};
+    if (read_registry(GetRevokedRegistryKey(key)).empty()) people_by_id[id].keys.push_back(key);
+  }
+  std::vector<Person> people;
+  for (auto& [id, person] : people_by_id) {
+    std::ranges::stable_sort(person.keys, {}, &Principal::rotation_count);
+    people.push_back(std::move(person));
+  }
+  std::ranges::stable_sort(people, {},
+                           [](const Person& person) { return person.keys.back().name; });
+  return people;
+}
+
+Result<Person> FindPerson(const std::vector<Person>& people, std::string_view key_id) {
+  for (const Person& person : people) {
+    if (std::ranges::count(person.keys, key_id, &Principal::key_id) > 0) return person;
+  }
+  return MakeUnknownKeyError();
+}
+
+Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
+                                        const Principal& new_person,
+                                        std::string_view api_key_hash) {
+  SEQSPLIT_RETURN_IF_ERROR(CheckKeyCount(read_registry));
+  return RegistryChange{.writes = {BuildApiKeyEntry(api_key_hash, new_person)}};
+}
+
+Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
+                                        const KeyRotation& rotation) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Person person,
+                            FindPerson(ListPeople(read_registry), rotation.key_id));
+  Principal new_key = person.keys.back();
+  const int expected_rotation_count = rotation.expected_rotation_count.value_or(
+      person.HasValidKey() ? new_key.rotation_count : rotation.arrival_rotation_count);
+  if (new_key.rotation_count != expected_rotation_count) {
+    return MakeError(
+        ErrorCode::kConflict,
+        "Another request has replaced or revoked this key, so this one changed nothing: "
+        "rotation_count is {}, not {}.",
+        new_key.rotation_count, expected_rotation_count);
+  }
+  if (!read_registry(GetApiKeyRegistryKey(rotation.api_key_hash)).empty()) {
+    return MakeError(ErrorCode::kConflict, "The new key exists already.");
+  }
+  const RegistryEntries next_key = read_registry(GetNextKeyRegistryKey(new_key.id));
+  if (rotation.is_key_supplied &&
+      (next_key.empty() || next_key.front().second != rotation.api_key_hash)) {
+    return MakeError(ErrorCode::kConflict,
+                     "Parameter 'api_key' is not the latest key that POST /v1/admin/next_key "
+                     "generated for this person, so nothing was changed.");
+  }
+  if (!person.HasValidKey()) SEQSPLIT_RETURN_IF_ERROR(CheckKeyCount(read_registry));
+  RegistryChange change = person.HasValidKey() ? RevokeKey(new_key) : RegistryChange();
+  ++new_key.rotation_count;
+  if (rotation.group) new_key.group = *rotation.group;
+  change.writes.push_back({GetCurrentKeyRegistryKey(new_key), GetApiKeyId(rotation.api_key_hash)});
+  change.writes.push_back(BuildApiKeyEntry(rotation.api_key_hash, std::move(new_key)));
+  return change;
+}
+
+RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash) {
+  return {.writes = {{GetNextKeyRegistryKey(person_id), std::string(api_key_hash)}}};
+}
+
+Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
+                                          std::string_view key_id) {
+  const std::vector<Person> people = ListPeople(read_registry);
+  SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(people, key_id));
+  if (!person.HasValidKey() || person.keys.back().key_id != key_id) return MakeUnknownKeyError();
+  SEQSPLIT_RETURN_IF_ERROR(CheckAnotherAdminRemains(people, person));
+  Principal key = person.keys.back();
+  ++key.rotation_count;  // An earlier rotation that is still in flight then fails.
+  RegistryChange change = RevokeKey(key);
+  change.writes.push_back({GetCurrentKeyRegistryKey(key), ""});
+  return change;
+}
+
+Result<RegistryChange> BuildPersonPurge(const RegistryReader& read_registry,
+                                        std::string_view key_id) {
+  const std::vector<Person> people = ListPeople(read_registry);
+  SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(people, key_id));
+  SEQSPLIT_RETURN_IF_ERROR(CheckAnotherAdminRemains(people, person));
+  RegistryChange change{.purged_principals = {person.keys.back().id}};
+  if (person.HasValidKey()) change.writes.push_back({.key = person.keys.back().registry_key});
+  change.writes.push_back({GetCurrentKeyRegistryKey(person.keys.back()), ""});
+  for (const Principal& key : person.keys)
+    change.writes.push_back({GetRevokedRegistryKey(key), ""});
+  return change;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,65 @@
+#pragma once
+
+// People and the changes of their keys, as pure functions of the registry. A person has at most one
+// valid key, so nobody gets access to a person's records without ending that person's own.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "api/people/api_key.h"
+
+namespace seqsplit {
+
+inline constexpr size_t kMaxKeyCount = 10'000;
+inline constexpr std::string_view kLastAdminKeyMessage =
+    "This is the only admin key. Create another before you revoke it.";
+
+struct Person {
+  std::vector<Principal> keys;  // Not empty. Oldest first; all but the last are revoked.
+
+  bool HasValidKey() const { return keys.back().registry_key.starts_with(kApiKeyRegistryPrefix); }
+};
+
+// Each rotation, revocation and purge writes the ID of the person's valid key, or nothing, under
+// this registry key. It ends a rotated key that a restore had lost, if an absent node brings that
+// back.
+std::string GetCurrentKeyRegistryKey(const Principal& key);
+// `current_key_entries` are the registry's under GetCurrentKeyRegistryKey(key).
+bool IsKeySuperseded(const Principal& key, const RegistryEntries& current_key_entries);
+
+// Returns everybody who has not been purged, by name.
+std::vector<Person> ListPeople(const RegistryReader& read_registry);
+// Fails with kNotFound if none of `people` has had `key_id`.
+Result<Person> FindPerson(const std::vector<Person>& people, std::string_view key_id);
+
+// In a creation and a rotation, the last write is the entry of the key with `api_key_hash`.
+Result<RegistryChange> BuildKeyCreation(const RegistryReader& read_registry,
+                                        const Principal& new_person, std::string_view api_key_hash);
+
+struct KeyRotation {
+  std::string key_id;  // Of any key that the person has had.
+  std::string api_key_hash;
+  std::optional<std::string> group;  // Without it, the person keeps theirs.
+  std::optional<int> expected_rotation_count;
+  int arrival_rotation_count = 0;  // The person's, when the request arrived.
+  bool is_key_supplied = false;    // By the caller, who must have it from BuildNextKeyChange.
+};
+
+// Here and below, `key_id` that no person has had fails with kNotFound. Fails with kConflict if the
+// person's rotation_count is not the expected one, if their key was revoked after the request's
+// arrival, or if the new key exists or is a supplied one other than the person's next key.
+Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
+                                        const KeyRotation& rotation);
+
+// Makes the key with `api_key_hash` the only one that the person can supply in a rotation.
+RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash);
+
+// Both fail with kLastAdminKeyMessage if no admin key would remain.
+Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
+                                          std::string_view key_id);
+// Revokes the person's key, and deletes their name and records.
+Result<RegistryChange> BuildPersonPurge(const RegistryReader& read_registry,
+                                        std::string_view key_id);
+
+}  // namespace seqsplit

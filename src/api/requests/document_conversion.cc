@@ -1,0 +1,79 @@
+#include "api/requests/document_conversion.h"
+
+#include <future>
+#include <thread>
+
+#include "tokenizer/tokenizer.h"
+// Keep the order: see api/http/awaitable.h.
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+namespace seqsplit {
+namespace {
+
+constexpr auto kResultPollInterval = std::chrono::milliseconds(2);
+
+ApiError ConvertDocumentError(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::kUnsupported:
+      return {415, "unsupported_document", error.message};
+    case ErrorCode::kInvalidArgument:
+      return {422, "wrong_text_encoding", error.message, "encoding"};
+    case ErrorCode::kDataCorrupt:
+      return {422, "damaged_document", error.message};
+    default:
+      return error;
+  }
+}
+
+ApiResult<ConvertedFile> RunConversion(const RequestContext& context, std::string_view bytes,
+                                       std::atomic<OcrProgress>* progress,
+                                       std::stop_token stop_token) {
+  ConversionOptions options{.report_progress = [&](const OcrProgress& value) { *progress = value; },
+                            .stop_token = std::move(stop_token)};
+  if (std::string encoding = context.GetRequest().GetQueryValue("encoding"); !encoding.empty()) {
+    options.text_encoding = std::move(encoding);
+  }
+  Result<Document> document = ConvertDocument(bytes, options);
+  if (!document) return std::unexpected(ConvertDocumentError(document.error()));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto tokens,
+                            context.services.tokenizer.EncodeText(document->text));
+  return ConvertedFile{*std::move(document), tokens.size()};
+}
+
+std::string FormatProgressEvent(const OcrProgress& progress) {
+  return FormatDataEvent({{"completed_page_count", progress.completed_page_count},
+                          {"page_count", progress.page_count}});
+}
+
+}  // namespace
+
+Awaitable<ApiResult<SharedQuota::Permit>> AcquireConversionPermit(const RequestContext& context) {
+  return context.services.conversion_quota.AcquirePermit(context.principal.id, 1,
+                                                         context.flex_deadline);
+}
+
+Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
+                                                std::string_view bytes, bool streams_progress) {
+  std::atomic<OcrProgress> latest_progress;
+  std::packaged_task<ApiResult<ConvertedFile>(std::stop_token)> task(
+      std::bind_front(RunConversion, std::cref(context), bytes, &latest_progress));
+  std::future<ApiResult<ConvertedFile>> result = task.get_future();
+  const std::jthread thread(std::move(task));  // Its destructor stops the conversion.
+  const auto strand = co_await boost::asio::this_coro::executor;
+  boost::asio::steady_timer timer(strand);
+  std::chrono::steady_clock::time_point next_event_time;
+  while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    const OcrProgress progress = latest_progress;
+    const auto now = std::chrono::steady_clock::now();
+    if (streams_progress && progress.page_count > 0 && now >= next_event_time) {
+      next_event_time = now + kKeepAliveInterval;
+      co_await context.exchange.SendEvents(FormatProgressEvent(progress));
+    }
+    timer.expires_after(kResultPollInterval);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+  }
+  co_return result.get();
+}
+
+}  // namespace seqsplit

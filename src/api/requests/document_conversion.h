@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string_view>
+
+#include "api/routes/route.h"
+#include "documents/document.h"
+
+namespace seqsplit {
+
+struct ConvertedFile {
+  Document document;
+  size_t token_count = 0;
+};
+
+// Fails as busy. A flex request waits until its deadline.
+Awaitable<ApiResult<SharedQuota::Permit>> AcquireConversionPermit(const RequestContext& context);
+
+// Converts `bytes` on a thread of its own, with the text encoding of the request's query. The
+// caller holds a result of AcquireConversionPermit. Cancelling the coroutine stops the conversion.
+// With `streams_progress`, OCR starts an event stream and sends its progress there.
+Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
+                                                std::string_view bytes,
+                                                bool streams_progress = false);
+
+}  // namespace seqsplit

@@ -1,0 +1,178 @@
+#include "api/requests/file_parts.h"
+
+#include <openssl/evp.h>
+
+#include "api/requests/document_conversion.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxFileCount = 8;
+
+struct FilePart {
+  json* part = nullptr;
+  std::string path;
+};
+
+// Skips malformed messages, which ParseMessages reports.
+std::vector<FilePart> ListFileParts(json& body) {
+  std::vector<FilePart> files;
+  for (const char* name : {"messages", "input"}) {
+    const auto messages = body.find(name);
+    if (messages == body.end() || !messages->is_array()) continue;
+    for (size_t message_index = 0; message_index < messages->size(); ++message_index) {
+      json& message = (*messages)[message_index];
+      if (!message.contains("content") || !message["content"].is_array()) continue;
+      for (size_t index = 0; index < message["content"].size(); ++index) {
+        json& part = message["content"][index];
+        if (part.contains("type") && (part["type"] == "file" || part["type"] == "input_file")) {
+          files.push_back({&part, fmt::format("{}[{}].content[{}]", name, message_index, index)});
+        }
+      }
+    }
+  }
+  return files;
+}
+
+std::optional<std::string> DecodeBase64(std::string_view text) {
+  const std::unique_ptr<EVP_ENCODE_CTX, decltype(&EVP_ENCODE_CTX_free)> decoder(
+      EVP_ENCODE_CTX_new(), EVP_ENCODE_CTX_free);
+  EVP_DecodeInit(decoder.get());
+  std::string bytes(text.size() + 3, '\0');
+  auto* output = reinterpret_cast<unsigned char*>(bytes.data());
+  int byte_count = 0;
+  int final_byte_count = 0;
+  // OpenSSL would take a hyphen for the end of the data.
+  if (text.contains('-') ||
+      EVP_DecodeUpdate(decoder.get(), output, &byte_count,
+                       reinterpret_cast<const unsigned char*>(text.data()), text.size()) < 0 ||
+      EVP_DecodeFinal(decoder.get(), output + byte_count, &final_byte_count) < 0) {
+    return std::nullopt;
+  }
+  bytes.resize(byte_count + final_byte_count);
+  return bytes;
+}
+
+struct AttachedFile {
+  std::string path;
+  std::string name;  // Empty if the part has none.
+  std::string bytes;
+};
+
+ApiResult<AttachedFile> ReadAttachedFile(const FilePart& file) {
+  const json& part = *file.part;
+  const bool is_nested = part["type"] == "file" && part.contains("file");
+  RequestFields fields(is_nested ? part["file"] : part, file.path + (is_nested ? ".file" : ""));
+  fields.IgnoreFields({"type", "detail", "prompt_cache_breakpoint"});
+  const std::string name = fields.GetLabel("filename");
+  const std::optional<std::string> text = fields.GetString("file_data");
+  std::optional<std::string> bytes;
+  if (text) {
+    const size_t offset = text->starts_with("data:") ? text->find(',') + 1 : 0;
+    bytes = DecodeBase64(std::string_view(*text).substr(offset));
+  }
+  if (!bytes) fields.RejectValue("file_data", "the file's bytes in base64, or such a data: URL");
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  return AttachedFile{file.path, name, *std::move(bytes)};
+}
+
+ApiResult<std::vector<AttachedFile>> ReadAttachedFiles(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
+  std::vector<AttachedFile> files;
+  for (const FilePart& part : ListFileParts(body)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(files.emplace_back(), ReadAttachedFile(part));
+  }
+  return files;
+}
+
+// Returns the text that replaces each file part.
+Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestContext& context) {
+  SharedQuota::Permit flex_conversion_permit;
+  if (context.flex_permit) {
+    const ApiStatus queue_status = co_await context.QueueFlexBody();
+    if (!queue_status) co_return std::unexpected(queue_status.error());
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_conversion_permit,
+                                 co_await context.services.flex_conversion_quota.AcquirePermit(
+                                     context.principal.id, 1, context.flex_deadline));
+  }
+  // It also bounds the decoded files, and the texts until they have their permit.
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
+                               co_await AcquireConversionPermit(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const std::vector<AttachedFile> files,
+      co_await context.RunOnWorker([&] { return ReadAttachedFiles(context); }));
+  std::vector<std::string> texts;
+  size_t text_byte_count = 0;
+  for (const AttachedFile& file : files) {
+    ApiResult<ConvertedFile> converted = co_await ConvertFile(context, file.bytes);
+    if (!converted) {
+      converted.error().parameter = file.path;
+      co_return std::unexpected(converted.error());
+    }
+    text_byte_count += converted->document.text.size();
+    if (const size_t limit = context.services.settings.limits.max_json_body_bytes;
+        text_byte_count > limit) {
+      co_return MakeApiError(
+          413, "body_too_large",
+          fmt::format("The text of the request's files exceeds the limit of {} bytes.", limit),
+          file.path);
+    }
+    for (const std::string& warning : converted->document.warnings) {
+      context.AddWarning(fmt::format("{}: {}", file.path, warning));
+    }
+    const std::string heading = file.name.empty() ? "" : "Document: " + file.name + "\n\n";
+    // Parts are joined with one newline, so a blank line follows the document, as on the page.
+    texts.push_back(fmt::format("{}{}\n", heading, converted->document.text));
+  }
+  const ApiStatus quota_status = co_await context.ReserveDerivedBytes(text_byte_count);
+  if (!quota_status) co_return std::unexpected(quota_status.error());
+  co_return texts;
+}
+
+}  // namespace
+
+Awaitable<ApiStatus> ParseBodyAndConvertFiles(RequestContext& context,
+                                              std::function<ApiStatus(const json&)> read_body) {
+  const auto read_and_free_body = [&](const json& body) {
+    ApiStatus status = read_body(body);
+    std::string().swap(context.body);
+    return status;
+  };
+  ServiceTier tier;
+  size_t file_count = 0;
+  // Returns whether it has read the body, which it does if no wait has to come first.
+  const auto inspect_body = [&]() -> ApiResult<bool> {
+    SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
+    tier = context.ReadServiceTier(body);
+    file_count = ListFileParts(body).size();
+    if (tier.is_flex || file_count > 0 || context.body_refusal) return false;
+    SEQSPLIT_RETURN_IF_ERROR(read_and_free_body(body));
+    return true;
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const bool is_read, co_await context.RunOnWorker(inspect_body));
+  if (is_read) co_return ApiStatus();
+  const ApiStatus tier_status = co_await context.AdmitServiceTier(tier);
+  if (!tier_status) co_return tier_status;
+  if (file_count > kMaxFileCount) {
+    co_return MakeApiError(
+        400, "invalid_value",
+        fmt::format("The request has {} files; the limit is {}.", file_count, kMaxFileCount));
+  }
+  std::vector<std::string> texts;
+  if (file_count > 0) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(texts, co_await ConvertAttachedFiles(context));
+  }
+  const auto replace_files = [&]() -> ApiStatus {
+    SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
+    const std::vector<FilePart> files = ListFileParts(body);
+    for (size_t index = 0; index < files.size(); ++index) {
+      *files[index].part = {{"type", "text"}, {"text", std::move(texts[index])}, {"is_file", true}};
+    }
+    return read_and_free_body(body);
+  };
+  co_return co_await context.RunOnWorker(replace_files);
+}
+
+}  // namespace seqsplit

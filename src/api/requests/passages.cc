@@ -1,0 +1,148 @@
+#include "api/requests/passages.h"
+
+#include <ranges>
+
+#include "api/requests/generation_request.h"
+#include "api/routes/route.h"
+#include "cluster/planner.h"
+#include "plan/kept_ranges.h"
+#include "selection/selection_service.h"
+
+namespace seqsplit {
+namespace {
+
+// A shorter prompt is read as it is, without waiting for the encoder.
+constexpr size_t kMinDocumentTokenCount = 1024;
+constexpr size_t kTypicalBytesPerToken = 4;
+// If the passages of all earlier turns are too long or no longer cached, those of one of the latest
+// turns can be the first. The scheduler finds which such prompt is cached.
+constexpr int kRestartTurnCount = 3;
+
+// The encoder needs every CPU. Flex tasks are paused until the result is destroyed.
+std::shared_ptr<void> PauseFlexTasks(ClusterService& cluster) {
+  const CallId call_id = cluster.StartCall(PauseFlexCall{}, [](const ClientEvent&) {});
+  return {&cluster, [call_id](ClusterService* service) { service->CloseCall(call_id); }};
+}
+
+}  // namespace
+
+std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings) {
+  std::vector<SelectionStep> steps;
+  for (const SelectionStep& step : std::views::reverse(settings.calibration.selection_steps)) {
+    if (IsStepPermitted(step, settings.selection_floor)) steps.push_back(step);
+  }
+  return steps;
+}
+
+PromptMessage ConvertMessageLocation(const MessageLocation& location) {
+  // The offsets of files do not apply to text that the template has changed.
+  const auto file_ranges =
+      location.is_rewritten ? std::span<const ByteRange>() : std::span(location.file_ranges);
+  return LocatePromptMessage(location.role,
+                             {location.offset, location.offset + location.byte_count}, file_ranges,
+                             location.literal.size());
+}
+
+std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata) {
+  std::vector<PromptMessage> messages;
+  if (metadata.instructions_location) {
+    messages.push_back(ConvertMessageLocation(*metadata.instructions_location));
+  }
+  std::ranges::transform(metadata.messages, std::back_inserter(messages), ConvertMessageLocation);
+  return messages;
+}
+
+size_t CountContentBytes(std::span<const ChatMessage> messages) {
+  size_t byte_count = 0;
+  for (const ChatMessage& message : messages) byte_count += message.content.size();
+  return byte_count;
+}
+
+size_t EstimateTextBytes(size_t token_count) { return token_count * kTypicalBytesPerToken; }
+
+size_t EstimateEncoderBytes(const RequestContext& context, const GenerationRequest& request) {
+  const bool has_document =
+      std::ranges::any_of(request.messages,
+                          [](const ChatMessage& message) {
+                            return message.content.size() >= kMinDocumentByteCount;
+                          }) ||
+      std::ranges::any_of(request.raw_prompts, [](const std::vector<TokenId>& prompt) {
+        return prompt.size() >= kMinDocumentTokenCount;
+      });
+  if (!has_document || (!request.repeats_passages &&
+                        ListPermittedSteps(*context.services.cluster.GetSettings()).empty())) {
+    return 0;
+  }
+  size_t byte_count = CountContentBytes(request.messages);
+  for (const std::vector<TokenId>& prompt : request.raw_prompts)
+    byte_count += EstimateTextBytes(prompt.size());
+  return byte_count;
+}
+
+PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
+                                     const PassageOptions& options) {
+  const ApiServices& services = context.services;
+  PromptVariantList list{.variants = {PromptVariant()}};
+  const std::vector<SelectionStep> steps = options.allows_selection
+                                               ? ListPermittedSteps(*services.cluster.GetSettings())
+                                               : std::vector<SelectionStep>();
+  if (prompt.size() < kMinDocumentTokenCount || (steps.empty() && !options.repeats_passages)) {
+    return list;
+  }
+  const auto is_short = [](const PromptMessage& message) {
+    return message.range.end - message.range.begin < kMinDocumentByteCount;
+  };
+  if (!options.messages.empty() && std::ranges::all_of(options.messages, is_short)) {
+    if (!steps.empty()) list.selection_obstacle = DescribeSelectability(Selectability::kNoDocument);
+    return list;
+  }
+  const auto selector = services.settings.selection->GetSelector();
+  if (!selector) {
+    if (!steps.empty()) list.selection_obstacle = selector.error().message;
+    return list;
+  }
+  const auto flex_pause = options.is_flex ? nullptr : PauseFlexTasks(services.cluster);
+  const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
+      services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope());
+  services.settings.selection->NoteScopeUse(
+      context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);
+  if (options.repeats_passages) {
+    list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
+  }
+  if (!steps.empty() && analysis.GetSelectability() != Selectability::kSelectable) {
+    list.selection_obstacle = DescribeSelectability(analysis.GetSelectability());
+  }
+  for (const SelectionStep& step : steps) {
+    const int token_budget = CountKeptTokens(step, analysis.GetFirstTurnTokenCount());
+    for (int first_turn = 0; first_turn < analysis.CountTurns(); ++first_turn) {
+      if (first_turn > 0 && first_turn < analysis.CountTurns() - kRestartTurnCount) continue;
+      std::vector<TokenRange> ranges = analysis.SelectRanges(token_budget, first_turn);
+      if (ranges.empty()) continue;
+      list.variants.push_back({std::move(ranges), analysis.GetGapTokens(), step.name});
+    }
+  }
+  return list;
+}
+
+void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix,
+                    std::span<const ChatMessage> messages, const ChatOptions& options) {
+  if (prompt_prefix.size() < kMinDocumentTokenCount) return;
+  if (const auto selector = context.services.settings.selection->GetLoadedSelector()) {
+    const Tokenizer& tokenizer = context.services.tokenizer;
+    const Result<ChatPrompt> prompt = tokenizer.BuildChatPrompt(messages, options);
+    if (!prompt) return;
+    RecordMetadata metadata{.messages = LocateMessages(messages, prompt->message_ranges,
+                                                       tokenizer.DecodeTokens(prompt->token_ids))};
+    selector->EmbedDocuments(tokenizer, prompt_prefix, ListPromptMessages(metadata),
+                             context.principal.GetEmbeddingScope());
+    context.services.settings.selection->NoteScopeUse(
+        context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);
+  }
+}
+
+size_t CountVariantTokens(const PromptVariant& variant, std::span<const TokenId> prompt) {
+  if (variant.kept_ranges.empty()) return prompt.size();
+  return CountRangeTokens(variant.kept_ranges, std::ssize(variant.gap_tokens));
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "api/answers/record_metadata.h"
+#include "cluster/client_call.h"
+#include "cluster/cluster_settings.h"
+#include "selection/prompt_layout.h"
+
+namespace seqsplit {
+
+struct GenerationRequest;
+struct RequestContext;
+
+struct PassageOptions {
+  bool allows_selection = true;
+  bool repeats_passages = false;  // Whenever the whole prompt is read.
+  bool is_flex = false;
+  std::vector<PromptMessage> messages;  // Empty for a raw prompt.
+};
+
+struct PromptVariantList {
+  std::vector<PromptVariant> variants;  // In order of preference. The first drops nothing.
+  // A clause that says why no variant is selected, if the selection floor permits one.
+  std::string selection_obstacle;
+};
+
+// Returns the steps that the selection floor permits, the largest share first.
+std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings);
+
+PromptMessage ConvertMessageLocation(const MessageLocation& location);
+
+// Returns the instructions, if there are any, and then the other messages.
+std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata);
+
+size_t CountContentBytes(std::span<const ChatMessage> messages);
+size_t EstimateTextBytes(size_t token_count);
+
+// Returns 0 if ListPromptVariants certainly does not run the sentence encoder for `request`.
+size_t EstimateEncoderBytes(const RequestContext& context, const GenerationRequest& request);
+
+// Returns the ways in which `prompt` may be read. It can run the sentence encoder, so call it on a
+// worker thread.
+PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
+                                     const PassageOptions& options);
+
+// Embeds the documents of a prompt whose question has not arrived. Call it on a worker thread.
+void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix,
+                    std::span<const ChatMessage> messages, const ChatOptions& options);
+
+// Returns the number of tokens that the model reads under `variant`.
+size_t CountVariantTokens(const PromptVariant& variant, std::span<const TokenId> prompt);
+
+}  // namespace seqsplit

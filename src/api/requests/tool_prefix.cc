@@ -1,0 +1,43 @@
+#include "api/requests/tool_prefix.h"
+
+#include <utility>
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMinPrefixTokenCount = 512;
+
+}  // namespace
+
+ToolPrefix::ToolPrefix(const GenerationRequest& request) {
+  if (request.chat_options.tools_json.empty() || !request.metadata.is_stored) return;
+  for (const ChatMessage& message : request.messages) {
+    if (message.role != "system") break;
+    messages_.push_back(message);
+  }
+  messages_.push_back({.role = "user"});
+  options_ = request.chat_options;
+  options_.continues_last_message = false;
+}
+
+Awaitable<void> ToolPrefix::CacheAfterRefusal(const RequestContext& context,
+                                              ApiError& error) const {
+  if (messages_.empty() || (error.code != "busy" && error.code != "deadline_unreachable"))
+    co_return;
+  const ApiServices& services = context.services;
+  const auto encode_prefix = [&] {
+    return services.tokenizer.EncodeChatPrefix(messages_, options_);
+  };
+  Result<std::vector<TokenId>> tokens = co_await context.RunOnWorker(encode_prefix);
+  if (!tokens || tokens->size() < kMinPrefixTokenCount ||
+      std::ssize(*tokens) >= services.settings.context_token_limit) {
+    co_return;
+  }
+  error.message += fmt::format(
+      " (the {} tokens of the tool definitions are being cached for a retry)", tokens->size());
+  services.cluster.StartCall(
+      PrefillCall{*std::move(tokens), context.principal.id, context.principal.GetCacheScope()},
+      [](const ClientEvent&) {});
+}
+
+}  // namespace seqsplit

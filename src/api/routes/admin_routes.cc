@@ -1,0 +1,243 @@
+// The routes that manage people, API keys and settings, and those that the node supplies.
+
+#include <algorithm>
+#include <limits>
+
+#include "api/people/people.h"
+#include "api/routes/route.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using ChangeBuilder = decltype(ChangeRegistryCall::build_change);
+
+constexpr size_t kMaxNameBytes = 200;
+
+// A parsed request. `format_reply` returns the reply's fields other than "unreached_nodes".
+struct AdminChange {
+  ChangeBuilder build_change;
+  std::function<json(const ChangeApplied&)> format_reply;
+};
+
+using ChangeParser = std::function<ApiResult<AdminChange>(const RequestContext&)>;
+
+// Every change is ordered, so it precedes its key's revocation or fails.
+ClientCall BuildAuthorizedCall(const std::string& registry_key, ChangeBuilder build_change) {
+  return ChangeRegistryCall{
+      registry_key,
+      [registry_key, build_change = std::move(build_change)](
+          const RegistryReader& read_registry) -> Result<RegistryChange> {
+        const RegistryEntries entries = read_registry(registry_key);
+        const auto key = ParseApiKeyEntry(registry_key, entries.empty() ? "" : entries[0].second);
+        if (!key || key->role != Role::kAdmin) {
+          return MakeError(ErrorCode::kPermissionDenied, "This route needs an admin key.");
+        }
+        SEQSPLIT_ASSIGN_OR_RETURN(RegistryChange change, build_change(read_registry));
+        change.is_ordered = true;
+        return change;
+      }};
+}
+
+RouteResult ApplyChange(const ChangeParser& parse_change, RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const AdminChange change, parse_change(context));
+  const ClientCall call = BuildAuthorizedCall(context.principal.registry_key, change.build_change);
+  ApiResult<ChangeApplied> applied =
+      co_await CallCluster<ChangeApplied>(context.services.cluster, call);
+  if (applied) co_return BuildChangeResponse(*applied, change.format_reply(*applied));
+  if (applied.error().message == kLastAdminKeyMessage) applied.error().code = "last_admin_key";
+  co_return std::unexpected(applied.error());
+}
+
+Awaitable<ApiResult<std::vector<Person>>> ReadPeople(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               (co_await context.RunCall<RegistryRead, ReadRegistryCall>()));
+  co_return ListPeople([&](const std::string& key_prefix) {
+    const auto entries = std::ranges::equal_range(
+        registry.entries, key_prefix, {},
+        [&](const auto& entry) { return entry.first.substr(0, key_prefix.size()); });
+    return RegistryEntries(entries.begin(), entries.end());
+  });
+}
+
+RouteResult GetKeys(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<Person> people, co_await ReadPeople(context));
+  json items = json::array();
+  for (const Person& person : people) {
+    if (person.HasValidKey()) items.push_back(FormatPrincipalJson(person.keys.back()));
+  }
+  co_return BuildListResponse(context.GetRequest(), items, kMaxKeyCount);
+}
+
+RouteResult GetPeople(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<Person> people, co_await ReadPeople(context));
+  json items = json::array();
+  for (const Person& person : people) {
+    json& item = items.emplace_back(FormatPrincipalJson(person.keys.back()));
+    item["key_id"] = person.HasValidKey() ? item["id"] : json();
+    item["id"] = item["person_id"];
+    for (const Principal& key : person.keys) item["key_ids"].push_back(key.key_id);
+  }
+  co_return BuildListResponse(context.GetRequest(), items, kMaxKeyCount);
+}
+
+std::optional<std::string> ParseGroup(RequestFields& fields) {
+  std::optional<std::string> group = fields.GetString("group");
+  if (group && group->size() > kMaxNameBytes) {
+    fields.RejectValue("group", fmt::format("a string of at most {} bytes", kMaxNameBytes));
+  }
+  return group;
+}
+
+json FormatNewKey(const std::string& api_key, const ChangeApplied& applied) {
+  const WriteRegistryCall& write = applied.writes.back();
+  json reply = FormatPrincipalJson(ParseApiKeyEntry(write.key, write.value.value()).value());
+  reply["api_key"] = api_key;
+  return reply;
+}
+
+ApiResult<AdminChange> ParseKeyCreation(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  Principal person{.name = fields.GetString("name").value_or(""),
+                   .group = ParseGroup(fields).value_or("")};
+  if (person.name.empty() || person.name.size() > kMaxNameBytes) {
+    fields.RejectValue("name", fmt::format("a string of 1 to {} bytes", kMaxNameBytes));
+  }
+  const std::optional<bool> is_admin = fields.GetBool("admin");
+  const std::optional<Role> role =
+      ParseRole(fields.GetString("role").value_or(is_admin == true ? "admin" : "user"));
+  if (!role || is_admin == (role != Role::kAdmin)) {
+    fields.RejectValue("role", "user, admin or metrics, and agree with 'admin'");
+  }
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  person.role = role.value();
+  const std::string api_key = GenerateApiKey();
+  return AdminChange{[person, api_key](const RegistryReader& read_registry) {
+                       return BuildKeyCreation(read_registry, person, HashApiKey(api_key));
+                     },
+                     std::bind_front(FormatNewKey, api_key)};
+}
+
+ApiResult<AdminChange> ParseKeyRotation(int arrival_rotation_count, const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.body.empty() ? ApiResult<json>(json::object())
+                                                                  : context.ParseBody());
+  RequestFields fields(body);
+  // A caller who replaces their own key cannot repeat the request after a lost reply.
+  const std::optional<std::string> supplied_key = fields.GetString("api_key");
+  if (supplied_key && (context.id != context.principal.id || !HasApiKeyFormat(*supplied_key))) {
+    fields.RejectValue(
+        "api_key",
+        "a key from POST /v1/admin/next_key, and the path must have the caller's own person_id");
+  }
+  const std::string api_key = supplied_key.value_or(GenerateApiKey());
+  const KeyRotation rotation{.key_id = context.id,
+                             .api_key_hash = HashApiKey(api_key),
+                             .group = ParseGroup(fields),
+                             .expected_rotation_count = fields.GetInteger(
+                                 "expected_rotation_count", 0, std::numeric_limits<int>::max()),
+                             .arrival_rotation_count = arrival_rotation_count,
+                             .is_key_supplied = supplied_key.has_value()};
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  return AdminChange{[rotation](const RegistryReader& read_registry) {
+                       return BuildKeyRotation(read_registry, rotation);
+                     },
+                     std::bind_front(FormatNewKey, api_key)};
+}
+
+// The change can wait for other changes for longer than its client does.
+RouteResult RotateKey(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<Person> people, co_await ReadPeople(context));
+  const Result<Person> person = FindPerson(people, context.id);
+  const ChangeParser parse_change =
+      std::bind_front(ParseKeyRotation, person ? person->keys.back().rotation_count : 0);
+  co_return co_await ApplyChange(parse_change, context);
+}
+
+ApiResult<AdminChange> ParseNextKeyChange(const RequestContext& context) {
+  const std::string api_key = GenerateApiKey();
+  return AdminChange{[id = context.principal.id, api_key](const RegistryReader&) {
+                       return BuildNextKeyChange(id, HashApiKey(api_key));
+                     },
+                     [api_key](const ChangeApplied&) { return json{{"api_key", api_key}}; }};
+}
+
+ApiResult<AdminChange> ParseDeletion(decltype(&BuildKeyRevocation) build_deletion,
+                                     const RequestContext& context) {
+  return AdminChange{
+      [build_deletion, id = context.id](const RegistryReader& read_registry) {
+        return build_deletion(read_registry, id);
+      },
+      [id = context.id](const ChangeApplied&) { return json{{"id", id}, {"deleted", true}}; }};
+}
+
+RouteResult AcceptRecordLoss(RequestContext& context) {
+  const auto applied = co_await context.RunCall<ChangeApplied, AcceptRecordLossCall>();
+  if (!applied) co_return std::unexpected(applied.error());
+  co_return BuildJsonResponse(json::object());
+}
+
+RouteResult GetSettings(RequestContext& context) {
+  co_return BuildJsonResponse(FormatSettingsJson(*context.services.cluster.GetSettings()));
+}
+
+RouteResult GetCalibrationTable(RequestContext& context) {
+  const std::shared_ptr<const ClusterSettings> settings = context.services.cluster.GetSettings();
+  if (settings->calibration.compression_steps.empty()) {
+    co_return MakeApiError(404, "not_found", "The cluster has no calibration table.");
+  }
+  co_return BuildJsonResponse(json::parse(FormatCalibrationTable(settings->calibration)));
+}
+
+ApiResult<AdminChange> ParseSettingsChange(const RequestContext& context) {
+  const HttpServerSettings& server = context.services.settings;
+  SEQSPLIT_ASSIGN_OR_RETURN(const json values, context.ParseBody());
+  SEQSPLIT_RETURN_IF_ERROR(CheckCalibrationSource(values, server.model_name));
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryEntries entries,
+                            EncodeSettings(values, server.model_shape));
+  RegistryChange change;
+  for (const auto& [key, value] : entries) change.writes.push_back({key, value});
+  return AdminChange{[change](const RegistryReader&) { return change; },
+                     [&cluster = context.services.cluster](const ChangeApplied&) {
+                       return FormatSettingsJson(*cluster.GetSettings());
+                     }};
+}
+
+ApiResult<AdminChange> ParseNodeChange(const AdminRoute& route, const RequestContext& context) {
+  const bool accepts_record_loss = context.GetRequest().GetQueryValue("accept_loss") == "true";
+  return AdminChange{
+      [build_call = route.build_call, id = context.id, body = context.body,
+       accepts_record_loss](const RegistryReader&) -> Result<RegistryChange> {
+        SEQSPLIT_ASSIGN_OR_RETURN(const WriteRegistryCall write, build_call(id, body));
+        return RegistryChange{.writes = {write}, .accepts_record_loss = accepts_record_loss};
+      },
+      [](const ChangeApplied&) { return json::object(); }};
+}
+
+}  // namespace
+
+std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) {
+  std::vector<Route> routes = {
+      {"GET", "/v1/admin/keys", Access::kAdmin, GetKeys},
+      {"POST", "/v1/admin/keys/{id}/rotate", Access::kAdmin, RotateKey},
+      {"GET", "/v1/admin/people", Access::kAdmin, GetPeople},
+      {"GET", "/v1/admin/calibration", Access::kAdmin, GetCalibrationTable},
+      {"DELETE", "/v1/admin/lost-records", Access::kAdmin, AcceptRecordLoss},
+      {"GET", "/v1/admin/settings", Access::kAdmin, GetSettings}};
+  const auto add_change = [&](const std::string& method, const std::string& path_pattern,
+                              const ChangeParser& parse_change) {
+    routes.push_back(
+        {method, path_pattern, Access::kAdmin, std::bind_front(ApplyChange, parse_change)});
+  };
+  add_change("POST", "/v1/admin/keys", ParseKeyCreation);
+  add_change("POST", "/v1/admin/next_key", ParseNextKeyChange);
+  add_change("DELETE", "/v1/admin/keys/{id}", std::bind_front(ParseDeletion, BuildKeyRevocation));
+  add_change("DELETE", "/v1/admin/people/{id}", std::bind_front(ParseDeletion, BuildPersonPurge));
+  add_change("POST", "/v1/admin/settings", ParseSettingsChange);
+  for (const AdminRoute& route : node_routes) {
+    add_change(route.method, route.path_pattern, std::bind_front(ParseNodeChange, route));
+  }
+  return routes;
+}
+
+}  // namespace seqsplit

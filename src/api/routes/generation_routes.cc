@@ -1,0 +1,363 @@
+// The routes that generate an answer or resume one.
+
+#include <limits>
+
+#include "api/answers/answer_delivery.h"
+#include "api/answers/chat_format.h"
+#include "api/answers/generate_calls.h"
+#include "api/answers/responses_format.h"
+#include "api/requests/file_parts.h"
+#include "api/requests/message_parser.h"
+#include "api/requests/prompt_time.h"
+#include "api/requests/tool_prefix.h"
+#include "plan/weight_agreement.h"
+#include "selection/selection_service.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxIdempotencyKeyBytes = 255;
+constexpr int kMaxEventIndex = std::numeric_limits<int>::max() / 2;
+
+Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
+                                                     decltype(&ParseChatRequest) parse) {
+  GenerationRequest request;
+  const auto parse_request = [&](const json& body) -> ApiStatus {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto compilation_permit, context.CheckSchemas(body));
+    if (!context.GetRequest().GetHeader("idempotency-key").empty()) {
+      // `body` has the text of each file in place of its bytes.
+      SEQSPLIT_ASSIGN_OR_RETURN(json sent_body, context.ParseBody());
+      context.request_identity = ComputeRequestIdentity(
+          context.GetRequest().path, std::move(sent_body), context.body,
+          context.services.tokenizer.IsUsedByChatTemplate("reasoning_effort"));
+    }
+    SEQSPLIT_ASSIGN_OR_RETURN(request, parse(body, context.body, context.services.tokenizer));
+    return {};
+  };
+  const ApiStatus status = co_await ParseBodyAndConvertFiles(context, parse_request);
+  if (!status) co_return std::unexpected(status.error());
+  co_return std::move(request);
+}
+
+Awaitable<void> WarnIfThinkingIsUnavailable(RequestContext& context,
+                                            const GenerationRequest& request) {
+  if (!request.chat_options.enable_thinking) co_return;
+  const bool has_switch = co_await context.RunOnWorker([&] {
+    return context.services.tokenizer.HasThinkingSwitch(request.messages, request.chat_options);
+  });
+  if (!has_switch) {
+    context.AddWarning("The model's chat template has no thinking switch for these messages.");
+  }
+}
+
+bool IsValidIdempotencyKey(const std::string& key) {
+  return key.size() <= kMaxIdempotencyKeyBytes && IsValidUtf8(key);
+}
+
+// No header has a line break, so a derived key differs from every client's own.
+std::string GetChoiceKey(const std::string& idempotency_key, size_t choice_index) {
+  if (idempotency_key.empty() || choice_index == 0) return idempotency_key;
+  return fmt::format("{}\n{}", idempotency_key, choice_index);
+}
+
+// A log probability stays in memory until the reply has been sent. Most answers end long
+// before their token limit, so a limit that allows too many is lowered instead of refused.
+Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context, std::span<GenerateCall> choices) {
+  constexpr size_t kMaxSmallCount = 128 << 10;
+  constexpr size_t kMaxChoiceCount = 350'000;  // The Responses API repeats them in four end events.
+  const wire::SamplingSettings& first_sampling = choices.front().header.sampling();
+  if (!first_sampling.logprobs()) co_return ApiStatus();
+  const size_t count_per_token = 1 + first_sampling.top_logprob_count();
+  const auto max_token_count = static_cast<int>(
+      std::min(kMaxChoiceCount, kMaxRequestLogprobCount / choices.size()) / count_per_token);
+  if (first_sampling.min_tokens() > max_token_count) {
+    co_return MakeApiError(
+        400, "invalid_value",
+        fmt::format("With these log probabilities, 'min_tokens' must be at most {}.",
+                    max_token_count),
+        "min_tokens");
+  }
+  size_t total_count = 0;
+  bool is_lowered = false;
+  for (GenerateCall& call : choices) {
+    wire::SamplingSettings& sampling = *call.header.mutable_sampling();
+    is_lowered = is_lowered || sampling.max_tokens() > max_token_count;
+    context.request_identity.requested_token_limits.insert(sampling.max_tokens());
+    sampling.set_max_tokens(std::min(sampling.max_tokens(), max_token_count));
+    total_count += sampling.max_tokens() * count_per_token;
+  }
+  if (is_lowered) {
+    context.AddWarning(
+        fmt::format("With these log probabilities, the token limit is {}.", max_token_count));
+  }
+  if (total_count <= kMaxSmallCount) co_return ApiStatus();
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit,
+                               co_await context.services.logprob_quota.AcquirePermit(
+                                   context.principal.id, total_count, context.flex_deadline));
+  co_return ApiStatus();
+}
+
+RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
+                           AnswerFormat& format) {
+  const ApiServices& services = context.services;
+  const std::string idempotency_key = context.GetRequest().GetHeader("idempotency-key");
+  if (!IsValidIdempotencyKey(idempotency_key)) {
+    co_return MakeApiError(
+        400, "invalid_value",
+        fmt::format("Idempotency-Key must be at most {} bytes of UTF-8.", kMaxIdempotencyKeyBytes));
+  }
+  const bool is_streamed = request.is_streamed;
+  if (!idempotency_key.empty() && !context.request_identity.has_seed) {
+    request.sampling.set_seed(
+        DeriveSeed(context.request_identity, context.principal.id, idempotency_key));
+  }
+  request.metadata.request_fingerprint = context.request_identity.fingerprint;
+  request.metadata.normalized_fingerprint = context.request_identity.normalized_fingerprint;
+  request.principal_id = context.principal.id;
+  request.metadata.model_name = services.settings.model_name;
+  request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
+  if (request.raw_prompts.empty()) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        request.metadata.prompt_time,
+        co_await SelectPromptTime(context, request.messages, request.chat_options));
+  }
+  co_await WarnIfThinkingIsUnavailable(context, request);
+  for (const std::string& warning : request.structure_request.warnings) context.AddWarning(warning);
+  const ToolPrefix tool_prefix(request);
+  std::string selection_obstacle;
+  const auto list_variants = [&](std::span<const TokenId> prompt, const PassageOptions& options) {
+    PromptVariantList list = ListPromptVariants(context, prompt, options);
+    selection_obstacle = std::move(list.selection_obstacle);
+    return std::move(list.variants);
+  };
+  const size_t encoder_byte_count = EstimateEncoderBytes(context, request);
+  // A request that is refused or abandoned has no record, whose deletion would erase its
+  // embeddings.
+  bool is_erasure_needed = !request.metadata.is_stored && encoder_byte_count > 0;
+  const std::shared_ptr<void> embedding_eraser(nullptr, [&](void*) {
+    if (is_erasure_needed)
+      services.settings.selection->ScheduleErasure(context.principal.GetEmbeddingScope());
+  });
+  const auto build_calls = [&] {
+    return BuildGenerateCalls(std::move(request), services.tokenizer,
+                              services.settings.context_token_limit, list_variants);
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<GenerateCall> choices,
+                               co_await context.RunOnWorker(build_calls, encoder_byte_count));
+  context.ReleaseBody();
+  const ApiStatus logprob_status = co_await ReserveLogprobs(context, choices);
+  if (!logprob_status) co_return std::unexpected(logprob_status.error());
+  std::vector<ClientCall> calls;
+  for (GenerateCall& call : choices) {
+    if (auto agreement = FindWeightAgreement(services.settings.model_shape)) {
+      *call.header.mutable_weight_agreement() = *std::move(agreement);
+    }
+    call.header.set_principal(context.principal.id);
+    call.header.set_cache_scope(context.principal.GetCacheScope());
+    call.header.set_idempotency_key(GetChoiceKey(idempotency_key, calls.size()));
+    // A later choice starts after the first one's prefill, and its deadline counts from then.
+    call.is_later_choice = !calls.empty();
+    if (!call.is_later_choice) {
+      call.elapsed =
+          std::chrono::floor<Duration>(std::chrono::steady_clock::now() - context.last_byte_time);
+    }
+    calls.emplace_back(std::move(call));
+  }
+  ApiResult<HttpResponse> response =
+      co_await DeliverAnswers(context, std::move(calls), format, is_streamed);
+  if (!response && response.error().suggested_deadline.count() > 0 && !selection_obstacle.empty()) {
+    response.error().message += fmt::format(" (no passages were selected: {})", selection_obstacle);
+  }
+  is_erasure_needed &= !response;
+  if (!response) co_await tool_prefix.CacheAfterRefusal(context, response.error());
+  co_return response;
+}
+
+RouteResult ResumeAnswer(RequestContext& context, AnswerFormat& format) {
+  return DeliverAnswers(context, {ResumeCall{context.id, context.principal.id}}, format,
+                        /*is_streamed=*/true);
+}
+
+RouteResult ReadAnswer(RequestContext& context, const AnswerFormat& format) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecordOutcome());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit, co_await context.ReserveLogprobRead(
+                                                           *record.header, record.tokens.size()));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, record));
+  co_return BuildJsonResponse(format.FormatBody(answer));
+}
+
+// An EventSource that reconnects repeats its URL and adds Last-Event-ID, so the header takes
+// precedence over the query.
+ApiResult<ResumePosition> ParseResumePosition(const RequestContext& context) {
+  const std::string event_id = context.GetRequest().GetHeader("last-event-id");
+  if (event_id.empty()) {
+    const std::string text = context.GetRequest().GetQueryValue("starting_after");
+    if (text.empty()) return ResumePosition{};
+    SEQSPLIT_ASSIGN_OR_RETURN(const int number,
+                              ParseInteger("starting_after", text, -1, kMaxEventIndex));
+    return ResumePosition{number};
+  }
+  const std::string prefix = context.id + ":";
+  if (!event_id.starts_with(prefix)) {
+    return MakeApiError(400, "invalid_value",
+                        "Last-Event-ID must be RESPONSE_ID:INDEX, with the ID in the path.");
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const int index,
+      ParseInteger("Last-Event-ID", event_id.substr(prefix.size()), 0, kMaxEventIndex));
+  return ResumePosition{.number = index, .is_token_index = true};
+}
+
+bool HasOnlyToolCalls(const ChatMessage& message) {
+  return message.content.empty() && !message.tool_calls.empty();
+}
+
+// Returns the messages that ParseMessages gives for the input and the output of `answer`.
+std::vector<ChatMessage> RestoreConversation(const Answer& answer) {
+  std::vector<ChatMessage> messages = answer.RestorePromptMessages();
+  ChatMessage output{
+      .role = "assistant", .content = answer.GetText(), .tool_calls = answer.GetToolCalls()};
+  std::erase_if(output.tool_calls, std::not_fn(HasValidArguments));
+  if (answer.ContinuesLastMessage()) {
+    messages.back().content += output.content;
+  } else if (!HasOnlyToolCalls(output)) {
+    messages.push_back({.role = "assistant", .content = output.content});
+  }
+  AppendToolCalls(messages, output.tool_calls);
+  return messages;
+}
+
+// Replaces all messages of `request` but its instructions, and gives it the date of `answer`.
+void ReplaceMessages(std::vector<ChatMessage> messages, const Answer& answer,
+                     GenerationRequest& request) {
+  request.messages.resize(request.has_instructions);
+  std::ranges::move(messages, std::back_inserter(request.messages));
+  if (const auto& time = answer.GetMetadata().prompt_time) {
+    request.chat_options.unix_time_s = time->local_time_s;
+  }
+}
+
+// For a repeated request whose previous response is gone: takes the earlier messages from the
+// response of its Idempotency-Key. Fails with `not_found_error` if there is none.
+Awaitable<ApiStatus> RestoreRepeatedConversation(const RequestContext& context,
+                                                 GenerationRequest& request,
+                                                 ApiError not_found_error) {
+  const std::string key = context.GetRequest().GetHeader("idempotency-key");
+  if (key.empty() || !IsValidIdempotencyKey(key)) co_return std::unexpected(not_found_error);
+  const ApiResult<RecordRead> record = co_await context.RunCall<RecordRead, ReadRecordCall>(
+      std::string(), context.principal.id, key);
+  if (!record)
+    co_return std::unexpected(record.error().status == 404 ? not_found_error : record.error());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, *record));
+  if (answer.GetMetadata().previous_response_id != request.metadata.previous_response_id)
+    co_return std::unexpected(not_found_error);
+  // The request keeps its own input, by which a record without a fingerprint is compared.
+  std::vector<ChatMessage> messages = answer.RestorePromptMessages();
+  const auto input = std::span(request.messages).subspan(request.has_instructions);
+  messages.resize(messages.size() - std::min(messages.size(), input.size()));
+  std::ranges::move(input, std::back_inserter(messages));
+  ReplaceMessages(std::move(messages), answer, request);
+  co_return ApiStatus();
+}
+
+// Inserts the messages and the answer of an earlier response into `request`, and keeps its date.
+Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::string response_id,
+                                          GenerationRequest& request) {
+  ApiResult<RecordRead> record =
+      co_await context.RunCall<RecordRead, ReadRecordCall>(response_id, context.principal.id);
+  if (!record) {
+    record.error().parameter = "previous_response_id";
+    if (record.error().status != 404) co_return std::unexpected(record.error());
+    co_return co_await RestoreRepeatedConversation(context, request, record.error());
+  }
+  if (record->state == RecordState::kInProgress) {
+    co_return MakeApiError(400, "previous_response_in_progress",
+                           "The previous response is unfinished. Resume it or cancel it first.",
+                           "previous_response_id");
+  }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
+                               Answer::Create(context.services.vocabularies, *record));
+  if (answer.GetMetadata().messages.empty() && !answer.GetMetadata().instructions_location) {
+    co_return MakeApiError(400, "invalid_value",
+                           "The previous response is a text completion, which has no messages.",
+                           "previous_response_id");
+  }
+  std::vector<ChatMessage> messages = RestoreConversation(answer);
+  const auto input_begin = request.messages.begin() + request.has_instructions;
+  for (ChatMessage& message : std::span(input_begin, request.messages.end())) {
+    const bool is_first_input = &message == &*input_begin;
+    if (is_first_input && HasOnlyToolCalls(message)) {
+      AppendToolCalls(messages, message.tool_calls);
+    } else {
+      messages.push_back(std::move(message));
+    }
+  }
+  ReplaceMessages(std::move(messages), answer, request);
+  co_return ApiStatus();
+}
+
+RouteResult CreateChatCompletion(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request,
+                               co_await ParseRequest(context, ParseChatRequest));
+  ChatFormat format({.choice_count = request.choice_count});
+  co_return co_await GenerateAnswer(context, std::move(request), format);
+}
+
+RouteResult CreateTextCompletion(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request,
+                               co_await ParseRequest(context, ParseCompletionRequest));
+  const int choice_count = request.choice_count * static_cast<int>(request.raw_prompts.size());
+  ChatFormat format({.choice_count = choice_count, .is_text_completion = true});
+  co_return co_await GenerateAnswer(context, std::move(request), format);
+}
+
+RouteResult RetrieveChatCompletion(RequestContext& context) {
+  const ChatFormat format({});
+  co_return co_await ReadAnswer(context, format);
+}
+
+RouteResult ResumeStream(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ResumePosition position, ParseResumePosition(context));
+  ChatFormat format({.starting_after = position.number});
+  co_return co_await ResumeAnswer(context, format);
+}
+
+RouteResult CreateResponse(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request,
+                               co_await ParseRequest(context, ParseResponsesRequest));
+  if (const auto& previous_id = request.metadata.previous_response_id) {
+    const ApiStatus status = co_await ContinueConversation(context, *previous_id, request);
+    if (!status) co_return std::unexpected(status.error());
+  }
+  ResponsesFormat format;
+  co_return co_await GenerateAnswer(context, std::move(request), format);
+}
+
+RouteResult RetrieveResponse(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ResumePosition position, ParseResumePosition(context));
+  ResponsesFormat format(position);
+  if (context.GetRequest().GetQueryValue("stream") == "true") {
+    co_return co_await ResumeAnswer(context, format);
+  }
+  co_return co_await ReadAnswer(context, format);
+}
+
+}  // namespace
+
+std::vector<Route> BuildGenerationRoutes() {
+  return {
+      {"POST", "/v1/chat/completions", Access::kUser, CreateChatCompletion, 0,
+       /*accepts_flex=*/true},
+      {"GET", "/v1/chat/completions/{id}", Access::kUser, RetrieveChatCompletion},
+      {"POST", "/v1/completions", Access::kUser, CreateTextCompletion, 0, /*accepts_flex=*/true},
+      {"GET", "/v1/streams/{id}", Access::kUser, ResumeStream},
+      {"POST", "/v1/responses", Access::kUser, CreateResponse, 0, /*accepts_flex=*/true},
+      {"GET", "/v1/responses/{id}", Access::kUser, RetrieveResponse}};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,258 @@
+#include "api/routes/router.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/experimental/awaitable_operators.hpp>
+#include <typeinfo>
+
+#include "api/node_urls.h"
+#include "api/people/authentication.h"
+#include "selection/text_pattern.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kClientLeftStatus = 499;  // As in nginx's logs. It is never sent.
+constexpr size_t kMaxIdBytes = 256;
+// Its ID is a percent-encoded metadata value, which only the header's limit bounds.
+constexpr std::string_view kConversationPattern = "/v1/records/conversations/{id}";
+constexpr std::string_view kModelPattern = "/v1/models/{id}";  // A model's name has slashes.
+
+// Returns the segment of `path` that matches "{id}" in `pattern`, which is empty if there is none.
+std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_view path) {
+  constexpr std::string_view kPlaceholder = "{id}";
+  const size_t offset = pattern.find(kPlaceholder);
+  if (offset == std::string_view::npos) {
+    return pattern == path ? std::optional(std::string_view()) : std::nullopt;
+  }
+  const std::string_view suffix = pattern.substr(offset + kPlaceholder.size());
+  if (path.size() <= offset + suffix.size() || !path.starts_with(pattern.substr(0, offset)) ||
+      !path.ends_with(suffix)) {
+    return std::nullopt;
+  }
+  const std::string_view id = path.substr(offset, path.size() - offset - suffix.size());
+  if ((id.contains('/') && pattern != kModelPattern) ||
+      (id.size() > kMaxIdBytes && pattern != kConversationPattern) || !IsValidUtf8(id))
+    return std::nullopt;
+  return id;
+}
+
+// Lets a page that one node served call the others, and admits the origins of the settings.
+Awaitable<void> AddCorsHeaders(RequestContext& context) {
+  const std::string origin = context.GetRequest().GetHeader("origin");
+  if (origin.empty() || origin.ends_with("//" + context.GetRequest().GetHeader("host"))) co_return;
+  const ApiResult<StatusRead> status = co_await context.ReadStatus();
+  if (!status || !IsAllowedOrigin(status->json,
+                                  context.services.cluster.GetSettings()->allowed_origins, origin))
+    co_return;
+  context.exchange.AddResponseHeader("Access-Control-Allow-Origin", origin);
+  context.exchange.AddResponseHeader("Access-Control-Expose-Headers",
+                                     "Retry-After, Seqsplit-Warning");
+}
+
+RouteResult AnswerPreflight(RequestContext& /*context*/) {
+  HttpResponse response{.status = 204};
+  response.headers["Access-Control-Allow-Methods"] = "GET, POST, PUT, DELETE";
+  // OpenAI's JavaScript client adds headers of its own. The wildcard does not cover Authorization.
+  response.headers["Access-Control-Allow-Headers"] = "Authorization, *";
+  response.headers["Access-Control-Max-Age"] = "600";
+  co_return response;
+}
+
+Awaitable<ApiResult<Principal>> AuthorizeRequest(const Route& route, const RequestContext& context,
+                                                 bool requires_confirmation) {
+  const std::string authorization = context.GetRequest().GetHeader("authorization");
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      Principal principal,
+      co_await AuthenticateRequest(context.services.cluster, authorization, requires_confirmation));
+  const Access role_access = principal.role == Role::kUser ? Access::kUser : Access::kMetrics;
+  if (principal.role == Role::kAdmin || route.access == role_access) co_return principal;
+  co_return MakeError(ErrorCode::kPermissionDenied, "This route needs {}an admin key.",
+                      route.access == Access::kUser      ? "a user key or "
+                      : route.access == Access::kMetrics ? "a metrics key or "
+                                                         : "");
+}
+
+// Decides only whether the body is read, so a key that the node knows needs no round trip yet.
+Awaitable<ApiResult<Principal>> AuthorizeHeader(const Route& route, const RequestContext& context) {
+  const ApiResult<Principal> principal =
+      co_await AuthorizeRequest(route, context, /*requires_confirmation=*/false);
+  if (principal || principal.error().status >= 500) co_return principal;
+  co_return co_await AuthorizeRequest(route, context, /*requires_confirmation=*/true);
+}
+
+// Never throws, because the operator || would then wait for the client to disconnect.
+RouteResult RunHandler(const Route& route, RequestContext& context) {
+  try {
+    co_return co_await route.handler(context);
+  } catch (const boost::system::system_error&) {
+    co_return MakeApiError(kClientLeftStatus, "client_left", "");
+  } catch (const std::exception& exception) {
+    // The message of a JSON exception can quote a document, so only the type is logged.
+    spdlog::error("{} {} threw {}", route.method, route.path_pattern, typeid(exception).name());
+    co_return MakeError(ErrorCode::kInternal, "The request failed with an internal error.");
+  }
+}
+
+// Reads a body that has no permit, and keeps it only if it needs none. Otherwise it fails with
+// `context.body_refusal`, or with 429 if the body names the flex tier.
+Awaitable<ApiResult<std::string>> ReadBodyWithoutPermit(RequestContext& context,
+                                                        size_t max_byte_count) {
+  static const TextPattern kFlexTier(R"("service_tier"\s*:\s*"flex")");
+  constexpr size_t kOverlapByteCount = 256;  // Of two searches.
+  bool is_flex = false;
+  bool is_discarded = false;
+  const auto scan_and_discard = [&](std::string& body) {
+    is_flex = is_flex || kFlexTier.OccursIn(body);
+    if (body.size() <= kMaxUncountedBodyBytes) return;
+    is_discarded = true;
+    body.erase(0, body.size() - kOverlapByteCount);
+    body.shrink_to_fit();
+  };
+  ApiResult<std::string> body =
+      co_await context.exchange.ReadBody(max_byte_count, scan_and_discard);
+  if (!body || !is_discarded) co_return body;
+  if (is_flex) co_return MakeApiError(429, "flex_queue_full", context.body_refusal->message);
+  co_return std::unexpected(*context.body_refusal);
+}
+
+// Reads a body that exceeds its quota, to learn whether its tier lets it wait.
+Awaitable<ApiResult<std::string>> ReadOverflowBody(RequestContext& context, size_t max_byte_count) {
+  const std::shared_ptr<OverflowBodyQuota::Upload> upload =
+      co_await context.services.overflow_body_quota.AcquirePermit(context.principal.id);
+  if (!upload) co_return co_await ReadBodyWithoutPermit(context, max_byte_count);
+  context.body_permit = upload;
+  const auto record_progress = [&](const std::string& body) {
+    upload->RecordProgress(body.size());
+  };
+  ApiResult<std::string> body = co_await context.exchange.ReadBody(max_byte_count, record_progress);
+  upload->RecordCompletion();
+  co_return body;
+}
+
+// A body takes its permits before it is read. One of unknown size counts as `max_byte_count`.
+Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
+  const HttpRequest& request = context.GetRequest();
+  const size_t declared_byte_count =
+      request.GetHeader("transfer-encoding").empty()
+          ? std::strtoull(request.GetHeader("content-length").c_str(), nullptr, 10)
+          : max_byte_count;
+  if (declared_byte_count <= max_byte_count) {
+    const ApiStatus status = co_await context.ReserveBodyBytes(declared_byte_count);
+    if (!status && !context.accepts_flex) co_return status;
+    if (!status) context.body_refusal = status.error();
+  }
+  if (context.body_refusal) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body, co_await ReadOverflowBody(context, max_byte_count));
+  } else {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.body,
+                                 co_await context.exchange.ReadBody(max_byte_count, nullptr));
+  }
+  context.last_byte_time = std::chrono::steady_clock::now();
+  context.body.shrink_to_fit();
+  if (context.body.size() <= kMaxSmallBodyBytes && declared_byte_count > kMaxSmallBodyBytes) {
+    const ApiStatus status = co_await context.ReserveBodyBytes(context.body.size());
+    if (status) context.body_refusal.reset();
+  }
+  co_return ApiStatus();
+}
+
+}  // namespace
+
+std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
+  std::vector<Route> routes;
+  for (const std::vector<Route>& group :
+       {BuildGenerationRoutes(), BuildRecordRoutes(), BuildSourceRoutes(), BuildPromptRoutes(),
+        BuildDocumentRoutes(), BuildStatusRoutes(), BuildPageRoutes(),
+        BuildAdminRoutes(settings.admin_routes)}) {
+    routes.insert(routes.end(), group.begin(), group.end());
+  }
+  return routes;
+}
+
+Router::Router(ApiServices& services)
+    : services_(services),
+      routes_(BuildRoutes(services.settings)),
+      rate_limiter_(services.settings.limits) {}
+
+Awaitable<void> Router::HandleExchange(HttpExchange& exchange,
+                                       std::atomic<bool>& is_authenticated) {
+  RequestContext context{.services = services_, .exchange = exchange};
+  co_await AddCorsHeaders(context);
+  const ApiResult<const Route*> route = FindRoute(context);
+  ApiResult<HttpResponse> result;
+  if (route) {
+    result = co_await RunRoute(**route, context, is_authenticated);
+  } else {
+    result = std::unexpected(route.error());
+  }
+
+  HttpResponse response = result ? std::move(*result) : BuildErrorResponse(result.error());
+  const int status = exchange.GetSentStatus() != 0 ? exchange.GetSentStatus() : response.status;
+  const std::string route_name = route ? (*route)->method + " " + (*route)->path_pattern : "none";
+  services_.metrics.requests.Add({{"route", route_name}, {"status", std::to_string(status)}})
+      .Increment();
+  if (response.status == kClientLeftStatus) {
+    throw boost::system::system_error(boost::asio::error::connection_aborted);
+  }
+  if (!result) services_.metrics.errors.Add({{"code", result.error().code}}).Increment();
+  if (exchange.GetSentStatus() == 0) co_await exchange.SendResponse(std::move(response));
+}
+
+ApiResult<const Route*> Router::FindRoute(RequestContext& context) const {
+  static const Route kPreflightRoute{"OPTIONS", "*", Access::kPublic, AnswerPreflight};
+  const HttpRequest& request = context.GetRequest();
+  if (request.method == kPreflightRoute.method) return &kPreflightRoute;
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& route : routes_) {
+    const std::optional<std::string_view> id = MatchPath(route.path_pattern, request.path);
+    if (!id) continue;
+    // Load balancers probe public routes with HEAD.
+    const bool is_probe = request.method == "HEAD" && route.access == Access::kPublic;
+    if (route.method == request.method || is_probe) {
+      context.id = *id;
+      return &route;
+    }
+    allowed_methods.push_back(route.method);
+  }
+  if (allowed_methods.empty()) {
+    return MakeApiError(404, "unknown_path", "No route has this path. See GET /openapi.json.");
+  }
+  const std::string methods = fmt::to_string(fmt::join(allowed_methods, ", "));
+  context.exchange.AddResponseHeader("Allow", methods);
+  return MakeApiError(405, "method_not_allowed", fmt::format("This path allows {}.", methods));
+}
+
+RouteResult Router::RunRoute(const Route& route, RequestContext& context,
+                             std::atomic<bool>& is_authenticated) {
+  using namespace boost::asio::experimental::awaitable_operators;
+  RateLimiter::Permit permit;
+  size_t max_body_bytes = 0;
+  if (route.access != Access::kPublic) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeHeader(route, context));
+    is_authenticated = true;
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        permit, rate_limiter_.AcquirePermit(context.principal.id, RateLimiter::Clock::now()));
+    max_body_bytes = route.max_body_bytes != 0 ? route.max_body_bytes
+                                               : services_.settings.limits.max_json_body_bytes;
+  }
+  const bool delays_drain = route.access == Access::kUser && route.method == "POST";
+  if (delays_drain) context.open_request_token = services_.open_request_token;
+  context.accepts_flex = route.accepts_flex;
+  const ApiStatus body_status = co_await ReadBody(context, max_body_bytes);
+  if (!body_status) co_return std::unexpected(body_status.error());
+  if (route.access != Access::kPublic) {
+    // The handler then sees every change that was confirmed before the request's last byte.
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        context.principal,
+        co_await AuthorizeRequest(route, context, /*requires_confirmation=*/true));
+  }
+
+  auto outcome = co_await (RunHandler(route, context) || context.exchange.WaitForDisconnect());
+  if (outcome.index() != 0) co_return MakeApiError(kClientLeftStatus, "client_left", "");
+  co_return std::get<0>(std::move(outcome));
+}
+
+}  // namespace seqsplit

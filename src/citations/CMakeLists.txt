@@ -1,0 +1,1 @@
+seqsplit_add_module(citations DEPENDS seqsplit_selection)

@@ -1,0 +1,342 @@
+#include "citations/citation_check.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+#include <string>
+
+namespace seqsplit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::array<std::string_view, 2> kDocuments = {
+    "ARTICLE IV RENT\n\n4.1 Base Rent. The Tenant’s rent is $5,000[1] a month,\f payable\nwithin "
+    "300 days.\n\n4.2 late fees follow Section 1671 of the Civil Code.\n\nExhibit B\n\nÉTAGE 2",
+    "AMENDMENT\n\n7. Parking. The Tenant has two spaces."};
+
+// Returns the text of each citation, after "+" if it is found and "-" if not.
+std::vector<std::string> ListVerdicts(std::string_view answer) {
+  std::vector<std::string> verdicts;
+  for (const Citation& citation : CheckCitations(answer, kDocuments)) {
+    verdicts.push_back((citation.match.empty() ? "-" : "+") + std::string(citation.text));
+  }
+  return verdicts;
+}
+
+TEST(CitationCheckTest, QuotationIgnoresCasePunctuationMarkupAndFootnoteMarkers) {
+  const auto citations =
+      CheckCitations("It says “the tenant's rent is **$5,000** a month, payable.”", kDocuments);
+  ASSERT_EQ(citations.size(), 1);
+  EXPECT_EQ(citations[0].match, "The Tenant’s rent is $5,000[1] a month,\f payable");
+  EXPECT_THAT(ListVerdicts("\"étage 2\" and 'two spaces'"), ElementsAre("+étage 2", "+two spaces"));
+}
+
+TEST(CitationCheckTest, ChangedWordNumberOrCurrencyIsNotFound) {
+  EXPECT_THAT(ListVerdicts("\"within 30\", \"rent is €5,000\"\n\n> The Tenant has no spaces."),
+              ElementsAre("-within 30", "-rent is €5,000", "-The Tenant has no spaces."));
+}
+
+TEST(CitationCheckTest, AmountMatchesOnlyAWholeNumber) {
+  EXPECT_THAT(ListVerdicts(R"(It is $5000.00, not $5, $300, $5,000,000 or "rent is $5".)"),
+              ElementsAre("+$5000.00", "-$5", "-$300", "-$5,000,000", "-rent is $5"));
+}
+
+TEST(CitationCheckTest, FragmentsAroundAnOmissionMustBeInOrderInOneDocument) {
+  EXPECT_THAT(ListVerdicts(R"("[r]ent is ... payable" "payable … rent is" "rent is ... spaces")"),
+              ElementsAre("+[r]ent is ... payable", "-payable … rent is", "-rent is ... spaces"));
+}
+
+TEST(CitationCheckTest, ApostrophesInchesAndPlainWordsAreNotCitations) {
+  EXPECT_THAT(ListVerdicts(R"(The parties' 6" and 8" pipes at intersection 5 aren't "...".)"),
+              IsEmpty());
+  EXPECT_THAT(ListVerdicts("This is the clause I found."), IsEmpty());
+}
+
+TEST(CitationCheckTest, SectionsAreFoundInAnyDocumentAndNumeral) {
+  EXPECT_THAT(ListVerdicts(
+                  "Article 4, § 4.1(b), clause 7, Section 1671, Exhibit B, Exhibit C, Section 300"),
+              ElementsAre("+Article 4", "+§ 4.1", "+clause 7", "+Section 1671", "+Exhibit B",
+                          "-Exhibit C", "-Section 300"));
+}
+
+TEST(CitationCheckTest, EachNumberAfterAPluralIsChecked) {
+  EXPECT_THAT(ListVerdicts("Sections 4.1, 4.2, and 4.3. Under Section 4.1, 30 days."),
+              ElementsAre("+Sections 4.1", "+4.2", "-4.3", "+Section 4.1"));
+}
+
+TEST(CitationCheckTest, SectionInsideAQuotationIsPartOfIt) {
+  EXPECT_THAT(ListVerdicts(R"(Section 9: "see Section 4.1")"),
+              ElementsAre("-Section 9", "-see Section 4.1"));
+}
+
+TEST(CitationCheckTest, TableHasSectionsInTheirColumnAndCopiedCells) {
+  EXPECT_THAT(ListVerdicts("| Term | Days | **Section Number** |\n|---|---|---|\n"
+                           "| $5,000 a month | 12 | 4.1(a), 9.9 |\n| Cars may park here | | 7 |"),
+              ElementsAre("+$5,000 a month", "+4.1", "-9.9", "+7"));
+}
+
+bool IsFound(std::string_view answer, std::string_view document) {
+  const std::vector<Citation> citations = CheckCitations(answer, {&document, 1});
+  EXPECT_EQ(citations.size(), 1) << answer;
+  return !citations.empty() && !citations.front().match.empty();
+}
+
+using TextPairs = std::vector<std::pair<std::string, std::string>>;
+
+TEST(CitationCheckTest, OtherValueCurrencySignOrKindOfNumberIsNotFound) {
+  for (const auto& [answer, document] :
+       TextPairs{{"$2 billion", "$2 million"},
+                 {"$2", "$2 million"},
+                 {"$2", "$2-3 million"},
+                 {"$2M", "$2k"},
+                 {"£50,000", "$50,000"},
+                 {"US$500", "C$500"},
+                 {"$30.00", "30 days"},
+                 {"$50", "$.50"},
+                 {"$25,000", "25,000 units"},
+                 {"$500", "a credit of -$500"},
+                 {"€30", "30 € 5"},
+                 {R"("fee is .5%")", "The fee is 5%"},
+                 {R"("5% a year")", "is -5% a year"},
+                 {R"("rate +2%")", "rate -2%"},
+                 {R"("Uptime > 99%")", "Uptime < 99%"},
+                 {R"("cap is $2")", "The cap is $2 million"},
+                 {R"("within [30] days")", "within [60] days"},
+                 {"Section 77", "Notices go to:\n77 Kiln Point Drive"},
+                 {"Section 77", "To:\n77 KILN DRIVE"},
+                 {"Section 30", "Signed:\n30 June 2026"},
+                 {"Section 1.5", "interest of\n1.5% per month"},
+                 {"Section 30", "29. Notice. It is due in\n30 Business Days"},
+                 {"Section 30", "It is due on June\n30. The Tenant pays."}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, OtherFormOfTheSameNumberIsFound) {
+  for (const auto& [answer, document] :
+       TextPairs{{"$2 million", "$2,000,000.00"},
+                 {"$2.5M", "USD 2,500,000"},
+                 {"$0.50", "$.50"},
+                 {"$750", "$[750]"},
+                 {"€450", "costs 450 € a month"},
+                 {"€1,234.50", "EUR 1.234,50"},
+                 {"$900", "| $ | 900 |"},
+                 {"$500", "US$500"},
+                 {"$200", "$100-$200"},
+                 {R"("within 30 days")", "within [30] days"},
+                 {R"("10-15 days")", "10–15 days"},
+                 {"Section 3", "2 Term\nIt is a year.\n3 Rent\nIt is due."}}) {
+    EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, PartOfANumberOrOtherDollarIsNotFound) {
+  for (const auto& [answer, document] : TextPairs{{"$2", "$2\nmillion"},
+                                                  {"$2", "$2\r\n   million"},
+                                                  {"$2", "a $2-million cap"},
+                                                  {"$2", "**$2** mil."},
+                                                  {"$2", "$2 to\n3 million"},
+                                                  {"$2", "$2½ million"},
+                                                  {"$2", "$2 1/2 million"},
+                                                  {"$500", "$5 hundred thousand"},
+                                                  {"€50", "€50 000"},
+                                                  {"€50", "EUR 50'000"},
+                                                  {"€50", "€50.000"},
+                                                  {"€500", "12 500 €"},
+                                                  {"€125", "€0,125"},
+                                                  {"US$500", "$500 CAD"},
+                                                  {"US$500", "MX$500"},
+                                                  {"£500", "E£500"},
+                                                  {"$500 USD", "C$500"},
+                                                  {"€500", "$500 (EUR equivalent)"},
+                                                  {R"("cap is $2")", "The cap is $2 bn"},
+                                                  {R"("cap is €50")", "The cap is €50 000"},
+                                                  {R"("rate is 1")", "The rate is 1/2%"},
+                                                  {R"("2% a month")", "1/2% a month"}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, WrappedOrGroupedNumberIsFound) {
+  for (const auto& [answer, document] : TextPairs{{"$2 million", "$2\nmillion"},
+                                                  {"$2 million", "a $2-million cap"},
+                                                  {"$500", "USD\n500"},
+                                                  {"$500", "$500\nB. Term"},
+                                                  {"$1,500", "$1,500 3/1/2027"},
+                                                  {"$1,500", "$1,500 3/15/27"},
+                                                  {"$500", "500\ndollars"},
+                                                  {"$2½ million", "$2½ million"},
+                                                  {"€50000", "€50.000,00"},
+                                                  {"€12,500.50", "12\u00A0500,50 €"},
+                                                  {"€1,250,000", "€1.25 million"},
+                                                  {"C$500", "$500 (CAD)"},
+                                                  {"US$500", "USD$500"}}) {
+    EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, AmbiguousSpellingConfirmsOnlyTheSameSpelling) {
+  for (const auto& [answer, document] : TextPairs{{"€1,859", "€1.859 per litre"},
+                                                  {"€1859", "€1.859 per litre"},
+                                                  {"€1859", "1,859 € per litre"},
+                                                  {"€1.859", "€1,859.00"},
+                                                  {"$1.50", "US$ 1.500"},
+                                                  {"$1,500", "US$ 1.500"},
+                                                  {"€1,250,000", "€1.250 million"},
+                                                  {"$250,180", "$250 180 days"},
+                                                  {"$250,180", "$250 180 Main Street"},
+                                                  {"$250", "$250 180 in total"},
+                                                  {"€12,500.50", "Unit 12 500,50 €"},
+                                                  {"$123", "$1,2,3"}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+  for (const auto& [answer, document] : TextPairs{{"€1.859", "1.859 € per litre"},
+                                                  {"€5,000", "EUR 5,000.00"},
+                                                  {"€5.000", "EUR 5.000,00"},
+                                                  {"€12 500", "12\u202F500 €"},
+                                                  {"€50000", "€50 000"},
+                                                  {"$0.125", "$.1250"},
+                                                  {"$5k", "$5,000"},
+                                                  {"$100,000", "$1,00,000"},
+                                                  {"$250", "$250 180 days after closing"},
+                                                  {R"("100 shares")", "in 2027 100 shares"}}) {
+    EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, OtherMagnitudeOrPartOfATermIsNotFound) {
+  for (const auto& [answer, document] :
+       TextPairs{{"€2", "€2 Millionen"},
+                 {"€2", "€2 Mrd."},
+                 {"$2", "$2T"},
+                 {"$5", "$5,\n000"},
+                 {"€25 million", "€25 m²"},
+                 {"$2-3 million", "$2-3 billion"},
+                 {"$500", "R$500"},
+                 {"US$500", "$500 Canadian dollars"},
+                 {R"("refundable deposit")", "a non-refundable deposit"},
+                 {R"("five days")", "within forty-five days"},
+                 {R"("15 days")", "within 10–15 days"},
+                 {R"("The Tenant can")", "The Tenant can’t sublet"},
+                 {R"("fee of 1-2%")", "fee of 1/2%"},
+                 {R"("☒ Yes ☐ No")", "☐ Yes ☒ No"},
+                 {R"("कम")", "काम"},
+                 {"Section 3 of the Housing Act", "2. Term. A year.\n\n3. Rent. It is due."}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+  for (const auto& [answer, document] :
+       TextPairs{{"$2", "$2 military discount"},
+                 {"C$500", "$500 (Canadian)"},
+                 {R"("non refundable deposit")", "a non-refundable deposit"},
+                 {R"("the Tenant")", "at the Tenant’s cost"},
+                 {R"("by 5:00 on 3/1/2027")", "due by 5:00 on 3/1/2027."},
+                 {"Section 3 of the Housing Act", "It is void under section 3 of the Housing Act."},
+                 {"Section 3 of the Housing Act", "HOUSING ACT\n\n2. Terms.\n\n3. Rents."}}) {
+    EXPECT_TRUE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, NameThatDocumentsShareDoesNotMatchTheOtherDocument) {
+  // The arguments are two file names, and how an answer names each of the files.
+  for (const auto& [first_file, second_file, first_name, second_name] :
+       std::vector<std::array<std::string, 4>>{
+           {"lease.pdf", "lease-amendment.pdf", "the Lease", "the lease amendment"},
+           {"office_lease.pdf", "lease_amendment.pdf", "the Lease. The Amendment", "the Amendment"},
+           {"scan.pdf", "lease-amendment.pdf", "the original lease", "lease-amendment.pdf"},
+           {"scan.pdf", "addendum.pdf", "the Lease", "the Addendum"},
+           {"msa.pdf", "nda.pdf", "the MSA", "the NDA"},
+           {"a/lease.txt", "b/lease.txt", "a/lease.txt", "b/lease.txt"},
+           {"lease-2024.pdf", "lease-2025.pdf", "the 2024 lease", "the 2025 Lease"},
+           {"amendment-1.pdf", "amendment-2.pdf", "Amendment No. 1", "Amendment 2"}}) {
+    const std::string first = "Document: " + first_file + "\n\n1. Rent. Due.\n\n2. Term. A year.";
+    const std::string second = "Document: " + second_file + "\n\n2. Cars. Two.\n\n3. Pets. None.";
+    const std::array<std::string_view, 2> documents = {first, second};
+    const auto find_match = [&](const std::string& answer) {
+      return CheckCitations(answer, documents).at(0).match;
+    };
+    SCOPED_TRACE(second_file);
+    EXPECT_THAT(find_match("Section 3 of " + first_name), IsEmpty());
+    EXPECT_THAT(find_match("Sections 3 and 2 of " + first_name), IsEmpty());
+    EXPECT_THAT(find_match("Section 1 of " + second_name), IsEmpty());
+    EXPECT_THAT(find_match("Section 2 of " + first_name), testing::HasSubstr("Term"));
+    EXPECT_THAT(find_match("Section 2 of " + second_name), testing::HasSubstr("Cars"));
+  }
+}
+
+TEST(CitationCheckTest, SectionOfAnotherDocumentIsNotFoundInAnAmendment) {
+  constexpr std::array<std::string_view, 3> kNamed = {
+      "Document: a.txt\n\nFIRST AMENDMENT\n\n2. Cars. Section 7 of the Lease ends.\n\n3. Pets. No.",
+      "Document: lease.txt\n\n1. Rent. Due.\n\n2. Term. A year.",
+      "Document: amendment-2.txt\n\n1. Keys. Two.\n\n2. Bikes. One."};
+  const auto is_found = [&](std::string_view answer, size_t document_count) {
+    return !CheckCitations(answer, std::span(kNamed).first(document_count)).at(0).match.empty();
+  };
+  for (const char* answer :
+       {"Under the Lease, Section 3", "the Lease's Section 3", "(Lease Section 3)",
+        "Section 3 (Pets) of the Lease", "Section 3 of the Second Amendment"}) {
+    EXPECT_FALSE(is_found(answer, 2) || is_found(answer, 3)) << answer;
+  }
+  for (const char* answer : {"Section 3 of the First Amendment", "First Amendment, Section 3",
+                             "However, Section 3", "the Amendment to the Lease, Section 3",
+                             "Unlike the Lease, Section 3 of Amendment No. 1"}) {
+    EXPECT_TRUE(is_found(answer, 2) && is_found(answer, 3)) << answer;
+  }
+  EXPECT_FALSE(is_found("Section 3 of the Lease.", 1));
+  EXPECT_TRUE(is_found("Section 7 of the Lease.", 1));
+  EXPECT_TRUE(is_found("Section 3 of the Lease Amendment.", 1));
+}
+
+TEST(CitationCheckTest, SectionOfAStatuteIsNotFoundAmongAContractsOwn) {
+  for (const std::string answer :
+       {"Section 3 of the Americans with Disabilities Act", "Section 3 of the Sarbanes-Oxley Act",
+        "Section 3 of the Workers' Compensation Act", "Section 3 of the 1954 Act",
+        "Section 3 of the *Landlord and Tenant (Covenants) Act*", "Section 3 of New York Labor Law",
+        "Article 3 of the GDPR", "Civil Code § 3", "42 U.S.C. § 3"}) {
+    const std::string document = "2. Term. A year.\n\n3. Rent. It is due.";
+    EXPECT_FALSE(IsFound(answer, document)) << answer;
+    EXPECT_TRUE(IsFound(answer, std::string(document).append(" See ").append(answer).append(".")))
+        << answer;
+  }
+  EXPECT_THAT(ListVerdicts("Articles 4 and 7 of the Housing Act"),
+              ElementsAre("-Articles 4", "-7"));
+}
+
+TEST(CitationCheckTest, LineEndDoesNotSplitATermOrANumber) {
+  for (const auto& [answer, document] : TextPairs{{R"("five days")", "within forty-\nfive days"},
+                                                  {R"("lawful use")", "any un\u00ADlawful use"},
+                                                  {"€12", "Rent: €12 500\nHours: any"}}) {
+    EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+}
+
+TEST(CitationCheckTest, SectionIsItsHeadingBeforeItsLineInTheContents) {
+  const std::string_view document =
+      "CONTENTS\n\n2. Term\t2\n3. Rent\t3\n\f2. TERM\n\nA year.\n\n3. RENT\n\nIt is due.";
+  EXPECT_THAT(CheckCitations("Section 3", {&document, 1})[0].match, testing::HasSubstr("3. RENT"));
+}
+
+TEST(CitationCheckTest, MatchIsInTheDocumentThatTheAnswerNames) {
+  constexpr std::array<std::string_view, 2> kNamed = {
+      "Document: lease.txt\n\n2. Rent. It is $5.\n\n3. Term. A year.",
+      "Document: amendment.txt\n\n2. Parking. It is $5."};
+  const auto check_citation = [&](std::string_view answer) {
+    return CheckCitations(answer, kNamed).at(0);
+  };
+  EXPECT_THAT(check_citation("Section 2 of the amendment").match, testing::HasSubstr("Parking"));
+  EXPECT_THAT(check_citation("The amendment has it in Section 2.").match,
+              testing::HasSubstr("Parking"));
+  EXPECT_THAT(check_citation("Section 3 of the Amendment").match, IsEmpty());
+  EXPECT_TRUE(check_citation("It is $5.").is_ambiguous);
+  EXPECT_FALSE(check_citation("See Section 3.").is_ambiguous);
+}
+
+TEST(CitationCheckTest, VeryLongDottedNumberIsNoSection) {
+  std::string line = "1";
+  while (line.size() < 2000) line += ".1";
+  EXPECT_FALSE(IsFound("Section 1.1.1", line));
+}
+
+}  // namespace
+}  // namespace seqsplit

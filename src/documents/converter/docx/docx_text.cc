@@ -1,0 +1,582 @@
+#include "documents/converter/docx/docx_text.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
+#include <memory>
+#include <regex>
+#include <set>
+#include <utility>
+
+#include "documents/converter/colored_text.h"
+#include "documents/converter/docx/docx_contrast.h"
+#include "documents/converter/docx/docx_fields.h"
+#include "documents/converter/docx/docx_math.h"
+#include "documents/converter/docx/docx_numbering.h"
+#include "documents/converter/docx/docx_objects.h"
+#include "documents/converter/formats.h"
+#include "documents/converter/markup.h"
+#include "documents/converter/merged_cells.h"
+#include "documents/converter/number_format.h"
+#include "documents/converter/office/office_import.h"
+#include "documents/converter/symbol_fonts.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int kMaxColumnCount = 64;
+constexpr int kMinScriptOffsetHalfPoints = 5;
+// Placeholders, which are control characters that XML cannot contain.
+constexpr char kCommentPlaceholder = '\x1C', kPageNumberPlaceholder = '\x1D';
+constexpr size_t kMaxHeaderBytes = 2000;  // Bounds the recursion of std::regex.
+
+// Properties, phonetic guides, and the second rendering of alternate content.
+const std::set<std::string_view> kSkippedElements = {"pPr",    "rPr",      "sdtPr", "tcPr",
+                                                     "sectPr", "Fallback", "rt"};
+
+const std::map<std::string_view, std::string_view> kCharacterElements = {
+    {"tab", "\t"}, {"ptab", "\t"}, {"br", "\n"}, {"cr", "\n"}, {"noBreakHyphen", "-"}};
+
+bool HasValue(pugi::xml_attribute attribute, std::string_view value) {
+  return attribute.value() == value;
+}
+
+// Removes kPageNumberPlaceholder with its surrounding words, as in "Page 3 of 9".
+std::string RemovePageFields(std::string text) {
+  static const std::regex kPageNumber(
+      "(- ?|– ?)\x1D+( ?-| ?–)|\\bpage:? ?\x1D+( ?(of|/) ?(\x1D+|\\d+))?|"
+      "\x1D+( ?(of|/) ?(\x1D+|\\d+$))?",
+      std::regex::icase);
+  if (text.size() <= kMaxHeaderBytes) text = std::regex_replace(text, kPageNumber, "");
+  std::erase(text, kPageNumberPlaceholder);
+  return JoinLines(RemoveMarks(text)).empty() ? "" : JoinLines(text);
+}
+
+// Removes the stored label from `content` and returns it; see kStoredLabelBegin.
+std::optional<std::string> TakeStoredLabel(std::string& content) {
+  const size_t begin = content.find(kStoredLabelBegin), end = content.find(kStoredLabelEnd, begin);
+  if (end == std::string::npos) return std::nullopt;
+  const size_t label_begin = begin + kStoredLabelBegin.size();
+  const std::string label = content.substr(label_begin, end - label_begin);
+  std::string marks = label;  // They can pair with marks outside the label.
+  std::erase_if(marks, [](char code) { return !RemoveMarks({code}).empty(); });
+  content.replace(begin, end + kStoredLabelEnd.size() - begin, marks);
+  return JoinLines(RemoveMarks(label));
+}
+
+// Replaces each kCommentPlaceholder by its comment, after the end of the word or number that it is
+// in.
+std::string InsertComments(std::string_view content, std::span<const std::string> comments) {
+  std::string text, pending_comments;
+  for (size_t index = 0; index < content.size(); ++index) {
+    if (content[index] == kCommentPlaceholder && !comments.empty()) {
+      pending_comments += comments.front();
+      comments = comments.subspan(1);
+      continue;
+    }
+    if (!pending_comments.empty()) {
+      const std::string next = RemoveMarks(std::string(content.substr(index, 16))) + "  ";
+      const bool ends_word = std::isspace(static_cast<unsigned char>(next[0])) ||
+                             (std::string_view(".,;:").contains(next[0]) &&
+                              !std::isdigit(static_cast<unsigned char>(next[1])));
+      // A mark that closes here does not include the comment.
+      if (ends_word && !IsMarkEnd(content[index])) text += std::exchange(pending_comments, {});
+    }
+    text += content[index];
+  }
+  return text + pending_comments;
+}
+
+bool IsInDeletion(pugi::xml_node element) {
+  return FindAncestor(element, "del") || FindAncestor(element, "moveFrom") ||
+         FindAncestor(element, "tr").child("trPr").child("del");
+}
+
+class DocxTextExtractor {
+ public:
+  // `color_marks` is the result of FindColorMarks after an earlier extraction, or is empty.
+  DocxTextExtractor(const DocxPackage& package, LostBackground lost_background,
+                    ColorMarks color_marks)
+      : package_(package),
+        color_marks_(std::move(color_marks)),
+        styles_(package),
+        contrast_(package, styles_, lost_background),
+        numbering_(package, styles_) {
+    for (const std::string kind : {"footnote", "endnote", "comment"}) {
+      notes_by_kind_[kind] = IndexChildren(package.GetPart(kind + "s"), kind.c_str(), "id");
+    }
+  }
+
+  Document ExtractDocument() {
+    const pugi::xml_node body = package_.GetPart("officeDocument").child("body");
+    sections_ = body.select_nodes("sectPr | .//pPr/sectPr");
+    sections_.sort();
+    std::string text = ExtractChildren(body) + "\n";
+    if (HasUnexplainedColor(colored_texts_))
+      AddWarning(document_, fmt::format("{}.", kColorWarning));
+    // Explicit breaks alone would give wrong page numbers if the text also overflows pages.
+    if (!has_rendered_breaks_ &&
+        package_.GetPart("extended-properties").child("Pages").text().as_int() >
+            std::ranges::count(text, kPageBreak) + 1) {
+      std::erase(text, kPageBreak);
+    }
+    text = InsertFootnotes(text);
+    text += TakeNotes("");
+    document_.text = ExtractHeadersAndFooters() + text;
+    // The label of a paragraph that LibreOffice dropped or merged has no paragraph to replace.
+    for (const std::string_view delimiter : {kStoredLabelBegin, kStoredLabelEnd})
+      boost::erase_all(document_.text, delimiter);
+    RenderDocumentMarks(document_);
+    return document_;
+  }
+
+  ColorMarks FindColorMarks() const { return FindReplacedNumbers(colored_texts_); }
+
+ private:
+  struct Note {
+    std::string label;
+    pugi::xml_node element;
+    bool is_deleted;
+    size_t block_offset;  // Of the body's paragraph or table that has the reference.
+  };
+
+  struct Paragraph {
+    std::string content;
+    std::string floating_text;  // Of the text boxes and floating objects that are anchored in it.
+    std::optional<std::string> stored_label;
+  };
+
+  struct Field {
+    std::string instruction;
+    std::string form_value;
+    bool has_result = false;
+  };
+
+  // Returns the lines of the pending notes of `kind`, or of all if it is empty.
+  std::string TakeNotes(std::string_view kind) {
+    std::string text;
+    for (const Note& note : std::exchange(notes_, {})) {
+      if (!kind.empty() && note.element.name() != kind) {
+        notes_.push_back(note);
+        continue;
+      }
+      text += ExtractNote(note);
+    }
+    return text;
+  }
+
+  std::string ExtractNote(const Note& note) {
+    const std::string line = note.label + " " + JoinLines(ExtractChildren(note.element));
+    return (note.is_deleted ? MarkText(Mark::kDeleted, line) : line) + "\n";
+  }
+
+  // Returns `body_text` with each pending footnote at the last block boundary of its page, where it
+  // splits no sentence or table. It stays pending on the last page, or on one without a boundary.
+  std::string InsertFootnotes(std::string_view body_text) {
+    std::string text;
+    size_t copied_size = 0;
+    for (const Note& note : std::exchange(notes_, {})) {
+      const size_t page_end =
+          body_text.find(kPageBreak, body_text.find(note.label, note.block_offset));
+      const size_t offset = *std::prev(block_offsets_.upper_bound(page_end));
+      if (std::string_view(note.element.name()) != "footnote" || page_end == std::string::npos ||
+          offset < copied_size || body_text.find(kPageBreak, offset) != page_end) {
+        notes_.push_back(note);
+        continue;
+      }
+      text += body_text.substr(copied_size, offset - copied_size);
+      text += ExtractNote(note);
+      copied_size = offset;
+    }
+    text += body_text.substr(copied_size);
+    return text;
+  }
+
+  bool IsPageField(const std::string& instruction) const {
+    if (!is_in_header_) return false;
+    const std::string type = GetFieldType(instruction);
+    return type == "PAGE" || type == "NUMPAGES" || type == "SECTIONPAGES";
+  }
+
+  std::string ExtractHeadersAndFooters() {
+    std::string text;
+    is_in_header_ = true;
+    for (const std::string kind : {"header", "footer"}) {
+      // A section inherits each type of reference that it lacks.
+      std::map<std::string, pugi::xml_node> references_by_type;
+      std::set<pugi::xml_node> extracted_references;
+      const std::string reference_name = kind + "Reference";
+      for (const pugi::xpath_node& section : sections_) {
+        for (const pugi::xml_node reference : section.node().children(reference_name.c_str()))
+          references_by_type[reference.attribute("type").value()] = reference;
+        for (const auto& [type_name, reference] : references_by_type) {
+          const pugi::xml_attribute type = reference.attribute("type");
+          if ((HasValue(type, "first") && !IsPropertyOn(section.node(), "titlePg")) ||
+              (HasValue(type, "even") &&
+               !IsPropertyOn(package_.GetPart("settings"), "evenAndOddHeaders")) ||
+              !extracted_references.insert(reference).second) {
+            continue;
+          }
+          const std::string content =
+              RemovePageFields(JoinLines(ExtractChildren(package_.GetTargetPart(reference, "id"))));
+          const std::string line = FormatAnnotation(kind, content) + "\n";
+          if (!content.empty() && !text.contains(line)) text += line;
+        }
+      }
+    }
+    return text;
+  }
+
+  std::string ExtractChildren(pugi::xml_node parent) {
+    std::string text;
+    // The text of paragraphs whose marks are deleted and of drop caps, which joins the next
+    // paragraph.
+    std::string merged_text;
+    for (const pugi::xml_node child : parent) {
+      if (std::string_view(parent.name()) == "body") block_offsets_.insert(text.size());
+      if (std::string_view(child.name()) != "p") {
+        const std::string child_text = ExtractElement(child);
+        if (!child_text.empty() && !merged_text.empty())
+          text += std::exchange(merged_text, {}) + "\n";
+        text += child_text;
+        continue;
+      }
+      const pugi::xml_node properties = child.child("pPr");
+      if (IsPropertyOn(properties, "pageBreakBefore") && page_has_text_) text += BreakPage();
+      const pugi::xml_attribute drop_cap = properties.child("framePr").attribute("dropCap");
+      const bool is_merged = HasValue(drop_cap, "drop") || HasValue(drop_cap, "margin") ||
+                             properties.child("rPr").child("del") ||
+                             properties.child("rPr").child("moveFrom");
+      std::string label = is_merged ? "" : numbering_.NumberParagraph(properties);
+      auto [content, floating_text, stored_label] = ExtractParagraph(child);
+      if (is_merged) {
+        if (child.select_node(".//t[not(ancestor::del or ancestor::moveFrom)]") ||
+            !merged_text.empty()) {
+          merged_text += content + floating_text;
+        } else {
+          text += content + floating_text + "\n";
+        }
+        continue;
+      }
+      content.insert(0, std::exchange(merged_text, {}));
+      if (stored_label && (stored_label->empty() || label != "•")) label = *stored_label;
+      // A hidden paragraph counts in its list, and displays no number.
+      const bool is_hidden = JoinLines(RemoveMarks(content)).empty() &&
+                             ((stored_label && stored_label->empty()) ||
+                              styles_.IsRunPropertyOn(properties, "vanish"));
+      if (!label.empty() && !is_hidden) {
+        const bool is_struck = IsStruck(properties) && HasMark(Mark::kDeleted, content);
+        content.insert(content.starts_with(kPageBreak) ? 1 : 0,
+                       (is_struck ? MarkText(Mark::kDeleted, label) : label) + " ");
+      }
+      text += content + floating_text + (is_hidden && floating_text.empty() ? "" : "\n");
+      // Notes whose numbers restart precede the next notes with those numbers.
+      if (std::string_view(parent.name()) == "body" &&
+          HasValue(GetNoteProperty("footnote", "numRestart"), "eachPage"))
+        text += TakeNotes("footnote");
+      if (properties.child("sectPr") && ++section_index_ < sections_.size()) {
+        for (const std::string kind : {"footnote", "endnote"}) {
+          if (!HasValue(GetNoteProperty(kind, "numRestart"), "eachSect")) continue;
+          text += TakeNotes(kind);
+          note_counts_[kind] = 0;
+        }
+        const pugi::xml_attribute type = GetChildValue(sections_[section_index_].node(), "type");
+        if (!HasValue(type, "continuous") && !HasValue(type, "nextColumn")) text += BreakPage();
+      }
+    }
+    return text + merged_text;
+  }
+
+  // Text boxes and comments are postponed, because their anchors can lie inside a number.
+  Paragraph ExtractParagraph(pugi::xml_node element) {
+    std::string outer_floating_text = std::exchange(floating_text_, {});
+    std::vector<std::string> outer_comments = std::exchange(comments_, {});
+    Paragraph paragraph{.content = ExtractChildren(element)};
+    paragraph.stored_label = TakeStoredLabel(paragraph.content);
+    if (!comments_.empty()) paragraph.content = InsertComments(paragraph.content, comments_);
+    paragraph.floating_text = std::exchange(floating_text_, std::move(outer_floating_text));
+    comments_ = std::move(outer_comments);
+    return paragraph;
+  }
+
+  std::string PostponeFloatingText(pugi::xml_node element, const std::string& text) {
+    if (!FindAncestor(element, "p")) return text;
+    floating_text_ += IsInDeletion(element) ? MarkText(Mark::kDeleted, text) : text;
+    return {};
+  }
+
+  std::string ExtractElement(pugi::xml_node element) {
+    const std::string_view name = element.name();
+    if (kSkippedElements.contains(name)) return {};
+    if (name == "Choice" && element.previous_sibling("Choice")) return {};
+    if (name == "t" || name == "delText") return ExtractCharacters(element);
+    if (name == "r") return ExtractRun(element);
+    if (name == "br" && HasValue(element.attribute("type"), "page")) return "\n" + BreakPage();
+    if (kCharacterElements.contains(name)) return std::string(kCharacterElements.at(name));
+    if (name == "lastRenderedPageBreak") {
+      has_rendered_breaks_ = true;
+      return page_has_text_ ? BreakPage() : "";  // It repeats an explicit break before it.
+    }
+    if (name == "del" || name == "moveFrom")
+      return MarkText(Mark::kDeleted, ExtractChildren(element));
+    if (name == "ins" || name == "moveTo")
+      return MarkText(Mark::kInserted, ExtractChildren(element));
+    if (name == "inline" || name == "object" || name == "pict" || name == "sym")
+      page_has_text_ = true;
+    if (name == "sym" || name == "symEx") {
+      return FormatSymbol(element.attribute("font").value(),
+                          std::strtoul(element.attribute("char").value(), nullptr, 16));
+    }
+    if (name == "pgNum" && is_in_header_) return {kPageNumberPlaceholder};
+    if ((name == "anchor" || name == "inline") &&
+        element.child("docPr").attribute("hidden").as_bool()) {
+      if (element.select_node(".//t")) AddWarning(document_, std::string(kHiddenTextWarning));
+      return {};
+    }
+    if (name == "anchor") {
+      const std::string text = ExtractChildren(element);
+      page_has_text_ = true;
+      return PostponeFloatingText(element, text.empty() || text[0] == '\n' ? text : " " + text);
+    }
+    if (name == "fldChar") return ExtractFieldBoundary(element);
+    if (name == "instrText" && !fields_.empty()) fields_.back().instruction += element.text().get();
+    if (name == "fldSimple") {
+      const std::string instruction = element.attribute("instr").value();
+      if (IsPageField(instruction)) return {kPageNumberPlaceholder};
+      const std::string computed = ComputeField(instruction, element);
+      const std::string result = ExtractChildren(element);
+      return result.empty() ? computed : result;
+    }
+    if (name == "tbl") return ExtractTable(element);
+    if (name == "txbxContent")
+      return PostponeFloatingText(element, "\n" + ExtractChildren(element));
+    if (name == "textpath") return element.attribute("string").value();  // WordArt and watermarks.
+    if (name == "oMath" && element.next_sibling() == element.next_sibling("oMath") &&
+        element.next_sibling()) {
+      return ExtractChildren(element) + "\n";
+    }
+    if (name == "footnoteReference") return ReferToNote(element, "footnote", "decimal");
+    if (name == "endnoteReference") return ReferToNote(element, "endnote", "lowerRoman");
+    if (name == "commentReference") {
+      const pugi::xml_node comment =
+          std::exchange(notes_by_kind_["comment"][element.attribute("id").value()], {});
+      std::string text =
+          FormatComment(comment.attribute("author").value(), ExtractChildren(comment));
+      if (!FindAncestor(element, "p")) return text;
+      comments_.push_back(std::move(text));
+      return {kCommentPlaceholder};
+    }
+    if (auto text = ExtractDocxObject(package_, element, document_)) return *text;
+    if (auto text =
+            FormatMathElement(element, [this](auto node) { return ExtractChildren(node); })) {
+      return *text;
+    }
+    return ExtractChildren(element);
+  }
+
+  std::string BreakPage() {
+    page_has_text_ = false;
+    if (HasValue(GetNoteProperty("footnote", "numRestart"), "eachPage"))
+      note_counts_["footnote"] = 0;
+    return {kPageBreak};
+  }
+
+  std::string ExtractCharacters(pugi::xml_node element) {
+    page_has_text_ = true;
+    if (!fields_.empty()) {
+      if (!fields_.back().form_value.empty() || IsPageField(fields_.back().instruction)) return {};
+      fields_.back().has_result = true;
+    }
+    const pugi::xml_node fonts = styles_.FindRunProperty(element.parent(), "rFonts");
+    return MapSymbolText(fonts.attribute("ascii").value(), RemoveMarks(element.text().get()));
+  }
+
+  // A redline that was made by hand or by a comparison tool strikes its deletions through.
+  bool IsStruck(pugi::xml_node run) const {
+    return styles_.IsRunPropertyOn(run, "strike") || styles_.IsRunPropertyOn(run, "dstrike");
+  }
+
+  std::string ExtractRun(pugi::xml_node run) {
+    const size_t note_count = notes_.size(), comment_count = comments_.size();
+    const size_t floating_size = floating_text_.size();
+    std::string text = ExtractChildren(run);
+    const Contrast contrast =
+        JoinLines(run.child_value("t")).empty() ? Contrast::kVisible : contrast_.ClassifyRun(run);
+    if (styles_.IsRunPropertyOn(run, "vanish") || contrast == Contrast::kInvisible) {
+      if (!JoinLines(text).empty() || floating_text_.size() > floating_size)
+        AddWarning(document_, std::string(kHiddenTextWarning));
+      notes_.resize(std::min(notes_.size(), note_count));
+      comments_.resize(comment_count);
+      floating_text_.resize(floating_size);
+      // Text in the background's color still separates its neighbors.
+      return contrast == Contrast::kInvisible && !styles_.IsRunPropertyOn(run, "vanish") ? " " : "";
+    }
+    if (contrast == Contrast::kDependsOnLayout) {
+      AddWarning(
+          document_,
+          "White text near a picture, shape or background is read, although it may be invisible.");
+    }
+    const pugi::xml_attribute alignment =
+        styles_.FindRunProperty(run, "vertAlign").attribute("val");
+    const int offset = styles_.FindRunProperty(run, "position").attribute("val").as_int();
+    if (run.child("t") || run.child("delText")) {
+      if (HasValue(alignment, "superscript") || offset >= kMinScriptOffsetHalfPoints) {
+        text = MarkText(Mark::kSuperscript, text);
+      } else if (HasValue(alignment, "subscript") || offset <= -kMinScriptOffsetHalfPoints) {
+        text = MarkText(Mark::kSubscript, text);
+      }
+    }
+    if (IsStruck(run)) return MarkText(Mark::kDeleted, text);
+    if (!run.child("t")) {
+      if (!text.empty() && JoinLines(text).empty()) colored_texts_.push_back({"\t"});
+      return text;
+    }
+    RecordColor(run, text);
+    return ApplyColorMark(color_marks_, colored_texts_.size() - 1, std::move(text));
+  }
+
+  // The color of a link, of a tracked insertion, or of a style unless it is red, marks no deletion.
+  void RecordColor(pugi::xml_node run, const std::string& text) {
+    const pugi::xml_node properties = run.child("rPr"), paragraph = FindAncestor(run, "p");
+    const bool is_underlined =
+        properties.child("u") && !HasValue(GetChildValue(properties, "u"), "none");
+    const TextColor color =
+        ClassifyHexColor(styles_.FindRunProperty(run, "color").attribute("val").value());
+    const bool is_explained = run.parent() != paragraph || is_underlined ||
+                              (!properties.child("color") && color != TextColor::kRed);
+    colored_texts_.push_back({text, is_explained ? TextColor::kPlain : color,
+                              std::exchange(last_recorded_paragraph_, paragraph) == paragraph});
+  }
+
+  std::string ComputeField(const std::string& instruction, pugi::xml_node element) {
+    return numbering_.NumberField(instruction, element) + FormatDisplayField(instruction);
+  }
+
+  // Word stores no result for form fields and numbering fields, so their text is computed.
+  std::string ExtractFieldBoundary(pugi::xml_node boundary) {
+    const pugi::xml_attribute type = boundary.attribute("fldCharType");
+    if (HasValue(type, "begin") || boundary.child("ffData")) {
+      fields_.push_back({.form_value = FormatFormField(boundary.child("ffData"))});
+      std::string value = fields_.back().form_value;
+      if (boundary.child("ffData").child("checkBox")) fields_.back().form_value.clear();
+      return value;
+    }
+    if (!HasValue(type, "end") || fields_.empty()) return {};
+    const Field field = std::move(fields_.back());
+    fields_.pop_back();
+    if (IsPageField(field.instruction)) return {kPageNumberPlaceholder};
+    const std::string computed = ComputeField(field.instruction, boundary);
+    return field.has_result ? "" : computed;
+  }
+
+  // A merged cell is repeated in each row and column that it spans.
+  std::string ExtractTable(pugi::xml_node table) {
+    std::vector<std::shared_ptr<MergedCellText>> previous_cells;
+    // With the count of the page breaks before each row.
+    std::vector<std::pair<std::vector<std::shared_ptr<MergedCellText>>, size_t>> rows;
+    for (const pugi::xml_node row : FindOutermostElements(table, "tr")) {
+      const pugi::xml_node row_properties = row.child("trPr");
+      std::vector<std::shared_ptr<MergedCellText>> cells(
+          std::clamp(GetChildValue(row_properties, "gridBefore").as_int(), 0, kMaxColumnCount),
+          std::make_shared<MergedCellText>());
+      size_t page_break_count = 0;  // Each cell records the breaks of its row.
+      for (const pugi::xml_node cell : FindOutermostElements(row, "tc")) {
+        const pugi::xml_node properties = cell.child("tcPr");
+        const auto continues_merge = [&](const char* name) {
+          return properties.child(name) && !HasValue(GetChildValue(properties, name), "restart");
+        };
+        // Word neither displays nor counts the paragraphs of a merged cell's continuation.
+        std::shared_ptr<MergedCellText> content;
+        if (continues_merge("vMerge") && cells.size() < previous_cells.size()) {
+          content = previous_cells[cells.size()];
+        } else if (continues_merge("hMerge") && !cells.empty()) {
+          content = cells.back();
+        } else {
+          std::string cell_text = ExtractChildren(cell);
+          page_break_count = std::max(page_break_count, std::erase(cell_text, kPageBreak));
+          if (row_properties.child("del") || properties.child("cellDel"))
+            cell_text = MarkText(Mark::kDeleted, JoinLines(cell_text));
+          content = std::make_shared<MergedCellText>(std::move(cell_text));
+        }
+        cells.insert(cells.end(),
+                     std::clamp(GetChildValue(properties, "gridSpan").as_int(), 1, kMaxColumnCount),
+                     content);
+      }
+      for (const auto& cell : cells) cell->AddPositions(1);
+      rows.emplace_back(cells, page_break_count);
+      previous_cells = std::move(cells);
+    }
+    std::string text;
+    for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
+      const auto& [cells, page_break_count] = rows[row_index];
+      std::vector<std::string> texts;
+      texts.reserve(cells.size());
+      for (const auto& cell : cells) texts.push_back(cell->TakeCopy(row_index));
+      text += std::string(page_break_count, kPageBreak) + FormatTableRow(texts);
+    }
+    return text;
+  }
+
+  // Returns the value of the current section, or else of the document.
+  pugi::xml_attribute GetNoteProperty(const std::string& kind, const char* name) const {
+    const std::string properties_name = kind + "Pr";
+    pugi::xml_node properties;
+    if (section_index_ < sections_.size()) {
+      properties = sections_[section_index_].node().child(properties_name.c_str());
+    }
+    if (!properties) properties = package_.GetPart("settings").child(properties_name.c_str());
+    return GetChildValue(properties, name);
+  }
+
+  // Notes are numbered in the order of their references, not by their IDs.
+  std::string ReferToNote(pugi::xml_node reference, const std::string& kind, const char* format) {
+    const bool has_custom_mark = reference.attribute("customMarkFollows").as_bool();
+    const auto start = static_cast<int16_t>(GetNoteProperty(kind, "numStart").as_int(1));
+    const std::string label = fmt::format(
+        "[{}]", has_custom_mark
+                    ? reference.parent().child_value("t")
+                    : FormatListNumber(start + note_counts_[kind]++,
+                                       GetNoteProperty(kind, "numFmt").as_string(format)));
+    notes_.push_back({label, notes_by_kind_[kind][reference.attribute("id").value()],
+                      IsInDeletion(reference) || IsStruck(reference.parent()),
+                      *block_offsets_.rbegin()});
+    return has_custom_mark ? "" : label;
+  }
+
+  const DocxPackage& package_;
+  const ColorMarks color_marks_;
+  const DocxStyles styles_;
+  const DocxContrast contrast_;
+  DocxNumbering numbering_;
+  Document document_;
+  pugi::xpath_node_set sections_;
+  size_t section_index_ = 0;
+  std::map<std::string, std::map<std::string, pugi::xml_node>> notes_by_kind_;
+  std::map<std::string, int> note_counts_;
+  std::vector<Note> notes_;
+  std::set<size_t> block_offsets_ = {0};  // Of the body's children in its text.
+  std::vector<Field> fields_;             // The open fields, innermost last.
+  std::vector<ColoredText> colored_texts_;
+  pugi::xml_node last_recorded_paragraph_;
+  std::string floating_text_;          // Of the current paragraph.
+  std::vector<std::string> comments_;  // Of the current paragraph.
+  bool is_in_header_ = false;
+  bool page_has_text_ = false;
+  bool has_rendered_breaks_ = false;
+};
+
+}  // namespace
+
+Document ExtractDocxPackageText(const DocxPackage& package, LostBackground lost_background) {
+  DocxTextExtractor extractor(package, lost_background, {});
+  Document document = extractor.ExtractDocument();
+  if (ColorMarks marks = extractor.FindColorMarks(); !marks.empty())
+    return DocxTextExtractor(package, lost_background, std::move(marks)).ExtractDocument();
+  return document;
+}
+
+Result<Document> ExtractDocxText(std::string_view bytes) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(bytes));
+  return ExtractDocxPackageText(package, LostBackground::kNone);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "documents/converter/layout/page_content.h"
+
+namespace seqsplit {
+
+// Sets `starts_cell` of each word that a table cell's edge separates from the previous word,
+// although the gap is as narrow as a word space. `words` is in the order of drawing, with ascending
+// draw indexes from 0. `has_long_text_objects` is false if each glyph is a text object.
+void MarkNarrowCells(std::vector<Word>& words, bool has_long_text_objects);
+
+}  // namespace seqsplit

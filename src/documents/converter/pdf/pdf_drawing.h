@@ -1,0 +1,63 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "documents/converter/layout/page_content.h"
+
+class PDFDoc;
+
+namespace seqsplit {
+
+struct PdfGlyph {
+  std::u32string text;
+  double x = 0, y = 0;  // The origin, on the baseline.
+  double advance = 0;
+  double font_size = 0;
+  int angle_degrees = 0;
+  int font_id = -1;
+  TextColor color = TextColor::kPlain;
+  bool is_deleted = false;
+  std::string annotation;
+  size_t draw_index = 0;
+  int text_object_index = 0;  // Counts the BT operators. Most producers start one for each cell.
+  int marked_content_id = -1;
+  int table_cell_id = 0;       // 0 unless the file's tags assign it to a table cell.
+  bool is_annotation = false;  // It is drawn by a form field or another annotation.
+
+  // Returns the point above the middle of the baseline, at `height_em` times the font size.
+  Rectangle GetCenter(double height_em = kCapitalHeightEm / 2) const;
+};
+
+// A path that can be a check box or its mark.
+struct PdfSmallPath {
+  enum class Shape : uint8_t { kSquare, kRound, kOther };  // A square can have rounded corners.
+
+  Rectangle box;
+  Shape shape;
+  bool is_filled;                   // With a dark color. Otherwise it is stroked.
+  std::vector<Rectangle> points;    // Samples along it, if its shape is kOther.
+  std::vector<Rectangle> vertices;  // If it is a stroke of one or two straight lines.
+};
+
+// What a reader sees of a page, in points from the top left corner as displayed.
+struct PdfDrawing {
+  Rectangle page_box;
+  std::vector<PdfGlyph> glyphs;  // In the order of drawing.
+  std::vector<Rectangle> rules;
+  std::vector<PdfSmallPath> small_paths;
+  std::vector<std::pair<int, Rectangle>> images;  // With the object number, or -1 if inline.
+  std::set<int> unmapped_font_ids;  // Fonts without usable Unicode values. `glyphs` omits them.
+  int outline_segment_count = 0;    // Curves of filled paths, as in text converted to outlines.
+  bool has_hidden_text = false;
+  bool has_drawn_lettering = false;  // One large path has several shapes, as a watermark has.
+  bool has_unread_icon = false;      // A small path in a line of text is not read as a character.
+  bool has_ambiguous_line = false;   // A line crosses glyphs that are not marked as deleted.
+  bool has_ocr_layer =
+      false;  // `glyphs` has the invisible text that a scanner laid over its image.
+};
+
+PdfDrawing ReadPdfDrawing(PDFDoc& pdf, int page_number);
+
+}  // namespace seqsplit

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "documents/converter/pdf/pdf_drawing.h"
+
+namespace seqsplit {
+
+// A line that can strike text through or cross it out.
+struct PdfLine {
+  Rectangle start, end;  // Points.
+  double thickness = 0;
+  size_t glyph_count = 0;  // Of the glyphs drawn before it.
+  bool is_opaque = true;
+  bool is_diagonal = false;
+  double path_breadth = 0;  // The shorter side of the bounding box of its stroked subpath.
+  bool is_wave = false;     // It is the center line of a wave, whose height is `path_breadth`.
+  bool is_annotation = false;
+  std::vector<Rectangle> curve_points;  // Of any other curve, which deletes nothing.
+};
+
+// Returns whether the line with this index shows at this point.
+using LineVisibility = std::function<bool(size_t, const Rectangle&)>;
+
+// Sets `is_deleted` of the glyphs of `drawing` that `lines` delete, and `has_ambiguous_line`.
+void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
+                      const LineVisibility& is_visible);
+
+}  // namespace seqsplit

@@ -1,0 +1,244 @@
+#include <Annot.h>
+#include <ErrorCodes.h>
+#include <FileSpec.h>
+#include <GfxFont.h>
+#include <GlobalParams.h>
+#include <PDFDoc.h>
+#include <SplashOutputDev.h>
+#include <allheaders.h>
+#include <splash/SplashBitmap.h>
+
+#include <atomic>
+#include <cmath>
+
+#include "documents/converter/equations.h"
+#include "documents/converter/formats.h"
+#include "documents/converter/image/ocr.h"
+#include "documents/converter/layout/page_text.h"
+#include "documents/converter/pdf/pdf_annotations.h"
+#include "documents/converter/pdf/pdf_words.h"
+
+namespace seqsplit {
+namespace {
+
+// A scan often has some real text on each page, such as a signing service's stamp.
+constexpr size_t kMaxStampGlyphCount = 300;
+// 2.5 inches. Narrower pictures are logos and signatures, for which OCR is not worth its time.
+constexpr double kMinOcrWidth = 180;
+constexpr double kMinLegibleHeight = 6;
+constexpr int kMinOutlineSegmentCount = 150;  // About ten letters.
+
+std::atomic<int> syntax_error_count = 0;
+
+// Errors without a file offset concern fonts and metadata, and lose no text.
+void CountSyntaxError(ErrorCategory category, Goffset offset, const char*) {
+  syntax_error_count += category == errSyntaxError && offset >= 0;
+}
+
+std::unique_ptr<PDFDoc> OpenPdf(std::string_view bytes) {
+  static const GlobalParamsIniter initializer(CountSyntaxError);
+  const char* data = bytes.data();
+  return std::make_unique<PDFDoc>(new MemStream(data, 0, std::ssize(bytes), Object(objNull)));
+}
+
+struct OcrRequest {
+  int page_number;
+  std::set<int> font_ids;  // Of the text that needs OCR.
+};
+
+// Renders a page without the text that is known already.
+class OcrRenderer : public SplashOutputDev {
+ public:
+  OcrRenderer(SplashColorPtr paper_color, const std::set<int>& font_ids)
+      : SplashOutputDev(splashModeMono8, 4, false, paper_color), font_ids_(font_ids) {}
+
+  void drawChar(GfxState* state, double x, double y, double dx, double dy, double origin_x,
+                double origin_y, CharCode code, int byte_count, const Unicode* characters,
+                int character_count) override {
+    if (!font_ids_.contains(state->getFont()->getID()->num)) return;
+    SplashOutputDev::drawChar(state, x, y, dx, dy, origin_x, origin_y, code, byte_count, characters,
+                              character_count);
+  }
+
+  bool beginType3Char(GfxState* state, double x, double y, double dx, double dy, CharCode code,
+                      const Unicode* characters, int character_count) override {
+    return !font_ids_.contains(state->getFont()->getID()->num) ||
+           SplashOutputDev::beginType3Char(state, x, y, dx, dy, code, characters, character_count);
+  }
+
+ private:
+  const std::set<int>& font_ids_;
+};
+
+// Opens the file again, so that threads share no PDFDoc.
+Image RenderPage(std::string_view bytes, const OcrRequest& request) {
+  const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
+  const double area =
+      pdf->getPageCropWidth(request.page_number) * pdf->getPageCropHeight(request.page_number);
+  const auto resolution = static_cast<int>(
+      std::min<double>(kOcrPixelsPerInch, kPointsPerInch * std::sqrt(kMaxOcrPixelCount / area)));
+  SplashColor white = {255};
+  OcrRenderer renderer(white, request.font_ids);
+  renderer.startDoc(pdf.get());
+  pdf->displayPage(&renderer, request.page_number, resolution, resolution, /*rotate=*/0,
+                   /*useMediaBox=*/false, /*crop=*/true, /*printing=*/false, nullptr, nullptr,
+                   ShouldDrawAnnotation);
+  SplashBitmap& bitmap = *renderer.getBitmap();
+  Image image(pixCreate(bitmap.getWidth(), bitmap.getHeight(), 8));
+  if (!image) throw std::bad_alloc();
+  // Both libraries pad rows to 4 bytes, and Leptonica orders pixels from a word's high byte.
+  memcpy(pixGetData(image.get()), bitmap.getDataPtr(),
+         static_cast<size_t>(bitmap.getRowSize()) * bitmap.getHeight());
+  pixEndianByteSwap(image.get());
+  pixSetResolution(image.get(), resolution, resolution);
+  return image;
+}
+
+enum class PictureSize : uint8_t { kNone, kSmall, kLarge };
+
+// On a page of text, a picture that an earlier page had is a letterhead, and does not count.
+PictureSize ClassifyPictures(const PdfDrawing& drawing, std::set<int>& seen_image_ids) {
+  PictureSize size = PictureSize::kNone;
+  double total_area = 0;  // A scanner can store a page as many strips or tiles.
+  for (const auto& [id, box] : drawing.images) {
+    if (id >= 0 && !seen_image_ids.insert(id).second && drawing.glyphs.size() > kMaxStampGlyphCount)
+      continue;
+    total_area += box.GetArea();
+    const auto [shorter_side, longer_side] = std::minmax({box.GetWidth(), box.GetHeight()});
+    if (shorter_side >= kMinLegibleHeight) {
+      size =
+          std::max(size, longer_side >= kMinOcrWidth ? PictureSize::kLarge : PictureSize::kSmall);
+    }
+  }
+  return total_area > kMinOcrWidth * kMinOcrWidth ? PictureSize::kLarge : size;
+}
+
+void MergeRecognizedText(std::vector<PageContent>& contents, OcrPage recognized) {
+  PageContent& content = recognized.content;
+  const bool has_upright_text =
+      !contents.empty() && contents[0].page_box.left == 0 && contents[0].page_box.top == 0;
+  if (has_upright_text && !recognized.is_rotated) {
+    std::ranges::move(content.words, std::back_inserter(contents[0].words));
+    std::ranges::move(content.rules, std::back_inserter(contents[0].rules));
+  } else {
+    const bool is_main = contents.empty() || content.words.size() > contents[0].words.size();
+    contents.insert(is_main ? contents.begin() : contents.end(), std::move(content));
+  }
+}
+
+void AppendEmbeddedFile(Document& document, FileSpec& file) {
+  std::string bytes;
+  EmbFile* embedded = file.isOk() ? file.getEmbeddedFile() : nullptr;
+  if (Stream* stream = embedded ? embedded->stream() : nullptr) {
+    stream->reset();
+    for (int byte = stream->getChar(); byte != EOF; byte = stream->getChar())
+      bytes += static_cast<char>(byte);
+  }
+  AppendAttachment(document, DecodePdfString(file.getFileName()), bytes);
+}
+
+void AppendEmbeddedFiles(Document& document, PDFDoc& pdf) {
+  for (int index = 0; index < pdf.getCatalog()->numEmbeddedFiles(); ++index) {
+    AppendEmbeddedFile(document, *pdf.getCatalog()->embeddedFile(index));
+  }
+  for (int number = 1; number <= pdf.getNumPages(); ++number) {
+    if (!pdf.getPage(number)) continue;
+    for (Annot* annotation : pdf.getPage(number)->getAnnots()->getAnnots()) {
+      if (annotation->getType() != Annot::typeFileAttachment) continue;
+      FileSpec file(static_cast<AnnotFileAttachment*>(annotation)->getFile());
+      AppendEmbeddedFile(document, file);
+    }
+  }
+}
+
+}  // namespace
+
+Result<Document> ExtractPdfText(std::string_view bytes) {
+  const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
+  if (pdf->getErrorCode() == errEncrypted) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "The PDF is encrypted with a password. Save a copy without the password.");
+  }
+  if (!pdf->isOk() || pdf->getNumPages() == 0) {
+    return MakeError(ErrorCode::kDataCorrupt, "The PDF is damaged or incomplete.");
+  }
+  if (pdf->getNumPages() > kMaxPdfPageCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "The PDF has {} pages; the limit is {}.",
+                     pdf->getNumPages(), kMaxPdfPageCount);
+  }
+  std::vector<std::vector<PageContent>> pages(pdf->getNumPages());
+  std::map<std::string, std::vector<int>> page_numbers_by_warning;
+  std::vector<OcrRequest> requests;
+  std::vector<int> ocr_page_numbers;
+  std::set<int> seen_image_ids, seen_outline_sizes;
+  for (int number = 1; number <= pdf->getNumPages(); ++number) {
+    const auto add_warning = [&](const std::string& sentence) {
+      page_numbers_by_warning[sentence].push_back(number);
+    };
+    syntax_error_count = 0;
+    const PdfDrawing drawing = pdf->getPage(number) ? ReadPdfDrawing(*pdf, number) : PdfDrawing();
+    if (!pdf->getPage(number) || syntax_error_count > 0)
+      add_warning("These pages are damaged, so answers may not cover all of their text");
+    if (drawing.has_hidden_text)
+      add_warning("Text that is covered or invisible was left out on these pages");
+    if (drawing.has_ambiguous_line)
+      add_warning("A line crosses text that is read as current, on these pages");
+    if (drawing.has_ocr_layer)
+      add_warning(
+          "These pages are scans with the text of an earlier OCR, which can misread numbers");
+    pages[number - 1] = BuildPdfWords(drawing);
+    if (!pages[number - 1].empty() && !drawing.has_ocr_layer) {
+      PageContent& content = pages[number - 1].front();
+      if (content.has_ambiguous_digits)
+        add_warning("Closely spaced digits may be one number or several, on these pages");
+      FormatStackedFractions(content);
+      if (HasUnreadEquation(content)) add_warning("Equations may be misread on these pages");
+      const std::vector<ColoredText> texts = ListColoredTexts(content.words);
+      if (HasUnexplainedColor(texts)) add_warning(fmt::format("{}, on these pages", kColorWarning));
+      // The color warning describes such a page, so its marks do not make the file a redline.
+      for (const auto& [index, mark] : FindReplacedNumbers(texts))
+        content.words[index].text = RenderMarks(MarkText(mark, content.words[index].text));
+    }
+    const PictureSize pictures =
+        drawing.has_ocr_layer ? PictureSize::kNone : ClassifyPictures(drawing, seen_image_ids);
+    const bool has_outline_text =
+        drawing.outline_segment_count >= kMinOutlineSegmentCount &&
+        (seen_outline_sizes.insert(drawing.outline_segment_count).second ||
+         drawing.glyphs.size() <= kMaxStampGlyphCount);
+    if (drawing.has_drawn_lettering && drawing.outline_segment_count < kMinOutlineSegmentCount)
+      add_warning("Answers do not cover a large drawing, such as a watermark, on these pages");
+    if (pictures == PictureSize::kLarge || has_outline_text || !drawing.unmapped_font_ids.empty()) {
+      requests.push_back({number, drawing.unmapped_font_ids});
+      ocr_page_numbers.push_back(number);
+    } else if (pages[number - 1].empty()) {
+      add_warning("These pages have no text");
+    } else if (pictures == PictureSize::kSmall || drawing.has_unread_icon) {
+      add_warning(
+          "Answers do not cover small pictures, such as logos and signatures, on these pages");
+    }
+  }
+  const auto render_page = [&](int index) { return RenderPage(bytes, requests[index]); };
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<OcrPage> recognized_pages,
+                            RecognizePages(static_cast<int>(requests.size()), render_page));
+  Document document;
+  AddOcrWarnings(document, recognized_pages, ocr_page_numbers);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    MergeRecognizedText(pages[requests[index].page_number - 1], std::move(recognized_pages[index]));
+  }
+  for (const auto& [sentence, numbers] : page_numbers_by_warning)
+    AddPageWarning(document, sentence, numbers);
+  if (pdf->getCatalog()->getFormType() == Catalog::XfaForm) {
+    AddWarning(document,
+               "The PDF is an XFA form, whose values answers may not cover. Print it to PDF.");
+  }
+  document.text = FormatPages(std::move(pages), document) + "\n";
+  RenderDocumentMarks(document);
+  AppendEmbeddedFiles(document, *pdf);
+  if (document.text == "\n") {
+    return MakeError(ErrorCode::kUnsupported,
+                     "The PDF is a scan without legible text, or is blank.");
+  }
+  return document;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,89 @@
+#include "node/models/warm_up.h"
+
+#include <algorithm>
+#include <cmath>
+#include <future>
+#include <vector>
+
+#include "engine/executor.h"
+#include "kernels/hardware_limits.h"
+#include "node/host/cpu_share_meter.h"
+
+namespace seqsplit {
+namespace {
+
+// The length of a typical slice, because the rate depends on it. Only the first layers are run.
+constexpr int kTokenCount = 2048;
+constexpr size_t kMinLayerCount = 4;
+constexpr std::chrono::milliseconds kMinDuration(400);
+
+StartTask BuildWarmUpTask(const ModelShape& shape) {
+  const int token_count = std::min(kTokenCount, shape.max_position_count - 1);
+  std::vector<TokenId> tokens(token_count);
+  for (int position = 0; position < token_count; ++position) {
+    tokens[position] = position % shape.vocabulary_size;
+  }
+  const auto header = std::make_shared<wire::ResponseHeader>(BuildGreedyHeader(shape, tokens, 1));
+  return {.task_id = 1, .header = header, .range = {0, token_count}, .generates = true};
+}
+
+// Returns the times that the first layers would take without other programs; never that of the last
+// layer, which does less.
+Result<std::vector<int64_t>> TimeLayers(const Model& model, const StartTask& task,
+                                        int thread_count) {
+  const size_t max_layer_count = std::max(model.config.shape.layer_count - 1, 1);
+  const auto end_time = std::chrono::steady_clock::now() + kMinDuration;
+  std::vector<int64_t> times_us;
+  std::promise<Status> outcome;
+  bool is_finished = false;
+  Executor executor(model, thread_count, [&](const ExecutorEvent& event) {
+    if (is_finished) return;
+    if (const auto* layer = std::get_if<LayerCompleted>(&event)) {
+      times_us.push_back(std::max<int64_t>(layer->compute_us, 1));
+      is_finished =
+          times_us.size() == max_layer_count ||
+          (times_us.size() >= kMinLayerCount && std::chrono::steady_clock::now() > end_time);
+      if (is_finished) outcome.set_value({});
+    } else if (const auto* end = std::get_if<TaskEnded>(&event)) {
+      is_finished = true;
+      outcome.set_value(end->status);
+    }
+  });
+  CpuShareMeter cpu_meter(thread_count);
+  executor.Submit(task);
+  SEQSPLIT_RETURN_IF_ERROR(outcome.get_future().get());
+  const double cpu_share = cpu_meter.MeasureShare();
+  for (int64_t& time_us : times_us) time_us = std::ceil(time_us * cpu_share);
+  return times_us;
+}
+
+}  // namespace
+
+wire::ResponseHeader BuildGreedyHeader(const ModelShape& shape,
+                                       std::span<const TokenId> prompt_tokens,
+                                       int max_token_count) {
+  wire::ResponseHeader header;
+  header.mutable_prompt_tokens()->Assign(prompt_tokens.begin(), prompt_tokens.end());
+  *header.mutable_plan() =
+      EncodePlan({.model_hash = shape.model_hash, .slices = {{0, header.prompt_tokens_size()}}});
+  header.mutable_sampling()->set_top_p(1);
+  header.mutable_sampling()->set_max_tokens(max_token_count);
+  return header;
+}
+
+Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& planner,
+                                         int thread_count) {
+  const ModelShape& shape = model.config.shape;
+  const StartTask task = BuildWarmUpTask(shape);
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<int64_t> times_us, TimeLayers(model, task, thread_count));
+  // The lower median leaves out the first layer's page faults.
+  std::ranges::sort(times_us);
+  const double seconds =
+      1e-6 * times_us.at((times_us.size() - 1) / 2) * std::max(shape.layer_count - 1, 1);
+  ThreadPool pool(thread_count);
+  return ComputeRates{
+      planner.CountOperations(DecodePlan(task.header->plan()), task.range) / seconds,
+      MeasureMemoryBandwidth(pool)};
+}
+
+}  // namespace seqsplit

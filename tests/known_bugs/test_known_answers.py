@@ -1,0 +1,102 @@
+"""The known issues in README.md that concern the contents of answers."""
+
+import random
+
+import torch
+from answers.test_citation_documents import FILLER, find_citation_match
+from answers.test_passages import SUPPLY_AGREEMENT, build_question, create_cluster
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
+from engine_probe.measure_kl import compute_divergence, compute_engine_logits
+from gemma_checkpoints import OUTLIER_CHANNELS, OUTLIER_FACTOR, build_config, build_gemma
+from known_issues import check_known_issue, mark_known_issue, run_disabled_test
+from local_cluster import wait_until
+from tiny_checkpoints import save_checkpoint
+
+
+@mark_known_issue("8-bit weights cannot represent channels that are 100 times the others")
+def test_gemma_with_outliers_in_consecutive_norms_matches_transformers(tmp_path, monkeypatch):
+    monkeypatch.setenv("SEQSPLIT_CACHE_DIR", str(tmp_path / "cache"))
+    model = build_gemma(build_config("gemma-4-26b-a4b"))
+    for name, tensor in model.state_dict().items():
+        if "post_feedforward_layernorm_" in name:
+            tensor[OUTLIER_CHANNELS] *= OUTLIER_FACTOR
+    token_ids = random.Random(0).choices(range(3, 256), k=400)
+    directory = save_checkpoint(model, tmp_path / "model")
+    logits = compute_engine_logits(directory, token_ids, len(token_ids), thread_count=2)
+    mean_kl = compute_divergence(model(torch.tensor([token_ids])).logits[0], logits).mean_kl
+    check_known_issue(mean_kl < 0.003, f"mean_kl is {mean_kl:.3f}")
+
+
+@mark_known_issue("the classifier takes this request for a question about a clause")
+def test_request_for_a_list_worded_as_a_question_reads_the_whole_document(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        node = cluster.nodes[0]
+        # The document exceeds the context, so a whole-document request is refused.
+        node.request_json(CHAT_PATH, build_question(SUPPLY_AGREEMENT, "Summarize this."), 400)
+        body = build_question(SUPPLY_AGREEMENT, "When is silence treated as consent?")
+        status = node.open_url(CHAT_PATH, body).status
+    assert status in (200, 400)
+    check_known_issue(status == 400, "the answer is from selected passages")
+
+
+@mark_known_issue("activations have no checksum")
+def test_flipped_activation_is_detected():
+    output = run_disabled_test("engine_test", "FlippedActivationChangesNoLogit")
+    check_known_issue("changed the logits undetected" not in output, output)
+    assert "PASSED  ] 1 test" in output
+
+
+@mark_known_issue("only the model that began a response can continue it")
+def test_unfinished_response_resumes_after_a_model_change(start_cluster):
+    cluster = start_cluster(model=SLOW_MODEL, node_count=2)
+    node = cluster.nodes[0]
+    with node.open_url(CHAT_PATH, build_chat_body(token_count=3000, stream=True)) as stream:
+        response_id = next(read_events(stream))["id"]
+    cluster.run_command("set-model", "random:tiny")
+    wait_until(node.is_ready)
+    with node.open_url(f"/v1/streams/{response_id}") as stream:
+        text = stream.read().decode()
+    assert stream.status in (200, 409), text
+    check_known_issue("cannot be continued" not in text, text[-300:])
+
+
+@mark_known_issue("a clause after 'and' has the source of the previous one")
+def test_amount_of_a_clause_with_its_own_subject_is_found_in_another_document(start_cluster):
+    texts = [f"Document: lease.txt\n\n{FILLER}", f"Document: order.txt\n\nPrice: $340. {FILLER}"]
+    match = find_citation_match(start_cluster, texts, "The lease is free and supplies cost $340")
+    check_known_issue(match is not None, "$340 has no match")
+
+
+@mark_known_issue("a contract cannot confirm that its amendment leaves an amount unchanged")
+def test_amount_that_an_amendment_leaves_unchanged_is_found(start_cluster):
+    texts = [
+        f"Document: lease.txt\n\nThe deposit is $8,000. {FILLER}",
+        f"Document: amendment.txt\n\nPets: $75. {FILLER}",
+    ]
+    match = find_citation_match(start_cluster, texts, "The amendment keeps the deposit at $8,000")
+    check_known_issue(match is not None, "$8,000 has no match")
+
+
+@mark_known_issue("plain text does not distinguish a file's own line from a document's label")
+def test_document_line_inside_a_file_does_not_end_it(start_cluster):
+    text = f"Document: lease.txt\n\n{FILLER}\n\nDocument: Schedule B\n\nThe deposit is $8,000."
+    match = find_citation_match(start_cluster, [text], "The lease sets a deposit of $8,000")
+    check_known_issue(match is not None, "$8,000 has no match")
+
+
+@mark_known_issue("a real model imitates the call as text; random weights show only the prompt")
+def test_prompt_with_tool_choice_none_has_no_call_of_an_unlisted_tool(cluster):
+    node = cluster.nodes[0]
+    call = {"id": "1", "type": "function", "function": {"name": "find", "arguments": "{}"}}
+    messages = [
+        {"role": "user", "content": "What is the rent of unit A?"},
+        {"role": "assistant", "tool_calls": [call]},
+        {"role": "tool", "tool_call_id": "1", "content": "4100"},
+        {"role": "user", "content": "And unit B?"},
+    ]
+    tools = [{"type": "function", "function": {"name": "find", "description": "Returns a rent"}}]
+    body = {"messages": messages, "tools": tools, "tool_choice": "none", "max_tokens": 1}
+    record = node.request_json(f"/v1/records/{node.request_json(CHAT_PATH, body)['id']}")
+    prompt = bytes(token_id for token_id in record["prompt_tokens"] if token_id < 256)
+    assert b"And unit B?" in prompt
+    check_known_issue(b"Returns a rent" in prompt or b'"arguments"' not in prompt, prompt)

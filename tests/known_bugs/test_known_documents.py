@@ -1,0 +1,174 @@
+"""The known issues in README.md that give the model a wrong text."""
+
+import pytest
+from document_support import convert, draw_pdf, export_with_libreoffice
+from documents.test_documents_html import build_page
+from documents.test_documents_mail import HEADER, build_part
+from documents.test_documents_pdf import convert_paragraph
+from documents.test_documents_pdf_cells import build_gapped_row_pdf, draw_wave
+from documents.test_documents_pdf_drawing import draw_lines
+from documents.test_documents_pdf_layout import draw_drop_cap, draw_tick_between_lines
+from known_issues import check_known_issue, mark_known_issue
+
+
+@mark_known_issue("a color does not show whether it marks a deletion or an insertion")
+def test_deletion_shown_only_by_color_is_marked():
+    reply = convert_paragraph(
+        "Notice is <font color=red>thirty</font> <font color=blue>ninety</font> days."
+    )
+    assert "ninety days" in reply["text"]
+    check_known_issue("[deleted: thirty]" in reply["text"], reply["text"])
+
+
+@mark_known_issue("without tags, a merged cell with a gap has the drawing of two cells")
+def test_pdf_merged_cell_with_a_label_and_an_amount_is_not_divided():
+    text = convert(build_gapped_row_pdf())["text"]
+    assert text.startswith("| Item | 2027 | 2028 |")
+    check_known_issue(text.endswith("| Rent | Net 500 | Net 500 |"), text)
+
+
+@mark_known_issue("without rules, the positions fit more than one set of cells")
+def test_pdf_value_beside_an_empty_column_is_under_its_heading():
+    def paint(canvas):
+        for x, heading in [(260, "Rent"), (410, "Fee")]:
+            canvas.drawString(x, 700, heading)
+        for y in (680, 660):
+            canvas.drawString(72, y, "Shop")
+            canvas.drawString(200, y, "$10")
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue(text.splitlines()[:2] == ["|  | Rent | Fee |", "| Shop | $10 |  |"], text)
+
+
+@mark_known_issue("a line far past both ends of a text resembles the line of a chart")
+def test_pdf_text_under_a_much_longer_line_is_deleted():
+    def paint(canvas):
+        canvas.drawString(120, 700, "Parking $500")
+        canvas.line(72, 704, 250, 704)
+
+    document = convert(draw_pdf(paint))
+    assert document["warnings"]
+    check_known_issue("[deleted:" in document["text"], document["text"])
+
+
+@mark_known_issue("the converter does not compute the coordinates of text")
+def test_html_white_text_is_left_out_despite_a_distant_picture():
+    style_sheet = "img {position: absolute; top: 9em; z-index: -1}"
+    document = convert(build_page("p {color: white}" + style_sheet, "A<p>Fee</p><img src=a.png>"))
+    assert "colour of its background" in str(document["warnings"])
+    check_known_issue("Fee" not in document["text"], document["text"])
+
+
+@mark_known_issue("a colored fill that LibreOffice drops counts as a background of the whole file")
+def test_rtf_white_text_is_left_out_despite_a_fill_elsewhere():
+    colors = rb"{\colortbl;\red255\green255\blue255;\red0\green0\blue128;}"
+    document = convert(rb"{\rtf1" + colors + rb"{\cb2 A} {\cf1 Fee}\par}")
+    assert document["warnings"]
+    check_known_issue(document["text"] == "A", document["text"])
+
+
+@mark_known_issue("the bytes are also those of a correct mail")
+@pytest.mark.parametrize(
+    "part",
+    [
+        build_part("text/plain", b"The fee is $500.\r\nIt is waived in May.")[:-22],
+        build_part("text/plain; charset=iso-8859-1", "Cena je 500 Kč.".encode("iso-8859-2")),
+    ],
+    ids=["cut after a sentence", "other Latin code page"],
+)
+def test_damaged_mail_has_a_warning(part):
+    reply = convert(HEADER + part)
+    check_known_issue(reply["warnings"], reply["text"])
+
+
+@mark_known_issue("the bytes are also those of a cut mail")
+def test_complete_mail_without_a_full_stop_has_no_warning():
+    reply = convert(HEADER + build_part("text/plain", b"Please find the invoice attached"))
+    check_known_issue(not reply["warnings"], reply["warnings"])
+
+
+@mark_known_issue("a single row that ends with 1/1 in the corner has the layout of a footer")
+def test_pdf_fraction_in_a_single_row_in_the_corner_is_no_page_number():
+    def paint(canvas):
+        canvas.drawString(72, 700, "The owner holds the parcel.")
+        canvas.drawString(30, 22, "Share")
+        canvas.drawRightString(565, 22, "1/1")
+
+    text = convert(draw_pdf(paint))["text"]
+    assert "The owner holds the parcel." in text
+    check_known_issue("1/1" in text, text)
+
+
+@mark_known_issue("a label has the drawing of a drop cap")
+@pytest.mark.parametrize(
+    ("initial", "gap", "rest", "expected_start"),
+    [("4", 0, "12 months run.", "4 12 months"), ("S", 7, "pain is large.", "Spain")],
+    ids=["single_step_number", "name_with_gap"],
+)
+def test_pdf_label_is_distinguished_from_a_drop_cap(initial, gap, rest, expected_start):
+    text = convert(draw_pdf(lambda canvas: draw_drop_cap(canvas, initial, rest, gap=gap)))["text"]
+    check_known_issue(text.startswith(expected_start), text)
+
+
+@mark_known_issue("a regular wave across whole words has the drawing of a wavy strike")
+def test_pdf_name_under_a_wavy_signature_is_current():
+    def paint(canvas):
+        canvas.drawString(72, 700, "John Smith")
+        draw_wave(canvas, [10] * 6)
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue(text == "John Smith", text)
+
+
+PROSE_LINES = ["The tenant keeps the rooms", "in a good state of repair", "and pays for damage."]
+
+
+@mark_known_issue("prose beside a table has the positions of its last column")
+def test_pdf_prose_beside_a_table_is_not_its_column():
+    def paint(canvas):
+        for index, (label, value) in enumerate([("Rent", "500"), ("Fee", "20"), ("Tax", "3")]):
+            canvas.drawString(72, 700 - 14 * index, label)
+            canvas.drawString(150, 700 - 14 * index, value)
+        draw_lines(canvas, PROSE_LINES, x=300)
+
+    text = convert(draw_pdf(paint))["text"]
+    assert "| Rent | 500 |" in text
+    check_known_issue(" ".join(PROSE_LINES) in " ".join(text.split()), text)
+
+
+@mark_known_issue("two columns of lower-case phrases have the positions of two columns of prose")
+def test_pdf_column_of_lower_case_phrases_stays_in_its_rows():
+    def paint(canvas):
+        for y, month in [(700, "May"), (686, "June"), (672, "July")]:
+            canvas.drawString(72, y, "rent of the second floor")
+            canvas.drawString(300, y, f"paid by the tenant in {month}")
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue("| rent of the second floor | paid by the tenant in May |" in text, text)
+
+
+@mark_known_issue("a tick that is in no line of text can be part of a chart")
+def test_pdf_tick_between_two_lines_is_read():
+    text = convert(draw_pdf(draw_tick_between_lines))["text"]
+    check_known_issue("✓" in text, text)
+
+
+@mark_known_issue("LibreOffice draws a watermark as polygons, which OCR does not read")
+def test_pdf_watermark_of_libreoffice_is_read(tmp_path):
+    properties = {"shapeType": 136, "gtextUNICODE": "DRAFT", "fGtext": 1, "fLine": 0}
+    properties |= {"fillColor": 0xC0C0C0, "rotation": 315 << 16}
+    shape = "".join(rf"{{\sp{{\sn {name}}}{{\sv {value}}}}}" for name, value in properties.items())
+    box = r"\shpleft0\shptop3000\shpright8000\shpbottom7000\shpwr3"
+    path = tmp_path / "lease.rtf"
+    path.write_text(rf"{{\rtf1 {{\shp{{\*\shpinst{box}{shape}}}}}The rent is 500.\par}}")
+    document = convert(export_with_libreoffice([path], "pdf")[0])
+    assert "DRAFT" in document["text"] or "watermark" in str(document["warnings"])
+    check_known_issue("DRAFT" in document["text"], document["text"])
+
+
+@mark_known_issue("an empty background declaration counts as no background")
+def test_white_text_on_a_saved_variable_background_is_read():
+    style = "p { color: rgb(255, 255, 255); background-image: ; background-color: ; }"
+    page = f"<!DOCTYPE html><html><style>{style}</style><h1>Lease</h1><p>Rent: $4,000</p></html>"
+    text = convert(page.encode())["text"]
+    check_known_issue("$4,000" in text, text)

@@ -17,7 +17,7 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 
 // Raised by any change to the frames or messages that an earlier release would misread.
-constexpr uint32_t kProtocolVersion = 6;
+constexpr uint32_t kProtocolVersion = 7;
 constexpr uint32_t kMaxHelloBytes = 64 << 10;
 // Below TCP's first retransmission of a SYN, so that a healed link is used sooner.
 constexpr std::chrono::milliseconds kConnectTimeout(700);

@@ -1,6 +1,9 @@
 #include "selection/section_labels.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <charconv>
+#include <ranges>
 
 #include "selection/text_pattern.h"
 
@@ -39,6 +42,15 @@ std::vector<SectionReference> ListMatchedNumbers(const TextPattern& pattern,
     references.push_back({FormatLabel("", match[1]), match[1]});
   }
   return references;
+}
+
+// A component that does not start with a digit is 0.
+std::vector<int> ParseLabelComponents(std::string_view label) {
+  std::vector<int> components;
+  for (const auto component : std::views::split(label, '.')) {
+    std::from_chars(component.begin(), component.end(), components.emplace_back());
+  }
+  return components;
 }
 
 }  // namespace
@@ -106,6 +118,17 @@ std::vector<SectionReference> ListBareSectionNumbers(std::string_view text) {
 }
 
 bool IsAttachmentLabel(std::string_view label) { return label.contains(' '); }
+
+bool IsNextSubsection(std::string_view label, std::string_view next_label) {
+  const std::vector<int> next_components = ParseLabelComponents(next_label);
+  std::vector<int> components = ParseLabelComponents(label);
+  components.resize(next_components.size());
+  const auto [component, next_component] = std::ranges::mismatch(components, next_components);
+  return components.size() > 1 && component != components.end() &&
+         *next_component - 1 == *component &&
+         std::all_of(next_component + 1, next_components.end(),
+                     [](int value) { return value == 1; });
+}
 
 bool ContinuesSection(const std::string& label, const std::string& next_label) {
   if (IsAttachmentLabel(next_label)) return next_label == label;

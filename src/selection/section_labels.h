@@ -35,6 +35,10 @@ std::vector<SectionReference> ListLineNumbers(std::string_view text);
 
 bool IsAttachmentLabel(std::string_view label);
 
+// Returns whether `next_label` is a subsection that can directly follow `label`, as "4.2.1", "4.3"
+// and "5.1" can follow "4.2". An empty `label` is the start of a document.
+bool IsNextSubsection(std::string_view label, std::string_view next_label);
+
 // Returns whether a heading with `next_label` leaves the section of `label` open.
 bool ContinuesSection(const std::string& label, const std::string& next_label);
 

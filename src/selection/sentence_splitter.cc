@@ -22,6 +22,8 @@ struct Word {
   int offset = 0;  // In the words' texts, joined by spaces.
   Boundary boundary = Boundary::kParagraph;
   std::optional<std::string> heading_label;
+  std::string section_label;        // Of the last heading up to this word.
+  bool is_in_heading = false;       // No sentence has ended since that heading.
   bool continues_deletion = false;  // A passage that started here would read as current text.
 };
 
@@ -58,7 +60,14 @@ bool EndsSentence(std::span<const Word> words, std::string_view stem) {
   return !is_heading_number && (!is_initial || ContinuesCitation(earlier.text));
 }
 
-// Sets the boundary and the heading label of `word`, which follows `words` in `document`.
+// Returns whether a heading with `label` starts at `word`, although only a space precedes it, as in
+// "4. Price and Payment 4.1. Pricing". Outside a heading, "Section 4.1" is a citation.
+bool IsRunInHeading(const Word& previous, const Word& word, std::string_view label) {
+  return IsNextSubsection(previous.section_label, label) && !ContinuesCitation(previous.text) &&
+         (!IsUpperCase(word.text[0]) || (previous.is_in_heading && IsUpperCase(previous.text[0])));
+}
+
+// Sets the boundary and the labels of `word`, which follows `words` in `document`.
 void ClassifyBoundary(std::string_view document, std::span<const Word> words, Word& word) {
   static const TextPattern kListMarker(R"(^(?:\([A-Za-z]{1,4}\)|(?:•|·|▪|◦|\*)$))");
   bool allows_heading = true;
@@ -89,8 +98,16 @@ void ClassifyBoundary(std::string_view document, std::span<const Word> words, Wo
         may_start_sentence && is_set_apart &&
         ((follows_blank_line && !IsLowerCase(previous[0])) || !ContinuesCitation(previous));
   }
-  if (allows_heading) word.heading_label = ParseHeading({word.source.begin(), document.end()});
-  if (word.heading_label) word.boundary = Boundary::kHeading;
+  auto label = ParseHeading({word.source.begin(), document.end()});
+  if (label && (allows_heading || IsRunInHeading(words.back(), word, *label))) {
+    word.boundary = Boundary::kHeading;
+    word.section_label = *label;
+    word.is_in_heading = true;
+    word.heading_label = std::move(label);
+  } else if (!words.empty()) {
+    word.section_label = words.back().section_label;
+    word.is_in_heading = words.back().is_in_heading && word.boundary < Boundary::kSentence;
+  }
 }
 
 std::vector<Word> SplitIntoWords(std::string_view document) {

@@ -29,6 +29,32 @@ TEST(SentenceSplitterTest, SplitsAtSentencesButNotAtAbbreviationsHeadingsOrPageB
   EXPECT_THAT(sentences.back().heading_labels, ElementsAre("exhibit B"));
 }
 
+std::vector<std::string> ListHeadingLabels(std::string_view document) {
+  std::vector<std::string> labels;
+  for (const Sentence& sentence : SplitIntoSentences(document)) {
+    std::ranges::copy(sentence.heading_labels, std::back_inserter(labels));
+  }
+  return labels;
+}
+
+TEST(SentenceSplitterTest, FindsRunInHeadingThatContinuesTheNumbering) {
+  EXPECT_THAT(ListHeadingLabels("4. Price and Payment 4.1. Pricing. It is fixed. 4.2. Invoices."),
+              ElementsAre("4", "4.1", "4.2"));
+  EXPECT_THAT(ListHeadingLabels("ARTICLE IV Price Section 4.01 Pricing. It is fixed."),
+              ElementsAre("4", "4.01"));
+  EXPECT_THAT(ListHeadingLabels("3.8 Risk passes on delivery 3.9 Title 4 Price 4.1 Pricing"),
+              ElementsAre("3.8", "3.9", "4.1"));
+}
+
+TEST(SentenceSplitterTest, CitationOrVersionNumberIsNoRunInHeading) {
+  for (const std::string text : {"Buyer pays as set out in 4.1. Taxes are extra.",
+                                 "Buyer pays the fee. See Section 4.1. Taxes are extra.",
+                                 "Buyer licenses version 7.2 Enterprise Edition.",
+                                 "Buyer pays by May 5. Taxes are extra."}) {
+    EXPECT_THAT(ListHeadingLabels("4. " + text), ElementsAre("4")) << text;
+  }
+}
+
 TEST(SentenceSplitterTest, CoversArbitraryBytesWithBoundedSentences) {
   const std::vector<std::string> pieces = {" ",
                                            "\n\n",

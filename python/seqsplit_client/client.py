@@ -3,7 +3,7 @@
 import json
 import uuid
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import quote
 
 from seqsplit_client.errors import ProtocolError
@@ -49,9 +49,15 @@ class Client:
         messages: Sequence[Mapping[str, Any]],
         *,
         idempotency_key: str | None = None,
+        scope: Literal["auto", "passages", "whole"] = "auto",
         **parameters: Any,
     ) -> Stream:
-        """Streams a chat completion. `parameters` are further fields of the request body."""
+        """Streams a chat completion. `parameters` are further fields of the request body.
+
+        `scope` states whether selected passages of the documents suffice. It overrides no floor.
+        """
+        if scope != "auto":
+            parameters["scope"] = scope
         body = {
             "model": "default",
             "messages": list(messages),

@@ -31,7 +31,7 @@ struct AskOptions {
   std::optional<int64_t> seed;
   std::optional<double> temperature;
   int retry_timeout_s = 60;
-  bool reads_whole_document = false;
+  std::string scope = "auto";
   bool repeats_passages = true;
   PrintOptions print;
 };
@@ -43,7 +43,7 @@ json BuildRequestBody(const AskOptions& options, json parts) {
   json body = {{"messages", json::array({message})}, {"stream_options", {{"include_usage", true}}}};
   body["include_progress"] = true;
   body["repeat_passages"] = options.repeats_passages;
-  if (options.reads_whole_document) body["accuracy_floor"] = 0;
+  body["scope"] = options.scope;
   if (options.min_tokens) body["min_tokens"] = *options.min_tokens;
   if (options.max_tokens) body["max_completion_tokens"] = *options.max_tokens;
   if (options.deadline_ms) body["deadline_ms"] = *options.deadline_ms;
@@ -154,8 +154,15 @@ CommandAction DefineAskCommand(CLI::App& parser) {
       .add_option("--retry-timeout-s", options->retry_timeout_s,
                   "How long to retry while the cluster is busy or unreachable")
       ->capture_default_str();
-  parser.add_flag("--whole-document", options->reads_whole_document,
-                  "Never answer from selected passages");
+  CLI::Option* scope_option = parser
+                                  .add_option("--scope", options->scope,
+                                              "Whether selected passages suffice for the question")
+                                  ->check(CLI::IsMember({"auto", "passages", "whole"}))
+                                  ->capture_default_str();
+  parser
+      .add_flag_callback(
+          "--whole-document", [options] { options->scope = "whole"; }, "The same as --scope whole")
+      ->excludes(scope_option);
   parser.add_flag("!--no-repeat-passages", options->repeats_passages,
                   "Do not repeat the best passages before the question");
   parser.add_flag("--show-read", options->print.prints_read_passages,

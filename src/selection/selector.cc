@@ -105,7 +105,8 @@ struct Selector::State {
 
   // Fills the sentences and searches of `result`.
   Selectability SearchTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
-                            const std::string& cache_scope, AnalyzedPrompt& result);
+                            const std::string& cache_scope, const RoutingOptions& routing,
+                            AnalyzedPrompt& result);
 
   std::mutex pool_mutex;  // A second caller of the pool would run on one thread.
   std::unique_ptr<ThreadPool> pool;
@@ -119,16 +120,19 @@ struct Selector::State {
 
 Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            std::span<const UserTurn> turns,
-                                           const std::string& cache_scope, AnalyzedPrompt& result) {
+                                           const std::string& cache_scope,
+                                           const RoutingOptions& routing, AnalyzedPrompt& result) {
   auto documents = SplitDocuments(prompt, turns);
   if (!documents) return documents.error();
-  const std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, classifier, turns);
+  std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, classifier, turns);
+  if (routing.forces_passages) questions.back().scope = RequestScope::kClause;
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
            (selects_for_every_request || question.scope != RequestScope::kWholeDocument);
   };
   const bool is_uncertain =
-      turns.back().has_uncertain_question || NamesWholeDocumentTask(turns.back().instructions);
+      !routing.forces_passages &&
+      (turns.back().has_uncertain_question || NamesWholeDocumentTask(turns.back().instructions));
   const Selectability selectability =
       is_searched(questions.back())
           ? (is_uncertain ? Selectability::kUncertainQuestion : Selectability::kSelectable)
@@ -191,12 +195,13 @@ std::shared_ptr<Selector> Selector::ShareEncoder(const SelectorOptions& options)
 
 PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
                                        std::span<const PromptMessage> messages,
-                                       const std::string& cache_scope) {
+                                       const std::string& cache_scope,
+                                       const RoutingOptions& routing) {
   const DecodedPrompt decoded(tokenizer, prompt);
   AnalyzedPrompt result{.token_count = decoded.GetTokenCount(),
                         .gap_tokens = tokenizer.EncodeText(kGapMarker).value()};
   result.selectability =
-      state_->SearchTurns(decoded, ListUserTurns(decoded, messages), cache_scope, result);
+      state_->SearchTurns(decoded, ListUserTurns(decoded, messages), cache_scope, routing, result);
   return PromptAnalysis(std::make_shared<const AnalyzedPrompt>(std::move(result)));
 }
 

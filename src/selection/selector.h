@@ -11,6 +11,7 @@
 #include "selection/encoder_checkpoint.h"
 #include "selection/prompt_analysis.h"
 #include "selection/prompt_layout.h"
+#include "selection/routing/routing_options.h"
 #include "tokenizer/tokenizer.h"
 
 namespace seqsplit {
@@ -48,7 +49,7 @@ class Selector {
   // embedded only if the result has sources.
   PromptAnalysis AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
                                std::span<const PromptMessage> messages,
-                               const std::string& cache_scope);
+                               const std::string& cache_scope, const RoutingOptions& routing = {});
 
   // Caches the embeddings of the documents in a result of Tokenizer::EncodeChatPrefix.
   void EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenId> prompt_prefix,

@@ -94,12 +94,21 @@ def test_document_beyond_the_context_is_answered_from_its_passages(cluster, layo
         {"question": "What ways are there to end up in default?"},
         {"question": f"{LAW_QUESTION} Would this hold up in court?"},
         {"accuracy_floor": 0.5},
+        {"scope": "whole"},
+        {"scope": "passages", "accuracy_floor": 0},
     ],
 )
 def test_prompt_that_may_not_be_selected_is_never_cut(cluster, fields):
     body = build_question(SUPPLY_AGREEMENT, **fields)
     reply = cluster.nodes[0].request_json(CHAT_PATH, body, expected_status=400)
     assert reply["error"]["code"] == "context_length_exceeded"
+
+
+def test_scope_overrides_the_classification_and_rejects_other_values(cluster):
+    body = build_question(SUPPLY_AGREEMENT, "Summarize this contract.", scope="passages")
+    assert cluster.nodes[0].request_json(CHAT_PATH, body)["seqsplit"]["read_share"] <= 0.12
+    reply = cluster.nodes[0].request_json(CHAT_PATH, body | {"scope": "part"}, expected_status=400)
+    assert reply["error"]["param"] == "scope"
 
 
 def test_small_schema_is_kept_with_the_question_and_a_large_one_forbids_selection(cluster):
@@ -228,7 +237,7 @@ def test_selected_answer_survives_a_crash_and_the_floor_applies_live(tmp_path):
         cluster.verify_response(first["id"])
 
         cluster.run_command("settings", "selection_floor=0.96")
-        body = build_question(SUPPLY_AGREEMENT)
+        body = build_question(SUPPLY_AGREEMENT, scope="passages")
         cluster.nodes[1].request_json(CHAT_PATH, body, expected_status=400)
 
 
@@ -236,6 +245,7 @@ def test_page_shows_what_a_selected_answer_read_and_offers_the_whole_text(page, 
     page.drop_file("supply.txt", SUPPLY_AGREEMENT.encode())
     page.wait_for_text(".length-notices", "You can ask about single clauses")
     wait_until(lambda: page.get_texts(".document-status") == [""])
+    page.find(".scope-choice").send_keys("Passages")
     page.ask_question(LAW_QUESTION)
     page.wait_for_answers(1)
     page.ask_question("Which company is the Supplier?")

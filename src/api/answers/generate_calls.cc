@@ -80,10 +80,13 @@ ApiResult<GenerateCall> BuildCall(const GenerationRequest& request,
   wire::SamplingSettings sampling = request.sampling;
   std::vector<PromptVariant> variants;
   if (list_variants) {
+    const bool forces_passages = request.scope == ScopeParameter::kPassages;
     const bool allows_selection =
-        !request.accuracy_floor &&
-        request.structure_request.forced_property_count <= kMaxSelectablePropertyCount;
+        !request.accuracy_floor && request.scope != ScopeParameter::kWhole &&
+        (forces_passages ||
+         request.structure_request.forced_property_count <= kMaxSelectablePropertyCount);
     variants = list_variants(prompt_tokens, {.allows_selection = allows_selection,
+                                             .forces_passages = forces_passages,
                                              .repeats_passages = request.repeats_passages,
                                              .is_flex = request.metadata.is_flex,
                                              .messages = ListPromptMessages(request.metadata)});

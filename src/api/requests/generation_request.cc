@@ -104,6 +104,14 @@ wire::SamplingSettings ParseSampling(RequestFields& fields, const SamplingDefaul
   return sampling;
 }
 
+ScopeParameter ParseScope(RequestFields& fields) {
+  const std::string name = fields.GetString("scope").value_or("auto");
+  if (name == "passages") return ScopeParameter::kPassages;
+  if (name == "whole") return ScopeParameter::kWhole;
+  if (name != "auto") fields.RejectValue("scope", R"("auto", "passages" or "whole")");
+  return ScopeParameter::kAuto;
+}
+
 GenerationRequest ParseCommonFields(RequestFields& fields, const Tokenizer& tokenizer) {
   GenerationRequest request;
   request.sampling = ParseSampling(fields, tokenizer.GetSamplingDefaults());
@@ -111,6 +119,7 @@ GenerationRequest ParseCommonFields(RequestFields& fields, const Tokenizer& toke
     request.deadline = std::chrono::milliseconds(*deadline_ms);
   }
   request.accuracy_floor = fields.GetNumber("accuracy_floor", 0, 1);
+  request.scope = ParseScope(fields);
   request.repeats_passages = fields.GetBool("repeat_passages").value_or(false);
   request.reports_progress = fields.GetBool("include_progress").value_or(false);
   request.is_streamed = fields.GetBool("stream").value_or(false);

@@ -7,6 +7,7 @@
 
 #include "api/answers/record_metadata.h"
 #include "api/http/api_error.h"
+#include "api/requests/scope_parameter.h"
 #include "api/requests/structure_request.h"
 #include "cluster/client_call.h"
 #include "tokenizer/tokenizer.h"
@@ -27,6 +28,7 @@ struct GenerationRequest {
   wire::SamplingSettings sampling;  // max_tokens is 0 if the request sets none.
   std::optional<Duration> deadline;
   std::optional<double> accuracy_floor;
+  ScopeParameter scope = ScopeParameter::kAuto;
   bool repeats_passages = false;
   bool reports_progress = false;
   bool is_streamed = false;

@@ -42,7 +42,7 @@ bool HasDefaultValue(const std::string& name, const json& value) {
     "n": [1], "parallel_tool_calls": [true], "repeat_passages": [false],
     "response_format": [{"type": "text"}], "service_tier": ["auto", "default"], "store": [true],
     "stream_options": [{}, {"include_usage": false}], "text": [{}, {"format": {"type": "text"}}],
-    "tool_choice": ["auto"], "tools": [[]], "truncation": ["disabled"]})");
+    "scope": ["auto"], "tool_choice": ["auto"], "tools": [[]], "truncation": ["disabled"]})");
   return kDefaults.contains(name) && std::ranges::count(kDefaults[name], value) > 0;
 }
 

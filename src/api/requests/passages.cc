@@ -103,7 +103,8 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   }
   const auto flex_pause = options.is_flex ? nullptr : PauseFlexTasks(services.cluster);
   const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
-      services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope());
+      services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope(),
+      {.forces_passages = options.forces_passages});
   services.settings.selection->NoteScopeUse(
       context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);
   if (options.repeats_passages) {

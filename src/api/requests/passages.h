@@ -17,6 +17,7 @@ struct RequestContext;
 
 struct PassageOptions {
   bool allows_selection = true;
+  bool forces_passages = false;   // See RoutingOptions.
   bool repeats_passages = false;  // Whenever the whole prompt is read.
   bool is_flex = false;
   std::vector<PromptMessage> messages;  // Empty for a raw prompt.

@@ -59,6 +59,7 @@ export class Conversation {
       event.preventDefault();
       this.#submitQuestion();
     };
+    this.find(".scope-choice").hidden = !client.model.selects_passages;
     this.find(".stop").onclick = () => this.#stopAnswer();
     this.find(".export").onclick = () => this.#exportTurns();
     this.showRecordDetails({ model: client.model.id });
@@ -171,7 +172,8 @@ export class Conversation {
         outcomes: earlierTurns.map(({ outcome }) => outcome),
         documents: listDocuments(this.#turns),
       });
-      const body = { ...input, metadata, repeat_passages: true, include_progress: true, ...fields };
+      const scope = this.find(".scope-choice").value;
+      const body = { ...input, metadata, scope, repeat_passages: true, include_progress: true, ...fields };
       try {
         await this.#streamAnswer(turn, body);
       } finally {

@@ -78,7 +78,7 @@ export class Turn {
     if (readShare === undefined) return;
     this.#readShare = readShare;
     const percent = Math.min(Math.max(Math.round(100 * readShare), 1), 99);
-    const askForWhole = () => this.actions.askAgain(this, this.question, { accuracy_floor: 0 });
+    const askForWhole = () => this.actions.askAgain(this, this.question, { scope: "whole" });
     const notice = createNotice(
       "info",
       `Answered from selected passages: ${percent}% of the text.`,

@@ -1,5 +1,6 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -26,6 +27,8 @@ seqsplit::Status RunAction(const seqsplit::CommandAction& action) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  // A core dump would put documents on the disk, and RLIMIT_CORE does not stop a piped one.
+  prctl(PR_SET_DUMPABLE, 0);
   // Standard output carries only the results of a subcommand.
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(
       "", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));

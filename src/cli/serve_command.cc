@@ -125,9 +125,6 @@ void ConfigureProcess(const NodeOptions& options) {
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  // A core dump would put documents on the disk.
-  const rlimit no_core_dump{};
-  if (options.is_lend_only) setrlimit(RLIMIT_CORE, &no_core_dump);
 }
 
 CommandAction DefineServe(CLI::App& parser) {

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import re
 from pathlib import Path
 
@@ -120,6 +121,7 @@ def test_text_offset_is_the_character_in_which_a_token_starts(cluster):
     assert [offset for values in lists for offset in values] == offsets
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="root owns a node's files in /proc")
 def test_log_probabilities_take_a_few_times_the_memory_of_their_text(start_cluster):
     node = start_cluster(node_count=2).nodes[0]
     body = build_chat_body(token_count=1024, n=16, logprobs=True, top_logprobs=20)

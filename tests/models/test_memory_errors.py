@@ -78,6 +78,7 @@ def wait_for_repair(cluster, log_text):
     )
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="root owns a node's files in /proc")
 def test_weight_flipped_in_memory_moves_the_stream_and_reloads_the_node(
     start_model_cluster, tmp_path
 ):

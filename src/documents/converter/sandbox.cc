@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/landlock.h>
+#include <linux/oom.h>
 #include <malloc.h>
 #include <sched.h>
 #include <seccomp.h>
@@ -11,6 +12,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <fstream>
 
 #include "base/child_process.h"
 #include "base/converter_paths.h"
@@ -46,12 +48,11 @@ bool RestrictFileAccess(const std::string& scratch_directory) {
 bool RestrictSystemCalls() {
   scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ERRNO(EPERM));
   for (const char* name :
-       {"brk",          "clock_gettime", "close",  "exit",         "exit_group",
-        "fcntl",        "fstat",         "futex",  "getcwd",       "getdents64",
-        "getpid",       "getrandom",     "gettid", "lseek",        "madvise",
-        "mmap",         "mprotect",      "mremap", "munmap",       "newfstatat",
-        "openat",       "pread64",       "read",   "rt_sigaction", "rt_sigprocmask",
-        "rt_sigreturn", "sysinfo",       "write",  "writev"}) {
+       {"brk",          "clock_gettime", "close",   "exit",       "exit_group",   "fcntl",
+        "fstat",        "futex",         "getcwd",  "getdents64", "getpid",       "getrandom",
+        "gettid",       "lseek",         "madvise", "mmap",       "mprotect",     "mremap",
+        "munmap",       "newfstatat",    "pread64", "read",       "rt_sigaction", "rt_sigprocmask",
+        "rt_sigreturn", "sysinfo",       "write",   "writev"}) {
     seccomp_rule_add(filter, SCMP_ACT_ALLOW, seccomp_syscall_resolve_name(name), 0);
   }
   // LibreOffice and the OCR threads need these too.
@@ -64,6 +65,14 @@ bool RestrictSystemCalls() {
                            "sched_yield", "set_robust_list", "statfs",     "umask",
                            "uname",       "unlink",          "unlinkat"}) {
     seccomp_rule_add(filter, SCMP_ACT_ALLOW, seccomp_syscall_resolve_name(name), 0);
+  }
+  // Before Linux 6.2, Landlock cannot deny truncation, and O_TRUNC also truncates a file that is
+  // opened without write access. So it is allowed only with an access mode that Landlock checks as
+  // a write.
+  for (const scmp_arg_cmp& flags : {scmp_arg_cmp{2, SCMP_CMP_MASKED_EQ, O_TRUNC, 0},
+                                    scmp_arg_cmp{2, SCMP_CMP_MASKED_EQ, O_ACCMODE, O_WRONLY},
+                                    scmp_arg_cmp{2, SCMP_CMP_MASKED_EQ, O_ACCMODE, O_RDWR}}) {
+    seccomp_rule_add_array(filter, SCMP_ACT_ALLOW, SCMP_SYS(openat), 1, &flags);
   }
   // Threads are allowed and processes are not. A filter cannot read the flags of clone3, and ENOSYS
   // makes the C library use clone.
@@ -82,6 +91,8 @@ bool RestrictSystemCalls() {
 Status EnterSandbox(const std::string& scratch_directory) {
   for (const char* name : {"HOME", "TMPDIR"}) setenv(name, scratch_directory.c_str(), 1);
   SetResourceLimit(RLIMIT_CORE, 0);
+  // The kernel's OOM killer then selects this process instead of the node, which is larger.
+  std::ofstream("/proc/self/oom_score_adj") << OOM_SCORE_ADJ_MAX;
   // The HTML reader recurses once for each element that is never closed, such as <font>.
   if (rlimit stack{}; getrlimit(RLIMIT_STACK, &stack) == 0) {
     stack.rlim_cur = std::min(kMaxStackBytes, stack.rlim_max);

@@ -44,6 +44,16 @@ TEST(SandboxTest, DeniesFilesOutsideUsr) {
   std::filesystem::remove(path);
 }
 
+TEST(SandboxTest, DeniesTruncationInEveryAccessMode) {
+  const std::string path = fmt::format("{}sandbox_truncation_{}", testing::TempDir(), getpid());
+  for (const int access_mode : {O_RDONLY, O_WRONLY, O_RDWR, O_ACCMODE}) {
+    ASSERT_TRUE(WriteFileAtomically(path, "text"));
+    ExpectFailureInSandbox([&] { return open(path.c_str(), access_mode | O_TRUNC) >= 0; });
+    EXPECT_EQ(std::filesystem::file_size(path), 4) << "access_mode " << access_mode;
+  }
+  std::filesystem::remove(path);
+}
+
 TEST(SandboxTest, DeniesUsrLocal) {
   ASSERT_TRUE(std::filesystem::is_directory("/usr/local"));
   ExpectFailureInSandbox([] { return open("/usr/local", O_RDONLY | O_DIRECTORY) >= 0; });

@@ -263,3 +263,25 @@ def test_mht_applies_its_enabled_style_sheets(head, expected_text, has_warning):
     reply = convert(build_mht(head))
     assert reply["text"].splitlines()[-1] == expected_text
     assert ["style sheet" in warning for warning in reply["warnings"]] == [True] * has_warning
+
+
+ENCODED_MAIL = HEADER + build_part("text/plain", base64.b64encode(b"We pay $4,200.\r\n"), "base64")
+
+
+@pytest.mark.parametrize(
+    "banner", ["Scanned by the gateway\n", "---- Original message ----\n", "Dear Ben,\n\nFYI\n\n"]
+)
+def test_mail_after_a_banner_is_decoded(banner):
+    text = convert(banner.encode() + ENCODED_MAIL)["text"]
+    assert text.startswith(banner.strip())
+    assert text.endswith("\nFrom: ana@example.com\n\nWe pay $4,200.")
+
+
+def test_text_after_a_quoted_mail_is_kept():
+    assert "Ben disagrees" in convert(b"FYI\n" + ENCODED_MAIL + b"\r\nBen disagrees.\r\n")["text"]
+
+
+def test_mail_source_inside_a_text_gives_a_warning():
+    document = convert(b"A line of the report.\n" * 20 + ENCODED_MAIL)
+    assert document["text"].count("report") == 20
+    assert "not decoded" in document["warnings"][0]

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "documents/converter/html/html_source.h"
+#include "documents/converter/mail/mail_source.h"
 #include "documents/converter/markup.h"
 
 namespace seqsplit {
@@ -50,6 +51,22 @@ bool IsFlatOfficeXml(std::string_view text) {
           prefix.contains("<w:wordDocument") || prefix.contains("<office:document"));
 }
 
+// Decodes the mail that follows a banner in the text of `document`. Other text is unchanged, and
+// gets a warning.
+Result<Document> ExtractTextWithMailSource(Document document, const std::string& encoding) {
+  const std::optional<size_t> mail_offset = FindMailAfterBanner(document.text);
+  if (!mail_offset) {
+    AddWarning(document,
+               "The text contains the source of a mail, whose encoded parts are not decoded. Save "
+               "that mail as an .eml file of its own.");
+    return document;
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(Document mail,
+                            ExtractMailText(document.text.substr(*mail_offset), encoding));
+  mail.text.insert(0, document.text, 0, *mail_offset);
+  return mail;
+}
+
 Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::string& encoding) {
   const std::string label = IsHtml(bytes) ? FindHtmlCharset(bytes) : "";
   SEQSPLIT_ASSIGN_OR_RETURN(
@@ -63,6 +80,8 @@ Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::str
                      ".fodt. Save it as .docx, .odt or PDF.");
   }
   if (IsMail(document.text)) return ExtractMailText(document.text, encoding);
+  if (!IsHtml(document.text) && HasEncodedMailPart(document.text))
+    return ExtractTextWithMailSource(std::move(document), encoding);
   const bool has_wrong_label = !label.empty() && IsMisdecoded(bytes, document.text);
   document.text = NormalizeLines(document.text);
   if (IsHtml(document.text)) document = ExtractHtmlFileText(document.text);
@@ -148,12 +167,14 @@ void AddWarning(Document& document, std::string warning) {
 }
 
 void RenderDocumentMarks(Document& document) {
-  if (HasMark(Mark::kDeleted, document.text)) {
+  const bool has_deletion = HasMark(Mark::kDeleted, document.text);
+  document.text = RenderMarks(document.text);
+  // Deleted white space has no notation.
+  if (has_deletion && document.text.contains("[deleted: ")) {
     AddWarning(
         document,
         "The file is a redline. Text that is deleted or struck through is marked as deleted.");
   }
-  document.text = RenderMarks(document.text);
 }
 
 }  // namespace seqsplit

@@ -182,6 +182,26 @@ bool IsMail(std::string_view bytes) {
   return false;
 }
 
+bool HasEncodedMailPart(std::string_view text) {
+  while (!text.empty()) {
+    const std::string_view line = TakeLine(text);
+    if (GetFieldName(line) != "content-transfer-encoding") continue;
+    const std::string value = ConvertToLowerCase(TrimWhiteSpace(line.substr(line.find(':') + 1)));
+    if (value == "base64" || value == "quoted-printable") return true;
+  }
+  return false;
+}
+
+std::optional<size_t> FindMailAfterBanner(std::string_view text) {
+  constexpr int kMaxBannerLineCount = 8;
+  std::string_view remainder = text;
+  for (int line_count = 0; line_count < kMaxBannerLineCount && !remainder.empty(); ++line_count) {
+    TakeLine(remainder);
+    if (IsMail(remainder)) return text.size() - remainder.size();
+  }
+  return std::nullopt;
+}
+
 std::vector<std::string> SplitMailMessages(std::string_view bytes) {
   const std::string repaired = RepairLineEnds(bytes);
   std::string_view text = repaired;

@@ -3,6 +3,7 @@
 // Prepares the bytes of a mail file for the MIME parser.
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,5 +29,12 @@ bool EndsInsideSentence(std::string_view text);
 
 // Returns `text` with "\n" line ends, and without white space before them.
 std::string RemoveLinePadding(std::string_view text);
+
+// Returns whether a line of `text` is the header field of a Base64 or quoted-printable part.
+bool HasEncodedMailPart(std::string_view text);
+
+// Returns the offset of a mail's header after a few lines of other text, such as a gateway's
+// banner.
+std::optional<size_t> FindMailAfterBanner(std::string_view text);
 
 }  // namespace seqsplit

@@ -11,6 +11,14 @@ from reportlab.pdfgen.canvas import Canvas
 
 WORD_NAMESPACE = "http://schemas.openxmlformats.org/wordprocessingml/2006/main"
 RELATIONSHIP_PREFIX = "http://schemas.openxmlformats.org/officeDocument/2006/relationships/"
+PACKAGE_PREFIX = "http://schemas.openxmlformats.org/package/2006/"
+CONTENT_TYPES = (
+    f'<Types xmlns="{PACKAGE_PREFIX}content-types"><Default Extension="rels" '
+    'ContentType="application/vnd.openxmlformats-package.relationships+xml"/>'
+    '<Default Extension="xml" ContentType="application/xml"/>'
+    '<Override PartName="/word/document.xml" ContentType="application/'
+    'vnd.openxmlformats-officedocument.wordprocessingml.document.main+xml"/></Types>'
+)
 
 
 def convert(file_bytes):
@@ -64,7 +72,8 @@ def build_relationships(targets):
         f'<Relationship Id="{kind}" Type="{RELATIONSHIP_PREFIX}{kind}" Target="{target}"/>'
         for kind, target in targets.items()
     ]
-    return f"<Relationships>{''.join(lines)}</Relationships>"
+    namespace = PACKAGE_PREFIX + "relationships"
+    return f'<Relationships xmlns="{namespace}">{"".join(lines)}</Relationships>'
 
 
 def build_docx(body, image=None, **parts):
@@ -74,6 +83,7 @@ def build_docx(body, image=None, **parts):
         for name, xml in {"document": f"<w:body>{body}</w:body>", **parts}.items()
     }
     entries["_rels/.rels"] = build_relationships({"officeDocument": "/word/document.xml"})
+    entries["[Content_Types].xml"] = CONTENT_TYPES
     targets = {name: f"{name}.xml" for name in parts}
     if image:
         targets["image"], entries["word/scan.png"] = "scan.png", image

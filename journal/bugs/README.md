@@ -342,3 +342,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The page raised a script error after a sign-out](script-error-after-sign-out.md)
 - [Two tests assumed an order or a placement that load changes](load-dependent-tests.md)
 - [A test restarted a node before it had exited](restart-before-exit.md)
+- [A section break took a clause number](section-break-took-a-number.md)
+- [A mail after a banner stayed in Base64](mail-after-a-banner.md)
+- [A deleted space gave the redline warning](deleted-space-was-a-redline.md)
+- [A node could dump core, and a converter could stop it](process-settings.md)

@@ -20,7 +20,7 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | True amounts beside "both" or "without changing"; comments | Found by the tester of the clients' fixes. The misses came with the fixes of false matches, which are the worse error. The index of former text still has comments. Not attempted. A quotation with its comment has no test |
 | A short attachment in a later turn | Found by the same tester. Since the page sends file boundaries, a short file seems to count as neither request nor document. Not attempted, and without a test |
 | White text in an `.mht` file | Came with the fix that applies its style sheets. Chromium saves a variable's background as empty declarations, which count as none. Not attempted |
-| A redline of one part of "€10 000"; an earlier release's neutral parameter | A space or slash ends a word; the stored fingerprint includes the parameter. Not attempted, and without tests |
+| An earlier release's neutral parameter | The stored fingerprint includes the parameter. Not attempted, and without tests |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A change that only removed nodes stored | A removed machine can have been stolen, so members take no catalog entry from it: it could revoke every key, or delete records ([later-member-expels-restored-nodes.md](later-member-expels-restored-nodes.md)) |
 | A repeated key during a late handover | The key's votes are on the removed nodes. The Python client sends a key with every request, so refusing unknown keys would stop the service until an admin acts |
@@ -30,8 +30,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | Text under an opaque box in a Word file | It needs the coordinates of text ([text-under-a-box.md](text-under-a-box.md)). Not attempted |
 | A PDF form whose fields touch | Their borders form a grid ([form-fields-read-as-a-table.md](form-fields-read-as-a-table.md)). Not attempted |
-| A deletion inside a number | The remaining digits can be an unmarked replacement ([tracked-edit-split-a-number.md](tracked-edit-split-a-number.md)) |
-| The page of a footnote in a long table | The note would split the table ([footnote-on-the-last-page.md](footnote-on-the-last-page.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |
 | White text in a file with a paint that can be behind it | The painting order and the scope of a fill exclude the other paints. The rest needs the coordinates of text, and so a layout engine ([unrelated-paint-exposed-white-text.md](unrelated-paint-exposed-white-text.md)) |

@@ -1,12 +1,6 @@
 """The known issues in README.md of Word files and exported forms."""
 
-from document_support import build_docx, build_paragraph, convert, export_with_libreoffice
-from documents.test_documents_edits import (
-    FOOTNOTE_REFERENCE,
-    PAGE_BREAK,
-    build_tracked_edit,
-    convert_with_footnote,
-)
+from document_support import convert, export_with_libreoffice
 from known_issues import check_known_issue, mark_known_issue
 
 
@@ -55,17 +49,3 @@ def test_adjacent_pdf_form_fields_keep_their_labels(tmp_path):
     text = convert_export(tmp_path, body + paragraphs, "pdf")
     assert "4000" in text
     check_known_issue("Rent: 4000" in text, text)
-
-
-@mark_known_issue("without a marked insertion, any remaining character can be new")
-def test_deletion_of_one_digit_shows_the_old_amount():
-    text = convert(build_docx(build_tracked_edit("$150,000", "$10,000")))["text"]
-    assert "$10,000" in text
-    check_known_issue("[deleted: $150,000]" in text, text)
-
-
-@mark_known_issue("the footnote would split a paragraph or table")
-def test_footnote_is_on_a_page_without_a_block_boundary():
-    body = build_paragraph("The ", PAGE_BREAK, "rent", FOOTNOTE_REFERENCE, PAGE_BREAK, " is due")
-    pages = convert_with_footnote(body)
-    check_known_issue("Net." in pages[1], pages)

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <cstring>
 #include <set>
 #include <vector>
 
@@ -13,10 +14,13 @@ namespace seqsplit {
 namespace {
 
 constexpr char kFirstMarkCode = '\x10';
-constexpr int kMarkCount = 4;
+constexpr int kMarkCount = 5;
 constexpr std::string_view kWhiteSpace = " \t\n\r\f";
 
-enum class Change : uint8_t { kNone, kDeleted, kInserted };
+// kStruck is a deletion without Mark::kTracked.
+enum class Change : uint8_t { kNone, kDeleted, kStruck, kInserted };
+
+bool IsDeletion(Change change) { return change == Change::kDeleted || change == Change::kStruck; }
 
 // A text with the change of each byte.
 struct ChangedText {
@@ -57,7 +61,8 @@ std::vector<Span> SplitSpans(std::string_view text) {
       depths[(character - kFirstMarkCode) / 2] += character % 2 == 0 ? 1 : -1;
       continue;
     }
-    const Change change = is_open(Mark::kDeleted)    ? Change::kDeleted
+    const Change deletion = is_open(Mark::kTracked) ? Change::kDeleted : Change::kStruck;
+    const Change change = is_open(Mark::kDeleted)    ? deletion
                           : is_open(Mark::kInserted) ? Change::kInserted
                                                      : Change::kNone;
     char script = is_open(Mark::kSuperscript) ? '^' : is_open(Mark::kSubscript) ? '_' : '\0';
@@ -101,16 +106,22 @@ ChangedText RenderScripts(std::span<const Span> spans) {
 }
 
 // Returns whether the character at byte `index` belongs to a word or number. Only cased letters
-// count, because most other scripts have no spaces that would end the word.
-bool IsInWord(const std::string& text, size_t index, bool includes_group_separators) {
+// count, because most other scripts have no spaces that would end the word. With
+// `includes_number_signs`, each of "10 000", "1/2", "9:30", "2027-01-09" and "5%" is one number.
+bool IsInWord(const std::string& text, size_t index, bool includes_number_signs) {
   const char* character = &text[index];
   const gunichar code = g_utf8_get_char_validated(character, -1);
   if (!g_unichar_validate(code)) return false;
   if (IsDigit(*character) || g_unichar_islower(code) || g_unichar_isupper(code)) return true;
-  if (!IsDigit(text[index + g_unichar_to_utf8(code, nullptr)])) return false;
-  return code == '.' || code == ',' || g_unichar_type(code) == G_UNICODE_CURRENCY_SYMBOL ||
-         (includes_group_separators && index > 0 && IsDigit(text[index - 1]) &&
-          std::u32string_view(U"'\u2019\u00A0\u202F").contains(static_cast<char32_t>(code)));
+  const bool follows_digit = includes_number_signs && index > 0 && IsDigit(text[index - 1]);
+  const bool is_currency_sign = g_unichar_type(code) == G_UNICODE_CURRENCY_SYMBOL;
+  if (follows_digit && (code == '%' || is_currency_sign)) return true;
+  const size_t next_digit_count = std::strspn(g_utf8_next_char(character), "0123456789");
+  if (next_digit_count == 0) return false;
+  if (code == '.' || code == ',' || is_currency_sign) return true;
+  constexpr std::u32string_view kDigitSeparators = U"'\u2019\u00A0\u2009\u202F/\u2044:-";
+  return follows_digit && ((code == ' ' && next_digit_count == 3) ||
+                           kDigitSeparators.contains(static_cast<char32_t>(code)));
 }
 
 // Returns for each byte whether a word spans the boundary before it: in the text as it is stored,
@@ -119,7 +130,9 @@ std::vector<bool> FindWordContinuations(const ChangedText& input) {
   std::vector<bool> continues_word(input.text.size());
   for (const Change omitted_change : {Change::kNone, Change::kDeleted, Change::kInserted}) {
     const auto is_omitted = [&](size_t index) {
-      return omitted_change != Change::kNone && input.changes[index] == omitted_change;
+      const Change change =
+          IsDeletion(input.changes[index]) ? Change::kDeleted : input.changes[index];
+      return omitted_change != Change::kNone && change == omitted_change;
     };
     std::string version;
     for (size_t index = 0; index < input.text.size(); ++index)
@@ -131,10 +144,10 @@ std::vector<bool> FindWordContinuations(const ChangedText& input) {
       const bool is_lead_byte = (static_cast<unsigned char>(version[offset]) & 0xC0) != 0x80;
       if (is_lead_byte) is_in_word = IsInWord(version, offset, omitted_change != Change::kNone);
       // A strike line can cover the spaces on both sides of a word without joining its neighbors.
-      const bool spans_only_deletion =
-          index > previous_index + 1 && omitted_change == Change::kDeleted &&
+      const bool spans_only_strike =
+          index > previous_index + 1 && input.changes[index - 1] == Change::kStruck &&
           input.changes[previous_index] == Change::kNone && input.changes[index] == Change::kNone;
-      if (was_in_word && is_in_word && !spans_only_deletion) {
+      if (was_in_word && is_in_word && !spans_only_strike) {
         for (size_t inner_index = previous_index + 1; inner_index <= index; ++inner_index)
           continues_word[inner_index] = true;
       }
@@ -165,15 +178,21 @@ ChangedText WidenChanges(const ChangedText& input) {
   ChangedText result;
   for (size_t begin = 0, end = 0; begin < text.size(); begin = end) {
     std::string old_word, new_word, deleted_part;
-    bool has_insertion = false;
+    bool has_insertion = false, has_tracked_deletion = false;
     for (; end < text.size() && (end == begin || continues_word[end]); ++end) {
       has_insertion = has_insertion || is_in_run_with_insertion[end];
+      has_tracked_deletion = has_tracked_deletion || input.changes[end] == Change::kDeleted;
       if (input.changes[end] != Change::kInserted) old_word += text[end];
-      (input.changes[end] == Change::kDeleted ? deleted_part : new_word) += text[end];
+      (IsDeletion(input.changes[end]) ? deleted_part : new_word) += text[end];
     }
-    // Without a marked insertion, the old word is unknown: any remaining character may be new.
-    result.AppendText(has_insertion ? old_word : deleted_part, Change::kDeleted);
-    result.AppendText(new_word, has_insertion ? Change::kInserted : Change::kNone);
+    // Beside a strike-through without a marked insertion, any remaining character may be new.
+    // So may the letters beside a tracked deletion at a word's edge, as an accepted replacement.
+    const bool can_be_replacement =
+        std::ranges::none_of(new_word, IsDigit) &&
+        (old_word.starts_with(new_word) || old_word.ends_with(new_word));
+    const bool is_old_word_known = has_insertion || (has_tracked_deletion && !can_be_replacement);
+    result.AppendText(is_old_word_known ? old_word : deleted_part, Change::kDeleted);
+    result.AppendText(new_word, is_old_word_known ? Change::kInserted : Change::kNone);
   }
   return result;
 }
@@ -203,6 +222,23 @@ std::string MarkText(Mark mark, std::string_view text) {
 bool HasMark(Mark mark, std::string_view text) { return text.contains(GetBeginCode(mark)); }
 
 bool IsMarkEnd(char code) { return IsMarkCode(code) && code % 2 == 1; }
+
+void OpenMarks::ScanText(std::string_view text) {
+  for (const char code : text) {
+    if (!IsMarkCode(code)) continue;
+    if (!IsMarkEnd(code)) {
+      begin_codes_ += code;
+    } else if (!begin_codes_.empty()) {
+      begin_codes_.pop_back();
+    }
+  }
+}
+
+std::string OpenMarks::ExcludeText(std::string_view text) const {
+  std::string end_codes(begin_codes_.rbegin(), begin_codes_.rend());
+  for (char& code : end_codes) ++code;
+  return fmt::format("{}{}{}", end_codes, text, begin_codes_);
+}
 
 std::string RemoveMarks(std::string text) {
   std::erase_if(text, IsMarkCode);

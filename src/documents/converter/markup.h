@@ -10,7 +10,9 @@
 
 namespace seqsplit {
 
-enum class Mark : uint8_t { kDeleted, kInserted, kSuperscript, kSubscript };
+// kTracked accompanies a kDeleted that an editor recorded. The unmarked text around such a deletion
+// was also in the old version, which is unknown for a strike-through.
+enum class Mark : uint8_t { kDeleted, kInserted, kSuperscript, kSubscript, kTracked };
 
 // Returns `text` between two control characters that encode `mark`. Marks can nest.
 std::string MarkText(Mark mark, std::string_view text);
@@ -19,6 +21,18 @@ bool HasMark(Mark mark, std::string_view text);
 
 // Returns whether `code` is the control character with which MarkText ends a mark.
 bool IsMarkEnd(char code);
+
+// The marks that are open at the end of the scanned text.
+class OpenMarks {
+ public:
+  void ScanText(std::string_view text);
+
+  // Returns `text` between the ends of the open marks and their new beginnings.
+  std::string ExcludeText(std::string_view text) const;
+
+ private:
+  std::string begin_codes_;
+};
 
 // Returns `text` from a file without the control characters that MarkText uses.
 std::string RemoveMarks(std::string text);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/erase.hpp>
-#include <memory>
 #include <regex>
 #include <set>
 #include <utility>
@@ -10,12 +9,13 @@
 #include "documents/converter/colored_text.h"
 #include "documents/converter/docx/docx_contrast.h"
 #include "documents/converter/docx/docx_fields.h"
+#include "documents/converter/docx/docx_footnotes.h"
 #include "documents/converter/docx/docx_math.h"
 #include "documents/converter/docx/docx_numbering.h"
 #include "documents/converter/docx/docx_objects.h"
+#include "documents/converter/docx/docx_table.h"
 #include "documents/converter/formats.h"
 #include "documents/converter/markup.h"
-#include "documents/converter/merged_cells.h"
 #include "documents/converter/number_format.h"
 #include "documents/converter/office/office_import.h"
 #include "documents/converter/symbol_fonts.h"
@@ -23,7 +23,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr int kMaxColumnCount = 64;
 constexpr int kMinScriptOffsetHalfPoints = 5;
 // Placeholders, which are control characters that XML cannot contain.
 constexpr char kCommentPlaceholder = '\x1C', kPageNumberPlaceholder = '\x1D';
@@ -91,6 +90,15 @@ bool IsInDeletion(pugi::xml_node element) {
          FindAncestor(element, "tr").child("trPr").child("del");
 }
 
+// Word displays a paragraph that holds only a section break as that break, without a list number.
+bool IsBareSectionBreak(pugi::xml_node paragraph) {
+  return paragraph.child("pPr").child("sectPr") &&
+         !paragraph.select_node(
+             ".//r[not(ancestor::del or ancestor::moveFrom)]"
+             "/*[not(self::rPr or self::lastRenderedPageBreak or self::t[. = ''] or self::br[@type "
+             "= 'page'])]");
+}
+
 class DocxTextExtractor {
  public:
   // `color_marks` is the result of FindColorMarks after an earlier extraction, or is empty.
@@ -110,17 +118,17 @@ class DocxTextExtractor {
     const pugi::xml_node body = package_.GetPart("officeDocument").child("body");
     sections_ = body.select_nodes("sectPr | .//pPr/sectPr");
     sections_.sort();
-    std::string text = ExtractChildren(body) + "\n";
+    std::string text = ExtractChildren(body);
     if (HasUnexplainedColor(colored_texts_))
       AddWarning(document_, fmt::format("{}.", kColorWarning));
+    text = InsertFootnotes(text, TakeFootnotes(), body_boundaries_);
     // Explicit breaks alone would give wrong page numbers if the text also overflows pages.
     if (!has_rendered_breaks_ &&
         package_.GetPart("extended-properties").child("Pages").text().as_int() >
             std::ranges::count(text, kPageBreak) + 1) {
       std::erase(text, kPageBreak);
     }
-    text = InsertFootnotes(text);
-    text += TakeNotes("");
+    text += "\n" + TakeNotes("");
     document_.text = ExtractHeadersAndFooters() + text;
     // The label of a paragraph that LibreOffice dropped or merged has no paragraph to replace.
     for (const std::string_view delimiter : {kStoredLabelBegin, kStoredLabelEnd})
@@ -134,6 +142,7 @@ class DocxTextExtractor {
  private:
   struct Note {
     std::string label;
+    std::string reference_text;
     pugi::xml_node element;
     bool is_deleted;
     size_t block_offset;  // Of the body's paragraph or table that has the reference.
@@ -169,26 +178,16 @@ class DocxTextExtractor {
     return (note.is_deleted ? MarkText(Mark::kDeleted, line) : line) + "\n";
   }
 
-  // Returns `body_text` with each pending footnote at the last block boundary of its page, where it
-  // splits no sentence or table. It stays pending on the last page, or on one without a boundary.
-  std::string InsertFootnotes(std::string_view body_text) {
-    std::string text;
-    size_t copied_size = 0;
+  std::vector<Footnote> TakeFootnotes() {
+    std::vector<Footnote> footnotes;
     for (const Note& note : std::exchange(notes_, {})) {
-      const size_t page_end =
-          body_text.find(kPageBreak, body_text.find(note.label, note.block_offset));
-      const size_t offset = *std::prev(block_offsets_.upper_bound(page_end));
-      if (std::string_view(note.element.name()) != "footnote" || page_end == std::string::npos ||
-          offset < copied_size || body_text.find(kPageBreak, offset) != page_end) {
+      if (std::string_view(note.element.name()) == "footnote") {
+        footnotes.push_back({ExtractNote(note), note.reference_text, note.block_offset});
+      } else {
         notes_.push_back(note);
-        continue;
       }
-      text += body_text.substr(copied_size, offset - copied_size);
-      text += ExtractNote(note);
-      copied_size = offset;
     }
-    text += body_text.substr(copied_size);
-    return text;
+    return footnotes;
   }
 
   bool IsPageField(const std::string& instruction) const {
@@ -226,13 +225,20 @@ class DocxTextExtractor {
     return text;
   }
 
+  void RecordBlockBoundary(size_t offset) {
+    body_boundaries_.block_offsets.insert(offset);
+    if (note_counts_["footnote"] == 0 ||
+        HasValue(GetNoteProperty("footnote", "numRestart"), "eachPage"))
+      body_boundaries_.restart_offsets.insert(offset);
+  }
+
   std::string ExtractChildren(pugi::xml_node parent) {
     std::string text;
     // The text of paragraphs whose marks are deleted and of drop caps, which joins the next
     // paragraph.
     std::string merged_text;
     for (const pugi::xml_node child : parent) {
-      if (std::string_view(parent.name()) == "body") block_offsets_.insert(text.size());
+      if (std::string_view(parent.name()) == "body") RecordBlockBoundary(text.size());
       if (std::string_view(child.name()) != "p") {
         const std::string child_text = ExtractElement(child);
         if (!child_text.empty() && !merged_text.empty())
@@ -246,7 +252,8 @@ class DocxTextExtractor {
       const bool is_merged = HasValue(drop_cap, "drop") || HasValue(drop_cap, "margin") ||
                              properties.child("rPr").child("del") ||
                              properties.child("rPr").child("moveFrom");
-      std::string label = is_merged ? "" : numbering_.NumberParagraph(properties);
+      const bool is_unnumbered = is_merged || (merged_text.empty() && IsBareSectionBreak(child));
+      std::string label = is_unnumbered ? "" : numbering_.NumberParagraph(properties);
       auto [content, floating_text, stored_label] = ExtractParagraph(child);
       if (is_merged) {
         if (child.select_node(".//t[not(ancestor::del or ancestor::moveFrom)]") ||
@@ -269,14 +276,11 @@ class DocxTextExtractor {
                        (is_struck ? MarkText(Mark::kDeleted, label) : label) + " ");
       }
       text += content + floating_text + (is_hidden && floating_text.empty() ? "" : "\n");
-      // Notes whose numbers restart precede the next notes with those numbers.
-      if (std::string_view(parent.name()) == "body" &&
-          HasValue(GetNoteProperty("footnote", "numRestart"), "eachPage"))
-        text += TakeNotes("footnote");
       if (properties.child("sectPr") && ++section_index_ < sections_.size()) {
         for (const std::string kind : {"footnote", "endnote"}) {
           if (!HasValue(GetNoteProperty(kind, "numRestart"), "eachSect")) continue;
-          text += TakeNotes(kind);
+          // Notes whose numbers restart precede the next notes with those numbers.
+          if (kind == "endnote") text += TakeNotes(kind);
           note_counts_[kind] = 0;
         }
         const pugi::xml_attribute type = GetChildValue(sections_[section_index_].node(), "type");
@@ -317,7 +321,7 @@ class DocxTextExtractor {
       return page_has_text_ ? BreakPage() : "";  // It repeats an explicit break before it.
     }
     if (name == "del" || name == "moveFrom")
-      return MarkText(Mark::kDeleted, ExtractChildren(element));
+      return MarkText(Mark::kTracked, MarkText(Mark::kDeleted, ExtractChildren(element)));
     if (name == "ins" || name == "moveTo")
       return MarkText(Mark::kInserted, ExtractChildren(element));
     if (name == "inline" || name == "object" || name == "pict" || name == "sym")
@@ -346,7 +350,8 @@ class DocxTextExtractor {
       const std::string result = ExtractChildren(element);
       return result.empty() ? computed : result;
     }
-    if (name == "tbl") return ExtractTable(element);
+    if (name == "tbl")
+      return FormatDocxTable(element, [this](auto cell) { return ExtractChildren(cell); });
     if (name == "txbxContent")
       return PostponeFloatingText(element, "\n" + ExtractChildren(element));
     if (name == "textpath") return element.attribute("string").value();  // WordArt and watermarks.
@@ -468,54 +473,6 @@ class DocxTextExtractor {
     return field.has_result ? "" : computed;
   }
 
-  // A merged cell is repeated in each row and column that it spans.
-  std::string ExtractTable(pugi::xml_node table) {
-    std::vector<std::shared_ptr<MergedCellText>> previous_cells;
-    // With the count of the page breaks before each row.
-    std::vector<std::pair<std::vector<std::shared_ptr<MergedCellText>>, size_t>> rows;
-    for (const pugi::xml_node row : FindOutermostElements(table, "tr")) {
-      const pugi::xml_node row_properties = row.child("trPr");
-      std::vector<std::shared_ptr<MergedCellText>> cells(
-          std::clamp(GetChildValue(row_properties, "gridBefore").as_int(), 0, kMaxColumnCount),
-          std::make_shared<MergedCellText>());
-      size_t page_break_count = 0;  // Each cell records the breaks of its row.
-      for (const pugi::xml_node cell : FindOutermostElements(row, "tc")) {
-        const pugi::xml_node properties = cell.child("tcPr");
-        const auto continues_merge = [&](const char* name) {
-          return properties.child(name) && !HasValue(GetChildValue(properties, name), "restart");
-        };
-        // Word neither displays nor counts the paragraphs of a merged cell's continuation.
-        std::shared_ptr<MergedCellText> content;
-        if (continues_merge("vMerge") && cells.size() < previous_cells.size()) {
-          content = previous_cells[cells.size()];
-        } else if (continues_merge("hMerge") && !cells.empty()) {
-          content = cells.back();
-        } else {
-          std::string cell_text = ExtractChildren(cell);
-          page_break_count = std::max(page_break_count, std::erase(cell_text, kPageBreak));
-          if (row_properties.child("del") || properties.child("cellDel"))
-            cell_text = MarkText(Mark::kDeleted, JoinLines(cell_text));
-          content = std::make_shared<MergedCellText>(std::move(cell_text));
-        }
-        cells.insert(cells.end(),
-                     std::clamp(GetChildValue(properties, "gridSpan").as_int(), 1, kMaxColumnCount),
-                     content);
-      }
-      for (const auto& cell : cells) cell->AddPositions(1);
-      rows.emplace_back(cells, page_break_count);
-      previous_cells = std::move(cells);
-    }
-    std::string text;
-    for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
-      const auto& [cells, page_break_count] = rows[row_index];
-      std::vector<std::string> texts;
-      texts.reserve(cells.size());
-      for (const auto& cell : cells) texts.push_back(cell->TakeCopy(row_index));
-      text += std::string(page_break_count, kPageBreak) + FormatTableRow(texts);
-    }
-    return text;
-  }
-
   // Returns the value of the current section, or else of the document.
   pugi::xml_attribute GetNoteProperty(const std::string& kind, const char* name) const {
     const std::string properties_name = kind + "Pr";
@@ -536,9 +493,10 @@ class DocxTextExtractor {
                     ? reference.parent().child_value("t")
                     : FormatListNumber(start + note_counts_[kind]++,
                                        GetNoteProperty(kind, "numFmt").as_string(format)));
-    notes_.push_back({label, notes_by_kind_[kind][reference.attribute("id").value()],
+    notes_.push_back({label, has_custom_mark ? reference.parent().child_value("t") : label,
+                      notes_by_kind_[kind][reference.attribute("id").value()],
                       IsInDeletion(reference) || IsStruck(reference.parent()),
-                      *block_offsets_.rbegin()});
+                      *body_boundaries_.block_offsets.rbegin()});
     return has_custom_mark ? "" : label;
   }
 
@@ -553,8 +511,8 @@ class DocxTextExtractor {
   std::map<std::string, std::map<std::string, pugi::xml_node>> notes_by_kind_;
   std::map<std::string, int> note_counts_;
   std::vector<Note> notes_;
-  std::set<size_t> block_offsets_ = {0};  // Of the body's children in its text.
-  std::vector<Field> fields_;             // The open fields, innermost last.
+  BodyBoundaries body_boundaries_;
+  std::vector<Field> fields_;  // The open fields, innermost last.
   std::vector<ColoredText> colored_texts_;
   pugi::xml_node last_recorded_paragraph_;
   std::string floating_text_;          // Of the current paragraph.

@@ -206,6 +206,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A step number joined the number beside it](step-number-joined-a-number.md)
 - [A drop cap left a name](drop-cap-left-a-name.md)
 - [A wavy signature deleted a name](wavy-signature-deleted-a-name.md)
+- [Covered PDF text was read as current](covered-pdf-text-was-read.md)
 - [A tick between two lines was left out without a warning](tick-between-lines-lost-silently.md)
 - [A complete mail with a signature seemed cut](signed-mail-seemed-cut.md)
 - [Rows beside another table were joined](rows-beside-a-table-joined.md)

@@ -54,7 +54,7 @@ json BuildRequestBody(const AskOptions& options, json parts) {
 
 Result<std::string> ReadDocument(const std::filesystem::path& path, ConversionOptions conversion) {
   conversion.report_progress = [&](const OcrProgress& progress) {
-    fmt::print(stderr, "seqsplit: {}: OCR has read {} of {} pages\n", path.string(),
+    fmt::print(stderr, "seqsplit: {}: read {} of {} pages\n", path.string(),
                progress.completed_page_count, progress.page_count);
   };
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));

@@ -162,7 +162,7 @@ export class Attachments {
   async #convertFile(entry, file, encoding) {
     const { signal } = entry.controller;
     const onProgress = ({ completed_page_count: completedCount, page_count: pageCount }) => {
-      entry.status.textContent = `Recognising scanned text: ${completedCount} of ${pageCount} pages`;
+      entry.status.textContent = `Reading the pages: ${completedCount} of ${pageCount} pages`;
     };
     try {
       if (file.size > MAX_FILE_BYTES) throw new Error("The file is larger than 32 MiB.");

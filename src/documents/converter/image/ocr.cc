@@ -198,6 +198,14 @@ void SetOcrProgressCallback(std::function<void(const OcrProgress&)> callback) {
   progress_callback = std::move(callback);
 }
 
+void ReportPageProgress(const OcrProgress& progress) { progress_callback(progress); }
+
+int CountAvailableCpus() {
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  return std::max(CPU_COUNT(&cpus), 1);
+}
+
 Result<std::vector<OcrPage>> RecognizePages(int page_count,
                                             const std::function<Image(int)>& load_image) {
   if (page_count == 0) return {};
@@ -228,10 +236,8 @@ Result<std::vector<OcrPage>> RecognizePages(int page_count,
     }
     return true;
   };
-  cpu_set_t cpus{};
-  sched_getaffinity(0, sizeof cpus, &cpus);
   std::vector<std::future<bool>> workers(
-      std::clamp(CPU_COUNT(&cpus), 1, std::min(page_count, kMaxThreadCount)));
+      std::min({CountAvailableCpus(), page_count, kMaxThreadCount}));
   for (auto& worker : workers) worker = std::async(std::launch::async, recognize_remaining_pages);
   if (!std::ranges::all_of(workers, &std::future<bool>::get)) {
     return MakeError(

@@ -29,6 +29,11 @@ struct OcrPage {
 // `callback` gets the totals of this process, from one thread at a time.
 void SetOcrProgressCallback(std::function<void(const OcrProgress&)> callback);
 
+// Passes the progress of slow work other than OCR to that callback.
+void ReportPageProgress(const OcrProgress& progress);
+
+int CountAvailableCpus();
+
 // Runs Tesseract on `page_count` images, on several threads. `load_image` must be thread-safe, and
 // returns the 8-bit gray image with that index and its resolution, or null. Fails with
 // kLimitExceeded, before any work, if this process would exceed kMaxOcrPageCount.

@@ -132,6 +132,10 @@ bool ShouldDrawAnnotation(Annot* annotation, void*) {
          !IsListBox(*annotation);
 }
 
+bool ShouldRenderAnnotation(Annot* annotation, void*) {
+  return annotation->getType() == Annot::typeHighlight || ShouldDrawAnnotation(annotation, nullptr);
+}
+
 void ApplyPdfAnnotations(Page& page, PdfDrawing& drawing) {
   AddDrawnCheckBoxes(drawing, page.getRotate());
   AddListSelections(page, drawing);

@@ -16,6 +16,9 @@ std::string DecodePdfString(const GooString* text);
 // Poppler's callback. Returns false for the annotations that ApplyPdfAnnotations interprets.
 bool ShouldDrawAnnotation(Annot* annotation, void*);
 
+// The same for a rendering, which also has the highlights: a dark one is a redaction.
+bool ShouldRenderAnnotation(Annot* annotation, void*);
+
 // Adds to `drawing` the state of check boxes and radio buttons, whether they are fields or drawn,
 // and a reviewer's deletions, insertions and comments.
 void ApplyPdfAnnotations(Page& page, PdfDrawing& drawing);

@@ -41,6 +41,14 @@ struct GlyphIndex {
   }
 };
 
+// Returns whether the page shows an edge where `line` passes within `distance` of `point`.
+bool IsLineVisible(const PageRendering& rendering, const PdfLine& line, const Rectangle& point,
+                   double distance) {
+  const double radius = distance + line.thickness / 2 + 1;
+  return !rendering.HasUniformColor(
+      {point.left - radius, point.top - radius, point.left + radius, point.top + radius});
+}
+
 double GetLength(const PdfLine& line) {
   return std::hypot(line.end.left - line.start.left, line.end.top - line.start.top);
 }
@@ -110,7 +118,7 @@ bool AreInOneWord(const PdfGlyph& left, const PdfGlyph& right) {
 // that was placed too low, or runs through only its bottom. A chart's line extends past both ends
 // of a label, but is no annotation and crosses no table cells.
 void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& line,
-                       const std::function<bool(const Rectangle&)>& is_visible) {
+                       const PageRendering& rendering) {
   const double length = GetLength(line);
   std::vector<std::pair<PdfGlyph*, double>> crossings;  // With the height in em.
   double begin = length, end = 0;
@@ -126,7 +134,7 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
           (line.is_opaque || line.thickness <= kMaxStrikeThicknessEm * glyph->font_size));
     if (position < 0 || position > length || height_em < kMinStrikeHeightEm ||
         height_em > kMaxStrikeHeightEm || is_marker || (glyph->is_annotation && !is_above_glyph) ||
-        !is_visible(glyph->GetCenter(height_em))) {
+        !IsLineVisible(rendering, line, glyph->GetCenter(height_em), line.path_breadth / 2)) {
       continue;
     }
     crossings.emplace_back(glyph, height_em);
@@ -183,15 +191,15 @@ void CollectTextLine(std::span<PdfGlyph> glyphs, PdfGlyph* glyph,
 // A cross deletes the text that fills its bounding box. A single diagonal does so only if it spans
 // a paragraph, or stays within the height of one line of text and ends with it.
 void ApplyDiagonal(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& line,
-                   bool is_part_of_cross, const std::function<bool(const Rectangle&)>& is_visible) {
+                   bool is_part_of_cross, const PageRendering& rendering) {
   const Rectangle box = line.start.GetUnion(line.end);
   const std::vector<PdfGlyph*> glyphs = index.FindGlyphs(box, 0.1);
   int crossed_count = 0;
   double text_area = 0;
   for (const PdfGlyph* glyph : glyphs) {
     const Rectangle center = glyph->GetCenter();
-    crossed_count +=
-        std::abs(ProjectPoint(line, center).second) < 0.3 * glyph->font_size && is_visible(center);
+    crossed_count += std::abs(ProjectPoint(line, center).second) < 0.3 * glyph->font_size &&
+                     IsLineVisible(rendering, line, center, 0.3 * glyph->font_size);
     text_area += glyph->advance * glyph->font_size;
   }
   if (crossed_count < 2) return;
@@ -221,8 +229,7 @@ void ApplyDiagonal(PdfDrawing& drawing, const GlyphIndex& index, const PdfLine& 
 }
 
 // Returns whether the curve `line` is drawn over several letters, as a scribble or a signature is.
-bool CrossesGlyphs(const GlyphIndex& index, const PdfLine& line,
-                   const std::function<bool(const Rectangle&)>& is_visible) {
+bool CrossesGlyphs(const GlyphIndex& index, const PdfLine& line, const PageRendering& rendering) {
   std::set<const PdfGlyph*> glyphs;
   for (size_t point = 1; point < line.curve_points.size() && glyphs.size() < kMinCurveCrossingCount;
        ++point) {
@@ -231,7 +238,7 @@ bool CrossesGlyphs(const GlyphIndex& index, const PdfLine& line,
     for (const PdfGlyph* glyph : index.FindGlyphs(segment.start.GetUnion(segment.end), 0.2)) {
       if (line.glyph_count > glyph->draw_index &&
           std::abs(ProjectPoint(segment, glyph->GetCenter()).second) < 0.2 * glyph->font_size &&
-          is_visible(glyph->GetCenter()))
+          IsLineVisible(rendering, line, glyph->GetCenter(), 0.2 * glyph->font_size))
         glyphs.insert(glyph);
     }
   }
@@ -241,7 +248,7 @@ bool CrossesGlyphs(const GlyphIndex& index, const PdfLine& line,
 }  // namespace
 
 void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
-                      const LineVisibility& is_visible) {
+                      const PageRendering& rendering) {
   if (lines.empty()) return;
   GlyphIndex index;
   for (PdfGlyph& glyph : drawing.glyphs) {
@@ -252,12 +259,11 @@ void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
   std::vector<size_t> diagonal_indexes;
   for (size_t line_index = 0; line_index < lines.size(); ++line_index) {
     if (!lines[line_index].curve_points.empty()) {
-      drawing.has_ambiguous_line |=
-          CrossesGlyphs(index, lines[line_index], std::bind_front(is_visible, line_index));
+      drawing.has_ambiguous_line |= CrossesGlyphs(index, lines[line_index], rendering);
     } else if (lines[line_index].is_diagonal) {
       diagonal_indexes.push_back(line_index);
     } else if (GetLength(lines[line_index]) > 0) {
-      ApplyParallelLine(drawing, index, lines[line_index], std::bind_front(is_visible, line_index));
+      ApplyParallelLine(drawing, index, lines[line_index], rendering);
     }
   }
   if (diagonal_indexes.size() > kMaxDiagonalCount) return;
@@ -269,7 +275,7 @@ void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
       return ProjectPoint(line, other.start).second * ProjectPoint(line, other.end).second < 0 &&
              box.GetIntersection(other.start.GetUnion(other.end)).GetArea() > 0.6 * box.GetArea();
     });
-    ApplyDiagonal(drawing, index, line, is_part_of_cross, std::bind_front(is_visible, line_index));
+    ApplyDiagonal(drawing, index, line, is_part_of_cross, rendering);
   }
 }
 

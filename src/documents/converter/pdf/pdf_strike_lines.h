@@ -1,10 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <span>
 #include <vector>
 
 #include "documents/converter/pdf/pdf_drawing.h"
+#include "documents/converter/pdf/pdf_rendering.h"
 
 namespace seqsplit {
 
@@ -21,11 +21,8 @@ struct PdfLine {
   std::vector<Rectangle> curve_points;  // Of any other curve, which deletes nothing.
 };
 
-// Returns whether the line with this index shows at this point.
-using LineVisibility = std::function<bool(size_t, const Rectangle&)>;
-
 // Sets `is_deleted` of the glyphs of `drawing` that `lines` delete, and `has_ambiguous_line`.
 void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
-                      const LineVisibility& is_visible);
+                      const PageRendering& rendering);
 
 }  // namespace seqsplit

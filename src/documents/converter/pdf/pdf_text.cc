@@ -6,10 +6,12 @@
 #include <PDFDoc.h>
 #include <SplashOutputDev.h>
 #include <allheaders.h>
+#include <malloc.h>
 #include <splash/SplashBitmap.h>
 
-#include <atomic>
+#include <chrono>
 #include <cmath>
+#include <future>
 
 #include "documents/converter/equations.h"
 #include "documents/converter/formats.h"
@@ -27,8 +29,12 @@ constexpr size_t kMaxStampGlyphCount = 300;
 constexpr double kMinOcrWidth = 180;
 constexpr double kMinLegibleHeight = 6;
 constexpr int kMinOutlineSegmentCount = 150;  // About ten letters.
+// Each thread parses the file again, and holds two bitmaps and a decoded picture.
+constexpr int kMaxReaderThreadCount = 4;
+// Progress reports replace the caller's timeout by one for each page.
+constexpr std::chrono::seconds kProgressInterval(3), kRenderingTimeout(300);
 
-std::atomic<int> syntax_error_count = 0;
+thread_local int syntax_error_count = 0;
 
 // Errors without a file offset concern fonts and metadata, and lose no text.
 void CountSyntaxError(ErrorCategory category, Goffset offset, const char*) {
@@ -40,6 +46,51 @@ std::unique_ptr<PDFDoc> OpenPdf(std::string_view bytes) {
   const char* data = bytes.data();
   return std::make_unique<PDFDoc>(new MemStream(data, 0, std::ssize(bytes), Object(objNull)));
 }
+
+struct PdfPage {
+  PdfDrawing drawing;
+  bool is_damaged = false;
+};
+
+// Reads the pages of a file in order, with one page of read-ahead for each thread.
+class PageReader {
+ public:
+  PageReader(std::string_view bytes, int page_count)
+      : page_count_(page_count),
+        workers_(std::min({CountAvailableCpus(), page_count, kMaxReaderThreadCount})) {
+    // Keeps freed bitmaps in the heap. Page faults otherwise take a third of the time.
+    mallopt(M_MMAP_THRESHOLD, 32 << 20);
+    mallopt(M_TRIM_THRESHOLD, 64 << 20);
+    for (Worker& worker : workers_) worker.pdf = OpenPdf(bytes);
+    for (int number = 1; number <= std::ssize(workers_); ++number) StartPage(number);
+  }
+
+  // `page_number` counts up from 1.
+  PdfPage TakePage(int page_number) {
+    PdfPage page = workers_[page_number % workers_.size()].page.get();
+    StartPage(page_number + static_cast<int>(workers_.size()));
+    return page;
+  }
+
+ private:
+  struct Worker {
+    std::unique_ptr<PDFDoc> pdf;
+    std::future<PdfPage> page;
+  };
+
+  void StartPage(int page_number) {
+    if (page_number > page_count_) return;
+    Worker& worker = workers_[page_number % workers_.size()];
+    worker.page = std::async(std::launch::async, [&pdf = *worker.pdf, page_number] {
+      syntax_error_count = 0;
+      if (!pdf.getPage(page_number)) return PdfPage{.is_damaged = true};
+      return PdfPage{ReadPdfDrawing(pdf, page_number), syntax_error_count > 0};
+    });
+  }
+
+  int page_count_;
+  std::vector<Worker> workers_;
+};
 
 struct OcrRequest {
   int page_number;
@@ -82,7 +133,7 @@ Image RenderPage(std::string_view bytes, const OcrRequest& request) {
   renderer.startDoc(pdf.get());
   pdf->displayPage(&renderer, request.page_number, resolution, resolution, /*rotate=*/0,
                    /*useMediaBox=*/false, /*crop=*/true, /*printing=*/false, nullptr, nullptr,
-                   ShouldDrawAnnotation);
+                   ShouldRenderAnnotation);
   SplashBitmap& bitmap = *renderer.getBitmap();
   Image image(pixCreate(bitmap.getWidth(), bitmap.getHeight(), 8));
   if (!image) throw std::bad_alloc();
@@ -171,13 +222,26 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
   std::vector<OcrRequest> requests;
   std::vector<int> ocr_page_numbers;
   std::set<int> seen_image_ids, seen_outline_sizes;
+  PageReader reader(bytes, pdf->getNumPages());
+  const auto start_time = std::chrono::steady_clock::now();
+  std::chrono::nanoseconds next_report_time = kProgressInterval;
   for (int number = 1; number <= pdf->getNumPages(); ++number) {
     const auto add_warning = [&](const std::string& sentence) {
       page_numbers_by_warning[sentence].push_back(number);
     };
-    syntax_error_count = 0;
-    const PdfDrawing drawing = pdf->getPage(number) ? ReadPdfDrawing(*pdf, number) : PdfDrawing();
-    if (!pdf->getPage(number) || syntax_error_count > 0)
+    const auto [drawing, is_damaged] = reader.TakePage(number);
+    const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
+    if (elapsed_time > kRenderingTimeout) {
+      return MakeError(
+          ErrorCode::kLimitExceeded,
+          "Rendering the PDF takes more than {} s. Split it into files of fewer than {} pages.",
+          kRenderingTimeout.count(), number);
+    }
+    if (elapsed_time > next_report_time) {
+      ReportPageProgress({number, pdf->getNumPages()});
+      next_report_time = elapsed_time + kProgressInterval;
+    }
+    if (is_damaged)
       add_warning("These pages are damaged, so answers may not cover all of their text");
     if (drawing.has_hidden_text)
       add_warning("Text that is covered or invisible was left out on these pages");

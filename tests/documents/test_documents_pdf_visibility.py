@@ -1,0 +1,134 @@
+"""PDF text is read only if a rendering of its page shows it."""
+
+import pytest
+from document_support import convert, draw_pdf, scan_first_page
+from PIL import Image
+from reportlab.lib.colors import toColor
+from reportlab.lib.utils import ImageReader
+from reportlab.pdfbase.pdfdoc import PDFArray, PDFDictionary, PDFName
+
+from documents.test_documents_pdf_drawing import CLAUSE, read_words
+
+COVER_BOX = (98, 596, 34, 15)  # x, y, width and height around the amount.
+
+
+def draw_cover(canvas, color="black", alpha=1):
+    canvas.setFillColor(color, alpha)
+    canvas.rect(*COVER_BOX, stroke=0, fill=1)
+
+
+def draw_tilted_cover(canvas):
+    canvas.translate(115, 604)
+    canvas.rotate(5)
+    canvas.rect(-17, -9, 34, 18, stroke=0, fill=1)
+
+
+def draw_marker_strokes(canvas):
+    canvas.setLineWidth(2.5)
+    canvas.lines([(98, y, 132, y) for y in range(597, 612, 2)])
+
+
+def draw_picture(canvas, color=(0, 0, 0, 255)):
+    canvas.drawImage(ImageReader(Image.new("RGBA", (4, 4), color)), *COVER_BOX, mask="auto")
+
+
+def draw_gradient(canvas):
+    path = canvas.beginPath()
+    path.rect(*COVER_BOX)
+    canvas.clipPath(path, stroke=0)
+    canvas.linearGradient(98, 0, 132, 0, [toColor("red"), toColor("blue")])
+
+
+def add_highlight(canvas, color=(0, 0, 0)):
+    annotation = {
+        "Subtype": PDFName("Highlight"),
+        "Rect": PDFArray([98, 596, 132, 611]),
+        "QuadPoints": PDFArray([98, 611, 132, 611, 98, 596, 132, 596]),
+        "C": PDFArray(list(color)),
+    }
+    canvas._addAnnotation(PDFDictionary(annotation))
+
+
+COVERS = {
+    "rounded_box": lambda canvas: canvas.roundRect(*COVER_BOX, 3, stroke=0, fill=1),
+    "white_box": lambda canvas: draw_cover(canvas, "white"),
+    "tilted_box": draw_tilted_cover,
+    "marker": draw_marker_strokes,
+    "masked_picture": draw_picture,
+    "black_highlight": add_highlight,
+}
+
+
+def draw_fee(canvas, mode=0):
+    canvas.drawString(72, 600, "Fee", mode=mode)
+    canvas.drawString(100, 600, "9,876", mode=mode)
+    canvas.drawString(138, 600, "due", mode=mode)
+
+
+@pytest.mark.parametrize("cover", [*COVERS.values(), draw_gradient], ids=[*COVERS, "gradient"])
+@pytest.mark.parametrize("rotation_degrees", [0, 90])
+def test_covered_text_is_omitted(cover, rotation_degrees):
+    def paint(canvas):
+        canvas.setPageSize((800, 800))
+        canvas.setPageRotation(rotation_degrees)
+        draw_fee(canvas)
+        cover(canvas)
+
+    document = convert(draw_pdf(paint))
+    assert document["text"] == "Fee due"
+    assert "covered or invisible" in str(document["warnings"])
+
+
+@pytest.mark.parametrize(
+    "overlay",
+    [
+        lambda canvas: add_highlight(canvas, (1, 1, 0)),
+        lambda canvas: draw_cover(canvas, alpha=0.5),
+        lambda canvas: draw_picture(canvas, (0, 0, 0, 0)),
+        lambda canvas: canvas.rect(107.3, 500, 2, 200, stroke=0, fill=1),
+        lambda canvas: canvas.setPageSize((14_400, 14_400)),
+    ],
+    ids=["highlight", "translucent_box", "transparent_picture", "rule_over_comma", "huge_page"],
+)
+def test_text_that_shows_through_is_read(overlay):
+    assert read_words(lambda canvas: (draw_fee(canvas), overlay(canvas))) == "Fee 9,876 due"
+
+
+@pytest.mark.parametrize(("gray", "expected_text"), [(255, "Fee"), (0, "Fee 9,876")])
+def test_white_text_on_a_picture_is_read_only_with_contrast(gray, expected_text):
+    def paint(canvas):
+        canvas.drawString(72, 600, "Fee")
+        draw_picture(canvas, (gray, gray, gray, 255))
+        canvas.setFillGray(1)
+        canvas.drawString(100, 600, "9,876")
+
+    assert read_words(paint) == expected_text
+
+
+def test_label_on_a_cover_does_not_expose_the_text_below():
+    def paint(canvas):
+        draw_fee(canvas)
+        COVERS["rounded_box"](canvas)
+        canvas.setFillGray(1)
+        canvas.drawString(100, 600, "(b)(4)")
+
+    assert read_words(paint) == "Fee (b)(4) due"
+
+
+@pytest.mark.parametrize(
+    ("cover_name", "is_in_scan"), [*((name, False) for name in COVERS), ("rounded_box", True)]
+)
+def test_cover_on_a_scan_hides_the_words_of_its_ocr_layer(cover_name, is_in_scan):
+    def draw_page(canvas, mode, has_cover):
+        for index, line in enumerate(CLAUSE * 5):
+            canvas.drawString(72, 760 - 14 * index, line, mode=mode)
+        draw_fee(canvas, mode)
+        if has_cover:
+            COVERS[cover_name](canvas)
+
+    def paint(canvas):
+        scan = scan_first_page(draw_pdf(lambda paper: draw_page(paper, 0, is_in_scan)))
+        canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
+        draw_page(canvas, 3, not is_in_scan)
+
+    assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee due"])

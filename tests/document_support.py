@@ -39,6 +39,26 @@ def export_with_libreoffice(paths, extension):
     return [path.with_suffix("." + extension).read_bytes() for path in paths]
 
 
+def export_flat_odt(directory, body, extension):
+    """Returns LibreOffice's export of the flat ODT `body`, which can use the style "white"."""
+    names = {name: name for name in ["office", "text", "style", "form"]}
+    names |= {"draw": "drawing", "svg": "svg-compatible"}
+    namespaces = " ".join(
+        f'xmlns:{prefix}="urn:oasis:names:tc:opendocument:xmlns:{name}:1.0"'
+        for prefix, name in names.items()
+    )
+    path = directory / "source.fodt"
+    path.write_text(
+        f'<?xml version="1.0"?><office:document {namespaces} office:version="1.3" '
+        'office:mimetype="application/vnd.oasis.opendocument.text"><office:automatic-styles>'
+        '<style:style style:name="white" style:family="graphic"><style:graphic-properties '
+        'draw:fill="solid" draw:fill-color="#ffffff" style:wrap="run-through" '
+        'style:run-through="foreground"/></style:style></office:automatic-styles>'
+        f"<office:body><office:text>{body}</office:text></office:body></office:document>"
+    )
+    return export_with_libreoffice([path], extension)[0]
+
+
 def draw_pdf(*page_painters):
     """Each painter is a function that draws one page on a canvas."""
     canvas = Canvas(io.BytesIO())

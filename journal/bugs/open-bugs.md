@@ -28,7 +28,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | A join to a lone restored founder | It is indistinguishable from a cluster that was rebuilt from the backup ([restored-founder-replaced-membership.md](restored-founder-replaced-membership.md)). No record is lost |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
-| Text under an opaque box in a Word file | It needs the coordinates of text ([text-under-a-box.md](text-under-a-box.md)). Not attempted |
 | A PDF form whose fields touch | Their borders form a grid ([form-fields-read-as-a-table.md](form-fields-read-as-a-table.md)). Not attempted |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |

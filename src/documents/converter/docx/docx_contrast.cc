@@ -5,14 +5,13 @@
 #include <charconv>
 #include <optional>
 
+#include "documents/converter/docx/docx_shapes.h"
+
 namespace seqsplit {
 namespace {
 
 constexpr uint32_t kWhite = 0xFFFFFF;
 constexpr int kMinChannelDifference = 16;
-constexpr int64_t kMinLineHeightEmu = 127'000;  // 10 points.
-constexpr int64_t kMaxPageLineCount = 70;
-constexpr size_t kMaxLineBytes = 130;
 constexpr char kShapesBehindText[] =
     ".//anchor[@behindDoc='1' or @behindDoc='true'] | "
     ".//pict[not(ancestor::Fallback)]/*[contains(@style, 'z-index:-')]";
@@ -45,17 +44,6 @@ std::optional<bool> CompareShading(pugi::xml_node shading, uint32_t color) {
   return shading.attribute("themeFill") ? std::optional(true) : std::nullopt;
 }
 
-// Returns the first and last line that `shape` can reach, relative to its paragraph.
-std::pair<int64_t, int64_t> EstimateLineRange(pugi::xml_node shape) {
-  const pugi::xml_node position = shape.child("positionV");
-  const std::string_view origin = position.attribute("relativeFrom").value();
-  if (origin != "paragraph" && origin != "line") return {-kMaxPageLineCount, kMaxPageLineCount};
-  const int64_t top = position.child("posOffset").text().as_int();
-  const int64_t bottom = top + shape.child("extent").attribute("cy").as_int();
-  return {std::clamp<int64_t>(top / kMinLineHeightEmu, -kMaxPageLineCount, 0),
-          std::clamp<int64_t>(bottom / kMinLineHeightEmu, 0, kMaxPageLineCount)};
-}
-
 // Returns whether `shape`, of a header or a footer, can be behind the body. A watermark's letters
 // are no background.
 bool CanReachBody(pugi::xml_node shape) {
@@ -81,30 +69,10 @@ DocxContrast::DocxContrast(const DocxPackage& package, const DocxStyles& styles,
       has_page_shape_ |= CanReachBody(shape.node());
     }
   }
-  if (!body.select_node(kShapesBehindText)) return;
-  // Each paragraph by a lower bound of its first line's index. A table row counts as one line.
-  std::multimap<int64_t, pugi::xml_node> paragraphs_by_line;
-  std::vector<std::pair<int64_t, int64_t>> line_ranges;
-  int64_t line_index = 0;
-  pugi::xml_node previous_row;
-  for (const pugi::xml_node paragraph : FindOutermostElements(body, "p")) {
-    const pugi::xml_node row = FindAncestor(paragraph, "tr");
-    line_index += !row || row != previous_row;
-    previous_row = row;
-    paragraphs_by_line.emplace(line_index, paragraph);
-    for (const pugi::xpath_node& shape : paragraph.select_nodes(kShapesBehindText)) {
-      const auto [first, last] = EstimateLineRange(shape.node());
-      line_ranges.emplace_back(line_index + first, line_index + last);
-    }
-    size_t byte_count = 0;
-    for (const pugi::xml_node run : paragraph.children("r"))
-      byte_count += std::string_view(run.child_value("t")).size();
-    if (!row) line_index += static_cast<int64_t>(byte_count / kMaxLineBytes);
-  }
-  for (const auto& [first, last] : line_ranges) {
-    const auto end = paragraphs_by_line.upper_bound(last);
-    for (auto entry = paragraphs_by_line.lower_bound(first); entry != end; ++entry)
-      paragraphs_near_shapes_.insert(entry->second);
+  const DocxLineIndex line_index(body);
+  for (const pugi::xpath_node& shape : body.select_nodes(kShapesBehindText)) {
+    for (const pugi::xml_node paragraph : line_index.ListParagraphsNearShape(shape.node()))
+      paragraphs_near_shapes_.insert(paragraph);
   }
 }
 

@@ -13,6 +13,7 @@
 #include "documents/converter/docx/docx_math.h"
 #include "documents/converter/docx/docx_numbering.h"
 #include "documents/converter/docx/docx_objects.h"
+#include "documents/converter/docx/docx_shapes.h"
 #include "documents/converter/docx/docx_table.h"
 #include "documents/converter/formats.h"
 #include "documents/converter/markup.h"
@@ -121,6 +122,11 @@ class DocxTextExtractor {
     std::string text = ExtractChildren(body);
     if (HasUnexplainedColor(colored_texts_))
       AddWarning(document_, fmt::format("{}.", kColorWarning));
+    if (CanShapeCoverText(body)) {
+      AddWarning(document_,
+                 "A box or picture may cover text, which is read as current. Delete covered text, "
+                 "or save the file as PDF.");
+    }
     text = InsertFootnotes(text, TakeFootnotes(), body_boundaries_);
     // Explicit breaks alone would give wrong page numbers if the text also overflows pages.
     if (!has_rendered_breaks_ &&

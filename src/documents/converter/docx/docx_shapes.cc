@@ -1,0 +1,106 @@
+#include "documents/converter/docx/docx_shapes.h"
+
+#include <algorithm>
+
+#include "documents/converter/docx/docx_package.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int64_t kMinLineHeightEmu = 127'000;  // 10 points.
+constexpr int64_t kMaxPageLineCount = 70;
+constexpr size_t kMaxLineBytes = 130;
+constexpr int64_t kMaxCharacterWidthEmu = 88'900;  // 7 points.
+constexpr int64_t kMinCoverSizeEmu = 63'500;       // 5 points. A thinner shape is a rule.
+
+// Shapes in front of text that does not wrap around them.
+constexpr char kShapesOverText[] =
+    ".//anchor[not(@behindDoc='1' or @behindDoc='true')][wrapNone]"
+    "[not(docPr[@hidden='1' or @hidden='true'])] | "
+    ".//pict[not(ancestor::Fallback)]/*[contains(@style, 'position:absolute')]"
+    "[not(contains(@style, 'z-index:-') or wrap[@type!='none'])]";
+
+// A DrawingML shape without a fill of its own has that of its style, and a VML shape is white.
+constexpr char kOpaqueFills[] =
+    ".//wsp[not(cNvCnPr or spPr/prstGeom[@prst='line'] or spPr/noFill or "
+    "spPr/solidFill/*/alpha[@val < 90000])]"
+    "[spPr[solidFill or gradFill or blipFill or pattFill or grpFill] or style/fillRef[@idx > 0]] | "
+    "descendant-or-self::*[@style][self::rect or self::roundrect or self::oval or self::shape]"
+    "[not(@filled='f' or @filled='false' or @connectortype or imagedata or "
+    "fill[@opacity or @on='f' or @on='false'])]";
+
+// Returns the first and last line that `shape` can reach, relative to its paragraph.
+std::pair<int64_t, int64_t> EstimateLineRange(pugi::xml_node shape) {
+  const pugi::xml_node position = shape.child("positionV");
+  const std::string_view origin = position.attribute("relativeFrom").value();
+  if (origin != "paragraph" && origin != "line") return {-kMaxPageLineCount, kMaxPageLineCount};
+  const int64_t top = position.child("posOffset").text().as_int();
+  const int64_t bottom = top + shape.child("extent").attribute("cy").as_int();
+  return {std::clamp<int64_t>(top / kMinLineHeightEmu, -kMaxPageLineCount, 0),
+          std::clamp<int64_t>(bottom / kMinLineHeightEmu, 0, kMaxPageLineCount)};
+}
+
+size_t CountTextBytes(pugi::xml_node paragraph) {
+  size_t byte_count = 0;
+  for (const pugi::xml_node run : FindOutermostElements(paragraph, "r"))
+    for (const pugi::xml_node text : run.children("t"))
+      byte_count += std::string_view(text.child_value()).size();
+  return byte_count;
+}
+
+}  // namespace
+
+DocxLineIndex::DocxLineIndex(pugi::xml_node body) {
+  int64_t line_index = 0;
+  pugi::xml_node previous_row;
+  for (const pugi::xml_node paragraph : FindOutermostElements(body, "p")) {
+    const pugi::xml_node row = FindAncestor(paragraph, "tr");
+    line_index += !row || row != previous_row;
+    previous_row = row;
+    paragraphs_by_line_.emplace(line_index, paragraph);
+    lines_by_paragraph_.emplace(paragraph, line_index);
+    if (!row) line_index += static_cast<int64_t>(CountTextBytes(paragraph) / kMaxLineBytes);
+  }
+}
+
+std::vector<pugi::xml_node> DocxLineIndex::ListParagraphsNearShape(pugi::xml_node shape) const {
+  pugi::xml_node paragraph = shape;
+  while (paragraph && !lines_by_paragraph_.contains(paragraph)) paragraph = paragraph.parent();
+  if (!paragraph) return {};
+  const int64_t line_index = lines_by_paragraph_.at(paragraph);
+  const auto [first, last] = EstimateLineRange(shape);
+  std::vector<pugi::xml_node> paragraphs;
+  const auto end = paragraphs_by_line_.upper_bound(line_index + last);
+  for (auto entry = paragraphs_by_line_.lower_bound(line_index + first); entry != end; ++entry)
+    paragraphs.push_back(entry->second);
+  return paragraphs;
+}
+
+bool CanShapeCoverText(pugi::xml_node body) {
+  const DocxLineIndex line_index(body);
+  for (const pugi::xpath_node& match : body.select_nodes(kShapesOverText)) {
+    const pugi::xml_node shape = match.node(), extent = shape.child("extent");
+    if (extent && std::min(extent.attribute("cx").as_llong(), extent.attribute("cy").as_llong()) <
+                      kMinCoverSizeEmu)
+      continue;
+    const bool is_opaque = shape.select_node(kOpaqueFills);
+    // Most pictures are logos and signatures, at a fixed position or beside a short line.
+    if (!is_opaque &&
+        !shape.select_node(
+            "self::*[.//blip]/positionV[@relativeFrom='paragraph' or @relativeFrom='line']"))
+      continue;
+    const int64_t left_emu = is_opaque ? 0
+                                       : shape.child("positionH")
+                                             .child("posOffset")
+                                             .text()
+                                             .as_int(kMaxLineBytes * kMaxCharacterWidthEmu / 2);
+    for (const pugi::xml_node paragraph : line_index.ListParagraphsNearShape(shape)) {
+      if (static_cast<int64_t>(CountTextBytes(paragraph)) * kMaxCharacterWidthEmu >
+          std::max<int64_t>(left_emu, 0))
+        return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace seqsplit

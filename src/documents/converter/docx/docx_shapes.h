@@ -1,0 +1,28 @@
+#pragma once
+
+// Estimates which text a floating shape overlaps. A DOCX file has no coordinates of its text.
+
+#include <cstdint>
+#include <map>
+#include <pugixml.hpp>
+#include <vector>
+
+namespace seqsplit {
+
+// A lower bound of each paragraph's first line index. A table row counts as one line.
+class DocxLineIndex {
+ public:
+  explicit DocxLineIndex(pugi::xml_node body);
+
+  // Returns the paragraphs within the vertical range of `shape`, an "anchor" or a VML shape.
+  std::vector<pugi::xml_node> ListParagraphsNearShape(pugi::xml_node shape) const;
+
+ private:
+  std::multimap<int64_t, pugi::xml_node> paragraphs_by_line_;
+  std::map<pugi::xml_node, int64_t> lines_by_paragraph_;
+};
+
+// Returns whether an opaque shape or a picture in front of the text of `body` can overlap it.
+bool CanShapeCoverText(pugi::xml_node body);
+
+}  // namespace seqsplit

@@ -1,0 +1,63 @@
+"""Floating shapes in front of the text of Word, ODT and RTF files."""
+
+import pytest
+from document_support import build_docx, build_paragraph, convert, export_flat_odt
+
+WHITE_BOX = '<wsp><spPr><solidFill><srgbClr val="FFFFFF"/></solidFill></spPr></wsp>'
+PICTURE = '<pic><blip embed="image"/></pic>'
+
+
+def has_cover_warning(file_bytes):
+    return any("may cover text" in warning for warning in convert(file_bytes)["warnings"])
+
+
+def build_anchor(content, wrap="wrapNone", is_behind=False, left_emu=0, height_emu=200_000):
+    return (
+        f'<drawing><anchor behindDoc="{is_behind:d}"><positionH relativeFrom="column">'
+        f'<posOffset>{left_emu}</posOffset></positionH><positionV relativeFrom="paragraph">'
+        f'<posOffset>0</posOffset></positionV><extent cx="2000000" cy="{height_emu}"/>'
+        f"<{wrap}/>{content}</anchor></drawing>"
+    )
+
+
+@pytest.mark.parametrize("extension", ["docx", "doc", "odt"])
+def test_box_over_text_gives_a_warning(tmp_path, extension):
+    body = (
+        '<text:p><draw:rect draw:style-name="white" text:anchor-type="paragraph" svg:x="0in" '
+        'svg:y="0in" svg:width="3in" svg:height="0.22in"><text:p>The price is $40,000.</text:p>'
+        "</draw:rect>The price is $95,000.</text:p>"
+    )
+    assert has_cover_warning(export_flat_odt(tmp_path, body, extension))
+
+
+@pytest.mark.parametrize(
+    ("shape", "can_cover"),
+    [
+        (build_anchor(WHITE_BOX), True),
+        (build_anchor('<wsp><spPr/><style><fillRef idx="1"/></style></wsp>'), True),
+        (build_anchor(PICTURE), True),
+        ('<pict><rect style="position:absolute;z-index:1" fillcolor="black"/></pict>', True),
+        ('<pict><rect style="position:absolute;z-index:1" filled="f"/></pict>', False),
+        ('<pict><line style="position:absolute;z-index:1"/></pict>', False),
+        (build_anchor("<wsp><spPr><noFill/></spPr></wsp>"), False),
+        (build_anchor(WHITE_BOX, wrap="wrapSquare"), False),
+        (build_anchor(WHITE_BOX, is_behind=True), False),
+        (build_anchor(WHITE_BOX, height_emu=12_700), False),
+        (build_anchor(PICTURE, left_emu=4_000_000), False),
+    ],
+)
+def test_only_a_shape_that_can_cover_text_gives_a_warning(shape, can_cover):
+    body = build_paragraph(f"<w:r>{shape}</w:r>", "The price is $95,000.")
+    assert has_cover_warning(build_docx(body)) == can_cover
+
+
+def test_box_over_empty_paragraphs_gives_no_warning():
+    body = build_paragraph(f"<w:r>{build_anchor(WHITE_BOX)}</w:r>") + build_paragraph()
+    assert not has_cover_warning(build_docx(body + build_paragraph("The price is $95,000.")))
+
+
+def test_rtf_box_over_text_gives_a_warning():
+    """LibreOffice's export to RTF would wrap the text around the box."""
+    box = rb"\shpleft0\shptop0\shpright4319\shpbottom315\shpwr3\shpbxcolumn\shpbypara\shpfblwtxt0"
+    box += rb"{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fillColor}{\sv 16777215}}"
+    assert has_cover_warning(rb"{\rtf1 {\shp{\*\shpinst" + box + rb"}}The price is $95,000.\par}")

@@ -32,6 +32,9 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [`remove` said nothing about ca.key](removal-of-the-ca-key.md)
 - [A node without a lease kept streaming to a revoked key](revoked-stream-without-lease.md)
 - [A node without a majority accepted a revoked metrics key](revoked-metrics-key.md)
+- [A bulk deletion missed records because it compared clocks](bulk-deletion-without-clocks.md)
+- [A delivered record was deleted, and a deleted prompt returned](attempts-of-an-idempotency-key.md)
+- [A key's votes expired before its resumed record](votes-expired-before-record.md)
 - [An abandoned rotation undid a revocation](rotation-after-revocation.md)
 - [An admin could choose a guessable key](guessable-own-key.md)
 - [`sudo seqsplit restore` left a store that the service could not open](restore-as-root.md)

@@ -8,15 +8,9 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | Gemma with outliers in two norms | The checkpoint amplifies any rounding; see below |
 | An admin's rotation | No design keeps both promises; see [below](#an-admins-rotation) |
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
-| A record on absent machines, after clocks were set back | It looks like a later record after a rollback of all disks, which the marker must keep ([delete-all-with-differing-clocks.md](delete-all-with-differing-clocks.md)) |
 | A list after an erased record and restarts | Positions are in memory. Storing them would keep a trace of each erased record ([list-after-deleted-record.md](list-after-deleted-record.md)) |
-| A losing record whose key's response was deleted | Nothing else proves that it was not delivered. Deleting it for lack of votes lost delivered records ([delivered-record-deleted-after-lost-votes.md](delivered-record-deleted-after-lost-votes.md)) |
 | A background request that runs after a 503 | Its node cannot tell a lost write from a lost acknowledgement ([background-request-runs-after-503.md](background-request-runs-after-503.md)) |
-| A bulk deletion after a crash of all nodes | Found by the core tester. Idle stores save cluster time every 60 s, so the marker can precede the record. Saving every 0.5 s after a request, and restarting 1 s past the saved time, passed its tests too late for this release |
-| A bulk deletion and `store: false` | Found by the core tester. `Catalog::IsConversationDeleted` exempts temporary records. Removing that passed its tests too late for this release |
 | A replay after a revocation | Found by the core tester. One batch of tokens is sent without a check of the key. A check every 64 KiB passed its test too late for this release |
-| A key's votes expire before a resumed record | Found by the core tester. Only holders learn of the resume. A renewal to every store each 2 s passed its test, but was not simulated |
-| A delivered record after snapshots of every disk that stored its key | The stores look as they do after an undelivered attempt and restarts. An attempt that kept the record gave keys two records after an ordinary restart or join |
 | True amounts beside "both" or "without changing"; comments | Found by the tester of the clients' fixes. The misses came with the fixes of false matches, which are the worse error. The index of former text still has comments. Not attempted. A quotation with its comment has no test |
 | A short attachment in a later turn | Found by the same tester. Since the page sends file boundaries, a short file seems to count as neither request nor document. Not attempted, and without a test |
 | White text in an `.mht` file | Came with the fix that applies its style sheets. Chromium saves a variable's background as empty declarations, which count as none. Not attempted |

@@ -82,7 +82,7 @@ struct DeleteCall {
   std::string authorizing_key;  // As in ChangeRegistryCall.
   // If set, `response_id` is ignored. Every record of `principal` with this value of
   // `metadata.conversation` is deleted, also one that is unreachable or not stored yet. An
-  // empty value selects the stored records without a conversation that exist now.
+  // empty value selects the records without a conversation that exist now.
   std::optional<std::string> conversation;
   // With an empty `conversation`, also selects those that have one but no `metadata.turn_index`.
   bool includes_program_conversations = false;

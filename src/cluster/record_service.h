@@ -87,6 +87,9 @@ class RecordService {
   // True if this node holds its lease and reaches storage on two machines.
   virtual bool CanCommit() const = 0;
 
+  // Must precede CreateRecord, at the request's arrival. `header` is as in GenerateCall.
+  virtual void PrepareRecord(const wire::ResponseHeader& header) = 0;
+
   // Opens a new record. `compute_nodes` (owner and standby) are avoided as replicas where possible.
   // A token that is appended during the same input shares the header's write.
   virtual void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) = 0;

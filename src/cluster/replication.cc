@@ -48,7 +48,7 @@ struct Replication::Components {
         reconfiguration({context, sync, lease}, admission),
         cancellation_finalizer({context, sync, lease}),
         identity_check(context),
-        open_records(context, lease),
+        open_records(context, sync, lease),
         key_resolver(context, lease, replica),
         background_monitor(context, replica, open_records),
         calls({context, sync, lease}, open_records) {
@@ -77,14 +77,18 @@ struct Replication::Components {
       replica.PurgeRecords(principal);
       new_purges.push_back(principal);
     }
+    std::set<std::pair<std::string, uint64_t>> conversations;
     for (const std::string& response_id : context.catalog.TakeNewDeletions()) {
       if (const auto conversation = ParseConversationKey(response_id)) {
-        replica.EraseConversation(conversation->first, conversation->second);
+        // The markers of a person's generations, whose hashes are even, share one pass.
+        const auto& [principal, hash] = *conversation;
+        conversations.emplace(principal, hash % 2 == 0 ? 0 : hash);
         continue;
       }
       replica.Erase(response_id);
       open_records.ReportDeletion(response_id);
     }
+    for (const auto& [principal, hash] : conversations) replica.EraseConversation(principal, hash);
   }
 
   void UpdateLease() {
@@ -425,6 +429,10 @@ bool Replication::ReachesTwoStores() const {
 }
 
 bool Replication::CanCommit() const { return HasLease() && ReachesTwoStores(); }
+
+void Replication::PrepareRecord(const wire::ResponseHeader& header) {
+  components_->open_records.PrepareRecord(header);
+}
 
 void Replication::CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) {
   components_->open_records.Create(std::move(header), std::move(compute_nodes));

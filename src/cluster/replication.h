@@ -104,6 +104,7 @@ class Replication : public RecordService {
 
   bool HasLease() const override;
   bool CanCommit() const override;
+  void PrepareRecord(const wire::ResponseHeader& header) override;
   void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) override;
   void OpenRecord(const std::string& response_id) override;
   void AppendTokens(const std::string& response_id, std::span<const wire::Token> tokens) override;

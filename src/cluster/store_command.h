@@ -30,6 +30,7 @@ inline void MergeKeyVote(const wire::RecordMetadata& source, wire::RecordMetadat
   vote.set_accepted_ballot(std::max(vote.accepted_ballot(), other.accepted_ballot()));
   vote.set_is_decided(vote.is_decided() || other.is_decided());
   vote.set_is_committed(vote.is_committed() || other.is_committed());
+  vote.set_is_superseded(vote.is_superseded() || other.is_superseded());
 }
 
 inline void ApplyLocationUpdate(const wire::LocationUpdate& update, wire::RecordSummary& summary) {

@@ -18,7 +18,7 @@ namespace {
 // Version 2 has the same tables, and adds token blocks and released summaries. Version 3 adds the
 // voter state, purges and each record's retention period. Version 4 moves the records to encrypted
 // tables; see legacy_tables.h.
-constexpr int64_t kSchemaVersion = 4;
+constexpr int64_t kSchemaVersion = 5;
 
 template <typename Operation>
 bool HasOperation(const StoreCommand& command) {

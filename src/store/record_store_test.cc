@@ -481,7 +481,7 @@ TEST_F(RecordStoreTest, CorruptFileIsReportedAndLeftUntouched) {
 TEST_F(RecordStoreTest, RefusesSecondOpenAndLaterSchema) {
   EXPECT_EQ(RecordStore::Open(directory_).error().code, ErrorCode::kConflict);
   store_.reset();
-  ASSERT_TRUE(Database::Open(GetPath())->Execute("PRAGMA user_version = 5"));
+  ASSERT_TRUE(Database::Open(GetPath())->Execute("PRAGMA user_version = 6"));
   EXPECT_EQ(RecordStore::Open(directory_).error().code, ErrorCode::kUnsupported);
 }
 

@@ -12,24 +12,10 @@ from local_cluster import BINARY_PATH, LocalNode
 from testbed import Testbed
 
 
-@mark_known_issue("the record is later than the marker on every wall clock")
-def test_deletion_covers_an_absent_record_after_all_clocks_were_set_back():
-    output = run_disabled_test("replication_test", "AbsentRecordAfterAllClocksWereSetBack")
-    check_known_issue("ListHolders(id)" not in output, output)
-    assert "PASSED  ] 1 test" in output
-
-
 @mark_known_issue("the positions of erased records are only in memory")
 def test_list_continues_after_a_deleted_record_whose_holders_have_restarted():
     output = run_disabled_test("replication_test", "DeletedRecordWhoseHoldersHaveRestarted")
     check_known_issue("kNotFound" not in output, output)
-    assert "PASSED  ] 1 test" in output
-
-
-@mark_known_issue("only the decision for another record proves that a record was not delivered")
-def test_losing_record_is_not_listed_after_the_response_is_deleted():
-    output = run_disabled_test("replication_test", "IsNotListedAfterTheResponseIsDeleted")
-    check_known_issue("ListIds(cluster, 1)" not in output, output)
     assert "PASSED  ] 1 test" in output
 
 
@@ -66,32 +52,6 @@ def test_background_request_does_not_run_after_a_503_of_a_cut_off_gateway():
                 assert f"{item['id']} can still run" in error["message"]
                 messages.append(error["message"])
     check_known_issue(not messages, messages)
-
-
-@mark_known_issue("a resume does not renew the key's votes")
-def test_votes_expire_with_a_resumed_record():
-    output = run_disabled_test("replication_test", "VotesExpireWithAResumedRecord")
-    check_known_issue("FAILED  ] 1 test" not in output, output)
-    assert "PASSED  ] 1 test" in output
-
-
-@mark_known_issue("the stores have the state of an undelivered attempt")
-def test_delivered_record_is_kept_after_snapshots_of_all_its_acceptors():
-    output = run_disabled_test("replication_test", "IsKeptAfterSnapshotsOfAllItsAcceptors")
-    check_known_issue("FAILED  ] 1 test" not in output, output)
-    assert "PASSED  ] 1 test" in output
-
-
-@mark_known_issue("the marker of a bulk deletion exempts temporary records")
-def test_bulk_deletion_covers_an_unstored_response(start_cluster):
-    node = start_cluster().nodes[0]
-    body = {"messages": [{"role": "user", "content": "Hello"}], "stream": True, "store": False}
-    with node.open_url("/v1/chat/completions", body | {"max_tokens": 8}) as response:
-        event_ids = [line[4:].decode() for line in response if line.startswith(b"id: ")]
-    node.request_json("/v1/records/from-programs", method="DELETE")
-    with node.open_url(f"/v1/records/{event_ids[0].split(':')[0]}") as response:
-        check_known_issue(response.status != 200, "the record is readable")
-        assert response.status == 404
 
 
 @mark_known_issue("a replay checks the key only between batches", is_strict=False)

@@ -28,3 +28,15 @@ def test_sent_stream_and_keyed_answer_stay_available_and_then_expire(start_clust
             )
         )
     )
+
+
+def test_bulk_deletion_covers_an_unstored_response(cluster):
+    node = cluster.nodes[0]
+    body = {"messages": [{"role": "user", "content": "Hello"}], "stream": True, "store": False}
+    for selection in "from-programs", "without-conversation":
+        with node.open_url("/v1/chat/completions", body | {"max_tokens": 8}) as response:
+            event_ids = [line[4:].decode() for line in response if line.startswith(b"id: ")]
+        path = f"/v1/records/{event_ids[0].split(':')[0]}"
+        node.request_json(path)
+        node.request_json(f"/v1/records/{selection}", method="DELETE")
+        node.request_json(path, expected_status=404)

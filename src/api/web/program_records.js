@@ -67,13 +67,9 @@ function createRecordRow(client, record) {
 }
 
 /** Returns the IDs of the nodes that the deletion has not reached yet. */
-async function deleteProgramRecords(client, listedRecords) {
+async function deleteProgramRecords(client) {
   // One request deletes all, so closing the page cannot interrupt the deletion.
   const reply = await client.requestJson("DELETE", "/v1/records/from-programs");
-  // It misses a record if the clocks were set back since its creation.
-  const confirmedIds = new Set(listedRecords.map(({ id }) => id));
-  const { programRecords } = await listRecords(client);
-  await deleteRecords(client, programRecords.filter(({ id }) => confirmedIds.has(id)));
   return reply.unreached_nodes;
 }
 
@@ -96,7 +92,7 @@ export function showProgramRecords(client) {
     const notices = createIncompleteListNotices(isComplete, consequence);
     getElement("records").replaceChildren(...notices, summary);
     const button = createButton("Delete all", () =>
-      confirmDeletion(client, "all answers to programs", () => deleteProgramRecords(client, records)),
+      confirmDeletion(client, "all answers to programs", () => deleteProgramRecords(client)),
     );
     if (rows.length === 0) {
       if (!isComplete) summary.append(" ", button);

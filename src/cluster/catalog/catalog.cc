@@ -14,8 +14,6 @@ namespace {
 
 // A tombstone whose version is added to the cluster time in the versions of registry entries.
 constexpr const char* kVersionOffsetKey = "cluster/version_offset";
-constexpr std::string_view kConversationKeyPrefix = "conversation/";
-constexpr size_t kConversationHashDigitCount = 16;
 // After a restore, a record's setting version follows cluster time. A new retention period has to
 // exceed that of the records which are created until every node with a lease has learned it.
 constexpr int64_t kRetentionVersionLeadMs =
@@ -25,27 +23,14 @@ size_t ComputeBucketIndex(const std::string& key) {
   return XXH3_64bits(key.data(), key.size()) % Catalog::kBucketCount;
 }
 
-// Returns the setting version and the version of a marker for the records without a conversation,
-// and 0 and the version of any other entry. A restore moves cluster time back, but raises the
-// setting version.
+// Returns the number in the value of a deletion marker, or 0, and the entry's version. In the bulk
+// deletions of releases up to 0.2.4, that number is a setting version, which a restore raised.
 std::pair<int64_t, int64_t> GetLogicalTime(const wire::CatalogEntry& entry) {
   const std::string& value = entry.value();
   int64_t setting_version = 0;
   if (entry.kind() == wire::CatalogEntry::DELETION)
     std::from_chars(value.data(), value.data() + value.size(), setting_version);
   return {setting_version, entry.version()};
-}
-
-bool PrecedesMarker(const wire::RecordMetadata& record, const wire::CatalogEntry& marker) {
-  if (std::pair(record.created_setting_version(), record.created_cluster_time_ms()) >=
-      GetLogicalTime(marker)) {
-    return false;
-  }
-  // The wall clocks protect later records after a rollback without a restore.
-  if (record.created_unix_ms() < marker.record_created_unix_ms()) return true;
-  return record.created_majority_unix_ms() == 0
-             ? marker.follows_legacy_records()
-             : record.created_majority_unix_ms() < marker.record_created_unix_ms();
 }
 
 auto GetPrecedence(const wire::CatalogEntry& entry) {
@@ -70,19 +55,6 @@ bool HasSecret(const wire::CatalogEntry& entry) {
          (entry.key().starts_with(kRemovalKeyPrefix) || entry.key().starts_with(kSecretKeyPrefix));
 }
 
-std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash) {
-  return fmt::format("{}{:0{}x}{}", kConversationKeyPrefix, conversation_hash,
-                     kConversationHashDigitCount, principal);
-}
-
-std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::string& key) {
-  const size_t offset = kConversationKeyPrefix.size() + kConversationHashDigitCount;
-  if (!key.starts_with(kConversationKeyPrefix) || key.size() < offset) return std::nullopt;
-  uint64_t hash = 0;
-  std::from_chars(key.data() + kConversationKeyPrefix.size(), key.data() + offset, hash, 16);
-  return std::pair(key.substr(offset), hash);
-}
-
 Catalog::Catalog(LocalStore& store, ClusterClock& clock,
                  const std::vector<wire::CatalogEntry>& stored_entries)
     : store_(store), clock_(clock) {
@@ -96,7 +68,7 @@ Catalog::Catalog(LocalStore& store, ClusterClock& clock,
 void Catalog::Merge(const Entries& entries) {
   SaveCatalogEntries save;
   for (const wire::CatalogEntry& entry : entries) {
-    // A later marker for the records without a conversation covers more of them.
+    // A later bulk deletion of a release up to 0.2.4 has the same key, and covers more records.
     const bool is_new_deletion = entry.kind() == wire::CatalogEntry::DELETION &&
                                  (!IsDeleted(entry.key()) || ParseConversationKey(entry.key()));
     if (!Insert(entry)) continue;
@@ -213,22 +185,24 @@ bool Catalog::IsRevoked(const std::string& principal) const {
 }
 
 bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
-  const auto find_marker = [&](uint64_t hash) {
-    return Find(wire::CatalogEntry::DELETION, FormatConversationKey(record.principal(), hash));
-  };
-  const wire::CatalogEntry* marker = find_marker(record.conversation_hash());
-  if (record.conversation_hash() != 0) {
-    if (marker != nullptr) return true;
-    // A released summary of release 0.2.2 does not have the field.
-    if (!record.has_has_turn_index() || record.has_turn_index()) return false;
-    marker = find_marker(kProgramConversationsHash);
-  }
-  return marker != nullptr && !record.is_temporary() && PrecedesMarker(record, *marker);
+  return seqsplit::IsConversationDeleted(std::bind_front(&Catalog::Find, this), record);
 }
 
 bool Catalog::IsErased(const wire::RecordMetadata& record) const {
-  return IsDeleted(record.response_id()) || IsPurged(record.principal()) ||
-         IsConversationDeleted(record);
+  return seqsplit::IsErased(std::bind_front(&Catalog::Find, this), record);
+}
+
+std::vector<uint64_t> Catalog::ListGenerationIds(const std::string& principal) const {
+  constexpr auto kKind = wire::CatalogEntry::GENERATION;
+  std::vector<uint64_t> ids;
+  for (const Bucket& bucket : buckets_) {
+    for (auto entry = bucket.entries.lower_bound({kKind, ""});
+         entry != bucket.entries.end() && entry->first.first == kKind; ++entry) {
+      const auto generation = ParseGenerationKey(entry->first.second);
+      if (generation && generation->first == principal) ids.push_back(generation->second);
+    }
+  }
+  return ids;
 }
 
 std::vector<std::pair<std::string, std::string>> Catalog::ListRegistry(
@@ -329,9 +303,6 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
   if (entry.kind() != wire::CatalogEntry::REGISTRY) bucket.markers[change_count_] = &held.entry;
   ToggleDigests(bucket, entry);
   clock_.ApplyRetentionEntry(entry);
-  // A record that this node creates from now on is later than the marker.
-  if (entry.kind() == wire::CatalogEntry::DELETION && ParseConversationKey(entry.key()))
-    clock_.MergeTime(entry.version());
   if (entry.kind() == wire::CatalogEntry::LEGACY_STORAGE_NODE)
     legacy_storage_nodes_.insert(entry.key());
   if (entry.kind() == wire::CatalogEntry::PURGE) new_purges_.push_back(entry.key());

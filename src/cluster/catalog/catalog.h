@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/replication/deletion_markers.h"
 #include "cluster/replication/local_store.h"
 
 namespace seqsplit {
@@ -16,17 +17,6 @@ namespace seqsplit {
 std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry);
 // True if the value of `entry` contains a cluster secret.
 bool HasSecret(const wire::CatalogEntry& entry);
-
-// Returns the key of the deletion marker that covers a conversation's records. With a hash of 0,
-// it covers the stored records without a conversation that were created before the marker.
-std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash);
-
-// In place of 0, this covers the stored records with a conversation but no `metadata.turn_index`.
-// No conversation has an even hash.
-inline constexpr uint64_t kProgramConversationsHash = 2;
-
-// Returns the arguments of FormatConversationKey, or nothing if `key` is not one of its results.
-std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::string& key);
 
 // The registry, and the deletion, cancellation and purge markers. Every node holds all
 // of them. Merging is commutative and idempotent: a tombstone or a final length wins, then the
@@ -71,9 +61,11 @@ class Catalog {
   bool IsPurged(const std::string& principal) const;
   // True from the revocation of the principal's API key until a rotation replaces it.
   bool IsRevoked(const std::string& principal) const;
+  // See deletion_markers.h for these two.
   bool IsConversationDeleted(const wire::RecordMetadata& record) const;
-  // True if the record, its conversation or its principal has a marker.
   bool IsErased(const wire::RecordMetadata& record) const;
+  // Returns the IDs of the principal's GENERATION entries.
+  std::vector<uint64_t> ListGenerationIds(const std::string& principal) const;
   bool IsRemoved(const NodeId& node) const { return removed_nodes_.contains(node); }
   const std::set<NodeId>& GetRemovedNodes() const { return removed_nodes_; }
   void AppendMarkers(const std::string& response_id, Entries& output) const;

@@ -29,13 +29,11 @@ void ConfirmedReads::HandleRequest(const ReplyAddress& address,
   reply.set_digest(context_.catalog.GetDigest());
   reply.set_slot(context_.storage_set.GetSlot());
   reply.set_is_voting(IsVoting(context_.store.GetStatus()));
-  reply.set_unix_ms(context_.core.unix_ms);
   context_.messenger.Reply(address, std::move(message));
 }
 
 void ConfirmedReads::HandleReply(const NodeId& sender, const wire::DigestReply& reply) {
   if (reply.request().process_id() != context_.store.GetStatus().process_id()) return;
-  context_.majority_clock.RecordReading(sender, reply.unix_ms());
   Peer& peer = peers_[sender];
   const uint64_t read_number = reply.request().read_number();
   peer.unanswered_request_count =

@@ -143,18 +143,6 @@ TEST_F(LateHandoverTest, RecordThatWasDeletedMeanwhileDoesNotReturn) {
   for (const int index : {0, 1, 5}) EXPECT_FALSE(cluster_.ReadCopy(index, response_id));
 }
 
-TEST_F(LateHandoverTest, DeletionOfAllRecordsCoversOneWithALaterClusterTime) {
-  ServeOnRemovedNodes(60s);
-  const std::string response_id = CreateRecordOnRemovedNodes();
-  StartRemainingMembers();
-  ASSERT_FALSE(GetErrorCode(cluster_.Call(0, DeleteCall{.principal = "ann", .conversation = ""})));
-  cluster_.RunFor(1s);
-  const std::string later_id = cluster_.CreateClosedRecord(1, 3);
-  StartRemovedNodes();
-  EXPECT_EQ(ReadErrorCode(response_id), ErrorCode::kNotFound);
-  EXPECT_EQ(ReadErrorCode(later_id), std::nullopt);
-}
-
 TEST_F(LateHandoverTest, DeletionOfAllRecordsAfterTheHandoverCoversOneWithALaterClusterTime) {
   ServeOnRemovedNodes(60s);
   const std::string response_id = CreateRecordOnRemovedNodes();

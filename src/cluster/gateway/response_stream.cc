@@ -14,6 +14,7 @@ ResponseStream::ResponseStream(SessionContext& context, RecordService& records, 
     : context_(context),
       records_(records),
       state_(Admitting{.reports_progress = is_speculative || call.reports_progress}) {
+  if (!is_speculative) records_.PrepareRecord(call.header);
   negotiation_.emplace(context, request_number_, std::move(call), is_speculative);
   supervisor_.emplace(context, status_, *negotiation_);
   status_.RecordRequest(*negotiation_);

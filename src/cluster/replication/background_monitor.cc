@@ -21,7 +21,8 @@ void BackgroundMonitor::HandleTick(bool can_continue) {
     const wire::RecordSummary summary = replica_.GetRecords().at(response_id).Unpack();
     const int token_count = summary.token_count();
     if (std::exchange(progress.token_count, token_count) != token_count ||
-        context_.catalog.IsRevoked(summary.metadata().principal())) {
+        context_.catalog.IsRevoked(summary.metadata().principal()) ||
+        replica_.GetUndecidedIds().contains(response_id)) {
       SchedulePoll(progress, kMinPollInterval);
     } else if (can_continue && context_.core.now >= progress.poll_time) {
       SchedulePoll(progress, std::min(2 * progress.poll_interval, kMaxPollInterval));

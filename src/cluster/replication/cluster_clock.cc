@@ -116,7 +116,9 @@ int64_t ClusterClock::ComputeExpiryTimeMs(const wire::CatalogEntry& entry) const
     return (entry.version() + lifetime_ms) / step_ms * step_ms;
   }
   const bool is_marker = entry.kind() == wire::CatalogEntry::DELETION ||
-                         entry.kind() == wire::CatalogEntry::CANCELLATION;
+                         entry.kind() == wire::CatalogEntry::CANCELLATION ||
+                         entry.kind() == wire::CatalogEntry::GENERATION ||
+                         entry.kind() == wire::CatalogEntry::KEY_DELETION;
   const int64_t lifetime_ms = GetMarkerLifetimeMs(entry);
   if (!is_marker || lifetime_ms == kNoExpiryTimeMs) return kNoExpiryTimeMs;
   const int64_t step_ms = lifetime_ms / 32 + 1;

@@ -104,6 +104,8 @@ TEST(RetentionTest, RecordThatStaysOpenAcrossPartitionExpiresBeforeItsDeletionMa
   EXPECT_EQ(ReadErrorCode(cluster, deleting_node, id), ErrorCode::kNotFound);
 }
 
+MATCHER(IsGenerationEntry, "") { return arg.kind() == wire::CatalogEntry::GENERATION; }
+
 TEST(RetentionTest, LongerPeriodRevivesNoDeletedRecordAndShorterOneAppliesAtOnce) {
   TestCluster cluster(3, 10s);
   const auto set_retention = [&](Duration period) {
@@ -114,7 +116,7 @@ TEST(RetentionTest, LongerPeriodRevivesNoDeletedRecordAndShorterOneAppliesAtOnce
   cluster.Crash(2);
   cluster.Call(0, DeleteCall{deleted_id, "ann"});
   cluster.RunFor(20s);
-  ASSERT_THAT(cluster.GetNode(0).store->LoadSnapshot().catalog, IsEmpty());
+  ASSERT_THAT(cluster.GetNode(0).store->LoadSnapshot().catalog, testing::Each(IsGenerationEntry()));
   cluster.Start(2);
   set_retention(1h);
   EXPECT_EQ(ReadErrorCode(cluster, 2, deleted_id), ErrorCode::kNotFound);
@@ -419,6 +421,8 @@ TEST(RetentionTest, StoresLevelOffUnderSteadyLoadWithRestartsAndDeletions) {
   }
   cluster.RunFor(32s);
   EXPECT_EQ(cluster.CountSummaries(), 0);
+  EXPECT_THAT(cluster.GetNode(0).store->LoadSnapshot().catalog, testing::Each(IsGenerationEntry()));
+  cluster.RunFor(10s);  // A generation accepts records for one retention period.
   EXPECT_EQ(count_catalog_entries(), 0);
 }
 

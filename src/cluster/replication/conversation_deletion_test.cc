@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/catalog.h"
+#include "cluster/predecessors.h"
 #include "cluster/replication/test_cluster.h"
 
 namespace seqsplit {
@@ -104,11 +105,6 @@ TEST(ConversationDeletionTest, SecondMarkerOfAClockThatIsBehindCoversTheRecordsO
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
-// Every HTTP request starts with such a read.
-void SampleClocks(TestCluster& cluster, int index) {
-  ASSERT_FALSE(GetErrorCode(cluster.Call(index, ReadRegistryCall{.requires_confirmation = true})));
-}
-
 // Crashes the holders of a record, and returns a node that still runs.
 int CrashHolders(TestCluster& cluster, const std::vector<int>& holders) {
   for (const int holder : holders) cluster.Crash(holder);
@@ -122,7 +118,6 @@ TEST(ConversationDeletionTest, EmptyIdErasesARecordOnAbsentNodesWhateverTheClock
   for (const bool is_creator_ahead : {false, true}) {
     TestCluster cluster(7);
     if (is_creator_ahead) SetClockOffset(cluster, 0, 600'000);
-    SampleClocks(cluster, 0);
     const int64_t unix_ms = cluster.unix_ms;
     cluster.unix_ms = cluster.GetNode(0).context.unix_ms;
     const std::string id = cluster.CreateRecord(0, 2);
@@ -131,9 +126,7 @@ TEST(ConversationDeletionTest, EmptyIdErasesARecordOnAbsentNodesWhateverTheClock
     const std::vector<int> holders = cluster.ListHolders(id);
     const int gateway = CrashHolders(cluster, holders);
     SetClockOffset(cluster, gateway, -600'000);
-    SampleClocks(cluster, gateway);
     DeleteRecordsWithoutConversation(cluster, gateway);
-    SampleClocks(cluster, gateway);
     const std::string later_id = cluster.CreateClosedRecord(gateway, 2);
     for (const int holder : holders) cluster.Start(holder);
     cluster.RunFor(5s);
@@ -152,7 +145,7 @@ TEST(ConversationDeletionTest, EmptyIdErasesAnEarlierReleasesRecordWithALaterWal
     write.request.set_response_id(id);
     *write.request.mutable_copy() = cluster.ReadCopy(holder, id).value();
     wire::RecordMetadata& metadata = *write.request.mutable_copy()->mutable_metadata();
-    metadata.clear_created_majority_unix_ms();
+    metadata.clear_generation_id();
     metadata.set_created_unix_ms(cluster.unix_ms + 600'000);
     cluster.ExecuteOperation(holder, EraseStoredRecord{id});
     cluster.ExecuteOperation(holder, write);
@@ -163,14 +156,12 @@ TEST(ConversationDeletionTest, EmptyIdErasesAnEarlierReleasesRecordWithALaterWal
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
-// tests/known_bugs/test_known_records.py runs it as an expected failure.
-TEST(ConversationDeletionTest, DISABLED_EmptyIdErasesAnAbsentRecordAfterAllClocksWereSetBack) {
+TEST(ConversationDeletionTest, EmptyIdErasesAnAbsentRecordAfterAllClocksWereSetBack) {
   TestCluster cluster(7);
   const std::string id = cluster.CreateClosedRecord(0, 2);
   const std::vector<int> holders = cluster.ListHolders(id);
   cluster.unix_ms -= 600'000;
   const int gateway = CrashHolders(cluster, holders);
-  SampleClocks(cluster, gateway);
   DeleteRecordsWithoutConversation(cluster, gateway);
   for (const int holder : holders) cluster.Start(holder);
   cluster.RunFor(5s);
@@ -248,13 +239,11 @@ TEST(ConversationDeletionTest, MarkerKeepsRecordsCreatedAfterARollbackWithoutARe
   TestCluster original(3);
   original.RunFor(60s);
   SetClockOffset(original, 2, 3'600'000);
-  SampleClocks(original, 1);
   DeleteRecordsWithoutConversation(original, 1);
 
   TestCluster rolled_back(3);
   rolled_back.unix_ms = original.unix_ms + 1000;
   SetClockOffset(rolled_back, 2, -3'600'000);
-  SampleClocks(rolled_back, 0);
   const std::string id = rolled_back.CreateClosedRecord(0, 2);
   RestartWithEntries(rolled_back, original.GetNode(1).store->LoadSnapshot().catalog);
   EXPECT_THAT(rolled_back.ListHolders(id), SizeIs(3));
@@ -294,17 +283,129 @@ TEST(ConversationDeletionTest, MarkerFromBeforeARestoreDoesNotReplaceALaterOne) 
   EXPECT_THAT(restored.ListHolders(id), IsEmpty());
 }
 
-TEST(ConversationDeletionTest, MarkerFromAfterARestoreErasesASurvivorsRecordWithALaterClusterTime) {
-  TestCluster original(3);
-  original.RunFor(60s);
-  const std::string id = original.CreateClosedRecord(0, 2);
+TEST(ConversationDeletionTest, MarkerFromAfterARestoreOrRecoveryErasesASurvivorsRecord) {
+  for (const bool is_recovery : {false, true}) {
+    TestCluster original(3);
+    original.RunFor(60s);
+    const std::string id = original.CreateClosedRecord(0, 2);
+    const uint64_t cluster_id = original.ReadCopy(0, id).value().metadata().created_cluster_id();
 
-  TestCluster restored(3);
-  restored.unix_ms = original.unix_ms;
-  RestartWithEntries(restored, {BuildVersionOffset(restored.unix_ms)});
-  DeleteRecordsWithoutConversation(restored, 1);
-  RestartWithEntries(original, ListConversationMarkers(restored));
-  EXPECT_THAT(original.ListHolders(id), IsEmpty());
+    TestCluster restored(3);
+    restored.RestartOnly({});
+    for (int index = 0; index < 3; ++index) {
+      restored.EditStoreState(index, [&](wire::StoreState& state) {
+        auto& identity = *state.mutable_voter()->mutable_configuration()->mutable_identity();
+        is_recovery ? identity.set_epoch(1) : identity.set_cluster_id(cluster_id + 2);
+      });
+    }
+    RestartWithEntries(restored, BuildPredecessorEntries(is_recovery ? 0 : cluster_id, {"secret"}));
+    DeleteRecordsWithoutConversation(restored, 1);
+    EXPECT_THAT(restored.ListHolders(restored.CreateClosedRecord(0, 2)), SizeIs(3));
+    RestartWithEntries(original, ListConversationMarkers(restored));
+    EXPECT_THAT(original.ListHolders(id), IsEmpty());
+  }
+}
+
+TEST(ConversationDeletionTest, EmptyIdErasesAnAbsentRecordAfterACrashOfAllNodes) {
+  TestCluster cluster(7);
+  cluster.CreateClosedRecord(0, 2);
+  cluster.RunFor(50s);  // The stores without a copy do not save this cluster time.
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  std::vector<int> other_nodes = {0, 1, 2, 3, 4, 5, 6};
+  for (const int holder : cluster.ListHolders(id)) std::erase(other_nodes, holder);
+  cluster.RestartOnly(other_nodes);
+  cluster.RunFor(6s);
+  DeleteRecordsWithoutConversation(cluster, other_nodes.front());
+  for (const int holder : cluster.ListHolders(id)) cluster.Start(holder);
+  cluster.RunFor(5s);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+TEST(ConversationDeletionTest, EmptyIdEndsAnOpenTemporaryRecord) {
+  TestCluster cluster(3);
+  cluster.creates_temporary_records = true;
+  const std::string id = cluster.CreateRecord(0, 2);
+  DeleteRecordsWithoutConversation(cluster, 1);
+  EXPECT_TRUE(cluster.FindLastEvent<RecordFailed>(0));
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+TEST(ConversationDeletionTest, LostMarkerKeepsLaterRecordsOfAGatewayThatDidNotRestart) {
+  TestCluster cluster(3);
+  const std::string earlier_id = cluster.CreateClosedRecord(0, 2);
+  cluster.Partition({0, 1, 1});
+  cluster.RunFor(5s);
+  DeleteRecordsWithoutConversation(cluster, 1);
+  for (const int index : {1, 2}) cluster.Crash(index);
+  cluster.ExecuteOperation(1, EraseCatalogEntries{ListConversationMarkers(cluster)});
+  cluster.unix_ms -= 600'000;
+  cluster.Partition({0, 0, 0});
+  cluster.Start(1);
+  cluster.RunFor(6s);
+  const std::string later_id = cluster.CreateClosedRecord(0, 2);
+  cluster.Start(2);
+  cluster.RunFor(8s);
+  EXPECT_THAT(cluster.ListHolders(earlier_id), IsEmpty());
+  EXPECT_THAT(cluster.ListHolders(later_id), SizeIs(3));
+}
+
+TEST(ConversationDeletionTest, OnlyTheFirstRecordOfAGenerationWaitsForAMajority) {
+  TestCluster cluster(5);
+  for (const int expected_count : {-1, 2}) {
+    for (const int index : {2, 3, 4}) cluster.GetNode(index).is_disk_stalled = true;
+    cluster.GetNode(0).events.clear();
+    cluster.CreateRecord(0, 2);
+    cluster.RunFor(1s);
+    EXPECT_EQ(cluster.GetCommittedCount(0), expected_count);
+    for (const int index : {2, 3, 4}) cluster.GetNode(index).is_disk_stalled = false;
+    cluster.RunFor(100ms);
+    EXPECT_EQ(cluster.GetCommittedCount(0), 2);
+  }
+}
+
+TEST(ConversationDeletionTest, GenerationStartsWhileAMajorityOfDisksIsFull) {
+  TestCluster cluster(5);
+  for (const int index : {2, 3, 4}) cluster.GetNode(index).is_disk_full = true;
+  cluster.CreateRecord(0, 2);
+  cluster.RunFor(4s);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 2);
+}
+
+TEST(ConversationDeletionTest, HoldersRestoreALostGenerationEntry) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  cluster.RestartOnly({});
+  for (int index = 0; index < 3; ++index) {
+    cluster.ExecuteOperation(
+        index, EraseCatalogEntries{cluster.GetNode(index).store->LoadSnapshot().catalog});
+  }
+  RestartWithEntries(cluster, {});
+  DeleteRecordsWithoutConversation(cluster, 1);
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+}
+
+TEST(ConversationDeletionTest, MarkerOfAnEarlierReleaseCoversOnlyItsEarlierRecords) {
+  wire::CatalogEntry marker;
+  marker.set_value("0");
+  marker.set_version(2000);
+  marker.set_record_created_unix_ms(5000);
+  marker.set_follows_legacy_records(true);
+  const EntryFinder find_entry = [&](wire::CatalogEntry::Kind, const std::string& key) {
+    return key == "conversation/0000000000000000ann" ? &marker : nullptr;
+  };
+  const auto is_erased = [&](int64_t cluster_time_ms, int64_t unix_ms, uint64_t generation_id) {
+    wire::RecordMetadata record;
+    record.set_principal("ann");
+    record.set_created_cluster_time_ms(cluster_time_ms);
+    record.set_created_unix_ms(unix_ms);
+    record.set_created_majority_unix_ms(unix_ms);
+    record.set_generation_id(generation_id);
+    return IsErased(find_entry, record);
+  };
+  EXPECT_TRUE(is_erased(1000, 4000, 0));
+  EXPECT_FALSE(is_erased(3000, 4000, 0));
+  EXPECT_FALSE(is_erased(1000, 6000, 0));
+  EXPECT_FALSE(is_erased(1000, 4000, MakeGenerationId(1)));
 }
 
 TEST(ConversationDeletionTest, LaterRecordFailsBeforeItsFirstTokenIsCommitted) {

@@ -73,6 +73,8 @@ std::optional<Result<std::string>> KeyDecision::Poll(const RecordWriter* writer)
       greatest_ballot_ = std::max(greatest_ballot_, vote.promised_ballot());
       if (context_.catalog.IsErased(record) || context_.clock.IsExpired(record)) continue;
       if (vote.is_decided()) return AnnounceDecision(record);
+      // The deletion of a response starts a new decision, without the earlier attempts.
+      if (record.key_deletion_version() < candidate_.key_deletion_version()) continue;
       if (vote.accepted_ballot() > (latest == nullptr ? 0 : latest->key_vote().accepted_ballot()))
         latest = &record;
     }

@@ -55,7 +55,29 @@ TEST(KeyDecisionTest, RecordOfACutOffGatewayIsSupersededAndDeleted) {
   }
 }
 
-TEST(KeyDecisionTest, LosingRecordIsDeletedIfItsHolderReturnsAfterRestartsOrAJoin) {
+std::vector<std::string> ListIds(TestCluster& cluster, int index, int limit = 10) {
+  const ClientEvent event =
+      cluster.Call(index, ListRecordsCall{.principal = "ann", .limit = limit});
+  std::vector<std::string> ids;
+  for (const RecordListEntry& record : std::get<RecordsListed>(event).records)
+    ids.push_back(record.response_id);
+  return ids;
+}
+
+// Requires that every store has replied to the holders of the key's other record.
+void ExpectOnlyResponseIsListedAndItsDeletionErasesAll(TestCluster& cluster,
+                                                       const std::string& id) {
+  cluster.sent_message_counts.clear();
+  EXPECT_THAT(ListIds(cluster, 1), ElementsAre(id));
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.sent_message_counts[wire::ReplicationMessage::kKeyVoteRequest], 0);
+  EXPECT_EQ(FindKey(cluster, 1, "key").response_id, id);
+  ASSERT_FALSE(GetErrorCode(cluster.Call(1, DeleteCall{id, "ann"})));
+  cluster.RunFor(16s);
+  EXPECT_EQ(cluster.CountSummaries(), 0);
+}
+
+TEST(KeyDecisionTest, LosingRecordIsUnlistedIfItsHolderReturnsAfterRestartsOrAJoin) {
   for (const bool adds_node : {false, true}) {
     TestCluster cluster(3);
     cluster.Partition({0, 0, 1});
@@ -74,13 +96,13 @@ TEST(KeyDecisionTest, LosingRecordIsDeletedIfItsHolderReturnsAfterRestartsOrAJoi
     cluster.RunFor(5s);
     cluster.Start(2);
     cluster.RunFor(25s);
-    EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty()) << "adds_node=" << adds_node;
-    EXPECT_EQ(GetErrorCode(cluster.Call(1, ReadRecordCall{first_id, "ann"})), ErrorCode::kNotFound);
     EXPECT_THAT(cluster.ListHolders(retry_id), SizeIs(3));
+    EXPECT_THAT(cluster.ListHolders(first_id), SizeIs(3));
+    ExpectOnlyResponseIsListedAndItsDeletionErasesAll(cluster, retry_id);
   }
 }
 
-TEST(KeyDecisionTest, LosingRecordIsDeletedAfterItsGatewayCrashedOrLostItsClient) {
+TEST(KeyDecisionTest, LosingRecordIsUnlistedAfterItsGatewayCrashedOrLostItsClient) {
   for (const bool crashes : {false, true}) {
     TestCluster cluster(5);
     cluster.Partition({0, 0, 0, 1, 1});
@@ -93,19 +115,11 @@ TEST(KeyDecisionTest, LosingRecordIsDeletedAfterItsGatewayCrashedOrLostItsClient
     if (crashes) cluster.Start(4);
     cluster.Partition({0, 0, 0, 0, 0});
     cluster.RunFor(16s);
-    EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
+    EXPECT_THAT(ListIds(cluster, 1), ElementsAre(retry_id));
     EXPECT_THAT(cluster.ListHolders(retry_id), SizeIs(3));
-    EXPECT_EQ(cluster.CountSummaries(), 5);
+    cluster.RunFor(10s);  // For the holder of the repaired copy.
+    ExpectOnlyResponseIsListedAndItsDeletionErasesAll(cluster, retry_id);
   }
-}
-
-std::vector<std::string> ListIds(TestCluster& cluster, int index, int limit = 10) {
-  const ClientEvent event =
-      cluster.Call(index, ListRecordsCall{.principal = "ann", .limit = limit});
-  std::vector<std::string> ids;
-  for (const RecordListEntry& record : std::get<RecordsListed>(event).records)
-    ids.push_back(record.response_id);
-  return ids;
 }
 
 // Leaves a record of gateway 4 with the key "key" that only the first `acceptor_count` of the nodes
@@ -123,7 +137,7 @@ std::string CreateUndecidedRecord(TestCluster& cluster, int acceptor_count) {
   return id;
 }
 
-TEST(KeyDecisionTest, LosingRecordIsNeverDelivered) {
+TEST(KeyDecisionTest, LosingRecordIsFoundOnlyByItsId) {
   for (const int acceptor_count : {0, 2}) {
     TestCluster cluster(5);
     const std::string first_id = CreateUndecidedRecord(cluster, acceptor_count);
@@ -136,18 +150,17 @@ TEST(KeyDecisionTest, LosingRecordIsNeverDelivered) {
     ASSERT_THAT(cluster.ListHolders(first_id), testing::Not(IsEmpty()));
     EXPECT_THAT(ListIds(cluster, 1), ElementsAre(retry_id));
     EXPECT_THAT(ListIds(cluster, 1, 1), ElementsAre(retry_id));
-    EXPECT_EQ(GetErrorCode(cluster.Call(3, ReadRecordCall{first_id, "ann"})), ErrorCode::kNotFound);
-    EXPECT_EQ(GetErrorCode(cluster.Call(3, CancelCall{first_id, "ann"})), ErrorCode::kNotFound);
-    cluster.GetReplication(2).OpenRecord(first_id);
-    cluster.RunFor(16s);
-    EXPECT_FALSE(cluster.FindLastEvent<RecordOpened>(2));
-    EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
+    for (int read_index = 0; read_index < 2; ++read_index) {
+      EXPECT_FALSE(GetErrorCode(cluster.Call(3, ReadRecordCall{first_id, "ann"})));
+      EXPECT_EQ(FindKey(cluster, 3, "key").response_id, retry_id);
+      cluster.RunFor(20s);
+      EXPECT_THAT(ListIds(cluster, 1), ElementsAre(retry_id));
+    }
     EXPECT_THAT(cluster.ListHolders(retry_id), SizeIs(3));
   }
 }
 
-// tests/known_bugs/test_known_records.py runs it as an expected failure.
-TEST(KeyDecisionTest, DISABLED_LosingRecordIsNotListedAfterTheResponseIsDeleted) {
+TEST(KeyDecisionTest, LosingRecordIsNotListedAfterTheResponseIsDeleted) {
   TestCluster cluster(5);
   CreateUndecidedRecord(cluster, 0);
   cluster.Partition({0, 0, 0, 1, 1});
@@ -157,6 +170,25 @@ TEST(KeyDecisionTest, DISABLED_LosingRecordIsNotListedAfterTheResponseIsDeleted)
   cluster.Partition({0, 0, 0, 0, 0});
   cluster.RunFor(20s);
   EXPECT_THAT(ListIds(cluster, 1), IsEmpty());
+}
+
+TEST(KeyDecisionTest, DeletionErasesEarlierAttemptsButNotTheKeysNextResponse) {
+  for (const int acceptor_count : {0, 2}) {
+    TestCluster cluster(5);
+    const std::string first_id = CreateUndecidedRecord(cluster, acceptor_count);
+    cluster.Partition({0, 0, 0, 1, 1});
+    const std::string retry_id = cluster.CreateRecord(0, 1, "key");
+    cluster.RunFor(1s);
+    ASSERT_FALSE(GetErrorCode(cluster.Call(0, DeleteCall{retry_id, "ann"})));
+    cluster.Partition({0, 0, 0, 0, 0});
+    cluster.RunFor(1s);
+    EXPECT_EQ(GetErrorCode(cluster.Call(3, ReadRecordCall{first_id, "ann"})), ErrorCode::kNotFound);
+    EXPECT_FALSE(FindKey(cluster, 3, "key").response_id);
+    const std::string next_id = cluster.CreateRecord(3, 1, "key");
+    cluster.RunFor(20s);
+    EXPECT_THAT(ListIds(cluster, 1), ElementsAre(next_id));
+    EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
+  }
 }
 
 TEST(KeyDecisionTest, DeliveredRecordIsKeptAlthoughNoStoreLearnedTheDecision) {
@@ -236,8 +268,7 @@ TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterASnapshotHasGivenItsKeyASecondRe
   EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
 }
 
-// A known issue: tests/known_bugs/test_known_records.py runs it.
-TEST(KeyDecisionTest, DISABLED_DeliveredRecordIsKeptAfterSnapshotsOfAllItsAcceptors) {
+TEST(KeyDecisionTest, DeliveredRecordIsKeptAfterSnapshotsOfAllItsAcceptors) {
   TestCluster cluster(3);
   const std::string id = CreateRecordWithoutFounderVote(cluster);
   cluster.Partition({0, 1, 1});
@@ -251,6 +282,7 @@ TEST(KeyDecisionTest, DISABLED_DeliveredRecordIsKeptAfterSnapshotsOfAllItsAccept
   cluster.Partition({0, 0, 0});
   cluster.RunFor(25s);
   EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+  EXPECT_FALSE(GetErrorCode(cluster.Call(1, ReadRecordCall{id, "ann"})));
 }
 
 // As from Catalog::RaiseRegistryVersions. Requires that the first four nodes are not running.
@@ -375,8 +407,11 @@ TEST(KeyDecisionTest, LosingRecordIsDeletedOnlyOnceEveryStoreReplies) {
   cluster.Crash(0);
   cluster.AddNode(/*side=*/0);
   cluster.RunFor(20s);
-  EXPECT_THAT(cluster.ListHolders(id), testing::Not(IsEmpty()));
   EXPECT_THAT(ListIds(cluster, 1), ElementsAre(retry_id));
+  ASSERT_FALSE(GetErrorCode(cluster.Call(1, DeleteCall{retry_id, "ann"})));
+  cluster.RunFor(10s);
+  EXPECT_THAT(cluster.ListHolders(id), testing::Not(IsEmpty()));
+  EXPECT_THAT(ListIds(cluster, 1), IsEmpty());
   cluster.Start(0);
   cluster.RunFor(10s);
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
@@ -606,7 +641,7 @@ TEST(KeyDecisionTest, VotesLastWhileATemporaryRecordIsDelivered) {
   EXPECT_EQ(FindKey(cluster, 0, "key").response_id, id);
 }
 
-TEST(KeyDecisionTest, DISABLED_VotesExpireWithAResumedRecord) {
+TEST(KeyDecisionTest, VotesExpireWithAResumedRecord) {
   for (const bool crashes_gateway : {false, true}) {
     TestCluster cluster(6, /*retention_period=*/60s);
     const std::string id = CreateRecordOnLastNodes(cluster);

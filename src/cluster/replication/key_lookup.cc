@@ -18,9 +18,14 @@ auto ComputeRank(const wire::ListedRecord& record) {
 
 std::optional<Result<std::string>> KeyLookup::Poll() {
   if (!decision_) {
-    const std::optional<Result<RecordPage>> page = listing_.Poll();
+    std::optional<Result<RecordPage>> page = listing_.Poll();
     if (!page) return std::nullopt;
     if (!*page) return std::unexpected(page->error());
+    std::erase_if((*page)->records, [&](const wire::ListedRecord& record) {
+      const wire::RecordMetadata& metadata = record.metadata();
+      return IsSuperseded(metadata) || (AwaitsKeyDecision(context_.catalog, metadata) &&
+                                        PrecedesKeyDeletion(context_.catalog, metadata));
+    });
     if ((*page)->records.empty()) return std::string();
     const wire::RecordMetadata& candidate =
         std::ranges::max_element((*page)->records, {}, ComputeRank)->metadata();

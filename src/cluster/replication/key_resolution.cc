@@ -21,6 +21,20 @@ wire::ReplicationMessage BuildVoteQuery(const wire::RecordMetadata& record) {
 
 }  // namespace
 
+wire::CatalogEntry BuildKeyDeletionMarker(const ReplicationContext& context,
+                                          wire::RecordMetadata record) {
+  record.set_response_id(FormatKeyDeletionKey(record));
+  record.set_created_unix_ms(std::max(record.created_unix_ms(), context.core.unix_ms));
+  record.set_retention_ms(context.clock.GetRetentionMs());
+  return context.catalog.BuildMarker(wire::CatalogEntry::KEY_DELETION, record, std::nullopt);
+}
+
+int64_t GetKeyDeletionVersion(const Catalog& catalog, const wire::RecordMetadata& record) {
+  const wire::CatalogEntry* marker =
+      catalog.Find(wire::CatalogEntry::KEY_DELETION, FormatKeyDeletionKey(record));
+  return marker != nullptr ? marker->version() : 0;
+}
+
 KeyResolution::KeyResolution(ReplicationContext& context, wire::RecordMetadata record,
                              Purpose purpose)
     : context_(context),
@@ -28,8 +42,8 @@ KeyResolution::KeyResolution(ReplicationContext& context, wire::RecordMetadata r
       purpose_(purpose),
       broadcast_(context, Broadcast::Audience::kStorageSet, BuildVoteQuery(record_)) {}
 
-std::optional<Result<bool>> KeyResolution::Poll(const RecordWriter* writer) {
-  if (context_.catalog.IsErased(record_)) return false;
+std::optional<Result<KeyOutcome>> KeyResolution::Poll(const RecordWriter* writer) {
+  if (context_.catalog.IsErased(record_)) return KeyOutcome::kDeleted;
   if (decision_) return PollDecision(writer);
   const bool has_all_replies = broadcast_.Poll();
   bool is_superseded = false;
@@ -37,7 +51,8 @@ std::optional<Result<bool>> KeyResolution::Poll(const RecordWriter* writer) {
     for (const wire::RecordMetadata& record : message.key_vote_reply().records()) {
       const wire::KeyVote& vote = record.key_vote();
       if (record.response_id() == record_.response_id()) {
-        if (vote.is_decided()) return true;
+        if (vote.is_decided()) return KeyOutcome::kResponse;
+        is_superseded |= vote.is_superseded();
         if (vote.is_committed()) record_.mutable_key_vote()->set_is_committed(true);
       } else if (vote.is_decided()) {
         is_superseded |= !context_.catalog.IsErased(record) && !context_.clock.IsExpired(record);
@@ -50,26 +65,27 @@ std::optional<Result<bool>> KeyResolution::Poll(const RecordWriter* writer) {
   const Duration timeout = !has_quorum || is_cleanup ? kReplyTimeout : kStragglerTimeout;
   if (!has_all_replies && broadcast_.GetElapsedTime() < timeout) return std::nullopt;
   if (!has_quorum) return MakeVoteError();
-  if (is_superseded) {
+  const bool is_deleted = PrecedesKeyDeletion(context_.catalog, record_);
+  if (is_superseded || is_deleted) {
     // If lost votes gave the key two responses, an absent store can know this one as decided.
     if (is_cleanup && !std::ranges::includes(voters.complete, context_.storage_set.GetMembers()))
       return MakeVoteError();
-    return false;
+    return is_deleted ? KeyOutcome::kDeleted : KeyOutcome::kSuperseded;
   }
-  if (purpose_ == Purpose::kList) return true;
+  if (purpose_ == Purpose::kList) return KeyOutcome::kResponse;
   if (writer == nullptr && !record_.key_vote().is_committed()) return MakeVoteError();
   decision_.emplace(context_, record_);
   return std::nullopt;
 }
 
-std::optional<Result<bool>> KeyResolution::PollDecision(const RecordWriter* writer) {
+std::optional<Result<KeyOutcome>> KeyResolution::PollDecision(const RecordWriter* writer) {
   const std::optional<Result<std::string>> decided_id = decision_->Poll(writer);
   if (!decided_id) return std::nullopt;
   if (!*decided_id) return std::unexpected(decided_id->error());
-  if (**decided_id == record_.response_id()) return true;
+  if (**decided_id == record_.response_id()) return KeyOutcome::kResponse;
   // The next cleanup reads the decision from every store.
   if (purpose_ == Purpose::kCleanup) return MakeVoteError();
-  return false;
+  return KeyOutcome::kSuperseded;
 }
 
 std::unexpected<Error> KeyResolution::MakeVoteError() const {

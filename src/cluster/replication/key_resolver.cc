@@ -29,7 +29,9 @@ void KeyResolver::HandleTick() {
     const wire::RecordSummary summary = replica_.GetRecords().at(response_id).Unpack();
     wire::RecordMetadata record = summary.metadata();
     if (!summary.locations().empty()) record.mutable_key_vote()->set_is_committed(true);
-    if (AwaitsKeyDecision(context_.catalog, record)) {
+    if (IsSuperseded(record) && !PrecedesKeyDeletion(context_.catalog, record)) {
+      due_times_[response_id] = context_.core.now + kRetryDelay;
+    } else if (AwaitsKeyDecision(context_.catalog, record)) {
       resolutions_.try_emplace(response_id, context_, record, KeyResolution::Purpose::kCleanup);
     } else {
       due_times_[response_id] = Instant::max();  // This node has learned of a restore since.
@@ -38,10 +40,10 @@ void KeyResolver::HandleTick() {
 }
 
 bool KeyResolver::PollResolution(const std::string& response_id, KeyResolution& resolution) {
-  const std::optional<Result<bool>> is_response = resolution.Poll(/*writer=*/nullptr);
-  if (!is_response) return false;
+  const std::optional<Result<KeyOutcome>> outcome = resolution.Poll(/*writer=*/nullptr);
+  if (!outcome) return false;
   due_times_[response_id] = context_.core.now + kRetryDelay + context_.DrawDuration(kRetryDelay);
-  if (*is_response) replica_.ApplyKeyResolution(response_id, **is_response);
+  if (*outcome) replica_.ApplyKeyResolution(response_id, **outcome);
   return true;
 }
 

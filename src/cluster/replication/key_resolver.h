@@ -10,8 +10,8 @@
 namespace seqsplit {
 
 // Resolves each local copy whose gateway did not complete its key's decision, because it crashed,
-// was cut off or lost its client. The copy is marked as decided, or its record is deleted
-// because the key has another response.
+// was cut off or lost its client. The copy is marked as decided or superseded, or its record is
+// deleted because the key's response was.
 class KeyResolver {
  public:
   KeyResolver(ReplicationContext& context, const CatalogLease& lease, Replica& replica)

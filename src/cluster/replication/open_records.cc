@@ -17,9 +17,11 @@ constexpr size_t kMaxClosedSessionCount = 256;
 
 void OpenRecords::Create(SharedHeader header, std::vector<NodeId> compute_nodes) {
   OpenRecord& record = records_[header->response_id()];
-  record = {.session = std::make_unique<RecordSession>(context_, std::move(header),
+  const uint64_t generation_id = generations_.SelectGeneration(*header);
+  record = {.session = std::make_unique<RecordSession>(context_, std::move(header), generation_id,
                                                        std::move(compute_nodes)),
             .has_reported_opening = true};
+  if (generations_.IsUnconfirmed(generation_id)) record.unconfirmed_generation_id = generation_id;
   const wire::RecordMetadata& metadata = record.session->GetWriter()->GetRecord().metadata();
   if (!metadata.idempotency_key().empty())
     record.key_decision = std::make_unique<KeyDecision>(context_, metadata);
@@ -76,6 +78,7 @@ void OpenRecords::ReportDeletion(const std::string& response_id) {
 }
 
 void OpenRecords::Poll() {
+  generations_.Poll();
   for (auto record = records_.begin(); record != records_.end();) {
     std::optional<RecordEvent> last_event = PollKeyDecision(record->first, record->second);
     if (!last_event && !record->second.key_decision) {
@@ -148,6 +151,11 @@ std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, Ope
   session.Poll();
   RecordWriter* writer = session.GetWriter();
   if (writer == nullptr) return session.GetFailure();
+  if (record.unconfirmed_generation_id) {
+    if (generations_.IsUnconfirmed(*record.unconfirmed_generation_id)) return std::nullopt;
+    record.unconfirmed_generation_id.reset();
+    writer->RecountCommit();  // A replica can have been lost meanwhile.
+  }
 
   if (!record.has_reported_opening) {
     record.has_reported_opening = true;
@@ -158,6 +166,11 @@ std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, Ope
                                       session.IsCancelledAsFailure()});
   }
   if (IsRenewalDue(writer->GetRecord().metadata(), record.open_time)) writer->StartRenewal();
+  // The writer renews only the copies. The other stores' votes must not expire before those.
+  if (writer->IsRenewing() && !writer->GetRecord().metadata().idempotency_key().empty() &&
+      context_.core.now >= record.vote_renewal_time) {
+    record.vote_renewal_time = BroadcastRenewal(context_, response_id);
+  }
   if (session.IsCancelled() && !record.has_reported_cancellation) {
     if (!writer->IsFullyCommitted()) return std::nullopt;
     if (writer->GetCommittedCount() < record.reported_count) {

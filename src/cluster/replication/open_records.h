@@ -8,6 +8,8 @@
 
 #include "cluster/catalog/catalog_lease.h"
 #include "cluster/replication/key_lookup.h"
+#include "cluster/replication/record_generations.h"
+#include "cluster/replication/record_retainer.h"
 #include "cluster/replication/record_session.h"
 
 namespace seqsplit {
@@ -15,9 +17,10 @@ namespace seqsplit {
 // The records that this node's gateway has open, and the events about them; see RecordService.
 class OpenRecords {
  public:
-  OpenRecords(ReplicationContext& context, const CatalogLease& lease)
-      : context_(context), lease_(lease) {}
+  OpenRecords(ReplicationContext& context, CatalogSync& sync, const CatalogLease& lease)
+      : context_(context), lease_(lease), generations_(context, sync) {}
 
+  void PrepareRecord(const wire::ResponseHeader& header) { generations_.PrepareGeneration(header); }
   void Create(SharedHeader header, std::vector<NodeId> compute_nodes);
   void Open(const std::string& response_id);
   void AppendTokens(const std::string& response_id, std::span<const wire::Token> tokens);
@@ -44,6 +47,8 @@ class OpenRecords {
     bool has_reported_cancellation = false;
     std::optional<int> reported_count;
     std::unique_ptr<KeyDecision> key_decision;  // Until a new record has won its idempotency key.
+    std::optional<uint64_t> unconfirmed_generation_id;  // Of a new record.
+    Instant vote_renewal_time;                          // Of the next renewal.
   };
 
   struct ClosedSession {
@@ -60,6 +65,7 @@ class OpenRecords {
 
   ReplicationContext& context_;
   const CatalogLease& lease_;
+  RecordGenerations generations_;
   std::map<std::string, OpenRecord> records_;
   std::list<ClosedSession> closed_sessions_;
   std::map<CallId, KeyLookup> idempotency_lookups_;

@@ -5,7 +5,6 @@
 #include "base/overloaded.h"
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/cluster_settings.h"
-#include "cluster/listed_metadata.h"
 #include "cluster/replication/replica.h"
 #include "cluster/spans/document_keys.h"
 
@@ -20,39 +19,6 @@ constexpr size_t kMaxRegistryValueSize = kMaxSettingBytes;
 CallFailed MakeFailure(Error error) {
   const bool is_transient = error.code == ErrorCode::kUnavailable;
   return {std::move(error), is_transient ? kRetryAfter : Duration(0)};
-}
-
-// The marker lasts as long as that of a record that is created at `unix_ms`.
-wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
-                                           const std::string& principal, uint64_t conversation_hash,
-                                           int64_t unix_ms) {
-  wire::RecordMetadata record;
-  record.set_response_id(FormatConversationKey(principal, conversation_hash));
-  // The marker replaces the previous one, so it must cover the same records.
-  if (const auto* previous =
-          context.catalog.Find(wire::CatalogEntry::DELETION, record.response_id()))
-    unix_ms = std::max(unix_ms, previous->record_created_unix_ms());
-  record.set_created_unix_ms(unix_ms);
-  record.set_retention_ms(context.clock.GetRetentionMs());
-  wire::CatalogEntry marker =
-      context.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
-  if (conversation_hash == 0 || conversation_hash == kProgramConversationsHash) {
-    marker.set_value(std::to_string(context.catalog.ComputeSettingVersion()));
-    marker.set_follows_legacy_records(true);
-  }
-  return marker;
-}
-
-PreparedChange PrepareConversationDeletion(const ReplicationContext& context,
-                                           const DeleteCall& call, int64_t unix_ms) {
-  PreparedChange change;
-  *change.entries.Add() = BuildConversationMarker(context, call.principal,
-                                                  HashConversation(*call.conversation), unix_ms);
-  if (call.includes_program_conversations) {
-    *change.entries.Add() =
-        BuildConversationMarker(context, call.principal, kProgramConversationsHash, unix_ms);
-  }
-  return change;
 }
 
 Result<PreparedChange> PrepareRegistryChange(const ReplicationContext& context,
@@ -243,22 +209,8 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
 
 RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteCall& call) {
   if (call.conversation) {
-    int64_t unix_ms = context_.core.unix_ms;
-    if (call.conversation->empty()) {
-      // The newest record can be from a node whose wall clock is ahead of this node's.
-      if (!pending.listing)
-        pending.listing.emplace(context_, ListRecordsCall{.principal = call.principal, .limit = 1},
-                                "");
-      const std::optional<Result<RecordPage>> page = pending.listing->Poll();
-      if (!page) return std::nullopt;
-      if (!*page) return MakeFailure(page->error());
-      pending.listing.reset();
-      unix_ms = std::max(unix_ms, context_.majority_clock.ComputeUpperBoundMs());
-      for (const wire::ListedRecord& record : (*page)->records)
-        unix_ms = std::max(unix_ms, record.metadata().created_unix_ms() + 1);
-    }
-    return StartChange(pending, call.authorizing_key, [this, &call, unix_ms] {
-      return PrepareConversationDeletion(context_, call, unix_ms);
+    return StartChange(pending, call.authorizing_key, [this, &call] {
+      return PreparedChange{.entries = BuildConversationMarkers(context_, call)};
     });
   }
   if (!pending.lookup) pending.lookup.emplace(context_, call.response_id, RecordPurpose::kDeletion);
@@ -282,6 +234,8 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
         *change.entries.Add() = context_.catalog.BuildErasureEntry(erasure, context_.core.unix_ms);
         *change.entries.Add() =
             context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
+        if (record.requires_key_decision() && !IsSuperseded(record))
+          *change.entries.Add() = BuildKeyDeletionMarker(context_, record);
         return change;
       });
 }
@@ -290,13 +244,13 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
 bool RecordCalls::PollKeyResolutions(PendingCall& pending) {
   auto& resolutions = pending.key_resolutions;
   for (auto entry = resolutions.begin(); entry != resolutions.end();) {
-    const std::optional<Result<bool>> is_response = entry->second.Poll(/*writer=*/nullptr);
-    if (is_response && !is_response->value_or(true)) {
+    const std::optional<Result<KeyOutcome>> outcome = entry->second.Poll(/*writer=*/nullptr);
+    if (outcome && *outcome && **outcome != KeyOutcome::kResponse) {
       std::erase_if(pending.page->records, [&](const wire::ListedRecord& record) {
         return record.metadata().response_id() == entry->first;
       });
     }
-    entry = is_response ? resolutions.erase(entry) : ++entry;
+    entry = outcome ? resolutions.erase(entry) : ++entry;
   }
   return resolutions.empty();
 }
@@ -313,11 +267,14 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, ListRecordsCall
       const wire::RecordMetadata& metadata = record.metadata();
       call.cursor_response_id = metadata.response_id();
       call.cursor_created_unix_ms = metadata.created_unix_ms();
-      if (call.prompt_key.empty() && AwaitsKeyDecision(context_.catalog, metadata)) {
+      if (call.prompt_key.empty() && !IsSuperseded(metadata) &&
+          AwaitsKeyDecision(context_.catalog, metadata)) {
         pending.key_resolutions.try_emplace(metadata.response_id(), context_, metadata,
                                             KeyResolution::Purpose::kList);
       }
     }
+    std::erase_if(pending.page->records,
+                  [](const wire::ListedRecord& record) { return IsSuperseded(record.metadata()); });
   }
   if (!PollKeyResolutions(pending)) return std::nullopt;
   RecordPage page = *std::exchange(pending.page, std::nullopt);

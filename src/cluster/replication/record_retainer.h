@@ -7,9 +7,12 @@
 
 namespace seqsplit {
 
-// Serves RetainRecordCall: renews the activity time of every reachable copy of a record that this
-// node is delivering. Each renewal covers the time until the next, so the record's period starts no
-// earlier than the call's end or this node's crash.
+// Renews the activity time of the record's reachable copies and key votes. Returns the time at
+// which the next renewal is due, which this one covers.
+Instant BroadcastRenewal(ReplicationContext& context, const std::string& response_id);
+
+// Serves RetainRecordCall: renews a record that this node is delivering, so that its period starts
+// no earlier than the call's end or this node's crash.
 class RecordRetainer {
  public:
   explicit RecordRetainer(ReplicationContext& context) : context_(context) {}
@@ -23,8 +26,6 @@ class RecordRetainer {
     std::string response_id;
     Instant renewal_time;
   };
-
-  void RenewRecord(RetainedRecord& record);
 
   ReplicationContext& context_;
   std::map<CallId, RetainedRecord> records_;

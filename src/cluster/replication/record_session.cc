@@ -15,7 +15,7 @@ constexpr int64_t kTemporaryMarkerLifetimeMs = 86'400'000;
 }  // namespace
 
 RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
-                             std::vector<NodeId> compute_nodes)
+                             uint64_t generation_id, std::vector<NodeId> compute_nodes)
     : context_(context),
       response_id_(header->response_id()),
       purpose_(RecordPurpose::kClient),
@@ -31,8 +31,13 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   if (metadata.requires_key_decision()) {
     metadata.set_created_version_offset(context.catalog.GetVersionOffset());
   }
+  if (!header_->idempotency_key().empty())
+    metadata.set_key_deletion_version(GetKeyDeletionVersion(context.catalog, metadata));
   metadata.set_created_unix_ms(header_->created_unix_ms());
-  metadata.set_created_majority_unix_ms(context.majority_clock.ComputeLowerBoundMs());
+  const wire::ClusterIdentity& identity = context.storage_set.GetConfiguration().identity();
+  metadata.set_generation_id(generation_id);
+  metadata.set_created_cluster_id(identity.cluster_id());
+  metadata.set_created_epoch(identity.epoch());
   metadata.set_created_cluster_time_ms(context.clock.GetTimeMs());
   metadata.set_created_setting_version(context.catalog.ComputeSettingVersion());
   const ListedMetadata listed = ParseListedMetadata(header_->api_metadata());
@@ -169,12 +174,13 @@ void RecordSession::FinishLookup(Result<FoundRecord> found) {
 }
 
 void RecordSession::PollKeyResolution() {
-  const std::optional<Result<bool>> is_response =
+  const std::optional<Result<KeyOutcome>> outcome =
       key_resolution_->Poll(writer_ ? &*writer_ : nullptr);
-  if (!is_response) return;
+  if (!outcome) return;
   key_resolution_.reset();
-  if (!*is_response) return Fail(is_response->error());
-  if (!**is_response) Fail(MakeNotFoundError(response_id_));
+  if (!*outcome) return Fail(outcome->error());
+  // A superseded record is found, because a client that has its ID can have received its tokens.
+  if (**outcome == KeyOutcome::kDeleted) Fail(MakeNotFoundError(response_id_));
 }
 
 void RecordSession::Fail(Error error) {

@@ -17,10 +17,10 @@ namespace seqsplit {
 class RecordSession {
  public:
   // Creates a record.
-  RecordSession(ReplicationContext& context, SharedHeader header,
+  RecordSession(ReplicationContext& context, SharedHeader header, uint64_t generation_id,
                 std::vector<NodeId> compute_nodes);
-  // Opens a stored record. With `resolves_key`, a client does not find one that awaits its key's
-  // decision, unless that is the key's response.
+  // Opens a stored record. With `resolves_key`, one that awaits its key's decision is resolved
+  // first.
   RecordSession(ReplicationContext& context, std::string response_id, RecordPurpose purpose,
                 bool resolves_key = true);
 

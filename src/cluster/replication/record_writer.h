@@ -27,6 +27,7 @@ class RecordWriter {
   // Renews the activity time of an unfinished record from now on. A new record, and one with an
   // appended token, is renewed without this call.
   void StartRenewal() { is_renewal_started_ = true; }
+  bool IsRenewing() const { return is_generating_ && is_renewal_started_; }
   void Poll();
 
   // The appended tokens have their top_logprobs only in CopyToken.

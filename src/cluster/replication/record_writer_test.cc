@@ -125,6 +125,7 @@ TEST(RecordWriterTest, CopiesSeenBeforeTheLeaseDoNotCommit) {
 
 TEST(RecordWriterTest, ReplyOfAnotherReplicaVoidsTheAcknowledgementOfAReplacedDisk) {
   TestCluster cluster(3);
+  cluster.api_metadata = kPageMetadata;
   cluster.GetNode(0).is_disk_stalled = cluster.GetNode(2).is_disk_stalled = true;
   cluster.CreateRecord(0, 1);
   const ClusterView stale_view = cluster.GetNode(0).view;

@@ -5,7 +5,7 @@
 
 #include "cluster/replication/copy_transfer.h"
 #include "cluster/replication/key_quorum.h"
-#include "cluster/replication/key_resolution.h"
+#include "cluster/replication/record_generations.h"
 #include "cluster/spans/document_keys.h"
 
 namespace seqsplit {
@@ -71,6 +71,16 @@ void EraseExpiredContext(ReplicationContext& context, const wire::RecordMetadata
   if (entry != nullptr && entry->version() >= expiry_time_ms) return;
   context.catalog.MergeEntry(
       context.catalog.BuildErasureEntry(record.context_erasure(), context.core.unix_ms));
+}
+
+// An archive or a rolled-back catalog can lack the entry, without which no bulk deletion finds the
+// record's generation.
+void RestoreGenerationEntry(ReplicationContext& context, const wire::RecordMetadata& record) {
+  const uint64_t id = record.generation_id();
+  if (id != 0 && context.catalog.Find(wire::CatalogEntry::GENERATION,
+                                      FormatGenerationKey(record.principal(), id)) == nullptr) {
+    context.catalog.MergeEntry(BuildGenerationEntry(context, record.principal(), id));
+  }
 }
 
 }  // namespace
@@ -284,12 +294,14 @@ void Replica::HandleKeyVote(const ReplyAddress& address, const wire::RecordMetad
   });
 }
 
-void Replica::ApplyKeyResolution(const std::string& response_id, bool is_response) {
+void Replica::ApplyKeyResolution(const std::string& response_id, KeyOutcome outcome) {
   if (!undecided_ids_.contains(response_id)) return;
-  if (!is_response) return DeleteRecord(response_id);
+  if (outcome == KeyOutcome::kDeleted) return DeleteRecord(response_id);
   SaveKeyVote save{records_.at(response_id).Unpack().metadata()};
-  save.record.mutable_key_vote()->set_is_committed(true);
-  save.record.mutable_key_vote()->set_is_decided(true);
+  wire::KeyVote& vote = *save.record.mutable_key_vote();
+  vote.set_is_committed(outcome == KeyOutcome::kResponse);
+  vote.set_is_decided(outcome == KeyOutcome::kResponse);
+  vote.set_is_superseded(outcome == KeyOutcome::kSuperseded);
   context_.store.Submit(std::move(save), [this](const StoreEvent& event) {
     if (event.summary) IndexRecord(*event.summary);
   });
@@ -333,8 +345,6 @@ void Replica::PurgeRecords(const std::string& principal) {
 }
 
 void Replica::EraseConversation(const std::string& principal, uint64_t conversation_hash) {
-  // With a hash of 0, an index visits all records of the principal.
-  if (conversation_hash == kProgramConversationsHash) conversation_hash = 0;
   list_index_.VisitConversation(principal, conversation_hash, [&](const std::string& response_id) {
     if (context_.catalog.IsConversationDeleted(records_.at(response_id).Unpack().metadata()))
       queued_deletions_.insert(response_id);
@@ -484,6 +494,7 @@ void Replica::IndexRecord(const wire::RecordSummary& summary) {
     changed_records_.insert(response_id);
     // The reply to the write carries the record's marker, which ends its response.
     if (context_.catalog.IsConversationDeleted(summary.metadata())) DeleteRecord(response_id);
+    RestoreGenerationEntry(context_, summary.metadata());
   }
   if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
   if (context_.catalog.IsDeleted(response_id)) Erase(response_id);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/replication/erased_positions.h"
+#include "cluster/replication/key_resolution.h"
 #include "cluster/replication/list_index.h"
 #include "cluster/replication/packed_summary.h"
 #include "cluster/replication/replication_context.h"
@@ -41,7 +42,8 @@ class Replica {
   // Erases this node's records of `principal`, a bounded number at a time.
   void PurgeRecords(const std::string& principal);
 
-  // The same for the records of a conversation that has a deletion marker.
+  // The same for the records of a conversation that has a deletion marker. A hash of 0 checks all
+  // records of `principal`.
   void EraseConversation(const std::string& principal, uint64_t conversation_hash);
 
   // Erases the released summaries of these records, a bounded number at a time.
@@ -65,8 +67,8 @@ class Replica {
 
   // The copies that await their key's decision.
   const std::set<std::string>& GetUndecidedIds() const { return undecided_ids_; }
-  // Marks such a copy as decided, or deletes its record.
-  void ApplyKeyResolution(const std::string& response_id, bool is_response);
+  // Marks such a copy as decided or superseded, or deletes its record.
+  void ApplyKeyResolution(const std::string& response_id, KeyOutcome outcome);
 
   // Returns and clears the IDs of the records whose summary changed or was erased.
   std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }

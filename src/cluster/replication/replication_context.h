@@ -5,7 +5,6 @@
 
 #include "cluster/catalog/catalog.h"
 #include "cluster/replication.h"
-#include "cluster/replication/majority_clock.h"
 #include "cluster/replication/messenger.h"
 #include "cluster/replication/store_directory.h"
 #include "cluster/replication/transfer_queue.h"
@@ -27,8 +26,7 @@ struct ReplicationContext {
         catalog(store, clock, snapshot.catalog),
         messenger(core, view, catalog, random()),
         storage_set(store, catalog, clock, view),
-        directory(view, store, storage_set),
-        majority_clock(core, view, storage_set) {}
+        directory(view, store, storage_set) {}
 
   // Returns a duration in [0, limit).
   Duration DrawDuration(Duration limit) { return Duration(random() % limit.count()); }
@@ -42,7 +40,6 @@ struct ReplicationContext {
   Messenger messenger;
   StorageSet storage_set;
   StoreDirectory directory;
-  MajorityClock majority_clock;
   // By response ID, the markers with a final length that sessions ask CancellationFinalizer for.
   std::map<std::string, wire::CatalogEntry> proposed_cancellations;
   TransferQueue transfers;

@@ -27,6 +27,9 @@ inline wire::Token MakeTestToken(int index, bool is_last = false) {
   return token;
 }
 
+// The api_metadata of the web page's records, which need no generation.
+inline constexpr char kPageMetadata[] = R"({"metadata":{"conversation":"a","turn_index":"0"}})";
+
 struct TestNode {
   std::string machine_id;
   bool is_running = false;
@@ -208,6 +211,7 @@ class TestCluster {
     header->set_created_unix_ms(unix_ms++);
     header->mutable_prompt_tokens()->Resize(5000, 1000);
     header->set_response_id(ComputeResponseId(*header));
+    GetReplication(index).PrepareRecord(*header);
     GetReplication(index).CreateRecord(header, {});
     AppendTokens(index, header->response_id(), 0, token_count);
     return header->response_id();

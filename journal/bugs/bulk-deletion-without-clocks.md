@@ -1,0 +1,22 @@
+# A bulk deletion missed records because it compared clocks
+
+**How it showed.** A record on absent machines returned after "Delete all" if the wall clocks had been set back, or if a crash of all nodes had lost up to 60 s of cluster time. Responses with `store: false` were exempt.
+
+**Cause.** The marker covered records that were earlier by setting version, cluster time and a majority's wall clocks. Four earlier fixes had each added a condition, and each clock can move back.
+
+| Design | Result |
+|---|---|
+| Save cluster time every 0.5 s | Fixes only the crash |
+| A counter for each person, which a deletion raises | Not built. After an unnoticed rollback, new records have the old value, and the returning marker erases them |
+| A random ID for each person, which a deletion replaces | Not built. The first guess was that this suffices, but the rollback restores the old ID too |
+| Records list the processes of the majority that checked their key | Not built. Emptied disks and removals lose the process that two majorities share |
+| A random ID that exists only in one gateway's memory, and is registered with a majority | Chosen: an observed-remove set. No disk holds the current ID, so no rollback revives it |
+
+**Fix.** See [bulk deletion](../../docs/internals/replication.md#bulk-deletion). A gateway that does not restart can still serve with a rolled-back majority, so any change of its connections ends its generations.
+The sampling of clocks and the page's second pass by ID are gone. Schema 5 has the tables of 4; it keeps 0.2.4 from writing records without a generation, which an earlier marker would cover.
+
+**Cost.** 24 bytes in a record; one catalog entry and up to two markers for each generation. A generation's first token waits for one majority write, which starts with the prefill. So it also waits while a majority's disks hang, until they count as failed after 5 s.
+
+**Limits.** An undelivered record of a gateway that was cut off between the check of its key and that write is not covered. Nor is a generation that the whole majority lost in an unnoticed rollback.
+
+**Tests.** `conversation_deletion_test.cc`, and `test_bulk_deletion_covers_an_unstored_response`. That one and `EmptyIdErasesAnAbsentRecordAfterAllClocksWereSetBack` were expected failures.

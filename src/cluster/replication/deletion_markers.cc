@@ -1,0 +1,103 @@
+#include "cluster/replication/deletion_markers.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <charconv>
+
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kConversationKeyPrefix = "conversation/";
+constexpr std::string_view kGenerationKeyPrefix = "generation/";
+constexpr size_t kHashDigitCount = 16;
+
+uint64_t HashText(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+std::string FormatKey(std::string_view prefix, const std::string& principal, uint64_t hash) {
+  return fmt::format("{}{:0{}x}{}", prefix, hash, kHashDigitCount, principal);
+}
+
+std::optional<std::pair<std::string, uint64_t>> ParseKey(std::string_view prefix,
+                                                         const std::string& key) {
+  const size_t offset = prefix.size() + kHashDigitCount;
+  if (!key.starts_with(prefix) || key.size() < offset) return std::nullopt;
+  uint64_t hash = 0;
+  std::from_chars(key.data() + prefix.size(), key.data() + offset, hash, 16);
+  return std::pair(key.substr(offset), hash);
+}
+
+// Releases up to 0.2.4 wrote one marker, with the generation ID 0, and ordered it by clocks. Its
+// value is a setting version.
+bool PrecedesLegacyMarker(const wire::RecordMetadata& record, const wire::CatalogEntry& marker) {
+  const std::string& value = marker.value();
+  int64_t setting_version = 0;
+  std::from_chars(value.data(), value.data() + value.size(), setting_version);
+  if (std::pair(record.created_setting_version(), record.created_cluster_time_ms()) >=
+      std::pair(setting_version, marker.version())) {
+    return false;
+  }
+  if (record.created_unix_ms() < marker.record_created_unix_ms()) return true;
+  return record.created_majority_unix_ms() == 0
+             ? marker.follows_legacy_records()
+             : record.created_majority_unix_ms() < marker.record_created_unix_ms();
+}
+
+}  // namespace
+
+uint64_t ComputeClusterGenerationId(uint64_t cluster_id, std::optional<uint32_t> epoch) {
+  return MakeGenerationId(
+      HashText(fmt::format("{}/{}", cluster_id, epoch ? std::to_string(*epoch) : "")));
+}
+
+std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash) {
+  return FormatKey(kConversationKeyPrefix, principal, conversation_hash);
+}
+
+std::string FormatGenerationKey(const std::string& principal, uint64_t generation_id) {
+  return FormatKey(kGenerationKeyPrefix, principal, generation_id);
+}
+
+std::string FormatKeyDeletionKey(const wire::RecordMetadata& record) {
+  return FormatKey("", record.principal(), HashText(record.idempotency_key()));
+}
+
+std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::string& key) {
+  return ParseKey(kConversationKeyPrefix, key);
+}
+
+std::optional<std::pair<std::string, uint64_t>> ParseGenerationKey(const std::string& key) {
+  return ParseKey(kGenerationKeyPrefix, key);
+}
+
+bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record) {
+  const auto find_marker = [&](uint64_t hash) {
+    return find_entry(wire::CatalogEntry::DELETION,
+                      FormatConversationKey(record.principal(), hash));
+  };
+  uint64_t scope = 0;
+  if (record.conversation_hash() != 0) {
+    if (find_marker(record.conversation_hash()) != nullptr) return true;
+    // A released summary of release 0.2.2 does not have the field.
+    if (!record.has_has_turn_index() || record.has_turn_index()) return false;
+    scope = kProgramConversationsHash;
+  }
+  const auto is_marked = [&](uint64_t id) { return find_marker(id + scope) != nullptr; };
+  if (record.generation_id() != 0) {
+    const uint64_t cluster_id = record.created_cluster_id();
+    return is_marked(record.generation_id()) ||
+           is_marked(ComputeClusterGenerationId(cluster_id, record.created_epoch())) ||
+           is_marked(ComputeClusterGenerationId(cluster_id, std::nullopt));
+  }
+  const wire::CatalogEntry* legacy_marker = find_marker(scope);
+  return is_marked(kLegacyGenerationId) ||
+         (legacy_marker != nullptr && PrecedesLegacyMarker(record, *legacy_marker));
+}
+
+bool IsErased(const EntryFinder& find_entry, const wire::RecordMetadata& record) {
+  return find_entry(wire::CatalogEntry::DELETION, record.response_id()) != nullptr ||
+         find_entry(wire::CatalogEntry::PURGE, record.principal()) != nullptr ||
+         IsConversationDeleted(find_entry, record);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,54 @@
+#pragma once
+
+// Which records the catalog's deletion markers cover, as pure functions of its entries.
+//
+// A bulk deletion selects a person's records without a conversation, and optionally those with one
+// but without `metadata.turn_index`. It compares no clocks. Each such record belongs to a
+// generation, which has a random ID and a GENERATION entry on a majority (record_generations.h).
+// The deletion writes a marker for each of the person's generations, and later records get new
+// ones.
+//
+// A restore or recovery can lose GENERATION entries, and earlier releases wrote none. So the
+// deletion also marks the implicit generations of each predecessor cluster, each earlier epoch, and
+// the records without a generation ID.
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/replication.pb.h"
+
+namespace seqsplit {
+
+// Returns null if the catalog has no such entry.
+using EntryFinder =
+    std::function<const wire::CatalogEntry*(wire::CatalogEntry::Kind, const std::string& key)>;
+
+// Every conversation hash is odd, and every generation ID is a multiple of 4. In a marker's key, a
+// generation's ID selects its records without a conversation, and the ID plus this value selects
+// those with a conversation but no `metadata.turn_index`.
+inline constexpr uint64_t kProgramConversationsHash = 2;
+inline constexpr uint64_t kLegacyGenerationId = 4;  // Of the records without a generation ID.
+
+// The results of these functions are stored, so the functions never change.
+constexpr uint64_t MakeGenerationId(uint64_t random_bits) { return (random_bits << 4) | 8; }
+// Without `epoch`, the generation has the records of all the cluster's epochs.
+uint64_t ComputeClusterGenerationId(uint64_t cluster_id, std::optional<uint32_t> epoch);
+// Returns the key of the DELETION marker of a conversation or of a generation.
+std::string FormatConversationKey(const std::string& principal, uint64_t conversation_hash);
+std::string FormatGenerationKey(const std::string& principal, uint64_t generation_id);
+std::string FormatKeyDeletionKey(const wire::RecordMetadata& record);
+
+// Both return the arguments of the Format function, or nothing if `key` is not one of its results.
+std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::string& key);
+std::optional<std::pair<std::string, uint64_t>> ParseGenerationKey(const std::string& key);
+
+// True if the deletion of its conversation, or a bulk deletion, covers `record`.
+bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record);
+
+// True if one of those, its own marker or the purge of its principal covers `record`.
+bool IsErased(const EntryFinder& find_entry, const wire::RecordMetadata& record);
+
+}  // namespace seqsplit

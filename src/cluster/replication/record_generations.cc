@@ -1,0 +1,160 @@
+#include "cluster/replication/record_generations.h"
+
+#include <algorithm>
+
+#include "cluster/catalog/retention_entries.h"
+#include "cluster/listed_metadata.h"
+#include "cluster/predecessors.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr int64_t kMaxGenerationDurationMs = std::chrono::days(7) / std::chrono::milliseconds(1);
+
+std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& context,
+                                                 const std::string& principal) {
+  std::vector<uint64_t> ids = context.catalog.ListGenerationIds(principal);
+  ids.push_back(kLegacyGenerationId);
+  const wire::ClusterIdentity& identity = context.storage_set.GetConfiguration().identity();
+  for (uint32_t epoch = 0; epoch < identity.epoch(); ++epoch)
+    ids.push_back(ComputeClusterGenerationId(identity.cluster_id(), epoch));
+  for (const auto& [cluster_id, tokens] :
+       ParsePredecessorTokens(context.catalog.ListRegistry(std::string(kPredecessorKeyPrefix)))) {
+    if (cluster_id != identity.cluster_id())
+      ids.push_back(ComputeClusterGenerationId(cluster_id, std::nullopt));
+  }
+  return ids;
+}
+
+// The marker lasts as long as that of a record that is created now, and as its generation's entry.
+wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
+                                           const std::string& key,
+                                           const wire::CatalogEntry* generation) {
+  wire::RecordMetadata record;
+  record.set_response_id(key);
+  if (generation != nullptr) {
+    record.set_created_cluster_time_ms(generation->version());
+    record.set_created_unix_ms(generation->record_created_unix_ms());
+  }
+  record.set_created_unix_ms(std::max(record.created_unix_ms(), context.core.unix_ms));
+  record.set_retention_ms(context.clock.GetRetentionMs());
+  wire::CatalogEntry marker =
+      context.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
+  // The value orders the markers of concurrent deletions, whose versions can be equal.
+  marker.set_value(fmt::format("{} {}", record.created_unix_ms(), record.retention_ms()));
+  return marker;
+}
+
+}  // namespace
+
+wire::CatalogEntry BuildGenerationEntry(const ReplicationContext& context,
+                                        const std::string& principal, uint64_t generation_id) {
+  wire::CatalogEntry entry;
+  entry.set_kind(wire::CatalogEntry::GENERATION);
+  entry.set_key(FormatGenerationKey(principal, generation_id));
+  if (const std::optional<int64_t> retention_ms = SelectOriginalRetentionMs(context))
+    entry.set_retention_ms(*retention_ms);
+  const int64_t duration_ms = entry.retention_ms() > 0
+                                  ? std::min(entry.retention_ms(), kMaxGenerationDurationMs)
+                                  : kMaxGenerationDurationMs;
+  entry.set_version(context.clock.GetTimeMs() + duration_ms);
+  entry.set_record_created_unix_ms(context.core.unix_ms + duration_ms);
+  // The value orders the entries that several holders build at once.
+  entry.set_value(entry.SerializeAsString());
+  return entry;
+}
+
+Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
+                                          const DeleteCall& call) {
+  Catalog::Entries markers;
+  if (const uint64_t hash = HashConversation(call.conversation.value()); hash != 0) {
+    *markers.Add() = BuildConversationMarker(context, FormatConversationKey(call.principal, hash),
+                                             /*generation=*/nullptr);
+    return markers;
+  }
+  for (const uint64_t id : ListDeletableGenerationIds(context, call.principal)) {
+    const wire::CatalogEntry* generation = context.catalog.Find(
+        wire::CatalogEntry::GENERATION, FormatGenerationKey(call.principal, id));
+    const auto add_marker = [&](uint64_t scope) {
+      const std::string key = FormatConversationKey(call.principal, id + scope);
+      if (!context.catalog.IsDeleted(key))
+        *markers.Add() = BuildConversationMarker(context, key, generation);
+    };
+    add_marker(0);
+    if (call.includes_program_conversations) add_marker(kProgramConversationsHash);
+  }
+  return markers;
+}
+
+void RecordGenerations::PrepareGeneration(const wire::ResponseHeader& header) {
+  std::map<NodeId, ConnectionEpoch> connections;
+  std::set<NodeId> reachable_nodes;
+  for (const auto& [node, member] : context_.view.nodes) {
+    if (!member.is_reachable) continue;
+    connections[node] = context_.messenger.GetEpoch(node);
+    reachable_nodes.insert(node);
+  }
+  // Without a majority, the request's key was checked before this node was cut off.
+  if (context_.storage_set.HasQuorum(reachable_nodes) && connections != connections_) {
+    connections_ = std::move(connections);
+    ids_by_principal_.clear();
+  }
+  SelectGeneration(header);
+}
+
+uint64_t RecordGenerations::SelectGeneration(const wire::ResponseHeader& header) {
+  const ListedMetadata listed = ParseListedMetadata(header.api_metadata());
+  if (listed.conversation_hash != 0 && listed.has_turn_index) return 0;
+  uint64_t& id = ids_by_principal_[header.principal()];
+  if (AcceptsRecord(id, header)) return id;
+  id = MakeGenerationId(context_.random());
+  unconfirmed_entries_[id] = BuildGenerationEntry(context_, header.principal(), id);
+  context_.catalog.MergeEntry(unconfirmed_entries_[id]);
+  Poll();
+  return id;
+}
+
+bool RecordGenerations::AcceptsRecord(uint64_t generation_id,
+                                      const wire::ResponseHeader& header) const {
+  const Catalog& catalog = context_.catalog;
+  const std::string& principal = header.principal();
+  const wire::CatalogEntry* entry =
+      catalog.Find(wire::CatalogEntry::GENERATION, FormatGenerationKey(principal, generation_id));
+  if (entry == nullptr) return false;
+  const std::optional<int64_t> retention_ms =
+      entry->has_retention_ms() ? std::optional(entry->retention_ms()) : std::nullopt;
+  return retention_ms == SelectOriginalRetentionMs(context_) &&
+         context_.clock.GetTimeMs() <= entry->version() &&
+         header.created_unix_ms() <= entry->record_created_unix_ms() &&
+         !catalog.IsDeleted(FormatConversationKey(principal, generation_id)) &&
+         !catalog.IsDeleted(
+             FormatConversationKey(principal, generation_id + kProgramConversationsHash));
+}
+
+void RecordGenerations::Poll() {
+  if (round_) {
+    const QuorumRound::State state = round_->Poll();
+    if (state == QuorumRound::State::kPending) return;
+    if (state == QuorumRound::State::kSucceeded) {
+      for (const uint64_t id : round_ids_) unconfirmed_entries_.erase(id);
+    }
+    round_.reset();
+    round_ids_.clear();
+  }
+  if (unconfirmed_entries_.empty()) return;
+  wire::ReplicationMessage request;
+  for (const auto& [id, entry] : unconfirmed_entries_) {
+    round_ids_.insert(id);
+    *request.add_catalog_entries() = entry;
+  }
+  std::set<NodeId> writable_nodes = context_.storage_set.GetMembers();
+  std::erase_if(writable_nodes,
+                [&](const NodeId& node) { return !context_.directory.IsWritable(node); });
+  // A response needs only two disks. A failed store keeps the entry in memory until it recovers.
+  using enum QuorumRound::Goal;
+  round_.emplace(context_, sync_,
+                 context_.storage_set.HasQuorum(writable_nodes) ? kStored : kMerged,
+                 std::move(request));
+}
+
+}  // namespace seqsplit

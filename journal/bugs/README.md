@@ -209,6 +209,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A step number joined the number beside it](step-number-joined-a-number.md)
 - [A drop cap left a name](drop-cap-left-a-name.md)
 - [A wavy signature deleted a name](wavy-signature-deleted-a-name.md)
+- [A PDF's amounts left their labels, and wrapped cells their rows](pdf-amounts-left-their-labels.md)
+- [A PDF's text was dropped or changed where the page had two readings](ambiguous-pdf-text-was-dropped.md)
 - [Covered PDF text was read as current](covered-pdf-text-was-read.md)
 - [A tick between two lines was left out without a warning](tick-between-lines-lost-silently.md)
 - [A complete mail with a signature seemed cut](signed-mail-seemed-cut.md)

@@ -4,4 +4,8 @@ Found by the clients tester. In a filled PDF form from LibreOffice with fields o
 
 **Cause.** The borders of the fields touch, and are taken for the rules of a table.
 
-**Open.** No fix was attempted. The expected failure is `test_adjacent_pdf_form_fields_keep_their_labels`.
+**Fix.** Rules that are all borders of fields form no table, and a field that stands on its label's baseline has its value in that line.
+
+**Failed attempt.** Ignoring only what a field itself draws changed nothing: LibreOffice also draws each border on the page, 2 points outside the field.
+
+**Test.** `test_form_fields_whose_borders_touch_keep_their_labels`.

@@ -12,6 +12,6 @@
 
 **Failed attempt.** Without the font size and the `about:` scheme, the footer "about:blank 1/1" became a row.
 
-**What remains.** A row that continues no table has the layout of a footer, and still loses "1/1".
+A row that continues no table [keeps "1/1" in its footer](ambiguous-pdf-text-was-dropped.md).
 
-**Tests.** `test_fraction_in_the_last_row_of_one_page_is_no_page_number` and `test_footer_close_below_a_table_is_not_its_row`. `test_pdf_fraction_in_a_single_row_in_the_corner_is_no_page_number` is expected to fail.
+**Tests.** `test_fraction_in_the_last_row_of_one_page_is_no_page_number` and `test_footer_close_below_a_table_is_not_its_row`.

@@ -22,19 +22,13 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | A join to a lone restored founder | It is indistinguishable from a cluster that was rebuilt from the backup ([restored-founder-replaced-membership.md](restored-founder-replaced-membership.md)). No record is lost |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
-| A PDF form whose fields touch | Their borders form a grid ([form-fields-read-as-a-table.md](form-fields-read-as-a-table.md)). Not attempted |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |
 | White text in a file with a paint that can be behind it | The painting order and the scope of a fill exclude the other paints. The rest needs the coordinates of text, and so a layout engine ([unrelated-paint-exposed-white-text.md](unrelated-paint-exposed-white-text.md)) |
 | A merged cell with a gap before an amount, in a PDF without tags | Two cells without a border between them have the same drawing ([merged-cell-with-a-gap.md](merged-cell-with-a-gap.md)) |
-| A value under another heading, in a PDF table with an empty column | Left-aligned headings over right-aligned values can have the positions of centred headings with another column empty ([values-under-wrong-heading.md](values-under-wrong-heading.md)) |
 | A mail that is cut after a sentence, or fits a language under another Latin label | Its bytes are also those of a correct mail ([mail-cut-at-a-line-end.md](mail-cut-at-a-line-end.md), [latin-label-mix-up.md](latin-label-mix-up.md)) |
 | A warning for a complete mail without a signature or a last full stop | Its bytes are also those of a cut mail, and a missing warning is the worse error ([signed-mail-seemed-cut.md](signed-mail-seemed-cut.md)) |
-| A single step number that touches a number; a name's drop cap with a wide gap | A label and a drop cap have the same drawing. Only a second step number, the gap or the dictionary separates them ([step-number-joined-a-number.md](step-number-joined-a-number.md), [drop-cap-left-a-name.md](drop-cap-left-a-name.md)) |
-| A wavy signature across whole words | A wavy strike has the same drawing ([wavy-signature-deleted-a-name.md](wavy-signature-deleted-a-name.md)) |
-| Prose beside a table; a table's column of lower-case phrases | Both have the positions of the other reading, and 0.2.2 misread them too. The order of drawing could decide some, but each change of that rule has broken other pages ([rows-beside-a-table-joined.md](rows-beside-a-table-joined.md)) |
 | Ticks and crosses between two lines | A chart's markers are in no line either ([tick-between-lines-lost-silently.md](tick-between-lines-lost-silently.md)) |
-| "1/1" in a single row in a page's corner | A footer has the same layout ([fraction-dropped-as-page-number.md](fraction-dropped-as-page-number.md)) |
 | A LibreOffice watermark | It needs OCR of large, slanted, pale polygons behind other text ([watermark-left-out-silently.md](watermark-left-out-silently.md)). Not attempted |
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities takes about 150 MiB on a gateway that also generates them, and bodies take up to 128 MiB. One quota for all needs lower limits ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |

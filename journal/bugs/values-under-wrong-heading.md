@@ -12,7 +12,7 @@
 
 **Result.** In 150 generated tables of mixed alignments, 232 of 600 rows were exact, and now over 550 are. No table has fewer.
 
-**Limits.** With both an empty column and a heading that overlaps no value, a value can still be under another heading.
+**Limits.** With both an empty column and a heading that overlaps no value, a value could still be under another heading, so [pairing](pdf-amounts-left-their-labels.md) replaced this fix.
 
 **Failed attempt.** Taking the columns from the tags of a PDF does not help a file without tags: the test with an empty column still failed.
 

@@ -5,9 +5,8 @@ from document_support import convert, draw_pdf, export_with_libreoffice
 from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
-from documents.test_documents_pdf_cells import build_gapped_row_pdf, draw_wave
-from documents.test_documents_pdf_drawing import draw_lines
-from documents.test_documents_pdf_layout import draw_drop_cap, draw_tick_between_lines
+from documents.test_documents_pdf_cells import build_gapped_row_pdf
+from documents.test_documents_pdf_layout import draw_tick_between_lines
 from known_issues import check_known_issue, mark_known_issue
 
 
@@ -25,19 +24,6 @@ def test_pdf_merged_cell_with_a_label_and_an_amount_is_not_divided():
     text = convert(build_gapped_row_pdf())["text"]
     assert text.startswith("| Item | 2027 | 2028 |")
     check_known_issue(text.endswith("| Rent | Net 500 | Net 500 |"), text)
-
-
-@mark_known_issue("without rules, the positions fit more than one set of cells")
-def test_pdf_value_beside_an_empty_column_is_under_its_heading():
-    def paint(canvas):
-        for x, heading in [(260, "Rent"), (410, "Fee")]:
-            canvas.drawString(x, 700, heading)
-        for y in (680, 660):
-            canvas.drawString(72, y, "Shop")
-            canvas.drawString(200, y, "$10")
-
-    text = convert(draw_pdf(paint))["text"]
-    check_known_issue(text.splitlines()[:2] == ["|  | Rent | Fee |", "| Shop | $10 |  |"], text)
 
 
 @mark_known_issue("a line far past both ends of a text resembles the line of a chart")
@@ -85,66 +71,6 @@ def test_damaged_mail_has_a_warning(part):
 def test_complete_mail_without_a_full_stop_has_no_warning():
     reply = convert(HEADER + build_part("text/plain", b"Please find the invoice attached"))
     check_known_issue(not reply["warnings"], reply["warnings"])
-
-
-@mark_known_issue("a single row that ends with 1/1 in the corner has the layout of a footer")
-def test_pdf_fraction_in_a_single_row_in_the_corner_is_no_page_number():
-    def paint(canvas):
-        canvas.drawString(72, 700, "The owner holds the parcel.")
-        canvas.drawString(30, 22, "Share")
-        canvas.drawRightString(565, 22, "1/1")
-
-    text = convert(draw_pdf(paint))["text"]
-    assert "The owner holds the parcel." in text
-    check_known_issue("1/1" in text, text)
-
-
-@mark_known_issue("a label has the drawing of a drop cap")
-@pytest.mark.parametrize(
-    ("initial", "gap", "rest", "expected_start"),
-    [("4", 0, "12 months run.", "4 12 months"), ("S", 7, "pain is large.", "Spain")],
-    ids=["single_step_number", "name_with_gap"],
-)
-def test_pdf_label_is_distinguished_from_a_drop_cap(initial, gap, rest, expected_start):
-    text = convert(draw_pdf(lambda canvas: draw_drop_cap(canvas, initial, rest, gap=gap)))["text"]
-    check_known_issue(text.startswith(expected_start), text)
-
-
-@mark_known_issue("a regular wave across whole words has the drawing of a wavy strike")
-def test_pdf_name_under_a_wavy_signature_is_current():
-    def paint(canvas):
-        canvas.drawString(72, 700, "John Smith")
-        draw_wave(canvas, [10] * 6)
-
-    text = convert(draw_pdf(paint))["text"]
-    check_known_issue(text == "John Smith", text)
-
-
-PROSE_LINES = ["The tenant keeps the rooms", "in a good state of repair", "and pays for damage."]
-
-
-@mark_known_issue("prose beside a table has the positions of its last column")
-def test_pdf_prose_beside_a_table_is_not_its_column():
-    def paint(canvas):
-        for index, (label, value) in enumerate([("Rent", "500"), ("Fee", "20"), ("Tax", "3")]):
-            canvas.drawString(72, 700 - 14 * index, label)
-            canvas.drawString(150, 700 - 14 * index, value)
-        draw_lines(canvas, PROSE_LINES, x=300)
-
-    text = convert(draw_pdf(paint))["text"]
-    assert "| Rent | 500 |" in text
-    check_known_issue(" ".join(PROSE_LINES) in " ".join(text.split()), text)
-
-
-@mark_known_issue("two columns of lower-case phrases have the positions of two columns of prose")
-def test_pdf_column_of_lower_case_phrases_stays_in_its_rows():
-    def paint(canvas):
-        for y, month in [(700, "May"), (686, "June"), (672, "July")]:
-            canvas.drawString(72, y, "rent of the second floor")
-            canvas.drawString(300, y, f"paid by the tenant in {month}")
-
-    text = convert(draw_pdf(paint))["text"]
-    check_known_issue("| rent of the second floor | paid by the tenant in May |" in text, text)
 
 
 @mark_known_issue("a tick that is in no line of text can be part of a chart")

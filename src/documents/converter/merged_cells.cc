@@ -4,6 +4,8 @@
 #include <string_view>
 #include <utility>
 
+#include "documents/converter/markup.h"
+
 namespace seqsplit {
 namespace {
 
@@ -21,6 +23,13 @@ bool HasCheckMarks(const TableCells& table, size_t column) {
 }
 
 }  // namespace
+
+std::string FormatTableCells(const TableCells& table) {
+  std::string text;
+  for (const auto& row : table.rows) text += FormatTableRow(row);
+  text.pop_back();
+  return text;
+}
 
 std::string MergedCellText::TakeCopy(size_t row_index) {
   if (std::exchange(last_row_index_, row_index) != row_index) row_bytes_ = 0;

@@ -14,6 +14,9 @@ struct TableCells {
   std::set<size_t> merged_column_indexes;      // Where borders show a cell that spans rows.
 };
 
+// Returns one line for each row, without a final line break.
+std::string FormatTableCells(const TableCells& table);
+
 // The text of a merged cell, for each row and column that it spans. Repetition is bounded, because
 // a form's box of terms can span hundreds of grid positions.
 class MergedCellText {

@@ -11,7 +11,8 @@ struct AlignedTable {
   std::string text;
   size_t row_count = 0;  // Of the input. 0 if it does not start with a table.
   std::vector<Rectangle> columns;
-  bool has_ambiguous_cell = false;  // See merged_cells.h.
+  bool has_ambiguous_cell = false;     // See merged_cells.h.
+  bool has_ambiguous_heading = false;  // See table_columns.h.
 };
 
 // Formats the table at the start of `rows`, whose columns only white space separates. If it

@@ -75,13 +75,25 @@ bool StartsWord(const Word& initial, const Word& rest) {
          (!is_separate || IsInDictionary(static_cast<char32_t>(u_tolower(last)) + letters));
 }
 
-// Returns whether `initial` is a digit, and `large_words` has the previous or next one in its size.
-bool IsStepNumber(const Word& initial, std::span<const Word> large_words) {
-  const auto is_digit = [](const Word& word) {
-    return word.text.size() == 1 && std::isdigit(static_cast<unsigned char>(word.text[0]));
-  };
-  return is_digit(initial) && std::ranges::any_of(large_words, [&](const Word& word) {
-           return is_digit(word) && std::abs(word.text[0] - initial.text[0]) == 1 &&
+// Returns whether the letter `initial` and `rest` read both as a label with a word and as one word.
+bool CanBeLabelOrDropCap(const Word& initial, const Word& rest) {
+  const auto last = static_cast<UChar32>(ConvertToUtf32(initial.text).back());
+  std::u32string letters = ConvertToUtf32(rest.text);
+  letters.erase(std::ranges::find_if_not(letters, u_isalpha), letters.end());
+  const double gap_em = (rest.box.left - initial.box.right) / rest.font_size;
+  if (!u_isalpha(last) || letters.size() < 3 || gap_em > kMaxLetterGapEm ||
+      (u_isupper(static_cast<UChar32>(letters[0])) && u_islower(static_cast<UChar32>(letters[1]))))
+    return false;
+  std::ranges::transform(letters, letters.begin(), u_tolower);
+  return IsInDictionary(letters) &&
+         ((gap_em >= kMinSpaceEm && letters.size() >= kMinSeparateWordLength) ||
+          !IsInDictionary(static_cast<char32_t>(u_tolower(last)) + letters));
+}
+
+// Returns whether `large_words` has the digit or letter before or after `initial`, in its size.
+bool IsInSequence(const Word& initial, std::span<const Word> large_words) {
+  return initial.text.size() == 1 && std::ranges::any_of(large_words, [&](const Word& word) {
+           return word.text.size() == 1 && std::abs(word.text[0] - initial.text[0]) == 1 &&
                   std::abs(word.font_size - initial.font_size) < 0.1;
          });
 }
@@ -107,10 +119,15 @@ void RaiseDropCaps(PageContent& content) {
     Word* first = FindFirstWord(words, initial);
     if (!first) continue;
     const bool continues_number = first->text.starts_with('.') || first->text.starts_with(',');
-    initial.has_space_after |=
-        !StartsWord(initial, *first) || (!continues_number && IsStepNumber(initial, large_words));
-    content.has_ambiguous_digits |= std::isdigit(static_cast<unsigned char>(initial.text.back())) &&
-                                    std::isdigit(static_cast<unsigned char>(first->text[0]));
+    const bool is_digit = std::isdigit(static_cast<unsigned char>(initial.text.back()));
+    const bool is_ambiguous_letter =
+        !initial.has_space_after && CanBeLabelOrDropCap(initial, *first);
+    const bool is_label = (is_ambiguous_letter || (is_digit && !continues_number)) &&
+                          IsInSequence(initial, large_words);
+    initial.has_space_after |= is_label || !StartsWord(initial, *first);
+    content.has_ambiguous_initial |= is_ambiguous_letter;
+    content.has_ambiguous_digits |=
+        is_digit && std::isdigit(static_cast<unsigned char>(first->text[0]));
     initial.box.top = first->box.top;
     initial.box.bottom = first->box.bottom;
     initial.font_size = first->font_size;

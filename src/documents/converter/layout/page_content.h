@@ -75,12 +75,25 @@ inline bool AreInDifferentCells(const Word& first, const Word& second) {
 
 inline constexpr double kCapitalHeightEm = 0.7;
 
+// A table row as the tags of a PDF state it. The IDs are object numbers.
+struct TaggedCell {
+  int id = 0;
+  size_t column_span = 1, row_span = 1;
+};
+struct TaggedRow {
+  int table_id = 0;
+  std::vector<TaggedCell> cells;
+};
+
 // The part of a page whose text has one direction.
 struct PageContent {
   Rectangle page_box;
   std::vector<Word> words;
-  std::vector<Rectangle> rules;       // Horizontal and vertical lines.
-  bool has_ambiguous_digits = false;  // Spaced digits can be one number or several.
+  std::vector<Rectangle> rules;  // Horizontal and vertical lines.
+  std::vector<Rectangle> shaded_areas, field_boxes;
+  std::vector<TaggedRow> tagged_rows;
+  bool has_ambiguous_initial = false;  // A large letter can be a label or a drop cap.
+  bool has_ambiguous_digits = false;   // Spaced digits can be one number or several.
 };
 
 }  // namespace seqsplit

@@ -2,10 +2,13 @@
 
 #include <array>
 #include <cctype>
+#include <cmath>
+#include <functional>
 #include <optional>
 #include <utility>
 
 #include "documents/converter/layout/aligned_tables.h"
+#include "documents/converter/layout/table_cells.h"
 
 namespace seqsplit {
 namespace {
@@ -45,6 +48,26 @@ std::pair<size_t, std::vector<Rectangle>> FindBlock(std::span<const TextRow> row
     ++row_count;
   }
   return {row_count, std::move(intervals)};
+}
+
+bool EndsWithValue(const TextRow& row) {
+  const auto phrases = SplitRow(row, 2);
+  return phrases.size() > 1 && IsValue(phrases.back());
+}
+
+// Blank lines divide `rows` into bands. A band in which most lines end with a separate value is a
+// table, whatever lies above or below it. Returns the number of rows before the first such band.
+size_t CountRowsBeforeValues(std::span<const TextRow> rows) {
+  constexpr double kMaxBandPitchEm = 2.5;
+  for (size_t begin = 0, end = 1; begin < rows.size(); begin = end++) {
+    while (end < rows.size() && rows[end][0].box.bottom - rows[end - 1][0].box.bottom <
+                                    kMaxBandPitchEm * rows[end][0].font_size)
+      ++end;
+    const size_t value_count =
+        std::ranges::count_if(rows.subspan(begin, end - begin), EndsWithValue);
+    if (2 * value_count > end - begin) return begin;
+  }
+  return rows.size();
 }
 
 struct ColumnStatistics {
@@ -94,14 +117,22 @@ std::optional<std::array<std::vector<Word>, 2>> SplitColumns(std::span<const Tex
   const double gutter_x = gutter.GetCenterX();
   std::array<std::vector<Word>, 2> sides;
   std::vector<std::pair<const Word*, size_t>> draw_order;  // With the row's index.
+  std::vector<double> font_sizes;
+  for (const TextRow& row : rows)
+    std::ranges::transform(row, std::back_inserter(font_sizes), &Word::font_size);
+  std::ranges::sort(font_sizes);
+  const double body_font_size = font_sizes[font_sizes.size() / 2];
   std::string text;
   for (size_t index = 0; index < rows.size(); ++index) {
     for (const Word& word : rows[index]) {
       sides[word.box.left > gutter_x].push_back(word);
-      draw_order.emplace_back(&word, index);
+      // Footnotes and headings can be drawn apart from the body.
+      if (std::abs(word.font_size - body_font_size) < 0.05 * body_font_size)
+        draw_order.emplace_back(&word, index);
       text += word.text;
     }
   }
+  if (sides[0].empty() || sides[1].empty()) return std::nullopt;
   std::ranges::stable_sort(draw_order, {},
                            [](const auto& entry) { return entry.first->draw_index; });
   // A producer that draws a column or a cell at a time moves up when it changes sides.
@@ -116,14 +147,24 @@ std::optional<std::array<std::vector<Word>, 2>> SplitColumns(std::span<const Tex
       max_upward_row_count = std::max(max_upward_row_count, previous_row - row);
   }
   const bool is_drawn_by_column =
-      side_change_count == 1 || (upward_move_count <= 2 && max_upward_row_count >= 8 &&
-                                 2 * max_upward_row_count > rows.size());
+      side_change_count == 1 ||
+      GetDrawRange({sides.data(), 1}).second < GetDrawRange({&sides[1], 1}).first ||
+      (upward_move_count <= 2 && max_upward_row_count >= 8 &&
+       2 * max_upward_row_count > rows.size());
   // The stretched spaces of a few justified lines can lie above each other.
   if (!is_drawn_by_column && gutter.GetWidth() < 2.5 * GetMedianWordGap(rows)) return std::nullopt;
   const ColumnStatistics left(sides[0]), right(sides[1]);
+  const auto has_label_and_value = [&](const TextRow& row) {
+    return row[0].box.left < gutter_x && row.back().box.left > gutter_x && EndsWithValue(row);
+  };
+  if (!left.HasWrappedSentences() && std::ranges::count_if(rows, has_label_and_value) > 1)
+    return std::nullopt;
   const bool are_signature_blocks = left.field_count >= 2 && right.field_count >= 2;
-  bool are_prose_columns = upward_move_count == 0 && left.IsProse() && right.IsProse() &&
-                           left.HasWrappedSentences() && right.HasWrappedSentences();
+  // Phrases on shared baselines that end no sentence can be the cells of a table.
+  const bool can_be_cells = !text.contains('.') && left.row_count == rows.size();
+  bool are_prose_columns = upward_move_count == 0 && !can_be_cells && left.IsProse() &&
+                           right.IsProse() && left.HasWrappedSentences() &&
+                           right.HasWrappedSentences();
   if (is_drawn_by_column && left.prose_count > 0 && right.prose_count > 0) {
     are_prose_columns = left.continuation_count >= (left.IsProse() ? 1 : 3) ||
                         (left.row_count >= 8 && left.IsProse() && right.IsProse());
@@ -152,11 +193,59 @@ std::vector<TextLine> OrderColumns(std::span<const TextRow> rows,
   return lines;
 }
 
+// Moves each label or cell that is centered between two lines beside it to the first line of their
+// paragraph. It would otherwise read as a part of that paragraph.
+void RaiseCenteredText(std::vector<TextRow>& rows) {
+  const auto get_pitch = [&](size_t index) {
+    return index == 0 || index >= rows.size()
+               ? HUGE_VAL
+               : rows[index][0].box.bottom - rows[index - 1][0].box.bottom;
+  };
+  for (size_t index = 1; index + 1 < rows.size(); ++index) {
+    const double pitch = get_pitch(index);
+    // The lines of two columns of prose can alternate.
+    if (pitch > 0.9 * rows[index][0].font_size ||
+        std::abs(pitch - get_pitch(index + 1)) > kAlignmentTolerance ||
+        std::min(get_pitch(index - 1), get_pitch(index + 2)) < 1.5 * pitch ||
+        rows[index][0].is_table)
+      continue;
+    const auto is_beside_text = [&](size_t other) {
+      return other < rows.size() &&
+             std::ranges::none_of(
+                 rows[other],
+                 [&](const Word& word) {
+                   return word.is_table ||
+                          std::ranges::any_of(rows[index],
+                                              std::bind_front(OverlapsHorizontally, word.box),
+                                              &Word::box);
+                 });
+    };
+    // The paragraph has as many lines above the text as below it.
+    size_t first = index;
+    while (is_beside_text(first - 1) && is_beside_text(2 * index - first + 1) &&
+           std::max(get_pitch(first), get_pitch(2 * index - first + 1)) <
+               2 * pitch + kAlignmentTolerance)
+      --first;
+    if (first == index) continue;
+    const double offset = rows[index][0].box.bottom - rows[first][0].box.bottom;
+    rows[index].back().has_space_after = true;
+    for (Word& word : rows[index]) {
+      word.box.top -= offset;
+      word.box.bottom -= offset;
+      if (word.base_word_baseline) *word.base_word_baseline -= offset;
+      rows[first].push_back(std::move(word));
+    }
+    std::ranges::stable_sort(rows[first], {}, [](const Word& word) { return word.box.left; });
+    rows.erase(rows.begin() + index);
+  }
+}
+
 }  // namespace
 
 std::vector<TextLine> OrderLines(std::vector<Word> words,
                                  std::vector<Rectangle>& open_table_columns) {
-  const std::vector<TextRow> rows = GroupRows(std::move(words));
+  std::vector<TextRow> rows = GroupRows(std::move(words));
+  RaiseCenteredText(rows);
   const Rectangle bounds = GetBounds(rows);
   std::vector<TextLine> lines;
   for (size_t begin = 0, end = 0; begin < rows.size(); begin = end) {
@@ -168,10 +257,11 @@ std::vector<TextLine> OrderLines(std::vector<Word> words,
           FindBlock(std::span(rows).subspan(begin), allows_narrow_gutters);
       if (row_count == block.size()) break;
       block = std::span(rows).subspan(begin, row_count);
-      if (row_count > 1) block_lines = OrderColumns(block, intervals, open_table_columns);
+      end = begin + CountRowsBeforeValues(block);
+      if (end - begin > 1)
+        block_lines = OrderColumns(block.first(end - begin), intervals, open_table_columns);
       if (!block_lines.empty()) break;
     }
-    end = begin + block.size();
     if (block_lines.empty()) {
       const AlignedTable table =
           FormatAlignedTable(block, begin == 0 ? open_table_columns : std::vector<Rectangle>());
@@ -179,6 +269,7 @@ std::vector<TextLine> OrderLines(std::vector<Word> words,
       if (!is_footnote) open_table_columns = table.columns;
       block_lines = {table.row_count > 0 ? TextLine{table.text} : FormatLine(rows[begin], bounds)};
       block_lines[0].has_ambiguous_cell = table.has_ambiguous_cell;
+      block_lines[0].has_ambiguous_heading = table.has_ambiguous_heading;
       end = begin + std::max<size_t>(table.row_count, 1);
     }
     std::ranges::move(block_lines, std::back_inserter(lines));

@@ -7,6 +7,7 @@
 #include "documents/converter/layout/page_layout.h"
 #include "documents/converter/layout/ruled_tables.h"
 #include "documents/converter/layout/running_text.h"
+#include "documents/converter/layout/tagged_tables.h"
 #include "documents/converter/markup.h"
 
 namespace seqsplit {
@@ -72,7 +73,7 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
   std::vector<PageContent*> main_contents;
   std::set<int> ambiguous_page_numbers;
   std::vector<RuledTable> tables;
-  std::vector<int> divided_page_numbers;
+  std::vector<int> divided_page_numbers, unpaired_page_numbers;
   for (std::vector<PageContent>& page : pages) {
     if (page.empty()) page.emplace_back();
     main_contents.push_back(page.data());
@@ -97,10 +98,15 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
   std::vector<Rectangle> open_table_columns;
   std::set<std::string> rotated_texts;  // A watermark is written once.
   for (size_t page_index = 0; page_index < pages.size(); ++page_index) {
-    for (const std::string& line : running_lines[page_index]) sequence.AddSideText(line);
+    for (const std::string& line : running_lines[page_index].before_body)
+      sequence.AddSideText(line);
+    FormatTaggedTables(*main_contents[page_index]);
     const std::vector<TextLine> lines =
         OrderLines(std::move(main_contents[page_index]->words), open_table_columns);
     AddPageLines(sequence, lines);
+    for (const std::string& line : running_lines[page_index].after_body) sequence.AddSideText(line);
+    if (std::ranges::any_of(lines, &TextLine::has_ambiguous_heading))
+      unpaired_page_numbers.push_back(static_cast<int>(page_index) + 1);
     if (std::ranges::any_of(lines, &TextLine::has_ambiguous_cell)) {
       ambiguous_page_numbers.insert(static_cast<int>(page_index) + 1);
     }
@@ -125,6 +131,9 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
                  "Table cells without a border between them are read as separate, although they "
                  "may be one merged cell, on these pages",
                  divided_page_numbers);
+  AddPageWarning(document,
+                 "Values lie between two table headings, and may belong to either, on these pages",
+                 unpaired_page_numbers);
   return sequence.FormatText();
 }
 

@@ -14,9 +14,10 @@ struct TextLine {
   double baseline = 0;
   double font_size = 0;
   double first_word_width = 0;
-  double unused_width = 0;          // From the end of the line to the margin of its column.
-  int page_break_count = 0;         // Before this line.
-  bool has_ambiguous_cell = false;  // See merged_cells.h.
+  double unused_width = 0;             // From the end of the line to the margin of its column.
+  int page_break_count = 0;            // Before this line.
+  bool has_ambiguous_cell = false;     // See merged_cells.h.
+  bool has_ambiguous_heading = false;  // See table_columns.h.
 };
 
 // `column` gives the margins.

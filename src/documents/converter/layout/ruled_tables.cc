@@ -1,17 +1,13 @@
 #include "documents/converter/layout/ruled_tables.h"
 
-#include <glib.h>
-
 #include <boost/pending/disjoint_sets.hpp>
-#include <cctype>
 #include <cmath>
 #include <map>
 #include <optional>
 
 #include "documents/converter/layout/page_layout.h"
+#include "documents/converter/layout/table_cells.h"
 #include "documents/converter/layout/unruled_rows.h"
-#include "documents/converter/markup.h"
-#include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
 namespace {
@@ -108,29 +104,9 @@ std::vector<std::pair<size_t, size_t>> ListCellRanges(std::span<const size_t> id
   return ranges;
 }
 
-bool IsNumber(std::span<const Word> phrase) {
-  const std::string text = FormatWords(phrase);
-  return text.find_first_of("0123456789") != std::string::npos &&
-         std::ranges::none_of(text, [](unsigned char code) { return std::isalpha(code); });
-}
-
-// The accounting format puts a currency sign, and the sign of a negative amount, at the left of a
-// cell and the amount at the right.
-bool IsCurrencySign(std::span<const Word> phrase) {
-  std::u32string codes = ConvertToUtf32(FormatWords(phrase));
-  std::erase_if(codes, [](char32_t code) { return std::u32string_view(U"-−( ").contains(code); });
-  return codes.size() == 1 && g_unichar_type(codes[0]) == G_UNICODE_CURRENCY_SYMBOL;
-}
-
 bool IsMinusSign(std::span<const Word> phrase) {
   return phrase.size() == 1 &&
          (phrase[0].text == "-" || phrase[0].text == "−" || phrase[0].text == "(");
-}
-
-bool IsCurrencyCode(std::span<const Word> phrase) {
-  const std::string& text = phrase[0].text;
-  return text.size() == 3 &&
-         std::ranges::all_of(text, [](unsigned char code) { return std::isupper(code); });
 }
 
 // Returns whether two numbers are on either side of a column boundary, with a gap that is no word
@@ -324,7 +300,7 @@ std::vector<Rectangle> InferColumnRules(const Axis& rows, const Axis& columns,
 }
 
 std::string FormatCellWords(std::vector<Word> words) {
-  return JoinParagraphs(FormatLines(GroupRows(std::move(words))));
+  return FormatCell(GroupRows(std::move(words)));
 }
 
 // The cells of a grid of rules.
@@ -381,6 +357,37 @@ std::vector<std::vector<size_t>> SplitUnruledRows(Grid& grid, size_t row, std::v
   return rows;
 }
 
+// A schedule marks cells by a fill alone. The fill of a whole row, or of all empty cells, is a
+// style.
+void MarkShadedCells(Grid& grid, std::span<const Rectangle> shaded_areas,
+                     std::map<size_t, std::string>& texts_by_cell) {
+  // A higher area is the background of a column, the table or the page.
+  const double max_height =
+      grid.rows.GetBoundary(grid.rows.GetIntervalCount()) - grid.rows.GetCenter(0);
+  std::vector<size_t> marked_ids;
+  bool has_blank_cell = false;
+  for (size_t row = 0; row < grid.rows.GetIntervalCount(); ++row) {
+    const auto is_shaded = [&](size_t column) {
+      return std::ranges::any_of(shaded_areas, [&](const Rectangle& area) {
+        return area.ContainsPoint(grid.columns.GetCenter(column), grid.rows.GetCenter(row)) &&
+               area.GetHeight() < max_height;
+      });
+    };
+    const std::span<const size_t> ids = grid.GetRowIds(row);
+    if (is_shaded(0)) continue;
+    for (size_t column = 1; column < ids.size(); ++column) {
+      if (texts_by_cell.contains(ids[column])) continue;
+      if (is_shaded(column)) {
+        marked_ids.push_back(ids[column]);
+      } else {
+        has_blank_cell = true;
+      }
+    }
+  }
+  if (!has_blank_cell) return;
+  for (const size_t id : marked_ids) texts_by_cell[id] = "[shaded]";
+}
+
 // Omits each column that only repeats cells to its left, as those that a row of boxes for digits
 // adds.
 TableCells FormatCells(const Grid& grid, const std::vector<std::vector<size_t>>& rows,
@@ -429,7 +436,8 @@ bool HaveSameColumns(const RuledTable& first, const RuledTable& second) {
 
 std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
                                       const std::vector<RuledTable>& previous_page_tables,
-                                      std::vector<Word>& words) {
+                                      PageContent& content) {
+  std::vector<Word>& words = content.words;
   Rectangle bounds = rules[0];
   for (const Rectangle& rule : rules) bounds = bounds.GetUnion(rule);
   std::vector<double> x_positions = {bounds.left, bounds.right},
@@ -501,6 +509,7 @@ std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
   for (auto& [id, cell_words] : words_by_cell) {
     texts_by_cell[id] = FormatCellWords(std::move(cell_words));
   }
+  MarkShadedCells(grid, content.shaded_areas, texts_by_cell);
   RuledTable result{.box = bounds,
                     .has_ambiguous_division = has_ambiguous_division,
                     .ends_page = IsAtPageEdge(table, outside_words, /*is_top_edge=*/false)};
@@ -519,8 +528,7 @@ std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
       result.has_ambiguous_cell |= ContinueMergedCells(previous.cells, result.cells);
     }
   }
-  for (const auto& cells : result.cells.rows) table.text += FormatTableRow(cells);
-  table.text.pop_back();
+  table.text = FormatTableCells(result.cells);
   words = std::move(outside_words);
   words.push_back(std::move(table));
   return result;
@@ -532,7 +540,15 @@ std::vector<RuledTable> FormatRuledTables(PageContent& content,
                                           const std::vector<RuledTable>& previous_page_tables) {
   std::vector<RuledTable> tables;
   for (const std::vector<Rectangle>& rules : GroupConnectedRules(std::move(content.rules))) {
-    if (auto table = FormatTable(rules, previous_page_tables, content.words))
+    const auto is_field_border = [&](const Rectangle& rule) {
+      return std::ranges::any_of(content.field_boxes, [&](const Rectangle& field) {
+        const Rectangle box = field.GetUnion(rule);
+        return std::max(box.GetWidth() - field.GetWidth(), box.GetHeight() - field.GetHeight()) <
+               2 * kRuleTolerance;
+      });
+    };
+    if (std::ranges::all_of(rules, is_field_border)) continue;
+    if (auto table = FormatTable(rules, previous_page_tables, content))
       tables.push_back(*std::move(table));
   }
   return tables;

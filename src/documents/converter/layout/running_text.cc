@@ -14,15 +14,19 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxRunningTextBytes = 500;
+constexpr size_t kMaxBodyRepeatCount = 3;
 constexpr size_t kMaxMarginRowCount = 4;
 // Shares of the page's height. Running text lies in the margin, and no body text in the edge.
 constexpr double kMarginShare = 0.14, kEdgeShare = 0.05;
 // A row further from the edge of the page can be the first or last line of the body.
 constexpr double kUsualMargin = 56;  // 2 cm.
-constexpr size_t kMinLineNumberCount = 5, kMinProseWordCount = 6;
+constexpr size_t kMinLineNumberCount = 2, kMinProseWordCount = 6;
+// Fewer numbers must count the printed lines exactly.
+constexpr size_t kMinInexactLineNumberCount = 5;
 constexpr int kMinFullPageLineCount = 20;
 // Of the page's width. A line of prose that ends before it is not wrapped.
 constexpr double kMinTextRightShare = 0.8;
+constexpr double kMaxLineNumberDepthShare = 0.22;  // A transcript has a wide margin.
 constexpr double kMinSeparationEm = 1.7;
 
 // Returns the outermost rows of the top or bottom margin, as far as a gap separates them from the
@@ -61,17 +65,16 @@ struct MarginRow {
   double baseline;
   int number;  // Of a row that is only a number, and otherwise 0.
   std::string full_text;
-  bool can_be_body;
+  bool is_outside_margin;
 };
 
 bool HaveSameBaseline(const MarginRow& first, const MarginRow& second) {
   return std::abs(first.baseline - second.baseline) < first.row->front().font_size;
 }
 
-// Returns whether `row` is body text that pages share: it states an amount, most pages lack it, or
+// Returns whether `row` is body text that pages share: it states an amount, or
 // one of them has another value in its place. A page of any margins can start with such a line.
 bool IsRepeatedBodyText(const std::vector<std::vector<MarginRow>>& pages, const MarginRow& row) {
-  constexpr size_t kMaxBodyRepeatCount = 3;
   static const std::regex kAmount(R"((\$|€|£|¥) ?\d|\d ?(€|%))");
   if (row.text.empty()) return false;
   const bool has_page_number = row.text != row.full_text;
@@ -96,9 +99,7 @@ bool IsRepeatedBodyText(const std::vector<std::vector<MarginRow>>& pages, const 
       is_interrupted |= is_other_value && repeat_count > 0;
     }
   }
-  return alternates || (has_other_value && (is_field || repeat_count <= kMaxBodyRepeatCount)) ||
-         (row.can_be_body && repeat_count <= kMaxBodyRepeatCount &&
-          2 * repeat_count <= pages.size());
+  return alternates || (has_other_value && (is_field || repeat_count <= kMaxBodyRepeatCount));
 }
 
 // Returns whether a page next to that of `row` has the same text with the same number.
@@ -127,6 +128,22 @@ bool IsRunningText(const std::vector<std::vector<MarginRow>>& pages, int page_in
   return false;
 }
 
+// A repeated row without a page number can be a title or a first line, if it is outside the usual
+// margin or most pages lack it. A chapter's running head is on many consecutive pages.
+bool CanBeBodyText(const std::vector<std::vector<MarginRow>>& pages, const MarginRow& row) {
+  if (row.text != FormatWords(*row.row)) return false;
+  size_t page_count = 0,
+         run_count = 0;  // Of the pages with the row, and of their consecutive runs.
+  bool is_in_run = false;
+  for (const std::vector<MarginRow>& page : pages) {
+    const bool has_row = std::ranges::count(page, row.text, &MarginRow::text) > 0;
+    page_count += has_row;
+    run_count += !std::exchange(is_in_run, has_row) && has_row;
+  }
+  return row.is_outside_margin || (2 * page_count <= pages.size() &&
+                                   (page_count <= kMaxBodyRepeatCount || run_count == page_count));
+}
+
 // Returns a header or footer without "Page 3 of 9", or an empty string if it is only a number.
 // Zero and a negative number are values.
 std::string RemovePageNumber(const std::string& text) {
@@ -151,21 +168,24 @@ bool IsAtPageEdge(const TextRow& row, const Rectangle& page) {
   return std::min(baseline - page.top, page.bottom - baseline) < kEdgeShare * page.GetHeight();
 }
 
+bool StartsWithUrl(const TextRow& row) {
+  const std::string text = FormatWords(SplitRow(row, 1)[0]);
+  return text.contains("://") || text.starts_with("about:") || text.starts_with("data:");
+}
+
 // Returns whether `row` is close below `previous`, has its font size and columns, and starts with
 // no URL.
 bool ContinuesTable(const TextRow& previous, const TextRow& row) {
   constexpr double kMaxRowPitchEm = 3, kFontSizeTolerance = 0.1;
   const auto upper_cells = SplitRow(previous, 1), cells = SplitRow(row, 1);
   if (upper_cells.size() < 2 || cells.size() < 2) return false;
-  const std::string label = FormatWords(cells[0]);
-  const bool is_url =
-      label.contains("://") || label.starts_with("about:") || label.starts_with("data:");
   const auto has_upper_cell = [&](std::span<const Word> cell) {
     return std::ranges::any_of(upper_cells, [&](std::span<const Word> upper_cell) {
       return GetBounds(cell).GetIntersection(GetBounds(upper_cell)).GetWidth() > 0;
     });
   };
-  return !is_url && std::abs(row[0].font_size - previous[0].font_size) < kFontSizeTolerance &&
+  return !StartsWithUrl(row) &&
+         std::abs(row[0].font_size - previous[0].font_size) < kFontSizeTolerance &&
          row[0].box.bottom - previous[0].box.bottom < kMaxRowPitchEm * row[0].font_size &&
          std::ranges::all_of(cells, has_upper_cell);
 }
@@ -280,6 +300,9 @@ NumberColumn ClassifyNumbers(std::span<const Word* const> numbers,
     const auto row = std::ranges::find_if(text_rows, [&](const TextRow& candidate) {
       return std::abs(candidate[0].box.bottom - number.box.bottom) < 0.6 * number.font_size;
     });
+    if (numbers.size() < kMinInexactLineNumberCount &&
+        (row == text_rows.end() || (index > 0 && row - previous_row != step)))
+      return kContent;
     is_drawn_as_column &=
         index == 0 || std::abs(number.draw_index - numbers[index - 1]->draw_index) <= 1;
     if (row == text_rows.end()) {
@@ -306,7 +329,9 @@ NumberColumn ClassifyNumbers(std::span<const Word* const> numbers,
     return kContent;
   }
   const bool has_sentence = HasMultilineSentence(text_rows);
-  if ((has_sentence || is_page_scale || (has_numbered_neighbor && is_drawn_as_column)) &&
+  const bool counts_lines = step > 1 && numbers.size() < kMinInexactLineNumberCount;
+  if ((has_sentence || is_page_scale || counts_lines ||
+       (has_numbered_neighbor && is_drawn_as_column)) &&
       ((continuation_count > 0 && ((has_sentence && is_regular && blank_count > 0) || step > 1)) ||
        4 * continuation_count >= numbers.size())) {
     // Each line of a list has a number too. Only the end of a sentence or a paragraph shows prose.
@@ -347,7 +372,7 @@ NumberColumn RemovePageLineNumbers(PageContent& page, bool has_numbered_neighbor
     const auto get_depth = [&](double x) { return is_left ? x - box.left : box.right - x; };
     const auto is_candidate = [&](const Word& word) {
       return CanBeLineNumber(word) &&
-             get_depth(word.box.GetCenterX()) < kMarginShare * box.GetWidth();
+             get_depth(word.box.GetCenterX()) < kMaxLineNumberDepthShare * box.GetWidth();
     };
     std::vector<const Word*> numbers;
     for (const Word& word : page.words) {
@@ -399,10 +424,11 @@ LineNumberPages RemoveLineNumbers(std::span<PageContent* const> pages) {
   return result;
 }
 
-std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* const> pages) {
+std::vector<MarginLines> ExtractRunningText(std::span<PageContent* const> pages) {
   std::vector<std::vector<TextRow>> rows_by_page;
   for (PageContent* page : pages) rows_by_page.push_back(GroupRows(std::exchange(page->words, {})));
-  std::vector<std::vector<std::string>> lines_by_page(pages.size());
+  std::vector<MarginLines> lines_by_page(pages.size());
+  static const std::regex kWholeFraction(R"(\b1 ?/ ?1\b)");
   std::set<std::string> written_lines;
   std::set<const TextRow*> removed_rows;
   const bool is_printed_page =
@@ -413,9 +439,12 @@ std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* 
       for (TextRow* row : ListMarginRows(rows_by_page[index], pages[index]->page_box, is_top)) {
         std::string full_text;
         TextRow words;
+        // Only a browser's address shows that "1/1" is a page number, and no share or date.
+        const bool can_be_value = pages.size() == 1 && !StartsWithUrl(*row) &&
+                                  std::regex_search(FormatWords(*row), kWholeFraction);
         // A long address leaves a narrow gap before the page number.
         for (const auto segment : SplitRow(*row, 0.5)) {
-          if (!IsAtPageEdge(*row, pages[index]->page_box) ||
+          if (can_be_value || !IsAtPageEdge(*row, pages[index]->page_box) ||
               !IsPageFraction(segment, index, pages.size()))
             words.insert(words.end(), segment.begin(), segment.end());
         }
@@ -425,7 +454,9 @@ std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* 
           if (segment_text != page_number && segment_text != "- " + page_number)
             full_text += segment_text + " ";
         }
-        const std::string text = RemovePageNumber(JoinLines(full_text));
+        const std::string text = can_be_value && !full_text.contains("Page ")
+                                     ? JoinLines(full_text)
+                                     : RemovePageNumber(JoinLines(full_text));
         const Rectangle &box = row->front().box, &page_box = pages[index]->page_box;
         const double edge_distance = is_top ? box.top - page_box.top : page_box.bottom - box.bottom;
         margins[index].push_back({row, text, box.bottom,
@@ -442,8 +473,13 @@ std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* 
         removed_rows.insert(row.row);
         const std::string& text = HasConstantNumber(margins, index, row) ? row.full_text : row.text;
         const std::string line = FormatAnnotation(is_top ? "header" : "footer", text);
-        if (!text.empty() && written_lines.insert(line).second)
-          lines_by_page[index].push_back(line);
+        if (text.empty()) continue;
+        MarginLines& lines = lines_by_page[index];
+        if (CanBeBodyText(margins, row)) {
+          (is_top ? lines.before_body : lines.after_body).push_back(text);
+        } else if (written_lines.insert(line).second) {
+          lines.before_body.push_back(line);
+        }
       }
     }
   }

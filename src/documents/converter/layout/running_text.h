@@ -17,8 +17,13 @@ struct LineNumberPages {
 // Removes the line numbers in the left or right margin of each of `pages`, as on a court's paper.
 LineNumberPages RemoveLineNumbers(std::span<PageContent* const> pages);
 
+struct MarginLines {
+  std::vector<std::string> before_body, after_body;
+};
+
 // Removes page numbers, and the headers and footers that repeat, from `pages`. Returns for each
-// page those that first appear on it, as lines such as "[header: DRAFT]".
-std::vector<std::vector<std::string>> ExtractRunningText(std::span<PageContent* const> pages);
+// page those that first appear on it, as lines such as "[header: DRAFT]". A line that can also be
+// body text is returned for every page that has it, without a label.
+std::vector<MarginLines> ExtractRunningText(std::span<PageContent* const> pages);
 
 }  // namespace seqsplit

@@ -1,9 +1,9 @@
 #include "documents/converter/layout/unruled_rows.h"
 
-#include <cctype>
-#include <climits>
 #include <numeric>
 #include <set>
+
+#include "documents/converter/layout/table_cells.h"
 
 namespace seqsplit {
 namespace {
@@ -22,18 +22,17 @@ bool HasLabeledNumber(const CellLine& line) {
   });
 }
 
-bool StartsInLowerCase(const TextRow& cell) {
-  return !cell.empty() && std::islower(static_cast<unsigned char>(cell[0].text[0]));
-}
-
-// Returns the first and the last draw index of `line`.
-std::pair<int, int> GetDrawRange(const CellLine& line) {
-  std::pair range(INT_MAX, 0);
-  for (const TextRow& cell : line) {
-    for (const Word& word : cell)
-      range = {std::min(range.first, word.draw_index), std::max(range.second, word.draw_index)};
+// Returns whether the tags, or sentences that run through its cells, make `lines` one row.
+bool IsOneRow(std::span<const CellLine> lines) {
+  CellRow cells(lines[0].size());
+  for (const CellLine& line : lines) {
+    for (const size_t index : ListFilledCells(line)) cells[index].push_back(line[index]);
   }
-  return range;
+  const auto is_one_cell = [](const Cell& cell) {
+    return cell.size() < 2 || AreInSameCell(cell[0][0], cell.back()[0]);
+  };
+  return IsSpannedByParagraph(cells) ||
+         (std::ranges::none_of(cells, HasSeveralValues) && std::ranges::all_of(cells, is_one_cell));
 }
 
 // Returns whether the text of `cell` can continue that of `previous`, the line above it.
@@ -49,7 +48,7 @@ bool CanContinueCell(const TextRow& previous, const TextRow& cell, double cell_w
 std::vector<size_t> FindRowStarts(std::span<const CellLine> lines,
                                   std::span<const double> cell_widths, bool is_only_body) {
   std::vector<size_t> starts = {0};
-  if (cell_widths.size() < 2 || lines.empty()) return starts;
+  if (cell_widths.size() < 2 || lines.size() < 2 || IsOneRow(lines)) return starts;
   if (is_only_body && std::ranges::count_if(lines, HasLabeledNumber) >= 2) {
     starts.resize(lines.size());
     std::iota(starts.begin(), starts.end(), 0);

@@ -142,6 +142,7 @@ void ApplyPdfAnnotations(Page& page, PdfDrawing& drawing) {
   for (Annot* annotation : page.getAnnots()->getAnnots()) {
     if (annotation->getFlags() & (Annot::flagHidden | Annot::flagNoView)) continue;
     const Rectangle box = TransformRectangle(page, annotation->getRect());
+    if (annotation->getType() == Annot::typeWidget) drawing.field_boxes.push_back(box);
     if (IsCheckBox(*annotation))
       AddCheckBox(drawing, box, IsChecked(*annotation), page.getRotate());
     if (annotation->getType() == Annot::typeLink) ResetGlyphColors(drawing, box);

@@ -46,6 +46,9 @@ struct PdfDrawing {
   Rectangle page_box;
   std::vector<PdfGlyph> glyphs;  // In the order of drawing.
   std::vector<Rectangle> rules;
+  std::vector<Rectangle> shaded_areas;  // Rectangles with a fill other than white.
+  std::vector<Rectangle> field_boxes;
+  std::vector<TaggedRow> tagged_rows;
   std::vector<PdfSmallPath> small_paths;
   std::vector<std::pair<int, Rectangle>> images;  // With the object number, or -1 if inline.
   std::set<int> unmapped_font_ids;  // Fonts without usable Unicode values. `glyphs` omits them.

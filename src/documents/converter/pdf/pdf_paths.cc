@@ -15,7 +15,7 @@ constexpr double kMinSquareSide = 5, kMaxSquareSide = 20;
 constexpr double kAlignmentTolerance = 0.5;
 constexpr double kMaxCheckMarkSide = 45;
 // Of a page. One with more is a plan or a chart.
-constexpr size_t kMaxCurvePointCount = 20'000;
+constexpr size_t kMaxCurvePointCount = 20'000, kMaxShadedAreaCount = 5000;
 
 // The geometry of a subpath.
 struct Outline {
@@ -157,9 +157,10 @@ void RecordLines(GfxState* state, const GfxSubpath& subpath, const Outline& outl
     if (const std::optional<Rectangle> wave_box = FindWaveBounds(points)) {
       add_center_line(*wave_box);
       page_lines.lines.back().path_breadth = wave_box->GetHeight();
-      page_lines.lines.back().is_wave = true;
+      page_lines.lines.back().is_wave = page_lines.lines.back().can_be_signature = true;
     } else if (is_flat) {
       add_center_line(box);
+      page_lines.lines.back().can_be_signature = thickness > kMaxRuleThickness;
     } else if (page_lines.curve_point_count < kMaxCurvePointCount) {
       page_lines.curve_point_count += points.size();
       add_center_line(box);
@@ -195,6 +196,9 @@ void RecordSubpath(GfxState* state, const GfxSubpath& subpath, bool is_filled, P
     drawing.rules.insert(drawing.rules.end(), edges.begin(), edges.end());
   } else if (thickness <= kMaxRuleThickness && is_rectilinear && !edges.empty()) {
     drawing.rules.push_back(box);
+  } else if (is_rectilinear && color && colToDbl(std::min({color->r, color->g, color->b})) < 0.94 &&
+             drawing.shaded_areas.size() < kMaxShadedAreaCount) {
+    drawing.shaded_areas.push_back(box);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "documents/converter/pdf/pdf_strike_lines.h"
 
+#include <unicode/uchar.h>
+
 #include <cctype>
 #include <cmath>
 #include <map>
@@ -114,6 +116,20 @@ bool AreInOneWord(const PdfGlyph& left, const PdfGlyph& right) {
          std::hypot(right.x - left.x, right.y - left.y) < left.advance + 0.1 * left.font_size;
 }
 
+// Returns whether `glyphs` have no digit, and at least half of their words start with a capital.
+bool CanBeName(std::span<const PdfGlyph> glyphs) {
+  int capital_balance = 0;
+  for (size_t index = 0; index < glyphs.size(); ++index) {
+    const PdfGlyph &glyph = glyphs[index], &previous = glyphs[index > 0 ? index - 1 : 0];
+    const auto code = static_cast<UChar32>(glyph.text[0]);
+    if (u_isdigit(code)) return false;
+    const double gap = std::hypot(glyph.x - previous.x, glyph.y - previous.y) - previous.advance;
+    if (u_isalpha(code) && (index == 0 || previous.text == U" " || gap > 0.15 * glyph.font_size))
+      capital_balance += u_islower(code) ? -1 : 1;
+  }
+  return capital_balance >= 0;
+}
+
 // A strike-through ends with its text. The line of a blank is longer, and is drawn before a value
 // that was placed too low, or runs through only its bottom. A chart's line extends past both ends
 // of a label, but is no annotation and crosses no table cells.
@@ -150,6 +166,7 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
   const bool can_be_chart_line =
       has_overhangs && !(line.is_annotation && !first.is_annotation) &&
       !(HasSeveralPhrases(crossings) && CrossesTableRow(line, drawing.rules, first, last));
+  const bool can_be_signature = line.can_be_signature && CanBeName({&first, &last + 1});
   const bool splits_word =
       (&first != &drawing.glyphs.front() && AreInOneWord((&first)[-1], first)) ||
       (&last != &drawing.glyphs.back() && AreInOneWord(last, (&last)[1]));
@@ -159,7 +176,7 @@ void ApplyParallelLine(PdfDrawing& drawing, const GlyphIndex& index, const PdfLi
     // A wave that is drawn before the text can be an ornament behind it, and one that ends inside
     // a word a signature or a postmark.
     const bool can_be_drawing =
-        can_be_chart_line ||
+        can_be_chart_line || can_be_signature ||
         (line.is_wave && (splits_word || line.glyph_count <= glyph->draw_index)) ||
         line.path_breadth >
             (line.is_wave ? kMaxWaveBreadthEm : kMaxStrikeBreadthEm) * glyph->font_size;

@@ -17,6 +17,7 @@ struct PdfLine {
   bool is_diagonal = false;
   double path_breadth = 0;  // The shorter side of the bounding box of its stroked subpath.
   bool is_wave = false;     // It is the center line of a wave, whose height is `path_breadth`.
+  bool can_be_signature = false;  // It is the center line of a stroke that is not straight.
   bool is_annotation = false;
   std::vector<Rectangle> curve_points;  // Of any other curve, which deletes nothing.
 };

@@ -35,6 +35,11 @@ Object FindNumberTreeValue(Object node, int key) {
   return Object(objNull);
 }
 
+bool IsTableCell(const Object& element) {
+  const Object type = GetEntry(element, "S");
+  return type.isName("TD") || type.isName("TH");
+}
+
 // Returns the object number of the innermost table cell that is or contains the structure element
 // `reference`, or 0. `ids_by_element` caches the results.
 int FindTableCell(XRef& objects, const Object& reference, std::map<int, int>& ids_by_element,
@@ -42,13 +47,47 @@ int FindTableCell(XRef& objects, const Object& reference, std::map<int, int>& id
   if (!reference.isRef() || depth == kMaxTreeDepth) return 0;
   const auto [entry, is_new] = ids_by_element.try_emplace(reference.getRefNum());
   if (!is_new) return entry->second;
-  const Object element = reference.fetch(&objects), type = GetEntry(element, "S");
-  if (type.isName("TD") || type.isName("TH")) {
+  const Object element = reference.fetch(&objects);
+  if (IsTableCell(element)) {
     entry->second = reference.getRefNum();
   } else if (element.isDict()) {
     entry->second = FindTableCell(objects, element.dictLookupNF("P"), ids_by_element, depth + 1);
   }
   return entry->second;
+}
+
+// Returns the attribute `name` of `cell`, whose entry "A" is one dictionary or an array of them.
+size_t GetSpan(const Object& cell, const char* name) {
+  const Object attributes = GetEntry(cell, "A");
+  Object span = GetEntry(attributes, name);
+  for (int index = 0; !span.isNum() && attributes.isArray() && index < attributes.arrayGetLength();
+       ++index)
+    span = GetEntry(attributes.arrayGet(index), name);
+  return static_cast<size_t>(std::clamp(span.getNumWithDefaultValue(1), 1.0, 1e4));
+}
+
+// Returns the object number of the parent of the structure element `element`, or 0.
+int GetParentId(const Object& element) {
+  return element.isDict() && element.dictLookupNF("P").isRef()
+             ? element.dictLookupNF("P").getRefNum()
+             : 0;
+}
+
+TaggedRow ReadRow(const Object& element) {
+  const Object parent = GetEntry(element, "P"), children = GetEntry(element, "K");
+  const Object parent_type = GetEntry(parent, "S");
+  const bool is_in_group =
+      parent_type.isName("THead") || parent_type.isName("TBody") || parent_type.isName("TFoot");
+  TaggedRow row{.table_id = GetParentId(is_in_group ? parent : element)};
+  const auto add_cell = [&](const Object& reference, const Object& cell) {
+    if (reference.isRef() && IsTableCell(cell))
+      row.cells.push_back(
+          {reference.getRefNum(), GetSpan(cell, "ColSpan"), GetSpan(cell, "RowSpan")});
+  };
+  if (children.isDict()) add_cell(element.dictLookupNF("K"), children);
+  for (int index = 0; children.isArray() && index < children.arrayGetLength(); ++index)
+    add_cell(children.arrayGetNF(index), children.arrayGet(index));
+  return row;
 }
 
 }  // namespace
@@ -65,6 +104,15 @@ void AssignTableCells(PDFDoc& pdf, int page_number, PdfDrawing& drawing) {
     if (glyph.marked_content_id >= 0 && glyph.marked_content_id < elements.arrayGetLength())
       glyph.table_cell_id =
           FindTableCell(objects, elements.arrayGetNF(glyph.marked_content_id), ids_by_element);
+  }
+  std::set<int> row_ids;
+  for (const auto& [element_id, cell_id] : ids_by_element) {
+    if (element_id != cell_id || cell_id == 0) continue;
+    const XRefEntry& entry = *objects.getEntry(cell_id);
+    const Object cell = objects.fetch(cell_id, entry.type == xrefEntryCompressed ? 0 : entry.gen);
+    if (!row_ids.insert(GetParentId(cell)).second) continue;
+    const Object row = GetEntry(cell, "P");
+    if (GetEntry(row, "S").isName("TR")) drawing.tagged_rows.push_back(ReadRow(row));
   }
 }
 

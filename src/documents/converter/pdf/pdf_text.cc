@@ -255,6 +255,8 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
       PageContent& content = pages[number - 1].front();
       if (content.has_ambiguous_digits)
         add_warning("Closely spaced digits may be one number or several, on these pages");
+      if (content.has_ambiguous_initial)
+        add_warning("A large letter may be a label or the start of the next word, on these pages");
       FormatStackedFractions(content);
       if (HasUnreadEquation(content)) add_warning("Equations may be misread on these pages");
       const std::vector<ColoredText> texts = ListColoredTexts(content.words);

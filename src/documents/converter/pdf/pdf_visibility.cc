@@ -85,13 +85,14 @@ void AddVisibleGlyphs(PageGlyphs page, const PageRendering& rendering, PdfDrawin
   };
   std::vector<bool> is_visible(glyphs.size());
   for (size_t index = 0; index < glyphs.size(); ++index) {
-    // A rule that crosses a word can cover the whole probe of a narrow glyph.
+    // A rule that crosses a word, or a picture of the same word, can fill the whole probe of a
+    // narrow glyph.
     const PdfGlyph& glyph = glyphs[index].glyph;
-    is_visible[index] =
-        is_rendered(index) || (is_painted(index) && glyph.advance <= kMaxRuleThickness + 1 &&
-                               is_rendered(index - 1) && is_rendered(index + 1) &&
-                               (AreAdjacent(glyphs[index - 1].glyph, glyph) ||
-                                AreAdjacent(glyph, glyphs[index + 1].glyph)));
+    const bool is_narrow = glyph.advance <= std::max(kMaxRuleThickness + 1, 0.35 * glyph.font_size);
+    is_visible[index] = is_rendered(index) || (is_painted(index) && is_narrow &&
+                                               is_rendered(index - 1) && is_rendered(index + 1) &&
+                                               (AreAdjacent(glyphs[index - 1].glyph, glyph) ||
+                                                AreAdjacent(glyph, glyphs[index + 1].glyph)));
   }
   drawing.has_ocr_layer = HasOcrLayer(glyphs, drawing);
   if (drawing.has_ocr_layer) MarkVisibleOcrWords(page, rendering, drawing, is_visible);

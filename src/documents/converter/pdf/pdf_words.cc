@@ -138,8 +138,9 @@ void ResolveOverprinting(std::vector<Word>& glyphs) {
 
 bool ContinuesWord(const Word& word, const Word& glyph) {
   const double gap = glyph.box.left - word.box.right;
-  return !word.has_space_after && gap < kMinSpaceEm * word.font_size &&
-         gap > -0.5 * word.font_size && glyph.box.right >= word.box.right - 0.1 * word.font_size &&
+  return !word.has_space_after && !AreInDifferentCells(word, glyph) &&
+         gap < kMinSpaceEm * word.font_size && gap > -0.5 * word.font_size &&
+         glyph.box.right >= word.box.right - 0.1 * word.font_size &&
          std::abs(glyph.box.bottom - word.box.bottom) < 0.1 * word.font_size &&
          std::abs(glyph.font_size - word.font_size) < 0.1 * word.font_size &&
          glyph.is_deleted == word.is_deleted && glyph.is_inserted == word.is_inserted &&
@@ -296,6 +297,23 @@ void JoinSpacedLetters(PageContent& content, bool has_long_text_objects) {
   }
 }
 
+// A field that stands on the baseline of its label has its value above that. Lowers such values.
+void AlignFieldValues(PageContent& content) {
+  for (const Rectangle& field : content.field_boxes) {
+    const auto label = std::ranges::find_if(content.words, [&](const Word& word) {
+      return word.box.GetCenterX() < field.left &&
+             field.left - word.box.right < 2 * word.font_size &&
+             std::abs(word.box.bottom - field.bottom) < kMaxRuleThickness &&
+             field.GetHeight() < 2 * word.font_size;
+    });
+    if (label == content.words.end()) continue;
+    for (Word& word : content.words) {
+      if (field.ContainsCenter(word.box))
+        word.box = {word.box.left, label->box.top, word.box.right, label->box.bottom};
+    }
+  }
+}
+
 // Returns the nearest rules on the four sides of `box`, or nothing if it is not in a table's cell.
 std::optional<Rectangle> FindCell(std::span<const Rectangle> rules, const Rectangle& box) {
   const double x = box.GetCenterX(), y = box.GetCenterY();
@@ -359,15 +377,23 @@ std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
   std::vector<std::pair<int, PageContent>> directions;  // With the angle.
   for (auto& [angle, glyphs] : glyphs_by_angle) {
     PageContent content{.page_box = RotateRectangle(drawing.page_box, angle),
-                        .words = std::move(glyphs)};
-    for (const Rectangle& rule : drawing.rules) {
-      if (angle % 90 == 0) content.rules.push_back(RotateRectangle(rule, angle));
+                        .words = std::move(glyphs),
+                        .tagged_rows = drawing.tagged_rows};
+    const auto rotate_boxes = [angle](std::vector<Rectangle> boxes) {
+      for (Rectangle& box : boxes) box = RotateRectangle(box, angle);
+      return boxes;
+    };
+    if (angle % 90 == 0) {
+      content.rules = rotate_boxes(drawing.rules);
+      content.shaded_areas = rotate_boxes(drawing.shaded_areas);
+      content.field_boxes = rotate_boxes(drawing.field_boxes);
     }
     RemoveFilledLeaders(content.words);
     ResolveOverprinting(content.words);
     MarkInsertedWords(content);
     const bool has_long_text_objects = HasLongTextObjects(content.words);
     content.words = JoinGlyphs(std::move(content.words));
+    AlignFieldValues(content);
     RaiseDropCaps(content);
     MarkNarrowCells(content.words, has_long_text_objects);
     JoinSpacedLetters(content, has_long_text_objects);

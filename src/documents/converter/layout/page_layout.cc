@@ -161,7 +161,11 @@ std::optional<std::array<std::vector<Word>, 2>> SplitColumns(std::span<const Tex
     return std::nullopt;
   const bool are_signature_blocks = left.field_count >= 2 && right.field_count >= 2;
   // Phrases on shared baselines that end no sentence can be the cells of a table.
-  const bool can_be_cells = !text.contains('.') && left.row_count == rows.size();
+  const bool can_be_cells = !text.contains('.') && left.row_count == rows.size() &&
+                            std::ranges::all_of(rows, [](const TextRow& row) {
+                              return std::abs(row.front().GetLineBaseline() -
+                                              row.back().GetLineBaseline()) < kAlignmentTolerance;
+                            });
   bool are_prose_columns = upward_move_count == 0 && !can_be_cells && left.IsProse() &&
                            right.IsProse() && left.HasWrappedSentences() &&
                            right.HasWrappedSentences();

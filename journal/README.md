@@ -115,6 +115,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 - [Replication: any three replicas, found by asking everyone](replication-without-consensus.md)
 - [A majority for the catalog](majority-for-the-catalog.md)
+- [Keeping two histories apart](keeping-histories-apart.md)
 - [Bounded disk use: short retention, token blocks and surplus copies](bounded-disk-use.md)
 - [Removing a node that knows the cluster secret](removing-a-node.md)
 - [Settings that belong to the cluster](cluster-settings.md)

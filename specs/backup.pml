@@ -1,8 +1,8 @@
 /*
- * A backup with an earlier membership: no quorum of the current membership lacks a confirmed
+ * A snapshot with an earlier membership: no quorum of the current membership lacks a confirmed
  * revocation, although the restored store has caught up with all nodes of its own membership.
  *
- * The backup of node 0 has only that node. Nodes 1 and 2 joined later, and nodes 0 and 1 confirmed
+ * The snapshot of node 0 has only that node. Nodes 1 and 2 joined later, and nodes 0 and 1 confirmed
  * the revocation. tests/checkers/test_protocol_models.py checks this model and its planted bugs.
  */
 

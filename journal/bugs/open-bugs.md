@@ -16,10 +16,7 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | White text in an `.mht` file | Came with the fix that applies its style sheets. Chromium saves a variable's background as empty declarations, which count as none. Not attempted |
 | An earlier release's neutral parameter | The stored fingerprint includes the parameter. Not attempted, and without tests |
 | A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
-| A change that only removed nodes stored | A removed machine can have been stolen, so members take no catalog entry from it: it could revoke every key, or delete records ([later-member-expels-restored-nodes.md](later-member-expels-restored-nodes.md)) |
 | A repeated key during a late handover | The key's votes are on the removed nodes. The Python client sends a key with every request, so refusing unknown keys would stop the service until an admin acts |
-| A laptop that knows a later disk | After a restart, an unknown disk ID can also be evidence of a disk snapshot ([laptop-stopped-restored-majority.md](laptop-stopped-restored-majority.md)). No record is lost |
-| A join to a lone restored founder | It is indistinguishable from a cluster that was rebuilt from the backup ([restored-founder-replaced-membership.md](restored-founder-replaced-membership.md)). No record is lost |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |

@@ -110,9 +110,7 @@ std::string DescribeAuthorityKeyLoss(const ClusterEndpoints& endpoints, const js
 Status RemoveNode(ClusterEndpoints endpoints, const std::string& node_id, bool is_forced,
                   bool accepts_loss) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json status, ReadClusterStatus(endpoints));
-  const auto lost_nodes =
-      status.value(json::json_pointer("/storage/lost_nodes"), std::set<std::string>());
-  if (!lost_nodes.contains(node_id)) SEQSPLIT_RETURN_IF_ERROR(FindMember(status, node_id));
+  SEQSPLIT_RETURN_IF_ERROR(FindMember(status, node_id));
   // The node that handles the request generates the new secret, so it is never the removed one.
   endpoints.urls.clear();
   std::set<std::string> storage_machines;

@@ -155,22 +155,12 @@ void CheckLostRecords(Report& report, const std::string& subject, const ClusterE
   }
   if (storage.value("may_have_lost_records", false)) {
     problems.emplace_back(
-        "several stores were emptied at once, replaced by backups or named in `seqsplit recover`, "
-        "so any record that only they held is lost");
+        "several stores were emptied at once or replaced by backups, so any record that only they "
+        "held is lost");
   }
-  std::string_view remedy =
-      "If the backup of a current member has them, restore it; that of a removed node cannot "
-      "rejoin. Then `seqsplit doctor --accept-loss` ends this report";
-  if (const auto nodes = storage.value("pending_handovers", std::vector<std::string>());
-      !nodes.empty()) {
-    problems.push_back(
-        fmt::format("a restore has undone the handover of the removed nodes {}, so they can hold "
-                    "the last copies of records",
-                    fmt::join(nodes, ", ")));
-    remedy =
-        "Restore and start those nodes, and wait until they have sent their records. If they have "
-        "no backup, `seqsplit doctor --accept-loss` ends this report";
-  }
+  const std::string_view remedy =
+      "If a backup, a set-aside store or a stopped node's data directory has them, run `seqsplit "
+      "merge` with it. Then `seqsplit doctor --accept-loss` ends this report";
   if (problems.empty()) return;
   const std::string problem = fmt::format("{}", fmt::join(problems, "; "));
   if (!accepts_loss)
@@ -240,6 +230,14 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
       fmt::format("{} of its records have too few copies. Repair adds them while enough storage "
                   "nodes run; replace no disk until this warning ends",
                   under_replicated_count));
+  for (const json& store : own_status->value("set_aside_stores", json::array())) {
+    Report::RecommendCheck(
+        false, subject,
+        fmt::format("it has set a store aside: {}. On its machine, run `seqsplit merge {}`, with "
+                    "--accept-loss if it is corrupt. Then delete that directory, which later "
+                    "deletions do not reach",
+                    store.value("reason", ""), store.value("path", "")));
+  }
   warn_if(storage.value("is_auditing", false), "it is still searching for lost records");
   CheckLostRecords(report, subject + " records", node_endpoints, storage, accepts_loss);
   const json failure = storage.value("storage_failure", json());

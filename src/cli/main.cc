@@ -24,6 +24,14 @@ seqsplit::Status RunAction(const seqsplit::CommandAction& action) {
                              "cannot write to standard output, so the result is incomplete");
 }
 
+// Releases up to 0.2.4 had the subcommands `restore` and `recover`.
+constexpr const char* kRestoreProcedures =
+    "Nothing was changed. Keep every data directory and backup.\n"
+    "- If a majority of the storage nodes still runs, start this node. It gets its records from "
+    "them, and `seqsplit merge PATH...` adds what only a backup has.\n"
+    "- Otherwise stop all nodes, and create a new cluster with `seqsplit init --restore PATH...`. "
+    "Name every backup and every surviving data directory. Then join the other machines to it.";
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
@@ -46,6 +54,11 @@ int main(int argument_count, char** arguments) {
   }
   if (argument_count == 1) {
     fmt::print(stderr, "{}", parser.help());
+    return 1;
+  }
+  if (const std::string_view name = arguments[1]; name == "restore" || name == "recover") {
+    fmt::print(stderr, "seqsplit: the subcommand \"{}\" no longer exists. {}\n", name,
+               kRestoreProcedures);
     return 1;
   }
   if (arguments[1][0] != '-' &&

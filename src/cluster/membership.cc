@@ -197,10 +197,6 @@ void Membership::RemoveMember(const NodeId& node) {
   SelectScheduler();
 }
 
-void Membership::RetainRemovals(const std::set<NodeId>& nodes) {
-  std::erase_if(removed_nodes_, [&](const NodeId& node) { return !nodes.contains(node); });
-}
-
 std::vector<wire::Member> Membership::ListMembers() const {
   std::vector<wire::Member> members;
   members.reserve(members_.size());

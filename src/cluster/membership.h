@@ -95,8 +95,6 @@ class Membership {
   // Drops `node` from the view and ignores it from then on. Idempotent. Removals are not stored
   // here, so the caller repeats them after a restart.
   void RemoveMember(const NodeId& node);
-  // Undoes the removals of all nodes but `nodes`.
-  void RetainRemovals(const std::set<NodeId>& nodes);
 
   // The reference stays valid, and the view is updated in place.
   const ClusterView& GetView() const { return view_; }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <utility>
 
 #include "base/overloaded.h"
@@ -74,8 +73,6 @@ struct NodeCore::Components {
       return session.AddLogEntry(LogEntry::Level::kError, "a message from node {} is dropped: {}",
                                  message.sender, status.error().message);
     }
-    if (envelope.has_late_handover())
-      return replication.HandleLateHandover(message.sender, envelope.late_handover());
     if (!replication.AdmitSender(message.sender, envelope)) return;
     if (envelope.follows_loss()) HandleInput(ConnectionReset{message.sender});
     if (envelope.body_case() == wire::Envelope::BODY_NOT_SET) return;
@@ -208,11 +205,8 @@ struct NodeCore::Components {
     session.is_model_replaced =
         is_model_replaced &&
         is_model_replaced(std::bind_front(&Replication::ListRegistryEntries, &replication));
-    std::set<NodeId> removed_nodes;
     for (const auto& [key, value] : replication.ListRegistryEntries(std::string(kRemovalKeyPrefix)))
-      removed_nodes.insert(key.substr(kRemovalKeyPrefix.size()));
-    membership.RetainRemovals(removed_nodes);
-    for (const NodeId& node : removed_nodes) membership.RemoveMember(node);
+      membership.RemoveMember(key.substr(kRemovalKeyPrefix.size()));
   }
 
   // The search runs again only when the memory of the computing nodes has changed.
@@ -292,14 +286,6 @@ const wire::MemberKeys& NodeCore::GetMemberKeys() const {
   return components_->replication.GetMemberKeys();
 }
 
-std::set<NodeId> NodeCore::ListLostNodes() const {
-  return components_->replication.ListLostNodes();
-}
-
-KeyFingerprints NodeCore::ListPendingHandovers() const {
-  return components_->replication.ListPendingHandovers();
-}
-
 KeyFingerprints NodeCore::ListUnrecordedKeys() const {
   return components_->replication.ListUnrecordedKeys();
 }
@@ -321,8 +307,8 @@ bool NodeCore::HasLease() const { return components_->replication.HasLease(); }
 
 bool NodeCore::CanCommit() const { return components_->replication.ReachesTwoStores(); }
 
-std::optional<Error> NodeCore::GetStopReason() const {
-  return components_->replication.GetStopReason();
+const std::optional<RejoinRequest>& NodeCore::GetRejoinRequest() const {
+  return components_->replication.GetRejoinRequest();
 }
 
 int64_t NodeCore::CountCacheBytes() const { return components_->worker.GetCache().CountBytes(); }

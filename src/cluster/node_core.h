@@ -8,6 +8,7 @@
 #include "cluster/outbox.h"
 #include "cluster/peer_identity.h"
 #include "cluster/planner.h"
+#include "cluster/rejoin_request.h"
 #include "cluster/session_context.h"
 #include "cluster/timing.h"
 
@@ -76,8 +77,6 @@ class NodeCore {
   bool IsAdmitted(const NodeId& node) const;
   const wire::MemberKeys& GetMemberKeys() const;
   KeyFingerprints ListUnrecordedKeys() const;
-  KeyFingerprints ListPendingHandovers() const;
-  std::set<NodeId> ListLostNodes() const;
 
   // Each change of the settings gives a new pointer, and assigns a new value to the planner.
   const std::shared_ptr<const ClusterSettings>& GetSettings() const;
@@ -96,8 +95,7 @@ class NodeCore {
   // True if this node can commit the tokens of its open streams, which needs no lease.
   bool CanCommit() const;
 
-  // Returns why the process has to exit, if it has to.
-  std::optional<Error> GetStopReason() const;
+  const std::optional<RejoinRequest>& GetRejoinRequest() const;
 
   // True if this node runs no task and serves no stream, so a draining node can exit.
   bool IsIdle() const;

@@ -5,11 +5,8 @@
 
 #include "cluster/catalog/confirmed_reads.h"
 #include "cluster/catalog/identity_check.h"
-#include "cluster/catalog/late_handover.h"
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
-#include "cluster/catalog/restore_check.h"
-#include "cluster/catalog/restored_members.h"
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
@@ -39,22 +36,18 @@ struct Replication::Components {
             context, [this](Instant time) { return repair.IsRepairedUpTo(time); },
             std::bind_front(&RecordRepair::HasPendingRepairs, &repair)),
         lease(context, sync),
-        restore_check(context, sync, lease),
         responder(context, sync),
         confirmed_reads(context, sync, lease),
         admission(context, sync, lease, settings.admission),
-        late_handover_sender(context, replica, lease, admission),
-        late_handover_receiver(context, replica, repair, lease),
         reconfiguration({context, sync, lease}, admission),
         cancellation_finalizer({context, sync, lease}),
-        identity_check(context),
+        identity_check(context, lease),
         open_records(context, sync, lease),
         key_resolver(context, lease, replica),
         background_monitor(context, replica, open_records),
         calls({context, sync, lease}, open_records) {
     if (!context.storage_set.GetMembers().empty())
       MergeInitialEntries(settings.initial_registry_entries);
-    SaveBackupMembers(context, admission.GetMemberKeys());
     if (!settings.has_seed) reconfiguration.ClaimFounderRole();
     if (context.storage_set.AwaitsUpgrade()) AnnounceLegacyRetention(context, settings);
     UpdateUpgradeState(context);
@@ -119,12 +112,9 @@ struct Replication::Components {
   KeyAnnouncer key_announcer;
   CatalogSync sync;
   CatalogLease lease;
-  RestoreCheck restore_check;
   QuorumResponder responder;
   ConfirmedReads confirmed_reads;
   PeerAdmission admission;
-  LateHandoverSender late_handover_sender;
-  LateHandoverReceiver late_handover_receiver;
   Reconfiguration reconfiguration;
   CancellationFinalizer cancellation_finalizer;
   IdentityCheck identity_check;
@@ -161,8 +151,6 @@ void Replication::HandleTick() {
   parts.reconfiguration.HandleTick();
   parts.retainer.HandleTick();
   parts.handover.HandleTick();
-  parts.late_handover_sender.HandleTick();
-  parts.late_handover_receiver.HandleTick();
   parts.repair.UpdatePendingRepairs();
   parts.audit.HandleTick();
   parts.announcer.HandleTick();
@@ -220,11 +208,9 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
       parts.confirmed_reads.HandleReply(sender, message.digest_reply());
       break;
     case wire::ReplicationMessage::kSyncRequest:
-      parts.restore_check.CheckPeerStatus(sender, message.sync_request().status());
       parts.sync.HandleRequest(address, message.sync_request());
       break;
     case wire::ReplicationMessage::kSyncReply:
-      parts.restore_check.CheckPeerStatus(sender, message.sync_reply().status());
       parts.sync.HandleReply(sender, message);
       parts.UpdateLease();
       break;
@@ -248,21 +234,8 @@ void Replication::SetRetentionPeriod(Duration retention_period) {
 }
 
 bool Replication::AdmitSender(const NodeId& sender, const wire::Envelope& envelope) {
-  return components_->identity_check.AdmitSender(sender, envelope.identity()) &&
+  return components_->identity_check.AdmitSender(sender, envelope) &&
          components_->admission.FilterIncomingMessage(sender, envelope);
-}
-
-void Replication::HandleLateHandover(const NodeId& sender,
-                                     const wire::LateHandoverMessage& message) {
-  if (message.has_accepting_disk_id()) {
-    components_->late_handover_sender.HandleReply(sender, message);
-  } else {
-    components_->late_handover_receiver.HandleRequest(sender, message);
-  }
-}
-
-KeyFingerprints Replication::ListPendingHandovers() const {
-  return seqsplit::ListPendingHandovers(components_->context.catalog);
 }
 
 void Replication::StampOutgoingMessages() {
@@ -291,30 +264,18 @@ const wire::MemberKeys& Replication::GetMemberKeys() const {
   return components_->admission.GetMemberKeys();
 }
 
-std::set<NodeId> Replication::ListLostNodes() const {
-  const ReplicationContext& context = components_->context;
-  std::set<NodeId> nodes;
-  for (const auto& lost : context.storage_set.GetConfiguration().identity().lost_nodes()) {
-    const NodeId& node = lost.node_id();
-    if (!context.storage_set.GetMembers().contains(node) && !context.catalog.IsRemoved(node))
-      nodes.insert(node);
-  }
-  return nodes;
-}
-
 KeyFingerprints Replication::ListUnrecordedKeys() const {
   return components_->admission.ListUnrecordedKeys();
 }
 
-std::optional<Error> Replication::GetStopReason() const {
-  return components_->identity_check.GetStopReason();
+const std::optional<RejoinRequest>& Replication::GetRejoinRequest() const {
+  return components_->context.rejoin_request;
 }
 
 void Replication::HandleCall(CallId call_id, const ClientCall& call) {
   if (const auto* retain = std::get_if<RetainRecordCall>(&call))
     return components_->retainer.Start(call_id, *retain);
   if (std::holds_alternative<AcceptRecordLossCall>(call)) {
-    components_->late_handover_receiver.AcceptLoss();
     return components_->audit.AcceptLoss(call_id);
   }
   const auto* read = std::get_if<ReadRegistryCall>(&call);
@@ -395,9 +356,6 @@ nlohmann::json Replication::DescribeStatus() const {
   const wire::StoreStatus& status = store.GetStatus();
   const wire::Configuration& configuration = components_->context.storage_set.GetConfiguration();
   const std::vector<NodeId> voters = ListVoters(configuration.nodes());
-  std::vector<NodeId> pending_handovers;
-  for (const auto& [node, key_fingerprint] : ListPendingHandovers())
-    pending_handovers.push_back(node);
   return {{"storage_duty", status.accepts_writes()},
           {"storage_failure",
            store.GetFailure() ? nlohmann::json(store.GetFailure()->message) : nlohmann::json()},
@@ -414,8 +372,6 @@ nlohmann::json Replication::DescribeStatus() const {
           {"founder", voters.empty() ? nlohmann::json() : nlohmann::json(voters.front())},
           {"voters", voters},
           {"missing_nodes", components_->lease.ListMissingNodes()},
-          {"lost_nodes", ListLostNodes()},
-          {"pending_handovers", pending_handovers},
           {"record_count", components_->replica.GetRecords().size()},
           {"unfinished_background_count", components_->replica.GetUnfinishedBackgroundIds().size()},
           {"lost_record_count", components_->audit.CountLostRecords()},

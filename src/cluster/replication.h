@@ -10,6 +10,7 @@
 #include "cluster/outbox.h"
 #include "cluster/peer_identity.h"
 #include "cluster/record_service.h"
+#include "cluster/rejoin_request.h"
 #include "cluster/view.h"
 
 namespace seqsplit {
@@ -43,10 +44,6 @@ class Replication : public RecordService {
 
   // Returns false if the body of `envelope` must be dropped.
   bool AdmitSender(const NodeId& sender, const wire::Envelope& envelope);
-  // Takes the place of AdmitSender and HandleMessage for this type, whose sender can be removed.
-  void HandleLateHandover(const NodeId& sender, const wire::LateHandoverMessage& message);
-  // Returns the removed nodes whose records the cluster awaits; see catalog/restored_members.h.
-  KeyFingerprints ListPendingHandovers() const;
   // Adds this node's identity to each message in the outbox, and drops what is not for members.
   void StampOutgoingMessages();
 
@@ -56,12 +53,8 @@ class Replication : public RecordService {
   bool IsAdmitted(const NodeId& node) const;
   const wire::MemberKeys& GetMemberKeys() const;
   KeyFingerprints ListUnrecordedKeys() const;
-  // Returns the nodes that `seqsplit recover` declared lost, and that have neither joined again nor
-  // been removed. Those that joined after a restored backup are not among the known members.
-  std::set<NodeId> ListLostNodes() const;
 
-  // Returns why the process has to exit, if it has to.
-  std::optional<Error> GetStopReason() const;
+  const std::optional<RejoinRequest>& GetRejoinRequest() const;
 
   // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall and the calls on
   // the registry, and ignores other calls. Each gets exactly one event unless it is closed. It

@@ -123,10 +123,8 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
         state_.last_dial_rejection = rejection.what();
         state_.LogRejection(rejection.what());
         retry_delay = kRejectedRetryDelay;
-        if (dynamic_cast<const RemovalError*>(&rejection) != nullptr)
-          ReportEvent(PeerEvent::kRemovalReported);
-        if (dynamic_cast<const ExclusionError*>(&rejection) != nullptr)
-          ReportEvent(PeerEvent::kExclusionReported);
+        if (const auto* reported = dynamic_cast<const ReportedRejectionError*>(&rejection))
+          ReportEvent(reported->event);
       } catch (const boost::system::system_error& failure) {
         spdlog::trace("channel {} to node {}: {}", std::to_underlying(channel_), peer_,
                       failure.what());

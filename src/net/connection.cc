@@ -71,22 +71,46 @@ asio::awaitable<void> Connection::Dial(std::string address, std::string expected
   co_await ReadHello();
   timeout_timer_.cancel();
 
-  if (!peer_hello_.rejection().empty()) {
-    const std::string message =
-        fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection());
-    if (HasListedKey(credentials_.trust.member_keys, expected_peer) &&
-        !credentials_.trust.removed_nodes.contains(expected_peer)) {
-      if (peer_hello_.is_removal()) throw RemovalError(message);
-      if (peer_hello_.is_exclusion()) throw ExclusionError(message);
-    }
-    throw RejectionError(message);
-  }
+  if (!peer_hello_.rejection().empty()) ThrowRejection(address, expected_peer);
   if (const std::string rejection = FindRejection(); !rejection.empty()) {
     throw RejectionError(fmt::format("{} is not accepted: {}", address, rejection));
   }
   if (!expected_peer.empty() && peer_hello_.node_id() != expected_peer) {
     throw RejectionError(fmt::format("{} is node {}, but node {} was expected", address,
                                      peer_hello_.node_id(), expected_peer));
+  }
+}
+
+void Connection::ThrowRejection(const std::string& address, const std::string& peer) const {
+  const PeerTrust& trust = credentials_.trust;
+  const std::string message =
+      fmt::format("{} rejects this node: {:?}", address, peer_hello_.rejection());
+  const auto is_proved = [&](const std::string& token) {
+    return HasPeerProof(peer_hello_.successor_proofs(), token);
+  };
+  if (std::ranges::any_of(trust.successor_tokens, is_proved)) {
+    throw ReportedRejectionError(message, is_proved(trust.successor_tokens.back())
+                                              ? PeerEvent::kSuccessorProved
+                                              : PeerEvent::kSuccessorClaimed);
+  }
+  if (HasListedKey(trust.member_keys, peer) && !trust.removed_nodes.contains(peer)) {
+    if (peer_hello_.is_removal())
+      throw ReportedRejectionError(message, PeerEvent::kRemovalReported);
+    if (peer_hello_.is_exclusion())
+      throw ReportedRejectionError(message, PeerEvent::kExclusionReported);
+  }
+  throw RejectionError(message);
+}
+
+void Connection::AddSuccessorProofs(wire::Hello& hello) const {
+  const PeerTrust& trust = credentials_.trust;
+  if (peer_hello_.cluster_id() == trust.cluster_id) return;
+  for (const auto& [cluster_id, tokens] : trust.predecessor_tokens) {
+    if (cluster_id == 0 ? hello.rejection() != kSecretRejection
+                        : cluster_id != peer_hello_.cluster_id())
+      continue;
+    for (const std::string& token : tokens)
+      hello.add_successor_proofs(ComputeProof(token, is_server_));
   }
 }
 
@@ -97,7 +121,7 @@ asio::awaitable<void> Connection::Accept() {
   hello.set_rejection(FindRejection());
   hello.set_is_removal(credentials_.trust.reported_removals.contains(peer_hello_.node_id()));
   hello.set_is_exclusion(credentials_.trust.has_lease && hello.rejection() == kSecretRejection);
-  if (hello.rejection().empty()) AddIdentity(hello);
+  hello.rejection().empty() ? AddIdentity(hello) : AddSuccessorProofs(hello);
   co_await WriteHello(hello);
   timeout_timer_.cancel();
   if (!hello.rejection().empty()) throw RejectionError(hello.rejection());
@@ -116,29 +140,39 @@ bool Connection::HasListedKey(const std::map<std::string, std::string>& keys,
   return listed != keys.end() && listed->second == peer_key_fingerprint_;
 }
 
+bool Connection::HasPeerProof(const google::protobuf::RepeatedPtrField<std::string>& proofs,
+                              const std::string& secret) const {
+  const std::string expected_proof = ComputeProof(secret, !is_server_);
+  return std::ranges::any_of(proofs, [&](const std::string& proof) {
+    return proof.size() == expected_proof.size() &&
+           CRYPTO_memcmp(proof.data(), expected_proof.data(), proof.size()) == 0;
+  });
+}
+
 PeerProof Connection::GetPeerProof() const {
   const PeerTrust& trust = credentials_.trust;
-  const std::string expected_proof = ComputeProof(trust.secrets.back(), !is_server_);
-  const bool knows_secret =
-      std::ranges::any_of(peer_hello_.secret_proofs(), [&](const std::string& proof) {
-        return proof.size() == expected_proof.size() &&
-               CRYPTO_memcmp(proof.data(), expected_proof.data(), proof.size()) == 0;
-      });
-  return {peer_key_fingerprint_,
-          knows_secret || HasListedKey(trust.trusted_keys, peer_hello_.node_id())};
+  return {peer_key_fingerprint_, HasPeerProof(peer_hello_.secret_proofs(), trust.secrets.back()) ||
+                                     HasListedKey(trust.trusted_keys, peer_hello_.node_id())};
 }
 
 std::string Connection::FindRejection() const {
   const PeerTrust& trust = credentials_.trust;
   const std::string& peer = peer_hello_.node_id();
+  if (const uint64_t cluster_id = peer_hello_.cluster_id();
+      cluster_id != 0 && cluster_id != trust.cluster_id &&
+      trust.predecessor_tokens.contains(cluster_id)) {
+    return fmt::format(
+        "node {:?} belongs to cluster {:016x}, which a restore has replaced; stop it, and run "
+        "`seqsplit merge` with its data directory",
+        peer, cluster_id);
+  }
   if (trust.removed_nodes.contains(peer)) {
-    if (!peer_hello_.is_sender_removed() || !HasListedKey(trust.handover_keys, peer)) {
-      return fmt::format(
-          "node {} was removed; to join again, erase its data directory and configuration file "
-          "once `seqsplit doctor` passes on a member",
-          peer);
-    }
-  } else if (!GetPeerProof().knows_secret && !HasListedKey(trust.member_keys, peer)) {
+    return fmt::format(
+        "node {} was removed; to join again, erase its data directory and configuration file "
+        "once `seqsplit doctor` passes on a member",
+        peer);
+  }
+  if (!GetPeerProof().knows_secret && !HasListedKey(trust.member_keys, peer)) {
     return kSecretRejection;
   }
   if (peer_hello_.protocol_version() != kProtocolVersion) {
@@ -184,7 +218,7 @@ void Connection::AddIdentity(wire::Hello& hello) const {
   hello.set_node_id(credentials_.node_id);
   hello.set_peer_address(credentials_.advertised_address);
   hello.set_is_address_detected(credentials_.is_address_detected);
-  hello.set_is_sender_removed(credentials_.trust.is_self_removed);
+  hello.set_cluster_id(credentials_.trust.cluster_id);
   for (const std::string& secret : credentials_.trust.secrets) {
     hello.add_secret_proofs(ComputeProof(secret, is_server_));
   }

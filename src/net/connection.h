@@ -21,14 +21,12 @@ struct RejectionError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// A member rejects this node as removed.
-struct RemovalError : RejectionError {
-  using RejectionError::RejectionError;
-};
+// An authenticated rejection, which the transport reports as `event`.
+struct ReportedRejectionError : RejectionError {
+  ReportedRejectionError(const std::string& message, PeerEvent reported_event)
+      : RejectionError(message), event(reported_event) {}
 
-// A member with a lease rejects this node's key and secrets.
-struct ExclusionError : RejectionError {
-  using RejectionError::RejectionError;
+  PeerEvent event;
 };
 
 // What authenticates this node and its peers.
@@ -75,6 +73,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void CloseAfter(std::chrono::milliseconds timeout);
   std::string ComputeProof(const std::string& secret, bool is_from_server) const;
   bool HasListedKey(const std::map<std::string, std::string>& keys, const std::string& peer) const;
+  bool HasPeerProof(const google::protobuf::RepeatedPtrField<std::string>& proofs,
+                    const std::string& secret) const;
+  void AddSuccessorProofs(wire::Hello& hello) const;
+  [[noreturn]] void ThrowRejection(const std::string& address, const std::string& peer) const;
   void AddIdentity(wire::Hello& hello) const;
   asio::awaitable<void> ShakeHands();
   asio::awaitable<void> WriteHello(const wire::Hello& hello);

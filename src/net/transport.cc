@@ -54,7 +54,7 @@ class TlsTransport final : public Transport {
   }
 
   void AddPeer(const std::string& node, const std::string& address) override {
-    if (node == state_.credentials.node_id || IsRefused(node)) return;
+    if (node == state_.credentials.node_id || IsRemoved(node)) return;
     const auto [entry, is_new] = peers_.try_emplace(node);
     Peer& peer = entry->second;
     if (is_new) StartSenders(node, peer);
@@ -89,12 +89,10 @@ class TlsTransport final : public Transport {
 
   void SetTrust(PeerTrust trust) override {
     if (trust == state_.credentials.trust) return;
-    const PeerTrust previous = std::exchange(state_.credentials.trust, std::move(trust));
+    state_.credentials.trust = std::move(trust);
     std::erase_if(peers_, [&](const auto& entry) {
       const auto& [node, peer] = entry;
-      // A handover gets none of the frames that were queued before the removal.
-      const bool is_removed =
-          IsRefused(node) || (IsRemoved(node) && !previous.removed_nodes.contains(node));
+      const bool is_removed = IsRemoved(node);
       for (const auto& sender : peer.senders) is_removed ? sender->Stop() : sender->CheckTrust();
       for (const auto& connection : peer.inbound) {
         if (connection && (is_removed || !connection->FindRejection().empty())) connection->Close();
@@ -117,7 +115,7 @@ class TlsTransport final : public Transport {
   std::vector<std::string> ListConnectedPeers() const override {
     std::vector<std::string> nodes;
     for (const auto& [node, peer] : peers_) {
-      if (peer.IsConnected() && !IsRemoved(node)) nodes.push_back(node);
+      if (peer.IsConnected()) nodes.push_back(node);
     }
     return nodes;
   }
@@ -175,10 +173,6 @@ class TlsTransport final : public Transport {
 
   bool IsRemoved(const std::string& node) const {
     return state_.credentials.trust.removed_nodes.contains(node);
-  }
-
-  bool IsRefused(const std::string& node) const {
-    return IsRemoved(node) && !state_.credentials.trust.handover_keys.contains(node);
   }
 
   // No frame that was queued for one key is sent to another, or is attributed to another.

@@ -51,10 +51,12 @@ struct PeerTrust {
   std::map<std::string, std::string> member_keys;
   // The `removed_nodes` whose rejection says so, which stops them for good.
   std::set<std::string> reported_removals;
-  // The keys of the `removed_nodes` that still have records to hand over. Such a node is accepted
-  // once it declares its removal. The caller must restrict its frames to that handover.
-  std::map<std::string, std::string> handover_keys;
-  bool is_self_removed = false;
+  uint64_t cluster_id = 0;
+  // A cluster that was restored from this one proves one of these. In the order of `secrets`.
+  std::vector<std::string> successor_tokens;
+  // By cluster ID, the `successor_tokens` of the clusters that this one was restored from. Their
+  // nodes are rejected. Those under ID 0 are proved to every peer that has a wrong secret.
+  std::map<uint64_t, std::vector<std::string>> predecessor_tokens;
   bool has_lease = false;  // The secrets and keys are then those of a majority.
 
   bool operator==(const PeerTrust&) const = default;
@@ -87,6 +89,10 @@ enum class PeerEvent : uint8_t {
   kAuthenticated,      // The peer's PeerProof is new. Precedes every frame of that connection.
   kRemovalReported,    // The peer, a member, rejects this node as removed.
   kExclusionReported,  // The peer, a member with a lease, knows neither this node's key nor secret.
+  // The node at the peer's address has proved the successor token of the newest secret.
+  kSuccessorProved,
+  // The same for a replaced secret, which a removed machine knows too.
+  kSuccessorClaimed,
 };
 
 // Called on the event loop, never from inside a Transport method. They may call any method.

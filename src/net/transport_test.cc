@@ -90,27 +90,27 @@ TEST_F(TransportTest, DeliversFramesInOrderWithTheirAttachments) {
   EXPECT_THAT(second.events, ElementsAre(PeerEvent::kAuthenticated, PeerEvent::kConnected));
 }
 
-TEST_F(TransportTest, RemovedNodeConnectsOnlyWithAHandoverKeyAndAfterItDeclaresItsRemoval) {
-  TestNode& member = StartNode("member");
-  TestNode& removed = StartNode("removed");
-  ASSERT_TRUE(Connect(removed, member));
-  const std::string key = member.transport->ListPeerProofs().at("removed").key_fingerprint;
-  PeerTrust trust{.secrets = {"first secret", "second secret"},
-                  .removed_nodes = {"removed"},
-                  .handover_keys = {{"removed", key}}};
-  member.transport->SetTrust(trust);
-  ASSERT_TRUE(RunUntil([&] { return removed.IsRejected(); }));
-  const PeerTrust removed_trust{.secrets = {"first secret"}, .is_self_removed = true};
-  EXPECT_FALSE(Connect(StartNode("removed", removed_trust), member)) << "it has another key";
-
-  removed.transport->SetTrust(removed_trust);
-  ASSERT_TRUE(RunUntil([&] { return removed.IsConnected(); }));
-  removed.transport->Send("member", Channel::kControl, {"offer"});
-  ASSERT_TRUE(RunUntil([&] { return !member.frames.empty(); }));
-  EXPECT_FALSE(member.IsConnected()) << "a removed node is never listed";
-  trust.handover_keys.clear();
-  member.transport->SetTrust(trust);
-  EXPECT_TRUE(RunUntil([&] { return !removed.IsConnected(); }));
+TEST_F(TransportTest, ReportsASuccessorOnlyIfItProvesAToken) {
+  const auto list_events = [&](const std::string& secret, uint64_t cluster_id,
+                               const std::string& token) {
+    TestNode& client = StartNode("old", {.secrets = {"replaced secret", "newest secret"},
+                                         .cluster_id = 1,
+                                         .successor_tokens = {"replaced token", "newest token"}});
+    const TestNode& server = StartNode(
+        "new",
+        {.secrets = {secret}, .cluster_id = 2, .predecessor_tokens = {{cluster_id, {token}}}});
+    client.transport->AddPeer("member", server.transport->GetAdvertisedAddress());
+    EXPECT_TRUE(RunUntil([&] { return client.IsRejected(); }));
+    EXPECT_THAT(server.events, IsEmpty());
+    return client.events;
+  };
+  EXPECT_THAT(list_events("new", 1, "newest token"), ElementsAre(PeerEvent::kSuccessorProved));
+  EXPECT_THAT(list_events("new", 0, "newest token"), ElementsAre(PeerEvent::kSuccessorProved));
+  EXPECT_THAT(list_events("newest secret", 1, "newest token"),
+              ElementsAre(PeerEvent::kSuccessorProved));
+  EXPECT_THAT(list_events("new", 1, "replaced token"), ElementsAre(PeerEvent::kSuccessorClaimed));
+  EXPECT_THAT(list_events("new", 1, "wrong token"), IsEmpty());
+  EXPECT_THAT(list_events("new", 3, "newest token"), IsEmpty());
 }
 
 TEST_F(TransportTest, ReportsActivityWhileALargeFrameArrives) {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/crypto.h"
+#include "cluster/predecessors.h"
 
 namespace seqsplit {
 namespace {
@@ -24,11 +25,9 @@ std::vector<const wire::Removal*> SortRemovals(const wire::NodeState& state) {
   return removals;
 }
 
-// A node without a store keeps removals only in its state, and a restore of the storage nodes can
-// undo them. Under a lease its catalog has every confirmed one.
+// The state file outlasts a change of epoch. Under a lease the catalog has every confirmed removal.
 void DropUndoneRemovals(const NodeCore& core, wire::NodeState& state) {
-  const ClusterView& view = core.GetMembership().GetView();
-  if (view.nodes.at(view.self).stores_records || !core.HasLease()) return;
+  if (!core.HasLease()) return;
   std::map<NodeId, wire::Removal> confirmed_removals;
   for (const auto& [key, value] : core.ListRegistryEntries(std::string(kRemovalKeyPrefix)))
     confirmed_removals[key.substr(kRemovalKeyPrefix.size())].ParseFromString(value);
@@ -37,7 +36,7 @@ void DropUndoneRemovals(const NodeCore& core, wire::NodeState& state) {
     if (entry->second.secret() == confirmed_removals[entry->first].secret()) {
       ++entry;
     } else {
-      spdlog::info("a restore or a recovery has undone the removal of node {}", entry->first);
+      spdlog::info("the cluster's current epoch has no removal of node {}", entry->first);
       entry = removals.erase(entry);
     }
   }
@@ -62,7 +61,9 @@ PeerTrust BuildPeerTrust(const std::string& configured_secret, const wire::NodeS
     trust.trusted_keys = {removal->trusted_keys().begin(), removal->trusted_keys().end()};
   }
   for (const auto& [node, removal] : state.removals()) trust.removed_nodes.insert(node);
-  trust.is_self_removed = state.is_removed();
+  trust.cluster_id = state.member_keys().cluster_id();
+  for (const std::string& secret : trust.secrets)
+    trust.successor_tokens.push_back(ComputeSuccessorToken(secret));
   return trust;
 }
 
@@ -72,8 +73,6 @@ void CopyMemberState(const NodeCore& core, wire::NodeState& state) {
   *state.mutable_member_keys() = core.GetMemberKeys();
   const KeyFingerprints unrecorded_keys = core.ListUnrecordedKeys();
   *state.mutable_unrecorded_keys() = {unrecorded_keys.begin(), unrecorded_keys.end()};
-  const std::set<NodeId> lost_nodes = core.ListLostNodes();
-  state.mutable_lost_nodes()->Assign(lost_nodes.begin(), lost_nodes.end());
   DropUndoneRemovals(core, state);
   for (const auto& [key, value] : core.ListRegistryEntries(std::string(kRemovalKeyPrefix))) {
     const NodeId node = key.substr(kRemovalKeyPrefix.size());
@@ -121,8 +120,7 @@ PeerIdentities BuildPeerIdentities(const std::map<NodeId, PeerProof>& proofs,
 }
 
 Result<WriteRegistryCall> BuildRemovalEntry(const wire::NodeState& state, const NodeId& node) {
-  if (std::ranges::count(state.lost_nodes(), node) == 0)
-    SEQSPLIT_RETURN_IF_ERROR(CheckMember(state, node));
+  SEQSPLIT_RETURN_IF_ERROR(CheckMember(state, node));
   if (node == state.node_id()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "node {} cannot remove itself; send the request to another node", node);

@@ -29,8 +29,8 @@ PeerTrust BuildPeerTrust(const std::string& configured_secret, const wire::NodeS
 // Copies the members and their keys to `state`, and adds the registry's removals and secrets.
 void CopyMemberState(const NodeCore& core, wire::NodeState& state);
 
-// Returns the removals that the members learn from `core`. The state file of a node without a store
-// can have others, which a restore or a recovery has undone.
+// Returns the removals that the members learn from `core`. The state file can have others, from
+// another epoch.
 std::set<NodeId> ListCatalogRemovals(const NodeCore& core);
 
 AdmissionSettings BuildAdmissionSettings(std::string key_fingerprint, std::string configured_secret,

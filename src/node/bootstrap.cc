@@ -3,13 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
-#include <set>
 #include <thread>
 
 #include "base/file.h"
 #include "model/hub_download.h"
 #include "net/certificate.h"
-#include "node/administration.h"
 #include "node/https_certificate.h"
 #include "node/models/model_check.h"
 #include "node/models/model_copies.h"
@@ -20,7 +18,6 @@ namespace {
 
 constexpr std::chrono::seconds kSeedTimeout(15);
 constexpr std::chrono::milliseconds kSeedQueryPeriod(100);
-constexpr std::chrono::seconds kRemovalQueryTimeout(3);
 constexpr const char* kNodeKeyFileName = "node.key";
 
 Result<std::string> LoadNodeKey(const NodeSettings& settings) {
@@ -74,36 +71,6 @@ Status PrepareCertificate(const NodeSettings& settings, const wire::NodeState& s
   if (status || status.error().code != ErrorCode::kNotFound) return status;
   return RunWithPeers(settings, state, private_key,
                       [&](PeerClient& client) { return RequestCertificate(client, settings); });
-}
-
-// Returns false if no member that runs has the removal, or if none is known.
-Result<bool> QueryOwnRemoval(const std::filesystem::path& data_directory,
-                             const wire::NodeState& state) {
-  const auto self = std::ranges::find(state.members(), state.node_id(), &wire::Member::node_id);
-  // Only a recorded key makes a report credible. A new node's own key can still be unrecorded.
-  const auto& keys = state.member_keys().keys();
-  if (self == state.members().end() || keys.size() == keys.count(state.node_id())) return false;
-  // The members connect to the advertised address later, and only outgoing connections are needed
-  // now.
-  NodeSettings settings{.node_id = state.node_id(),
-                        .peer_listen_address = {"127.0.0.1", 0},
-                        .secret = GenerateClusterSecret()};
-  SEQSPLIT_ASSIGN_OR_RETURN(settings.peer_address, ParseHostPort(self->peer_address()));
-  const std::string private_key =
-      ReadFile(data_directory / kNodeKeyFileName).value_or(GeneratePrivateKey());
-  boost::asio::io_context event_loop(1);
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<PeerNetwork> network,
-                            PeerNetwork::Start(event_loop, settings, private_key, state));
-  bool is_removed = false;
-  std::set<NodeId> settled_nodes = {state.node_id()};
-  network->SubscribeToEvents([&](const NodeId& peer, PeerEvent event) {
-    is_removed |= event == PeerEvent::kRemovalReported;
-    if (event == PeerEvent::kAuthenticated || event == PeerEvent::kRefused)
-      settled_nodes.insert(peer);
-    if (is_removed || std::ssize(settled_nodes) == state.members_size()) event_loop.stop();
-  });
-  event_loop.run_for(kRemovalQueryTimeout);
-  return is_removed;
 }
 
 // Fails unless the model at `chosen.location` still has the hash of `chosen.identity`.
@@ -259,17 +226,6 @@ Result<wire::MemberList> QuerySeed(const NodeSettings& settings) {
             fmt::join(settings.seed_addresses, ", "), FormatHostPort(settings.peer_address));
       }));
   return member_list;
-}
-
-Status CheckNodeIsNotRemoved(const std::filesystem::path& data_directory) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const wire::NodeState state, ReadNodeState(data_directory));
-  if (!state.is_removed()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_removed, QueryOwnRemoval(data_directory, state));
-    if (!is_removed) return {};
-  }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "node {} was removed from its cluster; run this command on a member",
-                   state.node_id());
 }
 
 void ServeMemberList(PeerNetwork& network, const StateFile& state_file,

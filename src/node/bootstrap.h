@@ -31,10 +31,6 @@ Status CommitModelTrial(const NodeSettings& settings, StateFile& state_file);
 // accept each other, and with kUnavailable if no member admits this node within a few seconds.
 Result<wire::MemberList> QuerySeed(const NodeSettings& settings);
 
-// Connects to the members that the stopped node of `data_directory` knows, for a few seconds at
-// most. Fails with kInvalidArgument if one rejects that node as removed, now or while it last ran.
-Status CheckNodeIsNotRemoved(const std::filesystem::path& data_directory);
-
 // Answers other nodes' QuerySeed. `state_file` must outlive the network.
 void ServeMemberList(PeerNetwork& network, const StateFile& state_file,
                      std::function<bool(const NodeId&)> is_admitted);

@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <ctime>
 
+#include "cluster/predecessors.h"
 #include "node/administration.h"
 #include "node/storage/store_origin.h"
 
@@ -16,6 +17,8 @@ namespace {
 constexpr size_t kMaxHeldInputCount = 4096;
 // After this long without the ability to commit, the streams are better served by another node.
 constexpr Duration kCutOffTimeout = std::chrono::milliseconds(500);
+// A removed machine can claim to be a successor, so that stops only a node without a majority.
+constexpr Duration kSuccessorClaimTimeout = std::chrono::seconds(10);
 
 // Unlike steady_clock, this clock runs while the machine is suspended, so leases expire.
 Instant ReadBootClock() {
@@ -50,6 +53,7 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
                 ? LoadSnapshotAndCheckOrigin(*store, dependencies_.settings.data_directory)
                 : store->LoadSnapshot(),
             ReadBootClock()),
+      last_lease_time_(ReadBootClock()),
       calls_([this](CoreInput input) { PostInput(std::move(input)); }),
       store_(std::move(store),
              [this](std::vector<StoreEvent> events) {
@@ -101,6 +105,7 @@ void CoreDriver::ApplyInput(CoreInput input) {
 void CoreDriver::ApplyTick() {
   ApplyInput(Tick{});
   const Instant now = ReadBootClock();
+  if (core_.HasLease()) last_lease_time_ = now;
   if (core_.CanCommit()) last_commit_capable_time_ = now;
   calls_.SetCutOff(now - last_commit_capable_time_ > kCutOffTimeout);
 }
@@ -135,13 +140,14 @@ void CoreDriver::SynchronizeMembers() {
   PeerTrust trust =
       BuildPeerTrust(dependencies_.settings.secret, dependencies_.state_file.GetState());
   trust.has_lease = core_.HasLease();
-  // Without a lease, a node without a store cannot tell whether a restore has undone a removal.
+  // Without a lease, a node without a store cannot tell whether its epoch is current.
   if (trust.has_lease || dependencies_.settings.stores_records)
     trust.reported_removals = ListCatalogRemovals(core_);
-  if (dependencies_.settings.stores_records) trust.handover_keys = core_.ListPendingHandovers();
+  trust.predecessor_tokens =
+      ParsePredecessorTokens(core_.ListRegistryEntries(std::string(kPredecessorKeyPrefix)));
   const bool has_new_trust = std::exchange(trust_, trust) != trust;
   if (has_new_trust) {
-    dependencies_.network.SetTrust(trust);
+    transport.SetTrust(trust);
     boost::asio::post(dependencies_.event_loop, [this] { ReportPeerIdentities(); });
   }
   if (!has_new_members && !has_new_trust) return;
@@ -169,6 +175,13 @@ void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
       return ReportPeerIdentities();
     case PeerEvent::kExclusionReported:
       if (excluding_nodes_.insert(peer).second) ReportPeerIdentities();
+      return;
+    case PeerEvent::kSuccessorProved:
+      has_successor_ = true;
+      return dependencies_.state_file.UpdateState(
+          [](wire::NodeState& state) { state.set_has_successor(true); });
+    case PeerEvent::kSuccessorClaimed:
+      has_successor_ |= ReadBootClock() - last_lease_time_ > kSuccessorClaimTimeout;
       return;
     case PeerEvent::kConnected:
       if (excluding_nodes_.erase(peer) > 0) ReportPeerIdentities();

@@ -46,6 +46,9 @@ class CoreDriver {
   // Adopts the registry's removals and secrets, and the core's members and their keys.
   void SynchronizeMembers();
 
+  // True if a cluster that was restored from this one has replaced it, so this node has to exit.
+  bool HasSuccessor() const { return has_successor_; }
+
   const NodeCore& GetCore() const { return core_; }
   const ClusterView& GetView() const { return core_.GetMembership().GetView(); }
   Status GetMemoryStatus() const { return executor_.GetMemoryStatus(); }
@@ -63,6 +66,8 @@ class CoreDriver {
   PeerTrust trust_;                   // The transport's.
   std::set<NodeId> excluding_nodes_;  // As in PeerIdentities.
   Instant last_commit_capable_time_;
+  Instant last_lease_time_;  // Or that of the start.
+  bool has_successor_ = false;
   bool is_open_to_peers_ = false;
   std::vector<CoreInput> held_inputs_;
   InputQueue inputs_{dependencies_.event_loop,

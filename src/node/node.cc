@@ -33,7 +33,9 @@
 #include "node/peers/link_prober.h"
 #include "node/peers/memory_limit_exchange.h"
 #include "node/peers/vocabulary_exchange.h"
+#include "node/storage/set_aside_monitor.h"
 #include "node/storage/store_retry.h"
+#include "node/storage/store_set_aside.h"
 #include "node/storage/store_setup.h"
 #include "plan/weight_agreement.h"
 
@@ -55,6 +57,19 @@ constexpr milliseconds kMinDrainTime(300);
 // A new gateway would cancel a move in progress, so the streams' handover waits for the moves.
 constexpr std::chrono::seconds kMaxHandoverDelay(15);
 
+std::unexpected<Error> MakeSuccessorError(const NodeSettings& settings) {
+  const std::string directory = settings.data_directory.string();
+  const std::string merge_step = fmt::format(
+      "Its files are intact, and can have changes that the new cluster lacks: run `seqsplit merge "
+      "{}` with that cluster's --url and admin key. ",
+      directory);
+  return MakeError(ErrorCode::kConflict,
+                   "node {} has stopped, because a restore has replaced its cluster. {}To use this "
+                   "machine again, move its data directory and configuration file away, and run "
+                   "the new join command",
+                   settings.node_id, settings.stores_records ? merge_step : "");
+}
+
 class RunningNode final : public Node {
  public:
   explicit RunningNode(NodeSettings settings) : settings_(std::move(settings)) {}
@@ -65,6 +80,8 @@ class RunningNode final : public Node {
   Status Initialize() {
     SEQSPLIT_ASSIGN_OR_RETURN(state_file_,
                               StateFile::Open(settings_.data_directory, settings_.node_id));
+    if (state_file_->GetState().has_successor()) return MakeSuccessorError(settings_);
+    SEQSPLIT_RETURN_IF_ERROR(FinishSetAside(settings_.data_directory));
     if (!settings_.stores_records)
       SEQSPLIT_RETURN_IF_ERROR(PrepareLendOnlyDirectory(settings_.data_directory));
     SEQSPLIT_ASSIGN_OR_RETURN(assets_, PrepareNodeAssets(settings_, *state_file_));
@@ -103,6 +120,9 @@ class RunningNode final : public Node {
         std::make_unique<CertificateExchange>(event_loop_, *network_, settings_, is_admitted,
                                               [this] { StartDrain(NodeExit::kRestartNeeded); });
     ServeMemberList(*network_, *state_file_, is_admitted);
+    set_aside_monitor_ = std::make_unique<SetAsideMonitor>(settings_.data_directory, [this] {
+      asio::post(event_loop_, [this] { StartDrain(NodeExit::kRestartNeeded); });
+    });
     memory_limits_ = std::make_unique<MemoryLimitExchange>(*network_);
     vocabularies_ = std::make_unique<VocabularyExchange>(event_loop_, *network_,
                                                          settings_.GetVocabularyDirectory());
@@ -136,10 +156,11 @@ class RunningNode final : public Node {
       }
     });
     StartPeriodicTask(kHousekeepingInterval, [this] {
-      if (const std::optional<Error> reason = driver_->GetCore().GetStopReason()) {
-        outcome_ = std::unexpected(*reason);
+      if (driver_->HasSuccessor()) {
+        outcome_ = MakeSuccessorError(settings_);
         return event_loop_.stop();
       }
+      ApplyRejoinRequest();
       ApplyRegistry();
       is_idle_ = GetSelf().memory_reserved_bytes == 0;
       for (const auto& [node, member] : driver_->GetView().nodes) {
@@ -311,6 +332,14 @@ class RunningNode final : public Node {
     });
   }
 
+  void ApplyRejoinRequest() {
+    const std::optional<RejoinRequest>& request = driver_->GetCore().GetRejoinRequest();
+    if (!request || outcome_) return;
+    if (request->sets_store_aside) return set_aside_monitor_->SubmitRequest(*request);
+    spdlog::warn("this node rejoins its cluster: {}", request->reason);
+    StartDrain(NodeExit::kRestartNeeded);
+  }
+
   // The URL and the certificate must name the address through which this node reaches its peers.
   // Without a connection nothing is known, so an unplugged cable changes nothing.
   void CheckAddress() {
@@ -351,6 +380,7 @@ class RunningNode final : public Node {
     if (const auto agreement = FindWeightAgreement(GetModel().config.shape)) {
       fields["weight_agreement"] = FormatWeightAgreement(*agreement);
     }
+    fields["set_aside_stores"] = set_aside_monitor_->DescribeStores();
     fields["needs_ca_key"] = !settings_.certificate_hosts.empty();
     fields["has_ca_key"] = certificates_->IsAuthorityHolder();
     if (!model_error_.empty()) fields["model_error"] = model_error_;
@@ -445,6 +475,7 @@ class RunningNode final : public Node {
   std::unique_ptr<MemoryLimitExchange> memory_limits_;
   std::unique_ptr<VocabularyExchange> vocabularies_;
   std::unique_ptr<CertificateExchange> certificates_;
+  std::unique_ptr<SetAsideMonitor> set_aside_monitor_;
   std::function<bool()> has_open_request_;
   bool is_saving_address_ = false;
   bool is_reporting_outcome_ = false;

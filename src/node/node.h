@@ -20,7 +20,7 @@ class SelectionService;
 
 enum class NodeExit : uint8_t {
   kStopped,
-  kRestartNeeded,  // For another model, address or HTTPS certificate, or to open the store.
+  kRestartNeeded,  // For another model, address, HTTPS certificate, epoch or store.
 };
 
 // One member of a cluster: its core, with the network, the store and the executor around it.
@@ -33,8 +33,8 @@ class Node {
 
   // Serves on the calling thread, and releases every call's handler before it returns. SIGTERM
   // and SIGHUP drain the node first; SIGINT or a second SIGTERM does not. Fails with kConflict if
-  // the cluster runs another model. A drain also waits while `has_open_request` returns true. It is
-  // called once.
+  // the cluster runs another model, or a restore has replaced it. A drain also waits while
+  // `has_open_request` returns true. It is called once.
   virtual Result<NodeExit> Run(std::function<bool()> has_open_request) = 0;
 
   virtual ClusterService& GetService() = 0;

@@ -9,7 +9,6 @@ namespace seqsplit::simulator {
 void CatalogChecker::CheckProposal(int sender, const wire::QuorumRequest& request) {
   const wire::Configuration& current = request.configuration();
   const std::string bytes = request.decision().SerializeAsString();
-  instance_numbers_[request.decision().configuration().SerializeAsString()] = current.slot() + 1;
   auto& proposals = proposals_[current.slot() + 1];
   const auto own =
       proposals
@@ -29,21 +28,16 @@ void CatalogChecker::CheckProposal(int sender, const wire::QuorumRequest& reques
   }
 }
 
-uint64_t CatalogChecker::GetInstanceNumber(const wire::Configuration& configuration) const {
-  const auto found = instance_numbers_.find(configuration.SerializeAsString());
-  return found == instance_numbers_.end() ? configuration.slot() : found->second;
-}
-
 void CatalogChecker::CheckMessage(int sender, const OutgoingMessage& message) {
   if (!message.envelope.has_replication()) return;
   const wire::ReplicationMessage& body = message.envelope.replication();
   for (const wire::Configuration* configuration :
        {&body.quorum_request().configuration(), &body.sync_reply().configuration()}) {
     if (configuration->slot() == 0) continue;
-    const std::string bytes = configuration->SerializeAsString();
-    const uint64_t instance_number = GetInstanceNumber(*configuration);
-    if (configurations_.try_emplace(configuration->slot(), bytes).first->second != bytes ||
-        configurations_by_instance_.try_emplace(instance_number, bytes).first->second != bytes) {
+    wire::Configuration decided = *configuration;
+    decided.clear_identity();  // An epoch can start within a slot.
+    const std::string bytes = decided.SerializeAsString();
+    if (configurations_.try_emplace(configuration->slot(), bytes).first->second != bytes) {
       environment_.ReportViolation("agreement", "n{} has another decision for slot {}", sender,
                                    configuration->slot());
     }
@@ -52,7 +46,7 @@ void CatalogChecker::CheckMessage(int sender, const OutgoingMessage& message) {
   if (body.quorum_request().has_decision()) CheckProposal(sender, body.quorum_request());
   if (vote.has_decision() && body.quorum_reply().is_stored()) {
     ProposedDecision& proposal =
-        proposals_[GetInstanceNumber(vote.decision().configuration())][GetRank(vote.accepted())];
+        proposals_[vote.decision().configuration().slot()][GetRank(vote.accepted())];
     if (environment_.GetTime() < proposal.request_time + kCatalogLeaseDuration)
       proposal.acceptors.insert(GetNodeId(sender));
   }

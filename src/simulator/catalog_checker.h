@@ -28,14 +28,10 @@ class CatalogChecker {
   using BallotRank = decltype(GetRank({}));
 
   void CheckProposal(int sender, const wire::QuorumRequest& request);
-  // Returns the slot after the one that `configuration` succeeds. Its own slot can skip ahead.
-  uint64_t GetInstanceNumber(const wire::Configuration& configuration) const;
 
   Environment& environment_;
   std::map<uint64_t, std::map<BallotRank, ProposedDecision>> proposals_;  // By slot.
   std::map<uint64_t, std::string> configurations_;                        // Serialized, by slot.
-  std::map<uint64_t, std::string> configurations_by_instance_;
-  std::map<std::string, uint64_t> instance_numbers_;  // By serialized configuration.
 };
 
 }  // namespace seqsplit::simulator

@@ -183,7 +183,7 @@ bool FaultInjector::RestoreBackup(int node) {
     environment_.Count(is_announced ? "disk: announced backup" : "disk: unannounced backup");
     rolled_back_disk_id_ = state.disk_id();
     if (is_announced) {
-      AnnounceBackup(state);
+      MarkStoreAsCopy(state);
       backup->SaveState(state);
     }
     CrashNode(node);

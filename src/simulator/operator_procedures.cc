@@ -55,14 +55,12 @@ void RunRollingBackup(Environment& environment, SimulatedCluster& cluster,
 }
 
 // Repeats the request until it is confirmed, as `seqsplit remove` does.
-void RemoveNode(Environment& environment, SimulatedCluster& cluster, int node,
-                bool accepts_record_loss = false) {
+void RemoveNode(Environment& environment, SimulatedCluster& cluster, int node) {
   struct Attempt {
     bool is_pending = false;
     bool is_confirmed = false;
   };
-  RegistryChange change{.writes = {{std::string(kRemovalKeyPrefix) + GetNodeId(node), "1"}},
-                        .accepts_record_loss = accepts_record_loss};
+  RegistryChange change{.writes = {{std::string(kRemovalKeyPrefix) + GetNodeId(node), "1"}}};
   const auto attempt = std::make_shared<Attempt>();
   const Duration deadline = environment.GetTime() + kRemovalTimeout;
   while (!attempt->is_confirmed && !environment.GetViolation()) {
@@ -106,56 +104,76 @@ void RunRemovals(Environment& environment, SimulatedCluster& cluster,
   cluster.SetMessageFilter(nullptr);
 }
 
-void RunRestoreWithSurvivor(Environment& environment, SimulatedCluster& cluster,
-                            const HistoryChecker& checker, bool starts_removed_nodes_last) {
-  const int survivor = cluster.CountNodes() - 1;
-  const NodeView& hardware = cluster.GetNode(survivor).hardware;
-  if (survivor < 3 || !hardware.stores_records ||
-      hardware.machine_id == cluster.GetNode(1).hardware.machine_id) {
-    return;
+void MarkDiskAsCopy(FakeDisk& disk) {
+  wire::StoreState state = disk.LoadSnapshot().state;
+  MarkStoreAsCopy(state);
+  disk.SaveState(state);
+}
+
+void RunMove(Environment& environment, SimulatedCluster& cluster, const HistoryChecker& checker) {
+  std::vector<int> nodes = cluster.ListRunningNodes();
+  if (environment.DrawPercent(60))
+    std::erase_if(nodes, [&](int) { return environment.DrawPercent(30); });
+  for (const int node : nodes) {
+    if (cluster.GetNode(node).process) cluster.Crash(node, /*is_silent=*/false);
+    MarkDiskAsCopy(*cluster.GetNode(node).disk);
+    environment.RunFor(environment.DrawDuration(0ms, 300ms));
   }
+  for (const int node : nodes) {
+    environment.RunFor(environment.DrawDuration(0ms, 500ms));
+    cluster.Start(node);
+  }
+  environment.RunFor(8s);
+  if (environment.GetCounters().contains("disk: copied store set aside"))
+    environment.ReportViolation("survival", "a moved store was set aside");
+  CheckRunningNodes(environment, cluster, checker);
+}
+
+bool HasEntry(const SimulatedNode& node, const std::string& key) {
+  return !node.core->ListRegistryEntries(key).empty();
+}
+
+void WriteEntry(Environment& environment, SimulatedCluster& cluster, int node,
+                const std::string& key) {
+  cluster.StartCall(node, WriteRegistryCall{key, "1"}, [](const auto&) {});
+  environment.RunFor(6s);
+  if (!HasEntry(cluster.GetNode(node), key))
+    environment.ReportViolation("liveness", "n{} cannot write {}", node, key);
+}
+
+void RunCopiesWithSurvivor(Environment& environment, SimulatedCluster& cluster,
+                           const HistoryChecker& checker) {
+  const int survivor = cluster.CountNodes() - 1;
+  if (!cluster.GetNode(survivor).hardware.stores_records) return;
   const std::vector<wire::Member> members = cluster.GetNode(0).core->GetMembership().ListMembers();
-  std::vector<std::unique_ptr<FakeDisk>> backups(survivor);
+  std::vector<std::unique_ptr<FakeDisk>> copies(survivor);
   for (int node = 0; node < survivor; ++node)
-    backups[node] = cluster.GetNode(node).disk->CreateBackup();
-  cluster.SetMessageFilter([](MessageReceived& message) {
-    if (message.envelope.replication().is_repair()) message.envelope.clear_replication();
-  });
+    copies[node] = cluster.GetNode(node).disk->CreateBackup();
   cluster.Start(survivor);
   environment.RunFor(8s);
-  for (int node = 2; node < survivor; ++node) {
-    RemoveNode(environment, cluster, node, /*accepts_record_loss=*/true);
-    cluster.Crash(node, /*is_silent=*/false);
-  }
-  environment.RunFor(1s);
+  WriteEntry(environment, cluster, survivor, "history/original");
   for (const int node : cluster.ListRunningNodes()) cluster.Crash(node, /*is_silent=*/false);
-  cluster.SetMessageFilter(nullptr);
 
   for (int node = 0; node < survivor; ++node) {
-    wire::StoreState state = backups[node]->LoadSnapshot().state;
-    AnnounceBackup(state);
-    backups[node]->SaveState(state);
-    cluster.RestoreDisk(node, std::move(backups[node]), members);
-    if (node < 2 || !starts_removed_nodes_last) cluster.Start(node);
+    MarkDiskAsCopy(*copies[node]);
+    cluster.RestoreDisk(node, std::move(copies[node]), members);
+    cluster.Start(node);
   }
-  environment.RunFor(environment.DrawDuration(0s, 10s));  // The catch-up takes about 5 s.
+  environment.RunFor(8s);
+  WriteEntry(environment, cluster, 0, "history/copy");
   cluster.Start(survivor);
   environment.RunFor(10s);
-  if (starts_removed_nodes_last) {
-    for (int node = 2; node < survivor; ++node) cluster.Start(node);
-    environment.RunFor(1s);
+  environment.Count("procedure: two histories met");
+  for (int node = 0; node <= survivor; ++node) {
+    if (!cluster.GetNode(node).hardware.stores_records) continue;
+    if (HasEntry(cluster.GetNode(node), node == survivor ? "history/copy" : "history/original"))
+      environment.ReportViolation("history", "n{} has merged the other history", node);
+    if (cluster.GetNode(node).core->HasLease())
+      environment.ReportViolation("history", "n{} serves beside the other history", node);
   }
-  // The transport reports a removal to its node.
-  for (int node = 2; node < survivor; ++node)
-    cluster.PostInput(node, PeerIdentities{.removed_nodes = {GetNodeId(node)}});
-  const Duration deadline = environment.GetTime() + kRemovalTimeout;
-  while (!cluster.GetNode(0).core->ListPendingHandovers().empty() && !environment.GetViolation()) {
-    if (environment.GetTime() >= deadline)
-      environment.ReportViolation("liveness", "a late handover does not end");
-    environment.Count("procedure: late handover awaited");
-    environment.RunFor(1s);
-  }
-  for (int node = 2; node < survivor; ++node) cluster.Crash(node, /*is_silent=*/false);
+  cluster.Crash(survivor, /*is_silent=*/false);
+  cluster.ReplaceDisk(survivor);
+  environment.RunFor(12s);
   CheckRunningNodes(environment, cluster, checker);
 }
 
@@ -166,10 +184,8 @@ void RunProcedure(std::string_view fault_name, Environment& environment, Simulat
   const std::string_view name = fault_name.substr(kProcedurePrefix.size());
   if (name == "rolling backup") return RunRollingBackup(environment, cluster, checker);
   if (name == "removals") return RunRemovals(environment, cluster, checker);
-  if (fault_name == kRestoreProcedure || fault_name == kStagedRestoreProcedure) {
-    return RunRestoreWithSurvivor(environment, cluster, checker,
-                                  fault_name == kStagedRestoreProcedure);
-  }
+  if (name == "move") return RunMove(environment, cluster, checker);
+  if (fault_name == kSurvivorProcedure) return RunCopiesWithSurvivor(environment, cluster, checker);
   environment.ReportViolation("usage", "no procedure has the name '{}'", name);
 }
 

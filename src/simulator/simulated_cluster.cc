@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int64_t kStartUnixMs = 1'800'000'000'000;
+constexpr Duration kRejoinDelay = 500ms;  // The shell drains the node first.
 
 }  // namespace
 
@@ -175,7 +176,25 @@ void SimulatedCluster::RunTick(int index) {
     environment_.ReportViolation("admission", "n{} reserved {} bytes of a budget of {}", index,
                                  self.memory_reserved_bytes, self.memory_budget_bytes);
   }
+  if (nodes_[index].core->GetRejoinRequest())
+    environment_.Schedule(kRejoinDelay, [this, index] { ApplyRejoinRequest(index); });
   nodes_[index].process->Schedule(kTickInterval, [this, index] { RunTick(index); });
+}
+
+void SimulatedCluster::ApplyRejoinRequest(int index) {
+  const SimulatedNode& node = nodes_[index];
+  if (!node.IsActive()) return;
+  const std::optional<RejoinRequest> request = node.core->GetRejoinRequest();
+  if (!request) return;
+  environment_.Log("n{} rejoins: {}", index, request->reason);
+  Crash(index, /*is_silent=*/false);
+  if (request->sets_store_aside) {
+    environment_.Count(request->is_store_corrupt ? "disk: corrupt store set aside"
+                                                 : "disk: copied store set aside");
+    RestoreDisk(index, std::make_unique<FakeDisk>(environment_), node.stored_members);
+    node.disk->SaveState(BuildRejoiningState(request->identity));
+  }
+  Start(index);
 }
 
 void SimulatedCluster::HandleInput(int index, CoreInput input) {

@@ -105,6 +105,7 @@ class SimulatedCluster {
   CoreSettings BuildSettings(int index);
   Instant GetMonotonicTime(int index) const;
   void RunTick(int index);
+  void ApplyRejoinRequest(int index);
   void HandleInput(int index, CoreInput input);
   void CheckRelease(int index, const wire::RecordSummary& summary);
   void DispatchClientEvent(CallId call_id, const ClientEvent& event);

@@ -45,8 +45,7 @@ void RunSimulation(Environment& environment, std::string_view fault_name) {
   workload.Run(kStartUpTime + kFaultPhaseTime);
   if (is_procedure) {
     environment.RunFor(kFaultPhaseTime / 2);
-    if (!fault_name.starts_with(kRestoreProcedure))
-      RunProcedure(fault_name, environment, cluster, checker);
+    if (fault_name != kSurvivorProcedure) RunProcedure(fault_name, environment, cluster, checker);
     environment.RunFor(kFaultPhaseTime / 2 + kCheckInterval);
   } else {
     faults.Run(kStartUpTime + kFaultPhaseTime);
@@ -67,7 +66,7 @@ void RunSimulation(Environment& environment, std::string_view fault_name) {
     return FindStorageProblem(cluster, checker.GetResponses());
   };
   RunUntilResolved(environment, "repair", 30s, find_storage_problem);
-  if (fault_name.starts_with(kRestoreProcedure)) {
+  if (fault_name == kSurvivorProcedure) {
     RunProcedure(fault_name, environment, cluster, checker);
     RunUntilResolved(environment, "repair", 30s, find_storage_problem);
   }

@@ -20,6 +20,8 @@ constexpr std::array kRequiredCounters = {
     "client: saw a cancelled response",
     "client: unavailable",
     "disk: announced backup",
+    "disk: copied store set aside",
+    "disk: corrupt store set aside",
     "disk: unannounced backup",
     "disk: unsynced writes dropped",
     "disk: write failed for lack of space",
@@ -66,7 +68,7 @@ TEST(SimulationTest, KeepsEveryPromiseAndReachesRareBranches) {
 }
 
 TEST(SimulationTest, OperatorProceduresLoseNoRecord) {
-  for (const char* name : {"procedure: rolling backup", "procedure: removals"}) {
+  for (const char* name : {"procedure: rolling backup", "procedure: removals", "procedure: move"}) {
     const SimulationResults results =
         RunSimulations({.seed_count = 20, .thread_count = 2, .fault_name = name});
     for (const auto& [seed, violation] : results.violations)
@@ -75,22 +77,14 @@ TEST(SimulationTest, OperatorProceduresLoseNoRecord) {
   }
 }
 
-TEST(SimulationTest, RestoreWithASurvivorLosesNoRecord) {
-  const SimulationResults results = RunSimulations(
-      {.seed_count = 12, .thread_count = 2, .fault_name = "procedure: restore with a survivor"});
-  for (const auto& [seed, violation] : results.violations)
-    ADD_FAILURE() << "seed " << seed << ": " << violation;
-  EXPECT_TRUE(results.counters.contains("procedure: late handover awaited"));
-}
-
-TEST(SimulationTest, RestoreThatStartsTheRemovedNodesLastLosesNoRecord) {
+TEST(SimulationTest, OutdatedCopiesAndASurvivorNeverMerge) {
   const SimulationResults results =
       RunSimulations({.seed_count = 12,
                       .thread_count = 2,
-                      .fault_name = "procedure: restore with a survivor, removed nodes last"});
+                      .fault_name = "procedure: outdated copies and a survivor"});
   for (const auto& [seed, violation] : results.violations)
     ADD_FAILURE() << "seed " << seed << ": " << violation;
-  EXPECT_TRUE(results.counters.contains("procedure: late handover awaited"));
+  EXPECT_TRUE(results.counters.contains("procedure: two histories met"));
 }
 
 TEST(SimulationTest, ResultsDependOnlyOnTheSeeds) {

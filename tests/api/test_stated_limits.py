@@ -68,21 +68,13 @@ def test_record_that_lost_every_copy_is_not_found_and_the_cluster_serves(start_c
     cluster.verify_response(cluster.nodes[0].complete_chat()["id"])
 
 
-@pytest.mark.parametrize("is_founder_dead", [False, True])
-def test_cluster_of_two_replaces_a_dead_machine(start_cluster, tmp_path, is_founder_dead):
+def test_cluster_of_two_replaces_a_dead_machine(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
-    if is_founder_dead:
-        cluster.nodes.reverse()
     survivor, dead = cluster.nodes
     path = f"/v1/records/{survivor.complete_chat()['id']}"
     record = survivor.request_json(path)
     dead.stop()
-    if is_founder_dead:
-        survivor.stop()
-        run_seqsplit("recover", "--data-dir", survivor.data_dir, dead.id, "--yes")
-        cluster.start_node(survivor, wait_until_ready=False)
-    else:
-        cluster.run_command("remove", dead.id, "--force")
+    cluster.run_command("remove", dead.id, "--force")
     config_path = tmp_path / "survivor.toml"
     config_path.write_text(
         f'data_dir = "{survivor.data_dir}"\nsecret_file = "{cluster.directory}/secret"\n'
@@ -140,17 +132,6 @@ def test_lease_expires_while_its_node_is_suspended(start_cluster):
     finally:
         suspended.send_signal(signal.SIGCONT)
     assert get_key_status(suspended, key) in (401, 503)
-
-
-def test_lost_majority_serves_only_until_it_hears_a_survivor(start_cluster):
-    cluster = start_cluster()
-    *lost_nodes, survivor = cluster.nodes
-    run_only(cluster, [])
-    run_seqsplit("recover", "--data-dir", survivor.data_dir, "node0", "node1", "--yes")
-    processes = [cluster.start_node(node, wait_until_ready=False) for node in lost_nodes]
-    wait_until(lost_nodes[0].is_ready)
-    cluster.start_node(survivor, wait_until_ready=False)
-    assert all(process.wait(60) != 0 for process in processes)
 
 
 def test_lend_only_node_stores_no_span_and_no_calibration_text(start_cluster):

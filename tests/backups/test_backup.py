@@ -63,25 +63,3 @@ def test_refused_init_keeps_the_owner_of_a_state_file_that_it_migrates(create_ma
         os.chown(owned_path, 999, 999)
     assert "already set up" in run_seqsplit("init", *flags, check=False).stderr
     assert path.stat().st_uid == 999
-
-
-def test_recover_names_a_corrupt_state_file_and_works_after_a_start(create_machine):
-    machine = create_machine("first")
-    run_seqsplit("init", *machine.flags, "--model", "random:tiny")
-    path = machine.directory / "data/state"
-    path.write_bytes(path.read_bytes()[:-1])
-    run_seqsplit("restore", *machine.config)
-    command = ["recover", *machine.config, "lost", "--yes"]
-    assert "state is missing or corrupt" in run_seqsplit(*command, check=False).stderr
-    machine.start_node()
-    wait_until(lambda: "corrupt" not in run_seqsplit("join-command", *machine.config).stderr)
-    machine.processes[0].kill()
-    machine.processes[0].wait()
-    run_seqsplit(*command)
-
-
-def test_restore_refuses_an_empty_database(tmp_path):
-    (tmp_path / "records.db").touch()
-    for flags in ([], ["--accept-loss"]):
-        result = run_seqsplit("restore", "--data-dir", tmp_path, *flags, check=False)
-        assert result.returncode == 1 and "records.db is empty" in result.stderr

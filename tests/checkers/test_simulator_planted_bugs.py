@@ -134,19 +134,19 @@ PLANTED_BUGS = {
         "survival",
         "procedure: removals",
     ),
-    "restored members are not recorded": PlantedBug(
-        "cluster/catalog/restored_members.cc",
-        "context.catalog.Merge(entries);",
-        "",
-        "survival",
-        "procedure: restore with a survivor",
-    ),
-    "restored members are not recorded at the catch-up": PlantedBug(
+    "copies start no epoch": PlantedBug(
         "cluster/catalog/catalog_lease.cc",
-        "RecordRestoredMembers(context_, are_all_replicas_replaced);",
-        "{}",
+        "context_.storage_set.SetIdentity(identity);",
+        "",
+        "history",
+        "procedure: outdated copies and a survivor",
+    ),
+    "moved store counts as outdated": PlantedBug(
+        "cluster/replication/local_store.cc",
+        "position.version() > copied.version()",
+        "position.version() >= copied.version()",
         "survival",
-        "procedure: restore with a survivor, removed nodes last",
+        "procedure: move",
     ),
     "returning store keeps its copy": PlantedBug(
         "cluster/replication/location_announcer.cc",

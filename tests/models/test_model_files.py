@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, build_chat_body
-from local_cluster import BINARY_PATH, run_seqsplit, wait_until
+from local_cluster import BINARY_PATH, wait_until
 from test_model_formats import write_gguf
 from tiny_checkpoints import build_model
 
@@ -230,9 +230,6 @@ def test_restored_source_copies_the_model_from_its_peers(start_cluster, tmp_path
     shutil.rmtree(model)
     shutil.rmtree(source.data_dir)
     shutil.copytree(tmp_path / "backup", source.data_dir)
-    config_path = tmp_path / "seqsplit.toml"
-    config_path.write_text(f'data_dir = "{source.data_dir}"\nnode_id = "{source.id}"\n')
-    run_seqsplit("restore", "--config", config_path)
     cluster.start_node(source, wait_until_ready=False)
     wait_until(lambda: get_model(source) == str(model))
     cluster.model = str(model)
@@ -258,7 +255,6 @@ def test_restarted_lend_only_node_and_restored_nodes_agree_on_the_model(start_cl
     for node in storage_nodes:
         shutil.rmtree(node.data_dir)
         shutil.copytree(tmp_path / node.id, node.data_dir)
-        run_seqsplit("restore", "--data-dir", node.data_dir)
         cluster.start_node(node, wait_until_ready=False)
     wait_until(lambda: all(node.is_ready() for node in storage_nodes))
     assert get_model(storage_nodes[0]) != model

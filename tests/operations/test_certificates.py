@@ -201,7 +201,6 @@ def test_backup_from_before_create_ca_leaves_the_current_authority_key(
     key = (data / "ca.key").read_bytes()
     authority_file = shutil.copy(data / "ca.crt", tmp_path)
     shutil.copytree(tmp_path / "backup", data, dirs_exist_ok=True)
-    run_seqsplit("restore", *first.config)
     first.start_node()
     wait_until_trusted(first, authority_file)
     assert (data / "ca.key").read_bytes() == key

@@ -1,10 +1,8 @@
-"""Which nodes accept each other after joins, removals, backups and recoveries.
+"""Which nodes accept each other after joins, removals and copies of data directories.
 
 src/node/peers/peer_trust_test.cc has the random sequences.
 """
 
-import hashlib
-import re
 import resource
 import shutil
 import signal
@@ -140,52 +138,8 @@ def test_removed_node_answers_no_list_without_its_records(start_cluster):
     wait_for_refusal(removed, "was removed from its cluster", "/v1/records")
 
 
-def test_lost_majority_stops_once_a_survivor_has_rejected_it(start_cluster):
-    cluster = start_cluster()
-    *lost_nodes, survivor = cluster.nodes
-    run_only(cluster, [])
-    run_seqsplit("recover", "--data-dir", survivor.data_dir, "node0", "node1", "--yes")
-    run_only(cluster, [survivor])
-    wait_until(survivor.get_members)
-    for node in lost_nodes:
-        remove_node(cluster, survivor, node)
-    for running_nodes in ([*lost_nodes, survivor], lost_nodes):
-        run_only(cluster, running_nodes)
-        for node in lost_nodes:
-            wait_for_refusal(node, "was removed from its cluster")
-        run_only(cluster, [])
-    command = ["recover", "--data-dir", lost_nodes[0].data_dir, "node1", "--yes"]
-    assert "was removed" in run_seqsplit(*command, check=False).stderr
-
-
-def keep_only_founder_key(node):
-    """Overwrites each entry of `member_keys` in the state file with that of node0."""
-    path = Path(node.data_dir, "state")
-    message = path.read_bytes()[:-32]
-    founder_entry = re.search(rb"(?s)\x1a\x29\n\x05node0\x12\x20.{32}", message)[0]
-    message = re.sub(rb"(?s)\x1a\x29\n\x05node.\x12\x20.{32}", lambda _: founder_entry, message)
-    path.write_bytes(message + hashlib.sha256(message).digest())
-
-
-@pytest.mark.parametrize("has_only_founder_key", [False, True])
-def test_recover_refuses_a_node_that_was_removed_while_it_was_off(
-    start_cluster, has_only_founder_key
-):
-    cluster = start_cluster()
-    first, _, removed = cluster.nodes
-    removed.stop()
-    if has_only_founder_key:
-        keep_only_founder_key(removed)
-    remove_node(cluster, first, removed)
-    command = ["recover", "--data-dir", removed.data_dir, "node0", "node1", "--yes"]
-    result = run_seqsplit(*command, check=False)
-    assert result.returncode == 1 and "node node2 was removed from its cluster" in result.stderr
-
-
 @pytest.mark.parametrize("erases_directory", [False, True])
-def test_copied_data_directory_catches_up_without_restore(
-    start_cluster, tmp_path, erases_directory
-):
+def test_copied_data_directory_catches_up(start_cluster, tmp_path, erases_directory):
     cluster = start_cluster()
     restored, informed, stale = cluster.nodes
     key = create_key(restored)
@@ -206,7 +160,7 @@ def test_copied_data_directory_catches_up_without_restore(
     restored.request_json("/v1/me", expected_status=401, api_key=key["api_key"])
 
 
-def test_suspended_laptop_undoes_no_change_that_follows_a_restore(start_cluster, tmp_path):
+def test_suspended_laptop_undoes_no_change_of_copied_directories(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     first = cluster.nodes[0]
     laptop = cluster.describe_new_node("laptop", "--model", cluster.model, "--lend-only")
@@ -222,7 +176,6 @@ def test_suspended_laptop_undoes_no_change_that_follows_a_restore(start_cluster,
     run_only(cluster, [])
     for node in cluster.nodes:
         shutil.copytree(tmp_path / node.id, node.data_dir, dirs_exist_ok=True)
-        run_seqsplit("restore", "--data-dir", node.data_dir)
     run_only(cluster, cluster.nodes)
     wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
     new_key = cluster.run_command("keys", "rotate", key_id).stdout.strip()
@@ -231,23 +184,6 @@ def test_suspended_laptop_undoes_no_change_that_follows_a_restore(start_cluster,
     for node in (laptop, first):
         wait_until(lambda node=node: node.open_url("/v1/me", api_key=new_key).status == 200)
         node.request_json("/v1/me", expected_status=401, api_key=lost_key)
-
-
-def test_backup_of_an_earlier_release_is_recovered_after_a_start(start_cluster, tmp_path):
-    shutil.unpack_archive(Path(__file__).parents[1] / "data/schema-2.tar.xz", tmp_path / "release")
-    cluster = start_cluster(node_count=2)
-    node = cluster.nodes[0]
-    run_only(cluster, [])
-    shutil.rmtree(node.data_dir)
-    (tmp_path / "release/node0").rename(node.data_dir)
-    node.api_key = (tmp_path / "release/admin.key").read_text().strip()
-    run_seqsplit("restore", "--data-dir", node.data_dir)
-    run_only(cluster, [node])
-    wait_for_refusal(node, "Switch on or reconnect: node1, node2.")
-    run_only(cluster, [])
-    run_seqsplit("recover", "--data-dir", node.data_dir, "node1", "node2", "--yes")
-    run_only(cluster, [node])
-    wait_until(node.get_members)
 
 
 def test_upgrade_makes_the_node_without_a_seed_the_founder(start_cluster, tmp_path):

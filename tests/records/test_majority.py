@@ -3,14 +3,12 @@
 import json
 import random
 import shutil
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from local_cluster import run_seqsplit, wait_until
+from local_cluster import wait_until
 
 LEASE_DURATION_S = 4
 
@@ -111,18 +109,17 @@ def test_stale_nodes_accept_no_revoked_key_and_serve_no_deleted_record(start_clu
         node.request_json("/v1/models", api_key=key["api_key"], expected_status=401)
 
 
-@pytest.mark.parametrize("is_announced", [False, True])
-def test_backup_catches_up_although_every_node_restarts(start_cluster, tmp_path, is_announced):
-    """Unless the backup is announced, node2 has to have seen the store get further."""
+@pytest.mark.parametrize("is_peer_stopped_first", [False, True])
+def test_backup_catches_up_although_every_node_restarts(
+    start_cluster, tmp_path, is_peer_stopped_first
+):
     cluster = start_cluster()
     restored, informed, stale = cluster.nodes
     key = create_key(restored)
-    run_only(cluster, [informed] if is_announced else [informed, stale])
+    run_only(cluster, [informed] if is_peer_stopped_first else [informed, stale])
     shutil.copytree(restored.data_dir, tmp_path / "backup")
     cluster.start_node(restored)
-    result = run_seqsplit("restore", "--data-dir", restored.data_dir, check=False)
-    assert "in use by another process" in result.stderr
-    if not is_announced:
+    if not is_peer_stopped_first:
         time.sleep(2)  # Peers save a position within this time.
         stale.stop()
     path = f"/v1/records/{restored.complete_chat()['id']}"
@@ -131,8 +128,6 @@ def test_backup_catches_up_although_every_node_restarts(start_cluster, tmp_path,
     run_only(cluster, [])
     shutil.rmtree(restored.data_dir)
     shutil.copytree(tmp_path / "backup", restored.data_dir)
-    if is_announced:
-        run_seqsplit("restore", "--data-dir", restored.data_dir)
     run_only(cluster, [restored, stale])
     for node in (restored, stale):
         wait_for_refusal(node, "catch up: node0.", api_key=key["api_key"])
@@ -158,48 +153,6 @@ def test_emptied_node_without_a_seed_forms_no_cluster(start_cluster):
     run_only(cluster, cluster.nodes)
     wait_until(founder.is_ready)
     assert get_storage_status(founder)["cluster_id"] == cluster_id
-
-
-def test_recovery_starts_an_epoch_that_stops_the_lost_nodes(start_cluster):
-    cluster = start_cluster(node_count=4)
-    lost_nodes, survivors = cluster.nodes[:2], cluster.nodes[2:]
-    path = f"/v1/records/{survivors[1].complete_chat()['id']}"
-    run_only(cluster, survivors[1:])
-    command = ["recover", "--data-dir", survivors[0].data_dir, "node0", "node1"]
-    result = run_seqsplit(*command, check=False)
-    assert result.returncode != 0 and "Keys that were revoked" in result.stdout
-    assert "node9 is not among" in run_seqsplit(*command, "node9", "--yes", check=False).stderr
-    run_seqsplit(*command, "--yes")
-    cluster.start_node(survivors[0])
-    for node in survivors:
-        wait_until(node.is_ready)
-        status = get_storage_status(node)
-        assert (status["epoch"], status["voters"]) == (1, ["node2", "node3"])
-        node.request_json(path)
-        node.complete_chat()
-
-    assert cluster.start_node(lost_nodes[0], wait_until_ready=False).wait(60) != 0
-    assert "started epoch 1 of the cluster without this node" in cluster.log_path.read_text()
-    for database_path in Path(lost_nodes[0].data_dir).glob("records.db*"):
-        database_path.unlink()
-    cluster.start_node(lost_nodes[0])
-    cluster.run_command("remove", "node1")
-    assert get_storage_status(lost_nodes[0])["voters"] == ["node2", "node3", "node0"]
-
-
-def test_cluster_is_rebuilt_from_the_backup_of_one_node(start_cluster):
-    cluster = start_cluster()
-    emptied, restored, _ = cluster.nodes
-    path = f"/v1/records/{restored.complete_chat()['id']}"
-    record = restored.request_json(path)
-    restored.stop(signal.SIGTERM)
-    run_only(cluster, [])
-    shutil.rmtree(emptied.data_dir)
-    run_seqsplit("restore", "--data-dir", restored.data_dir)
-    run_seqsplit("recover", "--data-dir", restored.data_dir, "node0", "node2", "--yes")
-    run_only(cluster, [emptied, restored])
-    wait_until(emptied.is_ready, 120)
-    assert emptied.request_json(path) == record
 
 
 def test_unstored_stream_resumes_after_a_disconnect_or_else_expires(start_cluster):

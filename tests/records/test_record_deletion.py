@@ -4,11 +4,16 @@ import signal
 from pathlib import Path
 
 from api_support import create_key
-from backups.test_restore_with_survivor import read_record_status
 from local_cluster import wait_until
 from web.test_web_page_history import stop_all_holders_of_a_record
 
 from records.test_majority import run_only
+
+
+def read_record_status(node, response_id):
+    """Returns the HTTP status, or None if it is 503."""
+    with node.open_url(f"/v1/records/{response_id}") as reply:
+        return None if reply.status == 503 else reply.status
 
 
 def test_records_can_be_listed_and_deleted_page_by_page(cluster):

@@ -4,9 +4,8 @@ import shutil
 import signal
 from pathlib import Path
 
-import pytest
 from api_support import CHAT_PATH, build_chat_body
-from local_cluster import run_seqsplit, wait_until
+from local_cluster import wait_until
 from store_support import find_record_key, has_copy
 
 
@@ -84,7 +83,6 @@ def test_doctor_fails_if_a_record_has_no_copy(start_cluster):
     cluster.run_command("doctor")
     for node in cluster.nodes:
         node.stop()
-    run_seqsplit("restore", "--data-dir", witness.data_dir)
     for node in others:
         erase_store(node)
     for node in cluster.nodes:
@@ -163,26 +161,18 @@ def replace_stores(cluster, backup_directory, emptied_count, backup_count):
         erase_store(node)
     for node in restored_nodes:
         shutil.copytree(backup_directory / node.id, node.data_dir, dirs_exist_ok=True)
-        run_seqsplit("restore", "--data-dir", node.data_dir)
     for node in cluster.nodes:
         cluster.start_node(node, wait_until_ready=False)
     wait_until_restored(cluster.nodes)
 
 
-@pytest.mark.parametrize("backup_count", [1, 3])
-def test_doctor_fails_if_backups_replace_stores_of_a_record(start_cluster, tmp_path, backup_count):
+def test_doctor_fails_if_backups_replace_stores_of_a_record(start_cluster, tmp_path):
     cluster = start_cluster(node_count=4)
-    replace_stores(cluster, tmp_path, 3 - backup_count, backup_count)
+    replace_stores(cluster, tmp_path, emptied_count=2, backup_count=1)
     result = cluster.run_command("doctor", check=False)
     assert result.returncode == 1
     assert "replaced by backups" in result.stdout
     cluster.run_command("doctor", "--accept-loss")
-    assert "replaced by backups" not in cluster.run_command("doctor").stdout
-
-
-def test_doctor_passes_after_a_restore_of_every_store(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=4)
-    replace_stores(cluster, tmp_path, emptied_count=0, backup_count=4)
     assert "replaced by backups" not in cluster.run_command("doctor").stdout
 
 
@@ -205,32 +195,3 @@ def test_key_of_a_lost_record_gets_503_until_the_loss_is_accepted(start_cluster)
     cluster.run_command("doctor", "--accept-loss")
     reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(), headers=headers)
     assert reply["id"] != lost_id
-
-
-def test_backups_taken_in_turn_survive_outages_of_all_three_holders(start_cluster):
-    cluster = start_cluster(node_count=6)
-    holders, others = cluster.nodes[:3], cluster.nodes[3:]
-    wait_until_restored(cluster.nodes)
-    for node in others:
-        node.stop()
-    response_ids = create_records(holders, 10)
-    for node in others:
-        shutil.copytree(node.data_dir, node.data_dir + ".backup")
-        cluster.start_node(node, wait_until_ready=False)
-    wait_until_restored(cluster.nodes)
-    for node in holders:
-        node.stop()
-        running = [other for other in cluster.nodes if other is not node]
-        wait_until(lambda running=running: count_copies(running) == 3 * len(response_ids))
-        cluster.start_node(node)
-        wait_until(lambda: count_copies(cluster.nodes) == 3 * len(response_ids))
-    for node in cluster.nodes:
-        node.stop()
-    for node in others:
-        shutil.rmtree(node.data_dir)
-        shutil.move(node.data_dir + ".backup", node.data_dir)
-    for node in cluster.nodes:
-        run_seqsplit("restore", "--data-dir", node.data_dir)
-        cluster.start_node(node, wait_until_ready=False)
-    wait_until_restored(cluster.nodes)
-    assert list_record_ids(cluster.nodes[0]) == response_ids

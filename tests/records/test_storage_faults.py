@@ -95,21 +95,25 @@ def test_records_missing_from_a_backup_are_restored(start_cluster):
     assert "older than" in cluster.log_path.read_text()
 
 
-def test_corrupt_database_ends_storage_duty_and_loses_nothing(start_cluster):
+def test_corrupt_database_is_set_aside_and_loses_nothing(start_cluster):
     cluster = start_cluster()
     records = create_records(cluster, 3)
     node = cluster.nodes[1]
     node.stop(signal.SIGINT)
     database_path = Path(node.data_dir) / "records.db"
     database_path.write_bytes(b"\xa5" * database_path.stat().st_size)
-    cluster.start_node(node)
+    contents = {path.name: path.read_bytes() for path in get_database_files(node)}
+    cluster.start_node(node, wait_until_ready=False)
 
-    status = get_storage_status(node)
-    assert not status["storage_duty"]
-    assert f"{database_path} is corrupt" in status["storage_failure"]
-    assert "move records.db* aside" in cluster.log_path.read_text()
+    (directory,) = wait_until(lambda: list(Path(node.data_dir).glob("set-aside/2*")))
+    assert {name: (directory / name).read_bytes() for name in contents} == contents
+    wait_until(lambda: node.is_ready() and get_storage_status(node)["record_count"] == 3)
     assert_records_equal(node, records)
     cluster.verify_response(node.complete_chat()["id"], node)
+    report = cluster.run_command("doctor").stdout
+    assert f"{database_path} is corrupt" in report and f"seqsplit merge {directory}" in report
+    shutil.rmtree(directory)
+    wait_until(lambda: "aside" not in cluster.run_command("doctor").stdout)
 
 
 def test_deletion_erases_the_files_of_a_node_that_was_off(start_cluster):

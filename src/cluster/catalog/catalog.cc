@@ -256,15 +256,6 @@ void Catalog::DropRegistryValues() {
   });
 }
 
-void Catalog::DropRemovalsAndSecrets() {
-  ++registry_drop_count_;
-  ++registry_revision_;
-  removed_nodes_.clear();
-  DropEntries([&](const wire::CatalogEntry& entry) {
-    return HasSecret(entry) && registry_values_.erase(entry.key()) > 0;
-  });
-}
-
 void Catalog::DropEntries(const std::function<bool(const wire::CatalogEntry&)>& should_drop) {
   EraseCatalogEntries erase;
   for (Bucket& bucket : buckets_) {

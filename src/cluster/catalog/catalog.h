@@ -100,8 +100,6 @@ class Catalog {
   // Drops every registry entry except the tombstones, the removals of nodes and the settings that
   // no admin has written, which an upgrade merges in any order.
   void DropRegistryValues();
-  // The secrets go too, because none may be sent without the removals that preceded it.
-  void DropRemovalsAndSecrets();
   void SaveAll();
 
  private:

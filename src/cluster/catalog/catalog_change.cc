@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/catalog/configuration_change.h"
-#include "cluster/catalog/restored_members.h"
 
 namespace seqsplit {
 namespace {
@@ -76,18 +75,11 @@ Status CatalogChange::PollSync() {
 }
 
 Status CatalogChange::PrepareChange() {
-  // The removed nodes' cluster time can be ahead, and a marker must cover their records too.
-  if (!ListPendingHandovers(context_.catalog).empty())
-    context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
   SEQSPLIT_ASSIGN_OR_RETURN(change_, build_change_());
   removed_nodes_.clear();
   for (const wire::CatalogEntry& entry : change_.entries) {
     if (std::optional<NodeId> node = ParseRemovedNode(entry))
       removed_nodes_.insert(*std::move(node));
-  }
-  for (const NodeId& node : removed_nodes_) {
-    if (!context_.catalog.IsRemoved(node))
-      change_.entries.MergeFrom(BuildRestoredMemberTombstones(context_.catalog, node));
   }
   if (!removed_nodes_.contains(context_.view.self)) return {};
   return MakeError(ErrorCode::kInvalidArgument, "Node {} cannot remove itself.",
@@ -132,9 +124,8 @@ std::optional<Status> CatalogChange::PollRemovalCheck() {
   }
   if (!removal_check_) {
     // No handover starts for a removal that the remaining nodes cannot decide.
-    SEQSPLIT_RETURN_IF_ERROR(BuildJointConfiguration(current,
-                                                     SubtractNodes(current.nodes(), removed_nodes_),
-                                                     context_.view, context_.core.unix_ms));
+    SEQSPLIT_RETURN_IF_ERROR(BuildJointConfiguration(
+        current, SubtractNodes(current.nodes(), removed_nodes_), context_.view));
     removal_check_.emplace(context_, departing_nodes.front());
   }
   return removal_check_->Poll();
@@ -148,12 +139,9 @@ Result<wire::Decision> CatalogChange::BuildDecision() {
   SEQSPLIT_RETURN_IF_ERROR(PrepareChange());
   StorageNodes remaining_nodes = SubtractNodes(current.nodes(), removed_nodes_);
   if (remaining_nodes.size() < current.nodes_size()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(next, BuildJointConfiguration(current, std::move(remaining_nodes),
-                                                            context_.view, context_.core.unix_ms));
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        next, BuildJointConfiguration(current, std::move(remaining_nodes), context_.view));
     next.mutable_excluded_nodes()->Add(removed_nodes_.begin(), removed_nodes_.end());
-    if (IsLastRetirementRepaired(context_)) next.clear_nodes_without_handover();
-    if (!removal_check_ || !removal_check_->IsHandoverComplete())
-      next.mutable_nodes_without_handover()->Add(removed_nodes_.begin(), removed_nodes_.end());
   } else {
     *decision.mutable_entries() = change_.entries;
     auto& change_ids = *next.mutable_recent_change_ids();

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/removal_check.h"
-#include "cluster/catalog/restored_members.h"
 #include "cluster/replication/key_quorum.h"
 
 namespace seqsplit {
@@ -16,6 +14,7 @@ constexpr Duration kConnectionGracePeriod = std::chrono::seconds(1);
 // A node that misses the upgrade contributes no settings, and nodes load their model at different
 // speeds.
 constexpr Duration kUpgradeGracePeriod = std::chrono::seconds(5);
+constexpr Duration kSuspensionDuration = 2 * kCatalogLeaseDuration;
 constexpr Duration kFirstWarningDelay = std::chrono::seconds(5);
 constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
@@ -23,19 +22,26 @@ constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
 void CatalogLease::UpdateState() {
   const wire::StoreStatus& status = context_.store.GetStatus();
-  if (!excluding_nodes_.empty() && excluded_slot_ == context_.storage_set.GetSlot()) {
+  if (IsSuspended() ||
+      (!excluding_nodes_.empty() && excluded_slot_ == context_.storage_set.GetSlot())) {
     // Its vote could give a lease to a peer that has not heard of the other history yet.
     if (status.is_verified()) context_.store.SetVerified(false);
   } else if (!status.is_verified() && HasPassedVerification()) {
     context_.store.SetVerified(true);
   }
-  if (status.needs_catch_up()) {
+  if (status.is_loaded() && status.needs_catch_up() && !status.state().is_outdated_copy() &&
+      !IsSuspended()) {
     UpdateCatchUp();
-  } else {
-    UpdateBackupMembers();
   }
+  UpdateRejoinRequest();
   end_time_ = ComputeEndTime();
   LogMissingLease();
+}
+
+void CatalogLease::SuspendForPrevailingNode(const NodeId& node) {
+  prevailing_node_ = node;
+  suspension_end_time_ = context_.core.now + kSuspensionDuration;
+  UpdateState();
 }
 
 void CatalogLease::LogMissingLease() {
@@ -91,9 +97,6 @@ void CatalogLease::UpdateCatchUp() {
     return context_.store.MarkCaughtUp();  // It has never voted.
   }
 
-  RecordRestoredPeers(context_);
-  const bool are_all_replicas_replaced = UpdateReplacedNodes();
-
   // A round that counted the lost store can still reach its other voters during the quarantine.
   const auto is_usable = [&](const CatalogExchange& exchange) {
     return exchange.start_time >= sync_.GetQuarantineEndTime() && exchange.disk_id == disk_id &&
@@ -103,75 +106,75 @@ void CatalogLease::UpdateCatchUp() {
     return is_usable(exchange) && IsVoting(exchange.status);
   });
   const std::set<NodeId> usable_peers = SelectPeers(is_usable);
-  const bool has_all_peers = std::ranges::all_of(storage_set.GetMembers(), [&](const NodeId& node) {
-    return node == self || usable_peers.contains(node) || context_.catalog.IsRemoved(node);
-  });
+  // A confirmed change can have been on two stores only.
+  const bool has_all_peers =
+      HasAllPeers(usable_peers) && std::ssize(ListOutdatedCopies()) < kCommitMachineCount;
   const bool has_quorum = storage_set.HasQuorum(voting_peers);
   // The quarantine is also the time in which members of a later configuration can connect.
   if ((!has_quorum && !has_all_peers) || context_.core.now < sync_.GetQuarantineEndTime() ||
       !HasMergedReachablePeers()) {
     return;
   }
-  if (!has_quorum) context_.catalog.RaiseRegistryVersions(context_.core.unix_ms);
-  if (!has_quorum || are_all_replicas_replaced)
-    RecordRestoredMembers(context_, are_all_replicas_replaced);
-  DropCurrentBackupMembers(context_);
-  context_.store.EditVoterState().set_has_unconfirmed_configuration(!has_quorum);
+  if (!has_quorum && !storage_set.AwaitsUpgrade()) StartEpoch(usable_peers);
   context_.store.MarkCaughtUp();
 }
 
-bool CatalogLease::UpdateReplacedNodes() {
-  for (const NodeId& node : context_.storage_set.GetMembers()) {
-    const wire::StoreStatus& status = context_.directory.GetStatus(node);
-    const wire::StorageNode* entry =
-        FindStorageNode(context_.storage_set.GetConfiguration().nodes(), node);
-    // An emptied store sets `is_emptied` only after its first exchange, which can be too late.
-    const bool has_new_disk = status.needs_catch_up() && entry != nullptr &&
-                              entry->joining_disk_id() != status.state().disk_id();
-    if (has_new_disk || status.state().is_backup() || status.state().is_emptied())
-      replaced_nodes_.insert(node);
-  }
-  if (HasUnrepairedRetirement()) {
-    const auto& nodes = context_.storage_set.GetConfiguration().nodes_without_handover();
-    replaced_nodes_.insert(nodes.begin(), nodes.end());
-  }
-  return std::ssize(replaced_nodes_) >= kReplicaCount;
+// No quorum confirms that these stores are the latest, so the originals can have continued.
+void CatalogLease::StartEpoch(const std::set<NodeId>& peers) {
+  wire::ClusterIdentity identity = context_.storage_set.GetConfiguration().identity();
+  const uint64_t disk_id = context_.store.GetStatus().state().disk_id();
+  if (std::ranges::count(identity.initial_disk_ids(), disk_id) > 0) return;
+  identity.set_epoch(identity.epoch() + 1);
+  identity.set_epoch_id(context_.random() | 1);
+  identity.clear_surviving_nodes();
+  identity.clear_initial_disk_ids();
+  identity.add_initial_disk_ids(disk_id);
+  for (const NodeId& node : peers)
+    identity.add_initial_disk_ids(context_.directory.GetStatus(node).state().disk_id());
+  context_.storage_set.SetIdentity(identity);
 }
 
-bool CatalogLease::HasUnrepairedRetirement() const {
-  const StorageSet& storage_set = context_.storage_set;
-  if (storage_set.IsJoint() || IsLastRetirementRepaired(context_)) return false;
-  // A replaced store, or one without a status, is also unrestored after the repair.
-  return std::ranges::any_of(storage_set.GetMembers(), [&](const NodeId& node) {
-    const wire::StoreStatus& status = context_.directory.GetStatus(node);
-    return IsVoting(status) && status.slot() == storage_set.GetSlot() &&
-           !replaced_nodes_.contains(node);
+void CatalogLease::UpdateRejoinRequest() {
+  const std::optional<Error>& failure = context_.store.GetFailure();
+  const bool is_corrupt = failure && failure->code == ErrorCode::kDataCorrupt;
+  if (context_.rejoin_request ||
+      (!is_corrupt && !context_.store.GetStatus().state().is_outdated_copy())) {
+    return;
+  }
+  const std::set<NodeId> intact_peers = SelectPeers([&](const CatalogExchange& exchange) {
+    return IsVoting(exchange.status) && exchange.status.accepts_writes() &&
+           context_.core.now < exchange.start_time + kCatalogLeaseDuration;
+  });
+  if (intact_peers.empty() ||
+      (!context_.storage_set.HasQuorum(intact_peers) && !HasAllPeers(intact_peers))) {
+    return;
+  }
+  context_.rejoin_request = {
+      .reason = is_corrupt ? failure->message : "the store is a copy that lacks later writes",
+      .identity = context_.storage_set.GetConfiguration().identity(),
+      .is_store_corrupt = is_corrupt};
+}
+
+bool CatalogLease::HasAllPeers(const std::set<NodeId>& peers) const {
+  return std::ranges::all_of(context_.storage_set.GetMembers(), [&](const NodeId& node) {
+    return node == context_.view.self || peers.contains(node) || context_.catalog.IsRemoved(node);
   });
 }
 
-void CatalogLease::UpdateBackupMembers() {
-  if (context_.store.GetVoterState().backup_members().empty()) {
-    replaced_nodes_.clear();
-  } else if (UpdateReplacedNodes()) {
-    RecordRestoredMembers(context_, /*are_all_replicas_replaced=*/true);
-  } else if (!context_.store.GetStatus().state().is_backup()) {
-    context_.store.EditVoterState().clear_backup_members();
+std::vector<NodeId> CatalogLease::ListOutdatedCopies() const {
+  std::vector<NodeId> nodes;
+  for (const NodeId& node : context_.storage_set.GetMembers()) {
+    if (context_.directory.GetStatus(node).state().is_outdated_copy()) nodes.push_back(node);
   }
-}
-
-bool CatalogLease::IsRemovedAfterRestore() const {
-  if (!is_removed_ || !context_.store.GetStatus().is_loaded()) return false;
-  const NodeId& self = context_.view.self;
-  // A node that saw its removal begin was removed after the restore.
-  const wire::VoterState& voter = context_.store.GetVoterState();
-  return (voter.needs_catch_up() && !voter.backup_members().empty()) ||
-         (IsRestoredMember(context_.catalog, self) &&
-          std::ranges::count(context_.storage_set.GetConfiguration().excluded_nodes(), self) == 0);
+  return nodes;
 }
 
 Instant CatalogLease::ComputeEndTime() const {
   const StorageSet& storage_set = context_.storage_set;
-  if (storage_set.GetSlot() == 0 || is_removed_ || !excluding_nodes_.empty()) return Instant::min();
+  if (storage_set.GetSlot() == 0 || is_removed_ || !excluding_nodes_.empty() || IsSuspended() ||
+      context_.store.GetStatus().state().is_outdated_copy()) {
+    return Instant::min();
+  }
   std::multimap<Instant, NodeId, std::greater<>> grants;
   if (IsVoting(context_.store.GetStatus())) grants.emplace(Instant::max(), context_.view.self);
   for (const NodeId& node : storage_set.GetMembers()) {
@@ -197,23 +200,24 @@ std::vector<NodeId> CatalogLease::ListMissingNodes() const {
 
 Error CatalogLease::MakeQuorumError() const {
   const StorageSet& storage_set = context_.storage_set;
-  if (IsRemovedAfterRestore()) {
-    return {ErrorCode::kUnavailable,
-            "This node was removed from its cluster, but can hold the last copies of restored "
-            "records. Keep it running until `seqsplit doctor` on a member passes. Then stop it and "
-            "erase its data directory."};
-  }
   if (is_removed_) {
     return {ErrorCode::kUnavailable,
             "This node was removed from its cluster. Stop it and erase its data directory."};
   }
+  if (IsSuspended()) {
+    return {ErrorCode::kUnavailable,
+            fmt::format("Node {0} has a history that this node's copied or emptied store lacks. "
+                        "Start a majority of the cluster of {0}. If that is lost, stop {0} and run "
+                        "`seqsplit merge` with its data directory.",
+                        prevailing_node_)};
+  }
   if (!excluding_nodes_.empty()) {
-    return {
-        ErrorCode::kUnavailable,
-        fmt::format("Node {0}, with a majority, does not count this node as a member, as after a "
-                    "restore of an earlier backup. Stop this node, run the command that `seqsplit "
-                    "join-command` prints on {0}, and start it again. It keeps its records.",
-                    *excluding_nodes_.begin())};
+    return {ErrorCode::kUnavailable,
+            fmt::format(
+                "Node {0}, with a majority, does not count this node as a member, as after a "
+                "rollback of its data directory. Stop this node, run the command that `seqsplit "
+                "join-command` prints on {0}, and start it again.",
+                *excluding_nodes_.begin())};
   }
   if (storage_set.GetMembers().empty()) {
     return {ErrorCode::kUnavailable,
@@ -236,6 +240,13 @@ Error CatalogLease::MakeQuorumError() const {
   if (!impaired_nodes.empty()) {
     message += fmt::format(" Stores that have failed or have to catch up: {}.",
                            fmt::join(impaired_nodes, ", "));
+  }
+  if (const std::vector<NodeId> nodes = ListOutdatedCopies(); !nodes.empty()) {
+    message += fmt::format(
+        " The data directories of {} are outdated copies, which rejoin only a majority of other "
+        "nodes. If that is lost, stop all nodes and create a new cluster with `seqsplit init "
+        "--restore PATH...`, from all their data directories and backups.",
+        fmt::join(nodes, ", "));
   }
   return {ErrorCode::kUnavailable, std::move(message)};
 }

@@ -14,7 +14,8 @@ namespace seqsplit {
 // The node holds a lease while the voting nodes whose catalogs it has recently merged, itself
 // included, are a quorum. A store votes once the peers have checked it for a rollback. One that is
 // new or rolled back must also catch up, with voting peers that are a quorum by themselves, or with
-// all peers. Reachable nodes outside its configuration count too, because that can be outdated.
+// all peers, which starts an epoch. Reachable nodes outside its configuration count too, because
+// that can be outdated. A corrupt store or an outdated copy is replaced by an empty one instead.
 class CatalogLease {
  public:
   CatalogLease(ReplicationContext& context, const CatalogSync& sync)
@@ -25,8 +26,8 @@ class CatalogLease {
 
   // Ends the lease for good: a member has rejected this node as removed.
   void MarkRemoved() { is_removed_ = true; }
-  // True if this node was removed, and a restore can have undone its handover.
-  bool IsRemovedAfterRestore() const;
+  // There is no lease or vote while `node`, whose epoch prevails over this node's, is heard.
+  void SuspendForPrevailingNode(const NodeId& node);
   // There is no lease or vote while a member with a lease rejects this node. Each has a majority of
   // another history, and they cannot merge. Returns true if `nodes` is new.
   bool SetExcludingNodes(const std::set<NodeId>& nodes) {
@@ -50,13 +51,12 @@ class CatalogLease {
   std::set<NodeId> SelectPeers(const std::function<bool(const CatalogExchange&)>& predicate) const;
   bool HasPassedVerification();
   void UpdateCatchUp();
-  // Returns true if `replaced_nodes_` then has as many nodes as a record has copies.
-  bool UpdateReplacedNodes();
-  // True if no member is restored, including at least one that votes with its earlier store.
-  bool HasUnrepairedRetirement() const;
-  // After its catch-up, a store from a backup awaits every member to get its copies. One that
-  // returns emptied knows no earlier member, so this store has to record those.
-  void UpdateBackupMembers();
+  void StartEpoch(const std::set<NodeId>& peers);
+  // Asks for an empty store in place of an unusable one, once the peers have every change.
+  void UpdateRejoinRequest();
+  bool HasAllPeers(const std::set<NodeId>& peers) const;
+  std::vector<NodeId> ListOutdatedCopies() const;
+  bool IsSuspended() const { return context_.core.now < suspension_end_time_; }
   bool HasMergedReachablePeers() const;
   Instant ComputeEndTime() const;
   void LogMissingLease();
@@ -69,9 +69,8 @@ class CatalogLease {
   bool is_removed_ = false;
   std::set<NodeId> excluding_nodes_;
   uint64_t excluded_slot_ = 0;  // At the start of the exclusion. The store votes in a later one.
-  // The nodes whose stores were replaced, or removed without a handover and a repair, at any time
-  // of this store's catch-up or, if it is from a backup, before it had its copies.
-  std::set<NodeId> replaced_nodes_;
+  NodeId prevailing_node_;
+  Instant suspension_end_time_ = Instant::min();
 };
 
 }  // namespace seqsplit

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/replication/test_cluster.h"
+#include "cluster/timing.h"
 
 namespace seqsplit {
 namespace {
@@ -90,13 +91,13 @@ std::unique_ptr<RecordStore> RevokeAfterBackup(TestCluster& cluster) {
   return backup;
 }
 
-void ExpectNodeZeroWaitsForNodeOne(TestCluster& cluster) {
+void ExpectNodeZeroWaitsForNodeOne(TestCluster& cluster, Duration catch_up_time = 2s) {
   cluster.RestartOnly({0, 2});
   cluster.RunFor(30s);
   EXPECT_FALSE(cluster.GetReplication(0).HasLease());
   EXPECT_FALSE(cluster.GetReplication(2).HasLease());
   cluster.Start(1);
-  cluster.RunFor(2s);
+  cluster.RunFor(catch_up_time);
   cluster.RestartOnly({0, 2});
   EXPECT_THAT(ReadRegistry(cluster, 2, ""), IsEmpty());
 }
@@ -108,105 +109,12 @@ TEST(CatalogLeaseTest, EmptiedStoreDoesNotVoteUntilItHasCaughtUp) {
   ExpectNodeZeroWaitsForNodeOne(cluster);
 }
 
-TEST(CatalogLeaseTest, AnnouncedBackupDoesNotVoteUntilItHasCaughtUp) {
+TEST(CatalogLeaseTest, CopiedStoreDoesNotVoteUntilItHasCaughtUp) {
   TestCluster cluster(3);
   cluster.GetNode(0).store = RevokeAfterBackup(cluster);
-  cluster.EditStoreState(0, AnnounceBackup);
-  ExpectNodeZeroWaitsForNodeOne(cluster);
-}
-
-// Returns a backup of node 0, and then adds nodes until there are `node_count`.
-std::unique_ptr<RecordStore> SaveBackupAndAddNodes(TestCluster& cluster, int first_index,
-                                                   int node_count) {
-  std::unique_ptr<RecordStore> backup = cluster.GetNode(0).store->CopyToMemory().value();
-  for (int index = first_index; index < node_count; ++index) cluster.AddNode(0);
-  cluster.RunFor(5s);
-  return backup;
-}
-
-TEST(CatalogLeaseTest, BackupFromBeforeTheJoinsDoesNotVoteOnItsOldMembership) {
-  TestCluster cluster(1);
-  std::unique_ptr<RecordStore> backup = SaveBackupAndAddNodes(cluster, 1, 3);
-  RevokeAfterBackup(cluster);
-  cluster.GetNode(0).store = std::move(backup);
-  cluster.EditStoreState(0, AnnounceBackup);
-  cluster.Start(0);
-  cluster.RunFor(3s);
-  EXPECT_FALSE(cluster.GetReplication(0).HasLease()) << "later members get time to connect";
-  cluster.RunFor(3s);
-  EXPECT_TRUE(cluster.GetReplication(0).HasLease()) << "every other machine can be lost";
-  ExpectNodeZeroWaitsForNodeOne(cluster);
-}
-
-TEST(CatalogLeaseTest, BackupsOfAWholeEarlierMembershipCatchUpAgainWithALaterOne) {
-  TestCluster cluster(3);
-  std::vector<std::unique_ptr<RecordStore>> backups(3);
-  for (const int index : {1, 2}) backups[index] = *cluster.GetNode(index).store->CopyToMemory();
-  backups[0] = SaveBackupAndAddNodes(cluster, 3, 5);
-  cluster.RestartOnly({});
-  for (const int index : {0, 1, 2}) {
-    cluster.GetNode(index).store = std::move(backups[index]);
-    cluster.EditStoreState(index, AnnounceBackup);
-  }
-  cluster.RestartOnly({0, 1, 2});
-  cluster.RunFor(6s);
-  ASSERT_TRUE(cluster.GetReplication(0).HasLease());
-  cluster.Start(3);
-  cluster.RunFor(10s);
-  EXPECT_FALSE(cluster.GetReplication(3).HasLease()) << "only node 4 may have the latest change";
-  cluster.Start(4);
-  cluster.RunFor(3s);
-  EXPECT_TRUE(cluster.GetReplication(3).HasLease());
-}
-
-// Node 3 only lends compute. It is paused while the others are restored, and `change_cluster` runs
-// between the backups and that pause.
-void ExpectServiceWhenALaptopReturnsAfterARestore(
-    const std::function<void(TestCluster&)>& change_cluster, bool restarts_node = false) {
-  TestCluster cluster(3);
-  cluster.AddNode(0, /*stores_records=*/false);
-  cluster.RunFor(3s);
-  std::vector<std::unique_ptr<RecordStore>> backups(3);
-  for (const int index : {0, 1, 2}) backups[index] = *cluster.GetNode(index).store->CopyToMemory();
-  change_cluster(cluster);
-  cluster.RunFor(8s);
-  cluster.Partition({0, 0, 0, 1});
-  for (const int index : {0, 1, 2}) cluster.Crash(index);
-  for (const int index : {0, 1, 2}) {
-    cluster.GetNode(index).store = std::move(backups[index]);
-    cluster.EditStoreState(index, AnnounceBackup);
-    cluster.Start(index);
-  }
-  cluster.RunFor(8s);
-  if (restarts_node) {
-    cluster.Crash(1);
-    cluster.Start(1);
-    cluster.RunFor(8s);
-  }
-  cluster.Crash(2);
-  cluster.Partition({0, 0, 0, 0});
-  cluster.RunFor(10s);
-  for (const int index : {0, 1, 3})
-    EXPECT_TRUE(cluster.GetReplication(index).CanCommit()) << "node " << index << " has stopped";
-}
-
-TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopBringsALaterSlotOfTheSameMembers) {
-  ExpectServiceWhenALaptopReturnsAfterARestore([](TestCluster& cluster) {
-    cluster.Call(0, ChangeRegistryCall{.build_change = [](const RegistryReader&) {
-                   return RegistryChange{.is_ordered = true};
-                 }});
-  });
-}
-
-TEST(CatalogLeaseTest, RestoredMajorityServesWhenALaptopKnowsADiskFromAfterTheBackup) {
-  ExpectServiceWhenALaptopReturnsAfterARestore(
-      [](TestCluster& cluster) { cluster.RestartWithEmptyDisk(1); });
-}
-
-// A known issue; see tests/known_bugs/test_known_operations.py.
-TEST(CatalogLeaseTest, DISABLED_RestartedMajorityServesWhenALaptopKnowsADiskFromAfterTheBackup) {
-  ExpectServiceWhenALaptopReturnsAfterARestore(
-      [](TestCluster& cluster) { cluster.RestartWithEmptyDisk(1); }, /*restarts_node=*/true);
+  cluster.EditStoreState(0, MarkStoreAsCopy);
+  // The node restarts with an empty store, whose catch-up waits for one lease.
+  ExpectNodeZeroWaitsForNodeOne(cluster, 2s + kCatalogLeaseDuration);
 }
 
 TEST(CatalogLeaseTest, ChangeOfAPausedVirtualMachineOutlastsAReplacedDisk) {
@@ -261,25 +169,6 @@ TEST(CatalogLeaseTest, ExcludedNodeVotesAgainInALaterConfiguration) {
   cluster.Crash(0);
   cluster.RunFor(6s);
   EXPECT_TRUE(cluster.GetReplication(2).HasLease());
-}
-
-TEST(CatalogLeaseTest, WriteAfterARecoverySupersedesOneThatAnAbsentNodeBringsBack) {
-  TestCluster cluster(2);
-  std::unique_ptr<RecordStore> backup = SaveBackupAndAddNodes(cluster, 2, 3);
-  cluster.RunFor(60s);
-  cluster.Call(0, WriteRegistryCall{"setting/floor", "lost"});
-  cluster.RestartOnly({});
-  cluster.GetNode(0).store = std::move(backup);
-  cluster.EditStoreState(0, [](wire::StoreState& state) {
-    AnnounceBackup(state);
-    EXPECT_TRUE(StartNextEpoch(state, "0", {"1"}, 9));
-  });
-  cluster.Start(0);
-  cluster.RunFor(6s);
-  EXPECT_FALSE(GetErrorCode(cluster.Call(0, WriteRegistryCall{"setting/floor", "confirmed"})));
-  cluster.Start(2);
-  cluster.RunFor(5s);
-  EXPECT_EQ(ReadRegistry(cluster, 2, "setting/floor").at(0).second, "confirmed");
 }
 
 TEST(CatalogLeaseTest, RestartedPeerRecognisesABackupThatHasSincePassedTheLostVersion) {

@@ -71,14 +71,6 @@ const CatalogExchange* CatalogSync::FindExchange(const NodeId& node) const {
   return exchange ? &*exchange : nullptr;
 }
 
-void CatalogSync::DropExchanges() {
-  for (auto& [node, peer] : peers_) {
-    peer.exchange.reset();
-    peer.request_id.reset();
-    peer.next_exchange_time = context_.core.now;
-  }
-}
-
 void CatalogSync::AppendGrants(wire::QuorumReply& reply) const {
   const auto append_grant = [&](const NodeId& node, Instant end_time, uint64_t process_id) {
     if (end_time <= context_.core.now) return;
@@ -209,7 +201,8 @@ void CatalogSync::DescribeVoterState(const NodeId& node, const wire::SyncRequest
   const auto known = voter.peer_positions().find(node);
   if (known != voter.peer_positions().end() && !request.has_checked_position()) {
     *reply.mutable_known_position() = known->second;
-  } else if (status.is_loaded() && status.state().version() > 0) {
+  } else if (status.is_loaded() && status.state().version() > 0 &&
+             !status.state().is_outdated_copy()) {
     context_.store.RecordPeerPosition(node, status);
   }
   if (status.slot() < voter.configuration().slot())

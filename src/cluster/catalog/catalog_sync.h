@@ -52,8 +52,6 @@ class CatalogSync {
   bool HasCompletedExchange(const NodeId& node, uint64_t number) const;
   // Returns the latest one, or null.
   const CatalogExchange* FindExchange(const NodeId& node) const;
-  // Discards the completed exchanges and those in flight, after the catalog has dropped entries.
-  void DropExchanges();
 
   // Adds every node whose lease can rest on an exchange that this node has answered.
   void AppendGrants(wire::QuorumReply& reply) const;

@@ -29,8 +29,7 @@ wire::Configuration BuildNextConfiguration(const wire::Configuration& current) {
 }
 
 Result<wire::Configuration> BuildJointConfiguration(const wire::Configuration& current,
-                                                    StorageNodes nodes, const ClusterView& view,
-                                                    int64_t unix_ms) {
+                                                    StorageNodes nodes, const ClusterView& view) {
   if (current.nodes().empty() || FindStorageNode(nodes, current.nodes(0).node_id()) == nullptr)
     SelectFounder(nodes, view);
   std::set<NodeId> reachable_nodes;
@@ -50,13 +49,6 @@ Result<wire::Configuration> BuildJointConfiguration(const wire::Configuration& c
         fmt::join(missing_nodes, ", "));
   }
   wire::Configuration joint = BuildNextConfiguration(current);
-  constexpr int64_t kMaxSlotTimeMs = int64_t{1} << (kEpochSlotShift - 1);
-  const uint64_t first_slot = uint64_t{current.identity().epoch()} << kEpochSlotShift;
-  if (!std::ranges::is_permutation(current.nodes(), nodes, {}, &wire::StorageNode::node_id,
-                                   &wire::StorageNode::node_id)) {
-    joint.set_slot(
-        std::max(joint.slot(), first_slot + std::clamp<int64_t>(unix_ms, 1, kMaxSlotTimeMs)));
-  }
   *joint.mutable_previous_nodes() = current.nodes();
   *joint.mutable_nodes() = std::move(nodes);
   return joint;

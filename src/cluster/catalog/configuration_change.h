@@ -15,13 +15,8 @@ wire::Configuration BuildNextConfiguration(const wire::Configuration& current);
 // Returns the joint configuration that leads from `current` to `nodes`. If the founder leaves, a
 // reachable node succeeds it. Fails with kUnavailable unless a majority of `nodes` is reachable,
 // because the cluster would otherwise stop.
-//
-// If a node joins or leaves, the slot skips ahead to `unix_ms`. A restore can make two histories of
-// slots, and a node adopts the greater slot, so the history with the latest such change prevails
-// when they meet. A new machine ID does not count: a restore on new hardware alone causes it.
 Result<wire::Configuration> BuildJointConfiguration(const wire::Configuration& current,
-                                                    StorageNodes nodes, const ClusterView& view,
-                                                    int64_t unix_ms);
+                                                    StorageNodes nodes, const ClusterView& view);
 
 // Returns the first configuration of an upgraded cluster. `legacy` lists its storage nodes.
 wire::Configuration BuildUpgradeConfiguration(const wire::Configuration& legacy,

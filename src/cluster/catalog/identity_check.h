@@ -1,33 +1,41 @@
 #pragma once
 
-#include <optional>
+#include <map>
 #include <set>
+#include <string>
 
-#include "cluster/replication/replication_context.h"
+#include "cluster/catalog/catalog_lease.h"
 
 namespace seqsplit {
 
-// Keeps this node from exchanging messages with another cluster or epoch. A node without a cluster
-// takes that of the first member that it hears. A node that meets a later epoch stops for good if a
-// recovery named it as lost, and otherwise enters it.
+// Keeps this node from exchanging data with another cluster or epoch, so that two histories never
+// merge. A node without a cluster takes that of the first member that it hears.
+//
+// Stores that catch up without a quorum of voters start an epoch, which only the stores that were
+// present may enter. If two epochs meet, the later one prevails, unless the earlier one has a
+// storage node that the later one never knew: that one then began from outdated copies. The other
+// side stops serving, and rejoins with empty stores.
 class IdentityCheck {
  public:
-  explicit IdentityCheck(ReplicationContext& context) : context_(context) {}
+  IdentityCheck(ReplicationContext& context, CatalogLease& lease);
 
-  // Returns false if the message of `sender`, which has `identity`, must be dropped.
-  bool AdmitSender(const NodeId& sender, const wire::ClusterIdentity& identity);
+  // Returns false if `envelope` must be dropped.
+  bool AdmitSender(const NodeId& sender, const wire::Envelope& envelope);
 
   void StampOutgoingMessages();
 
-  // Returns why the process has to exit, once that is synced.
-  std::optional<Error> GetStopReason() const;
-
  private:
-  bool AdmitLaterEpoch(const wire::ClusterIdentity& identity);
+  void AdoptFirstIdentity(const wire::ClusterIdentity& identity);
+  bool CanEnterEpoch(const wire::ClusterIdentity& identity) const;
+  void ResolveEpochConflict(const NodeId& sender, const wire::Envelope& envelope);
+  bool IsStorageMember() const;
+  wire::EpochSummary BuildEpochSummary() const;
+  void LogIgnoredNode(const NodeId& node, const std::string& cause);
 
   ReplicationContext& context_;
+  CatalogLease& lease_;
   std::set<NodeId> reported_nodes_;
-  bool is_saving_stop_ = false;
+  std::map<NodeId, uint64_t> peer_epoch_ids_;  // From each peer's latest message of this cluster.
 };
 
 }  // namespace seqsplit

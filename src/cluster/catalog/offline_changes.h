@@ -1,11 +1,9 @@
 #pragma once
 
-// The changes that commands make to the store of a stopped node.
+// The changes to a store that precede the start of its node.
 
-#include <set>
 #include <string>
 
-#include "base/error.h"
 #include "cluster/replication.pb.h"
 #include "cluster/types.h"
 
@@ -15,14 +13,11 @@ namespace seqsplit {
 wire::StoreState BuildFounderState(const NodeId& node, const std::string& machine_id,
                                    uint64_t random_id);
 
-// Makes a store that was put back from a backup catch up, and get its copies, as an emptied one
-// does.
-void AnnounceBackup(wire::StoreState& state);
+// Makes a store whose files were copied catch up, and get its copies, as an emptied one does. It
+// keeps its contents unless a peer saw the original get further.
+void MarkStoreAsCopy(wire::StoreState& state);
 
-// Starts the next epoch, whose storage nodes are those of `state` without `lost_nodes`, and whose
-// founder is `self`. Fails with kInvalidArgument unless all of these are storage nodes and `self`
-// is not lost. `random_id` must not be 0.
-Status StartNextEpoch(wire::StoreState& state, const NodeId& self,
-                      const std::set<NodeId>& lost_nodes, uint64_t random_id);
+// Returns the state of an empty store that belongs to the cluster and epoch of `identity`.
+wire::StoreState BuildRejoiningState(const wire::ClusterIdentity& identity);
 
 }  // namespace seqsplit

@@ -68,8 +68,6 @@ std::optional<Status> PaxosProposer::FinishPhase(const wire::AcceptorState& vote
     case Phase::kPrepare: {
       SEQSPLIT_ASSIGN_OR_RETURN(decision_,
                                 votes.has_decision() ? votes.decision() : build_decision_());
-      if (!votes.has_decision())
-        services_.context.storage_set.RecordSynchronizedDisks(*decision_.mutable_configuration());
       phase_ = Phase::kAccept;
       break;
     }

@@ -66,7 +66,7 @@ std::vector<AdmittedPeer> PeerAdmission::UpdateState() {
 void PeerAdmission::UpdateMemberKeys() {
   const wire::Configuration& configuration = context_.storage_set.GetConfiguration();
   // A node without a store can first learn a configuration that predates its own admission. With a
-  // lease that one is current, because the cluster was restored.
+  // lease that one is current, because the stores were rolled back.
   const bool is_outdated = configuration.slot() < member_keys_.slot() && !lease_.IsHeld();
   if (configuration.slot() == 0 || is_outdated ||
       std::exchange(configuration_slot_, configuration.slot()) == configuration.slot()) {
@@ -89,17 +89,6 @@ void PeerAdmission::UpdateMemberKeys() {
       keys[node] = settings_.announced_keys.at(node);
     }
   }
-  // Only a removal or a recovery drops a key. Otherwise the configuration is from a history that
-  // diverged at a restore, and a member of the other history has to stay connected to learn it.
-  if (updated.cluster_id() == member_keys_.cluster_id() && updated.slot() >= member_keys_.slot()) {
-    const auto& lost_nodes = configuration.identity().lost_nodes();
-    for (const auto& [node, key_fingerprint] : member_keys_.keys()) {
-      if (!keys.contains(node) && !context_.catalog.IsRemoved(node) &&
-          std::ranges::count(lost_nodes, node, &wire::LostNode::node_id) == 0) {
-        keys[node] = key_fingerprint;
-      }
-    }
-  }
   member_keys_ = std::move(updated);
 }
 
@@ -120,13 +109,6 @@ void PeerAdmission::PublishSecret() {
 bool PeerAdmission::HasMemberKey(const NodeId& node, const std::string& key_fingerprint) const {
   const auto listed = member_keys_.keys().find(node);
   return listed != member_keys_.keys().end() && listed->second == key_fingerprint;
-}
-
-bool PeerAdmission::HasRecordedKey(const NodeId& node) const {
-  if (context_.catalog.IsRemoved(node)) return false;
-  const auto peer = peers_.find(node);
-  return settings_.key_fingerprint.empty() ||
-         (peer != peers_.end() && HasMemberKey(node, peer->second.identity.key_fingerprint));
 }
 
 bool PeerAdmission::KnowsCurrentSecret(const Peer& peer) const {
@@ -158,8 +140,6 @@ bool PeerAdmission::CanGrantAdmission(const NodeId& node, Instant request_time) 
   if (lease_.IsRenewedSince(request_time) || member_keys_.slot() == 0) return true;
   const StorageSet& storage_set = context_.storage_set;
   const wire::StoreStatus& status = context_.store.GetStatus();
-  // A survivor that `seqsplit recover` did not know contributes before there is a lease.
-  if (status.needs_catch_up() && StartsEpoch(storage_set.GetConfiguration())) return true;
   // A storage node that lost its key with its disk can be needed for the majority. Every change is
   // on two machines, so the other storage nodes together know it too.
   const std::set<NodeId>& members = storage_set.GetMembers();
@@ -189,20 +169,13 @@ void PeerAdmission::FilterOutgoingMessages() {
                          HasMemberKey(context_.view.self, settings_.key_fingerprint);
   auto& messages = context_.core.outbox.messages;
   std::erase_if(messages, [&](const OutgoingMessage& message) {
-    if (message.envelope.has_membership() || message.envelope.has_late_handover() ||
-        IsAdmitted(message.destination)) {
-      return false;
-    }
+    if (message.envelope.has_membership() || IsAdmitted(message.destination)) return false;
     const auto peer = peers_.find(message.destination);
     if (peer != peers_.end()) peer->second.has_dropped_messages = true;
     return true;
   });
   for (OutgoingMessage& message : messages) {
     wire::Envelope& envelope = message.envelope;
-    if (envelope.has_late_handover()) {
-      envelope.clear_identity();
-      continue;
-    }
     if (is_member) envelope.set_member_slot(member_keys_.slot());
     if (!IsAdmitted(message.destination)) {
       envelope.clear_body();

@@ -29,8 +29,6 @@ class PeerAdmission {
   std::vector<AdmittedPeer> UpdateState();
 
   bool IsAdmitted(const NodeId& node) const;
-  // True if `node` has authenticated with its member key. That holds also on a removed node.
-  bool HasRecordedKey(const NodeId& node) const;
 
   // Returns false if the body of `envelope` must be dropped.
   bool FilterIncomingMessage(const NodeId& sender, const wire::Envelope& envelope);

@@ -115,8 +115,8 @@ Result<wire::Decision> Reconfiguration::BuildDecision() {
                                      context_.clock.GetRetentionMs());
   } else if (std::optional<StorageNodes> nodes = FindMembershipChange();
              nodes && !storage_set.IsJoint()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(next, BuildJointConfiguration(current, *std::move(nodes),
-                                                            context_.view, context_.core.unix_ms));
+    SEQSPLIT_ASSIGN_OR_RETURN(next,
+                              BuildJointConfiguration(current, *std::move(nodes), context_.view));
   } else {
     next = BuildNextConfiguration(current);
   }

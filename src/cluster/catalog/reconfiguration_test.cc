@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "cluster/catalog/storage_set.h"
 #include "cluster/replication/test_cluster.h"
 #include "cluster/timing.h"
 
@@ -151,20 +150,6 @@ void WriteStoresOfSchemaTwo(TestCluster& cluster, int node_count) {
   }
 }
 
-TEST(UpgradeTest, RecoveryMergesTheRegistriesOfAllSurvivors) {
-  TestCluster cluster(5);
-  WriteStoresOfSchemaTwo(cluster, 5);
-  cluster.EditStoreState(0, [](wire::StoreState& state) {
-    for (const char* node : {"0", "1", "3", "4"})  // Node 0 has missed the join of node 2.
-      AddStorageNode(*state.mutable_voter()->mutable_configuration(), node, node);
-    EXPECT_TRUE(StartNextEpoch(state, "0", {"3", "4"}, 9));
-  });
-  cluster.RestartOnly({0, 1, 2});
-  cluster.RunFor(10s);
-  EXPECT_THAT(ReadRegistry(cluster, 0, "own/"),
-              ElementsAre(Pair("own/0", ""), Pair("own/1", ""), Pair("own/2", "")));
-}
-
 TEST(UpgradeTest, AllButOneNodeMergeAndALateNodeContributesOnlyRevocations) {
   TestCluster cluster(5);
   WriteStoresOfSchemaTwo(cluster, 5);
@@ -182,80 +167,6 @@ TEST(UpgradeTest, AllButOneNodeMergeAndALateNodeContributesOnlyRevocations) {
                 ElementsAre(Pair("floor", "3"), Pair("own/0", ""), Pair("own/1", ""),
                             Pair("own/2", ""), Pair("own/3", "")));
   }
-}
-
-TEST(ReconfigurationTest, JoinAfterARestoreOutranksTheSlotsThatAnAbsentNodeBringsBack) {
-  TestCluster cluster(2);
-  std::vector<std::unique_ptr<RecordStore>> backups(2);
-  for (const int index : {0, 1}) backups[index] = *cluster.GetNode(index).store->CopyToMemory();
-  cluster.AddNode(0);
-  cluster.RunFor(3s);
-  const ChangeRegistryCall ordered_change{
-      .build_change = [](const RegistryReader&) { return RegistryChange{.is_ordered = true}; }};
-  for (int count = 0; count < 40; ++count)
-    ASSERT_FALSE(GetErrorCode(cluster.Call(0, ordered_change)));
-  cluster.RestartOnly({});
-  for (const int index : {0, 1}) {
-    cluster.GetNode(index).store = std::move(backups[index]);
-    cluster.EditStoreState(index, AnnounceBackup);
-  }
-  cluster.RestartOnly({0, 1});
-  cluster.RunFor(6s);
-  for (int count = 0; count < 2; ++count) cluster.AddNode(0);
-  cluster.RunFor(3s);
-  cluster.RestartOnly({2, 3, 4});
-  cluster.RunFor(6s);
-  EXPECT_THAT(cluster.GetReplication(3).DescribeStatus()["voters"].get<std::vector<NodeId>>(),
-              testing::IsSupersetOf({"3", "4"}));
-}
-
-TEST(ReconfigurationTest, FounderRestoredOnNewHardwareDoesNotReplaceTheRunningMembership) {
-  TestCluster cluster(1);
-  std::unique_ptr<RecordStore> backup = *cluster.GetNode(0).store->CopyToMemory();
-  for (int count = 0; count < 3; ++count) cluster.AddNode(0);
-  cluster.RunFor(5s);
-  cluster.Crash(0);
-  cluster.GetNode(0).store = std::move(backup);
-  cluster.GetNode(0).machine_id = "new hardware";
-  cluster.EditStoreState(0, AnnounceBackup);
-  for (const char* node : {"1", "2", "3"}) cluster.GetNode(0).view.nodes.erase(node);
-  cluster.Partition({0, 1, 1, 1});
-  cluster.Start(0);
-  cluster.RunFor(12s);
-  ASSERT_TRUE(cluster.GetReplication(0).HasLease());
-  cluster.Partition({0, 0, 0, 0});
-  cluster.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
-    const wire::Configuration& configuration = message.quorum_request().configuration();
-    EXPECT_NE(configuration.nodes_size(), 1) << "node " << sender;
-    return false;
-  };
-  cluster.RunFor(10s);
-  EXPECT_EQ(cluster.GetReplication(0).DescribeStatus()["voters"].size(), 4);
-}
-
-// A known issue; see tests/known_bugs/test_known_operations.py.
-TEST(ReconfigurationTest, DISABLED_JoinToALoneRestoredFounderDoesNotReplaceTheRunningMembership) {
-  TestCluster cluster(1);
-  std::unique_ptr<RecordStore> backup = *cluster.GetNode(0).store->CopyToMemory();
-  for (int count = 0; count < 3; ++count) cluster.AddNode(0);
-  cluster.RunFor(5s);
-  cluster.Crash(0);
-  cluster.GetNode(0).store = std::move(backup);
-  cluster.EditStoreState(0, AnnounceBackup);
-  for (const char* node : {"1", "2", "3"}) cluster.GetNode(0).view.nodes.erase(node);
-  cluster.Partition({0, 1, 1, 1});
-  cluster.Start(0);
-  cluster.AddNode(0);
-  cluster.RunFor(12s);
-  ASSERT_EQ(cluster.GetReplication(0).DescribeStatus()["voters"].size(), 2);
-  cluster.Partition({0, 0, 0, 0, 0});
-  size_t min_voter_count = 4;
-  for (int tick = 0; tick < 200; ++tick) {
-    cluster.RunFor(kTickInterval);
-    min_voter_count =
-        std::min(min_voter_count, cluster.GetReplication(1).DescribeStatus()["voters"].size());
-  }
-  EXPECT_EQ(min_voter_count, 4) << "the running membership is replaced";
 }
 
 }  // namespace

@@ -10,14 +10,15 @@ namespace {
 constexpr Duration kCheckTimeout = std::chrono::seconds(4);
 constexpr Duration kRequestInterval = std::chrono::milliseconds(200);
 
-}  // namespace
-
+// True if the copies of all retired nodes are restored, as far as another node had one.
 // A store becomes restored only after every member has reported its repairs, so one is enough.
 bool IsLastRetirementRepaired(const ReplicationContext& context) {
   return std::ranges::any_of(context.storage_set.GetMembers(), [&](const NodeId& node) {
     return context.directory.IsRestored(node);
   });
 }
+
+}  // namespace
 
 RemovalCheck::RemovalCheck(ReplicationContext& context, NodeId node)
     : context_(context), node_(std::move(node)), deadline_(context.core.now + kCheckTimeout) {}

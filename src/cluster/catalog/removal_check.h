@@ -7,9 +7,6 @@
 
 namespace seqsplit {
 
-// True if the copies of all retired nodes are restored, as far as another node had one.
-bool IsLastRetirementRepaired(const ReplicationContext& context);
-
 // Decides whether a storage node can leave the configuration without the loss of a record.
 //
 // A node that can be reached hands its copies over, and reports when they have their replicas
@@ -26,10 +23,9 @@ class RemovalCheck {
   // can be.
   std::optional<Status> Poll();
 
+ private:
   // True if the node has reported that its copies have their replicas elsewhere.
   bool IsHandoverComplete() const;
-
- private:
   bool CanHandOver() const;
   void RequestHandover();
   // Returns the remaining members that can lack copies which their nodes acknowledged.

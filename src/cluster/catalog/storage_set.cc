@@ -6,13 +6,6 @@
 
 namespace seqsplit {
 
-bool StartsEpoch(const wire::Configuration& configuration) {
-  const uint64_t epoch = configuration.identity().epoch();
-  constexpr int kLegacyEpochSlotShift = 32;  // Of releases 0.2.0 and 0.2.1.
-  return epoch != 0 && (configuration.slot() == epoch << kEpochSlotShift ||
-                        configuration.slot() == epoch << kLegacyEpochSlotShift);
-}
-
 void AddStorageNode(wire::Configuration& configuration, const NodeId& node,
                     const std::string& machine_id) {
   wire::StorageNode& added = *configuration.add_nodes();
@@ -49,34 +42,22 @@ StorageSet::StorageSet(LocalStore& store, const Catalog& catalog, ClusterClock& 
 }
 
 void StorageSet::AdoptConfiguration(const wire::Configuration& configuration) {
-  if (configuration.slot() <= GetSlot() ||
-      configuration.identity().epoch_id() != configuration_.identity().epoch_id()) {
-    return;
-  }
-  if (MayHaveLostVote(configuration)) {
+  if (configuration.slot() <= GetSlot()) return;
+  if (MayHaveLostVote()) {
     const uint64_t disk_id = store_.GetStatus().state().disk_id();
     store_.MarkRolledBack(
         XXH3_64bits_withSeed(&disk_id, sizeof(disk_id), store_.GetStatus().process_id()) | 1);
   }
-  if (IsDecidedAfterRestore(configuration) || HasNewMember(configuration))
-    store_.EditVoterState().clear_has_unconfirmed_configuration();
-  store_.SetConfiguration(configuration);
+  wire::Configuration adopted = configuration;
+  // A slot can have been proposed before this epoch began.
+  if (adopted.identity().epoch_id() != configuration_.identity().epoch_id())
+    *adopted.mutable_identity() = configuration_.identity();
+  store_.SetConfiguration(adopted);
   UpdateMembers();
 }
 
-void StorageSet::RecordSynchronizedDisks(wire::Configuration& next) const {
-  const auto& positions = store_.GetVoterState().peer_positions();
-  for (wire::StorageNode& node : *next.mutable_nodes()) {
-    const auto position = positions.find(node.node_id());
-    if (node.node_id() == view_.self) {
-      node.set_synchronized_disk_id(store_.GetStatus().state().disk_id());
-    } else if (position != positions.end() && position->second.slot() == GetSlot()) {
-      node.set_synchronized_disk_id(position->second.disk_id());
-    }
-  }
-}
-
-bool StorageSet::MayHaveLostVote(const wire::Configuration& later) const {
+// True if the next slot needed this store's vote, which the store does not have.
+bool StorageSet::MayHaveLostVote() const {
   const wire::VoterState& voter = store_.GetVoterState();
   if (GetSlot() == 0 || !store_.GetStatus().is_loaded() || voter.needs_catch_up() ||
       voter.acceptor().has_decision()) {
@@ -84,29 +65,12 @@ bool StorageSet::MayHaveLostVote(const wire::Configuration& later) const {
   }
   std::set<NodeId> peers = members_;
   peers.erase(view_.self);
-  // An unconfirmed store has caught up with all of `members_`, so only another node can know more.
-  return (voter.has_unconfirmed_configuration() && !IsDecidedAfterRestore(later) &&
-          HasNewMember(later)) ||
-         !HasQuorum(peers);
+  return !HasQuorum(peers);
 }
 
-bool StorageSet::IsDecidedAfterRestore(const wire::Configuration& later) const {
-  const wire::StorageNode* entry = FindStorageNode(later.nodes(), view_.self);
-  return entry != nullptr && entry->synchronized_disk_id() == store_.GetStatus().state().disk_id();
-}
-
-bool StorageSet::HasNewMember(const wire::Configuration& later) const {
-  const auto is_new = [&](const wire::StorageNode& node) {
-    return !members_.contains(node.node_id());
-  };
-  return std::ranges::any_of(later.nodes(), is_new) ||
-         std::ranges::any_of(later.previous_nodes(), is_new);
-}
-
-void StorageSet::AdoptIdentity(const wire::ClusterIdentity& identity) {
-  wire::Configuration configuration;
-  *configuration.mutable_identity() = identity;
-  store_.SetConfiguration(configuration);
+void StorageSet::SetIdentity(const wire::ClusterIdentity& identity) {
+  *store_.EditVoterState().mutable_configuration()->mutable_identity() = identity;
+  store_.FlushWrites([](bool) {});
   UpdateMembers();
 }
 

@@ -10,12 +10,6 @@ namespace seqsplit {
 
 using StorageNodes = google::protobuf::RepeatedPtrField<wire::StorageNode>;
 
-// An epoch's slots start at its number shifted by this, so those of different epochs differ.
-inline constexpr int kEpochSlotShift = 48;
-
-// True if `seqsplit recover` wrote `configuration`.
-bool StartsEpoch(const wire::Configuration& configuration);
-
 void AddStorageNode(wire::Configuration& configuration, const NodeId& node,
                     const std::string& machine_id);
 
@@ -38,14 +32,12 @@ class StorageSet {
   StorageSet(LocalStore& store, const Catalog& catalog, ClusterClock& clock,
              const ClusterView& view);
 
-  // Has no effect unless `configuration` is a later one of this node's cluster and epoch. The
+  // Has no effect unless `configuration` is a later one. The
   // catalog must have every entry that the configuration's sender had. A store that turns out to
   // have lost its vote on the next slot has to catch up.
   void AdoptConfiguration(const wire::Configuration& configuration);
-  // Updates StorageNode::synchronized_disk_id in this node's proposal for the next slot.
-  void RecordSynchronizedDisks(wire::Configuration& next) const;
-  // Drops the configuration, so that the next one comes from this cluster and epoch.
-  void AdoptIdentity(const wire::ClusterIdentity& identity);
+  // Changes the cluster or the epoch, and keeps the slot and the votes on the next one.
+  void SetIdentity(const wire::ClusterIdentity& identity);
   // Recomputes the members, which before the upgrade depend on the catalog and the view.
   void UpdateMembers();
 
@@ -70,9 +62,7 @@ class StorageSet {
 
  private:
   void AddLegacyNodes();
-  bool MayHaveLostVote(const wire::Configuration& later) const;
-  bool IsDecidedAfterRestore(const wire::Configuration& later) const;
-  bool HasNewMember(const wire::Configuration& later) const;
+  bool MayHaveLostVote() const;
 
   LocalStore& store_;
   const Catalog& catalog_;

@@ -176,12 +176,42 @@ TEST(RetentionTest, UnlimitedPeriodThatAnEarlierReleaseStoredReachesOtherNodes) 
               testing::Contains(testing::Property(&wire::CatalogEntry::key, limit.key())));
 }
 
+// Restarts every node with the version offset that a restore leaves.
+void RestartAsRestored(TestCluster& cluster, const std::vector<int>& indexes) {
+  wire::CatalogEntry offset;
+  offset.set_key("cluster/version_offset");
+  offset.set_is_tombstone(true);
+  offset.set_version(cluster.unix_ms);
+  cluster.RestartOnly({});
+  for (const int index : indexes) cluster.ExecuteOperation(index, SaveCatalogEntries{{offset}});
+  cluster.RestartOnly(indexes);
+  cluster.RunFor(10s);
+}
+
+// Restores both nodes to their state before `change_cluster`, and returns the catalog after it.
+std::vector<wire::CatalogEntry> RestoreWithout(TestCluster& cluster,
+                                               const std::function<void()>& change_cluster) {
+  std::vector<std::unique_ptr<RecordStore>> backups(2);
+  for (const int index : {0, 1}) backups[index] = *cluster.GetNode(index).store->CopyToMemory();
+  cluster.RunFor(60s);
+  change_cluster();
+  StoreSnapshot survivor = cluster.GetNode(0).store->LoadSnapshot();
+  cluster.RestartOnly({});
+  for (const int index : {0, 1}) cluster.GetNode(index).store = std::move(backups[index]);
+  RestartAsRestored(cluster, {0, 1});
+  return std::move(survivor.catalog);
+}
+
+void MergeCatalog(TestCluster& cluster, const std::vector<wire::CatalogEntry>& entries) {
+  cluster.Crash(0);
+  cluster.ExecuteOperation(0, SaveCatalogEntries{entries});
+  cluster.Start(0);
+  cluster.RunFor(20s);
+}
+
 TEST(RetentionTest, WallClockJumpErasesNothingAfterARestoreAndAPeriodChange) {
   TestCluster cluster(3, 1h);
-  cluster.RestartOnly({});
-  for (int index = 0; index < 3; ++index) cluster.EditStoreState(index, AnnounceBackup);
-  cluster.RestartOnly({0, 1, 2});
-  cluster.RunFor(10s);
+  RestartAsRestored(cluster, {0, 1, 2});
   const std::string id = cluster.CreateClosedRecord(0, 3);
   WriteRetentionSetting(cluster, 2h);
   cluster.unix_ms += std::chrono::milliseconds(24h).count();
@@ -189,87 +219,34 @@ TEST(RetentionTest, WallClockJumpErasesNothingAfterARestoreAndAPeriodChange) {
   EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
 }
 
-TEST(RetentionTest, LimitThatARecoveryLostSparesTheRecordsOfALaterPeriod) {
+TEST(RetentionTest, LimitThatARestoreLostSparesTheRecordsOfALaterPeriod) {
   TestCluster cluster(2, 1h);
-  std::unique_ptr<RecordStore> backup = cluster.GetNode(0).store->CopyToMemory().value();
-  cluster.AddNode(0);
-  cluster.RunFor(60s);
-  WriteRetentionSetting(cluster, 10s);
-  cluster.RestartOnly({});
-  cluster.GetNode(0).store = std::move(backup);
-  cluster.EditStoreState(0, [](wire::StoreState& state) {
-    AnnounceBackup(state);
-    EXPECT_TRUE(StartNextEpoch(state, "0", {"1"}, 9));
-  });
-  cluster.Start(0);
-  cluster.AddNode(0);
-  cluster.RunFor(10s);
+  const auto lost_entries = RestoreWithout(cluster, [&] { WriteRetentionSetting(cluster, 10s); });
   WriteRetentionSetting(cluster, 1h);
   const std::string id = cluster.CreateClosedRecord(0, 3);
-  cluster.Start(2);
-  cluster.RunFor(20s);
-  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+  MergeCatalog(cluster, lost_entries);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(2));
 }
 
-TEST(RetentionTest, LimitThatARecoveryLostSparesLaterRecordsWithoutANewSetting) {
+TEST(RetentionTest, LimitThatARestoreLostSparesLaterRecordsWithoutANewSetting) {
   TestCluster cluster(2, 1h);
   const std::string old_id = cluster.CreateClosedRecord(0, 3);
-  std::unique_ptr<RecordStore> backup = cluster.GetNode(0).store->CopyToMemory().value();
-  cluster.AddNode(0);
-  cluster.RunFor(60s);
-  WriteRetentionSetting(cluster, 10s);
-  WriteRetentionSetting(cluster, 1h);
-  cluster.RestartOnly({});
-  cluster.GetNode(0).store = std::move(backup);
-  cluster.EditStoreState(0, [](wire::StoreState& state) {
-    AnnounceBackup(state);
-    EXPECT_TRUE(StartNextEpoch(state, "0", {"1"}, 9));
+  const auto lost_entries = RestoreWithout(cluster, [&] {
+    WriteRetentionSetting(cluster, 10s);
+    WriteRetentionSetting(cluster, 1h);
   });
-  cluster.Start(0);
-  cluster.AddNode(0);
-  cluster.RunFor(10s);
   const std::string id = cluster.CreateClosedRecord(0, 3);
-  cluster.Start(2);
-  cluster.RunFor(20s);
-  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
-  EXPECT_THAT(cluster.ListHolders(old_id), testing::ElementsAre(1));  // The lost disk.
+  MergeCatalog(cluster, lost_entries);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(2));
+  EXPECT_THAT(cluster.ListHolders(old_id), IsEmpty());
   WriteRetentionSetting(cluster, 10s);
   cluster.RunFor(1s);
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
-TEST(RetentionTest, RecordAfterASecondRestoreFollowsTheSettingsThatItLost) {
-  TestCluster cluster(3, 1h);
-  cluster.RunFor(120s);  // Longer than the time between the restores.
-  std::vector<std::unique_ptr<RecordStore>> backups(3);
-  for (int index = 0; index < 3; ++index)
-    backups[index] = cluster.GetNode(index).store->CopyToMemory().value();
-  const auto restore_all = [&] {
-    cluster.RestartOnly({});
-    for (int index = 0; index < 3; ++index) {
-      cluster.GetNode(index).store = backups[index]->CopyToMemory().value();
-      cluster.EditStoreState(index, AnnounceBackup);
-    }
-    cluster.RestartOnly({0, 1, 2});
-    cluster.RunFor(10s);
-  };
-  const auto read_new_record_version = [&] {
-    const std::string id = cluster.CreateClosedRecord(0, 1);
-    return cluster.ReadCopy(0, id).value().metadata().created_setting_version();
-  };
-  restore_all();
-  WriteRetentionSetting(cluster, 2h);
-  const int64_t lost_version = read_new_record_version();
-  restore_all();
-  EXPECT_GT(read_new_record_version(), lost_version);
-}
-
 TEST(RetentionTest, ShorterPeriodAfterARestoreCoversARecordFromDuringItsChange) {
   TestCluster cluster(5, 1h);
-  cluster.RestartOnly({});
-  for (int index = 0; index < 5; ++index) cluster.EditStoreState(index, AnnounceBackup);
-  cluster.RestartOnly({0, 1, 2, 3, 4});
-  cluster.RunFor(10s);
+  RestartAsRestored(cluster, {0, 1, 2, 3, 4});
   cluster.drops_message = [](int, int receiver, const wire::ReplicationMessage& message) {
     return receiver == 4 && !message.catalog_entries().empty();
   };

@@ -24,11 +24,6 @@ wire::DiskPosition GetPosition(const wire::StoreState& state) {
 
 }  // namespace
 
-void RequireCatchUp(wire::VoterState& voter) {
-  if (!voter.needs_catch_up()) voter.clear_backup_members();
-  voter.set_needs_catch_up(true);
-}
-
 LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
                        const StoreSnapshot& snapshot, bool stores_records, uint64_t random_id)
     : context_(context),
@@ -138,7 +133,18 @@ bool LocalStore::HasReached(const wire::DiskPosition& position) const {
   return position.version() <= (run == runs.end() ? runs.begin() : run)->version();
 }
 
+bool LocalStore::IsCopyOlderThan(const wire::DiskPosition& position) const {
+  if (!voter_.has_copied_position()) return false;
+  const wire::DiskPosition& copied = voter_.copied_position();
+  return position.disk_id() == copied.disk_id() ? position.version() > copied.version()
+                                                : !HasReached(position);
+}
+
 void LocalStore::DetectRollback(const wire::DiskPosition& position, uint64_t new_disk_id) {
+  if (IsCopyOlderThan(position)) {
+    status_.mutable_state()->set_is_outdated_copy(true);
+    return PublishStatus();
+  }
   if (!status_.is_loaded() || HasReached(position)) return;
   if (position.disk_id() != status_.state().disk_id()) {
     const bool is_new = voter_.needs_catch_up() && voter_.replaced_disk_ids().empty();
@@ -160,7 +166,7 @@ void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
        "other nodes restore the records that it lacks"});
   status_.mutable_state()->set_disk_id(new_disk_id);
   status_.mutable_state()->set_is_restored(false);
-  RequireCatchUp(voter_);
+  voter_.set_needs_catch_up(true);
   voter_.set_lacks_key_votes(true);
   is_replacement_ = true;
   has_drawn_disk_id_ = true;
@@ -172,7 +178,6 @@ void LocalStore::RecordPeerPosition(const NodeId& node, const wire::StoreStatus&
   wire::DiskPosition& known = (*voter_.mutable_peer_positions())[node];
   if (known.disk_id() == state.disk_id() && known.version() >= state.version()) return;
   known = GetPosition(state);
-  known.set_slot(status.slot());
   has_unsaved_position_ = true;
 }
 
@@ -188,7 +193,7 @@ void LocalStore::SetVerified(bool is_verified) {
 
 void LocalStore::MarkCaughtUp() {
   voter_.set_needs_catch_up(false);
-  if (!status_.state().is_backup() || status_.state().is_restored()) voter_.clear_backup_members();
+  voter_.clear_copied_position();
   PublishStatus();
 }
 
@@ -229,7 +234,6 @@ wire::VoterState& LocalStore::EditVoterState() {
 void LocalStore::PublishStatus() {
   if (status_.state().is_restored() && !voter_.needs_catch_up()) {
     status_.mutable_state()->clear_is_emptied();
-    status_.mutable_state()->clear_is_backup();
   }
   status_.set_slot(voter_.configuration().slot());
   status_.set_needs_catch_up(voter_.needs_catch_up());
@@ -250,8 +254,8 @@ void LocalStore::SetFailure(std::optional<Error> failure) {
     return;
   }
   const char* remedy = failure_->code == ErrorCode::kDataCorrupt
-                           ? "Check the disk, stop this node and run `seqsplit restore "
-                             "--accept-loss`, or if that fails move records.db* aside"
+                           ? "Check the disk. The store is set aside and replaced once a majority "
+                             "of other nodes runs. If that is lost, use `seqsplit init --restore`"
                        : status_.is_loaded() ? "It stores again when the disk accepts writes"
                                              : "Remove the cause and restart this node";
   context_.outbox.log_entries.push_back(

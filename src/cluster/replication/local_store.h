@@ -9,9 +9,6 @@
 
 namespace seqsplit {
 
-// Starts a catch-up unless one is running, and drops the `backup_members` of an earlier one.
-void RequireCatchUp(wire::VoterState& voter);
-
 // True if the store has every change that its node ever acknowledged, so that it counts in quorums.
 inline bool IsVoting(const wire::StoreStatus& status) {
   return status.is_loaded() && status.is_verified() && !status.needs_catch_up();
@@ -44,7 +41,7 @@ class LocalStore {
   bool IsOverloaded() const;
 
   // `position` is how far a peer saw this node's store get. If the store was never there, it has
-  // lost writes, and takes `new_disk_id` as an emptied store would.
+  // lost writes, and takes `new_disk_id` as an emptied store would. A copy becomes outdated.
   void DetectRollback(const wire::DiskPosition& position, uint64_t new_disk_id);
   void RecordPeerPosition(const NodeId& node, const wire::StoreStatus& status);
 
@@ -72,6 +69,7 @@ class LocalStore {
 
  private:
   bool HasReached(const wire::DiskPosition& position) const;
+  bool IsCopyOlderThan(const wire::DiskPosition& position) const;
   void SetFailure(std::optional<Error> failure);
   void PublishStatus();
   void SaveState(Continuation continuation = nullptr);

@@ -9,15 +9,16 @@ namespace {
 
 constexpr int kBatchRecordCount = 500;
 constexpr Duration kBatchTimeout = std::chrono::seconds(10);
-// Lost records are counted again, because a restored backup can have them.
+// Lost records are counted again, because a merge can bring them back.
 constexpr Duration kRecountInterval = std::chrono::minutes(1);
 
-}  // namespace
-
+// True if `lost_count` of `machine_count` machines can have had every copy of a record.
 bool CanHoldAllCopies(int64_t lost_count, int64_t machine_count) {
   // Among three machines, a record has two copies while one machine is off.
   return lost_count >= std::clamp<int64_t>(machine_count - 1, kCommitMachineCount, kReplicaCount);
 }
+
+}  // namespace
 
 void RecordAudit::HandleRequest(const ReplyAddress& address, const wire::RecordIdList& request) {
   wire::ReplicationMessage message;
@@ -55,18 +56,12 @@ void RecordAudit::DetectEmptiedStores() {
   if (!context_.store.GetStatus().is_loaded()) return;
   std::set<std::string_view> machines;
   std::set<std::string_view> replaced_machines;
-  bool has_emptied_store = false;
   for (const wire::StorageNode& node : context_.storage_set.GetConfiguration().nodes()) {
     machines.insert(node.machine_id());
     const wire::StoreState& state = context_.directory.GetStatus(node.node_id()).state();
-    has_emptied_store |= state.is_emptied();
-    if (state.is_emptied() || state.is_backup()) replaced_machines.insert(node.machine_id());
+    if (state.is_emptied() || state.is_outdated_copy()) replaced_machines.insert(node.machine_id());
   }
-  is_part_of_restore_ = context_.store.GetStatus().state().is_backup() ||
-                        (is_part_of_restore_ && !replaced_machines.empty());
-  // A restore of every store has all records from before the backups, so it is not reported. A
-  // partial restore is reported by the nodes that kept their stores.
-  if (MayHaveLostRecords() || (is_part_of_restore_ && !has_emptied_store) ||
+  if (MayHaveLostRecords() ||
       !CanHoldAllCopies(std::ssize(replaced_machines), std::ssize(machines))) {
     return;
   }

@@ -11,9 +11,6 @@
 
 namespace seqsplit {
 
-// True if `lost_count` of `machine_count` storage machines can have held every copy of a record.
-bool CanHoldAllCopies(int64_t lost_count, int64_t machine_count);
-
 // Finds the records of which this node has only a released summary, and that no store holds any
 // more. A record can also be lost without such a summary, so it reports when as many stores as a
 // record has copies are emptied or replaced by backups at once.
@@ -55,8 +52,6 @@ class RecordAudit {
   Instant next_pass_time_ = Instant::max();
   std::set<std::string> lost_ids_;
   bool is_count_final_ = true;
-  // This store is from a backup, and it or a store that was replaced with it is not yet restored.
-  bool is_part_of_restore_ = false;
 };
 
 }  // namespace seqsplit

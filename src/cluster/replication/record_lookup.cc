@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/restored_members.h"
-
 namespace seqsplit {
 namespace {
 
@@ -56,7 +54,6 @@ void RecordLookup::SendRequest() {
   transfer_.reset();
   is_cancelled_ = context_.catalog.IsCancelled(response_id_);
   retired_digest_ = context_.storage_set.GetRetiredDigest();
-  was_handover_pending_ = !ListPendingHandovers(context_.catalog).empty();
   restored_disk_ids_.clear();
   for (const NodeId& node : context_.storage_set.GetMembers()) {
     if (!context_.directory.IsRestored(node)) continue;
@@ -104,12 +101,6 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
   } else if (HasQuorum()) {
     return not_found();
   }
-  if (has_all_replies && MayBeOnRemovedNode()) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "Response {} can be on a removed node that has yet to hand its restored "
-                     "records over; see `seqsplit doctor`.",
-                     response_id_);
-  }
   if ((!has_all_replies || IsConfigurationStale()) && elapsed_time < kLookupTimeout)
     return std::nullopt;
   // Every store answers, so some only lack their restoration, which takes a moment in a new
@@ -132,17 +123,8 @@ std::optional<int> RecordLookup::DetermineFinalLength(const wire::LookupReply& l
   return HasQuorum() ? std::optional(longest_count) : std::nullopt;
 }
 
-bool RecordLookup::MayBeOnRemovedNode() const {
-  if (!was_handover_pending_ && ListPendingHandovers(context_.catalog).empty()) return false;
-  const wire::LookupReply* longest = FindLongestCopy();
-  if (longest == nullptr) return true;
-  const std::optional<int64_t>& time_ms = context_.pending_handover_time_ms;
-  return !IsFinished(longest->extent()) &&
-         (!time_ms || longest->copy().metadata().created_cluster_time_ms() <= *time_ms);
-}
-
 bool RecordLookup::HasQuorum() const {
-  return !IsConfigurationStale() && !MayBeOnRemovedNode() &&
+  return !IsConfigurationStale() &&
          CountMissingReplies() <
              std::min<int64_t>(kCommitMachineCount, std::ssize(context_.storage_set.GetMembers()));
 }

@@ -62,8 +62,6 @@ class RecordLookup {
   bool IsConfigurationStale() const;
   bool HasEveryMemberReplied() const;
   int CountMissingReplies() const;
-  // True if a pending late handover can bring the record, or further tokens of it.
-  bool MayBeOnRemovedNode() const;
   bool HasQuorum() const;
   // True if no token can be committed after the replies, also if failed stores restart.
   bool AreWritersFenced() const;
@@ -87,7 +85,6 @@ class RecordLookup {
   // As of the request. A store that is restored later can have replied too early.
   bool is_cancelled_ = false;
   uint64_t retired_digest_ = 0;
-  bool was_handover_pending_ = false;  // When the request was sent.
   std::map<NodeId, uint64_t> restored_disk_ids_;
 };
 

@@ -43,9 +43,7 @@ struct ReplicationContext {
   // By response ID, the markers with a final length that sessions ask CancellationFinalizer for.
   std::map<std::string, wire::CatalogEntry> proposed_cancellations;
   TransferQueue transfers;
-  // The cluster time since which this process has known of a pending late handover. The removed
-  // nodes have no token of a later record.
-  std::optional<int64_t> pending_handover_time_ms;
+  std::optional<RejoinRequest> rejoin_request;
 };
 
 }  // namespace seqsplit

@@ -12,7 +12,6 @@
 #include <set>
 
 #include "cluster/catalog/offline_changes.h"
-#include "cluster/catalog/restored_members.h"
 #include "cluster/envelope_validation.h"
 #include "cluster/replication.h"
 #include "store/record_store.h"
@@ -47,6 +46,7 @@ struct TestNode {
   uint64_t incarnation = 0;
   RegistryEntries initial_registry_entries;
   std::unique_ptr<RecordStore> store = RecordStore::OpenInMemory();
+  std::vector<std::unique_ptr<RecordStore>> set_aside_stores;
   std::vector<StoreCommand> unsynced_commands;
   std::deque<std::pair<NodeId, wire::Envelope>> inbox;
   CoreContext context;
@@ -175,6 +175,7 @@ class TestCluster {
         if (node.is_running && !node.is_paused) node.replication->HandleTick();
       }
       DeliverAll();
+      for (int index = 0; index < std::ssize(nodes_); ++index) ApplyRejoinRequest(index);
     }
   }
 
@@ -280,6 +281,20 @@ class TestCluster {
     return nodes_[from].is_running && nodes_[to].is_running && sides_[from] == sides_[to];
   }
 
+  // An unreadable store stays, as on a disk that cannot set it aside.
+  void ApplyRejoinRequest(int index) {
+    TestNode& node = nodes_[index];
+    if (!node.is_running || node.is_paused || node.is_store_unreadable) return;
+    const std::optional<RejoinRequest>& request = node.replication->GetRejoinRequest();
+    if (!request) return;
+    Crash(index);
+    if (request->sets_store_aside) node.set_aside_stores.push_back(std::move(node.store));
+    node.store = RecordStore::OpenInMemory();
+    if (request->sets_store_aside)
+      ExecuteOperation(index, SaveStoreState{BuildRejoiningState(request->identity)});
+    Start(index);
+  }
+
   bool StepNode(int index) {
     TestNode& node = nodes_[index];
     if (!node.is_running || node.is_paused) return false;
@@ -287,9 +302,7 @@ class TestCluster {
     for (const auto& [sender, envelope] : std::exchange(node.inbox, {})) {
       const Status status = ValidateEnvelope(envelope, {});
       EXPECT_TRUE(status) << status.error().message;
-      if (envelope.has_late_handover()) {
-        node.replication->HandleLateHandover(sender, envelope.late_handover());
-      } else if (node.replication->AdmitSender(sender, envelope)) {
+      if (node.replication->AdmitSender(sender, envelope)) {
         node.replication->HandleMessage(sender, envelope.replication());
       }
     }
@@ -345,10 +358,8 @@ inline RegistryEntries ReadRegistry(TestCluster& cluster, int index,
                                     const std::string& key_prefix) {
   RegistryEntries entries =
       std::get<RegistryRead>(cluster.Call(index, ReadRegistryCall{key_prefix})).entries;
-  std::erase_if(entries, [](const auto& entry) {
-    return entry.first.starts_with(kDeletedKeyPrefix) ||
-           entry.first.starts_with(kRestoredMemberKeyPrefix);
-  });
+  std::erase_if(entries,
+                [](const auto& entry) { return entry.first.starts_with(kDeletedKeyPrefix); });
   return entries;
 }
 

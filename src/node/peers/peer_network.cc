@@ -33,22 +33,11 @@ Result<std::unique_ptr<PeerNetwork>> PeerNetwork::Start(boost::asio::io_context&
 
 void PeerNetwork::Send(const NodeId& peer, Channel channel, const wire::PeerMessage& message,
                        SharedBytes attachment, uint64_t transfer_id, const SendOrder& order) {
-  if (!IsPermitted(peer, message)) return;
   transport_->Send(peer, channel,
                    {message.SerializeAsString(), std::move(attachment), transfer_id, order});
 }
 
-void PeerNetwork::SetTrust(const PeerTrust& trust) {
-  handover_keys_ = trust.handover_keys;
-  transport_->SetTrust(trust);
-}
-
-bool PeerNetwork::IsPermitted(const NodeId& peer, const wire::PeerMessage& message) const {
-  return !handover_keys_.contains(peer) || message.envelope().has_late_handover();
-}
-
 void PeerNetwork::DispatchEvent(const NodeId& peer, PeerEvent event) {
-  if (handover_keys_.contains(peer)) return;
   for (const EventHandler& handler : event_handlers_) handler(peer, event);
 }
 
@@ -58,7 +47,6 @@ void PeerNetwork::DispatchFrame(const NodeId& sender, const Frame& frame) {
     spdlog::error("node {} sent a malformed message of {} bytes", sender, frame.header.size());
     return DispatchEvent(sender, PeerEvent::kReset);
   }
-  if (!IsPermitted(sender, message)) return;
   for (const MessageHandler& handler : message_handlers_)
     handler(sender, message, frame.attachment);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -37,20 +36,14 @@ class PeerNetwork {
             SharedBytes attachment = nullptr, uint64_t transfer_id = 0,
             const SendOrder& order = {});
 
-  // Exchanges only LateHandoverMessage with the nodes of `trust.handover_keys`, and reports no
-  // event of theirs.
-  void SetTrust(const PeerTrust& trust);
-
   Transport& GetTransport() { return *transport_; }
 
  private:
   void DispatchFrame(const NodeId& sender, const Frame& frame);
 
   void DispatchEvent(const NodeId& peer, PeerEvent event);
-  bool IsPermitted(const NodeId& peer, const wire::PeerMessage& message) const;
 
   std::unique_ptr<Transport> transport_;
-  std::map<std::string, std::string> handover_keys_;
   std::vector<MessageHandler> message_handlers_;
   std::vector<EventHandler> event_handlers_;
 };

@@ -192,7 +192,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
     restored.store = restored.backup_store->CopyToMemory().value();
     restored.state = restored.backup_state;
     wire::StoreState state = restored.store->LoadSnapshot().state;
-    AnnounceBackup(state);
+    MarkStoreAsCopy(state);
     const StoreCommand command{.operation = SaveStoreState{state}};
     restored.store->ExecuteBatch({&command, 1});
     restored.trust = BuildPeerTrust(restored.secret, restored.state);
@@ -289,6 +289,16 @@ class PeerTrustTest : public testing::TestWithParam<int> {
     std::erase_if(inputs_, [&](const auto& entry) { return entry.first == &machine; });
   }
 
+  void ApplyRejoinRequest(Machine& machine) {
+    const std::optional<RejoinRequest>& request = machine.core->GetRejoinRequest();
+    if (!request) return;
+    const StoreCommand command{.operation = SaveStoreState{BuildRejoiningState(request->identity)}};
+    StopNode(machine);
+    machine.store = RecordStore::OpenInMemory();
+    machine.store->ExecuteBatch({&command, 1});
+    StartNode(machine);
+  }
+
   void CloseConnection(Machine& first, Machine& second) {
     for (auto [self, peer] : {std::pair(&first, &second), std::pair(&second, &first)}) {
       self->connected_peers.erase(peer->id);
@@ -367,6 +377,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
       now_ += kTickInterval;
       for (Machine& machine : machines_) {
         if (!machine.core) continue;
+        ApplyRejoinRequest(machine);
         ApplyInput(machine, Tick{});
         if (random_() % (200ms / kTickInterval) == 0) UpdateTransport(machine);
       }

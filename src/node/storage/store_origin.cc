@@ -62,7 +62,7 @@ StoreSnapshot LoadSnapshotAndCheckOrigin(RecordStore& store, const fs::path& dat
         "{} is a copy, so it can be older than what this node acknowledged. It catches up before "
         "it votes",
         (data_directory / "records.db").string());
-    AnnounceBackup(snapshot.state);
+    MarkStoreAsCopy(snapshot.state);
   }
   if (const Status status = ReplaceOriginFile(store, snapshot.state, path); !status)
     spdlog::error("{}", status.error().message);

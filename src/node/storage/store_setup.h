@@ -3,9 +3,7 @@
 // Changes to records.db while its node is stopped. Each fails with kConflict while the node runs.
 
 #include <filesystem>
-#include <set>
 #include <string>
-#include <vector>
 
 #include "base/error.h"
 #include "cluster/types.h"
@@ -23,14 +21,5 @@ Status PrepareLendOnlyDirectory(const std::filesystem::path& data_directory);
 
 // Returns 0 if there is no readable store, or if it belongs to no cluster yet.
 uint64_t ReadClusterId(const std::filesystem::path& data_directory);
-
-// See AnnounceBackup. Fails with kNotFound if there is no store, and with kDataCorrupt if it is
-// damaged. With `accepts_loss`, it erases damaged records instead, and returns their response IDs.
-Result<std::vector<std::string>> MarkStoreAsBackup(const std::filesystem::path& data_directory,
-                                                   bool accepts_loss);
-
-// See StartNextEpoch. Returns the surviving storage nodes. With `is_dry_run` it changes nothing.
-Result<std::set<NodeId>> RecoverCluster(const std::filesystem::path& data_directory,
-                                        const std::set<NodeId>& lost_nodes, bool is_dry_run);
 
 }  // namespace seqsplit
